@@ -5,8 +5,8 @@
 
 use std::cmp::Ordering;
 
-use serde::de::DeserializeOwned;
 use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 use crate::{Error, Result, from_bytes};
 

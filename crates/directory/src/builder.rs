@@ -86,7 +86,6 @@ impl RunBuilder {
     }
 
     /// Adds the segments of `run` that are `wanted`. Its whole body must be at hand in `reads`.
-    /// If it is of format 2, each of them then needs [`RunBuilder::add_postings`], in their order.
     pub fn add_run(
         &mut self,
         reads: &Arc<Reads>,
@@ -102,16 +101,8 @@ impl RunBuilder {
             let builder = self.columns.entry(*field).or_default();
             builder.add_run(reads, run.body.id, column, &numbers)?;
         }
-        if let Some(columns) = &run.postings {
-            self.postings.add_run(reads.clone(), run.body, columns.clone(), numbers);
-        }
+        self.postings.add_run(reads.clone(), run.body, run.postings.clone(), numbers);
         Ok(())
-    }
-
-    /// Adds the `postings` of a segment whose run lacked them.
-    pub fn add_postings(&mut self, postings: SegmentPostings) {
-        let number = self.segments.iter().rposition(|id| *id == postings.segment);
-        self.postings.add_segment(number.expect("its run has been added") as u32, postings);
     }
 
     fn number(&mut self, segment: ObjectId) -> u32 {
@@ -131,10 +122,10 @@ impl RunBuilder {
         let columns =
             columns.map(|((field, it), hashes)| (field, it.finish(count, hashes, &mut out)));
         let (columns, lists) = (columns.collect(), lists_start..out.position());
-        let postings = Some(self.postings.finish(count, &mut out)?);
+        let postings = self.postings.finish(count, &mut out)?;
         let (posting_bytes, segments) = (out.position() - lists.end, self.segments);
         let body = out.finish(&());
-        let run = Run { body: body.0, lists, segments, texts, columns, _cells: None, postings };
+        let run = Run { body: body.0, lists, segments, texts, columns, postings };
         let outline = ObjectWriter::default().finish(&run);
         Ok(BuiltRun { outline, body, segments: run.segments, posting_bytes })
     }

@@ -54,8 +54,8 @@ impl Directory {
             Mounted { run, indexes }
         };
         let runs = runs.into_iter().enumerate().map(mount).collect_vec();
-        let posted = runs.iter().filter(|mounted| mounted.run.postings.is_some());
-        let with_postings = posted.flat_map(|it| it.indexes.iter().flatten().copied()).collect();
+        let with_postings =
+            runs.iter().flat_map(|it| it.indexes.iter().flatten().copied()).collect();
         Self { runs, covered_by, uncovered: uncovered.into_values().collect(), with_postings }
     }
 
@@ -73,8 +73,7 @@ impl Directory {
     /// The segments whose postings are in the run with this `body`.
     pub fn segments_posted_in(&self, body: ObjectId) -> impl Iterator<Item = u32> {
         let runs = self.runs.iter().filter(move |it| it.run.body().id == body);
-        runs.filter(|it| it.run.postings.is_some())
-            .flat_map(|it| it.indexes.iter().flatten().copied())
+        runs.flat_map(|it| it.indexes.iter().flatten().copied())
     }
 
     /// The segments that no run covers.

@@ -19,5 +19,5 @@ mod terms;
 
 pub use builder::{BuiltRun, RunBuilder, Summary};
 pub use directory::{Count, Directory};
-pub use postings::{LiveRows, MOST_RUN_ROWS, Scored, SegmentPostings, Ties, Wanted};
+pub use postings::{LiveRows, MOST_RUN_ROWS, Scored, Ties, Wanted};
 pub use run::{Effort, Run};

@@ -24,17 +24,20 @@ pub struct Run {
     /// Each part comes with its column's field id. A column without one is null throughout.
     pub(crate) texts: Vec<(i32, Terms)>,
     pub(crate) columns: Vec<(i32, Column)>,
-    /// Where the body's entries for cells lie, which no search reads.
-    #[serde(skip_serializing, deserialize_with = "lakepin_blocks::before_format_3")]
-    pub(crate) _cells: Option<(i32, usize, Vec<bool>, u64)>,
-    /// The head of each text column's postings of rows. A run of format 2 has none.
-    #[serde(deserialize_with = "lakepin_blocks::since_format_3")]
-    pub(crate) postings: Option<Vec<(i32, Block)>>,
+    /// The head of each text column's postings of rows.
+    pub(crate) postings: Vec<(i32, Block)>,
 }
 
 impl ObjectKind for Run {
     const NAME: &str = "run";
-    const FORMAT: u32 = 4;
+    const FORMAT: u32 = 5;
+
+    /// Format 4 stores the postings as an option, which it always fills.
+    fn from_earlier(_format: u32, header: &[u8]) -> Result<Self> {
+        let (body, lists, segments, texts, columns, postings) = lakepin_blocks::from_bytes(header)?;
+        let postings = Option::ok_or(postings, Error::corrupt("a run lacks its postings"))?;
+        Ok(Self { body, lists, segments, texts, columns, postings })
+    }
 }
 
 /// How much of a run a search may read. More rules out more segments.

@@ -18,8 +18,7 @@ mod table;
 
 pub use catalog::{
     Backend, Catalog, CatalogConfig, HOLD_LOCK, Listed, Loaded, Namespaces, OwnLocks,
-    RUN_STATEMENTS, UNLOCK_PATIENCE, hold_lock, is_same_address, names_only_a_server,
-    run_statements,
+    RUN_STATEMENTS, UNLOCK_PATIENCE, hold_lock, run_statements,
 };
 pub use error::{Error, Result};
 pub use name::TableName;

@@ -75,15 +75,22 @@ struct Read {
 }
 
 /// Reads the marker of `table` at `location`, and each index beside it that is not dropped or migrated.
-pub async fn gather(catalog: &Catalog, table: &Table, location: &str, depth: Depth) -> Result<Marker> {
+pub async fn gather(
+    catalog: &Catalog,
+    table: &Table,
+    location: &str,
+    depth: Depth,
+) -> Result<Marker> {
     let Read { old: marker, upgraded: registry, revision } = read(table, location).await?;
-    let listed = |key: &'static str| registry.iter().filter_map(move |it| it[key].as_array()).flatten();
+    let listed =
+        |key: &'static str| registry.iter().filter_map(move |it| it[key].as_array()).flatten();
     let folders = (record::named_folder(table).into_iter())
         .chain(marker.state.iter().map(|state| state.definition.location.clone()))
         .chain(marker.folders.iter().cloned())
         .chain(listed("unmigrated").filter_map(|it| Some(it.as_str()?.to_owned())));
     let folders = folders.filter(|it| folder::is_for(it, table));
-    let folders = folders.filter_map(|it| Some((folder::id_of(&it)?, it))).unique_by(|it| it.0).collect_vec();
+    let folders =
+        folders.filter_map(|it| Some((folder::id_of(&it)?, it))).unique_by(|it| it.0).collect_vec();
     let (mut earlier, mut begun, mut indexes) = (BTreeSet::new(), Vec::new(), Vec::new());
     for (id, folder) in folders {
         let beside = folder::marker_beside(&folder, table);
@@ -96,7 +103,8 @@ pub async fn gather(catalog: &Catalog, table: &Table, location: &str, depth: Dep
             let (file, copy) = futures::try_join!(read(table, &file), read(table, &copy))?;
             match file.upgraded {
                 Some(json) if json["registration"].is_object() => begun.push(json),
-                _ => indexes.extend(OldIndex::among(table, &marker, (id, &folder), file, copy).await?),
+                _ => indexes
+                    .extend(OldIndex::among(table, &marker, (id, &folder), file, copy).await?),
             }
         }
     }
@@ -108,7 +116,7 @@ pub async fn gather(catalog: &Catalog, table: &Table, location: &str, depth: Dep
         if depth == Depth::History {
             index.read_log(table, &own).await?;
             index.read_forgotten(table, &own).await?;
-index.has_history = true;
+            index.has_history = true;
         }
     }
     indexes.sort_by_key(|index| (record::names(table, index.id), index.state.generation));
@@ -137,18 +145,27 @@ impl OldIndex {
     }
 
     /// Takes the latest of the state and its copies, since any file may be lost or put back from a backup.
-    async fn among(table: &Table, marker: &File, (id, folder): (ObjectId, &str), file: Read, copy: Read) -> Result<Option<Self>> {
-        let is_its = |(_, state): &(u32, State)| folder::id_of(&state.definition.location) == Some(id);
+    async fn among(
+        table: &Table,
+        marker: &File,
+        (id, folder): (ObjectId, &str),
+        file: Read,
+        copy: Read,
+    ) -> Result<Option<Self>> {
+        let is_its =
+            |(_, state): &(u32, State)| folder::id_of(&state.definition.location) == Some(id);
         let state_in = |file: &File| Some((file.format, file.state.clone()?)).filter(is_its);
         if file.old.dropped.is_some() || file.upgraded.iter().any(|it| it["dropped"].is_string()) {
             return Ok(None);
         }
-        let copies = [record::recorded(table).filter(is_its), state_in(&copy.old), state_in(&file.old)];
+        let copies =
+            [record::recorded(table).filter(is_its), state_in(&copy.old), state_in(&file.old)];
         // A create may have died before its commit, and formats 1 to 3 left no tombstones.
         let is_live = |(_, state): &(u32, State)| {
             record::names(table, id) || (state.generation > 1 && state.seen.is_some())
         };
-        let stamped = copies.into_iter().flatten().max_by_key(|(_, it)| it.generation).filter(is_live);
+        let stamped =
+            copies.into_iter().flatten().max_by_key(|(_, it)| it.generation).filter(is_live);
         let (is_stamped, in_marker) = (stamped.is_some(), state_in(marker));
         let is_in_marker = in_marker.is_some();
         let found = match in_marker.or(stamped) {
@@ -173,7 +190,8 @@ impl OldIndex {
 
     async fn read_log(&mut self, table: &Table, own: &State) -> Result<()> {
         let chunks = try_join_all(own.log.iter().map(|&chunk| self.header(table, chunk))).await?;
-        let parsed = chunks.into_iter().flatten().flat_map(|(format, it)| LogChunk::parse(format, &it));
+        let parsed =
+            chunks.into_iter().flatten().flat_map(|(format, it)| LogChunk::parse(format, &it));
         let entries = parsed.flat_map(|chunk| chunk.entries);
         self.logged.extend(entries.filter_map(|entry| Some((entry.snapshot_id?, entry))));
         Ok(())
@@ -181,7 +199,8 @@ impl OldIndex {
 
     /// A root tells its definition. If all of them are lost, an earlier metadata file may.
     async fn read_forgotten(&mut self, table: &Table, own: &State) -> Result<()> {
-        let retained = table.metadata.snapshots().filter_map(|it| self.entry(own, it.snapshot_id()));
+        let retained =
+            table.metadata.snapshots().filter_map(|it| self.entry(own, it.snapshot_id()));
         let versions = retained.chain(own.bound.values().copied());
         let versions = versions.filter(|it| !own.knows_definition(it.definition)).collect_vec();
         let mut missing: BTreeSet<_> = versions.iter().map(|entry| entry.definition).collect();
@@ -223,7 +242,11 @@ impl OldIndex {
 
 /// Formats 1 and 2 name no table. It is the one that has the name in the index's `folder`, and of several
 /// the one whose namespace is in its location.
-async fn presume_owner(catalog: &Catalog, table: &Table, folder: &str) -> Result<Option<TableName>> {
+async fn presume_owner(
+    catalog: &Catalog,
+    table: &Table,
+    folder: &str,
+) -> Result<Option<TableName>> {
     let is_at_home = |name: &TableName| {
         let mut folders = table.metadata.location().rsplit('/').skip(1);
         let namespace = name.namespace.last().map_or("", |last| last);

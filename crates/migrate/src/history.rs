@@ -71,7 +71,8 @@ impl<'a> History<'a> {
     /// The notes by name. A tag that gets none has the definition that served its snapshot.
     pub fn tags(&self) -> BTreeMap<&str, Vec<TagNote>> {
         let tags = self.table.refs.iter().filter(|(name, it)| !it.is_branch() && !is_ours(name));
-        let implied = tags.filter_map(|(name, it)| Some((name, self.implied_note(it.snapshot_id)?)));
+        let implied =
+            tags.filter_map(|(name, it)| Some((name, self.implied_note(it.snapshot_id)?)));
         let all = self.states().flat_map(written_notes).chain(implied);
         let (known, mut notes) = (self.definitions(), BTreeMap::<_, Vec<_>>::new());
         for (name, mut note) in all.unique_by(|(name, note)| (*name, note.snapshot_id)) {
@@ -91,16 +92,20 @@ impl<'a> History<'a> {
         let snapshot = self.table.metadata.snapshot_by_id(snapshot_id)?;
         let is_covered = self.own.definition.since.covers(snapshot);
         let of_version = self.index.entry(self.own, snapshot_id).map(|entry| entry.definition);
-        let definition = self.restored_definition(snapshot_id).filter(|_| is_covered).or(of_version);
+        let definition =
+            self.restored_definition(snapshot_id).filter(|_| is_covered).or(of_version);
         (definition.is_some() || (is_covered && self.may_be_forgotten(snapshot)))
             .then(|| TagNote::new(snapshot_id, definition))
     }
 
     /// A tag that has come back with a backup of the catalog has the definition of that time.
     fn restored_definition(&self, snapshot_id: i64) -> Option<ObjectId> {
-        let has_receded = self.table.metadata.last_sequence_number() < self.own.table_sequence_number;
-        let record =
-            self.record.as_ref().filter(|it| has_receded || it.generation < self.own.seen_record)?;
+        let has_receded =
+            self.table.metadata.last_sequence_number() < self.own.table_sequence_number;
+        let record = self
+            .record
+            .as_ref()
+            .filter(|it| has_receded || it.generation < self.own.seen_record)?;
         let of_version = record.recent.get(&snapshot_id).map(|entry| entry.definition);
         record.definition.is_first().then_some(record.definition.id).or(of_version)
     }

@@ -15,5 +15,4 @@ mod record;
 
 pub use convert::{Migrated, migrate, migrate_record};
 pub use gather::{Depth, Marker, OldIndex, gather};
-pub use objects::LogChunk;
-pub use old::Entry;
+pub use objects::migrate_log_chunk;

@@ -39,12 +39,18 @@ impl State {
         let earlier = self.handovers().map(|it| &it.before).filter(|it| it.has_versions());
         let first = earlier.last().unwrap_or(self);
         let is_whole = |address: &&String| !names_only_a_server(address);
-        first.writers().filter(is_whole).filter(|it| !self.disowned.contains(*it)).unique().collect()
+        first
+            .writers()
+            .filter(is_whole)
+            .filter(|it| !self.disowned.contains(*it))
+            .unique()
+            .collect()
     }
 
     /// Whether no catalog but the one at `address` is known to have versions in the index.
     pub fn is_only_of(&self, address: &str) -> bool {
-        self.knows(address) && self.lines().all(|it| it.knows(address) || !it.has_versions())
+        self.knows(address)
+            && self.lines().all(|it| it.knows(address) || !it.has_versions())
             && self.handover.as_ref().is_none_or(|newest| newest.to == address)
             && self.parked.is_none()
     }
@@ -104,7 +110,10 @@ impl Handover {
         let new = indexed.filter(|id| !before.recent.contains_key(id));
         let mut retained = new.filter_map(|id| table.metadata.snapshot_by_id(id));
         retained.any(|it| it.sequence_number() > since || it.timestamp_ms() > since_ms)
-            || state.seen.as_ref().is_some_and(|it| it.updated_ms > since_ms && it.is_known_to(table))
+            || state
+                .seen
+                .as_ref()
+                .is_some_and(|it| it.updated_ms > since_ms && it.is_known_to(table))
     }
 
     /// Whether the `stored` state has gone back to the line from before it, in the catalog of `table`.

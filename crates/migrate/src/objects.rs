@@ -1,25 +1,28 @@
 //! The two kinds of object that tell which definition a snapshot had.
 
 use iceberg::spec::Schema;
-use lakepin_blocks::{Error, ObjectId, ObjectRef, Result, from_bytes};
-use serde::Deserialize;
+use lakepin_blocks::{Error, ObjectId, ObjectRef, Result, from_bytes, to_bytes};
+use serde::{Deserialize, Serialize};
 
 use crate::old::{Analyzer, Columns, Definition, Entry, TextColumn, Words};
 
 /// A snapshot's id, its parent's, and its sequence number.
 type Link = (i64, Option<i64>, i64);
 
-/// A chunk of the log. The log of a migrated index goes on naming its old chunks.
-#[derive(Debug, Default, Deserialize)]
-pub struct LogChunk {
-    /// Its versions.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct LogChunk {
     pub entries: Vec<Entry>,
-    /// The ancestry of `main`.
-    pub links: Vec<Link>,
-    /// Snapshots, each with the times from and until which it was the head.
-    pub reigns: Vec<(i64, i64, i64)>,
-    /// The ancestry of other snapshots.
-    pub side_links: Vec<Link>,
+    links: Vec<Link>,
+    reigns: Vec<(i64, i64, i64)>,
+    side_links: Vec<Link>,
+}
+
+/// The `header` of a chunk of the log in format 5, without the versions that hold work of formats 1 to 3.
+/// The log of a migrated index goes on naming its old chunks.
+pub fn migrate_log_chunk(format: u32, header: &[u8]) -> Result<Vec<u8>> {
+    let mut chunk = LogChunk::parse(format, header)?;
+    chunk.entries.retain(|entry| entry.is_trusted);
+    Ok(to_bytes(&chunk))
 }
 
 impl LogChunk {
@@ -30,7 +33,12 @@ impl LogChunk {
         }
         let (entries, links): (Vec<(_, _, _, ObjectRef)>, _) = from_bytes(header)?;
         let entry = |(snapshot_id, schema_id, definition, root)| Entry {
-            snapshot_id, schema_id, definition, root, columns: None, is_trusted: false,
+            snapshot_id,
+            schema_id,
+            definition,
+            root,
+            columns: None,
+            is_trusted: false,
         };
         Ok(Self { entries: entries.into_iter().map(entry).collect(), links, ..Self::default() })
     }
@@ -49,7 +57,11 @@ struct RootStart {
 }
 
 /// The definition that a root was built with. What its `header` does not tell is as in the `later` one.
-pub(crate) fn definition_of_root(format: u32, header: &[u8], later: &Definition) -> Result<Definition> {
+pub(crate) fn definition_of_root(
+    format: u32,
+    header: &[u8],
+    later: &Definition,
+) -> Result<Definition> {
     let (start, columns): (RootStart, Columns) = match format {
         1 => from_bytes(header).map(|(start, columns)| (start, with_words(columns)))?,
         _ => from_bytes(header)?,

@@ -93,17 +93,12 @@ pub(crate) struct State {
 }
 
 /// A published version.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-pub struct Entry {
-    /// The snapshot that it covers, or none if the table had none.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Entry {
     pub snapshot_id: Option<i64>,
-    /// The table's current schema when it was made.
     pub schema_id: i32,
-    /// The definition that it was built for.
     pub definition: ObjectId,
-    /// Its root.
     pub root: ObjectRef,
-    /// The digest of its columns.
     #[serde(default)]
     pub columns: Option<u64>,
     /// False if it holds work of formats 1 to 3, whose indexers could map or index a row wrongly.

@@ -19,7 +19,8 @@ pub(crate) fn recorded(table: &Table) -> Option<(u32, State)> {
     let is_own = |it: &Map<_, _>| it.get("location").is_some_and(|found| *found == *location);
     let bare = |key| property(table, key).filter(is_own);
     let paired = property(table, "lakepin.head").filter(|(_, head)| is_own(head));
-    let (format, mut head) = paired.unwrap_or_else(|| (1, bare("lakepin.head").unwrap_or_default()));
+    let (format, mut head) =
+        paired.unwrap_or_else(|| (1, bare("lakepin.head").unwrap_or_default()));
     let generation = |head: &Map<_, _>| head.get("generation").and_then(Value::as_u64);
     let has_versions = generation(&head) > Some(0);
     // Format 1 kept the head of a table without snapshots apart.
@@ -60,7 +61,8 @@ pub(crate) fn names(table: &Table, index: ObjectId) -> bool {
 /// Whether `index drop` has erased this `index` from `table`, but has not removed its files.
 pub(crate) fn is_dropping(table: &Table, index: ObjectId) -> bool {
     let mut properties = table.metadata.properties().iter();
-    properties.any(|(key, it)| key.starts_with("lakepin.dropping.") && folder::id_of(it) == Some(index))
+    properties
+        .any(|(key, it)| key.starts_with("lakepin.dropping.") && folder::id_of(it) == Some(index))
 }
 
 /// Whether an engine has reset the properties. An alter may have marked the table since.

@@ -78,7 +78,6 @@ fn roots_and_file_lists() {
         rows: 9,
         live: 8,
         text_bytes: 700,
-        is_format_4: true,
     };
     let root = Root {
         definition: object.id,
@@ -97,14 +96,13 @@ fn roots_and_file_lists() {
         strays: Default::default(),
         ledger: vec![object],
         runs: vec![lakepin_version::RunEntry {
-            posting_bytes: Some(0),
+            posting_bytes: 0,
             outline: object,
             body: object,
             segments: [object.id].into(),
         }],
         cells: Vec::new(),
         coming_cells: Vec::new(),
-        is_trusted: true,
         declared_as_written: Default::default(),
         key_runs: vec![vec![object; 2]],
     };

@@ -139,7 +139,7 @@ fn register(
 
 /// Whether to declare the `wanted` index would be to declare the `existing` one again.
 fn is_as_wanted(existing: &Definition, table: &Table, wanted: &Definition) -> bool {
-    let mut declared = existing.with_newest_words(wanted);
+    let mut declared = existing.clone();
     declared.columns = declared.columns_in(&table.metadata, table.metadata.current_schema());
     lies_as_wanted(existing, wanted) && declared.without_shapes().is_like(&wanted.without_shapes())
 }

@@ -153,11 +153,11 @@ pub(crate) async fn restore_registries(catalog: &Catalog, table: &Table) -> Resu
         };
         let restore = |registry: &mut Registry| {
             copies.indexes().iter().for_each(|copy| *registry = registry.with_record(copy));
-registry.unmigrated.extend(copies.unmigrated.iter().cloned());
+            registry.unmigrated.extend(copies.unmigrated.iter().cloned());
             Ok(())
         };
         if copies != Registry::default() {
-upgrade::store(catalog, table, &file, Occasion::Create).await?;
+            upgrade::store(catalog, table, &file, Occasion::Create).await?;
             file.update(restore).await?;
         }
     }

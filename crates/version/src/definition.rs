@@ -8,13 +8,13 @@ use iceberg::spec::{PrimitiveType, Schema, Snapshot, TableMetadata, Type};
 use itertools::Itertools;
 use lakepin_blocks::ObjectId;
 use lakepin_lake::{Catalog, Table, is_within};
-use lakepin_segment::text::{Analyzer, Words};
+use lakepin_segment::text::Analyzer;
 use lakepin_segment::vector::Metric;
 use lakepin_segment::{Columns, MAX_SEGMENT_ROWS, TextColumn, VectorColumn, filter};
 use serde::{Deserialize, Serialize};
 
 use crate::follow::{Birth, StandIn, Step};
-use crate::{Error, Result, Root};
+use crate::{Error, Result};
 
 /// An index as a user asks for it, with column names as they were typed.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -97,30 +97,6 @@ impl Since {
     }
 }
 
-/// A definition that another has replaced.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Retired {
-    pub definition: Definition,
-    until: Since,
-}
-
-impl Retired {
-    pub fn new(definition: Definition, table: &Table) -> Self {
-        Self { definition, until: Since::of(&table.metadata) }
-    }
-
-    /// One of which it is only known that it came before the others.
-    pub fn first(definition: Definition) -> Self {
-        Self { until: definition.since, definition }
-    }
-
-    /// The test of whether a snapshot of `table` was committed before the definition was replaced.
-    pub fn served(&self, table: &TableMetadata) -> impl Fn(&Snapshot) -> bool {
-        let (is_covered, is_later) = (self.definition.covers(table), self.until.followers(table));
-        move |snapshot| is_covered(snapshot) && !is_later(snapshot)
-    }
-}
-
 impl Definition {
     pub(crate) fn new(catalog: &Catalog, table: &Table, spec: &IndexSpec) -> Result<Self> {
         let metadata = &table.metadata;
@@ -183,11 +159,6 @@ impl Definition {
         is_same_place(parent_of(&self.location), parent)
     }
 
-    /// Whether it is the one that the index was created with, which names the folder.
-    pub(crate) fn is_first(&self) -> bool {
-        self.location.ends_with(&self.id.to_string())
-    }
-
     /// Whether both ask for the same index.
     pub(crate) fn is_like(&self, other: &Self) -> bool {
         (&self.columns, self.max_segment_rows) == (&other.columns, other.max_segment_rows)
@@ -196,32 +167,6 @@ impl Definition {
     /// What its flags gave before lists and structs had their shapes indexed.
     pub(crate) fn without_shapes(&self) -> Self {
         Self { columns: self.columns.only(|field| !filter::is_shape(field)), ..self.clone() }
-    }
-
-    /// With the words of earlier formats named as today's flags name them. Those of format 1 were
-    /// nobody's choice, so they pass for the `wanted` ones.
-    pub(crate) fn with_newest_words(&self, wanted: &Self) -> Self {
-        let mut renewed = self.clone();
-        for (column, wanted) in renewed.columns.texts.iter_mut().zip(&wanted.columns.texts) {
-            column.analyzer.words = match column.analyzer.words {
-                Words::Format1 => wanted.analyzer.words,
-                Words::Format2 => Words::Folded,
-                chosen => chosen,
-            };
-        }
-        renewed
-    }
-
-    /// The definition that versions are built with, which has [`renewed`] words.
-    pub fn renewed(&self) -> Self {
-        let mut definition = self.clone();
-        definition.columns.texts.iter_mut().for_each(|column| *column = renewed(*column));
-        definition
-    }
-
-    /// The definition that `root` was built with, as far as the root tells. Format 1 kept no others.
-    pub fn as_in(&self, root: &Root) -> Self {
-        Self { id: root.definition, columns: root.columns.clone(), ..self.clone() }
     }
 
     /// The test of whether a snapshot of `table` gets a version: it was the head when the index was
@@ -247,12 +192,6 @@ impl Definition {
             max_segment_rows: self.max_segment_rows,
         }
     }
-}
-
-/// `column` with the same choice of words, but without the flaws that earlier formats had in them.
-pub fn renewed(mut column: TextColumn) -> TextColumn {
-    column.analyzer.words = if column.analyzer.is_plain() { Words::Plain } else { Words::Folded };
-    column
 }
 
 /// The folder that holds the indexes of several tables, the one in `folder` among them.

@@ -150,7 +150,8 @@ async fn purge_all(
     for index in indexes {
         let store = IndexStore::at(table.storage_for(&index.location), &index.location);
         let file = RegistryFile::beside(table, &index.location);
-        let is_free = match upgrade::store(catalog, table, &file, Occasion::Change(index.id)).await {
+        let is_free = match upgrade::store(catalog, table, &file, Occasion::Change(index.id)).await
+        {
             Err(Error::InUse(_)) => false,
             stored => stored.map(|()| true)?,
         };

@@ -56,7 +56,7 @@ pub use admin::{alter, create, indexed_tables};
 pub use bind::{BindOptions, bind};
 pub use cells::{CellDirectory, Level};
 pub use collect::{Collected, Collector, Unpublished};
-pub use definition::{Definition, IndexSpec, is_vector, renewed};
+pub use definition::{Definition, IndexSpec, is_vector};
 pub use dropping::{Dropped, Remains, drop_index, tend_drops};
 pub use error::{Error, Result, Unindexed};
 pub use index::{Follower, Index, Standing, registries_of};

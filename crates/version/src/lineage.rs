@@ -4,7 +4,6 @@ use std::collections::{HashMap, HashSet};
 
 use futures::{StreamExt, stream};
 use iceberg::spec::{Snapshot, TableMetadata};
-use lakepin_blocks::since_format_4;
 use lakepin_lake::Table;
 use serde::{Deserialize, Serialize};
 
@@ -32,11 +31,6 @@ impl Link {
         self.parent.is_none() && self.sequence_number != 1
     }
 }
-
-/// The links of snapshots that `main` had not held when they were seen, such as those of a branch. It may
-/// take them up long after they have expired.
-#[derive(Debug, Clone, Default, Serialize, Deserialize)]
-pub(crate) struct SideLinks(#[serde(deserialize_with = "since_format_4")] pub Vec<Link>);
 
 /// What the table and the log together know of ancestry.
 #[derive(Clone, Copy)]

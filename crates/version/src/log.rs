@@ -8,16 +8,17 @@ use std::sync::Arc;
 
 use iceberg::spec::TableMetadata;
 use itertools::Itertools;
-use lakepin_blocks::{ObjectId, ObjectKind, ObjectRef, ObjectWriter};
+use lakepin_blocks::{ObjectId, ObjectKind, ObjectRef, ObjectWriter, from_bytes};
 use lakepin_lake::{Error as LakeError, Table};
+use lakepin_migrate::migrate_log_chunk;
 use serde::{Deserialize, Serialize};
 
 use crate::collect::read_list;
 use crate::error::unless_lost;
 use crate::lag::{LAPSE_MS, SetAside};
-use crate::lineage::{Link, SideLinks, new_links, new_side_links};
+use crate::lineage::{Link, new_links, new_side_links};
 use crate::notes::TagNote;
-use crate::reigns::{Reign, Reigns, plain_reigns};
+use crate::reigns::{Reign, plain_reigns};
 use crate::store::in_parallel;
 use crate::tags::wall_clock_ms;
 use crate::{Definition, Entry, Index, IndexState, IndexStore, Publisher, Result, report_damage};
@@ -27,13 +28,19 @@ const MAX_RECENT_LINKS: usize = 32;
 /// A chunk's share of ancestry: over a day of commits a second apart.
 const MAX_LINKS: usize = 100_000;
 
-/// What the object of a chunk holds.
+/// What the object of a chunk holds: versions, the ancestry of `main`, its reigns in the order in which they
+/// were found, and the links of other snapshots, which `main` may take up long after they have expired.
 #[derive(Serialize, Deserialize)]
-struct Stored(Vec<Entry>, Vec<Link>, Reigns, SideLinks);
+struct Stored(Vec<Entry>, Vec<Link>, Vec<Reign>, Vec<Link>);
 
 impl ObjectKind for Stored {
     const NAME: &str = "chunk of the log";
-    const FORMAT: u32 = 4;
+    const FORMAT: u32 = 5;
+    const FIRST_FORMAT: u32 = 1;
+
+    fn from_earlier(format: u32, header: &[u8]) -> lakepin_blocks::Result<Self> {
+        from_bytes(&migrate_log_chunk(format, header)?)
+    }
 }
 
 #[derive(Debug)]
@@ -47,14 +54,10 @@ pub(crate) struct Chunk {
 }
 
 impl Chunk {
-    fn new(Stored(entries, links, Reigns(reigns), SideLinks(side_links)): Stored) -> Arc<Self> {
+    fn new(Stored(entries, links, reigns, side_links): Stored) -> Arc<Self> {
         let by_snapshot = |entry: Entry| Some((entry.snapshot_id?, entry));
         Arc::new(Self {
-            entries: entries
-                .into_iter()
-                .filter(|it| it.is_trusted)
-                .filter_map(by_snapshot)
-                .collect(),
+            entries: entries.into_iter().filter_map(by_snapshot).collect(),
             link_of: links.iter().map(|link| (link.id, *link)).collect(),
             links,
             reigns,
@@ -114,8 +117,8 @@ impl Versions {
         let recent = Stored(
             state.recent.values().copied().collect(),
             state.links.clone(),
-            Reigns(state.reigns.clone()),
-            SideLinks(state.side_links.clone()),
+            state.reigns.clone(),
+            state.side_links.clone(),
         );
         Self { chunks: vec![Chunk::new(recent)], kept: state.kept.clone(), aside: None }
     }
@@ -153,12 +156,8 @@ impl Versions {
         let entries = entries.unique().filter(|it| !condemned.contains(&it.root.id));
         let if_stored = async |it: Entry| Ok(store.exists(it.root.id).await?.then_some(it));
         let stored = in_parallel(entries.map(if_stored).collect()).await?;
-        let stored = Stored(
-            stored.into_iter().flatten().collect(),
-            Vec::new(),
-            Reigns::default(),
-            SideLinks::default(),
-        );
+        let stored =
+            Stored(stored.into_iter().flatten().collect(), Vec::new(), Vec::new(), Vec::new());
         if stored.0.is_empty() {
             return Ok(None);
         }
@@ -318,8 +317,7 @@ impl Versions {
         side_links.retain(|link| self.link(link.id).is_none());
         side_links.drain(..side_links.len().saturating_sub(MAX_LINKS));
         reigns.retain(|reign| table.metadata.snapshot_by_id(reign.snapshot_id).is_some());
-        let stored =
-            Stored(entries.into_values().collect(), links, Reigns(reigns), SideLinks(side_links));
+        let stored = Stored(entries.into_values().collect(), links, reigns, side_links);
         let chunk = store.keep(ObjectWriter::default().finish(&stored)).await?;
         store.log_chunks.lock().insert(chunk.id, Chunk::new(stored));
         state.log.push(chunk);
@@ -341,8 +339,8 @@ impl Publisher {
             let stored = Stored(
                 known.entries.values().copied().collect(),
                 known.links.clone(),
-                Reigns(known.reigns.clone()),
-                SideLinks(known.side_links.clone()),
+                known.reigns.clone(),
+                known.side_links.clone(),
             );
             let _turn = self.fence.lock().await;
             let base = self.follower.latest();

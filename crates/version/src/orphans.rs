@@ -181,7 +181,7 @@ async fn suspects_in(
     let file = RegistryFile::at(storage.clone(), &registry);
     let mut indexes = file.read().await?.indexes().to_vec();
     if indexes.is_empty() {
-        indexes = file.recover(uuid).await?;
+        indexes = file.recover(uuid).await?.indexes().to_vec();
     }
     let mut suspects = Vec::new();
     let ids = storage.folders_in(&format!("{parent}/{name}")).await?;

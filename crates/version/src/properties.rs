@@ -7,6 +7,7 @@ use std::collections::HashMap;
 use iceberg::TableUpdate;
 use lakepin_blocks::{ObjectId, ObjectRef};
 use lakepin_lake::{Properties, Table};
+use lakepin_migrate::migrate_record;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
 
@@ -72,15 +73,22 @@ pub(crate) fn record(table: &Table) -> Result<Option<Registration>> {
     Ok(with_format(table, RECORD).filter(is_its))
 }
 
+/// Likewise, in whatever format it was recorded.
+pub(crate) fn record_of_any_format(table: &Table) -> Option<Registration> {
+    record(table).ok()?.or_else(|| serde_json::from_value(migrate_record(table)?.registration).ok())
+}
+
 /// The versions that `table` records for the index that it names.
 pub(crate) fn versions(table: &Table) -> Option<IndexState> {
-    format_of(table, HEAD).filter(|format| (4..=STATE_FORMAT).contains(format))?;
+    if format_of(table, HEAD) != Some(STATE_FORMAT) {
+        return serde_json::from_value(migrate_record(table)?.state).ok();
+    }
     let Head { location, generation, current, links, log, kept } = with_format(table, HEAD)?;
     let keys = table.metadata.properties().keys().filter(|key| key.starts_with(VERSION_PREFIX));
     let entries = keys.filter_map(|key| property::<Entry>(table, key).ok()?);
-    let recent = entries.filter(|it| it.is_trusted).filter_map(|it| Some((it.snapshot_id?, it)));
+    let recent = entries.filter_map(|it| Some((it.snapshot_id?, it)));
     (folder(table)? == location).then(|| IndexState {
-        current: current.filter(|entry| entry.is_trusted),
+        current,
         generation,
         error: property(table, ERROR).ok().flatten(),
         kept,

@@ -113,7 +113,8 @@ impl Registry {
     pub(crate) fn add_migrated(&mut self, mut new: Registration) {
         let has_its_place = |other: &Arc<Registration>| {
             let (theirs, ours) = (&other.binding, &new.binding);
-            let are_apart = ours.is_stamped && !ours.addresses.iter().any(|it| theirs.has_address(it));
+            let are_apart =
+                ours.is_stamped && !ours.addresses.iter().any(|it| theirs.has_address(it));
             other.is_live() && theirs.name == ours.name && !are_apart
         };
         if new.is_live() && self.indexes.iter().any(has_its_place) {

@@ -94,7 +94,12 @@ impl RegistryFile {
     }
 
     /// Replaces what was `found` at this `revision` with `next`. False means that the file has changed.
-    pub(crate) async fn replace(&self, found: &Registry, next: &Registry, revision: Option<&Revision>) -> Result<bool> {
+    pub(crate) async fn replace(
+        &self,
+        found: &Registry,
+        next: &Registry,
+        revision: Option<&Revision>,
+    ) -> Result<bool> {
         if self.storage.replace(&self.location, encode(next), revision).await?.is_none() {
             return Ok(false);
         }
@@ -135,9 +140,9 @@ impl RegistryFile {
                 let folder = format!("{parent}/{name}/{id}");
                 if Contents::read(&self.storage, &file_in(&folder)).await?.0.dropped.is_none() {
                     match self.copy(&folder).await? {
-Some(copy) => found = found.with_record(&copy),
-None => _ = found.unmigrated.insert(folder),
-}
+                        Some(copy) => found = found.with_record(&copy),
+                        None => _ = found.unmigrated.insert(folder),
+                    }
                 }
             }
         }

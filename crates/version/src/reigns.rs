@@ -9,7 +9,6 @@ use std::collections::HashSet;
 use futures::future::join_all;
 use iceberg::spec::{SnapshotLog, TableMetadata};
 use itertools::Itertools;
-use lakepin_blocks::since_format_4;
 use lakepin_lake::Table;
 use serde::{Deserialize, Serialize};
 
@@ -28,10 +27,6 @@ pub(crate) struct Reign {
     /// When the next one began.
     pub until_ms: i64,
 }
-
-/// In the order in which they were found. Formats 1 to 3 recorded none.
-#[derive(Debug, Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Reigns(#[serde(deserialize_with = "since_format_4")] pub Vec<Reign>);
 
 /// A snapshot, and a time at which it became the head or was committed.
 type Start = (i64, i64);

@@ -7,14 +7,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use iceberg::spec::{NameMapping, Schema, SchemaRef, Snapshot};
-use lakepin_blocks::{
-    ObjectId, ObjectKind, ObjectRef, ObjectWriter, Reads, format_being_read, from_bytes,
-    only_in_format_1, since_format_2, since_format_4,
-};
+use lakepin_blocks::{ObjectId, ObjectKind, ObjectRef, ObjectWriter, Reads, from_bytes};
 use lakepin_lake::{LiveFile, Table};
 use lakepin_pages::{FileFacts, Signature};
 use lakepin_segment::Columns;
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 
 use crate::{CellDirectory, ColumnsDigest, Definition, Entry, Error, Result, Strays};
 
@@ -66,9 +63,6 @@ pub struct Root {
     /// Large levels that later versions' directories will probably have. They are announced as
     /// `coming` merges are.
     pub coming_cells: Vec<CellDirectory>,
-    /// False if it holds any work of formats 1 to 3, whose indexers could map or index a row wrongly.
-    /// Such a version serves only until it has been built again from the table.
-    pub is_trusted: bool,
     /// The columns of `snapshot_schema` that it should be searched by, in their order. Its segments
     /// may lack one that was dropped or changed since.
     pub declared_as_written: Option<Columns>,
@@ -79,7 +73,7 @@ impl ObjectKind for Root {
     const FORMAT: u32 = 5;
 
     fn from_earlier(_format: u32, header: &[u8]) -> lakepin_blocks::Result<Self> {
-        from_bytes::<format4::Root>(header).map(Self::from)
+        from_bytes::<format4::Root>(header)?.try_into()
     }
 }
 
@@ -138,16 +132,7 @@ pub struct SegmentEntry {
     /// Its live rows.
     pub live: u32,
     /// An estimate of the memory that its texts and long filter values took to build. A merge takes it again.
-    #[serde(deserialize_with = "since_format_2")]
     pub text_bytes: u64,
-    /// False if it was built in an earlier format, whose fingerprints match no others.
-    #[serde(deserialize_with = "false_before_format_4")]
-    pub is_format_4: bool,
-}
-
-/// Formats 2 and 3 have a flag of another meaning in its place.
-fn false_before_format_4<'a, D: Deserializer<'a>>(from: D) -> std::result::Result<bool, D::Error> {
-    Ok(since_format_2::<bool, D>(from)? && format_being_read() >= 4)
 }
 
 /// A run of the directory, which tells which of its segments a query may need.
@@ -159,9 +144,8 @@ pub struct RunEntry {
     pub body: ObjectRef,
     /// The segments that it covers. The version may no longer have all of them.
     pub segments: Arc<[ObjectId]>,
-    /// How much of the body holds the postings of rows. A run of format 2 lacks them.
-    #[serde(deserialize_with = "lakepin_blocks::since_format_3")]
-    pub posting_bytes: Option<u64>,
+    /// How much of the body holds the postings of rows.
+    pub posting_bytes: u64,
 }
 
 impl RunEntry {
@@ -185,23 +169,11 @@ pub struct FileEntry {
     /// Where its rows' pages lie.
     pub page_map: ObjectRef,
     /// What its manifest says of its rows.
-    #[serde(deserialize_with = "facts_without_deletes")]
     pub facts: FileFacts,
     /// A hash of its partition.
-    #[serde(deserialize_with = "since_format_2")]
     pub partition: u64,
     /// The snapshot that added it.
-    #[serde(deserialize_with = "since_format_4")]
     pub added_by: Option<i64>,
-}
-
-/// In format 1, the number of the file's delete files and a hash of them follow its facts.
-fn facts_without_deletes<'a, D: Deserializer<'a>>(
-    from: D,
-) -> std::result::Result<FileFacts, D::Error> {
-    #[derive(Deserialize)]
-    struct Stored(FileFacts, #[serde(deserialize_with = "only_in_format_1")] (u32, u64));
-    Stored::deserialize(from).map(|Stored(facts, _deletes)| facts)
 }
 
 impl FileEntry {
@@ -254,7 +226,6 @@ impl Root {
             runs: Vec::new(),
             cells: Vec::new(),
             coming_cells: Vec::new(),
-            is_trusted: true,
             declared_as_written: Some(definition.columns_served(
                 metadata,
                 written_with,
@@ -338,8 +309,7 @@ impl Root {
     pub fn entry(&self, root: ObjectRef) -> Entry {
         let (snapshot_id, schema_id) = (self.snapshot_id(), self.schema.schema_id());
         let columns = Some(ColumnsDigest::of(&self.schema, self.name_mapping.as_ref()));
-        let Self { definition, is_trusted, .. } = *self;
-        Entry { snapshot_id, schema_id, definition, root, columns, is_trusted }
+        Entry { snapshot_id, schema_id, definition: self.definition, root, columns }
     }
 }
 
@@ -351,16 +321,7 @@ impl SegmentEntry {
 
     /// Every object that it names. Clean-up keeps only these.
     pub fn objects(&self) -> impl Iterator<Item = ObjectRef> + use<> {
-        let Self {
-            segment,
-            row_map,
-            mask,
-            fingerprints,
-            rows: _,
-            live: _,
-            text_bytes: _,
-            is_format_4: _,
-        } = *self;
+        let Self { segment, row_map, mask, fingerprints, rows: _, live: _, text_bytes: _ } = *self;
         [segment, row_map, fingerprints].into_iter().chain(mask)
     }
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use iceberg::spec::{NameMapping, Schema, TableMetadata};
-use lakepin_blocks::{ObjectId, ObjectRef, since_format_4};
+use lakepin_blocks::{ObjectId, ObjectRef};
 use lakepin_lake::Table;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -26,12 +26,8 @@ pub struct Entry {
     pub definition: ObjectId,
     /// Its root.
     pub root: ObjectRef,
-    /// Of that schema and the name mapping. Formats 1 to 3 did not say.
-    #[serde(default, deserialize_with = "since_format_4")]
+    /// Of that schema and the name mapping.
     pub columns: Option<ColumnsDigest>,
-    /// False if it holds work of formats 1 to 3. The log of format 4 may list those, and they are left out.
-    #[serde(default, deserialize_with = "since_format_4")]
-    pub is_trusted: bool,
 }
 
 impl Entry {

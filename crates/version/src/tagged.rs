@@ -117,8 +117,9 @@ impl Index {
         let changing =
             coming.filter(|root| root.has_other_columns(self.known(root.definition), table));
         for Kept { name, snapshot_id, .. } in kept(table) {
-            let first =
-                || self.restored_note(snapshot_id).or_else(|| self.note_for(snapshot_id, log));
+            let first = || {
+                self.restored_note(&name, snapshot_id).or_else(|| self.note_for(snapshot_id, log))
+            };
             let Some(mut note) = notes.tag(&name, snapshot_id).or_else(first) else { continue };
             if let Some(version) = log.version_for(&note, metadata) {
                 let is_changing = changing.is_some_and(|it| it.snapshot_id() == Some(snapshot_id));
@@ -131,12 +132,15 @@ impl Index {
     }
 
     /// A tag that comes back with a backup, and that no planner had seen, has the definition of that time.
-    fn restored_note(&self, snapshot_id: i64) -> Option<TagNote> {
+    fn restored_note(&self, name: &str, snapshot_id: i64) -> Option<TagNote> {
         let table = Some(&self.table).filter(|table| !self.state.is_continued_by(table))?;
-        let (record, metadata) = (properties::record(table).ok()??, &table.metadata);
+        let (record, metadata) = (properties::record_of_any_format(table)?, &table.metadata);
         let served = record.notes.definition_at(metadata, metadata.snapshot_by_id(snapshot_id)?)?;
         let is_covered = record.latest().covers(metadata)(metadata.snapshot_by_id(snapshot_id)?);
-        is_covered.then(|| TagNote::new(snapshot_id, served))
+        record
+            .notes
+            .tag(name, snapshot_id)
+            .or(is_covered.then(|| TagNote::new(snapshot_id, served)))
     }
 
     /// Forgets the notes whose tags and snapshots have gone for longer than a backup is likely to be old.

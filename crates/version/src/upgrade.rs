@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use lakepin_blocks::ObjectId;
 use lakepin_lake::{Catalog, Error as LakeError, Table};
-use lakepin_migrate::{Depth, Marker, Migrated, OldIndex, gather, migrate, migrate_record};
+use lakepin_migrate::{Depth, Marker, OldIndex, gather, migrate};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -30,9 +30,9 @@ pub(crate) struct Upgraded {
 /// A migrated index. It is also its first state file, whose write stops the earlier release, and from
 /// which the registry is written even if the writer dies in between.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Migration {
-    pub state: IndexState,
-    pub registration: Registration,
+struct Migration {
+    state: IndexState,
+    registration: Registration,
 }
 
 /// What is about to be written to a registry.
@@ -47,7 +47,11 @@ pub(crate) enum Occasion {
 }
 
 /// Migrates in memory, unless no index of an earlier format lies beside `file`.
-pub(crate) async fn read(catalog: &Catalog, table: &Table, file: &RegistryFile) -> Result<Option<Upgraded>> {
+pub(crate) async fn read(
+    catalog: &Catalog,
+    table: &Table,
+    file: &RegistryFile,
+) -> Result<Option<Upgraded>> {
     let depth = if catalog.is_command() { Depth::History } else { Depth::States };
     let marker = gather(catalog, table, file.location(), depth).await?;
     let mut upgraded = Upgraded::begun_in(&marker)?;
@@ -64,7 +68,12 @@ pub(crate) async fn read(catalog: &Catalog, table: &Table, file: &RegistryFile) 
 }
 
 /// Makes `file` a registry that holds the index of the `occasion`, and remembers the others.
-pub(crate) async fn store(catalog: &Catalog, table: &Table, file: &RegistryFile, occasion: Occasion) -> Result<()> {
+pub(crate) async fn store(
+    catalog: &Catalog,
+    table: &Table,
+    file: &RegistryFile,
+    occasion: Occasion,
+) -> Result<()> {
     for _ in 0..MAX_TRIES {
         if try_to_store(catalog, table, file, occasion).await? {
             return Ok(());
@@ -73,7 +82,12 @@ pub(crate) async fn store(catalog: &Catalog, table: &Table, file: &RegistryFile,
     Err(LakeError::Store(format!("{}: a write met another operation", file.location())).into())
 }
 
-async fn try_to_store(catalog: &Catalog, table: &Table, file: &RegistryFile, occasion: Occasion) -> Result<bool> {
+async fn try_to_store(
+    catalog: &Catalog,
+    table: &Table,
+    file: &RegistryFile,
+    occasion: Occasion,
+) -> Result<bool> {
     let marker = gather(catalog, table, file.location(), Depth::History).await?;
     let mut upgraded = Upgraded::begun_in(&marker)?;
     for old in &marker.indexes {
@@ -109,11 +123,6 @@ async fn try_to_store(catalog: &Catalog, table: &Table, file: &RegistryFile, occ
         || file.replace(&found, &upgraded.registry, marker.revision.as_ref()).await?)
 }
 
-/// What the properties of `table` say, if an earlier release wrote them.
-pub(crate) fn recorded(table: &Table) -> Option<Migration> {
-    Migration::parse(&migrate_record(table)?).ok()
-}
-
 impl Upgraded {
     /// The registry in `marker`, with the indexes of which only the state file was written.
     fn begun_in(marker: &Marker) -> Result<Self> {
@@ -134,10 +143,19 @@ impl Upgraded {
 
 impl Migration {
     /// That of the `old` index, and whether its definition is in doubt.
-    async fn of(catalog: &Catalog, table: &Table, file: &RegistryFile, old: &OldIndex) -> Result<(Self, bool)> {
+    async fn of(
+        catalog: &Catalog,
+        table: &Table,
+        file: &RegistryFile,
+        old: &OldIndex,
+    ) -> Result<(Self, bool)> {
         let migrated = migrate(old, table, catalog.fingerprint());
-        let mut new = Self::parse(&migrated)?;
-        let stored = old.upgraded.as_ref().map(|json| Contents::parse(&old.folder, json.to_string().as_bytes()));
+        let mut new =
+            Self { state: parse(&migrated.state)?, registration: parse(&migrated.registration)? };
+        let stored = old
+            .upgraded
+            .as_ref()
+            .map(|json| Contents::parse(&old.folder, json.to_string().as_bytes()));
         let stored = stored.transpose()?.and_then(|contents| contents.state);
         let Some(state) = stored.filter(|it| it.generation > new.state.generation) else {
             new.state.earlier_format = Some(old.format);
@@ -148,14 +166,15 @@ impl Migration {
         let registration = registered.or(file.copy(&old.folder).await?).unwrap_or(new.registration);
         Ok((Self { state, registration }, false))
     }
-
-    fn parse(migrated: &Migrated) -> Result<Self> {
-        Ok(Self { state: parse(&migrated.state)?, registration: parse(&migrated.registration)? })
-    }
 }
 
 fn registry_in(marker: &Marker) -> Registry {
-    marker.registry.as_ref().and_then(|it| parse(it).ok()).filter(Registry::is_sound).unwrap_or_default()
+    marker
+        .registry
+        .as_ref()
+        .and_then(|it| parse(it).ok())
+        .filter(Registry::is_sound)
+        .unwrap_or_default()
 }
 
 fn parse<T: DeserializeOwned>(json: &Value) -> Result<T> {

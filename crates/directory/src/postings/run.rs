@@ -22,7 +22,7 @@ impl Run {
         segments: &[Option<&LiveRows>],
         wanted: Wanted,
     ) -> Result<Option<Ties>> {
-        let ([column], Some(_)) = (wanted.query.columns(), &self.postings) else { return Ok(None) };
+        let [column] = wanted.query.columns() else { return Ok(None) };
         match self.postings_of(reads, column.field)? {
             Some(postings) => postings.reader(reads).search(segments, wanted),
             None => Ok(Some(Ties::default())),
@@ -53,7 +53,7 @@ impl Run {
         query: &TextQuery,
     ) -> Result<Option<Vec<OfSegment>>> {
         let mut terms = query.columns().iter().flat_map(|column| &column.terms);
-        if self.postings.is_none() || terms.any(|term| matches!(term, Term::Prefix { .. })) {
+        if terms.any(|term| matches!(term, Term::Prefix { .. })) {
             return Ok(None);
         }
         let columns = all(query.columns().iter().map(|it| self.of_column(reads, segments, it)))?;
@@ -103,7 +103,7 @@ impl Run {
 
     /// None if the column is null throughout.
     fn postings_of(&self, reads: &Reads, field: i32) -> Result<Option<Arc<Postings>>> {
-        let head = self.postings.iter().flatten().find(|(id, _)| *id == field);
+        let head = self.postings.iter().find(|(id, _)| *id == field);
         let postings =
             head.map(|(_, head)| Postings::open(reads, self.body.id, *head)).transpose()?;
         if postings.as_ref().is_some_and(|it| it.segments() != self.segments.len()) {

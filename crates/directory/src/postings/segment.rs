@@ -15,7 +15,6 @@ use super::spans::{SetWriter, Span};
 pub struct SegmentPostings {
     /// Holds all of their blocks.
     pub(super) reads: Reads,
-    pub(crate) segment: ObjectId,
     pub(super) object: ObjectRef,
     /// The head of each column, after its field id.
     pub(super) columns: Vec<(i32, Block)>,
@@ -29,7 +28,7 @@ impl SegmentPostings {
         let columns = all(columns.map(|column| Ok((column.field, write(column, &mut out)?))))?;
         let (object, bytes) = out.finish(&());
         let reads = Reads::of_objects([(object.id, bytes)]);
-        Ok(Self { reads, segment: segment.id(), object, columns })
+        Ok(Self { reads, object, columns })
     }
 }
 

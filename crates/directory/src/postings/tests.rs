@@ -12,7 +12,7 @@ use lakepin_segment::{
     Address, Columns, Mask, RowMap, RowSet, Segment, SegmentBuilder, TextColumn,
 };
 
-use crate::{LiveRows, Run, RunBuilder, Scored, SegmentPostings, Summary, Wanted};
+use crate::{LiveRows, Run, RunBuilder, Scored, Summary, Wanted};
 
 const NOTES: TextColumn = TextColumn {
     field: 1,
@@ -132,13 +132,9 @@ fn merged_run(rng: &mut Rng, reads: &Arc<Reads>) -> (Run, Vec<Known>) {
         for known in &segments {
             builder.add_segment(Summary::of(reads, &known.segment, &schema()).unwrap());
         }
-        let mut run = finish(builder, reads);
+        let run = finish(builder, reads);
         let gone = segments.remove(rng.usize(..4)).segment.id();
-        run.postings.take_if(|_| part == 1);
         merged.add_run(reads, &run, |segment| segment != gone).unwrap();
-        for known in segments.iter().filter(|_| part == 1) {
-            merged.add_postings(SegmentPostings::of(reads, &known.segment).unwrap());
-        }
         kept.extend(segments);
     }
     (finish(merged, reads), kept)

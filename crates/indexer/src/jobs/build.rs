@@ -195,7 +195,6 @@ impl Draft {
             rows: places.len() as u32,
             live: places.len() as u32,
             text_bytes,
-            is_format_4: true,
         });
         Ok(())
     }

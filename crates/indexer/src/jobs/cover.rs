@@ -5,16 +5,14 @@ use std::sync::Arc;
 
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use lakepin_blocks::{ObjectId, ObjectRef, Reads};
-use lakepin_directory::{Run, RunBuilder, SegmentPostings, Summary};
+use lakepin_directory::{Run, RunBuilder, Summary};
 use lakepin_segment::Segment;
 use lakepin_version::{RunEntry, SegmentEntry};
 use serde::{Deserialize, Serialize};
 
 use super::Context;
 use crate::Result;
-use crate::plan::cover::{
-    postings_memory_bytes, run_memory_bytes, segment_memory_bytes, text_memory_bytes,
-};
+use crate::plan::cover::{run_memory_bytes, segment_memory_bytes, text_memory_bytes};
 use crate::plan::sizes::SCAN_BYTES;
 
 /// Segments are read side by side, up to this many and up to this many rows.
@@ -32,16 +30,13 @@ pub struct Cover {
     pub gone: Vec<ObjectId>,
     /// Segments that no run covers yet, if it replaces no run.
     pub segments: Vec<SegmentEntry>,
-    /// The segments that it keeps of runs that lack postings, in their order.
-    pub unposted: Vec<SegmentEntry>,
 }
 
 impl Cover {
     /// An estimate of its peak memory.
     pub fn memory_bytes(&self) -> u64 {
         let runs: u64 = self.runs.iter().map(run_memory_bytes).sum();
-        let unposted: u64 = self.unposted.iter().map(postings_memory_bytes).sum();
-        runs + unposted + self.segments.iter().map(segment_memory_bytes).sum::<u64>()
+        runs + self.segments.iter().map(segment_memory_bytes).sum::<u64>()
     }
 
     pub(super) async fn run(self, context: &Context<'_>) -> Result<Vec<RunEntry>> {
@@ -81,12 +76,6 @@ impl Cover {
             let reads = Arc::new(bodies.try_next().await?.expect("each run is read"));
             let is_wanted = |segment| self.gone.binary_search(&segment).is_err();
             builder.add_run(&reads, &Run::open(&reads, entry.outline)?, is_wanted)?;
-            let own = self.unposted.iter().filter(|it| entry.segments.contains(&it.segment.id));
-            let own: Vec<_> = own.copied().collect();
-            let mut postings = pin!(read_each(context, &own, ahead(&own), SegmentPostings::of));
-            while let Some(postings) = postings.try_next().await? {
-                builder.add_postings(postings);
-            }
         }
         store(context, builder).await
     }
@@ -111,7 +100,7 @@ async fn run_of(
 async fn store(context: &Context<'_>, builder: RunBuilder) -> Result<RunEntry> {
     let built = context.pool.install(|| builder.finish())?;
     let (body, outline) = (context.put(built.body).await?, context.put(built.outline).await?);
-    let (segments, posting_bytes) = (built.segments.into(), Some(built.posting_bytes));
+    let (segments, posting_bytes) = (built.segments.into(), built.posting_bytes);
     Ok(RunEntry { outline, body, segments, posting_bytes })
 }
 

@@ -35,14 +35,14 @@ pub fn text_memory_bytes(entry: &SegmentEntry) -> u64 {
 }
 
 /// The same for its postings alone, which are held once as they come and once as they are joined.
-pub fn postings_memory_bytes(entry: &SegmentEntry) -> u64 {
+fn postings_memory_bytes(entry: &SegmentEntry) -> u64 {
     4 * u64::from(entry.rows) + entry.text_bytes / 4
 }
 
 /// The same for a run. Its postings stay packed, but its hashes and values take more room unpacked.
 pub fn run_memory_bytes(entry: &RunEntry) -> u64 {
     let bytes: u64 = entry.objects().map(|object| object.size()).sum();
-    let postings = entry.posting_bytes.unwrap_or(0);
+    let postings = entry.posting_bytes;
     9 * bytes.saturating_sub(postings) + 2 * postings
 }
 
@@ -75,12 +75,11 @@ impl Size {
     }
 
     fn of_run(run: &RunEntry, roster: &Roster) -> Self {
-        let unposted: u64 = unposted(run, roster).map(postings_memory_bytes).sum();
         Self {
             rows: rows_of(roster.kept(&run.segments)),
-            memory_bytes: run_memory_bytes(run) + unposted,
+            memory_bytes: run_memory_bytes(run),
             outline_bytes: run.outline.size(),
-            posting_bytes: run.posting_bytes.unwrap_or(unposted / 2),
+            posting_bytes: run.posting_bytes,
         }
     }
 
@@ -132,15 +131,11 @@ pub fn covers(
         Cover {
             gone: segments.filter(|id| !roster.has(id)).sorted().collect(),
             segments: Vec::new(),
-            unposted: runs.iter().flat_map(|run| unposted(run, roster)).copied().collect(),
             runs: runs.into_iter().cloned().collect(),
         }
     };
     let free = runs.iter().filter(|run| !busy.contains(&run.outline.id));
-    let is_old = |run: &RunEntry| run.posting_bytes.is_none();
-    jobs.extend(
-        roster.merges(free, |run| &run.segments, fit_together, is_old).into_iter().map(job),
-    );
+    jobs.extend(roster.merges(free, |run| &run.segments, fit_together).into_iter().map(job));
     jobs
 }
 
@@ -159,11 +154,6 @@ fn first_runs(new: Vec<SegmentEntry>, limits: Limits) -> Vec<Cover> {
         }
     }
     jobs
-}
-
-/// The segments that `run` keeps, if it lacks their postings.
-fn unposted<'a>(run: &'a RunEntry, roster: &'a Roster) -> impl Iterator<Item = &'a SegmentEntry> {
-    roster.kept(&run.segments).filter(|_| run.posting_bytes.is_none())
 }
 
 #[cfg(test)]
@@ -187,7 +177,7 @@ mod tests {
                 outline: object(0),
                 body,
                 segments: ids.into(),
-                posting_bytes: Some(0),
+                posting_bytes: 0,
             });
             runs.retain(|run| !run.segments.is_empty());
         }
@@ -229,19 +219,5 @@ mod tests {
         let jobs = covers(&roster(&segments), &runs, &HashSet::new(), limits);
         let inputs = jobs.iter().map(|job| (job.segments.len(), job.runs.len())).collect_vec();
         assert_eq!(inputs, [(2, 0), (0, 2)]);
-    }
-
-    #[test]
-    fn a_run_of_format_2_gains_postings_once() {
-        let limits = Limits { memory_bytes: u64::MAX, columns: 10 };
-        let segments = (0..10).map(|_| segment(1_000)).collect_vec();
-        let mut runs = Vec::new();
-        settle(&segments, &mut runs, limits);
-        runs[0].posting_bytes = None;
-        let [job] = &covers(&roster(&segments[1..]), &runs, &HashSet::new(), limits)[..] else {
-            panic!()
-        };
-        assert_eq!((&job.runs, &job.unposted[..]), (&runs, &segments[1..]));
-        assert_eq!(settle(&segments[1..], &mut runs, limits), 9);
     }
 }

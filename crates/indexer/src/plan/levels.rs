@@ -54,7 +54,7 @@ pub fn steps(
     let new = roster.lots_without(directory.segments().chain(busy.iter().copied()));
     steps.extend(new.into_iter().map(Step::Enter));
     let free = directory.levels.iter().filter(|level| !busy.contains(&level.id()));
-    let merges = roster.merges(free, |level| &level.segments, |_| true, |_| false);
+    let merges = roster.merges(free, |level| &level.segments, |_| true);
     steps.extend(
         merges.into_iter().map(|levels| Step::Merge(levels.into_iter().cloned().collect())),
     );

@@ -65,13 +65,12 @@ impl Roster {
     }
 
     /// Groups of `layers`, which are runs or levels, that should each become one. A layer is
-    /// rewritten alone if most of its rows are gone, or if it `is_old`.
+    /// rewritten alone if most of its rows are gone.
     pub fn merges<'a, T>(
         &self,
         layers: impl Iterator<Item = &'a T>,
         segments_of: impl Fn(&T) -> &[ObjectId],
         fit_together: impl Fn(&[&T]) -> bool,
-        is_old: impl Fn(&T) -> bool,
     ) -> Vec<Vec<&'a T>> {
         let weighed = layers.map(|layer| (self.rows(segments_of(layer)), layer));
         let (rows, layers): (Vec<_>, Vec<_>) = weighed.sorted_by_key(|(rows, _)| *rows).unzip();
@@ -86,7 +85,7 @@ impl Roster {
                 smaller += rows[next];
             }
             let first = layers[start];
-            if end > start + 1 || is_old(first) || self.is_mostly_gone(segments_of(first)) {
+            if end > start + 1 || self.is_mostly_gone(segments_of(first)) {
                 merges.push(layers[start..end].to_vec());
             }
             start = end;
@@ -121,16 +120,7 @@ pub(super) mod tests {
     pub fn segment(rows: u32) -> SegmentEntry {
         let (segment, mask) = (object(0), None);
         let (row_map, fingerprints) = (segment, segment);
-        SegmentEntry {
-            segment,
-            row_map,
-            mask,
-            fingerprints,
-            rows,
-            live: rows,
-            text_bytes: 0,
-            is_format_4: true,
-        }
+        SegmentEntry { segment, row_map, mask, fingerprints, rows, live: rows, text_bytes: 0 }
     }
 
     pub fn roster(segments: &[SegmentEntry]) -> Roster {
@@ -142,7 +132,7 @@ pub(super) mod tests {
     }
 
     fn merges(roster: &Roster, layers: &[Vec<ObjectId>], most: usize) -> Vec<Vec<Vec<ObjectId>>> {
-        let merges = roster.merges(layers.iter(), |it| it, |it| it.len() <= most, |_| false);
+        let merges = roster.merges(layers.iter(), |it| it, |it| it.len() <= most);
         merges.into_iter().map(|group| group.into_iter().cloned().collect()).collect()
     }
 

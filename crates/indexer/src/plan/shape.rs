@@ -7,7 +7,7 @@ use lakepin_blocks::to_bytes;
 use lakepin_lake::Table;
 use lakepin_pages::{Projection, Signature};
 use lakepin_segment::{Columns, MAX_SEGMENT_ROWS};
-use lakepin_version::{Definition, Root, as_json, renewed};
+use lakepin_version::{Definition, Root, as_json};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -39,20 +39,9 @@ impl Shape {
         Ok(Arc::new(Self {
             schema: Arc::new(plain.map_err(|error| Error::Refused(error.to_string()))?),
             name_mapping: table.name_mapping()?,
-            columns: definition.renewed().columns_in(&table.metadata, schema),
+            columns: definition.columns_in(&table.metadata, schema),
             max_segment_rows: definition.max_segment_rows.unwrap_or(MAX_SEGMENT_ROWS),
         }))
-    }
-
-    /// This shape with the words of `root`, where an earlier release chose those. All segments of a
-    /// version have the same words.
-    pub fn continuing(&self, root: &Root) -> Arc<Self> {
-        let mut shape = self.clone();
-        for column in &mut shape.columns.texts {
-            let mut held = root.columns.texts.iter().copied();
-            *column = held.find(|old| renewed(*old) == *column).unwrap_or(*column);
-        }
-        Arc::new(shape)
     }
 
     /// This shape with those of the `earlier` columns that have been dropped.
@@ -85,7 +74,6 @@ impl Shape {
                 defaults = defaults.wrapping_add(hash);
             }
         }
-        // Runs of formats 2 and 3 hold other hashes. Their readings were taken from other bytes.
         let mut reading = to_bytes(&(Mapping(&self.name_mapping), defaults));
         reading.extend(scales.as_flattened());
         let reading = xxh3_64(&reading);

@@ -285,7 +285,6 @@ mod tests {
                 rows,
                 live: rows,
                 text_bytes,
-                is_format_4: true,
             };
             let groups = merges(&[Size::of(&entry, most_rows, 16, memory_bytes); 20], most_rows);
             let largest = groups.iter().map(Vec::len).max().unwrap() as u64;

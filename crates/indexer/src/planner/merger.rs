@@ -49,9 +49,7 @@ impl Merger {
         let sizing = new_tasks();
         let most_rows = sizing.largest_task_rows().min(sizing.shape.max_segment_rows.into());
         let is_free = |entry: &&SegmentEntry| !self.chores.busy().contains(&entry.segment.id);
-        // A merge could not follow the rows of an earlier format, which are being built again anyway.
-        let free = contents.segments.iter().filter(is_free).filter(|entry| entry.is_format_4);
-        let free = free.collect_vec();
+        let free = contents.segments.iter().filter(is_free).collect_vec();
         let dimensions = sizing.dimensions.estimate(&sizing.shape.columns);
         let memory_bytes = sizing.planner.site.machine.task_memory_bytes();
         let size = |entry: &&SegmentEntry| Size::of(entry, most_rows, dimensions, memory_bytes);

@@ -66,7 +66,6 @@ impl Tasks {
             let wanted: HashMap<_, _> = picked.map(|file| (&*file.location, *file)).collect();
             if !wanted.is_empty()
                 && let Some(entry) = self.planner.versions_of(&[source]).await?.pop()
-                && entry.is_trusted
                 && let Some(staged) = self.planner.load(entry.root).await?
                 && self.planner.can_reuse(&self.shape, &staged.version).await?
             {

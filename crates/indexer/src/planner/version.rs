@@ -56,7 +56,6 @@ impl PlannedVersion {
             root.schema = shape.schema.clone();
         }
         root.name_mapping.clone_from(&shape.name_mapping);
-        root.is_trusted = self.root.is_trusted;
         // A restore lowers the table's count, but the segments still hold the fields that it lost.
         if !self.contents.segments.is_empty() {
             root.last_column_id = root.last_column_id.max(self.root.last_column_id);

@@ -15,7 +15,7 @@ use lakepin_lake::{LiveFile, Table};
 use lakepin_pages::{Projection, Scan, ScanOptions};
 use lakepin_segment::vector::{Approximate, Metric, values};
 use lakepin_segment::{Columns, Segment, SegmentBuilder};
-use lakepin_version::{Root, SegmentEntry, renewed};
+use lakepin_version::{Root, SegmentEntry};
 use roaring::RoaringTreemap;
 
 use crate::Result;
@@ -38,7 +38,7 @@ pub struct Rows {
     vectors: HashMap<(i32, u64), Approximate>,
     /// Over each fingerprint with its row's position. The next compaction will rely on them.
     fingerprints: u64,
-    /// Whether any fingerprint is of other columns or of an earlier format, and so matches none.
+    /// Whether any fingerprint is of other columns, and so matches none.
     has_void_fingerprints: bool,
 }
 
@@ -58,8 +58,7 @@ impl Comparison {
     pub fn new(table: &Table, root: &Root) -> Result<Self> {
         // `exact` may still search a column that has been dropped.
         let schema = table.with_dropped_columns(&root.schema)?;
-        let mut columns = root.columns.only(|field| schema.field_by_id(field.abs()).is_some());
-        columns.texts.iter_mut().for_each(|column| *column = renewed(*column));
+        let columns = root.columns.only(|field| schema.field_by_id(field.abs()).is_some());
         let fingerprinted = columns.only(|it| root.schema.field_by_id(it.abs()).is_some()).fields();
         let bytes_of = |length: &usize| (length * size_of::<f32>()) as u64 + BYTES_BESIDE_A_VECTOR;
         let vector_bytes = root.live_rows() * root.dimensions.values().map(bytes_of).sum::<u64>();
@@ -86,8 +85,7 @@ impl Comparison {
         let mut places = vec![None; segment.rows().max(layout.rows) as usize];
         let numbers = layout.spans.iter().flat_map(|span| span.rows());
         let fingerprints = fingerprint::read(reads, entry.fingerprints, numbers)?;
-        let is_void =
-            !entry.is_format_4 || segment.fields().any(|it| !self.fingerprinted.contains(&it));
+        let is_void = segment.fields().any(|it| !self.fingerprinted.contains(&it));
         for ((row, (file, position)), fingerprint) in live().zip(fingerprints) {
             places[row as usize] = Some((file, position));
             let rows = &mut rows[file as usize];

@@ -160,17 +160,6 @@ impl CatalogConfig {
     }
 }
 
-/// Whether a `stored` [fingerprint](super::Catalog::fingerprint) is that of the catalog at `address`.
-/// Format 3 stored only the first of its hashes.
-pub fn is_same_address(stored: &str, address: &str) -> bool {
-    stored == address || address.split_once('-').is_some_and(|(server, _)| server == stored)
-}
-
-/// Whether a `stored` fingerprint is of format 3, and so stands for every catalog on its server.
-pub fn names_only_a_server(stored: &str) -> bool {
-    stored.len() == 16 && u64::from_str_radix(stored, 16).is_ok()
-}
-
 fn key_and_value(setting: &str) -> std::result::Result<(String, String), &'static str> {
     let (key, value) = setting.split_once('=').ok_or("expected KEY=VALUE")?;
     Ok((key.to_owned(), value.to_owned()))
@@ -200,10 +189,5 @@ mod tests {
         assert_ne!(usual, of("postgres://staging:secret@db/lake"));
         assert_ne!(usual, of("postgres://prod:secret@db/lake?options=-csearch_path%3Dstaging"));
         assert_ne!(glue("us-east-1"), glue("us-west-2"));
-
-        let of_format_3 = format!("{:016x}", xxhash_rust::xxh3::xxh3_64(b"db/lake\ndefault\n"));
-        assert!(is_same_address(&of_format_3, &usual));
-        assert!(names_only_a_server(&of_format_3) && !names_only_a_server(&usual));
-        assert!(!is_same_address(&of_format_3, &of("postgres://prod:secret@other/lake")));
     }
 }

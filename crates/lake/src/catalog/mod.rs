@@ -28,7 +28,7 @@ use iceberg::{TableCreation, TableRequirement, TableUpdate};
 use parking_lot::Mutex;
 use sqlx::{Postgres, Sqlite};
 
-pub use self::config::{CatalogConfig, is_same_address, names_only_a_server};
+pub use self::config::CatalogConfig;
 use self::discovery::{Discovery, Search};
 pub use self::hive::OwnLocks;
 use self::pointer::PointerCatalog;

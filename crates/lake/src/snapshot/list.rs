@@ -19,7 +19,6 @@ pub struct Manifest {
     pub(super) sequence_number: i64,
     pub(super) first_row_id: Option<i64>,
     pub(super) live_files: Option<u64>,
-    #[serde(deserialize_with = "lakepin_blocks::since_format_4")]
     pub(super) added_by: Option<i64>,
 }
 

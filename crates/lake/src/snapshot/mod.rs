@@ -60,7 +60,7 @@ impl LiveFile {
     }
 
     /// Whether `later`, which has the same location, is the same file with the same rows. One that
-    /// another commit added may have been written anew. Formats 1 to 3 did not record that commit.
+    /// another commit added may have been written anew.
     pub fn has_rows_of(&self, later: &Self) -> bool {
         (self.size, self.rows) == (later.size, later.rows)
             && self.facts.constants == later.facts.constants
@@ -69,7 +69,7 @@ impl LiveFile {
     }
 }
 
-/// Without `added_by`, it is the digest that formats 2 and 3 stored.
+/// Ledgers store it, so it must not change.
 fn stored_digest(facts: &impl Serialize, added_by: Option<i64>) -> u128 {
     let mut bytes = to_bytes(facts);
     bytes.extend(added_by.into_iter().flat_map(i64::to_le_bytes));
@@ -88,7 +88,6 @@ pub struct DeleteFile {
     /// Its length in bytes.
     pub size: u64,
     /// The snapshot that added it, which tells it from an earlier file of its name.
-    #[serde(deserialize_with = "lakepin_blocks::since_format_4")]
     pub added_by: Option<i64>,
 }
 

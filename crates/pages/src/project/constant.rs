@@ -43,7 +43,7 @@ enum Value {
     Boolean(bool),
     Int(i32),
     Long(i64),
-    /// A decimal at its field's scale: a default, or a partition's value in formats 1 to 3.
+    /// A decimal at its field's scale, as a default has it.
     Unscaled(i128),
     DoubleBits(u64),
     Bytes(Vec<u8>),

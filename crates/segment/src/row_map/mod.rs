@@ -52,7 +52,6 @@ struct Header {
     file_starts: Vec<u64>,
     blocks: Vec<BlockEntry>,
     inlined: Inlined,
-    #[serde(deserialize_with = "lakepin_blocks::since_format_2")]
     sorted: SortedSpans,
 }
 

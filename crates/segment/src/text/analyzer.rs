@@ -38,27 +38,46 @@ pub struct Analyzer {
     /// Whether terms are reduced to their English (Snowball) stems.
     pub stem: bool,
     /// What counts as a word.
-    #[serde(default, deserialize_with = "lakepin_blocks::since_format_2")]
     pub words: Words,
 }
 
 /// What counts as a word, and which spellings count as the same word.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(from = "StoredWords", into = "StoredWords")]
 pub enum Words {
-    /// Plain words as format 1 stores them: a very long one is known by its hash alone. An index
-    /// that records no choice has these.
-    #[default]
-    Format1,
     /// Runs of letters and numbers, in NFC and lower case.
     Plain,
-    /// Folded words as format 2 stores them, with their default-ignorable characters.
-    #[serde(rename = "folded")]
-    Format2,
     /// Runs of letters, numbers and marks, in NFKC, case-folded, and without accents and
     /// default-ignorable characters. In scripts that are written without spaces, each letter is a word.
-    #[serde(rename = "folded_visible")]
     Folded,
+}
+
+/// Objects store a variant's number, so the retired ones keep their places.
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum StoredWords {
+    RetiredPlain,
+    Plain,
+    RetiredFolded,
+    FoldedVisible,
+}
+
+impl From<StoredWords> for Words {
+    fn from(stored: StoredWords) -> Self {
+        match stored {
+            StoredWords::Plain | StoredWords::RetiredPlain => Self::Plain,
+            StoredWords::FoldedVisible | StoredWords::RetiredFolded => Self::Folded,
+        }
+    }
+}
+
+impl From<Words> for StoredWords {
+    fn from(words: Words) -> Self {
+        match words {
+            Words::Plain => Self::Plain,
+            Words::Folded => Self::FoldedVisible,
+        }
+    }
 }
 
 impl Default for Analyzer {
@@ -77,7 +96,7 @@ impl fmt::Display for Analyzer {
 impl Analyzer {
     /// Whether its words tell accents apart.
     pub fn is_plain(self) -> bool {
-        matches!(self.words, Words::Format1 | Words::Plain)
+        self.words == Words::Plain
     }
 
     /// The terms of `text`, in order.
@@ -102,10 +121,7 @@ impl Analyzer {
     /// The term for a `word` that a [`Splitter`] found.
     pub(super) fn term(self, word: &str) -> Cow<'_, str> {
         if word.len() > MAX_WORD_BYTES {
-            let kept = match self.words {
-                Words::Format1 => "",
-                _ => &word[..word.ceil_char_boundary(MAX_WORD_BYTES)],
-            };
+            let kept = &word[..word.ceil_char_boundary(MAX_WORD_BYTES)];
             // No word holds a '#', so this equals no short term.
             format!("{kept}#{:032x}", xxh3_128(word.as_bytes())).into()
         } else if self.stem {
@@ -129,8 +145,7 @@ impl Splitter {
         match words {
             _ if text.is_ascii() => self.split_ascii(text, visit),
             Words::Folded => split_folded(&fold(&text.replace(is_ignorable, "")), visit),
-            Words::Format2 => split_folded(&fold(text), visit),
-            Words::Plain | Words::Format1 => split_plain(text, visit),
+            Words::Plain => split_plain(text, visit),
         }
     }
 
@@ -266,7 +281,6 @@ mod tests {
             (" -- ☕", ""),
         ] {
             assert_eq!(terms(Words::Folded, text), expected);
-            assert_eq!(terms(Words::Format2, text), expected);
         }
     }
 
@@ -279,23 +293,15 @@ mod tests {
     }
 
     #[test]
-    fn the_words_of_format_2_stay_as_they_were_stored() {
-        assert_eq!(terms(Words::Format2, "⚠\u{FE0F}jam con\u{AD}veyor"), "\u{FE0F}jam con veyor");
-        assert_eq!(lakepin_blocks::from_bytes(&[2]), Ok(Words::Format2));
-    }
-
-    #[test]
     fn plain_words() {
         let text = "CAFE\u{301} Straße ΟΔΟΣ 抓取失败 ½ ☕ \u{1112}\u{1161}\u{11AB} किताब";
-        for words in [Words::Plain, Words::Format1] {
-            assert_eq!(terms(words, text), "café straße οδος 抓取失败 ½ 한 क त ब");
-        }
+        assert_eq!(terms(Words::Plain, text), "café straße οδος 抓取失败 ½ 한 क त ब");
     }
 
     #[test]
     fn long_words_stay_distinct_and_short() {
         let long = "é".repeat(100_000);
-        for words in [Words::Format1, Words::Plain, Words::Folded] {
+        for words in [Words::Plain, Words::Folded] {
             let found = Analyzer { stem: false, words }.terms(&format!("{long}x {long}y {long}X"));
             assert!(found[0] != found[1] && found[0] == found[2] && found[0].len() < 100);
         }

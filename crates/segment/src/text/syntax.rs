@@ -112,7 +112,7 @@ fn ends_in_prefix(phrase: &str) -> bool {
 }
 
 /// Pasted text often has marks of direction around its words. A mark such as a variation selector is
-/// left to the analyzer, since the words of format 2 may begin with one.
+/// left to the analyzer.
 fn is_blank(character: char) -> bool {
     character.is_whitespace() || is_ignorable(character) && is_gap(character)
 }

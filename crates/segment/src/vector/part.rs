@@ -38,15 +38,11 @@ pub(super) struct Header {
     pub cells: Vec<Cell>,
     /// Each cell's centroid, in its `step`s. Residuals are taken against exactly this.
     pub centroids: Vec<i8>,
-    /// A sample of residuals and a measure of them, which no search reads.
-    #[serde(skip_serializing, deserialize_with = "lakepin_blocks::only_in_format_1")]
-    pub _sample: (Vec<u8>, f32),
     /// Where the first cell starts.
     pub offset: u64,
     /// The permutation, if the segment's rows are not numbered in the order of these cells.
     pub order: Option<Block>,
-    /// The blocks of the cells' entries. Format 1 has none.
-    #[serde(deserialize_with = "lakepin_blocks::since_format_2")]
+    /// The blocks of the cells' entries.
     pub entries: Vec<Block>,
 }
 

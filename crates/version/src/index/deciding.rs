@@ -106,7 +106,7 @@ impl Index {
     pub(super) async fn store_upgrade(&self, catalog: &Catalog) -> Result<()> {
         if self.awaits_upgrade() {
             let occasion = Occasion::Change(self.registration.id);
-upgrade::store(catalog, &self.table, &self.source.file, occasion).await?;
+            upgrade::store(catalog, &self.table, &self.source.file, occasion).await?;
         }
         Ok(())
     }

@@ -51,8 +51,10 @@ impl Source {
         Fetched { registry, revision }: Fetched,
     ) -> Result<Self> {
         let lacks = |id| registry.as_ref().is_none_or(|it| it.get(id).is_none());
-        let may_name_one = properties::stamp(table).is_some_and(lacks) && properties::record(table)?.is_none();
-        let may_list_one = registry.as_ref().map_or(revision.is_some(), |it| !it.unmigrated.is_empty());
+        let may_name_one =
+            properties::stamp(table).is_some_and(lacks) && properties::record(table)?.is_none();
+        let may_list_one =
+            registry.as_ref().map_or(revision.is_some(), |it| !it.unmigrated.is_empty());
         if (may_name_one || may_list_one)
             && let Some(old) = unless_closed(upgrade::read(catalog, table, &file).await)?
         {
@@ -180,7 +182,7 @@ impl Index {
             // An older file that was put back counts as lost.
             let stored = contents.state.filter(|it| it.generation >= recorded.generation);
             let old = source.old_states.get(&registration.id).cloned();
-let stored = old.into_iter().chain(stored).max_by_key(|it| it.generation);
+            let stored = old.into_iter().chain(stored).max_by_key(|it| it.generation);
             let known_since = Instant::now();
             return Ok(Standing::Owns(Box::new(Self {
                 table: table.clone(),

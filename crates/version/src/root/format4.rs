@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use iceberg::spec::{NameMapping, SchemaRef};
-use lakepin_blocks::{ObjectId, ObjectRef, since_format_2, since_format_3, since_format_4};
+use lakepin_blocks::{Error, ObjectId, ObjectRef};
 use lakepin_segment::{Columns, VectorColumn};
 use serde::Deserialize;
 
-use super::{Coming, RunEntry, SegmentEntry, SnapshotInfo, as_json};
+use super::{SnapshotInfo, as_json};
 use crate::Strays;
 
 #[derive(Deserialize)]
@@ -29,22 +29,40 @@ pub(super) struct Root {
     file_lists: Vec<ObjectRef>,
     index_bytes: u64,
     coming: Vec<Coming>,
-    #[serde(deserialize_with = "since_format_2")]
     ledger: Vec<ObjectRef>,
-    #[serde(deserialize_with = "since_format_2")]
     key_runs: Vec<Vec<ObjectRef>>,
-    #[serde(deserialize_with = "since_format_2")]
     runs: Vec<RunEntry>,
-    #[serde(deserialize_with = "since_format_2")]
     strays: Strays,
-    #[serde(deserialize_with = "since_format_3")]
     cells: Vec<CellDirectory>,
-    #[serde(deserialize_with = "since_format_3")]
     coming_cells: Vec<CellDirectory>,
-    #[serde(deserialize_with = "since_format_4")]
     is_trusted: bool,
-    #[serde(deserialize_with = "since_format_4")]
     declared_as_written: Option<Columns>,
+}
+
+#[derive(Deserialize)]
+struct SegmentEntry {
+    segment: ObjectRef,
+    row_map: ObjectRef,
+    mask: Option<ObjectRef>,
+    fingerprints: ObjectRef,
+    rows: u32,
+    live: u32,
+    text_bytes: u64,
+    _is_trusted: bool,
+}
+
+#[derive(Deserialize)]
+struct Coming {
+    merged: SegmentEntry,
+    inputs: Vec<ObjectId>,
+}
+
+#[derive(Deserialize)]
+struct RunEntry {
+    outline: ObjectRef,
+    body: ObjectRef,
+    segments: Arc<[ObjectId]>,
+    posting_bytes: Option<u64>,
 }
 
 #[derive(Deserialize)]
@@ -63,9 +81,14 @@ struct Level {
     shards: Arc<[ObjectRef]>,
 }
 
-impl From<Root> for super::Root {
-    fn from(old: Root) -> Self {
-        Self {
+impl TryFrom<Root> for super::Root {
+    type Error = Error;
+
+    fn try_from(old: Root) -> Result<Self, Error> {
+        if !old.is_trusted {
+            return Err(Error::corrupt("a root with work of formats 1 to 3 is no longer read"));
+        }
+        Ok(Self {
             definition: old.definition,
             snapshot: old.snapshot,
             ancestors: old.ancestors,
@@ -75,19 +98,42 @@ impl From<Root> for super::Root {
             name_mapping: old.name_mapping,
             columns: old.columns,
             dimensions: old.dimensions,
-            segments: old.segments,
+            segments: each(old.segments),
             file_lists: old.file_lists,
             index_bytes: old.index_bytes,
-            coming: old.coming,
+            coming: each(old.coming),
             ledger: old.ledger,
             key_runs: old.key_runs,
-            runs: old.runs,
+            runs: each(old.runs),
             strays: old.strays,
-            cells: old.cells.into_iter().map(Into::into).collect(),
-            coming_cells: old.coming_cells.into_iter().map(Into::into).collect(),
-            is_trusted: old.is_trusted,
+            cells: each(old.cells),
+            coming_cells: each(old.coming_cells),
+
             declared_as_written: old.declared_as_written,
-        }
+        })
+    }
+}
+
+fn each<Old, New: From<Old>>(old: Vec<Old>) -> Vec<New> {
+    old.into_iter().map(New::from).collect()
+}
+
+impl From<SegmentEntry> for super::SegmentEntry {
+    fn from(old: SegmentEntry) -> Self {
+        let SegmentEntry { segment, row_map, mask, fingerprints, rows, live, text_bytes, .. } = old;
+        Self { segment, row_map, mask, fingerprints, rows, live, text_bytes }
+    }
+}
+
+impl From<Coming> for super::Coming {
+    fn from(Coming { merged, inputs }: Coming) -> Self {
+        Self { merged: merged.into(), inputs }
+    }
+}
+
+impl From<RunEntry> for super::RunEntry {
+    fn from(RunEntry { outline, body, segments, posting_bytes }: RunEntry) -> Self {
+        Self { outline, body, segments, posting_bytes: posting_bytes.unwrap_or_default() }
     }
 }
 

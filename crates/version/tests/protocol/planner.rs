@@ -126,7 +126,6 @@ async fn run_task(store: &IndexStore) -> Result<(SegmentEntry, ObjectRef)> {
         rows: 1,
         live: 1,
         text_bytes: 0,
-        is_format_4: true,
     };
     Ok((entry, store.keep(FileList::write(vec![file])).await?))
 }

@@ -91,7 +91,6 @@ impl ColumnFlags {
                 chosen.as_ref().map_or(was_on, |it| it.contains(&index) || (was_on && only_adds))
             };
             analyzer.stem = is_on(&stemmed, analyzer.stem);
-            // The words of earlier formats were nobody's choice, so they do not stay.
             let is_plain = is_on(&plain, analyzer.words == Words::Plain);
             analyzer.words = if is_plain { Words::Plain } else { Words::Folded };
         }
