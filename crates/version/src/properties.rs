@@ -26,6 +26,8 @@ pub(crate) const STAMP: &str = "lakepin.index";
 const RECORD: &str = "lakepin.record";
 const HEAD: &str = "lakepin.head";
 const ERROR: &str = "lakepin.error";
+/// Holds a command's [proof](crate::witness), until a command next records the index.
+pub(crate) const PROOF: &str = "lakepin.proof";
 const VERSION_PREFIX: &str = "lakepin.version.";
 
 /// Names an index by its folder, in every format.
@@ -111,7 +113,7 @@ pub(crate) fn record_the_gist(table: &Table, index: &Registration, state: &Index
 /// The updates with which a command makes `table` name and record `index`.
 pub(crate) fn stamping(table: &Table, index: &Registration) -> Vec<TableUpdate> {
     let own = versions(table).filter(|_| folder(table).as_ref() == Some(&index.location));
-    recording(table, index, &own.unwrap_or_default())
+    updates_to(table, index, &own.unwrap_or_default(), None)
 }
 
 /// The updates that also record the versions in `state`. There are none if only the generation differs.
@@ -120,8 +122,21 @@ pub(crate) fn recording(
     index: &Registration,
     state: &IndexState,
 ) -> Vec<TableUpdate> {
+    updates_to(table, index, state, table.metadata.properties().get(PROOF))
+}
+
+fn updates_to(
+    table: &Table,
+    index: &Registration,
+    state: &IndexState,
+    proof: Option<&String>,
+) -> Vec<TableUpdate> {
     let record = abridged(index, table);
-    let updates = |generation| replacing(table, of(&record, state, generation));
+    let updates = |generation| {
+        let mut wanted = of(&record, state, generation);
+        wanted.extend(proof.map(|proof| (PROOF.to_owned(), proof.clone())));
+        replacing(table, wanted)
+    };
     match with_format::<Head>(table, HEAD) {
         Some(head) if updates(head.generation).is_empty() => Vec::new(),
         _ => updates(state.generation),

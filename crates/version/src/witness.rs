@@ -15,12 +15,10 @@ use tokio::time::{Instant, sleep};
 
 use crate::error::{Error, Result};
 use crate::lag::LONGEST_CATALOG_LAG;
-use crate::properties;
+use crate::properties::{self, PROOF};
 use crate::registry::Registration;
 use crate::store::IndexStore;
 
-/// The property that holds the proof, until the next record replaces it.
-const PROOF: &str = "lakepin.proof";
 /// A planner that has not answered within this time is not running.
 const PATIENCE: Duration = Duration::from_secs(5);
 const POLL: Duration = Duration::from_millis(50);
