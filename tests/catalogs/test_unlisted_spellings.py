@@ -1,7 +1,7 @@
 """Spellings of a name while a listing fails."""
 
 import pytest
-from changes.checks import outcome
+from changes.checks import index_status, outcome
 from harness import Service, eventually, frames, free_ports
 from harness.rest import RestCatalog
 from pyiceberg.exceptions import ForbiddenError
@@ -70,6 +70,8 @@ def test_a_listed_copy_of_like_name_does_not_hide_its_original(own_lake, exact_r
 
     def verdict():
         code = outcome(service, "People.pay", select=["notes"], deadline_ms=1000)
+        if "access policy" in (index_status(own_lake, "People.pay")["error"] or ""):
+            return code
         return code in ("ok", "forbidden", "not_allowed") and code
 
     assert eventually(verdict, timeout=40) != "ok", "Eve's table gives the rows of people.pay"

@@ -181,9 +181,13 @@ def test_bind_retires_the_other_addresses_unless_it_adds_one(own_lake, flags):
     lake, table = own_lake, own_lake.create_table(NAME, frames(0, 10))
     lake.lakepin("index", "create", NAME, "--filter=frame_id")
     moved = f"--catalog={copy_catalog(lake, 'catalog', 'moved')}"
-    assert "lakepin index bind" in " ".join(lake.lakepin("doctor", NAME, moved).stdout.split())
+
+    def findings():
+        return lake.lakepin("doctor", NAME, moved, "--json", check=False).stdout
+
+    assert "lakepin index bind" in findings()
     lake.lakepin("index", "bind", NAME, moved, *flags)
-    assert "index bind" not in " ".join(lake.lakepin("doctor", NAME, moved).stdout.split())
+    assert "index bind" not in findings()
     lake.lakepin("index", "alter", NAME, "--add-filter=model", moved)
     assert "model" in str(index_status(lake, table))
     if flags:

@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pyarrow as pa
 import pytest
 from changes import writer
+from changes.catalogs import stop
 from changes.checks import (
     EVERY_ROW,
     check,
@@ -122,8 +123,7 @@ def test_the_index_of_a_purged_table_is_named_and_removed_and_no_other(own_servi
         table = lake.create_table(name, frames(0, 100))
         service.index(table, *FRAME_INDEX)
         folders[name] = index_folder(lake, table)
-    service.indexers[0].kill()
-    service.indexers[0].wait()
+    stop(service.indexers[0])
     shutil.copy(lake.folder / "catalog.db", tmp_path / "other.db")
     other = f"--catalog=sqlite:///{tmp_path}/other.db"
     lake.lakepin("index", "bind", "robots.elsewhere", other)
@@ -155,7 +155,7 @@ def test_an_upload_that_lands_after_a_drop_is_removed_although_the_store_fails(o
     late = index_folder(lake, table) / "objects" / ("0" * 32)
     lake.store("faults", [{"fault": "forbidden", "client": "^indexer$", "key": "_lakepin"}])
     lake.lakepin("index", "drop", name, "--purge")
-    eventually(lambda: "dropped index" in (service.folder / "indexer-0.log").read_text())
+    eventually(lambda: "cannot read the" in (service.folder / "indexer-0.log").read_text())
     with table.io.new_output(f"s3://{late.relative_to(lake.objects.parent)}").create() as file:
         file.write(b"late")
     assert late.exists()

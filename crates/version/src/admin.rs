@@ -8,11 +8,12 @@ use lakepin_lake::{Catalog, Table, TableName};
 
 use crate::bind::{load_as_listed, restore_registries};
 use crate::definition::parent_of;
+use crate::dropping::purge;
 use crate::properties::STAMP;
 use crate::registry_file::RegistryFile;
 use crate::stamping::{attach, prepare, stamp};
 use crate::{
-    BindOptions, Definition, Error, Index, IndexSpec, Life, Registration, Registry, Result, Right,
+    BindOptions, Definition, Error, Index, IndexSpec, IndexStore, Registration, Registry, Result, Right,
     Standing, bind, properties, upgrade,
 };
 
@@ -48,14 +49,9 @@ pub async fn create(
     if attach(catalog, &table, &index).await? {
         return Ok(index.latest().clone());
     }
-    file.update(|registry| {
-        if let Some(mut unused) = registry.get(new.id).map(|it| Registration::clone(it)) {
-            unused.end(Life::Purged);
-            registry.put(unused);
-        }
-        Ok(())
-    })
-    .await?;
+    if let Some(unused) = file.read().await?.get(new.id).filter(|it| it.binding.has_name(&table.name)) {
+        purge(&file, &IndexStore::new(&table, unused.latest()), unused).await?;
+    }
     Err(Error::Invalid(format!(
         "{} names another index, and no commit has changed that: run `lakepin index create` again \
          with the right to commit, or remove the table's lakepin properties and tags with an engine",

@@ -186,10 +186,11 @@ impl Registration {
         (self.life, self.revision) = (life, self.revision + 1);
     }
 
-    /// Decides on another name.
+    /// Decides on another name. That may be a copy's, so the consent to commits ends.
     pub fn rename(&mut self, name: Option<TableName>) {
         let earlier = std::mem::replace(&mut self.binding.name, name);
         self.binding.earlier_names.extend(earlier);
+        self.binding.allows_commits = false;
         self.revision += 1;
     }
 
@@ -197,7 +198,7 @@ impl Registration {
     /// addresses stay bound if it `adds`. The consent to commits has to be given again.
     pub fn bind(&mut self, name: TableName, address: &str, adds: bool) {
         self.rename(Some(name));
-        (self.life, self.binding.allows_commits) = (Life::Live, false);
+        self.life = Life::Live;
         self.binding.addresses.retain(|other| adds && other != address);
         self.binding.addresses.insert(0, address.to_owned());
         for noted in self.notes.columns.remove(address).unwrap_or_default() {

@@ -231,6 +231,8 @@ impl Root {
         let written_with =
             snapshot.and_then(|snapshot| metadata.schema_by_id(snapshot.schema_id()?));
         let written_with = written_with.unwrap_or(metadata.current_schema());
+        let then = snapshot.map(|snapshot| definition.as_of(metadata, snapshot));
+        let definition = then.as_deref().unwrap_or(definition);
         Ok(Self {
             definition: definition.id,
             snapshot: snapshot.map(|snapshot| SnapshotInfo::of(snapshot)),

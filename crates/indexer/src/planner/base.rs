@@ -148,6 +148,8 @@ impl Planner {
         let (table, definition) = (target.table, target.definition);
         let mut root = Root::new(table, definition, target.snapshot.map(|s| s.snapshot_id()))?;
         let shape = target.shape.clone();
+        let then = target.snapshot.map(|snapshot| definition.as_of(&table.metadata, snapshot));
+        let definition = then.as_deref().unwrap_or(definition);
         root.declared_as_written =
             Some(definition.columns_served(&table.metadata, &root.snapshot_schema, &shape.schema));
         let tasks = self.tasks(&shape, urgency, &root, &version.contents);

@@ -83,13 +83,19 @@ impl Index {
     /// address plans for a clone, that is the one which it found.
     pub fn current(&self) -> Option<Entry> {
         let Self { state, table, .. } = self;
+        let is_ours =
+            |it: &Entry| it.is_of_the_head(table) && it.definition == self.definition().id;
+        // No indexer may be following an older table under another name.
+        if !self.registration.binding.has_name(&table.name) && self.has_older_table() {
+            let recorded = find::recorded_versions(table, &self.registration);
+            let mut known = state.recent.values().copied().chain(recorded.and_then(|it| it.current));
+            return known.find(is_ours).or(state.current);
+        }
         let is_foreign =
             state.planner.as_deref() != Some(&self.address) && !state.displaced.is_empty();
         if !is_foreign || state.is_caught_up(table) {
             return state.current;
         }
-        let is_ours =
-            |it: &Entry| it.is_of_the_head(table) && it.definition == self.definition().id;
         state.displaced.values().copied().find(is_ours).or(state.current)
     }
 
