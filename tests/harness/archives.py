@@ -5,12 +5,16 @@ import tarfile
 TABLE = "robots.frames"
 
 
-def restore(lake, archive):
-    """Returns the table."""
+def extract(lake, archive):
     with tarfile.open(archive) as stored:
         # Filters came with Python 3.11.4, and Debian 12 has 3.11.2.
         stored.extraction_filter = getattr(tarfile, "data_filter", None)
         stored.extractall(lake.objects)
+
+
+def restore(lake, archive):
+    """Returns the table."""
+    extract(lake, archive)
     lake.catalog.create_namespace("robots")
     return lake.catalog.register_table(TABLE, (lake.objects / "metadata-location").read_text())
 
