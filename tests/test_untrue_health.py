@@ -63,15 +63,13 @@ def test_verify_compares_every_column_after_one_was_removed(lake):
         assert problem.startswith(f"its values of {column}")
 
 
-@pytest.mark.parametrize("archive", ["format-1", "format-2", "format-3"])
-def test_verify_finds_what_an_earlier_release_indexed_wrongly(lake, archive):
-    restore(lake, Path(__file__).parent / "formats" / "wrong" / f"{archive}.tar.gz")
-    assert problems(lake) != []
-
-
-def test_verify_finds_rows_that_an_earlier_release_swapped(lake):
-    restore(lake, Path(__file__).parent / "formats" / "swapped" / "format-3.tar.gz")
-    assert problems(lake)[0] == "its values of from_bin differ from those that were indexed"
+@pytest.mark.parametrize(
+    "archive", ["wrong/format-1", "wrong/format-2", "wrong/format-3", "swapped/format-3"]
+)
+def test_verify_passes_nothing_that_an_earlier_release_indexed_wrongly(lake, archive):
+    restore(lake, Path(__file__).parent / "formats" / f"{archive}.tar.gz")
+    done = lake.lakepin("verify", TABLE, check=False)
+    assert done.returncode and "no version" in done.stderr
 
 
 def test_verify_takes_no_cleaned_up_version_for_a_damaged_one(lake):

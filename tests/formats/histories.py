@@ -41,6 +41,22 @@ def commit(service, table, times=1):
         service.catch_up(table)
 
 
+def serve(lake, archive, nodes=1, **options):
+    """Nodes without an indexer. Before format 4, they refuse until one has built all again."""
+    service = Service(lake, nodes, 0, **options)
+    if archive.name < "format-4":
+        assert outcome(service, TABLE, count=True, deadline_ms=1000) == "index_behind"
+        assert index_status(lake, TABLE)["rebuilding"]
+        service.start_indexer(0)
+        for snapshot in lake.catalog.load_table(TABLE).snapshots():
+            exact = {"exact": str(snapshot.snapshot_id)}
+            eventually(lambda it=exact: outcome(service, TABLE, snapshot=it) != "index_behind")
+        eventually(lambda: not index_status(lake, TABLE)["rebuilding"])
+        eventually(lambda: service.status(TABLE)["uncovered_segments"] == 0)
+        stop(service.indexers[0])
+    return service
+
+
 def address_of(lake, uri):
     """The address that an index stores for the catalog at `uri`, which has the namespace."""
     catalog = catalog_at(lake, uri)

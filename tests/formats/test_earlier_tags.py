@@ -16,30 +16,15 @@ import harness.lake
 import harness.service
 import pyarrow as pa
 import pytest
-from changes import writer
 from changes.catalogs import await_record, copy_catalog, stop
-from changes.checks import index_folder, index_status, outcome
-from harness import Lake, Service, eventually, known_bug
+from changes.checks import index_folder, index_status, refusal
+from formats.histories import MANY_COMMITS, commit, towels
+from harness import Lake, Service, eventually
 from harness.archives import TABLE, restore, save
 
 ARCHIVES = Path(__file__).absolute().parent / "tagged"
-# More than the table's record lists.
-MANY_COMMITS = 10
-# At another address, the index would keep its old state for a catalog from before the upgrade.
+# Format 3 knows this for one address, in whatever folder.
 SAME_ADDRESS = "sqlite:///catalog.db"
-
-
-def towels(service, table, tag):
-    """There are two with stemming, and one without."""
-    request = {"text": {"query": "towels"}, "count": True, "snapshot": {"ref": tag}}
-    eventually(lambda: outcome(service, table, **request) == "ok", timeout=90)
-    return service.search(table, **request)["count"]
-
-
-def commit(service, table, times=1):
-    for _ in range(times):
-        writer.append(table, pa.table({"id": [0], "notes": ["a cup"]}))
-        service.catch_up(table)
 
 
 def upgraded(lake, table):
@@ -60,7 +45,7 @@ def test_tags_keep_a_definition_that_format_1_forgot_when_the_folder_is_lost(tmp
         shutil.rmtree(folder)
         service.restart_node(0)
         service.start_indexer(0)
-        assert [towels(service, table, tag) for tag in ("paper", "later")] == [1, 1]
+        assert [towels(service, ref=tag) for tag in ("paper", "later")] == [1, 1]
 
 
 def with_lost_roots(lake, roots, metadata_files):
@@ -81,33 +66,31 @@ def test_a_tag_keeps_its_definition_when_its_root_of_format_1_is_lost(
 ):
     with Lake(tmp_path) as lake:
         table = with_lost_roots(lake, roots, metadata_files)
-        assert towels(upgraded(lake, table), table, "paper") == 1
+        assert towels(upgraded(lake, table), ref="paper") == 1
+
+
+def check_refused_until_kept_again(lake, table):
+    service = upgraded(lake, table)
+    assert towels(service) == 2
+    refused = refusal(service, table, snapshot={"ref": "paper"}, count=True)
+    assert refused.code == "not_found" and "lakepin keep" in refused.message
+    assert "keep it again" in lake.lakepin("keep", TABLE, "--list").stdout
+    lake.lakepin("keep", TABLE, "paper", f"--snapshot={table.refs()['paper'].snapshot_id}")
+    assert towels(service, ref="paper") == 2
 
 
 def test_a_tag_is_refused_when_nothing_holds_its_definition(tmp_path):
     with Lake(tmp_path) as lake:
-        table = with_lost_roots(lake, 2, "deleted")
-        service = Service(lake, nodes=1, memory="0", disk="0")
-        log = service.folder / "indexer-0.log"
-        eventually(lambda: "the tag `paper` was lost" in log.read_text(), timeout=60)
-        request = {"snapshot": {"ref": "paper"}, "count": True, "deadline_ms": 1000}
-        eventually(lambda: outcome(service, table, count=True) == "ok", timeout=90)
-        assert outcome(service, table, **request) == "store_unavailable"
-        first = table.refs()["paper"].snapshot_id
-        lake.lakepin("keep", TABLE, "paper", "--release")
-        eventually(lambda: not index_status(lake, table)["rebuilding"], timeout=90)
-        lake.lakepin("keep", TABLE, "paper", f"--snapshot={first}")
-        assert towels(service, table, "paper") == 2
+        check_refused_until_kept_again(lake, with_lost_roots(lake, 2, "deleted"))
 
 
-@known_bug("W68")
-def test_a_tag_keeps_its_definition_when_its_entry_of_format_1_is_lost(tmp_path):
+def test_a_tag_is_refused_when_its_entry_of_format_1_is_lost(tmp_path):
     """The record lists only the latest versions, and the log with the others may be lost."""
     with Lake(tmp_path) as lake:
         table = with_lost_roots(lake, 0, "deleted")
         entries = [f"lakepin.version.{it.snapshot_id}" for it in table.snapshots()[:2]]
         table.transaction().remove_properties(*entries).commit_transaction()
-        assert towels(upgraded(lake, table), table, "paper") == 1
+        check_refused_until_kept_again(lake, table)
 
 
 def test_a_backup_from_before_the_upgrade_brings_tags_back_as_they_were(tmp_path):
@@ -115,6 +98,7 @@ def test_a_backup_from_before_the_upgrade_brings_tags_back_as_they_were(tmp_path
         table, tags = restore(lake, ARCHIVES / "format-3.tar.gz"), ("paper", "head")
         copy_catalog(lake, "catalog", "backup")
         service = upgraded(lake, table)
+        lake.lakepin("index", "bind", TABLE)
         lake.lakepin("index", "alter", TABLE, "--stem=notes", "--filter=id", "--wait")
         older = table.refresh().refs()["paper"].snapshot_id
         table.manage_snapshots().rollback_to_snapshot(older).commit()
@@ -123,11 +107,11 @@ def test_a_backup_from_before_the_upgrade_brings_tags_back_as_they_were(tmp_path
             lake.lakepin("keep", TABLE, tag, "--release")
         commit(service, table)
         state = index_folder(lake, table) / "state.json"
-        eventually(lambda: '"bound":{},"tagged":{}' in state.read_text())
+        eventually(lambda: '"kept":[]' in state.read_text())
         await_record(lake, table)
         copy_catalog(lake, "backup", "catalog")
         service.restart_node(0)
-        assert [towels(service, table, tag) for tag in tags] == [1, 1]
+        assert [towels(service, ref=tag) for tag in tags] == [1, 1]
 
 
 def write_archive(binary, name, history, with_history=False):

@@ -11,47 +11,37 @@ import tempfile
 from pathlib import Path
 
 import pytest
+from changes.catalogs import await_a_look
 from changes.checks import index_folder
-from harness import FRAME_INDEX, Lake, Oracle, Service, eventually, frames, known_bug
+from formats.histories import ARCHIVES, readdress, resume, serve
+from harness import FRAME_INDEX, Lake, Oracle, Service, eventually, frames
 from harness.archives import TABLE, restore, save
 from harness.job import behind_rest
 
 REQUEST = {"text": {"query": "cup"}, "filter": "model = 'v7'", "count": True}
+KEPT = sorted(Path(__file__).parent.glob("kept/*.tar.gz"))
+# The first of those, after release 0.4.0 has built it again.
+REBUILT = ARCHIVES / "rebuilt.tar.gz"
 
 
 def restore_at_own_address(lake, archive):
     """An upgrade does not move the catalog. At a new address, clean-up would spare every object."""
-    other = lake.create_table("other.frames", frames(0, 1))
-    lake.lakepin("index", "create", "other.frames", "--filter=frame_id")
-    state = json.loads((index_folder(lake, other) / "state.json").read_text())["state"]
-    lake.lakepin("index", "drop", "other.frames")
     table = restore(lake, archive)
-    for path in lake.objects.rglob("state.json"):
-        stored = json.loads(path.read_text())
-        if owner := stored.get("state", {}).get("owner"):
-            owner["catalog"] = state["owner"]["catalog"]
-            path.write_text(json.dumps(stored))
-    return table
+    if archive.name == "format-4.tar.gz":
+        address = json.loads(table.properties["lakepin.head"])[1]["owner"]["catalog"]
+        readdress(lake, address, lake.catalog_uri)
+    return table.refresh()
 
 
-def end_the_handover(service, path):
-    """Formats 1 and 2 name no catalog, so clean-up would spare their objects for 30 days."""
-    service.indexers[0].terminate()
-    service.indexers[0].wait()
-    stored = json.loads(path.read_text())
-    if handover := stored["state"]["handover"]:
-        handover["at_ms"] = 0
-        path.write_text(json.dumps(stored))
-    service.start_indexer(0)
-
-
-@pytest.mark.parametrize(
-    "archive", sorted(Path(__file__).parent.glob("kept/*.tar.gz")), ids=lambda p: p.name
-)
+@pytest.mark.parametrize("archive", [*KEPT, REBUILT], ids=lambda p: p.name)
 def test_kept_snapshots_outlive_an_upgrade(tmp_path, archive):
     with Lake(tmp_path) as lake:
-        table = restore_at_own_address(lake, archive)
-        service = Service(lake, 2, 0, memory="0", disk="0", LAKEPIN_HOLD_SECONDS="2")
+        if archive == REBUILT:
+            resume(lake, "rebuilt")
+        else:
+            restore_at_own_address(lake, archive)
+        table = lake.catalog.load_table(TABLE)
+        service = serve(lake, archive, 2, memory="0", disk="0", LAKEPIN_HOLD_SECONDS="2")
 
         def check(snapshot, **choice):
             answer = service.search(table, **REQUEST, snapshot=choice)
@@ -67,18 +57,16 @@ def test_kept_snapshots_outlive_an_upgrade(tmp_path, archive):
             check(snapshot, exact=str(snapshot.snapshot_id))
 
         service.start_indexer(0)
+        lake.lakepin("index", "bind", TABLE)
         lake.lakepin("index", "alter", TABLE, "--remove=model", "--stem=notes", "--wait")
-        (objects,) = lake.objects.rglob("objects")
-        end_the_handover(service, objects.parent / "state.json")
+        objects = index_folder(lake, table) / "objects"
         (orphan := objects / ("ab" * 16)).write_bytes(b"gone once clean-up has run")
         eventually(lambda: not orphan.exists())
         check_names()
         eventually(lambda: sum(name.startswith("lakepin-") for name in table.refresh().refs()) == 1)
 
 
-@pytest.mark.parametrize(
-    "archive", sorted(Path(__file__).parent.glob("kept/*.tar.gz")), ids=lambda p: p.name
-)
+@pytest.mark.parametrize("archive", KEPT, ids=lambda p: p.name)
 def test_no_kept_tag_takes_on_a_later_maximum_age_of_the_table(tmp_path, archive):
     with Lake(tmp_path) as lake:
         table = restore_at_own_address(lake, archive)
@@ -103,12 +91,8 @@ def test_no_kept_tag_takes_on_a_later_maximum_age_of_the_table(tmp_path, archive
         ]
 
 
-@pytest.mark.parametrize(
-    "turns, timeout",
-    [(5, 120), pytest.param(8, 8, marks=known_bug("L4"))],
-    ids=["with room in its log", "with none"],
-)
-def test_kept_tags_of_an_idle_rest_table_get_their_age(tmp_path, turns, timeout):
+@pytest.mark.parametrize("turns", [5, 8], ids=["with room in its log", "with none"])
+def test_kept_tags_of_an_idle_rest_table_get_their_age_with_the_consent(tmp_path, turns):
     with Lake(tmp_path) as lake:
         table = restore(lake, Path(__file__).parent / "kept/format-3.tar.gz")
         table.append(frames(500, 5))
@@ -120,9 +104,13 @@ def test_kept_tags_of_an_idle_rest_table_get_their_age(tmp_path, turns, timeout)
                 properties | {"turn": str(turn)}
             ).commit_transaction()
         with behind_rest(lake):
-            Service(lake, nodes=1)
-            eventually(lambda: table.refresh().refs()["early"].max_ref_age_ms == 2**63 - 1, timeout)
-        assert table.io.new_input(written).exists()
+            idle = table.metadata_location
+            Service(lake, nodes=1, AWS_ACCESS_KEY_ID="indexer").catch_up(table)
+            await_a_look(lake)
+            assert table.refresh().metadata_location == idle
+            assert table.io.new_input(written).exists()
+            lake.lakepin("index", "bind", TABLE, "--allow-commits")
+            assert table.refresh().refs()["early"].max_ref_age_ms == 2**63 - 1
 
 
 def test_a_tag_that_is_older_than_the_index_can_be_kept_again(tmp_path):

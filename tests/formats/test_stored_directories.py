@@ -1,4 +1,4 @@
-"""Stored runs and directories of cells are searched as they are, and an indexer builds them again.
+"""Stored runs and directories of cells are searched as they are, or built again if they must be.
 
 The archive is written with the release's own binary:
 
@@ -13,7 +13,7 @@ from statistics import mean
 
 import pyarrow as pa
 import pytest
-from changes.checks import index_status
+from formats.histories import serve
 from harness import FRAME_INDEX, Lake, Oracle, Service, eventually, frames
 from harness.archives import TABLE, restore, save
 
@@ -36,8 +36,7 @@ def wait_until_covered(service, table):
     eventually(lambda: service.status(table)["uncovered_segments"] == 0)
 
 
-def check_directories(service, table, is_current):
-    """An earlier format lacks the directory of cells, and the runs' postings of rows."""
+def check_directories(service, table):
     oracle = Oracle(table.scan("frame_id IS NOT NULL").to_arrow())
 
     def explain(request):
@@ -47,12 +46,12 @@ def check_directories(service, table, is_current):
     assert explain({"filter": "frame_id = 701"})["segments_visited"] <= 2
     words = {"text": {"query": "cup OR towel"}}
     # The runs' owners answer once they have their copies.
-    eventually(lambda: (explain(words)["segments_visited"] <= 1) == is_current)
+    eventually(lambda: explain(words)["segments_visited"] <= 1)
     for more in [{}, {"filter": "reviewed", "text": {"query": "the"}}]:
         vectors = [oracle.vectors("embedding")[it] for it in oracle.where("embedding IS NOT NULL")]
         searches = [explain({"vector": {"values": it.tolist()}} | more) for it in vectors[::50]]
         assert mean(search["recall"] for search in searches) >= 0.95
-        assert {search["entries_scanned"] > 0 for search in searches} == {is_current}
+        assert all(search["entries_scanned"] > 0 for search in searches)
 
 
 @pytest.mark.parametrize(
@@ -61,16 +60,15 @@ def check_directories(service, table, is_current):
 def test_stored_directories_serve_and_are_carried_on(tmp_path, archive):
     with Lake(tmp_path) as lake:
         table = restore(lake, archive)
-        service = Service(lake, nodes=1, indexers=0)
-        service.catch_up(table)
-        check_directories(service, table, is_current=archive.name != "format-2.tar.gz")
+        service = serve(lake, archive)
+        wait_until_covered(service, table)
+        check_directories(service, table)
         lake.lakepin("verify", TABLE)
 
         service.start_indexer(0)
-        eventually(lambda: not index_status(lake, table)["rebuilding"])
         table.append(rows(range(SEGMENTS, SEGMENTS + 12)))
         wait_until_covered(service, table)
-        check_directories(service, table, is_current=True)
+        check_directories(service, table)
         lake.lakepin("verify", TABLE)
 
 

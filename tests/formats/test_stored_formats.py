@@ -1,4 +1,4 @@
-"""An index in each stored format opens whole, serves, and is built again by the indexers.
+"""An index in each stored format opens whole. One of formats 1 to 3 is built again first.
 
 Each archive here holds a bucket with a small table and its index. A release that changes the format
 adds one, and never replaces the others:
@@ -11,8 +11,8 @@ import tempfile
 from pathlib import Path
 
 import pytest
-from changes.checks import index_status
-from harness import FRAME_INDEX, Lake, Oracle, Service, eventually, frames
+from formats.histories import serve
+from harness import FRAME_INDEX, Lake, Oracle, Service, frames
 from harness.archives import TABLE, restore, save
 from harness.queries import check_queries
 
@@ -23,7 +23,7 @@ from harness.queries import check_queries
 def test_a_stored_index_opens_whole(tmp_path, archive):
     with Lake(tmp_path) as lake:
         table = restore(lake, archive)
-        service = Service(lake, indexers=0)
+        service = serve(lake, archive, nodes=3)
 
         check_queries(service, table, seed=1, total=100, count=True, facets=["model"])
         first = str(table.history()[0].snapshot_id)
@@ -34,7 +34,6 @@ def test_a_stored_index_opens_whole(tmp_path, archive):
         service.start_indexer(0)
         table.append(frames(5000, 100))
         check_queries(service, table, seed=2, total=50)
-        eventually(lambda: not index_status(lake, table)["rebuilding"])
         check_queries(service, table, seed=3, total=50)
         lake.lakepin("verify", TABLE)
 
@@ -43,6 +42,7 @@ def test_a_stored_index_opens_whole(tmp_path, archive):
 
         lake.lakepin("index", "create", TABLE, *FRAME_INDEX)
         assert (count("cafe") == 0) == (archive.name == "format-1.tar.gz")
+        lake.lakepin("index", "bind", TABLE)
         lake.lakepin("index", "alter", TABLE, "--text=notes", "--wait")
         table.refresh().append(frames(6000, 10))
         service.catch_up(table)

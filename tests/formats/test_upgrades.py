@@ -1,18 +1,21 @@
 """An index of an earlier release is upgraded by its own table, once its indexers have stopped."""
 
 import json
-import sqlite3
-from contextlib import closing
 from pathlib import Path
 
 import pytest
-from harness import Lake, frames
+from changes.catalogs import catalog_at, copy_catalog, stop
+from changes.checks import check, check_needs_binding, index_status
+from formats.histories import address_of
+from harness import Lake, Service, frames
 from harness.archives import TABLE, restore
 from harness.rest import STATUS_OF, RestCatalog
 from pyiceberg.exceptions import ServerError
 
 STATUS_OF |= {ServerError: 503}
 ALTER = ["index", "alter", TABLE, "--add-filter=video_uri"]
+BIND = ["index", "bind", TABLE]
+IN_USE = "upgrade or stop them"
 
 
 @pytest.fixture
@@ -28,6 +31,10 @@ def restored(lake, number):
     return table, objects.parent
 
 
+def head_of(table):
+    return f"--snapshot={table.metadata.current_snapshot_id}"
+
+
 def files_in(folder):
     return {path: path.read_bytes() for path in folder.rglob("*") if path.is_file()}
 
@@ -38,18 +45,14 @@ def test_nothing_changes_while_an_old_planner_of_an_unknown_catalog_is_at_work(l
     (folder / "work").mkdir(exist_ok=True)
     (folder / "work" / "planner").write_bytes(b"a lease that was just renewed")
     files, metadata = files_in(folder), table.metadata_location
-    assert "Upgrade or stop them" in lake.lakepin(*ALTER, check=False).stderr
+    check_needs_binding(lake, table)
+    assert IN_USE in lake.lakepin(*BIND, check=False).stderr
     assert (files_in(folder), table.refresh().metadata_location) == (files, metadata)
-    assert "stays" in lake.lakepin("index", "drop", TABLE, "--force").stdout
-    assert files_in(folder) == files
 
 
 def test_no_command_stops_the_planner_of_format_3_at_its_own_address(lake):
     table, folder = restored(lake, 3)
-    lake.create_table("robots.other", frames(0, 10))
-    lake.lakepin("index", "create", "robots.other", "--filter=model")
-    (other,) = lake.objects.rglob("other-*/*/state.json")
-    server, _ = json.loads(other.read_text())["state"]["owner"]["catalog"].split("-")
+    server, _ = address_of(lake, lake.catalog_uri).split("-")
     stored = json.loads((folder / "state.json").read_text())
     stored["state"]["owner"]["catalog"] = server
     # With a second definition, `keep` would note which one the tag has.
@@ -58,28 +61,30 @@ def test_no_command_stops_the_planner_of_format_3_at_its_own_address(lake):
     (folder / "work").mkdir(exist_ok=True)
     (folder / "work" / "planner").write_bytes(b"a lease that was just renewed")
     files = files_in(folder)
-    lake.lakepin("keep", TABLE, "paper")
-    assert "Upgrade or stop them" in lake.lakepin(*ALTER, check=False).stderr
-    assert files_in(folder) == files and "paper" in table.refresh().refs()
+    check_needs_binding(lake, table)
+    for command in (["keep", TABLE, "paper", head_of(table)], BIND):
+        assert IN_USE in lake.lakepin(*command, check=False).stderr
+    assert files_in(folder) == files and "paper" not in table.refresh().refs()
     # A new planner that has yet to write the state is no obstacle.
-    (folder / "work" / "4").mkdir()
-    (folder / "work" / "planner").rename(folder / "work" / "4" / "planner")
+    (folder / "work" / "5").mkdir()
+    (folder / "work" / "planner").rename(folder / "work" / "5" / "planner")
+    lake.lakepin(*BIND)
     lake.lakepin(*ALTER)
 
 
 def test_a_keep_that_an_old_planner_prevents_sets_no_tag(lake):
     table, folder = restored(lake, 3)
     stored = json.loads((folder / "state.json").read_text())
-    # The indexed snapshot is from before an alter, so its tag must be bound in the state.
+    # The indexed snapshot is from before an alter, so its tag needs a note.
     stored["state"]["pending"] = stored["state"]["definition"] | {"id": "1" * 32}
     (folder / "state.json").write_text(json.dumps(stored))
     (folder / "work").mkdir(exist_ok=True)
     (folder / "work" / "planner").write_bytes(b"a lease that was just renewed")
     metadata = table.metadata_location
-    assert "Upgrade or stop them" in lake.lakepin("keep", TABLE, "paper", check=False).stderr
+    assert IN_USE in lake.lakepin("keep", TABLE, "paper", head_of(table), check=False).stderr
     assert table.refresh().metadata_location == metadata
     (folder / "work" / "planner").unlink()
-    lake.lakepin("keep", TABLE, "paper")
+    lake.lakepin("keep", TABLE, "paper", head_of(table))
     assert "paper" in table.refresh().refs()
 
 
@@ -87,7 +92,7 @@ def test_the_first_change_stops_an_indexer_that_reads_only_the_properties(lake):
     table, _ = restored(lake, 1)
     guards = {name for name in table.refs() if name.startswith("lakepin-head-")}
     assert guards and isinstance(json.loads(table.properties["lakepin.head"]), dict)
-    lake.lakepin(*ALTER)
+    lake.lakepin(*BIND)
     assert not table.refresh().properties["lakepin.head"].startswith("{")
     assert not guards & table.refs().keys()
 
@@ -95,12 +100,17 @@ def test_the_first_change_stops_an_indexer_that_reads_only_the_properties(lake):
 @pytest.mark.parametrize("number", [1, 2])
 def test_an_upgrade_that_was_rehearsed_on_a_clone_leaves_the_index_as_it_was(lake, number):
     restored(lake, number)
-    before = json.loads(lake.lakepin("index", "status", TABLE, "--json").stdout)
-    paths = [lake.folder / name for name in ("catalog.db", "clone.db")]
-    with closing(sqlite3.connect(paths[0])) as real, closing(sqlite3.connect(paths[1])) as clone:
-        real.backup(clone)
-    lake.lakepin(*ALTER, f"--catalog=sqlite:///{paths[1]}")
-    assert json.loads(lake.lakepin("index", "status", TABLE, "--json").stdout) == before
+    before, clone = index_status(lake, TABLE)["index"], copy_catalog(lake, "catalog", "clone")
+    check_needs_binding(lake, TABLE, f"--catalog={clone}")
+    with Service(lake, nodes=1, LAKEPIN_CATALOG=clone) as rehearsal:
+        (cloned := catalog_at(lake, clone).load_table(TABLE)).append(frames(5000, 10))
+        rehearsal.catch_up(cloned)
+        check_needs_binding(lake, TABLE, f"--catalog={clone}")
+        stop(rehearsal.indexers[0])
+    lake.lakepin(*BIND)
+    check(Service(lake, nodes=1), lake.catalog.load_table(TABLE))
+    after = index_status(lake, TABLE)["index"]
+    assert (after["text"], after["filter"]) == (before["text"], before["filter"])
     lake.lakepin("index", "alter", TABLE, "--remove=model")
 
 
@@ -110,6 +120,7 @@ def test_a_copy_of_the_same_name_in_another_namespace_does_not_get_the_index(lak
     lake.catalog.create_namespace("backup")
     lake.catalog.register_table("backup.frames", table.metadata_location)
     assert lake.lakepin("index", "status", "backup.frames", check=False).returncode == 3
+    lake.lakepin(*BIND)
     lake.lakepin(*ALTER)
 
 

@@ -1,4 +1,4 @@
-"""An index that an earlier release built wrongly is repaired while it serves, kept snapshots too.
+"""An index that an earlier release built wrongly is refused until it is built again.
 
 Each archive is written with that release's binary as `TEST_BINARY`:
 
@@ -7,16 +7,14 @@ Each archive is written with that release's binary as `TEST_BINARY`:
 One in the folder `swapped` ends after the rewrite, so that no row is missing from its index.
 """
 
-import json
 import sys
 import tempfile
-from contextlib import suppress
 from pathlib import Path
 
 import pyarrow as pa
 import pytest
 from changes import writer
-from changes.checks import EVERY_ROW, check, check_exact, ids, index_folder, index_status, path_of
+from changes.checks import EVERY_ROW, check, check_exact, ids, index_status, outcome, path_of
 from changes.scan import live_rows
 from harness import Lake, Service, eventually
 from harness.archives import TABLE, restore, save
@@ -29,12 +27,9 @@ BY_LOST_COLUMN = {"filter": "to_bin = 'A-01-1'", "limit": 100}
 ARCHIVES = sorted(Path(__file__).parent.glob("wrong/*.tar.gz"))
 
 
-def becomes_right(checking, *arguments, **options):
-    def passes():
-        with suppress(AssertionError):
-            return checking(*arguments, **options)
-
-    eventually(passes, timeout=30)
+def is_refused(service, **snapshot):
+    request = {"count": True, "deadline_ms": 1000} | ({"snapshot": snapshot} if snapshot else {})
+    return outcome(service, TABLE, **request) == "index_behind"
 
 
 @pytest.mark.parametrize("archive", ARCHIVES, ids=lambda path: path.name)
@@ -42,19 +37,25 @@ def test_a_wrong_index_is_repaired_with_its_kept_snapshots(tmp_path, archive):
     with Lake(tmp_path) as lake:
         table = restore(lake, archive)
         service = Service(lake, nodes=1, indexers=0)
-        with pytest.raises(AssertionError):
-            check(service, table, REQUESTS)
+        assert is_refused(service) and is_refused(service, ref="rewritten")
 
         service.start_indexer(0)
-        becomes_right(check, service, table, REQUESTS)
+        check(service, table, REQUESTS)
         for name, requests in ("rewritten", [*REQUESTS, BY_LOST_COLUMN]), ("deleted", REQUESTS):
             kept = table.snapshot_by_name(name).snapshot_id
-            becomes_right(check_exact, service, table, kept, requests, ref=name)
+            check_exact(service, table, kept, requests, ref=name)
         eventually(lambda: not index_status(lake, table)["rebuilding"])
         lake.lakepin("verify", TABLE)
 
 
-def test_commits_are_served_while_the_index_is_built_again(tmp_path):
+def test_rows_that_an_earlier_release_swapped_are_put_right(tmp_path):
+    with Lake(tmp_path) as lake:
+        table = restore(lake, Path(__file__).parent / "swapped/format-3.tar.gz")
+        check(Service(lake, nodes=1), table, [*REQUESTS, BY_LOST_COLUMN])
+        lake.lakepin("verify", TABLE)
+
+
+def test_commits_during_the_rebuild_are_served_after_it(tmp_path):
     with Lake(tmp_path) as lake:
         table = restore(lake, ARCHIVES[-1])
         rows = live_rows(table)
@@ -64,29 +65,31 @@ def test_commits_are_served_while_the_index_is_built_again(tmp_path):
         service = Service(lake, nodes=1)
         for commit in range(1, 10):
             writer.append(table, trips(f"commit{commit}")[:2])
-            service.catch_up(table)
-        assert ids(service.search(table, text={"query": "commit9"})) == [0, 1]
-        assert "an earlier release built" in lake.lakepin("doctor", TABLE, check=False).stdout
-        assert index_status(lake, table)["rebuilding"]
+        assert is_refused(service) and index_status(lake, table)["rebuilding"]
+        assert lake.lakepin("doctor", TABLE, check=False).returncode
 
         hidden.rename(needed)
+        service.catch_up(table)
+        assert ids(service.search(table, text={"query": "commit9"})) == [0, 1]
+        assert service.search(table, count=True, limit=0)["count"] == len(rows) + 18
         eventually(lambda: not index_status(lake, table)["rebuilding"])
-        eventually(lambda: service.search(table, count=True, limit=0)["count"] == len(rows) + 18)
         lake.lakepin("verify", TABLE)
 
 
-def test_an_alter_that_cannot_be_built_does_not_hold_up_the_repair(tmp_path):
+def test_an_alter_that_cannot_be_built_is_reported_and_can_be_called_off(tmp_path):
     with Lake(tmp_path) as lake:
         table = restore(lake, ARCHIVES[-1])
         row = trips()[:1].append_column("huge", pa.array([[1.0] * 70_000], pa.list_(pa.float32())))
         with table.update_schema() as schema:
             schema.union_by_name(row.schema)
         writer.append(table, row)
+        lake.lakepin("index", "bind", TABLE)
         lake.lakepin("index", "alter", TABLE, "--add-vector=huge")
-        Service(lake, nodes=0)
+        service = Service(lake, nodes=1)
+        eventually(lambda: "70000 dimensions" in (index_status(lake, table)["error"] or ""))
+        lake.lakepin("index", "alter", TABLE, "--remove=huge")
+        check(service, table, REQUESTS)
         eventually(lambda: not index_status(lake, table)["rebuilding"])
-        status = index_status(lake, table)
-        assert status["pending"] and "70000 dimensions" in status["error"]
 
 
 def test_the_upgrade_is_not_done_while_a_kept_snapshot_waits(tmp_path):
@@ -94,8 +97,7 @@ def test_the_upgrade_is_not_done_while_a_kept_snapshot_waits(tmp_path):
         table = restore(lake, ARCHIVES[-1])
         path_of(lake, table.snapshot_by_name("rewritten").manifest_list).unlink()
         Service(lake, nodes=0)
-        state = index_folder(lake, table) / "state.json"
-        eventually(lambda: json.loads(state.read_text())["state"]["current"].get("is_trusted"))
+        eventually(lambda: index_status(lake, table)["indexed_snapshot"])
         assert index_status(lake, table)["rebuilding"]
 
 

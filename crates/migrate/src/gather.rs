@@ -58,12 +58,14 @@ pub struct OldIndex {
     pub(crate) is_given_up: bool,
     /// The table that has it, where the state names none and just one can be meant.
     pub(crate) presumed_owner: Option<TableName>,
-    /// Whether the next two were read.
+    /// Whether the next three were read.
     pub(crate) has_history: bool,
     /// The entries of its log.
     pub(crate) logged: BTreeMap<i64, Entry>,
     /// The definitions that its versions have, but that format 1 did not keep.
     pub(crate) forgotten: Vec<Definition>,
+    /// The definitions as the roots of tags have them, where the table has dropped a column since.
+    pub(crate) as_built: Vec<Definition>,
 }
 
 /// A file of JSON as it was read. One that is damaged holds nothing.
@@ -116,6 +118,7 @@ pub async fn gather(
         if depth == Depth::History {
             index.read_log(table, &own).await?;
             index.read_forgotten(table, &own).await?;
+            index.read_as_built(table, &own).await?;
             index.has_history = true;
         }
     }
@@ -141,6 +144,7 @@ impl OldIndex {
             has_history: false,
             logged: BTreeMap::new(),
             forgotten: Vec::new(),
+            as_built: Vec::new(),
         }
     }
 
@@ -206,8 +210,7 @@ impl OldIndex {
         let mut missing: BTreeSet<_> = versions.iter().map(|entry| entry.definition).collect();
         for version in versions {
             if missing.contains(&version.definition)
-                && let Some((format, header)) = self.header(table, version.root).await?
-                && let Ok(definition) = definition_of_root(format, &header, &own.definition)
+                && let Some(definition) = self.definition_of(table, own, version).await?
             {
                 missing.remove(&definition.id);
                 self.forgotten.push(definition);
@@ -225,6 +228,33 @@ impl OldIndex {
             self.forgotten.extend(found.filter(|definition| missing.remove(&definition.id)));
         }
         Ok(())
+    }
+
+    /// Before format 4, an alter forgot the dropped columns that its first version still had.
+    async fn read_as_built(&mut self, table: &Table, own: &State) -> Result<()> {
+        let metadata = &table.metadata;
+        let has_lost_a_column = |snapshot_id: i64| {
+            let schema = metadata.snapshot_by_id(snapshot_id).and_then(|it| it.schema(metadata).ok());
+            let mut fields = schema.iter().flat_map(|it| it.field_id_to_name_map().keys());
+            fields.any(|&field| metadata.current_schema().field_by_id(field).is_none())
+        };
+        let of_refs = table.refs.values().filter_map(|it| self.entry(own, it.snapshot_id));
+        let versions = (of_refs.chain(own.bound.values().copied()))
+            .filter(|it| !it.is_trusted && it.snapshot_id.is_some_and(has_lost_a_column));
+        for version in versions.unique_by(|it| it.root).collect_vec() {
+            self.as_built.extend(self.definition_of(table, own, version).await?);
+        }
+        Ok(())
+    }
+
+    async fn definition_of(
+        &self,
+        table: &Table,
+        own: &State,
+        version: Entry,
+    ) -> Result<Option<Definition>> {
+        let root = self.header(table, version.root).await?;
+        Ok(root.and_then(|(format, it)| definition_of_root(format, &it, &own.definition).ok()))
     }
 
     /// The format and the header of an object, unless it is lost. One reply is not enough to believe that.

@@ -5,6 +5,7 @@
 //! change to today's. The tests are in `tests/formats`, on archives that the releases themselves wrote.
 
 mod convert;
+mod dropped;
 mod folder;
 mod gather;
 mod history;

@@ -51,7 +51,7 @@ struct RootStart {
     _snapshot: Option<(i64, i64, i64)>,
     _ancestors: Vec<i64>,
     schema: String,
-    _snapshot_schema: String,
+    snapshot_schema: String,
     _last_column_id: i32,
     _name_mapping: String,
 }
@@ -66,11 +66,12 @@ pub(crate) fn definition_of_root(
         1 => from_bytes(header).map(|(start, columns)| (start, with_words(columns)))?,
         _ => from_bytes(header)?,
     };
-    let schema: Schema = serde_json::from_str(&start.schema).map_err(Error::corrupt)?;
+    let parse = |json| serde_json::from_str::<Schema>(json).map_err(Error::corrupt);
+    let schemas = [parse(&start.schema)?, parse(&start.snapshot_schema)?];
     let fields = (columns.vectors.iter().map(|column| column.field))
         .chain(columns.texts.iter().map(|column| column.field))
         .chain(columns.filters.iter().copied());
-    let named = |field| Some((field, schema.name_by_field_id(field)?.to_owned()));
+    let named = |field| Some((field, schemas.iter().find_map(|it| it.name_by_field_id(field))?.to_owned()));
     let names = fields.filter_map(named).chain(later.names.clone()).collect();
     Ok(Definition { id: start.definition, columns, names, ..later.clone() })
 }

@@ -1,14 +1,16 @@
 //! Which version serves a tag, and what has to be noted or built for that to last.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use iceberg::spec::Snapshot;
 use itertools::Itertools;
 
 use crate::definition::{Definition, Since};
+use crate::error::Result;
 use crate::index::Index;
 use crate::lag::LAPSE_MS;
-use crate::log::Versions;
+use crate::log::{Versions, oldest_first};
 use crate::notes::{Notes, TagNote, Takeover};
 use crate::properties;
 use crate::registry::Registration;
@@ -69,6 +71,19 @@ impl Index {
         };
         let missing = log.missing(&self.table, self.latest()).into_iter().filter_map(own);
         missing.chain(of_tags.iter().copied()).unique_by(|it| it.snapshot_id).collect()
+    }
+
+    /// Whether it has served before, but now lacks a current version or that of an earlier snapshot's tag.
+    pub async fn is_rebuilding(&self) -> Result<bool> {
+        let Some(current) = self.current() else {
+            return Ok(!self.registration.notes.takeovers.is_empty());
+        };
+        let log = Versions::load_what_is_left(&mut self.state.clone(), &self.store).await?;
+        let snapshots = oldest_first(&self.table).into_iter().rev();
+        let due: HashSet<_> = snapshots.skip_while(|&id| Some(id) != current.snapshot_id).collect();
+        let lacking: HashSet<_> = self.lacking(&log).iter().map(|it| it.snapshot_id).collect();
+        let mut tagged = kept(&self.table).into_iter().map(|tag| tag.snapshot_id);
+        Ok(tagged.any(|id| due.contains(&id) && lacking.contains(&id)))
     }
 
     /// Its registration with all that a planner must note now, if there is any. That includes what would be

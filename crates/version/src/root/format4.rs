@@ -108,7 +108,6 @@ impl TryFrom<Root> for super::Root {
             strays: old.strays,
             cells: each(old.cells),
             coming_cells: each(old.coming_cells),
-
             declared_as_written: old.declared_as_written,
         })
     }

@@ -15,7 +15,7 @@ use crate::commands::vectorless::Vectorless;
 use crate::exit;
 
 const REBUILDING: &str =
-    "its versions are lost or of an earlier release, so indexers build them again";
+    "versions are missing or of an earlier release, so indexers build them";
 const MISSING: &str = "dropped, or renamed without a trace. `lakepin index alter` adds a column";
 const DAMAGED: &str = "the current version is damaged until an indexer has repaired it";
 
@@ -27,7 +27,7 @@ struct Status {
     index: IndexStatus,
     /// What replaces `index` once it is built.
     pending: Option<IndexStatus>,
-    /// Whether it has served before but has no version now, as after the upgrade of formats 1 to 3.
+    /// Whether the head or a tag waits for a version that it had, as after the upgrade of formats 1 to 3.
     rebuilding: bool,
     id: String,
     /// Rises with each create, alter, drop, rename and bind.
@@ -134,7 +134,7 @@ impl Status {
                 Some(_) => "behind",
             },
             index: columns(index.definition(), table, root.as_ref()),
-            rebuilding: current.is_none() && !registration.notes.takeovers.is_empty(),
+            rebuilding: index.is_rebuilding().await?,
             pending: index.pending().map(|pending| columns(pending, table, root.as_ref())),
             id: registration.id.to_string(),
             revision: registration.revision,

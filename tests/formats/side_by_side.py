@@ -1,0 +1,153 @@
+"""A rolling upgrade from release 0.4.0, beside a writer and a client that checks every answer.
+
+It needs that release's binary, so it runs only when it is named:
+
+    PREVIOUS_BINARY=/path/to/lakepin pytest tests/formats/side_by_side.py
+"""
+
+import json
+import os
+import signal
+import threading
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from functools import cache
+from unittest.mock import patch
+
+import pytest
+from changes import writer
+from changes.catalogs import ReadOnly, await_record, stop
+from changes.checks import check, index_folder, index_status, outcome
+from harness import FRAME_INDEX, Lake, Oracle, Refused, Service, eventually, frames
+from harness.archives import TABLE
+from harness.job import behind_rest
+
+REQUEST = {"text": {"query": "cup OR slipped"}, "filter": "model = 'v7'", "count": True}
+BRISK = {"LAKEPIN_COMMIT_GAP_MS": "100", "LAKEPIN_HOLD_SECONDS": "10"}
+
+
+@contextmanager
+def previous_release():
+    """The processes and commands that start meanwhile are of that release."""
+    binary = os.environ["PREVIOUS_BINARY"]
+    with patch("harness.lake.LAKEPIN", binary), patch("harness.service.LAKEPIN", binary):
+        yield
+
+
+class Traffic:
+    """Asks for each commit and for the tag. Only the `outdated` services may refuse."""
+
+    def __init__(self, table, service):
+        self.table, self.services, self.outdated = table, [service], []
+        self.counts, self.stopped = Counter(), threading.Event()
+        self.oracle = cache(lambda snapshot_id: Oracle.of(table, snapshot_id))
+
+    def run(self):
+        while not self.stopped.is_set():
+            writer.append(self.table, frames(1000 + 5 * self.counts["commits"], 5))
+            head = str(self.table.refresh().metadata.current_snapshot_id)
+            paper = str(self.table.refs()["paper"].snapshot_id)
+            for service in self.services:
+                self.ask(service, head, at_least=head)
+                self.ask(service, paper, ref="paper")
+            self.counts["commits"] += 1
+
+    def ask(self, service, snapshot_id, **choice):
+        deadline_ms = 500 if service in self.outdated else 60_000
+        try:
+            answer = service.search(TABLE, **REQUEST, snapshot=choice, deadline_ms=deadline_ms)
+        except Refused:
+            if service not in self.outdated:
+                raise
+            self.counts["refusals by outdated nodes"] += 1
+        else:
+            assert answer["snapshot"]["id"] == snapshot_id
+            self.oracle(snapshot_id).check(REQUEST, answer)
+            self.counts["right answers"] += 1
+
+    @contextmanager
+    def running(self):
+        with ThreadPoolExecutor() as pool:
+            self.task = pool.submit(self.run)
+            try:
+                yield self
+            finally:
+                self.stopped.set()
+            self.task.result()
+
+    def await_commits(self, number=3):
+        goal = self.counts["commits"] + number
+        eventually(lambda: self.task.result() if self.task.done() else self.counts["commits"] > goal)
+
+
+@pytest.mark.parametrize(
+    ("catalog", "old_indexers"),
+    [("sql", "stopped"), ("rest", "stopped"), ("read-only", "stopped"), ("sql", "paused")],
+)
+def test_a_rolling_upgrade(tmp_path, catalog, old_indexers, report_figure):
+    with Lake(tmp_path) as lake:
+        if catalog == "rest":
+            lake.enter_context(behind_rest(lake))
+        elif catalog == "read-only":
+            uri = lake.enter_context(ReadOnly(lake.catalog).serving())
+            lake.environment["LAKEPIN_CATALOG"] = uri
+        table, export = lake.create_table(TABLE, frames(0, 300)), tmp_path / "export.parquet"
+        (first_file,) = writer.locations(table)
+        table.manage_snapshots().create_tag(table.current_snapshot().snapshot_id, "paper").commit()
+        with previous_release():
+            old = Service(lake, nodes=2, indexers=2, **BRISK)
+            old.index(table, *FRAME_INDEX)
+            search = "search", TABLE, "--text=cup", "--ref=paper", f"--url={old.urls[0]}"
+            lake.lakepin(*search, f"--output={export}")
+        folder = index_folder(lake, table)
+
+        with Traffic(lake.catalog.load_table(TABLE), old).running() as traffic:
+            traffic.await_commits()
+            new = Service(lake, 2, 0, memory="0", disk="0", **BRISK)
+            # As behind one name, each new node is also told of the old ones.
+            new.addresses += old.addresses
+            for node in range(2):
+                new.restart_node(node)
+            traffic.services = [old, new]
+            # The old planner moves versions to its log, and takes an alter over.
+            traffic.await_commits(10)
+            with previous_release():
+                lake.lakepin("index", "alter", TABLE, "--remove=force", "--wait")
+            eventually(lambda: outcome(new, TABLE, filter="force > 0") == "bad_request")
+
+            lake.store("reset")
+            new.start_indexer(0, AWS_ACCESS_KEY_ID="new")
+            eventually(lambda: "earlier release" in (new.folder / "indexer-0.log").read_text())
+            traffic.await_commits()
+            traffic.outdated = [old]
+            for indexer in old.indexers.values():
+                indexer.send_signal(signal.SIGSTOP if old_indexers == "paused" else signal.SIGTERM)
+            eventually(lambda: json.loads((folder / "state.json").read_text())["format"] == 5)
+            traffic.await_commits()
+
+            # Old indexers and commands that come back change nothing.
+            with previous_release():
+                for indexer in old.indexers.values():
+                    indexer.send_signal(signal.SIGCONT)
+                old.start_indexer(2)
+                for verb, flag in [("alter", "--remove=model"), ("drop", "--force")]:
+                    done = lake.lakepin("index", verb, TABLE, flag, check=False)
+                    assert done.returncode and "upgrade lakepin" in done.stderr
+                lake.lakepin("index", "orphans", "--delete", check=False)
+            (orphan := folder / "objects" / ("ab" * 16)).write_bytes(b"gone after a clean-up")
+            eventually(lambda: not orphan.exists())
+            traffic.await_commits(10)
+
+        check(new, table, [REQUEST])
+        assert not lake.store_stats(client="^new$", key=first_file.rpartition("/")[2])["requests"]
+        assert outcome(new, TABLE, filter="force > 0", snapshot={"ref": "paper"}) == "ok"
+        lake.lakepin("search", TABLE, f"--repeat={export}", f"--url={new.urls[0]}")
+        assert index_status(lake, table)["is_bound_here"]
+        lake.lakepin("index", "alter", TABLE, "--add-filter=force", "--wait")
+        if catalog != "read-only":
+            await_record(lake, table)
+        stop(new.indexers[0])
+        lake.lakepin("verify", TABLE)
+        assert len(table.refresh().scan().to_arrow()) == 300 + 5 * traffic.counts["commits"]
+        report_figure(f"{catalog}, {old_indexers}: {dict(traffic.counts)}")
