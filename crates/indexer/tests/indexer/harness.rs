@@ -129,7 +129,7 @@ impl Index {
             let (current, table) = (index.state.current?, &index.table.metadata);
             let is_fresh = current.snapshot_id == table.current_snapshot_id()
                 && current.schema_id == table.current_schema_id();
-            (is_fresh && index.pending().is_none()).then_some(index)
+            (is_fresh && index.loaded.pending().is_none()).then_some(index)
         })
         .await
     }
