@@ -13,7 +13,7 @@ use tokio::time::Instant;
 use super::Index;
 use super::find::{Source, judge, recorded_versions};
 use crate::error::{Error, Result};
-use crate::lag::{LONGEST_CATALOG_LAG, precedes};
+use crate::lag::precedes;
 use crate::log::Versions;
 use crate::lookup::{Right, Verdict};
 use crate::properties;
@@ -111,16 +111,6 @@ impl Follower {
             self.refresh().await?;
         }
         self.claimed.store(registration.revision, Relaxed);
-        Ok(())
-    }
-
-    /// Waits while the index `shows_lag`, but not for longer than a catalog can lag.
-    pub(crate) async fn outwait(&self, shows_lag: impl Fn(&Index) -> bool) -> Result<()> {
-        let began = Instant::now();
-        while shows_lag(&self.latest.borrow()) && self.latest.borrow().may_predate(began) {
-            tokio::time::sleep(LONGEST_CATALOG_LAG / 30).await;
-            self.refresh().await?;
-        }
         Ok(())
     }
 
