@@ -8,11 +8,13 @@ use lakepin_lake::{Catalog, Table, TableName};
 
 use crate::bind::{load_as_listed, restore_registries};
 use crate::definition::parent_of;
+use crate::dropping::purge;
 use crate::properties::STAMP;
 use crate::registry_file::RegistryFile;
 use crate::stamping::{attach, prepare, stamp};
+use crate::upgrade::Occasion;
 use crate::{
-    BindOptions, Definition, Error, Index, IndexSpec, Life, Registration, Registry, Result, Right,
+    BindOptions, Definition, Error, Index, IndexSpec, IndexStore, Registration, Registry, Result, Right,
     Standing, bind, properties, upgrade,
 };
 
@@ -43,19 +45,14 @@ pub async fn create(
     let mut new = Registration::new(wanted, table.name.clone(), catalog.fingerprint());
     prepare(catalog, &table, &mut new, allows_commits).await?;
     let file = RegistryFile::beside(&table, &new.location);
-    upgrade::store(catalog, &table, file.location()).await?;
+    upgrade::store(catalog, &table, &file, Occasion::Create).await?;
     let index = file.update(|registry| register(catalog, &table, registry, &new)).await?;
     if attach(catalog, &table, &index).await? {
         return Ok(index.latest().clone());
     }
-    file.update(|registry| {
-        if let Some(mut unused) = registry.get(new.id).map(|it| Registration::clone(it)) {
-            unused.end(Life::Purged);
-            registry.put(unused);
-        }
-        Ok(())
-    })
-    .await?;
+    if let Some(unused) = file.read().await?.get(new.id).filter(|it| it.binding.has_name(&table.name)) {
+        purge(&file, &IndexStore::new(&table, unused.latest()), unused).await?;
+    }
     Err(Error::Invalid(format!(
         "{} names another index, and no commit has changed that: run `lakepin index create` again \
          with the right to commit, or remove the table's lakepin properties and tags with an engine",
@@ -138,7 +135,7 @@ fn register(
 
 /// Whether to declare the `wanted` index would be to declare the `existing` one again.
 fn is_as_wanted(existing: &Definition, table: &Table, wanted: &Definition) -> bool {
-    let mut declared = existing.with_newest_words(wanted);
+    let mut declared = existing.clone();
     declared.columns = declared.columns_in(&table.metadata, table.metadata.current_schema());
     lies_as_wanted(existing, wanted) && declared.without_shapes().is_like(&wanted.without_shapes())
 }

@@ -23,6 +23,9 @@ pub struct Registry {
     /// The registries from before the table got a new location.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub earlier: BTreeSet<String>,
+    /// The folders of the indexes that are still [stored in an earlier format](crate::upgrade).
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub(crate) unmigrated: BTreeSet<String>,
 }
 
 /// All that the registry says of one index. The table's *record* is a copy of it.
@@ -106,6 +109,20 @@ impl Registry {
         }
     }
 
+    /// Adds an index of an earlier format. That is no decision, so it takes the name from no other.
+    pub(crate) fn add_migrated(&mut self, mut new: Registration) {
+        let has_its_place = |other: &Arc<Registration>| {
+            let (theirs, ours) = (&other.binding, &new.binding);
+            let are_apart =
+                ours.is_stamped && !ours.addresses.iter().any(|it| theirs.has_address(it));
+            other.is_live() && theirs.name == ours.name && !are_apart
+        };
+        if new.is_live() && self.indexes.iter().any(has_its_place) {
+            new.binding.earlier_names.extend(new.binding.name.take());
+        }
+        self.indexes.push(Arc::new(new));
+    }
+
     /// Whether `record` proves that it has lost a decision.
     pub fn lacks(&self, record: &Registration) -> bool {
         self.get(record.id).is_none_or(|stored| stored.revision < record.revision)
@@ -186,10 +203,11 @@ impl Registration {
         (self.life, self.revision) = (life, self.revision + 1);
     }
 
-    /// Decides on another name.
+    /// Decides on another name. That may be a copy's, so the consent to commits ends.
     pub fn rename(&mut self, name: Option<TableName>) {
         let earlier = std::mem::replace(&mut self.binding.name, name);
         self.binding.earlier_names.extend(earlier);
+        self.binding.allows_commits = false;
         self.revision += 1;
     }
 
@@ -197,7 +215,7 @@ impl Registration {
     /// addresses stay bound if it `adds`. The consent to commits has to be given again.
     pub fn bind(&mut self, name: TableName, address: &str, adds: bool) {
         self.rename(Some(name));
-        (self.life, self.binding.allows_commits) = (Life::Live, false);
+        self.life = Life::Live;
         self.binding.addresses.retain(|other| adds && other != address);
         self.binding.addresses.insert(0, address.to_owned());
         for noted in self.notes.columns.remove(address).unwrap_or_default() {
