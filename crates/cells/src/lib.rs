@@ -12,12 +12,10 @@
 mod axes;
 mod codes;
 mod entries;
-mod goal;
 mod labels;
 mod lanes;
 mod matching;
 mod meter;
-mod odds;
 mod outliers;
 mod picks;
 mod probe;

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use lakepin_blocks::{Reads, Result, Weight, all};
+use lakepin_nearest::Inquiry;
 use lakepin_segment::filter::{KeySet, Predicate, Test};
 use lakepin_segment::text::{Term, TextQuery};
 use lakepin_segment::vector::Request;
@@ -30,8 +31,8 @@ pub struct CellSearch {
     pub request: Request,
     /// Whether only the best row of each group counts.
     pub is_distinct: bool,
-    /// The least number of cells that is wanted.
-    pub cells: usize,
+    /// What is wanted of the stripe.
+    pub inquiry: Inquiry,
 }
 
 /// The entries of one shard that may hold a match.

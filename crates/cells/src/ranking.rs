@@ -29,7 +29,6 @@ pub struct Ranking {
     pub scores: Vec<f32>,
     hopes: Vec<f32>,
     pub least_score: f32,
-    pub least_hope: f32,
     /// Some of the hopes, ascending.
     sample: Vec<f32>,
     /// All groups up to this hope have been handed out.
@@ -77,20 +76,8 @@ impl Ranking {
         let sample = hopes.iter().copied().step_by(hopes.len() / SAMPLED_GROUPS + 1);
         let sample = sample.sorted_unstable_by(f32::total_cmp).collect();
         hopes.resize(hopes.len().next_multiple_of(LANES), f32::NAN);
-        let (least_score, least_hope, reached) = (least(&scores), least(&hopes), f32::NEG_INFINITY);
-        Self {
-            probe,
-            regions,
-            origin,
-            lean,
-            doubt,
-            scores,
-            hopes,
-            least_score,
-            least_hope,
-            sample,
-            reached,
-        }
+        let (least_score, reached) = (least(&scores), f32::NEG_INFINITY);
+        Self { probe, regions, origin, lean, doubt, scores, hopes, least_score, sample, reached }
     }
 
     /// Hands out those of the best `share` of the groups that are left, in the order of their numbers.

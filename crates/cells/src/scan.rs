@@ -1,8 +1,8 @@
 //! The ways in which a search goes through a stripe's entries.
 
+use lakepin_nearest::{Goal, Outlook};
 use lakepin_segment::vector::hoped_cosine;
 
-use crate::goal::Goal;
 use crate::matching::{CellSearch, Matches};
 use crate::meter::{Meter, Stage};
 use crate::picks::LOT;
@@ -13,6 +13,8 @@ use crate::stripe::{Member, Stripe};
 
 /// So many second layers are worth scoring together.
 const LOT_OF_SECONDS: usize = 256;
+/// The variance of a cosine that was estimated from both layers, times the length of the head.
+const CODE_NOISE: f32 = 0.133;
 
 pub struct Scan<'a> {
     pub stripe: &'a Stripe<'a>,
@@ -37,7 +39,20 @@ impl<'a> Scan<'a> {
         let ranking = Ranking::new(tree, stripe.number, search.request.rotated());
         let stride: usize = tree.groups.layers(false).iter().map(|layer| layer.rows.stride).sum();
         meter.lap(Stage::Groups, &|| (ranking.scores.len() * stride, 0));
-        let goal = Goal::new(tree, search, matches, ranking.lean);
+        let entries: usize = matches.iter().map(|it| it.count as usize).sum();
+        let shares: f32 = matches.iter().map(|it| it.row_share * it.count as f32).sum();
+        let outlook = Outlook {
+            limit: search.request.limit,
+            is_distinct: search.is_distinct,
+            stripes: tree.stripes,
+            groups: ranking.scores.len(),
+            entries,
+            cell_rows: tree.habits.cell_rows,
+            row_share: shares / entries.max(1) as f32,
+            lean: ranking.lean,
+            noise: CODE_NOISE * tree.habits.usual_offset / tree.space.head() as f32,
+        };
+        let goal = Goal::new(&search.inquiry, &outlook);
         let sieve = Sieve::new(hoped_cosine(tree.dimensions) as f32, ranking.doubt);
         Self { stripe, search, matches, meter, ranking, sieve, goal }
     }
@@ -127,15 +142,15 @@ impl<'a> Scan<'a> {
         if are_last || self.sieve.waiting() >= LOT_OF_SECONDS {
             self.sieve.second_layers(&self.ranking.probe, member, self.meter);
         }
-        if self.goal.is_due(&self.sieve) {
-            self.goal.prune(&mut self.sieve);
+        if self.goal.is_due(&self.sieve.found) {
+            self.goal.prune(&mut self.sieve.found, &mut self.sieve.limit);
             self.meter.lap(Stage::Odds, &|| (0, 0));
         }
     }
 
     /// Brings the goal up to date.
     pub fn count(&mut self) {
-        self.goal.count(&mut self.sieve);
+        self.goal.count(&self.sieve.found, &mut self.sieve.limit);
         self.meter.lap(Stage::Odds, &|| (0, 0));
     }
 }

@@ -1,5 +1,6 @@
 //! Scores a shard's entries, and keeps those that both layers put within a limit.
 
+use lakepin_nearest::Entry;
 use lakepin_segment::vector::CellId;
 
 use crate::codes::{Layer, Second};
@@ -14,18 +15,6 @@ use crate::stripe::Member;
 const PIECE_BITS: u32 = 56;
 /// So many groups are looked up together, so that their waits for the memory overlap.
 const GROUPS_AT_ONCE: usize = 64;
-
-/// An entry that may be listed.
-#[derive(Clone, Copy)]
-pub struct Entry {
-    pub key: f32,
-    /// The key of a row that does not lean at all.
-    pub plain: f32,
-    pub radius: f32,
-    /// What a set bit of its first layer stands for.
-    pub factor: f32,
-    pub cell: CellId,
-}
 
 pub struct Sieve {
     /// The lean that is hoped for.

@@ -1,7 +1,7 @@
 //! What one node searches together.
 
 use lakepin_blocks::{Error, Reads, Result, all};
-use lakepin_segment::vector::Listing;
+use lakepin_nearest::Listing;
 
 use crate::matching::{CellSearch, Matches};
 use crate::meter::{Meter, Stage};

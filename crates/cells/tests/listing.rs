@@ -11,12 +11,10 @@ use iceberg::spec::{ListType, NestedField, PrimitiveType, Schema, Type};
 use itertools::Itertools;
 use lakepin_blocks::{ObjectId, ObjectRef, Reads, all, run_in_memory};
 use lakepin_cells::{CellSearch, Member, Shard, Source, Stripe, Trainer, Tree, write_shards};
+use lakepin_nearest::{Coverage, Inquiry, Listing, Search, Step};
 use lakepin_segment::filter::Predicate;
 use lakepin_segment::text::{Analyzer, TextQuery};
-use lakepin_segment::vector::{
-    Approximate, CellId, Coverage, Found, Listing, Metric, Request, Scope, Search, Segments,
-    Standing,
-};
+use lakepin_segment::vector::{Approximate, CellId, Metric, Request, Scope, Segments};
 use lakepin_segment::{
     Address, Columns, RowSet, Segment, SegmentBuilder, TextColumn, VectorColumn,
 };
@@ -205,12 +203,18 @@ impl Fixture {
     /// The recall of a search for `query` among all rows.
     fn unfiltered_recall(&self, query: &[f32]) -> f64 {
         let request = self.request(query);
-        self.recall(CellSearch { filter: None, text: None, request, is_distinct: false, cells: 0 })
-            .0
+        self.recall(CellSearch {
+            filter: None,
+            text: None,
+            request,
+            is_distinct: false,
+            inquiry: Inquiry::of_cells(0),
+        })
+        .0
     }
 
     /// The share of the best rows that a search through the directory finds, and the cells that it scans.
-    fn recall(&self, mut cell_search: CellSearch) -> (f64, u64) {
+    fn recall(&self, cell_search: CellSearch) -> (f64, u64) {
         let rows = self.rows(&cell_search);
         let scopes = (0..).zip(&self.segments).zip(&rows).map(|((segment, (it, _)), rows)| Scope {
             segment,
@@ -225,22 +229,20 @@ impl Fixture {
             addresses_of: &|_, rows| Ok(rows.iter().map(address).collect()),
             will_need: &|_, _| {},
         };
-        // So many segments would leave no closer look, and cost more than a long list.
-        let coverage = Coverage { segments: 1_000, rows: 1_000_000, directory_rows: 1_000_000 };
-        let mut search = Search::new(cell_search.request.clone(), u64::MAX, coverage);
-        while let Some(round) = search.round() {
-            let found = match search.cells_from_directory() {
-                Some(cells) => {
-                    cell_search =
-                        CellSearch { request: search.request().clone(), cells, ..cell_search };
-                    let listings = self.list(&cell_search, &RowSet::all(rows.len() as u32));
-                    listings.into_iter().map(Found::from).collect()
-                }
-                None => vec![segments.run(&self.reads, search.request(), round).unwrap()],
-            };
-            search.advance(found);
+        // Segments of so many rows would take longer to rank their cells than any list does.
+        let all = RowSet::all(rows.len() as u32);
+        let coverage =
+            Coverage::new(all.clone(), Some((&all, 0)), |_| 199_000_000 / rows.len() as u64);
+        let mut search = Search::new(cell_search.request.clone(), coverage);
+        while let Some(Step { round, inquiry }) = search.step().cloned() {
+            let request = search.request().clone();
+            let found =
+                round.map(|(round, _)| segments.run(&self.reads, &request, &round).unwrap());
+            let list =
+                |inquiry| self.list(&CellSearch { request, inquiry, ..cell_search.clone() }, &all);
+            search.advance(found, inquiry.map(list).unwrap_or_default());
         }
-        let (query, cells) = (&cell_search.request.query.values, search.scanned_cells());
+        let (query, cells) = (&cell_search.request.query.values, search.work().cells);
         let score = |segment: usize, row: u32| {
             self.metric.distance(query, &self.segments[segment].1[row as usize])
         };
@@ -293,7 +295,7 @@ fn random_search(rng: &mut Rng, request: Request, cells: usize) -> CellSearch {
         text: words.map(|words| TextQuery::parse(&words, &columns(request.metric).texts).unwrap()),
         request,
         is_distinct: false,
-        cells,
+        inquiry: Inquiry::of_cells(cells),
     }
 }
 
@@ -343,32 +345,6 @@ fn searches_find_the_best_rows_in_a_small_part_of_the_cells() {
             (recall, cells) = (recall + own / 60.0, cells + scanned / 60);
         }
         assert!(recall >= 0.97 && cells < 900, "{metric}: {recall} in {cells} cells");
-    }
-}
-
-#[test]
-fn a_row_is_an_ordinary_query_however_few_rows_match() {
-    let rng = &mut Rng::with_seed(15);
-    // So few scenes have a group each.
-    let scenes = (0..4).map(|_| near(rng, &[0.5; DIMENSIONS], 1.0)).collect_vec();
-    let episode = |number: usize| {
-        let start = near(rng, &scenes[number % scenes.len()], 0.6);
-        (0..100).map(|_| near(rng, &start, 0.3)).collect_vec()
-    };
-    let rows = (0..960).flat_map(episode).collect_vec();
-    let fixture = Fixture::new(rng, Metric::L2, &rows);
-    let standing = |query: &[f32], sql: &str| {
-        let filter = Some(Predicate::parse(sql, &schema(), &FILTERS).unwrap());
-        let request = fixture.request(query);
-        let search = CellSearch { filter, text: None, request, is_distinct: false, cells: 64 };
-        let listings = fixture.list(&search, &RowSet::all(fixture.segments.len() as u32));
-        listings.iter().map(|listing| listing.standing).max().unwrap()
-    };
-    let (few, most) = ("list_contains(tags, 4)", "site IS NOT NULL");
-    for row in rows.iter().step_by(5_000) {
-        assert_eq!(standing(row, few), Standing::Ordinary);
-        assert_eq!(standing(row, most), Standing::Ordinary);
-        assert_eq!(standing(&near(rng, row, 2.0), few), Standing::MaybeOdd);
     }
 }
 

@@ -7,8 +7,9 @@ use iceberg::spec::{NestedField, PrimitiveType, Schema};
 use itertools::Itertools;
 use lakepin_blocks::{ObjectId, Reads};
 use lakepin_cells::{CellSearch, Member, Shard, Source, Stripe, Trainer, Tree, write_shards};
+use lakepin_nearest::{Inquiry, Listing};
 use lakepin_segment::filter::{Key, Predicate};
-use lakepin_segment::vector::{Approximate, Listing, Metric, Request, VectorPart};
+use lakepin_segment::vector::{Approximate, Metric, Request, VectorPart};
 
 const CELLS: usize = 120_000;
 const SCENES: u64 = 600;
@@ -93,7 +94,7 @@ fn list(fixture: &Fixture, query: &[f32], sql: Option<&str>) -> Vec<Listing> {
             exhaustive: false,
         },
         is_distinct: false,
-        cells: 256,
+        inquiry: Inquiry::of_cells(256),
     };
     let Fixture { tree, reads, shards, .. } = fixture;
     let list = |(number, shard)| {

@@ -4,7 +4,7 @@ use anyhow::Context;
 use itertools::Itertools;
 use lakepin_blocks::{ObjectId, Reads, Result};
 use lakepin_cells::{CellSearch, Member, Shard, Source, Stripe, Trainer, Tree, write_shards};
-use lakepin_segment::vector::Listing;
+use lakepin_nearest::Listing;
 use rayon::prelude::*;
 
 use crate::index::{Index, Mounted};

@@ -149,8 +149,9 @@ fn table_of(case: &Case, settings: &Settings) -> Result<(Table, Layout)> {
     }
     let segment_rows = settings.segment_rows.unwrap_or((table.rows() / 10).min(2_000_000));
     let layout = Layout::new(&table, case, segment_rows.max(1));
-    for rows in layout.segments.iter().rev().take(layout.commits).cloned() {
+    for rows in layout.segments.iter().rev().take(layout.commits) {
         let name = format!("commit of {}", rows.len());
+        let rows = rows.clone();
         let aim: Aim = Arc::new(move |rng| *rng.pick(&rows));
         table = table.moved_kinds(&name, case.metric, &aim);
     }

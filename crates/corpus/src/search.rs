@@ -2,16 +2,19 @@
 
 use std::sync::Arc;
 
+use anyhow::Context;
 use itertools::Itertools;
 use lakepin_blocks::{Reads, Result};
 use lakepin_cells::CellSearch;
-use lakepin_segment::Address;
-use lakepin_segment::vector::{
-    Candidate, CellId, Coverage, Found, Request, Round, Scope, Search, Segments,
-};
+use lakepin_nearest::{Coverage, Rule, Search, Step};
+use lakepin_segment::vector::{Candidate, CellId, Found, Request, Round, Scope, Segments};
+use lakepin_segment::{Address, RowSet};
 
 use crate::directory::Directory;
 use crate::index::{Index, Prepared};
+
+/// A table counts as having so many rows, where the directory is to rank its cells.
+const LARGE_TABLE_ROWS: u64 = 100_000_000;
 
 /// What one search did, or the mean of several.
 #[derive(Clone, Copy, Debug, Default)]
@@ -40,6 +43,18 @@ pub struct Ways {
     /// Who ranks the cells. Each that is named is measured
     #[arg(long, value_delimiter = ',', default_value = "directory")]
     ranker: Vec<Ranker>,
+    /// Changes to the usual rule, such as `aim=0.5,first_cells=64`. Each that is given is measured
+    #[arg(long, value_parser = changed_rule, default_value = "")]
+    rule: Vec<(String, Rule)>,
+}
+
+fn changed_rule(changes: &str) -> anyhow::Result<(String, Rule)> {
+    let mut rule = serde_json::to_value(Rule::USUAL)?;
+    for change in changes.split_terminator(',') {
+        let (name, value) = change.split_once('=').context("a change is NAME=VALUE")?;
+        *rule.get_mut(name).with_context(|| format!("the rule has no {name}"))? = value.parse()?;
+    }
+    Ok((changes.into(), serde_json::from_value(rule)?))
 }
 
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]
@@ -53,14 +68,21 @@ enum Ranker {
 }
 
 /// One way to search.
-#[derive(Debug)]
 pub struct Way {
     ranker: Ranker,
+    rule: (String, Rule),
+}
+
+impl std::fmt::Debug for Way {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(f, "{:?} {}", self.ranker, self.rule.0)
+    }
 }
 
 impl Ways {
     pub fn each(&self) -> Vec<Way> {
-        self.ranker.iter().map(|&ranker| Way { ranker }).collect()
+        let pairs = self.ranker.iter().cartesian_product(&self.rule);
+        pairs.map(|(&ranker, rule)| Way { ranker, rule: rule.clone() }).collect()
     }
 }
 
@@ -71,37 +93,41 @@ pub fn search(
     prepared: &Prepared,
     way: &Way,
 ) -> Result<(Vec<Candidate>, Work)> {
+    let (all, rows) = (RowSet::all(index.segments.len() as u32), index.rows());
+    let rows_of = |segment: u32| index.segments[segment as usize].rows.len() as u64;
     let coverage = match way.ranker {
-        Ranker::Segments => Coverage::default(),
-        Ranker::Cheapest => Coverage::whole(index.segments.len(), index.rows()),
-        Ranker::Directory => Coverage { segments: 1000, rows: 1_000_000, directory_rows: 0 },
+        Ranker::Segments => Coverage::new(all, None, rows_of),
+        Ranker::Cheapest => Coverage::new(all.clone(), Some((&all, rows)), rows_of),
+        Ranker::Directory => {
+            let times = LARGE_TABLE_ROWS.div_ceil(rows);
+            Coverage::new(all.clone(), Some((&all, rows)), |segment| times * rows_of(segment))
+        }
     };
-    let mut search = Search::new(prepared.request.clone(), index.rows(), coverage);
-    let (reads, mut work) = (index.reads(), Work::default());
-    let all_segments = (0..index.segments.len() as u32).collect_vec();
-    while let Some(round) = search.round() {
-        work.rounds += 1.0;
-        if let Some(cells) = search.cells_from_directory() {
+    let mut search = Search::by(way.rule.1, prepared.request.clone(), coverage);
+    let reads = index.reads();
+    while let Some(Step { round, inquiry }) = search.step().cloned() {
+        let request = search.request();
+        let found = round.map(|(round, segments)| {
+            in_segments(index, &reads, prepared, &segments.iter().collect_vec(), request, &round)
+        });
+        let listings = inquiry.map(|inquiry| {
             let (filter, text) = (prepared.filter.clone(), prepared.text.clone());
-            let (request, is_distinct) = (search.request().clone(), prepared.groups.is_some());
-            let asked = CellSearch { filter, text, request, is_distinct, cells };
-            let listings = directory.list(&reads, &asked)?;
-            work.entries += listings.iter().map(|listing| listing.scanned as f64).sum::<f64>();
-            search.advance(listings.into_iter().map(Found::from));
-            continue;
-        }
-        if let Round::Rank { by_entries: true, .. } = round {
-            work.looked = 1.0;
-        }
-        let segments = search.segments().unwrap_or(&all_segments);
-        let found = in_segments(index, &reads, prepared, segments, search.request(), round)?;
-        work.rows += found.scored.rows as f64;
-        work.stretches += found.scored.stretches as f64;
-        search.advance([found]);
+            let (request, is_distinct) = (request.clone(), prepared.groups.is_some());
+            directory.list(&reads, &CellSearch { filter, text, request, is_distinct, inquiry })
+        });
+        search.advance(found.transpose()?, listings.transpose()?.unwrap_or_default());
     }
-    work.cells = search.scanned_cells() as f64;
-    let candidates = search.finish();
-    work.candidates = candidates.len() as f64;
+    let (work, candidates) = (search.work(), search.finish());
+    let work = Work {
+        marks: 0.0,
+        entries: work.entries as f64,
+        stretches: work.stretches as f64,
+        cells: work.cells as f64,
+        rows: work.rows as f64,
+        candidates: candidates.len() as f64,
+        rounds: work.steps.into(),
+        looked: work.has_looked.into(),
+    };
     Ok((candidates, work))
 }
 

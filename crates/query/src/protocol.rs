@@ -121,7 +121,7 @@ impl Step {
         let Task::Nearest {
             field,
             ref request,
-            round: ref whole @ Round::Scan { .. },
+            round: ref whole @ (Round::Scan { .. } | Round::Look { .. }),
             distinct_by,
         } = self.task
         else {

@@ -244,7 +244,7 @@ impl Call {
                 addresses_of: &|_, _| unreachable!("a ranking finds no rows"),
                 will_need: &|_, _| {},
             };
-            let rank = Round::Rank { cells, quick_bytes_a_row: 0.0, by_entries: false };
+            let rank = Round::Rank { cells, quick_bytes_a_row: 0.0 };
             Ok(segments.begin(reads, &self.open, &rank)?.0.ranked_cells().sorted())
         };
         Ok(all((0..).zip(node).map(of_segment))?.into_iter().flatten().collect())

@@ -127,12 +127,8 @@ impl Mounted {
             addresses_of: &|_, rows| self.map.addresses(reads, rows),
             will_need: &|_, rows| self.map.hint(reads, rows),
         };
-        let mut search =
-            vector::Search::new(request, self.segment.rows().into(), Default::default());
-        while let Some(round) = search.round() {
-            search.advance([segments.run(reads, search.request(), round)?]);
-        }
-        Ok(search.finish().into_iter().map(|candidate| candidate.address).collect())
+        let found = segments.run(reads, &request, &vector::Round::ScanAll)?;
+        Ok(found.candidates.into_iter().map(|candidate| candidate.address).collect())
     }
 
     /// The lowest addresses of each of the best `ties` ties by BM25.

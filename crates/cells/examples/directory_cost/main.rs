@@ -16,12 +16,13 @@ use clap::{Parser, ValueEnum};
 use itertools::Itertools;
 use lakepin_blocks::{ObjectId, Reads, UnboundedCache, from_bytes, to_bytes};
 use lakepin_cells::{CellSearch, Member, Shard, Stripe, Tree};
+use lakepin_nearest::{Inquiry, Size};
 use lakepin_sandbox::mix::{Condition, Kind, LIMIT, MixArgs, Query};
 use lakepin_sandbox::world::{self, Vectors, World};
 use lakepin_segment::TextColumn;
 use lakepin_segment::filter::Predicate;
 use lakepin_segment::text::{Analyzer, TextQuery};
-use lakepin_segment::vector::{Approximate, CellId, Coverage, Metric, Request};
+use lakepin_segment::vector::{Approximate, CellId, Metric, Request};
 use parking_lot::RwLock;
 use rayon::prelude::*;
 use serde::Serialize;
@@ -173,7 +174,7 @@ impl Options {
         let asked = (0..segments as u64).map(is_asked).collect_vec();
         let segments = asked.iter().filter(|it| **it).count() as u32;
         let rows = u64::from(segments) * self.segment_rows;
-        Coverage { segments, rows, directory_rows: self.rows }.favours_directory().then_some(asked)
+        Size { segments, rows }.favours_directory(self.rows).then_some(asked)
     }
 
     fn search(&self, query: &Query) -> CellSearch {
@@ -187,7 +188,7 @@ impl Options {
             text: text.map(|words| TextQuery::parse(words, &notes).unwrap()),
             request: request(truth::vector_of(query).to_vec()),
             is_distinct: false,
-            cells: self.cells,
+            inquiry: Inquiry::of_cells(self.cells),
         }
     }
 }

@@ -4,9 +4,10 @@ use std::time::Instant;
 
 use itertools::Itertools;
 use lakepin_cells::{Meter, Stage};
+use lakepin_nearest::Listing;
 use lakepin_sandbox::mix::{Kind, MixArgs};
 use lakepin_sandbox::world::World;
-use lakepin_segment::vector::{CellId, Listing, Metric};
+use lakepin_segment::vector::CellId;
 use rustix::time::{ClockId, clock_gettime};
 
 /// What a line of 64 bytes takes at best, if it is streamed and if it is scattered and prefetched.
@@ -70,8 +71,6 @@ pub struct Outcome {
     entries: u64,
     head: usize,
     listed: usize,
-    /// Whether the hits are likely to be weak, so that the search takes a closer look.
-    is_weak: bool,
     /// The place of each true hit's cell in the list, if it is there.
     places: Vec<Option<usize>>,
 }
@@ -94,10 +93,8 @@ impl Outcome {
         let head_end = listings.iter().map(|it| it.head_end).fold(f32::MAX, f32::min);
         let head = list.partition_point(|cell| cell.0 <= head_end);
         let place = |hit: &CellId| Some(times * list.iter().position(|cell| cell.1 == *hit)?);
-        let cut = listings.iter().map(|it| it.likely_cut / listings.len() as f64).sum();
         Self {
             laps,
-            is_weak: listings[0].spread.is_weak(Metric::Cosine, cut, false),
             entries: listings.iter().map(|it| it.scanned * times as u64).sum(),
             head: (times * head).max(cells / 4).min(times * list.len()),
             listed: times * list.len(),
@@ -128,7 +125,6 @@ pub fn print(world: &World, outcomes: &[(Kind, Option<Outcome>)]) {
         column("k entries", 0, |it| it.entries as f64 / 1e3),
         column("head", 0, |it| it.head as f64),
         column("listed", 0, |it| it.listed as f64),
-        column("weak", 2, |it| it.is_weak.into()),
         column("in 1,024", 3, |it| it.recall(1024)),
         column("in head", 3, |it| it.recall(it.head)),
         column("in list", 3, |it| it.recall(it.listed)),

@@ -8,8 +8,8 @@ use std::collections::HashSet;
 use itertools::Itertools;
 use lakepin_blocks::{ObjectId, ObjectRef};
 use lakepin_cells::Trainer;
+use lakepin_nearest::Size;
 use lakepin_segment::VectorColumn;
-use lakepin_segment::vector::Coverage;
 use lakepin_version::{CellDirectory, Level, SegmentEntry};
 
 use super::roster::{Roster, rows_of};
@@ -46,9 +46,9 @@ pub fn steps(
     directory: Option<&CellDirectory>,
     busy: &HashSet<ObjectId>,
 ) -> Vec<Step> {
-    let whole = Coverage::whole(roster.segments().len(), rows_of(roster.segments()));
+    let whole = Size { segments: roster.segments().len() as u32, rows: rows_of(roster.segments()) };
     let Some(directory) = directory else {
-        return Vec::from_iter(whole.favours_directory().then_some(Step::Train));
+        return Vec::from_iter(whole.needs_directory().then_some(Step::Train));
     };
     let mut steps = Vec::from_iter((directory.rows_until_training == 0).then_some(Step::Train));
     let new = roster.lots_without(directory.segments().chain(busy.iter().copied()));

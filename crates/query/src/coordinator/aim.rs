@@ -152,8 +152,11 @@ impl Query<'_> {
         let matching = self.vector_matching(None);
         let holders = self.holders(field, matching.clone()).await;
         // Which segments a search through the directory will visit is not known yet.
-        let segments =
-            if holders.coverage.favours_directory() { RowSet::empty() } else { holders.segments };
+        let segments = if holders.coverage.favours_directory() {
+            RowSet::empty()
+        } else {
+            holders.coverage.segments
+        };
         let prefetch = self.ask::<()>(session, &segments, matching, Task::Prefetch { field });
         let (found, _) = tokio::try_join!(find(true), prefetch)?;
         Ok(found.unwrap_or_default())

@@ -1,5 +1,4 @@
-//! Carries out the rounds of a vector search. Where that costs less, the directory of cells ranks for
-//! the segments that it covers, so that only the best cells are visited.
+//! Carries the calls of a vector search to the segments and to the directory of cells.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -7,8 +6,9 @@ use std::time::{Duration, Instant};
 use itertools::Itertools;
 use lakepin_cells::CellSearch;
 use lakepin_cluster::NodeId;
+use lakepin_nearest::{Coverage, Listing, Search, Step};
 use lakepin_segment::RowSet;
-use lakepin_segment::vector::{Coverage, Found, Listing, Round, Search};
+use lakepin_segment::vector::{Candidate, Found, Request};
 use lakepin_serving::placement::Placement;
 use lakepin_serving::routing::Routes;
 
@@ -22,10 +22,6 @@ use crate::protocol::{Call, Matching, Task};
 pub struct Holders {
     field: i32,
     matching: Matching,
-    /// The segments that may have a match.
-    pub segments: RowSet,
-    /// Those of them that the directory covers.
-    covered: RowSet,
     pub coverage: Coverage,
 }
 
@@ -34,13 +30,9 @@ impl Query<'_> {
     pub async fn holders(&self, field: i32, matching: Matching) -> Holders {
         let (root, directory) = (&self.version.root, self.version.cells.coverage(field));
         let holders = |segments: RowSet, matching| {
-            let covered = directory.map(|it| it.segments.and(&segments)).unwrap_or_default();
-            let coverage = Coverage {
-                segments: covered.len(),
-                rows: covered.iter().map(|it| u64::from(root.segments[it as usize].rows)).sum(),
-                directory_rows: directory.map_or(0, |directory| directory.rows),
-            };
-            Holders { field, matching, segments, covered, coverage }
+            let rows_of = |segment: u32| root.segments[segment as usize].rows.into();
+            let covered = directory.map(|it| (&it.segments, it.rows));
+            Holders { field, matching, coverage: Coverage::new(segments, covered, rows_of) }
         };
         // The directory of cells knows the words too, so the runs need not be asked for them.
         if directory.is_some() && !self.request.exact {
@@ -54,51 +46,48 @@ impl Query<'_> {
         holders(self.sampled.map(|sampled| sampled.and(&segments)).unwrap_or(segments), matching)
     }
 
-    /// What the `holders` find in the `round` that is due in `search`.
-    pub async fn run_round(
+    /// The rows of the `holders` that may be among the best for a `request`.
+    pub async fn search(
         &self,
         session: u64,
         holders: &Holders,
-        (search, round): (&Search, &Round),
+        request: Request,
         distinct_by: Option<i32>,
-    ) -> Result<Vec<Found>> {
-        let ask = async |segments: RowSet| {
-            let (request, round) = (search.request().clone(), round.clone());
-            let task = Task::Nearest { field: holders.field, request, round, distinct_by };
-            let found = self.ask(session, &segments, holders.matching.clone(), task).await?;
-            Result::Ok(found.into_iter().map(|(_, found)| found).collect_vec())
-        };
-        let segments = match search.segments() {
-            Some(segments) => segments.iter().copied().collect(),
-            None => holders.segments.clone(),
-        };
-        let directory = self.version.cells.coverage(holders.field);
-        let Some((directory, cells)) = directory.zip(search.cells_from_directory()) else {
-            return ask(segments).await;
-        };
-        let Matching { filter, text, .. } = holders.matching.clone();
-        let (request, is_distinct) = (search.request().clone(), distinct_by.is_some());
-        let cell_search = CellSearch { filter, text, request, is_distinct, cells };
-        let listed = self.list_cells(directory, &holders.covered, cell_search.into());
-        let (listed, direct) = tokio::try_join!(listed, ask(segments.and_not(&holders.covered)))?;
-        match listed {
-            Some(listings) => {
-                self.trace.lock().entries_scanned +=
-                    listings.iter().map(|it| it.scanned).sum::<u64>();
-                Ok(listings.into_iter().map(Found::from).chain(direct).collect())
-            }
-            None => Ok(ask(holders.covered.clone()).await?.into_iter().chain(direct).collect()),
+    ) -> Result<Vec<Candidate>> {
+        let &Holders { field, ref matching, ref coverage } = holders;
+        let mut search = Search::new(request, coverage.clone());
+        while let Some(Step { round, inquiry }) = search.step().cloned() {
+            let request = || search.request().clone();
+            let of_segments = async {
+                let Some((round, segments)) = round else { return Ok(Vec::new()) };
+                let task = Task::Nearest { field, request: request(), round, distinct_by };
+                self.ask::<Found>(session, &segments, matching.clone(), task).await
+            };
+            let of_stripes = async {
+                let Some((inquiry, directory)) = inquiry.zip(self.version.cells.coverage(field))
+                else {
+                    return Ok(Vec::new());
+                };
+                let (filter, text) = (matching.filter.clone(), matching.text.clone());
+                let is_distinct = distinct_by.is_some();
+                let asked = CellSearch { filter, text, request: request(), is_distinct, inquiry };
+                self.list_cells(directory, &coverage.covered, asked.into()).await
+            };
+            let (found, listings) = tokio::try_join!(of_segments, of_stripes)?;
+            search.advance(found.into_iter().map(|(_, found)| found), listings);
         }
+        self.trace.lock().entries_scanned += search.work().entries;
+        Ok(search.finish())
     }
 
-    /// Each stripe's best cells of some `segments`, unless the directory cannot be read. Its nodes being
+    /// Each stripe's best cells of some `segments`, or none if the directory cannot be read. Its nodes being
     /// too busy is a failure, since asking every segment instead would only add to the load.
     async fn list_cells(
         &self,
         directory: &CellCoverage,
         segments: &RowSet,
         search: Arc<CellSearch>,
-    ) -> Result<Option<Vec<Listing>>> {
+    ) -> Result<Vec<Listing>> {
         let placement = self.version.placement(Kind::Stripe);
         let (copies, owners): (Vec<u32>, Vec<NodeId>) =
             self.choose_copies(directory, &placement).into_iter().unzip();
@@ -120,13 +109,11 @@ impl Query<'_> {
             (self.optional_stage("cells"), (0..copies.len() as u32).collect_vec());
         let never_skipped = |_, reason| Skipped { segment: None, file: None, reason };
         match self.gather::<Vec<Listing>>(stage, &routes[..], &stripes, call, never_skipped).await {
-            Ok(replies) => {
-                Ok(Some(replies.into_iter().flat_map(|(_, listings)| listings).collect()))
-            }
+            Ok(replies) => Ok(replies.into_iter().flat_map(|(_, listings)| listings).collect()),
             Err(failure) if failure.is_overload() => Err(failure),
             Err(failure) => {
                 super::directory::note_failure(&failure);
-                Ok(None)
+                Ok(Vec::new())
             }
         }
     }

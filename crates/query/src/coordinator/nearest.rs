@@ -5,7 +5,7 @@ use std::cmp::Ordering;
 use foldhash::HashSet;
 use itertools::Itertools;
 use lakepin_segment::Address;
-use lakepin_segment::vector::{self, Candidate, Request, Search};
+use lakepin_segment::vector::{self, Candidate, Request};
 
 use super::aim::Aim;
 use super::cursor::hit_id;
@@ -135,15 +135,8 @@ impl Query<'_> {
         let Aim { column, from_examples, ceiling, exhaustive, .. } = *aim;
         let (query, metric) = (aim.query.clone(), column.metric);
         let request = Request { query, from_examples, metric, limit: depth, ceiling, exhaustive };
-        let table_rows = self.version.root.segments.iter().map(|entry| u64::from(entry.rows)).sum();
         let holders = self.holders(column.field, self.vector_matching(Some(aim))).await;
-        let mut search = Search::new(request, table_rows, holders.coverage);
-        while let Some(round) = search.round() {
-            let found =
-                self.run_round(aim.session, &holders, (&search, round), distinct_by).await?;
-            search.advance(found);
-        }
-        Ok(search.finish())
+        self.search(aim.session, &holders, request, distinct_by).await
     }
 
     /// The rows that the vector ranks. The search itself passes over those that have no vector.

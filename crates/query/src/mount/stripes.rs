@@ -10,8 +10,8 @@ use futures::future::try_join_all;
 use itertools::Itertools;
 use lakepin_blocks::{ObjectId, ObjectRef};
 use lakepin_cells::{Shard, Tree};
+use lakepin_nearest::Size;
 use lakepin_segment::RowSet;
-use lakepin_segment::vector::Coverage;
 use lakepin_version::{CellDirectory, Root};
 
 use super::{Kind, Objects, Part, Version};
@@ -131,10 +131,10 @@ impl Version {
         let Root { segments, columns, dimensions, .. } = &*self.root;
         let rows = segments.iter().map(|entry| u64::from(entry.rows)).sum();
         let (all, whole) =
-            (RowSet::all(segments.len() as u32), Coverage::whole(segments.len(), rows));
+            (RowSet::all(segments.len() as u32), Size { segments: segments.len() as u32, rows });
         let uncovered = |field: &i32| match self.cells.coverage(*field) {
             Some(coverage) => all.and_not(&coverage.segments),
-            None if whole.favours_directory() && dimensions.contains_key(field) => all.clone(),
+            None if whole.needs_directory() && dimensions.contains_key(field) => all.clone(),
             None => RowSet::empty(),
         };
         let sets = columns.vectors.iter().map(|column| uncovered(&column.field));

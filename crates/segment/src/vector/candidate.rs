@@ -26,8 +26,6 @@ pub(super) struct Estimate {
     pub floor: f64,
     /// Whether another row with the same estimate is taken for a copy.
     pub tells_copies: bool,
-    /// The score that the row would have if its residual leaned no more than ordinary ones do.
-    pub unaided: f64,
 }
 
 impl Estimate {
@@ -94,7 +92,7 @@ impl Candidate {
 
     /// Narrows the bounds, so that few true vectors need to be read. The best of many estimates are
     /// the lucky ones, so the bounds stay wide where many rows nearly tie.
-    pub(super) fn narrow(candidates: &mut Vec<Self>, limit: usize) {
+    pub fn narrow(candidates: &mut Vec<Self>, limit: usize) {
         let bounds = |row: &Self| row.estimate.bounds(NARROW);
         let cuts = Cuts::of(candidates.iter().map(|row| (bounds(row).1, row.group)), limit);
         let contenders = candidates.iter().filter(|row| bounds(row).0 <= cuts.for_group(row.group));

@@ -4,23 +4,20 @@
 //! `streams`, `tours` orders each cell's rows, `outliers` gives the rows that stick out cells of their
 //! own, and `codes` encodes what is left of each row after its cell's centroid. `part` is the layout.
 //!
-//! Searching: one `search` decides for the whole table which cells are scanned, in `rounds`. In a
-//! round, each holder of segments gives a `ranking` of their cells, or does a `scan` of some. What
+//! Searching: the crate `lakepin-nearest` decides for the whole table which cells are scanned, in `rounds`.
+//! In a round, each holder of segments gives a `ranking` of their cells, or does a `scan` of some. What
 //! a holder returns never depends on which other segments it has, so neither do the hits. The
-//! directory of cells ranks many segments at once, from their `summary`. `stopping` says when to end,
-//! once the `surrounding` cells are scanned, and a `glance` which rows are worth refining.
+//! directory of cells ranks many segments at once, from their `summary`.
 
 mod builder;
 mod candidate;
 mod clustering;
 mod codes;
-mod coverage;
 mod encoder;
 mod entries;
 mod excursions;
 mod floats;
 mod glance;
-mod list;
 mod metric;
 mod moments;
 mod order;
@@ -34,13 +31,11 @@ mod resident;
 mod rotation;
 mod rounds;
 mod scan;
-mod search;
 mod segments;
 mod shelf;
 mod shortlist;
 mod signs;
 mod simd;
-mod stopping;
 mod streams;
 mod summary;
 mod surrounding;
@@ -60,16 +55,13 @@ pub mod kernels {
 
 pub use builder::VectorBuilder;
 pub use candidate::Candidate;
-pub use coverage::Coverage;
+pub use glance::Glimpse;
 pub use metric::{Metric, values};
-pub use moments::{Moments, Sample, Spread, Standing};
+pub use moments::{Moments, Spread};
 pub use part::{Approximate, VectorPart};
 pub use query::hoped_cosine;
-pub use ranking::Effort;
+pub use ranking::{Effort, Ranked, by_key};
 pub use resident::FirstLayer;
-pub use rounds::{CellId, Found, Request, Round};
-pub use search::Search;
+pub use rounds::{CellId, Found, Open, Request, Round, Yield};
 pub use segments::{Scope, Segments};
-pub use stopping::chance_below;
-pub use summary::Listing;
 pub use surrounding::Move;

@@ -285,7 +285,8 @@ impl VectorPart {
         Order::read(reads, object, self.header.order, self.rankable_rows())
     }
 
-    pub(super) fn rankable_rows(&self) -> u32 {
+    /// How many rows have a score.
+    pub fn rankable_rows(&self) -> u32 {
         self.partition.rows()
     }
 

@@ -17,7 +17,6 @@ use lakepin_blocks::{Error, ObjectId, Reads, Result, all};
 use super::candidate::{Estimate, WIDE};
 use super::floats::{add_bytes, distance_to_bytes, product_with_bytes, subtract};
 use super::metric::{Metric, dot, norm};
-use super::moments::Sample;
 use super::order::Order;
 use super::part::VectorPart;
 use super::resident::{FirstLayer, Layer};
@@ -37,8 +36,6 @@ const USUAL_ROUNDING: f64 = 0.1;
 /// The best residual of a cell is hoped to point at the query with a cosine of this many times that
 /// of two random directions, and of the second number at least.
 const HOPE: (f64, f64) = (4.0, 0.25);
-/// The residuals of good rows seldom point at the query with a greater cosine by chance.
-const ORDINARY_COSINE: f64 = 0.4;
 /// Rounding moves a tiny vector by less than this.
 const UNDERFLOW: f64 = 1e-42;
 
@@ -285,16 +282,9 @@ impl<'a> Query<'a> {
         if self.is_dot { hope / self.length } else { hope.abs().sqrt().copysign(hope) }
     }
 
-    /// How far some rows from all over a `target` lie, whether or not they match.
-    pub fn samples(&self, target: &Target) -> impl Iterator<Item = Sample> {
-        const SAMPLED_ROWS: u32 = 32;
-        let Target { part, .. } = target;
-        let rows = part.rankable_rows().div_ceil(SAMPLED_ROWS);
-        (rows / 2..part.rankable_rows()).step_by(rows as usize).map(move |place| {
-            let cell = part.partition.part_of(place);
-            let radius = part.header.cells[cell as usize].typical.into();
-            (self.key(self.pivot(target, cell).score(self.is_dot, radius, 0.0)), rows)
-        })
+    /// How far its own error may move a distance.
+    pub fn key_error(&self) -> f64 {
+        self.error
     }
 
     /// How far it may have been moved from its kin in a `target`, in this `unit`.
@@ -406,9 +396,7 @@ impl<'a> Query<'a> {
             }
         };
         let tells_copies = !visit.is_certain;
-        let leaning = ORDINARY_COSINE * pivot.arm_length * radius;
-        let unaided = pivot.score(self.is_dot, radius, leaning).max(score);
-        Estimate { score, certain, deviation, floor: f64::NEG_INFINITY, tells_copies, unaided }
+        Estimate { score, certain, deviation, floor: f64::NEG_INFINITY, tells_copies }
     }
 
     /// What the query's own error and rounding do to a `score` in a cell of this `reach`: the most
@@ -431,10 +419,10 @@ impl<'a> Query<'a> {
     }
 
     pub fn published_estimate(&self, estimate: Estimate) -> Estimate {
-        let Estimate { score, certain, deviation, floor, tells_copies, unaided } = estimate;
-        let [score, certain, deviation, floor, unaided] =
-            [score, certain, deviation, floor, unaided].map(|score| self.published(score));
-        Estimate { score, certain, deviation, floor, tells_copies, unaided }
+        let Estimate { score, certain, deviation, floor, tells_copies } = estimate;
+        let [score, certain, deviation, floor] =
+            [score, certain, deviation, floor].map(|score| self.published(score));
+        Estimate { score, certain, deviation, floor, tells_copies }
     }
 
     /// The cuts that these scores make, with their groups.

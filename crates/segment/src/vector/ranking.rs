@@ -62,11 +62,6 @@ impl Effort {
         Self { cells, scan_bytes, entry_bytes }
     }
 
-    /// Whether nearly all rows have entries, which spare a closer look from scanning them.
-    pub(super) fn has_entries(self) -> bool {
-        self.entry_bytes < self.scan_bytes / 4
-    }
-
     /// That of a `share` of the matches.
     pub fn times(self, share: f64) -> Self {
         let [cells, scan_bytes, entry_bytes] = [self.cells, self.scan_bytes, self.entry_bytes]
@@ -88,6 +83,8 @@ pub(super) struct Listed<'a> {
     target: &'a Target<'a>,
     /// Absent if so many do that it is cheaper to find out later.
     cells: Option<Vec<u32>>,
+    /// About how many matches those hold.
+    matches: u32,
     /// Present if the cells are ranked by their entries.
     pub lifts: Option<Lifts>,
 }
@@ -101,7 +98,27 @@ impl<'a> Listed<'a> {
             || places.len() as usize >= part.cells() / 2
                 && part.cells() > 4 * SAMPLED_CELLS
                 && sampled.filter(|&cell| target.has_match(cell)).count() >= SAMPLED_CELLS / 2;
-        Self { target, cells: (!is_dense).then(|| part.partition.touched_by(places)), lifts: None }
+        let cells = (!is_dense).then(|| part.partition.touched_by(places));
+        Self { target, cells, matches: places.len(), lifts: None }
+    }
+
+    /// Drops the `scanned` cells, which are in ascending order, and those in which even a residual that points
+    /// straight at the query would not reach the request's ceiling.
+    pub fn keep_possible(&mut self, query: &Query, scanned: &[CellId]) {
+        let mut floors = Vec::with_capacity(self.len() as usize);
+        let mut scorer = Scorer { hoped_cosine: 1.0, ..Scorer::new(query) };
+        scorer.score(query, self, &mut floors);
+        let ceiling = query.key(query.request.ceiling / query.published(1.0)) + query.key_error();
+        let mut scanned = scanned.iter().map(|id| id.cell).peekable();
+        let possible = floors.iter().positions(|floor| f64::from(*floor) <= ceiling);
+        let cells = possible.map(|at| self.cells.as_ref().map_or(at as u32, |cells| cells[at]));
+        let cells = cells.filter(|&cell| {
+            while scanned.next_if(|it| *it < cell).is_some() {}
+            scanned.peek() != Some(&cell) && (self.cells.is_some() || self.target.has_match(cell))
+        });
+        let cells = cells.collect_vec();
+        self.matches = (self.matches as usize * cells.len() / floors.len().max(1)) as u32;
+        self.cells = Some(cells);
     }
 
     /// Has the cells ranked by their entries, which takes a wave.
@@ -113,7 +130,7 @@ impl<'a> Listed<'a> {
     }
 
     pub fn effort(&self) -> Effort {
-        Effort::of(self.target.part, self.target.places.len(), self.len() as usize)
+        Effort::of(self.target.part, self.matches, self.len() as usize)
     }
 
     fn len(&self) -> u64 {
@@ -130,10 +147,11 @@ impl<'a> Listed<'a> {
 }
 
 /// A cell's key, the cell, and its *plain key*: that of a row which does not lean to the query at all.
-pub(super) type Ranked = (f64, CellId, f32);
+pub type Ranked = (f64, CellId, f32);
 
 /// The order of a ranking.
-pub(super) fn by_key(a: &Ranked, b: &Ranked) -> Ordering {
+#[inline]
+pub fn by_key(a: &Ranked, b: &Ranked) -> Ordering {
     a.0.total_cmp(&b.0).then(a.1.cmp(&b.1))
 }
 

@@ -6,10 +6,8 @@ use serde::{Deserialize, Serialize};
 use super::Metric;
 use super::candidate::Candidate;
 use super::glance::Glimpse;
-use super::moments::{Moments, Sample};
 use super::part::Approximate;
 use super::ranking::{Effort, Ranked};
-use super::summary::Listing;
 use super::surrounding::Surrounding;
 
 /// What to look for.
@@ -55,8 +53,16 @@ pub enum Round {
         cells: usize,
         /// The cost up to which a segment is scanned, in bytes of signs for each of its rows.
         quick_bytes_a_row: f64,
-        /// Whether the cells' entries rank them, and not only their centroids.
-        by_entries: bool,
+    },
+    /// The closer look: the same, by the cells' stretches. It leaves out the cells that their radii rule out,
+    /// and scans those that have no stretches.
+    Look {
+        /// How many are wanted.
+        cells: usize,
+        /// The cost up to which a segment is scanned, in bytes of signs for each of its rows.
+        quick_bytes_a_row: f64,
+        /// The cells that are scanned already, in ascending order.
+        except: Vec<CellId>,
     },
     /// The best rows of some cells.
     Scan {
@@ -83,17 +89,33 @@ impl Round {
     pub fn is_short(&self) -> bool {
         const SHORT_CELLS: usize = 1024;
         match self {
-            Self::Rank { cells, by_entries, .. } => *cells <= SHORT_CELLS && !by_entries,
+            Self::Rank { cells, .. } => *cells <= SHORT_CELLS,
             Self::Scan { cells, .. } => cells.len() <= SHORT_CELLS,
-            Self::ScanAll => false,
+            Self::Look { .. } | Self::ScanAll => false,
+        }
+    }
+
+    /// The cells that it names, in ascending order.
+    pub fn cells(&self) -> &[CellId] {
+        match self {
+            Self::Scan { cells, .. } | Self::Look { except: cells, .. } => cells,
+            Self::Rank { .. } | Self::ScanAll => &[],
         }
     }
 
     /// The part of it that concerns `segments`.
     pub fn for_segments(&self, segments: &[u32]) -> Self {
-        let &Self::Scan { ref cells, bar, glances, is_close } = self else { return self.clone() };
-        let own = segments.iter().sorted_unstable().flat_map(|&it| CellId::of_segment(cells, it));
-        Self::Scan { cells: own.copied().collect(), bar, glances, is_close }
+        let segments = segments.iter().sorted_unstable();
+        let own = segments.flat_map(|&it| CellId::of_segment(self.cells(), it)).copied().collect();
+        match *self {
+            Self::Scan { bar, glances, is_close, .. } => {
+                Self::Scan { cells: own, bar, glances, is_close }
+            }
+            Self::Look { cells, quick_bytes_a_row, .. } => {
+                Self::Look { cells, quick_bytes_a_row, except: own }
+            }
+            Self::Rank { .. } | Self::ScanAll => self.clone(),
+        }
     }
 }
 
@@ -101,21 +123,19 @@ impl Round {
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Found {
     /// Every scanned row that may be among the best.
-    pub(super) candidates: Vec<Candidate>,
+    pub candidates: Vec<Candidate>,
     /// Cells that are still to be scanned. Smaller keys are better.
-    pub(super) ranked: Vec<Ranked>,
+    pub ranked: Vec<Ranked>,
     /// The cells that surround the query, as far as their kin keys lie within that ranking.
-    pub(super) surrounding: Vec<Surrounding>,
-    /// What the directory has ranked in the segments' stead.
-    pub(super) listings: Vec<Listing>,
+    pub surrounding: Vec<Surrounding>,
     /// The segments whose cells were ranked and not scanned.
-    pub(super) open: Open,
+    pub open: Open,
     /// What each cell of a [`Round::Scan`] held, unless its radius ruled it out.
-    pub(super) yields: Vec<Yield>,
+    pub yields: Vec<Yield>,
     /// The best rows of a glance.
-    pub(super) glimpses: Vec<Glimpse>,
+    pub glimpses: Vec<Glimpse>,
     /// How many cells' signs were scanned.
-    pub(super) scanned: u64,
+    pub scanned: u64,
     /// What else was scored.
     pub scored: Scored,
 }
@@ -131,16 +151,17 @@ pub struct Scored {
 
 /// Segments that have matches which were not scanned.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct Open {
+pub struct Open {
+    /// Their indexes, in no order.
     pub segments: Vec<u32>,
+    /// What a search of those matches may take.
     pub effort: Effort,
-    pub moments: Moments,
-    pub samples: Vec<Sample>,
 }
 
 /// What a scanned cell held.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub(super) struct Yield {
+pub struct Yield {
+    /// The cell.
     pub cell: CellId,
     /// The best score that its rows' signs suggest.
     pub best: f64,
@@ -161,11 +182,8 @@ impl Found {
     pub fn add(&mut self, other: Self, request: &mut Request) {
         self.ranked.extend(other.ranked);
         self.surrounding.extend(other.surrounding);
-        self.listings.extend(other.listings);
         self.open.segments.extend(other.open.segments);
         self.open.effort += other.open.effort;
-        self.open.moments.add_all(other.open.moments);
-        self.open.samples.extend(other.open.samples);
         self.yields.extend(other.yields);
         self.glimpses.extend(other.glimpses);
         self.scanned += other.scanned;

@@ -7,7 +7,7 @@ use lakepin_blocks::{Error, Reads, Result, all};
 
 use super::candidate::{Candidate, Estimate, WIDE};
 use super::codes::{self, Coarse};
-use super::glance::{self, Glimpse};
+use super::glance::Glimpse;
 use super::metric::dot;
 use super::part::{FINE_BLOCK_ROWS, VectorPart};
 use super::query::{Query, Visit};
@@ -168,7 +168,7 @@ impl<'a> Scan<'a> {
             let [best, floor, bound] = [best, floor, visit.bound].map(|it| query.published(it));
             self.yields.push(Yield { cell, best, floor, bound });
         }
-        let last = glance::keep_best(&mut self.glimpses, query.request.limit);
+        let last = Glimpse::keep_best(&mut self.glimpses, query.request.limit);
         self.last_glimpse = self.last_glimpse.min(last / query.published(1.0));
         if !self.is_cold {
             match self.refine_survivors(&cells, &mut survivors) {

@@ -63,11 +63,19 @@ impl Segments<'_> {
                 let query = Query::new(reads, request, self, 0..self.scopes.len())?;
                 query.targets.iter().flat_map(Target::matching_cells).collect()
             }
-            &Round::Rank { cells, quick_bytes_a_row, by_entries } => {
+            &Round::Rank { cells, quick_bytes_a_row }
+            | &Round::Look { cells, quick_bytes_a_row, .. } => {
+                let by_entries = matches!(round, Round::Look { .. });
                 let query = Query::new(reads, request, self, 0..self.scopes.len())?;
                 let (mut quick, mut open) = (Vec::new(), Vec::new());
                 for target in &query.targets {
-                    let listed = ranking::Listed::of(target);
+                    let mut listed = ranking::Listed::of(target);
+                    if by_entries {
+                        listed.keep_possible(
+                            &query,
+                            CellId::of_segment(round.cells(), target.segment),
+                        );
+                    }
                     let effort = listed.effort();
                     let quick_bytes = quick_bytes_a_row * f64::from(target.part.rankable_rows());
                     if effort.scan_bytes as f64 <= quick_bytes
@@ -78,8 +86,6 @@ impl Segments<'_> {
                     }
                     found.open.segments.push(target.segment);
                     found.open.effort += effort;
-                    found.open.moments.add_part(target.part);
-                    found.open.samples.extend(query.samples(target));
                     open.push(listed);
                 }
                 if by_entries {

@@ -1,50 +1,12 @@
-//! What the directory of cells takes from a vector part, and what it gives a search in return.
+//! What the directory of cells takes from a vector part.
 
 use lakepin_blocks::{Error, ObjectId, Reads, Result};
-use serde::{Deserialize, Serialize};
 
 use super::floats::{quantise, subtract};
-use super::moments::{Spread, Standing};
 use super::part::{Cell, Header};
-use super::ranking::Effort;
 use super::rotation::{Rotation, SHRINK, width_for};
-use super::rounds::{CellId, Found, Request};
+use super::rounds::Request;
 use super::{Metric, VectorPart};
-
-/// The best cells of many segments, ranked without a visit to them.
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
-pub struct Listing {
-    /// In no order, each between its key and its plain key.
-    pub cells: Vec<(f32, CellId, f32)>,
-    /// The cells that surround the query, each after its kin key, as far as the list goes.
-    pub surrounding: Vec<(f32, CellId)>,
-    /// What a key of zero stands for, as segments measure keys.
-    pub origin: f64,
-    /// What a difference of 1 between keys stands for.
-    pub unit: f64,
-    /// The cells up to this key are expected to hold nearly all hits.
-    pub head_end: f32,
-    /// The key, as segments measure them, at which the last hit is likely to lie.
-    pub likely_cut: f64,
-    /// Whether no other cell may match.
-    pub is_complete: bool,
-    /// How the query stands to the stripe's rows.
-    pub standing: Standing,
-    /// How the table's rows lie, as the query sees them.
-    pub spread: Spread,
-    /// Below this key, as segments measure it, the centroids' rounding or their codes may have changed the order.
-    pub blur: f64,
-    /// What a search of the segments would take.
-    pub effort: Effort,
-    /// How many entries were scanned for it.
-    pub scanned: u64,
-}
-
-impl From<Listing> for Found {
-    fn from(listing: Listing) -> Self {
-        Self { listings: vec![listing], ..Self::default() }
-    }
-}
 
 impl Request {
     /// The query in the space of the cells' centroids.
@@ -57,7 +19,7 @@ impl Request {
     }
 
     /// Turns scores into lengths in that space, which is what cells' keys are.
-    pub(super) fn keys(&self) -> impl Fn(f64) -> f64 + use<> {
+    pub fn keys(&self) -> impl Fn(f64) -> f64 + use<> {
         let (metric, length) = (self.metric, super::metric::norm(&self.query.values).max(1e-300));
         move |score| match metric {
             Metric::L2 => SHRINK * score.abs().sqrt().copysign(score),
@@ -67,7 +29,7 @@ impl Request {
     }
 
     /// The inverse of that.
-    pub(super) fn score_at(&self, key: f64) -> f64 {
+    pub fn score_at(&self, key: f64) -> f64 {
         let length = key / SHRINK;
         match self.metric {
             Metric::L2 => length * length.abs(),

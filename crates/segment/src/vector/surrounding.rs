@@ -14,8 +14,6 @@
 //! Cells that *overlap*, as those of shuffled episodes do, have like centroids whatever kin they hold. Nothing
 //! shows how far a query lies from its kin in one of them, so any move counts, and only the radius rules it out.
 
-use itertools::Itertools;
-
 use super::rotation::SHRINK;
 use super::rounds::{CellId, Request};
 
@@ -86,28 +84,4 @@ impl Move {
 #[inline(always)]
 fn positive(value: f32) -> f32 {
     if value > 0.0 { value } else { 0.0 }
-}
-
-/// The surrounding cells that a search has not scanned.
-#[derive(Default)]
-pub(super) struct Unscanned(Vec<Surrounding>);
-
-impl Unscanned {
-    pub fn new(cells: impl Iterator<Item = Surrounding>) -> Self {
-        Self(cells.sorted_unstable_by(|a, b| a.0.total_cmp(&b.0).then(a.1.cmp(&b.1))).collect())
-    }
-
-    /// How many may hold a row that beats the key `cut`.
-    pub fn due(&self, cut: f64) -> usize {
-        self.0.partition_point(|(key, _)| *key <= cut)
-    }
-
-    /// Hands out the best `count`, or as many as there are.
-    pub fn take(&mut self, count: usize) -> Vec<CellId> {
-        self.0.drain(..count.min(self.0.len())).map(|(_, cell)| cell).collect()
-    }
-
-    pub fn retain(&mut self, keep: impl Fn(&CellId) -> bool) {
-        self.0.retain(|(_, cell)| keep(cell));
-    }
 }

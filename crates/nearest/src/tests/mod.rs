@@ -1,6 +1,5 @@
 //! Whole searches against a scan of the true vectors. This file makes the data and runs the searches.
 
-mod cells;
 mod glances;
 mod guarantees;
 mod recall;
@@ -18,12 +17,12 @@ use itertools::Itertools;
 use lakepin_blocks::{
     Error, NoCache, ObjectId, ObjectWriter, Reads, all, from_bytes, run_in_memory, to_bytes,
 };
-
+use lakepin_segment::vector::*;
+use lakepin_segment::{Address, Numbering, RowSet};
 use rayon::prelude::*;
 
-use super::search::Budget;
-use super::*;
-use crate::{Address, Numbering, RowSet};
+use crate::search::Budget;
+use crate::{Coverage, Listing, Rule, Search, Step};
 
 /// With this, a small table is searched as one that is far too large to scan, and by its centroids alone.
 const NO_BUDGET: Budget = Budget { quick: 0, glanced_rows: 0, looks: false };
@@ -124,25 +123,31 @@ impl Ask<'_> {
         scopes: &[Scope],
         will_need: &dyn Fn(usize, Range<u32>),
     ) -> lakepin_blocks::Result<Outcome> {
-        let rows = scopes.iter().map(|scope| u64::from(scope.part.rankable_rows())).sum();
-        let coverage = self.guess.map_or_else(Coverage::default, |_| Coverage::whole(500, 1 << 30));
-        let mut search = Search::within(self.budget, self.request.clone(), rows, coverage);
+        let segments: RowSet = scopes.iter().map(|scope| scope.segment).collect();
+        let coverage = match self.guess {
+            Some(_) => Coverage::new(segments.clone(), Some((&segments, 1 << 30)), |_| {
+                (1 << 30) / scopes.len() as u64
+            }),
+            None => {
+                Coverage::new(segments, None, |it| scopes[it as usize].part.rankable_rows().into())
+            }
+        };
+        let mut search = Search::within(self.budget, Rule::USUAL, self.request.clone(), coverage);
         let (mut sent, mut rounds) = (0, Vec::new());
-        while let Some(round) = search.round() {
-            rounds.push(round.clone());
-            if let Some((cells, guess)) = search.cells_from_directory().zip(self.guess) {
+        while let Some(Step { round, inquiry }) = search.step() {
+            if let Some((cells, guess)) = inquiry.as_ref().map(|it| it.cells).zip(self.guess) {
                 let listed = scopes.iter().map(|scope| Scope {
                     rows: self.listed.map_or(scope.rows, |all| &all[scope.segment as usize]),
                     ..*scope
                 });
                 let listed = listed.collect_vec();
                 let listing = glances::listing(reads, &listed, search.request(), cells, guess)?;
-                search.advance([listing.into()]);
+                search.advance([], vec![listing]);
                 continue;
             }
-            let is_asked = |scope: &&Scope| {
-                search.segments().is_none_or(|asked| asked.contains(&scope.segment))
-            };
+            let (round, asked) = round.as_ref().unwrap();
+            rounds.push(round.clone());
+            let is_asked = |scope: &&Scope| asked.contains(scope.segment);
             let replies = all((0..self.holders).map(|holder| {
                 let held = scopes.iter().skip(holder).step_by(self.holders);
                 let held = held.filter(is_asked).copied().collect_vec();
@@ -170,9 +175,9 @@ impl Ask<'_> {
                 Ok(found)
             }))?;
             sent += replies.iter().map(|found| found.candidates.len()).sum::<usize>();
-            search.advance(replies);
+            search.advance(replies, Vec::new());
         }
-        Ok(Outcome { cells: search.scanned_cells(), candidates: search.finish(), sent, rounds })
+        Ok(Outcome { cells: search.work().cells, candidates: search.finish(), sent, rounds })
     }
 }
 

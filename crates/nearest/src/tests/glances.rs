@@ -13,7 +13,7 @@ pub(super) fn listing(
     cells: usize,
     guess: f64,
 ) -> lakepin_blocks::Result<Listing> {
-    let round = Round::Rank { cells, quick_bytes_a_row: 0.0, by_entries: false };
+    let round = Round::Rank { cells, quick_bytes_a_row: 0.0 };
     let (Found { ranked, surrounding, open, .. }, blurred) =
         without_rows(scopes).begin(reads, request, &round)?;
     let listed = ranked.iter().map(|&(key, cell, plain)| (key as f32, cell, plain));
@@ -25,8 +25,6 @@ pub(super) fn listing(
         head_end: f32::NEG_INFINITY,
         likely_cut: request.keys()(guess),
         is_complete: ranked.len() < cells,
-        standing: Standing::Ordinary,
-        spread: open.moments.spread(),
         blur: if blurred.is_empty() { f64::NEG_INFINITY } else { f64::INFINITY },
         effort: open.effort,
         scanned: 0,

@@ -8,24 +8,14 @@
 //! between the cells, later cells are about as good as earlier ones. So the gaps are measured from a line that
 //! is fitted to the scanned cells, and a key counts only for as much as it has shown itself to tell.
 
-/// A search ends once the unscanned cells are expected to hold this share of the hits at most.
-const MISSED_SHARE: f64 = 0.06;
-/// A query that is unlike all rows has its hits among the rows that stray furthest from their cells.
-/// Those are too rare to show in the gaps, so it is allowed less.
-const ODD_MISSED_SHARE: f64 = 0.025;
-/// If it must go on, it aims at this much of that, so that the next round is the last.
-const AIM: f64 = 0.3;
+use crate::rule::{GROWTH, Rule};
+
 /// Fewer gaps than this tell nothing of their tail.
 const FEWEST_GAPS: usize = 24;
 /// Shares of the lowest gaps, and how many deviations below the median their mean lies on a bell curve.
 const TAILS: [(f64, f64); 3] = [(0.25, 1.271), (0.1, 1.755), (0.02, 2.421)];
 /// A tail is judged by at least so many gaps.
 const FEWEST_IN_TAIL: usize = 5;
-/// While nothing can be judged, each round makes the cells this many times as many.
-pub(super) const GROWTH: usize = 4;
-/// Gaps may depend on keys, as under a filter that passes only distant rows. So a search goes on
-/// while its later half has found more than so many of the winning cells, and this share of them.
-const LATE_WINNERS: (f64, f64) = (3.0, 0.1);
 /// The chances of a ranking are added up from about so many of its cells.
 const SAMPLED_CELLS: usize = 512;
 
@@ -39,7 +29,7 @@ pub fn chance_below(value: f32) -> f32 {
 }
 
 /// What the scans so far have shown. All scores are keys.
-pub(super) struct Evidence {
+pub(crate) struct Evidence {
     /// The score that a row must beat.
     pub cut: f64,
     /// The keys of the cells whose rows may be among the best.
@@ -48,13 +38,11 @@ pub(super) struct Evidence {
     pub hit_cells: usize,
     /// The key and the best score of each scanned cell that had a row to score.
     pub bests: Vec<(f64, f64)>,
-    /// Whether the directory has found the query unlike all rows.
-    pub is_odd: bool,
 }
 
 /// What a search should do.
 #[derive(Debug, PartialEq)]
-pub(super) enum Verdict {
+pub(crate) enum Verdict {
     Stop,
     /// Scan so many more cells of the ranking.
     Scan(usize),
@@ -63,11 +51,12 @@ pub(super) enum Verdict {
 }
 
 /// Judges a ranking, given the ascending keys of its `scanned` cells and of the `rest`.
-pub(super) fn judge(
+pub(crate) fn judge(
     scanned: &[f64],
     rest: &[f64],
     is_complete: bool,
     evidence: &Evidence,
+    rule: &Rule,
 ) -> Verdict {
     if rest.is_empty() && is_complete {
         return Verdict::Stop;
@@ -76,8 +65,7 @@ pub(super) fn judge(
     let early = scanned.get(scanned.len() / GROWTH).copied().unwrap_or(f64::NEG_INFINITY);
     let later = scanned.len() - scanned.partition_point(|key| *key < early);
     let late = evidence.winners.iter().filter(|key| Some(*key) >= scanned.get(scanned.len() / 2));
-    let is_calm =
-        late.count() as f64 <= LATE_WINNERS.0 + LATE_WINNERS.1 * evidence.winners.len() as f64;
+    let is_calm = late.count() as f64 <= rule.late_winners + evidence.winners.len() as f64 / 10.0;
     let Some(gaps) = Gaps::fit(evidence, early, later).filter(|_| evidence.cut.is_finite()) else {
         let are_early = !scanned.is_empty() && evidence.winners.iter().all(|key| *key < early);
         // Cells may have had no row to score for lack of matches, which says nothing of later ones.
@@ -92,7 +80,7 @@ pub(super) fn judge(
     };
     let (seen, unseen) = (chances(scanned), chances(rest));
     let hits = seen.iter().sum::<f64>().max(evidence.hit_cells as f64).max(1.0);
-    let allowed = hits * if evidence.is_odd { ODD_MISSED_SHARE } else { MISSED_SHARE };
+    let allowed = hits * rule.missed_in_cells;
     let mut missed = if is_complete { 0.0 } else { beyond(&[seen, unseen.clone()].concat()) };
     if missed + unseen.iter().sum::<f64>() <= allowed {
         return if is_calm { Verdict::Stop } else { grow(scanned, rest) };
@@ -102,7 +90,7 @@ pub(super) fn judge(
     }
     let last = unseen.iter().rposition(|chance| {
         missed += chance;
-        missed > AIM * allowed
+        missed > rule.aim * allowed
     });
     Verdict::Scan(rest.len().min(stride * last.map_or(1, |last| last + 1)))
 }
@@ -195,9 +183,12 @@ mod tests {
             let bests = keys[..1024].iter().map(|key| (*key, 0.01 * bell())).collect_vec();
             let best = bests.iter().k_smallest_by(10, |a, b| a.1.total_cmp(&b.1)).collect_vec();
             let (cut, winners) = (best[9].1, best.iter().map(|it| it.0).collect());
-            let evidence = Evidence { cut, winners, hit_cells: 10, bests, is_odd: false };
-            assert_eq!(judge(&keys[..1024], &[], false, &evidence), Verdict::RankMore);
-            let verdict = judge(&keys[..1024], &keys[1024..], true, &evidence);
+            let evidence = Evidence { cut, winners, hit_cells: 10, bests };
+            assert_eq!(
+                judge(&keys[..1024], &[], false, &evidence, &Rule::USUAL),
+                Verdict::RankMore
+            );
+            let verdict = judge(&keys[..1024], &keys[1024..], true, &evidence, &Rule::USUAL);
             assert!(matches!(verdict, Verdict::Scan(more) if more > 2048), "{verdict:?}");
         }
     }
@@ -228,10 +219,14 @@ mod tests {
                         winners: winners.iter().map(|it| it.0).collect(),
                         hit_cells: winners.len(),
                         bests,
-                        is_odd: false,
                     };
-                    match judge(&keys[..done], &keys[done..listed], listed == keys.len(), &evidence)
-                    {
+                    match judge(
+                        &keys[..done],
+                        &keys[done..listed],
+                        listed == keys.len(),
+                        &evidence,
+                        &Rule::USUAL,
+                    ) {
                         Verdict::Stop => break cut,
                         Verdict::Scan(more) => done += more,
                         Verdict::RankMore => listed = keys.len().min(GROWTH * listed),

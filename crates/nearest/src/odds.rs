@@ -4,7 +4,8 @@
 //! that beat a cut, and the cut is where the cells together are expected to hold the wanted hits.
 
 use itertools::Itertools;
-use lakepin_segment::vector::chance_below;
+
+use crate::stopping::chance_below;
 
 /// Bins for each deviation.
 const FINENESS: usize = 8;

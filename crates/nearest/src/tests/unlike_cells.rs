@@ -50,7 +50,10 @@ fn no_far_query_loses_a_cell_to_the_signs_of_its_centroid() {
         let (matches, reads) = (table.filter(|_| true), Reads::of_objects(table.objects()));
         let (Segment { part, object, .. }, scopes) = (&table.segments[0], table.scopes(&matches));
         let cell_of = part.cell_finder(&reads, *object).unwrap();
-        let round = Round::Rank { cells: 16, quick_bytes_a_row: 0.0, by_entries };
+        let round = match by_entries {
+            true => Round::Look { cells: 16, quick_bytes_a_row: 0.0, except: Vec::new() },
+            false => Round::Rank { cells: 16, quick_bytes_a_row: 0.0 },
+        };
         let is_lost = |query: &Vec<f32>| {
             let scores = (0..rows.len() as u32).map(|row| table.score(query, 0, row));
             let best = cell_of(scores.position_min_by(f64::total_cmp).unwrap() as u32);

@@ -1,8 +1,7 @@
 //! How many of the best rows a search finds, and in how many cells.
 
 use super::*;
-use crate::vector::list::{PLAINEST, PROBES};
-use crate::vector::search::{BUDGET, FIRST_CELLS};
+use crate::search::BUDGET;
 
 #[test]
 fn recall_holds_on_awkward_data() {
@@ -198,13 +197,11 @@ fn rows_that_stick_out_are_found_in_few_cells() {
 }
 
 #[test]
-fn rows_that_hide_in_the_noise_are_found_because_the_best_rows_are_weak() {
+fn rows_that_hide_in_the_noise_are_found_by_the_closer_look() {
     let mut rng = Rng::with_seed(12);
     let events = (0..10).map(|_| bell(&mut rng, 256, 0.35)).collect_vec();
     let rows = stills_with(&mut rng, &events, 1, 0.7);
     let rows = rows.iter().map(|row| plus(row, &[1.5; 256])).collect_vec();
-    // Under dot, a row's hits lie just at the bar for weak ones. Those of two rows' mean are nearer.
-    let between = plus(&rows[5], &rows[6]).iter().map(|sum| sum / 2.0).collect_vec();
     for metric in [Metric::Cosine, Metric::Dot] {
         let table = Table::new(metric, &rows, 80_000);
         let (matches, budget) = (table.filter(|_| true), Budget { looks: true, ..NO_BUDGET });
@@ -212,9 +209,18 @@ fn rows_that_hide_in_the_noise_are_found_because_the_best_rows_are_weak() {
         let recall: f64 =
             events.iter().map(|event| table.recall(event, &ask(event), &matches)).sum();
         assert!(recall / 10.0 >= 0.97, "{metric}: {recall}");
-        let first_scan = (FIRST_CELLS + PROBES + PLAINEST) as u64;
-        let strong = if metric == Metric::Dot { &between } else { &rows[5] };
-        assert!(table.search(&ask(strong), &matches).cells <= first_scan, "{metric}");
+    }
+}
+
+#[test]
+fn near_hits_leave_the_closer_look_few_cells() {
+    let rows = walks(&mut Rng::with_seed(22), 120_000, 64);
+    let table = Table::new(Metric::Cosine, &rows, 60_000);
+    let (matches, budget) = (table.filter(|_| true), Budget { looks: true, ..NO_BUDGET });
+    let Rule { first_cells, sampled_cells, plainest_cells, .. } = Rule::USUAL;
+    for row in rows.iter().step_by(12_000) {
+        let cells = table.search(&Ask { budget, ..table.ask(row, 10) }, &matches).cells;
+        assert!(cells as usize <= first_cells + sampled_cells + plainest_cells, "{cells}");
     }
 }
 
@@ -238,7 +244,7 @@ fn faint_events_in_shuffled_rows_are_found_for_a_third_of_a_scan() {
     assert!(recall >= 0.97, "{recall}");
 }
 
-/// Whether a closer look has scanned the best row's cell, even if an earlier scan had it too.
+/// Whether a closer look has scanned the best row's cell, or has followed its scan.
 fn was_looked_at_closely(outcome: &Outcome) -> bool {
     outcome.rounds.iter().any(|round| match round {
         Round::Scan { cells, is_close, .. } => {
@@ -246,6 +252,7 @@ fn was_looked_at_closely(outcome: &Outcome) -> bool {
         }
         Round::ScanAll => true,
         Round::Rank { .. } => false,
+        Round::Look { except, .. } => except.contains(&outcome.candidates[0].cell),
     })
 }
 

@@ -1,9 +1,28 @@
 //! Which rows share a cell.
 
+use arrow::array::ListArray;
+use arrow::datatypes::Float32Type;
+use fastrand::Rng;
+use itertools::Itertools;
+use lakepin_blocks::ObjectWriter;
+
 use super::*;
 
 const STREAMS: usize = 1000;
 const FRAMES: usize = 120;
+
+fn bell(rng: &mut Rng, dimensions: usize, size: f32) -> Vec<f32> {
+    (0..dimensions).map(|_| (0..12).map(|_| rng.f32() - 0.5).sum::<f32>() * size).collect()
+}
+
+fn plus(a: &[f32], b: &[f32]) -> Vec<f32> {
+    a.iter().zip(b).map(|(a, b)| a + b).collect()
+}
+
+fn array(rows: &[Vec<f32>]) -> ListArray {
+    let lists = rows.iter().map(|row| Some(row.iter().map(|&value| Some(value))));
+    ListArray::from_iter_primitive::<Float32Type, _, _>(lists)
+}
 
 /// The cells that `rows` get when they arrive in `order`, each as indices of `rows`.
 fn cells_of(rows: &[Vec<f32>], order: &[usize]) -> Vec<Vec<usize>> {

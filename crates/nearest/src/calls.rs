@@ -1,0 +1,64 @@
+//! What a search asks in one step, and what the directory answers. Segments answer with a `Found`.
+
+use lakepin_segment::RowSet;
+use lakepin_segment::vector::{CellId, Effort, Round};
+use serde::{Deserialize, Serialize};
+
+use crate::Rule;
+
+/// What is to be done next. Its two parts can be done at the same time.
+#[derive(Debug, Clone, Default)]
+pub struct Step {
+    /// What some segments are to do.
+    pub round: Option<(Round, RowSet)>,
+    /// What each stripe is to do for the covered segments.
+    pub inquiry: Option<Inquiry>,
+}
+
+/// What a search asks of each stripe.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Inquiry {
+    /// The least number of cells that all stripes together are to list.
+    pub cells: usize,
+    /// How far they are to go for those.
+    pub rule: Rule,
+}
+
+impl Inquiry {
+    /// That for a list of so many `cells`.
+    pub fn of_cells(cells: usize) -> Self {
+        Self { cells, rule: Rule::USUAL }
+    }
+}
+
+/// The best cells of many segments, ranked without a visit to them.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Listing {
+    /// In no order, each between its key and its plain key.
+    pub cells: Vec<(f32, CellId, f32)>,
+    /// The cells that surround the query, each after its kin key, as far as the list goes.
+    pub surrounding: Vec<(f32, CellId)>,
+    /// What a key of zero stands for, as segments measure keys.
+    pub origin: f64,
+    /// What a difference of 1 between keys stands for.
+    pub unit: f64,
+    /// The cells up to this key are expected to hold nearly all hits.
+    pub head_end: f32,
+    /// The key, as segments measure them, at which the last hit is likely to lie.
+    pub likely_cut: f64,
+    /// Whether no other cell may match.
+    pub is_complete: bool,
+    /// Below this key, as segments measure it, the centroids' rounding or their codes may have changed the order.
+    pub blur: f64,
+    /// What a search of the segments would take.
+    pub effort: Effort,
+    /// How many entries were scanned for it.
+    pub scanned: u64,
+}
+
+impl Listing {
+    /// One of its keys, as segments measure them.
+    pub(crate) fn scaled(&self, key: f32) -> f64 {
+        self.origin + self.unit * f64::from(key)
+    }
+}

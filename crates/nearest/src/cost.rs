@@ -1,0 +1,106 @@
+//! The time that each way of searching takes, in CPU microseconds of warm nodes.
+
+use lakepin_segment::RowSet;
+use lakepin_segment::vector::Effort;
+
+use crate::rule::{GROWTH, Rule};
+
+/// A core scans about so many bytes of signs in a millisecond.
+pub(crate) const MILLISECOND_BYTES: u64 = 8 << 20;
+/// Those are about so many rows, which need no ranking.
+const QUICK_ROWS: u64 = 100_000;
+
+const SCANNED_BYTE: f64 = 1e3 / MILLISECOND_BYTES as f64;
+/// Naming a cell in a call, and finding its matches.
+const NAMED_CELL: f64 = 1.5;
+/// A byte of stretches, in the closer look.
+const LOOKED_BYTE: f64 = 8e-4;
+/// A segment that ranks its own cells takes so long, and so much longer for each of its rows.
+const SEGMENT: (f64, f64) = (20.0, 1e-4);
+/// The directory takes so long, so much longer for the root of its rows, and so much for each listed cell.
+const DIRECTORY: (f64, f64, f64) = (100.0, 0.1, 0.2);
+
+/// How large some segments are together.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Size {
+    /// Their number.
+    pub segments: u32,
+    /// Their rows.
+    pub rows: u64,
+}
+
+impl Size {
+    /// What they take to rank their own cells.
+    fn ranking(self) -> f64 {
+        SEGMENT.0 * f64::from(self.segments) + SEGMENT.1 * self.rows as f64
+    }
+
+    /// Whether an ordinary search of them should begin in a directory that has so many rows.
+    pub fn favours_directory(self, directory_rows: u64) -> bool {
+        self.favours_list(directory_rows, GROWTH * Rule::USUAL.first_cells)
+    }
+
+    fn favours_list(self, directory_rows: u64, cells: usize) -> bool {
+        let (fixed, of_root, of_cell) = DIRECTORY;
+        let time = fixed + of_root * (directory_rows as f64).sqrt() + of_cell * cells as f64;
+        self.rows > QUICK_ROWS && time < self.ranking()
+    }
+
+    /// Whether a table of this size gains by having a directory.
+    pub fn needs_directory(self) -> bool {
+        self.favours_directory(self.rows)
+    }
+}
+
+/// The segments of a search, and the part of them that the directory covers.
+#[derive(Debug, Clone, Default)]
+pub struct Coverage {
+    /// The segments that may match.
+    pub segments: RowSet,
+    /// Those of them that the directory covers.
+    pub covered: RowSet,
+    pub(crate) rows: u64,
+    pub(crate) covered_rows: u64,
+    directory_rows: u64,
+}
+
+impl Coverage {
+    /// That of some `segments`. The `directory`, if there is one, has some segments and so many rows.
+    pub fn new(
+        segments: RowSet,
+        directory: Option<(&RowSet, u64)>,
+        rows_of: impl Fn(u32) -> u64,
+    ) -> Self {
+        let covered = directory.map(|(all, _)| all.and(&segments)).unwrap_or_default();
+        let [rows, covered_rows] = [&segments, &covered].map(|it| it.iter().map(&rows_of).sum());
+        let directory_rows = directory.map_or(0, |(_, rows)| rows);
+        Self { segments, covered, rows, covered_rows, directory_rows }
+    }
+
+    fn size(&self) -> Size {
+        Size { segments: self.covered.len(), rows: self.covered_rows }
+    }
+
+    /// Whether an ordinary search should begin in the directory.
+    pub fn favours_directory(&self) -> bool {
+        self.size().favours_directory(self.directory_rows)
+    }
+
+    /// Whether the directory ranks so many `cells` in less time than the segments would.
+    pub(crate) fn favours_list(&self, cells: usize) -> bool {
+        self.size().favours_list(self.directory_rows, cells)
+    }
+
+    /// What a closer look at the matches of this `effort` takes, with the scan of so many `cells` after it.
+    pub(crate) fn look(&self, effort: Effort, cells: usize) -> f64 {
+        let visits = Size { segments: self.segments.len(), rows: self.rows }.ranking();
+        let pass = LOOKED_BYTE * effort.entry_bytes as f64 + scan(effort, cells);
+        visits + pass.min(SCANNED_BYTE * effort.scan_bytes as f64)
+    }
+}
+
+/// What a scan takes of so many `cells` among those of this `effort`.
+pub(crate) fn scan(effort: Effort, cells: usize) -> f64 {
+    let bytes_a_cell = effort.scan_bytes as f64 / effort.cells.max(1) as f64;
+    cells as f64 * (NAMED_CELL + SCANNED_BYTE * bytes_a_cell)
+}

@@ -1,0 +1,29 @@
+//! The policy of vector search: what is read for a query, and when that is enough. It does no I/O.
+//!
+//! One [`Search`] decides for the whole table. In each [`Step`], segments and the stripes of the directory of cells
+//! rank or scan what it names. What they return never depends on who holds what, so neither do the hits.
+//!
+//! A search ends when all that it has not read is expected to hold a small share of the hits. The [`Rule`] has
+//! those shares. `stopping` estimates them for cells, and a stripe's [`Goal`] for groups. Where there are several
+//! ways to go on, `cost` tells which takes the least time. No cost ends a search.
+
+mod calls;
+mod cost;
+mod glance;
+mod goal;
+mod leads;
+mod odds;
+mod ranking;
+mod rule;
+mod scans;
+mod search;
+mod stopping;
+#[cfg(test)]
+mod tests;
+
+pub use calls::{Inquiry, Listing, Step};
+pub use cost::{Coverage, Size};
+pub use goal::{Entry, Goal, Outlook};
+pub use rule::Rule;
+pub use search::{Search, Work};
+pub use stopping::chance_below;

@@ -1,0 +1,161 @@
+//! The ranked cells that a search works through.
+
+use foldhash::HashMap;
+use itertools::Itertools;
+use lakepin_segment::RowSet;
+use lakepin_segment::vector::{CellId, Effort, Found, Ranked, by_key};
+
+use crate::leads::Leads;
+use crate::rule::{GROWTH, Rule};
+use crate::scans::Scans;
+use crate::stopping::{Evidence, Verdict, judge};
+use crate::{Coverage, Listing};
+
+/// Who ranks the cells, and by what.
+#[derive(Debug, Clone, Default, PartialEq)]
+pub(crate) enum Way {
+    /// The segments, by the centroids.
+    #[default]
+    Segments,
+    /// The same, but the directory stands in for the segments that it covers.
+    Directory,
+    /// The closer look: the segments, by the stretches of all cells but these, which are in ascending order.
+    Look(Vec<CellId>),
+}
+
+/// The latest ranking of cells.
+#[derive(Default)]
+pub(crate) struct Ranking {
+    pub way: Way,
+    /// How many cells were asked for.
+    pub wanted: usize,
+    /// The segments that it is of, which still have unscanned cells.
+    pub open: RowSet,
+    pub effort: Effort,
+    pub is_complete: bool,
+    /// The keys of its cells that were handed out to be scanned, by cell and in ascending order.
+    keys: HashMap<CellId, f64>,
+    scanned: Vec<f64>,
+    /// The others, best first.
+    rest: Vec<Ranked>,
+    /// The best plain key among its last cells, which stand for those behind it. A complete ranking has none.
+    last_plain: Option<f32>,
+    /// The cells up to this key are worth a first scan.
+    head_end: f64,
+    /// Whether more cells than those may be too near the query for the directory's codes.
+    pub is_blurred: bool,
+    /// The key at which the directory expects the last hit.
+    pub likely_cut: Option<f64>,
+    /// The cells that surround the query.
+    pub surrounding: Leads,
+}
+
+impl Ranking {
+    /// One that is still to be filled.
+    pub fn asked(way: Way, wanted: usize) -> Self {
+        Self { way, wanted, ..Self::default() }
+    }
+
+    /// Merges what segments have `found` with the directory's `listings`. It ends where the first of them does.
+    pub fn fill(&mut self, found: Found, listings: &[Listing], coverage: &Coverage, scans: &Scans) {
+        let Found { mut ranked, mut surrounding, open, .. } = found;
+        (self.open, self.effort) = (open.segments.into_iter().collect(), open.effort);
+        self.is_complete = ranked.len() < self.wanted && listings.iter().all(|it| it.is_complete);
+        let mut end = f64::INFINITY;
+        if ranked.len() >= self.wanted {
+            end = ranked.select_nth_unstable_by(self.wanted - 1, by_key).1.0;
+            ranked.truncate(self.wanted);
+        }
+        for listing in listings {
+            let cells = listing.cells.iter();
+            if !listing.is_complete {
+                let last = cells.clone().map(|it| it.0).fold(f32::NEG_INFINITY, f32::max);
+                end = end.min(listing.scaled(last));
+            }
+            ranked
+                .extend(cells.map(|it| (listing.scaled(it.0), it.1, listing.scaled(it.2) as f32)));
+            surrounding.extend(listing.surrounding.iter().map(|it| (listing.scaled(it.0), it.1)));
+            self.effort += listing.effort;
+            *self.likely_cut.get_or_insert(0.0) += listing.likely_cut / listings.len() as f64;
+        }
+        if !listings.is_empty() {
+            self.open = self.open.or(&coverage.covered);
+        }
+        ranked.retain(|(key, ..)| *key <= end);
+        ranked.sort_unstable_by(by_key);
+        surrounding.retain(|(key, cell)| *key <= end && !scans.has(cell));
+        self.surrounding.extend(surrounding);
+
+        let last = ranked.iter().rev().take(ranked.len().div_ceil(GROWTH));
+        self.last_plain = last.map(|it| it.2).reduce(f32::min).filter(|_| !self.is_complete);
+        let head_end = listings.iter().map(|it| it.scaled(it.head_end)).reduce(f64::min);
+        let head = ranked.partition_point(|it| Some(it.0) <= head_end).max(self.wanted / GROWTH);
+        self.head_end = ranked.get(head - 1).map_or(f64::INFINITY, |it| it.0);
+        self.is_blurred =
+            ranked.get(head).is_some_and(|next| listings.iter().any(|it| next.0 < it.blur));
+        let scanned = ranked.extract_if(.., |it| scans.has(&it.1)).collect_vec();
+        self.rest = ranked;
+        self.note(&scanned);
+    }
+
+    fn note(&mut self, cells: &[Ranked]) {
+        self.keys.extend(cells.iter().map(|(key, cell, _)| (*cell, *key)));
+        let scanned = std::mem::take(&mut self.scanned).into_iter();
+        self.scanned = scanned.merge(cells.iter().map(|(key, ..)| *key)).collect();
+    }
+
+    /// How many cells it has.
+    pub fn len(&self) -> usize {
+        self.scanned.len() + self.rest.len()
+    }
+
+    /// How many cells of its head are not scanned.
+    pub fn head(&self) -> usize {
+        self.rest.partition_point(|it| it.0 <= self.head_end)
+    }
+
+    /// Whether every cell that may match is scanned.
+    pub fn is_spent(&self) -> bool {
+        self.rest.is_empty() && self.is_complete
+    }
+
+    /// The key of a `cell` that was scanned for its place here.
+    pub fn key(&self, cell: &CellId) -> Option<f64> {
+        self.keys.get(cell).copied()
+    }
+
+    /// Hands out its next `count` cells, and a sample of the others.
+    pub fn take(&mut self, count: usize, rule: &Rule) -> Vec<CellId> {
+        let mut behind = self.rest.split_off(count);
+        let (stride, mut places) = (behind.len() / rule.sampled_cells.max(1) + 1, 1..);
+        let plains = behind.iter().map(|it| it.2);
+        let bar = plains.k_smallest_by(rule.plainest_cells + 1, f32::total_cmp).last();
+        let is_sampled = |it: &mut Ranked| {
+            places.next().is_some_and(|place| place % stride == 0) || Some(it.2) < bar
+        };
+        self.rest.extend(behind.extract_if(.., is_sampled));
+        let next = std::mem::replace(&mut self.rest, behind);
+        self.note(&next);
+        next.into_iter().map(|(_, cell, _)| cell).collect()
+    }
+
+    /// Drops the cells that were scanned as leads. Their rows are unlike those of its other cells.
+    pub fn drop_scanned(&mut self, scans: &Scans) {
+        self.rest.retain(|(_, cell, _)| !scans.has(cell));
+    }
+
+    /// What is left to do. Whatever the gaps say, which may come from cells of another kind, no cell may
+    /// remain whose plain key beats the cut.
+    pub fn judge(&self, evidence: &Evidence, rule: &Rule) -> Verdict {
+        let rest = self.rest.iter().map(|(key, ..)| *key).collect_vec();
+        let beats = |plain: f32| f64::from(plain) < evidence.cut;
+        match judge(&self.scanned, &rest, self.is_complete, evidence, rule) {
+            Verdict::Stop if self.last_plain.is_some_and(beats) => Verdict::RankMore,
+            Verdict::Stop => match self.rest.iter().rposition(|it| beats(it.2)) {
+                Some(last) => Verdict::Scan(last + 1),
+                None => Verdict::Stop,
+            },
+            verdict => verdict,
+        }
+    }
+}

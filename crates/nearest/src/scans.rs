@@ -1,0 +1,121 @@
+//! What a search has scanned, and the best rows that it has found there.
+
+use foldhash::HashSet;
+use itertools::Itertools;
+use lakepin_segment::RowSet;
+use lakepin_segment::vector::{Candidate, CellId, Found, Request, Round, Yield};
+
+use crate::glance::Glance;
+use crate::stopping::Evidence;
+
+pub(crate) struct Scans {
+    /// Its ceiling falls as rows are found.
+    pub request: Request,
+    pub candidates: Vec<Candidate>,
+    /// The cells that were handed out to be scanned, and what they held.
+    cells: HashSet<CellId>,
+    yields: Vec<Yield>,
+    glance: Option<Glance>,
+    /// That of the latest scan.
+    bar: f64,
+}
+
+impl Scans {
+    pub fn new(request: Request) -> Self {
+        let (candidates, cells, yields) = Default::default();
+        Self { request, candidates, cells, yields, glance: None, bar: f64::INFINITY }
+    }
+
+    pub fn has(&self, cell: &CellId) -> bool {
+        self.cells.contains(cell)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.cells.is_empty()
+    }
+
+    /// The scanned cells of some `segments`, in ascending order.
+    pub fn cells_of(&self, segments: &RowSet) -> Vec<CellId> {
+        let cells = self.cells.iter().copied().filter(|it| segments.contains(it.segment));
+        cells.sorted_unstable().collect()
+    }
+
+    /// The share of the scanned cells that had a row to score.
+    pub fn matching_share(&self) -> f64 {
+        let possible = self.yields.iter().filter(|it| it.bound <= self.request.ceiling);
+        possible.count().max(1) as f64 / self.cells.len().max(1) as f64
+    }
+
+    /// Takes in the rows of the `replies` to a `round`, and returns the rest of those together.
+    pub fn add(&mut self, round: &Round, replies: impl IntoIterator<Item = Found>) -> Found {
+        let name = |row: &Candidate| (row.cell.segment, row.row);
+        let known: HashSet<_> = self.candidates.iter().map(name).collect();
+        let mut found =
+            Found { candidates: std::mem::take(&mut self.candidates), ..Found::default() };
+        for mut reply in replies {
+            reply.candidates.retain(|row| !known.contains(&name(row)));
+            found.add(reply, &mut self.request);
+        }
+        self.candidates = std::mem::take(&mut found.candidates);
+        self.yields.append(&mut found.yields);
+        if round.is_glance() {
+            // Whether a row above the ceiling was glimpsed depends on its holder's passes.
+            let glimpses = found.glimpses.drain(..).filter(|row| row.score <= self.request.ceiling);
+            self.glance = Some(Glance::of(glimpses.collect(), self.request.limit));
+        }
+        found
+    }
+
+    /// A scan of `cells`, and of those that are due again. With a `guess` of the last hit's score, it is a glance.
+    pub fn round(&mut self, mut cells: Vec<CellId>, guess: Option<f64>, is_close: bool) -> Round {
+        cells.retain(|cell| self.cells.insert(*cell));
+        cells.extend(self.take_unrefined());
+        cells.sort_unstable();
+        self.bar = guess.unwrap_or(self.bar);
+        Round::Scan { cells, bar: self.bar, glances: guess.is_some(), is_close }
+    }
+
+    /// Raises the bar as far as the rows so far demand, and gives the scanned cells that are then due again.
+    fn take_unrefined(&mut self) -> Vec<CellId> {
+        let ceiling = self.request.ceiling;
+        self.bar = match &self.glance {
+            Some(glance) if glance.lets_stand(self.bar, ceiling) => return Vec::new(),
+            Some(glance) if self.bar < glance.bar => glance.bar,
+            Some(_) => f64::INFINITY,
+            None => return Vec::new(),
+        };
+        let due = self.yields.extract_if(.., |it| it.floor <= self.bar.min(ceiling));
+        due.map(|it| it.cell).collect()
+    }
+
+    /// The glance, while it knows more of the best rows than the candidates do.
+    fn guessed_too_low(&self) -> Option<&Glance> {
+        let ceiling = self.request.ceiling;
+        self.glance.as_ref().filter(|it| self.bar < it.bar && !it.lets_stand(self.bar, ceiling))
+    }
+
+    /// What the cells that have a `key` have shown. Whether a cell that its radius rules out was scanned
+    /// depends on its holder, so none counts.
+    pub fn evidence(&self, key: impl Fn(&CellId) -> Option<f64>) -> Evidence {
+        let (cut, best) = match self.guessed_too_low() {
+            Some(glance) => (self.request.ceiling.min(glance.bar), glance.cells.clone()),
+            None => (self.request.ceiling, self.candidates.iter().map(|it| it.cell).collect()),
+        };
+        let key_of = self.request.keys();
+        let cells = |rows| best.iter().copied().take(rows).unique();
+        let possible = self.yields.iter().filter(|it| it.bound <= cut);
+        Evidence {
+            cut: key_of(cut),
+            hit_cells: cells(self.request.limit).count(),
+            winners: cells(usize::MAX).map(|it| key(&it).unwrap_or(f64::NEG_INFINITY)).collect(),
+            bests: possible.filter_map(|it| Some((key(&it.cell)?, key_of(it.best)))).collect(),
+        }
+    }
+
+    /// The rows that may be among the best, by ascending estimate.
+    pub fn finish(mut self) -> Vec<Candidate> {
+        self.candidates.retain(|row| row.bounds().0 <= self.request.ceiling);
+        Candidate::narrow(&mut self.candidates, self.request.limit);
+        self.candidates
+    }
+}
