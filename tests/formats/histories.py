@@ -30,7 +30,9 @@ MANY_COMMITS = 10
 
 def towels(service, table=TABLE, **snapshot):
     """There are two with stemming, and one without."""
-    request = {"text": {"query": "towels"}, "count": True} | ({"snapshot": snapshot} if snapshot else {})
+    request = {"text": {"query": "towels"}, "count": True} | (
+        {"snapshot": snapshot} if snapshot else {}
+    )
     eventually(lambda: outcome(service, table, **request) == "ok", timeout=90)
     return service.search(table, **request)["count"]
 

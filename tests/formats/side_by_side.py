@@ -78,7 +78,9 @@ class Traffic:
 
     def await_commits(self, number=3):
         goal = self.counts["commits"] + number
-        eventually(lambda: self.task.result() if self.task.done() else self.counts["commits"] > goal)
+        eventually(
+            lambda: self.task.result() if self.task.done() else self.counts["commits"] > goal
+        )
 
 
 @pytest.mark.parametrize(

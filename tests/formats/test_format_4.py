@@ -84,7 +84,11 @@ def test_every_snapshot_and_tag_keeps_its_definition_and_its_columns(lake):
         assert [towels(service, ref=tag) for tag in ("paper", "head", "labelled")] == [1, 1, 2]
         assert [towels(service, exact=it) for it in snapshots] == [1] + [2] * 12
         labelled = {"snapshot": {"ref": "labelled"}, "reading": {"schema_id": 1}}
-        assert service.search(table, **labelled)["hits"][0]["row"].keys() == {"id", "notes", "label"}
+        assert service.search(table, **labelled)["hits"][0]["row"].keys() == {
+            "id",
+            "notes",
+            "label",
+        }
 
     check()
     start_indexer(service)

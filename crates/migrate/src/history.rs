@@ -47,7 +47,8 @@ impl<'a> History<'a> {
     /// All that a tag may need. The last is the one that is wanted.
     pub fn definitions(&self) -> Vec<Definition> {
         let newest_first = self.states().flat_map(|state| state.definitions().rev());
-        let mut all = newest_first.chain(&self.index.forgotten).unique_by(|it| it.id).cloned().collect_vec();
+        let mut all =
+            newest_first.chain(&self.index.forgotten).unique_by(|it| it.id).cloned().collect_vec();
         all.reverse();
         for built in &self.index.as_built {
             if let Some(definition) = all.iter_mut().find(|it| it.id == built.id) {

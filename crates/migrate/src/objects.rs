@@ -71,7 +71,8 @@ pub(crate) fn definition_of_root(
     let fields = (columns.vectors.iter().map(|column| column.field))
         .chain(columns.texts.iter().map(|column| column.field))
         .chain(columns.filters.iter().copied());
-    let named = |field| Some((field, schemas.iter().find_map(|it| it.name_by_field_id(field))?.to_owned()));
+    let named =
+        |field| Some((field, schemas.iter().find_map(|it| it.name_by_field_id(field))?.to_owned()));
     let names = fields.filter_map(named).chain(later.names.clone()).collect();
     Ok(Definition { id: start.definition, columns, names, ..later.clone() })
 }
