@@ -166,7 +166,7 @@ pub async fn alter(
     if wanted(index.latest())?.is_none() {
         return Ok((index.latest().clone(), index.latest().clone()));
     }
-    index.require_decision(catalog).await?;
+    let is_witnessed = index.require_decision(catalog).await?;
     let mut last_try: Option<(Definition, ObjectId)> = None;
     let change = |registration: &mut Registration| {
         let latest = registration.latest().clone();
@@ -177,6 +177,7 @@ pub async fn alter(
         if let Some(altered) = wanted(&latest)? {
             let calls_off = serving.gives_all_of(&altered, &table.metadata);
             registration.alter(if calls_off { serving.clone() } else { altered });
+            registration.has_unwitnessed_alter = !is_witnessed;
             last_try = Some((latest.clone(), registration.latest().id));
         }
         Ok(latest)

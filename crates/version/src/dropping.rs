@@ -133,7 +133,7 @@ pub async fn tend_drops(catalog: &Catalog, name: &TableName, indexer: ObjectId) 
     let is_done = purge_all(catalog, &table, due).await?.is_empty() && waiting.is_empty();
     let mut remains = if is_done { Remains::Nothing } else { Remains::Waiting };
     for index in &waiting {
-        if witness::object(&table, index, indexer).await? {
+        if witness::object(catalog, &table, index, indexer).await? {
             remains = Remains::Disputed;
         }
     }

@@ -14,7 +14,6 @@ use crate::collect::read_list;
 use crate::graph::Graph;
 use crate::lineage::Lineage;
 use crate::notes::TagNote;
-use crate::properties;
 use crate::record::Recorder;
 use crate::store::in_parallel;
 use crate::tags::{tagged_snapshot, wall_clock_ms};
@@ -122,7 +121,7 @@ impl Publisher {
                 let lineage = Lineage { table: &table.metadata, log: &log };
                 check_succession(state, publication.replaces, entry, lineage)?;
                 let is_unchecked = |old: &Entry| {
-                    old.definition != entry.definition && !properties::have_a_version(table)
+                    old.definition != entry.definition && base.registration.has_unwitnessed_alter
                 };
                 next.altered_away
                     .extend(state.current.filter(is_unchecked).map(|it| (it, wall_clock_ms())));

@@ -24,26 +24,26 @@ const PATIENCE: Duration = Duration::from_secs(5);
 const POLL: Duration = Duration::from_millis(50);
 const YES: &[u8] = b"yes";
 
-/// Fails if a planner tends the index in `store`, and does not see a commit to `table`.
+/// Says whether a planner of the index in `store` sees a commit to `table`, and fails if one does not.
 pub(crate) async fn require_witness(
     catalog: &Catalog,
     table: &Table,
     store: &IndexStore,
-) -> Result<()> {
+) -> Result<bool> {
     if !store.has_planner().await? || !catalog.checks_commits(&table.name).await? {
-        return Ok(());
+        return Ok(false);
     }
     let (proof, mut doubted_since) = (ObjectId::random(), None);
     while doubted_since.is_none_or(|since: Instant| since.elapsed() < LONGEST_CATALOG_LAG) {
         match prove(catalog, table, proof).await {
-            Err(LakeError::Denied(_)) if doubted_since.is_none() => return Ok(()),
+            Err(LakeError::Denied(_)) if doubted_since.is_none() => return Ok(false),
             // The planner's answer tells whether it has to be repeated.
             Ok(()) | Err(LakeError::Conflict(_) | LakeError::CommitUnknown(_)) => {}
             Err(error) => return Err(error.into()),
         }
         match ask(store, proof).await? {
-            Some(true) => return Ok(()),
-            None if doubted_since.is_none() => return Ok(()),
+            Some(true) => return Ok(true),
+            None if doubted_since.is_none() => return Ok(false),
             _ => _ = doubted_since.get_or_insert_with(Instant::now),
         }
     }
@@ -99,11 +99,12 @@ pub(crate) async fn answer(store: &IndexStore, proof: ObjectId, agrees: bool) ->
 /// Renews or withdraws an `indexer`'s objection to the purge of a `dropped` index, and says whether it
 /// stands. It does unless the drop has removed the stamp from that indexer's own `table`.
 pub(crate) async fn object(
+    catalog: &Catalog,
     table: &Table,
     dropped: &Registration,
     indexer: ObjectId,
 ) -> Result<bool> {
-    if !dropped.binding.has_name(&table.name) {
+    if !was_its_table(catalog, table, dropped).await? {
         return Ok(false);
     }
     let store = IndexStore::new(table, dropped.latest());
@@ -114,6 +115,21 @@ pub(crate) async fn object(
         false => store.storage().delete(&objection).await?,
     }
     Ok(stands)
+}
+
+/// The clone may have given the index another name first, which no table has in this catalog.
+async fn was_its_table(catalog: &Catalog, table: &Table, index: &Registration) -> Result<bool> {
+    let binding = &index.binding;
+    match &binding.name {
+        Some(bound) if *bound == table.name => Ok(true),
+        Some(bound) if binding.earlier_names.contains(&table.name) => {
+            match catalog.load(bound).await {
+                Err(LakeError::NoSuchTable(_)) => Ok(true),
+                holder => Ok(holder?.metadata.uuid() != table.metadata.uuid()),
+            }
+        }
+        _ => Ok(false),
+    }
 }
 
 fn file(store: &IndexStore, id: ObjectId, extension: &str) -> String {

@@ -12,12 +12,13 @@ use crate::upgrade::{self, Occasion};
 use crate::witness::require_witness;
 
 impl Index {
-    /// Fails unless a command on its table may alter or drop it.
-    pub async fn require_decision(&self, catalog: &Catalog) -> Result<()> {
+    /// Fails unless a command on its table may alter or drop it. Says whether a planner has
+    /// [witnessed](crate::witness) that the table is no clone.
+    pub async fn require_decision(&self, catalog: &Catalog) -> Result<bool> {
         let (name, bound) = (&self.table.name, self.registration.binding.name.as_ref());
         let bind = format!("`lakepin index bind {name}`");
         Err(Error::Invalid(match self.right(catalog).await? {
-            right if right.may_decide() && !self.may_commit() => return Ok(()),
+            right if right.may_decide() && !self.may_commit() => return Ok(false),
             right if right.may_decide() => {
                 self.store_upgrade(catalog).await?;
                 return require_witness(catalog, &self.table, &self.store).await;
