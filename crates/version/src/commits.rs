@@ -4,8 +4,8 @@ use iceberg::spec::{SnapshotReference, SnapshotRetention};
 use iceberg::{TableRequirement, TableUpdate};
 use lakepin_lake::{Catalog, Properties, Table};
 
-use crate::properties;
-use crate::tags::{Kept, Tag, kept, tags};
+use crate::metadata::tags::{Kept, Tag, kept, tags};
+use crate::rules::properties;
 
 /// A tag without an age of its own would take on whatever default the table gets later.
 pub(crate) const ENDLESS: SnapshotRetention =

@@ -87,3 +87,11 @@ pub(crate) fn unless_lost<T>(read: Result<T>) -> Result<Option<T>> {
         read => read.map(Some),
     }
 }
+
+/// A replica may be unable to reach its original's index, and no index of ours lies where we may not read.
+pub(crate) fn unless_closed<T: Default>(read: Result<T>) -> Result<T> {
+    match read {
+        Err(Error::Lake(error)) if !error.is_transient() => Ok(T::default()),
+        read => read,
+    }
+}

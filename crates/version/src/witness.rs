@@ -14,10 +14,11 @@ use lakepin_lake::{Catalog, Error as LakeError, Found, Table};
 use tokio::time::{Instant, sleep};
 
 use crate::error::{Error, Result};
-use crate::lag::LONGEST_CATALOG_LAG;
-use crate::properties::{self, PROOF};
-use crate::registry::Registration;
-use crate::store::IndexStore;
+use crate::rules::properties;
+use crate::rules::properties::PROOF;
+use crate::storage::store::IndexStore;
+use crate::stored::registry::Registration;
+use crate::times::LONGEST_CATALOG_LAG;
 
 /// A planner that has not answered within this time is not running.
 const PATIENCE: Duration = Duration::from_secs(5);

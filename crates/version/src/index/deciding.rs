@@ -4,11 +4,12 @@ use std::sync::Arc;
 
 use lakepin_lake::{Catalog, Error as LakeError};
 
-use super::Index;
 use crate::error::{Error, Result};
-use crate::lookup::Right;
-use crate::registry::{Registration, Registry};
-use crate::upgrade::{self, Occasion};
+use crate::index::Index;
+use crate::rules::lookup::Right;
+use crate::storage::upgrade;
+use crate::storage::upgrade::Occasion;
+use crate::stored::registry::{Registration, Registry};
 use crate::witness::require_witness;
 
 impl Index {

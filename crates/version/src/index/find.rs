@@ -1,24 +1,24 @@
-//! Reads what [the rules](crate::lookup) need to find a table's index.
+//! Reads what [the rules](crate::rules::lookup) need to find a table's index.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use itertools::Itertools;
-use lakepin_blocks::ObjectId;
-use lakepin_lake::{Catalog, Error as LakeError, Revision, Table, TableName};
+use lakepin_lake::{Catalog, Error as LakeError, Table, TableName};
 use tokio::time::Instant;
 
-use super::{Index, StateFile};
-use crate::error::{Error, Result, Unindexed};
-use crate::lag::Seen;
-use crate::lookup::{Right, Traces, Verdict, look_up};
-use crate::registry::{Life, Registration, Registry};
-use crate::registry_file::{Fetched, RegistryFile};
-use crate::state::IndexState;
-use crate::state_file::{Contents, file_in};
-use crate::store::IndexStore;
-use crate::{properties, upgrade};
+use crate::error::{Error, Result, Unindexed, unless_closed};
+use crate::index::{Index, StateFile};
+use crate::metadata::lag::SeenTable;
+use crate::metadata::locations::homes_of;
+use crate::rules::lookup::{Right, Traces, Verdict, look_up};
+use crate::rules::properties;
+use crate::storage::registries::{RegistrySearch, RegistryView};
+use crate::storage::state_file::{StateContents, file_in};
+use crate::storage::store::IndexStore;
+use crate::stored::registry::{Life, Registration, Registry};
 
 const PARALLEL_LOADS: usize = 16;
 
@@ -32,93 +32,10 @@ pub enum Standing {
     Owns(Box<Index>),
 }
 
-/// A registry as it was read.
-#[derive(Debug, Clone)]
-pub(super) struct Source {
-    pub file: RegistryFile,
-    pub registry: Registry,
-    pub revision: Option<Revision>,
-    /// The states of its indexes that are still stored in an earlier format.
-    pub old_states: BTreeMap<ObjectId, IndexState>,
-}
-
-impl Source {
-    /// What was `fetched` from `file`, or else what an earlier format has left of the indexes of `table`.
-    pub async fn new(
-        catalog: &Catalog,
-        table: &Table,
-        file: RegistryFile,
-        Fetched { registry, revision }: Fetched,
-    ) -> Result<Self> {
-        let lacks = |id| registry.as_ref().is_none_or(|it| it.get(id).is_none());
-        let may_name_one =
-            properties::stamp(table).is_some_and(lacks) && properties::record(table)?.is_none();
-        let may_list_one =
-            registry.as_ref().map_or(revision.is_some(), |it| !it.unmigrated.is_empty());
-        if (may_name_one || may_list_one)
-            && let Some(old) = unless_closed(upgrade::read(catalog, table, &file).await)?
-        {
-            return Ok(Self { file, registry: old.registry, revision, old_states: old.states });
-        }
-        let registry = registry.unwrap_or_default();
-        Ok(Self { file, registry, revision, old_states: BTreeMap::new() })
-    }
-
-    /// If it has lost what `table` records, the copy in the index's folder may know more than that.
-    async fn consult_copy(&mut self, table: &Table) -> Result<()> {
-        if let Some(record) = properties::record(table)?
-            && self.registry.lacks(&record)
-            && let Some(copy) = unless_closed(self.file.copy(&record.location).await)?
-            && copy.revision >= record.revision
-        {
-            self.registry = self.registry.with_record(&copy);
-        }
-        Ok(())
-    }
-}
-
-/// The registries that may hold a table's index, the likeliest first: the one that its stamp leads to,
-/// its own, and those of its earlier locations.
-struct Sources<'a> {
-    catalog: &'a Catalog,
-    table: &'a Table,
-    unread: VecDeque<String>,
-    read: BTreeSet<String>,
-}
-
-impl<'a> Sources<'a> {
-    fn of(catalog: &'a Catalog, table: &'a Table) -> Self {
-        let beside = |folder: String| RegistryFile::beside(table, &folder).location().to_owned();
-        let homes = homes_of(table, true).into_iter();
-        let own = homes.filter_map(|home| catalog.marker_of(table.metadata.uuid(), &home));
-        let unread = properties::folder(table).map(beside).into_iter().chain(own).collect();
-        Self { catalog, table, unread, read: BTreeSet::new() }
-    }
-
-    async fn next(&mut self) -> Result<Option<Source>> {
-        while let Some(location) = self.unread.pop_front() {
-            if self.read.insert(location.clone()) {
-                let file = RegistryFile::at(self.table.storage_for(&location), &location);
-                let fetched = unless_closed(file.fetch().await)?;
-                let source = Source::new(self.catalog, self.table, file, fetched).await?;
-                self.unread.extend(source.registry.earlier.iter().cloned());
-                return Ok(Some(source));
-            }
-        }
-        Ok(None)
-    }
-}
-
-/// Every registry that may hold an index of `table`, the likeliest first.
-pub async fn registries_of(
-    catalog: &Catalog,
-    table: &Table,
-) -> Result<Vec<(RegistryFile, Registry)>> {
-    let (mut sources, mut all) = (Sources::of(catalog, table), Vec::new());
-    while let Some(source) = sources.next().await? {
-        all.push((source.file, source.registry));
-    }
-    Ok(all)
+/// The tables that have an index, sorted by name. It is cheap to call every second or so. After the
+/// first call, a catalog with a quota gets one request for each `spacing`.
+pub async fn indexed_tables(catalog: &Catalog, spacing: Duration) -> Result<Vec<TableName>> {
+    Ok(catalog.indexed_tables(properties::STAMP, spacing).await?)
 }
 
 impl Index {
@@ -135,7 +52,7 @@ impl Index {
 
     /// The index that its stamp names goes before one that another registry has for its name.
     pub(super) async fn of(catalog: &Catalog, table: &Table) -> Result<Self> {
-        let (mut sources, stamp) = (Sources::of(catalog, table), properties::stamp(table));
+        let (mut sources, stamp) = (RegistrySearch::of(catalog, table), properties::stamp(table));
         let (mut by_name, mut refusal) = (None, Unindexed::from(table.name.clone()));
         while let Some(source) = sources.next().await? {
             refusal.is_known |= source.registry.indexes().iter().any(|it| it.life != Life::Purged);
@@ -156,7 +73,7 @@ impl Index {
         })
     }
 
-    async fn among(catalog: &Catalog, table: &Table, source: Source) -> Result<Standing> {
+    async fn among(catalog: &Catalog, table: &Table, source: RegistryView) -> Result<Standing> {
         let mut mended = source.clone();
         mended.consult_copy(table).await?;
         loop {
@@ -166,7 +83,7 @@ impl Index {
                 Verdict::Served(registration, _) => registration,
             };
             let store = IndexStore::new(table, registration.latest());
-            let read = Contents::read(store.storage(), &file_in(store.location())).await;
+            let read = StateContents::read(store.storage(), &file_in(store.location())).await;
             let (contents, revision) = unless_closed(read)?;
             if contents.dropped.is_some() {
                 // The registry has lost the purge.
@@ -178,7 +95,7 @@ impl Index {
                 });
                 continue;
             }
-            let recorded = recorded_versions(table, &registration).unwrap_or_default();
+            let recorded = properties::versions_of(table, &registration).unwrap_or_default();
             // An older file that was put back counts as lost.
             let stored = contents.state.filter(|it| it.generation >= recorded.generation);
             let old = source.old_states.get(&registration.id).cloned();
@@ -288,15 +205,10 @@ async fn is_spelling(catalog: &Catalog, table: &Table, other: &Table) -> Result<
     if table.name.folded() != other.name.folded() {
         return Ok(false);
     }
-    let other_file = Seen::of(other);
+    let other_file = SeenTable::of(other);
     Ok(table.metadata_location == other.metadata_location
         || (!other_file.is_logged_by(table)
             && other_file.is_logged_by(&catalog.load(&table.name).await?)))
-}
-
-/// The versions that `table` records for this `index`.
-pub(super) fn recorded_versions(table: &Table, index: &Registration) -> Option<IndexState> {
-    properties::versions(table).filter(|_| properties::stamp(table) == Some(index.id))
 }
 
 fn traces_of(catalog: &Catalog, table: &Table, registry: &Registry) -> Result<Traces> {
@@ -311,21 +223,4 @@ fn traces_of(catalog: &Catalog, table: &Table, registry: &Registry) -> Result<Tr
         lags: BTreeSet::new(),
         is_spelling: false,
     })
-}
-
-/// The location of `table`, and the earlier ones that its metadata log shows, or also its snapshots.
-pub(crate) fn homes_of(table: &Table, by_snapshots: bool) -> Vec<String> {
-    let metadata = &table.metadata;
-    let logged = metadata.metadata_log().iter().map(|entry| entry.metadata_file.as_str());
-    let lists = metadata.snapshots().map(|it| it.manifest_list()).filter(|_| by_snapshots);
-    let earlier = logged.chain(lists).filter_map(|file| Some(file.rsplit_once("/metadata/")?.0));
-    [metadata.location()].into_iter().chain(earlier).dedup().unique().map(str::to_owned).collect()
-}
-
-/// A replica may be unable to reach its original's index, and no index of ours lies where we may not read.
-fn unless_closed<T: Default>(read: Result<T>) -> Result<T> {
-    match read {
-        Err(Error::Lake(error)) if !error.is_transient() => Ok(T::default()),
-        read => read,
-    }
 }

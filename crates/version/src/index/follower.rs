@@ -1,27 +1,26 @@
-//! One process's knowledge of an index, and its changes to it.
-//!
-//! The state changes only by a conditional write of its file, so of two changes that overlap in time
-//! one fails. A change is thus a loop: decide, write, and if that fails read and decide again.
+//! One process's knowledge of an index.
+
+mod writing;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use lakepin_lake::{Catalog, Error as LakeError, Found, Revision, Table, TableName};
 use tokio::sync::{Mutex, watch};
 use tokio::time::Instant;
 
-use super::Index;
-use super::find::{Source, judge, recorded_versions};
 use crate::error::{Error, Result};
-use crate::lag::precedes;
-use crate::log::Versions;
-use crate::lookup::{Right, Verdict};
-use crate::properties;
-use crate::registry::{Registration, Registry};
-use crate::registry_file::RegistryFile;
-use crate::state::IndexState;
-use crate::state_file::{Contents, file_in};
-use crate::tags::{tagged_snapshot, wall_clock_ms};
+use crate::index::Index;
+use crate::index::ages::HoldAges;
+use crate::index::find::judge;
+use crate::metadata::lag::precedes;
+use crate::metadata::tags::tagged_snapshot;
+use crate::rules::lookup::Verdict;
+use crate::rules::properties;
+use crate::storage::registries::RegistryView;
+use crate::storage::state_file::{StateContents, file_in};
+use crate::stored::registry::Registration;
+use crate::stored::state::IndexState;
 
 /// Follows one index. It is cheap to clone, and what it knows only ever gets newer.
 ///
@@ -31,19 +30,19 @@ use crate::tags::{tagged_snapshot, wall_clock_ms};
 pub struct Follower {
     pub(crate) catalog: Catalog,
     latest: watch::Sender<Index>,
-    reads: Arc<Reads>,
+    reads: Arc<ReadOrder>,
     has_written: Arc<AtomicBool>,
     /// The revision at which the rules last let indexers follow the table.
     claimed: Arc<AtomicU64>,
-    pub(crate) held: Arc<crate::ages::Held>,
+    pub(crate) held: Arc<HoldAges>,
 }
 
 /// What keeps a follower's reads in order.
-struct Reads {
+struct ReadOrder {
     /// Keeps an older read of the catalog from replacing a newer one.
     table_turn: Mutex<()>,
     /// The registry, and when its read began. It takes effect with the next read of the table.
-    source: parking_lot::Mutex<(Arc<Source>, Instant)>,
+    source: parking_lot::Mutex<(Arc<RegistryView>, Instant)>,
     /// The table as it was known before the last read of the state and the registry.
     table_before_state: parking_lot::Mutex<Option<Table>>,
 }
@@ -63,7 +62,7 @@ impl Follower {
         catalog.learn_homes(properties::STAMP).await?;
         let source = (index.source.clone(), Instant::now()).into();
         let (table_turn, table_before_state, has_written, claimed, held) = Default::default();
-        let reads = Arc::new(Reads { table_turn, source, table_before_state });
+        let reads = Arc::new(ReadOrder { table_turn, source, table_before_state });
         let (catalog, latest) = (catalog.clone(), watch::Sender::new(index));
         let follower = Self { catalog, latest, reads, has_written, claimed, held };
         follower.refresh().await?;
@@ -78,40 +77,6 @@ impl Follower {
     /// Tells of each change to the table, the registration or the state.
     pub fn subscribe(&self) -> watch::Receiver<Index> {
         self.latest.subscribe()
-    }
-
-    /// Whether the state of `index` must be written although nothing in it has changed.
-    ///
-    /// It must once by each process: the file may have been put back from a backup, and running nodes
-    /// take only a generation above those that were lost.
-    pub(crate) fn owes_a_write(&self, index: &Index) -> bool {
-        let is_fresh = self.has_written.load(Relaxed) && index.shows_expiry();
-        !index.file.is_whole || !(is_fresh || index.may_lag())
-    }
-
-    /// Fails with [`Error::NotIndexed`] unless indexers may follow the table. It stores the index in today's
-    /// format, and at a bound address it records a rename and writes back what the registry has lost.
-    ///
-    /// An indexer calls it before it works and now and then after. It makes no request while none is due.
-    pub async fn claim(&self) -> Result<()> {
-        let index = self.latest();
-        let Index { registration, table, .. } = &index;
-        if self.claimed.load(Relaxed) != registration.revision
-            && index.right(&self.catalog).await? == Right::Search
-        {
-            self.catalog.pass_over(table);
-            return Err(index.gone());
-        }
-        let is_renamed = !registration.binding.has_name(&table.name);
-        if index.is_bound() && (is_renamed || index.source.registry.lacks(registration)) {
-            index.decide(&self.catalog, |_| Ok(())).await?;
-            self.refresh().await?;
-        } else if index.awaits_upgrade() {
-            index.store_upgrade(&self.catalog).await?;
-            self.refresh().await?;
-        }
-        self.claimed.store(registration.revision, Relaxed);
-        Ok(())
     }
 
     /// Reads the state and the registry, and then the table.
@@ -146,7 +111,7 @@ impl Follower {
         let Some(registration) = registration else { return self.lose(&known, &table, began) };
         self.latest.send_if_modified(|index| {
             if !index.file.is_whole
-                && let Some(recorded) = recorded_versions(&table, &registration)
+                && let Some(recorded) = properties::versions_of(&table, &registration)
                 && recorded.generation > index.state.generation
             {
                 index.state = recorded;
@@ -164,7 +129,7 @@ impl Follower {
     async fn look_up(
         &self,
         known: &Index,
-        source: &Source,
+        source: &RegistryView,
         table: &Table,
     ) -> Result<Option<Arc<Registration>>> {
         if table.metadata.uuid() != known.table.metadata.uuid() {
@@ -215,7 +180,7 @@ impl Follower {
     async fn refresh_after(
         &self,
         known: &Index,
-        source: impl Future<Output = Result<Arc<Source>>>,
+        source: impl Future<Output = Result<Arc<RegistryView>>>,
     ) -> Result<bool> {
         let (mut news, mut source) = futures::try_join!(read_state(known), source)?;
         let state = news.as_ref().and_then(|(state, _)| state.as_ref());
@@ -249,12 +214,12 @@ impl Follower {
         before == tag(&self.latest.borrow().table)
     }
 
-    fn source(&self) -> Arc<Source> {
+    fn source(&self) -> Arc<RegistryView> {
         self.reads.source.lock().0.clone()
     }
 
     /// The registry as it is now. It is the very same value as before if it has not changed.
-    async fn read_registry(&self) -> Result<Arc<Source>> {
+    async fn read_registry(&self) -> Result<Arc<RegistryView>> {
         let (known, began) = (self.source(), Instant::now());
         let id = self.latest.borrow().registration.id;
         // An earlier format keeps its news in other files.
@@ -264,7 +229,7 @@ impl Follower {
         };
         if let Some(fetched) = fetched.map_err(passing)? {
             let table = self.latest.borrow().table.clone();
-            let new = Source::new(&self.catalog, &table, known.file.clone(), fetched).await?;
+            let new = RegistryView::new(&self.catalog, &table, known.file.clone(), fetched).await?;
             let (source, read_at) = &mut *self.reads.source.lock();
             let is_same = (&new.revision, &new.registry, &new.old_states)
                 == (&source.revision, &source.registry, &source.old_states);
@@ -273,97 +238,6 @@ impl Follower {
             }
         }
         Ok(self.source())
-    }
-
-    /// Replaces the registration of `base` with one that has other notes, unless it has changed. Either way,
-    /// [`Self::latest`] is newer afterwards.
-    pub(crate) async fn note(&self, base: &Index, noted: Registration) -> Result<()> {
-        if noted.notes.homes != base.registration.notes.homes {
-            self.leave_pointer(base).await;
-        }
-        let replace = |index: &mut Registration| {
-            if *index == *base.registration {
-                index.clone_from(&noted);
-            }
-            Ok(())
-        };
-        let ((), written) = base.amend(&self.catalog, replace).await?;
-        // An address that is not bound cannot write to a registry that has lost the index.
-        let turn = self.reads.table_turn.lock().await;
-        self.latest.send_if_modified(|index| {
-            if index.source.registry.lacks(&written) && index.registration == base.registration {
-                index.registration = written;
-            }
-            false
-        });
-        drop(turn);
-        self.refresh().await.map(drop)
-    }
-
-    /// Lets a table that has moved find its registry after its metadata has forgotten the old location.
-    async fn leave_pointer(&self, Index { table, source, .. }: &Index) {
-        let own = self.catalog.marker_of(table.metadata.uuid(), table.metadata.location());
-        let Some(own) = own.filter(|own| own != source.file.location()) else { return };
-        let point = |it: &mut Registry| Ok(it.earlier.insert(source.file.location().to_owned()));
-        if let Err(error) = RegistryFile::at(table.storage_for(&own), &own).update(point).await {
-            tracing::warn!(%error, "cannot write beside the table's new location");
-        }
-    }
-
-    /// Replaces the state of `base` with `next`. False means that the state has changed, perhaps by
-    /// this very write, and that [`Self::latest`] is newer now.
-    pub(crate) async fn replace(&self, base: &Index, mut next: IndexState) -> Result<bool> {
-        let Index { table, state, store, file, .. } = base;
-        if base.may_lag() {
-            let cause = "it shows an older table than the index has seen";
-            return Err(LakeError::Catalog(cause.into()).into());
-        } else if base.awaits_upgrade() {
-            return Err(Error::InUse(table.name.clone()));
-        }
-        if !base.shows_expiry() {
-            // A table that has gone back may be one of two that take turns.
-            let are_all_in_doubt = base.changes_catalog() || base.has_older_table();
-            let set_aside = Versions::set_aside(state, table, store, are_all_in_doubt).await?;
-            next.set_aside = set_aside.or(next.set_aside);
-        }
-        if base.changes_catalog() {
-            next.displaced.extend(state.planner.clone().zip(state.current));
-            next.displaced.remove(base.address());
-        }
-        next.rest_on(table);
-        (next.planner, next.replaced) = (Some(base.address().to_owned()), state.generation);
-        // If our clock is behind, that of the table's writers may not be.
-        let now_ms = wall_clock_ms().max(table.metadata.last_updated_ms());
-        next.generation = (next.replaced + 1).max(now_ms.unsigned_abs());
-        let (location, before) = (file_in(store.location()), file.revision.as_ref());
-        let bytes = Contents::of(next.clone()).encode();
-        let cause = match store.storage().replace(&location, bytes, before).await {
-            Ok(Some(revision)) => {
-                self.has_written.store(true, Relaxed);
-                self.take(before, Some(next), Some(revision));
-                return Ok(true);
-            }
-            Ok(None) => LakeError::Store(format!("{location}: a write met another operation")),
-            Err(error) => error,
-        };
-        self.refresh_state().await?;
-        let has_changed = self.latest.borrow().file.revision.as_ref() != before;
-        if has_changed { Ok(false) } else { Err(cause.into()) }
-    }
-
-    /// Applies `change` to the latest state, until that changes nothing or has been written.
-    pub(crate) async fn update(
-        &self,
-        mut change: impl FnMut(&mut IndexState, &Index),
-    ) -> Result<()> {
-        loop {
-            let base = self.latest();
-            let mut next = base.state.clone();
-            change(&mut next, &base);
-            if next == base.state || self.replace(&base, next).await? {
-                return Ok(());
-            }
-        }
     }
 
     /// Takes in what followed the revision `before`, unless something newer is known by now.
@@ -389,9 +263,9 @@ async fn read_state(known: &Index) -> Result<Option<(Option<IndexState>, Option<
     match found.map_err(|error| passing(error.into()))? {
         Found::Unchanged => Ok(None),
         Found::Nothing => Ok(before.map(|_| (None, None))),
-        Found::Changed(bytes, revision) => match Contents::parse(&location, &bytes)? {
-            Contents { dropped: Some(_), .. } => Err(known.gone()),
-            Contents { state, .. } => Ok(Some((state, Some(revision)))),
+        Found::Changed(bytes, revision) => match StateContents::parse(&location, &bytes)? {
+            StateContents { dropped: Some(_), .. } => Err(known.gone()),
+            StateContents { state, .. } => Ok(Some((state, Some(revision)))),
         },
     }
 }

@@ -1,8 +1,14 @@
 //! A table with its index, and how a process finds, follows and changes that.
 
+pub(crate) mod ages;
+mod as_of;
 mod deciding;
-mod find;
-mod follower;
+pub(crate) mod find;
+pub(crate) mod follower;
+pub(crate) mod protection;
+pub(crate) mod resolution;
+pub(crate) mod resolve;
+pub(crate) mod tagged;
 
 use std::sync::Arc;
 
@@ -10,15 +16,16 @@ use lakepin_blocks::ObjectId;
 use lakepin_lake::{Revision, Table};
 use tokio::time::Instant;
 
-use self::find::Source;
-pub(crate) use self::find::homes_of;
-pub use self::find::{Standing, registries_of};
-pub use self::follower::Follower;
-use crate::definition::Definition;
-use crate::lag::{LONGEST_CATALOG_LAG, precedes};
-use crate::registry::Registration;
-use crate::state::{Entry, IndexState};
-use crate::store::IndexStore;
+use crate::metadata::lag::precedes;
+use crate::rules::properties;
+use crate::storage::registries::RegistryView;
+use crate::storage::store::IndexStore;
+use crate::stored::definition::Definition;
+use crate::stored::entry::Entry;
+use crate::stored::holds::HeldSnapshot;
+use crate::stored::registry::Registration;
+use crate::stored::state::IndexState;
+use crate::times::LONGEST_CATALOG_LAG;
 
 /// A registration and a state of an index, and a state of its table that was read no earlier.
 #[derive(Debug, Clone)]
@@ -34,7 +41,7 @@ pub struct Index {
     /// The catalog's fingerprint.
     address: Arc<str>,
     /// The registry in which `registration` was looked up.
-    source: Arc<Source>,
+    source: Arc<RegistryView>,
     file: StateFile,
     /// A later state of the table that this process has seen, and when the catalog went back from it.
     receded: Option<(Table, Instant)>,
@@ -87,16 +94,19 @@ impl Index {
             |it: &Entry| it.is_of_the_head(table) && it.definition == self.definition().id;
         // No indexer may be following an older table under another name.
         if !self.registration.binding.has_name(&table.name) && self.has_older_table() {
-            let recorded = find::recorded_versions(table, &self.registration);
-            let mut known = state.recent.values().copied().chain(recorded.and_then(|it| it.current));
+            let recorded = properties::versions_of(table, &self.registration);
+            let mut known = state.log.recent().chain(recorded.and_then(|it| it.current));
             return known.find(is_ours).or(state.current);
         }
-        let is_foreign =
-            state.planner.as_deref() != Some(&self.address) && !state.displaced.is_empty();
-        if !is_foreign || state.is_caught_up(table) {
+        if state.planner.as_deref() == Some(&self.address) || state.is_caught_up(table) {
             return state.current;
         }
-        state.displaced.values().copied().find(is_ours).or(state.current)
+        state.log.displaced().find(is_ours).or(state.current)
+    }
+
+    /// The snapshots that later versions have superseded, and that of the current version.
+    pub(crate) fn served(&self) -> (&[HeldSnapshot], Option<HeldSnapshot>) {
+        self.state.holds.served(self.state.current, &self.table.metadata)
     }
 
     /// The address of the table's catalog.

@@ -1,0 +1,56 @@
+//! Gives an index another definition.
+
+use lakepin_blocks::ObjectId;
+use lakepin_lake::{Catalog, Table, TableName};
+
+use crate::commands::stamping::stamp;
+use crate::error::Result;
+use crate::index::Index;
+use crate::stored::definition::{Definition, IndexSpec};
+use crate::stored::registry::Registration;
+
+/// Declares the definition that replaces the index's present one, which serves until the new one
+/// is built. Asking for the present one calls off a pending change.
+///
+/// `edit` turns the latest definition into the wanted one. It runs again if another change gets in
+/// between, so that none is lost. Returns the definitions before and after.
+pub async fn alter(
+    catalog: &Catalog,
+    name: &TableName,
+    edit: impl Fn(IndexSpec, &Table) -> Result<IndexSpec>,
+) -> Result<(Definition, Definition)> {
+    let index = Index::load(catalog, name).await?;
+    let (table, serving) = (&index.table, index.definition());
+    let wanted = |latest: &Definition| {
+        let altered =
+            serving.altered(table, latest, &edit(latest.spec(&table.metadata), table)?)?;
+        Result::Ok(Some(altered).filter(|it| !latest.gives_all_of(it, &table.metadata)))
+    };
+    if wanted(index.latest())?.is_none() {
+        return Ok((index.latest().clone(), index.latest().clone()));
+    }
+    let is_witnessed = index.require_decision(catalog).await?;
+    let mut last_try: Option<(Definition, ObjectId)> = None;
+    let change = |registration: &mut Registration| {
+        let latest = registration.latest().clone();
+        // After a write whose reply was lost, the edit is in the registry already.
+        if let Some((before, _)) = last_try.as_ref().filter(|(_, id)| *id == latest.id) {
+            return Ok(before.clone());
+        }
+        if let Some(altered) = wanted(&latest)? {
+            let calls_off = serving.gives_all_of(&altered, &table.metadata);
+            registration.alter(if calls_off { serving.clone() } else { altered });
+            registration.has_unwitnessed_alter = !is_witnessed;
+            last_try = Some((latest.clone(), registration.latest().id));
+        }
+        Ok(latest)
+    };
+    let (before, altered) = index.decide(catalog, change).await?;
+    if index.may_commit()
+        && catalog.checks_commits(name).await != Ok(false)
+        && let Err(error) = stamp(catalog, table, &altered).await
+    {
+        tracing::warn!(%error, "the alter holds, but the table does not record it yet");
+    }
+    Ok((before, altered.latest().clone()))
+}

@@ -1,0 +1,130 @@
+//! Says which table an index belongs to, where no rule can tell.
+
+use std::sync::Arc;
+
+use itertools::Itertools;
+use lakepin_blocks::ObjectId;
+use lakepin_lake::{Catalog, Table, TableName};
+
+use crate::commands::stamping::{attach, prepare};
+use crate::error::{Error, Result};
+use crate::metadata::locations::homes_of;
+use crate::rules::lookup::is_at_home;
+use crate::rules::properties;
+use crate::storage::registries::{indexes_of, restore_registries};
+use crate::storage::registry_file::RegistryFile;
+use crate::storage::state_file::{StateContents, file_in};
+use crate::storage::upgrade;
+use crate::storage::upgrade::Occasion;
+use crate::stored::registry::{Life, Registration, Registry};
+
+/// What [`bind`] is asked for.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct BindOptions {
+    /// The index, if the table could have several.
+    pub index: Option<ObjectId>,
+    /// Whether the other addresses of the catalog stay bound.
+    pub adds: bool,
+    /// Whether lakepin may commit to the table although that deletes its old metadata files.
+    pub allows_commits: bool,
+}
+
+/// Binds an index to the table `name` at this catalog's address, and stamps the table. That undoes a
+/// drop, and rebuilds nothing. Returns the index as it was before.
+pub async fn bind(
+    catalog: &Catalog,
+    name: &TableName,
+    options: BindOptions,
+) -> Result<Arc<Registration>> {
+    let table = load_as_listed(catalog, name).await?;
+    let (name, address) = (&table.name, catalog.fingerprint());
+    restore_registries(catalog, &table).await?;
+    let chosen = choose(&table, indexes_of(catalog, &table).await?, options.index)?;
+    if !is_at_home(&homes_of(&table, true), &chosen) {
+        return Err(Error::Invalid(format!(
+            "{name} shares no folder with the table of that index, which describes other files: give \
+             it its own with `lakepin index create`"
+        )));
+    }
+    let file = RegistryFile::beside(&table, &chosen.location);
+    upgrade::store(catalog, &table, &file, Occasion::Bind(chosen.id)).await?;
+    let generation = generation_of(&table, &chosen).await?;
+    let allows_commits = options.allows_commits || chosen.binding.has_consent(name, address);
+    let mut planned = Registration::clone(&chosen);
+    planned.bind(name.clone(), address, options.adds);
+    prepare(catalog, &table, &mut planned, allows_commits).await?;
+    let decide = |registry: &mut Registry| {
+        let stored = registry.with_record(&chosen).get(chosen.id).cloned();
+        let mut index = stored
+            .filter(|it| it.life != Life::Purged)
+            .map(Arc::unwrap_or_clone)
+            .ok_or_else(|| Error::NotIndexed(name.clone().into()))?;
+        index.bind(name.clone(), address, options.adds);
+        index.binding.allows_commits = allows_commits;
+        index.binding.is_stamped = planned.binding.is_stamped;
+        index.binding.waived_generation = generation;
+        index.notes.homes.extend(planned.notes.homes.iter().cloned());
+        registry.put(index.clone());
+        Ok(index)
+    };
+    if !attach(catalog, &table, &file.update(decide).await?).await? {
+        return Err(Error::Invalid(format!(
+            "{name} names another index, and no commit has changed that: run `lakepin index bind \
+             {name} --index {}` again with the right to commit",
+            chosen.id
+        )));
+    }
+    Ok(chosen)
+}
+
+async fn generation_of(table: &Table, index: &Registration) -> Result<u64> {
+    let file = file_in(&index.location);
+    let (contents, _) = StateContents::read(&table.storage_for(&file), &file).await?;
+    Ok(contents.state.map_or(0, |state| state.generation))
+}
+
+/// The `wanted` index. Without one, the index that the stamp or the name points at, or else the one
+/// that was last dropped from this name, or else the only one.
+fn choose(
+    table: &Table,
+    mut indexes: Vec<Arc<Registration>>,
+    wanted: Option<ObjectId>,
+) -> Result<Arc<Registration>> {
+    indexes.retain(|index| index.life != Life::Purged);
+    let (name, stamp) = (&table.name, properties::stamp(table));
+    if indexes.is_empty() {
+        return Err(Error::NotIndexed(name.clone().into()));
+    }
+    let is_meant = |index: &&Arc<Registration>| match wanted {
+        Some(id) => index.id == id,
+        None => Some(index.id) == stamp || (index.is_live() && index.binding.has_name(name)),
+    };
+    let mut meant = indexes.iter().filter(is_meant).collect_vec();
+    if meant.is_empty() && wanted.is_none() {
+        let dropped = indexes.iter().filter(|index| index.binding.has_name(name));
+        let last = dropped.max_by_key(|index| index.life.dropped_at_ms());
+        meant = last.map_or_else(|| indexes.iter().collect(), |last| vec![last]);
+    }
+    meant.into_iter().exactly_one().cloned().map_err(|_| {
+        let choices = indexes.iter().map(|index| describe(index)).join("; ");
+        Error::Invalid(format!(
+            "choose with `lakepin index bind {name} --index ID` from: {choices}"
+        ))
+    })
+}
+
+fn describe(index: &Registration) -> String {
+    let state = match &index.binding.name {
+        _ if !index.is_live() => "dropped".to_owned(),
+        Some(name) => format!("bound to {name}"),
+        None => "bound to no table".to_owned(),
+    };
+    format!("{}, created in {} and {state}", index.id, index.created_in)
+}
+
+/// The table under the name by which indexers will find it.
+pub(crate) async fn load_as_listed(catalog: &Catalog, name: &TableName) -> Result<Table> {
+    let table = catalog.load(name).await?;
+    let listed = catalog.listed_name(&table.name).await;
+    Ok(if listed == table.name { table } else { catalog.load(&listed).await? })
+}

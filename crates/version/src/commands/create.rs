@@ -1,0 +1,146 @@
+//! Declares an index.
+
+use std::sync::Arc;
+
+use lakepin_lake::{Catalog, Table, TableName};
+
+use crate::commands::bind::{BindOptions, bind, load_as_listed};
+use crate::commands::dropping::purge;
+use crate::commands::stamping::{attach, prepare};
+use crate::error::{Error, Result};
+use crate::index::Index;
+use crate::index::find::Standing;
+use crate::metadata::locations::parent_of;
+use crate::rules::lookup::Right;
+use crate::rules::properties;
+use crate::storage::registries::restore_registries;
+use crate::storage::registry_file::RegistryFile;
+use crate::storage::store::IndexStore;
+use crate::storage::upgrade;
+use crate::storage::upgrade::Occasion;
+use crate::stored::definition::{Definition, IndexSpec};
+use crate::stored::registry::{Registration, Registry};
+
+/// Declares the index of a table, for the indexers to build. Declaring the same one again is fine, and
+/// finishes a call that was interrupted.
+///
+/// A table that deletes its old metadata files gets no commit unless the user `allows_commits`.
+pub async fn create(
+    catalog: &Catalog,
+    name: &TableName,
+    spec: &IndexSpec,
+    allows_commits: bool,
+) -> Result<Definition> {
+    let table = load_as_listed(catalog, name).await?;
+    let wanted = Definition::new(catalog, &table, spec)?;
+    restore_registries(catalog, &table).await?;
+    if let Standing::Owns(index) = Index::find(catalog, table.clone()).await?
+        && !may_part_with(catalog, &index, &wanted).await?
+    {
+        return accept(catalog, &index, &wanted, allows_commits).await;
+    }
+    let mut new = Registration::new(wanted, table.name.clone(), catalog.fingerprint());
+    prepare(catalog, &table, &mut new, allows_commits).await?;
+    let file = RegistryFile::beside(&table, &new.location);
+    upgrade::store(catalog, &table, &file, Occasion::Create).await?;
+    let index = file.update(|registry| register(catalog, &table, registry, &new)).await?;
+    if attach(catalog, &table, &index).await? {
+        return Ok(index.latest().clone());
+    }
+    if let Some(unused) =
+        file.read().await?.get(new.id).filter(|it| it.binding.has_name(&table.name))
+    {
+        purge(&file, &IndexStore::new(&table, unused.latest()), unused).await?;
+    }
+    Err(Error::Invalid(format!(
+        "{} names another index, and no commit has changed that: run `lakepin index create` again \
+         with the right to commit, or remove the table's lakepin properties and tags with an engine",
+        table.name
+    )))
+}
+
+/// Whether a table may have the `wanted` index in place of the one that serves it. That is so if it
+/// only borrows that one, or is at an address that is not bound and asks for a registry of its own.
+async fn may_part_with(catalog: &Catalog, index: &Index, wanted: &Definition) -> Result<bool> {
+    let bound_name = index.registration.binding.name.as_ref();
+    let has_its_name = bound_name.is_some_and(|name| name.resembles(&index.table.name));
+    Ok((!index.is_bound() && !lies_as_wanted(index.latest(), wanted))
+        || (!has_its_name && index.right(catalog).await? == Right::Search))
+}
+
+/// The definition of the existing `index`, if it is as `wanted`.
+async fn accept(
+    catalog: &Catalog,
+    index: &Index,
+    wanted: &Definition,
+    allows_commits: bool,
+) -> Result<Definition> {
+    let Index { table, registration, .. } = index;
+    let (name, binding) = (&table.name, &registration.binding);
+    if !is_as_wanted(index.latest(), table, wanted) {
+        return Err(Error::AlreadyIndexed(name.clone()));
+    }
+    let is_bound = index.is_bound() && binding.has_name(name);
+    if allows_commits && !(index.may_commit() && binding.allows_commits) {
+        if !is_bound {
+            return Err(Error::Invalid(format!(
+                "the index of {name} is bound to another name or catalog address: if this is its \
+                 table, run `lakepin index bind {name} --allow-commits`"
+            )));
+        }
+        let options = BindOptions { index: Some(registration.id), adds: true, allows_commits };
+        bind(catalog, name, options).await?;
+    } else if is_bound
+        && index.may_commit()
+        && properties::folder(table).as_ref() != Some(&registration.location)
+    {
+        attach(catalog, table, &index.amend(catalog, |_| Ok(())).await?.1).await?;
+    }
+    Ok(index.latest().clone())
+}
+
+/// Adds the `new` index, unless an overlapping or interrupted call has added its like.
+fn register(
+    catalog: &Catalog,
+    table: &Table,
+    registry: &mut Registry,
+    new: &Registration,
+) -> Result<Arc<Registration>> {
+    let (name, address) = (&table.name, catalog.fingerprint());
+    let record = properties::record(table).ok().flatten();
+    let record = record.filter(|it| it.latest().lies_under(parent_of(&new.location)));
+    let known = record.map_or_else(|| registry.clone(), |it| registry.with_record(&it));
+    let mut ours = known.indexes().iter().filter(|it| it.binding.has_address(address)).peekable();
+    if ours.peek().is_none() && known.indexes().iter().any(|it| it.is_live()) {
+        return Err(Error::Invalid(format!(
+            "the indexes of {name} and its copies are bound to another catalog address. If the \
+             catalog has moved, run `lakepin index bind` on the table that had one. If this is a \
+             clone, give it an --index-location of its own"
+        )));
+    }
+    match ours.find(|it| it.is_live() && it.binding.has_name(name)) {
+        Some(first) if is_as_wanted(first.latest(), table, new.latest()) => Ok(first.clone()),
+        Some(first) => Err(Error::Invalid(format!(
+            "table {name} already has another index: alter or drop it, if need be after `lakepin \
+             index bind {name} --index {}`",
+            first.id
+        ))),
+        None => {
+            registry.put(new.clone());
+            Ok(Arc::new(new.clone()))
+        }
+    }
+}
+
+/// Whether to declare the `wanted` index would be to declare the `existing` one again.
+fn is_as_wanted(existing: &Definition, table: &Table, wanted: &Definition) -> bool {
+    let mut declared = existing.clone();
+    declared.columns = declared.columns_in(&table.metadata, table.metadata.current_schema());
+    lies_as_wanted(existing, wanted) && declared.without_shapes().is_like(&wanted.without_shapes())
+}
+
+/// Without an `--index-location`, any place will do.
+fn lies_as_wanted(existing: &Definition, wanted: &Definition) -> bool {
+    let parent = parent_of(&wanted.location);
+    parent.ends_with("/_lakepin") || existing.lies_under(parent)
+}

@@ -1,0 +1,9 @@
+//! What users decide: create, alter, bind, drop and keep.
+
+pub(crate) mod alter;
+pub(crate) mod bind;
+pub(crate) mod create;
+pub(crate) mod dropping;
+pub(crate) mod keep;
+pub(crate) mod orphans;
+pub(crate) mod stamping;

@@ -1,0 +1,182 @@
+//! The commits by which commands bring a table in line with the registry, and the consent to them.
+//!
+//! The registry is always written first. If a commit then fails or lands late, the decision holds.
+
+use std::time::Duration;
+
+use lakepin_lake::{Catalog, Error as LakeError, Table};
+
+use crate::commits::{commit_guarded, erase};
+use crate::error::{Error, Result};
+use crate::index::Index;
+use crate::index::find::Standing;
+use crate::metadata::tags::{Tag, guard_post, guarded_index, may_tag, new_guard, tags};
+use crate::rules::properties;
+use crate::storage::registries::registries_of;
+use crate::storage::registry_file::RegistryFile;
+use crate::stored::registry::{Registration, Registry};
+
+/// How often a commit is tried before its caller hears of the failure.
+const MAX_TRIES: u32 = 6;
+/// A catalog takes no commits if it refuses so many, with this pause between them. One refusal may
+/// be a gateway's.
+const DENIALS: u32 = 3;
+const DENIAL_PAUSE: Duration = Duration::from_secs(1);
+
+pub(crate) fn is_worth_another_try(error: &LakeError, tries: u32) -> bool {
+    matches!(error, LakeError::Conflict(_) | LakeError::CommitUnknown(_)) && tries < MAX_TRIES
+}
+
+/// Whether `table` needs no consent to commits, or has it through one of its `indexes`.
+pub(crate) fn has_consent<'a>(
+    catalog: &Catalog,
+    table: &Table,
+    indexes: impl IntoIterator<Item = &'a Registration>,
+) -> bool {
+    !table.deletes_metadata_files()
+        || indexes.into_iter().any(|it| it.binding.has_consent(&table.name, catalog.fingerprint()))
+}
+
+/// The refusal of a commit that lacks the consent.
+pub(crate) fn no_consent(table: &Table, remedy: impl std::fmt::Display) -> Error {
+    Error::Invalid(format!(
+        "{} has write.metadata.delete-after-commit.enabled, so a commit could cost a table that \
+         shares its metadata files one of them: {remedy}",
+        table.name
+    ))
+}
+
+/// Settles whether `index`, which has just been bound to `table`, will be stamped. Fails if it cannot
+/// be, and the stamp of another index would then hide it.
+pub(crate) async fn prepare(
+    catalog: &Catalog,
+    table: &Table,
+    index: &mut Registration,
+    allows_commits: bool,
+) -> Result<()> {
+    index.notes.homes.insert(table.metadata.location().to_owned());
+    index.binding.allows_commits = allows_commits;
+    let stamp = properties::stamp(table);
+    index.binding.is_stamped = has_consent(catalog, table, [&*index]) || stamp == Some(index.id);
+    let Some(stamp) = stamp.filter(|_| !index.binding.is_stamped) else { return Ok(()) };
+    let registries = registries_of(catalog, table).await?;
+    if registries.iter().any(|(_, registry)| registry.get(stamp).is_some_and(|it| it.is_live())) {
+        let remedy = "it names another index, which only a commit can change. Turn that property \
+                      off, or give --allow-commits if no table shares them";
+        return Err(no_consent(table, remedy));
+    }
+    Ok(())
+}
+
+/// Stamps `table` for an `index` that was [prepared](prepare) and registered, or else registers that
+/// the catalog takes no commits. Says whether the index now serves the table.
+pub(crate) async fn attach(catalog: &Catalog, table: &Table, index: &Registration) -> Result<bool> {
+    if has_consent(catalog, table, [index])
+        && !stamp_unless_denied(catalog, table, index).await?
+        && properties::stamp(table) != Some(index.id)
+    {
+        let unstamp = |registry: &mut Registry| {
+            if let Some(stored) = registry.get(index.id).filter(|it| it.binding.is_stamped) {
+                let mut unstamped = Registration::clone(stored);
+                (unstamped.binding.is_stamped, unstamped.revision) = (false, stored.revision + 1);
+                registry.put(unstamped);
+            }
+            Ok(())
+        };
+        RegistryFile::beside(table, &index.location).update(unstamp).await?;
+    }
+    let found = Index::find(catalog, catalog.load(&table.name).await?).await?;
+    Ok(matches!(found, Standing::Owns(it) if it.registration.id == index.id))
+}
+
+async fn stamp_unless_denied(
+    catalog: &Catalog,
+    table: &Table,
+    index: &Registration,
+) -> Result<bool> {
+    for denials in 1..=DENIALS {
+        match stamp(catalog, table, index).await {
+            Err(LakeError::Denied(cause)) => tracing::debug!(cause, "a commit was refused"),
+            outcome => return Ok(outcome.map(|()| true)?),
+        }
+        tokio::time::sleep(DENIAL_PAUSE * u32::from(denials < DENIALS)).await;
+    }
+    Ok(false)
+}
+
+/// Gives `table` the stamp and the record of `index`.
+pub(crate) async fn stamp(
+    catalog: &Catalog,
+    table: &Table,
+    index: &Registration,
+) -> lakepin_lake::Result<()> {
+    let mut tries = 0;
+    loop {
+        tries += 1;
+        match try_to_stamp(catalog, &reloaded(catalog, table).await?, index).await {
+            Err(error) if is_worth_another_try(&error, tries) => {}
+            outcome => return outcome,
+        }
+    }
+}
+
+async fn try_to_stamp(
+    catalog: &Catalog,
+    table: &Table,
+    index: &Registration,
+) -> lakepin_lake::Result<()> {
+    let record = properties::record(table).ok().flatten();
+    let updates = properties::stamping(table, index);
+    if updates.is_empty()
+        || record.is_some_and(|it| it.id == index.id && it.revision > index.revision)
+    {
+        return Ok(());
+    }
+    // Only the planner may move its guard, which protects the snapshots that are being served.
+    if guarded_index(table) == Some(index.id) {
+        let guards = tags(table).iter().filter(|tag| tag.is_guard).map(Tag::assertion).collect();
+        return catalog.commit(table, guards, updates).await.map(drop);
+    }
+    // Where indexers make no commits, a guard would never move, and would keep its snapshot for ever.
+    if let Some(post) = guard_post(table).filter(|_| may_tag(table))
+        && catalog.checks_commits(&table.name).await?
+    {
+        let guard = new_guard(table, index.id, 1, post);
+        match commit_guarded(catalog, table, [updates.clone(), vec![guard]].concat()).await {
+            Err(LakeError::Denied(cause)) => tracing::debug!(cause, "a tag was refused"),
+            outcome => return outcome.map(drop),
+        }
+    }
+    commit_guarded(catalog, table, updates).await.map(drop)
+}
+
+/// Whether `table` has any property or tag of an index.
+pub(crate) fn has_traces(table: &Table) -> bool {
+    let mut keys = table.metadata.properties().keys();
+    keys.any(|key| key.starts_with(properties::PREFIX)) || !tags(table).is_empty()
+}
+
+/// Removes those, unless `table` has got the stamp of another index than `of` by now.
+pub(crate) async fn strip(
+    catalog: &Catalog,
+    table: &Table,
+    of: Option<lakepin_blocks::ObjectId>,
+) -> Result<()> {
+    for tries in 1..=MAX_TRIES {
+        let table = reloaded(catalog, table).await?;
+        if !has_traces(&table) || properties::stamp(&table).is_some_and(|it| Some(it) != of) {
+            return Ok(());
+        }
+        match erase(catalog, &table).await {
+            Err(error) if !is_worth_another_try(&error, tries) => return Err(error.into()),
+            _ => {}
+        }
+    }
+    Err(LakeError::Conflict("the index's properties keep coming back".into()).into())
+}
+
+pub(crate) async fn reloaded(catalog: &Catalog, table: &Table) -> lakepin_lake::Result<Table> {
+    let now = catalog.load(&table.name).await?;
+    let is_same = now.metadata.uuid() == table.metadata.uuid();
+    is_same.then_some(now).ok_or_else(|| LakeError::NoSuchTable(table.name.clone()))
+}

@@ -1,0 +1,146 @@
+//! An indexer's changes to the state and to the registry.
+//!
+//! The state changes only by a conditional write of its file, so of two changes that overlap in time
+//! one fails. A change is thus a loop: decide, write, and if that fails read and decide again.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use lakepin_lake::Error as LakeError;
+
+use crate::error::{Error, Result};
+use crate::index::Index;
+use crate::index::follower::Follower;
+use crate::rules::lookup::Right;
+use crate::storage::registry_file::RegistryFile;
+use crate::storage::state_file::{StateContents, file_in};
+use crate::stored::log::versions::Versions;
+use crate::stored::registry::{Registration, Registry};
+use crate::stored::state::IndexState;
+use crate::times::wall_clock_ms;
+
+impl Follower {
+    /// Whether the state of `index` must be written although nothing in it has changed.
+    ///
+    /// It must once by each process: the file may have been put back from a backup, and running nodes
+    /// take only a generation above those that were lost.
+    pub(crate) fn owes_a_write(&self, index: &Index) -> bool {
+        let is_fresh = self.has_written.load(Relaxed) && index.shows_expiry();
+        !index.file.is_whole || !(is_fresh || index.may_lag())
+    }
+
+    /// Fails with [`Error::NotIndexed`] unless indexers may follow the table. It stores the index in today's
+    /// format, and at a bound address it records a rename and writes back what the registry has lost.
+    ///
+    /// An indexer calls it before it works and now and then after. It makes no request while none is due.
+    pub async fn claim(&self) -> Result<()> {
+        let index = self.latest();
+        let Index { registration, table, .. } = &index;
+        if self.claimed.load(Relaxed) != registration.revision
+            && index.right(&self.catalog).await? == Right::Search
+        {
+            self.catalog.pass_over(table);
+            return Err(index.gone());
+        }
+        let is_renamed = !registration.binding.has_name(&table.name);
+        if index.is_bound() && (is_renamed || index.source.registry.lacks(registration)) {
+            index.decide(&self.catalog, |_| Ok(())).await?;
+            self.refresh().await?;
+        } else if index.awaits_upgrade() {
+            index.store_upgrade(&self.catalog).await?;
+            self.refresh().await?;
+        }
+        self.claimed.store(registration.revision, Relaxed);
+        Ok(())
+    }
+
+    /// Replaces the registration of `base` with one that has other notes, unless it has changed. Either way,
+    /// [`Self::latest`] is newer afterwards.
+    pub(crate) async fn note(&self, base: &Index, noted: Registration) -> Result<()> {
+        if noted.notes.homes != base.registration.notes.homes {
+            self.leave_pointer(base).await;
+        }
+        let replace = |index: &mut Registration| {
+            if *index == *base.registration {
+                index.clone_from(&noted);
+            }
+            Ok(())
+        };
+        let ((), written) = base.amend(&self.catalog, replace).await?;
+        // An address that is not bound cannot write to a registry that has lost the index.
+        let turn = self.reads.table_turn.lock().await;
+        self.latest.send_if_modified(|index| {
+            if index.source.registry.lacks(&written) && index.registration == base.registration {
+                index.registration = written;
+            }
+            false
+        });
+        drop(turn);
+        self.refresh().await.map(drop)
+    }
+
+    /// Lets a table that has moved find its registry after its metadata has forgotten the old location.
+    async fn leave_pointer(&self, Index { table, source, .. }: &Index) {
+        let own = self.catalog.marker_of(table.metadata.uuid(), table.metadata.location());
+        let Some(own) = own.filter(|own| own != source.file.location()) else { return };
+        let point = |it: &mut Registry| Ok(it.earlier.insert(source.file.location().to_owned()));
+        if let Err(error) = RegistryFile::at(table.storage_for(&own), &own).update(point).await {
+            tracing::warn!(%error, "cannot write beside the table's new location");
+        }
+    }
+
+    /// Replaces the state of `base` with `next`. False means that the state has changed, perhaps by
+    /// this very write, and that [`Self::latest`] is newer now.
+    pub(crate) async fn replace(&self, base: &Index, mut next: IndexState) -> Result<bool> {
+        let Index { table, state, store, file, .. } = base;
+        if base.may_lag() {
+            let cause = "it shows an older table than the index has seen";
+            return Err(LakeError::Catalog(cause.into()).into());
+        } else if base.awaits_upgrade() {
+            return Err(Error::InUse(table.name.clone()));
+        }
+        if !base.shows_expiry() {
+            // A table that has gone back may be one of two that take turns.
+            let are_all = base.changes_catalog() || base.has_older_table();
+            if let Some(chunk) = Versions::store_doubtful(state, table, store, are_all).await? {
+                next.log.set_aside(chunk);
+            }
+        }
+        if base.changes_catalog() {
+            next.log.displace(state.planner.clone().zip(state.current), base.address());
+        }
+        next.rest_on(table);
+        (next.planner, next.replaced) = (Some(base.address().to_owned()), state.generation);
+        // If our clock is behind, that of the table's writers may not be.
+        let now_ms = wall_clock_ms().max(table.metadata.last_updated_ms());
+        next.generation = (next.replaced + 1).max(now_ms.unsigned_abs());
+        let (location, before) = (file_in(store.location()), file.revision.as_ref());
+        let bytes = StateContents::of(next.clone()).encode();
+        let cause = match store.storage().replace(&location, bytes, before).await {
+            Ok(Some(revision)) => {
+                self.has_written.store(true, Relaxed);
+                self.take(before, Some(next), Some(revision));
+                return Ok(true);
+            }
+            Ok(None) => LakeError::Store(format!("{location}: a write met another operation")),
+            Err(error) => error,
+        };
+        self.refresh_state().await?;
+        let has_changed = self.latest.borrow().file.revision.as_ref() != before;
+        if has_changed { Ok(false) } else { Err(cause.into()) }
+    }
+
+    /// Applies `change` to the latest state, until that changes nothing or has been written.
+    pub(crate) async fn update(
+        &self,
+        mut change: impl FnMut(&mut IndexState, &Index),
+    ) -> Result<()> {
+        loop {
+            let base = self.latest();
+            let mut next = base.state.clone();
+            change(&mut next, &base);
+            if next == base.state || self.replace(&base, next).await? {
+                return Ok(());
+            }
+        }
+    }
+}

@@ -1,0 +1,54 @@
+//! What a node can count on while it reads a snapshot.
+
+use lakepin_lake::Table;
+use serde::{Deserialize, Serialize};
+
+use crate::index::Index;
+use crate::metadata::snapshots::needs_pin;
+use crate::metadata::tags::{kept, tags};
+use crate::rules::properties;
+use crate::times::{Timing, wall_clock_ms};
+
+/// What keeps a retained snapshot's files from expiry for the next hold.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Protection {
+    /// There is no pin to ask for: the served snapshot has all its files, a user's tag keeps it, or
+    /// the indexers set no tags in this catalog.
+    Settled,
+    /// The pin that a node has asked for.
+    Pinned,
+    /// A pin is likely to follow a request within seconds.
+    Coming,
+    /// A pin has to wait for a commit that is not in sight, or for room, or the snapshot's time is spent.
+    Late,
+}
+
+impl Index {
+    pub(crate) fn protection(&self, snapshot_id: i64) -> Protection {
+        let Self { table, state, .. } = self;
+        let served = state.current.and_then(|it| it.snapshot_id);
+        if !needs_pin(&table.metadata, snapshot_id, served)
+            || is_kept_by_a_user(table, snapshot_id)
+            || !(self.may_commit() && gets_tags(table))
+        {
+            return Protection::Settled;
+        }
+        match state.holds.readings().iter().find(|it| it.snapshot_id() == snapshot_id) {
+            Some(it) if it.has_pin(table) && it.is_open() => Protection::Pinned,
+            _ if state.holds.is_spent(snapshot_id) => Protection::Late,
+            Some(it) if it.has_pin(table) || it.is_prompt => Protection::Coming,
+            None if state.holds.has_room_for_readers() => Protection::Coming,
+            _ => Protection::Late,
+        }
+    }
+}
+
+fn gets_tags(table: &Table) -> bool {
+    !tags(table).is_empty() && properties::have_a_version(table)
+}
+
+pub(crate) fn is_kept_by_a_user(table: &Table, snapshot_id: i64) -> bool {
+    let soon_ms = wall_clock_ms() + Timing::default().hold.as_millis() as i64;
+    let mut tags = kept(table).into_iter().filter(|tag| tag.snapshot_id == snapshot_id);
+    tags.any(|tag| tag.expires_at_ms.is_none_or(|at_ms| at_ms > soon_ms))
+}

@@ -1,0 +1,61 @@
+//! A request for a snapshot, and its answer.
+
+use serde::{Deserialize, Serialize};
+
+use crate::index::protection::Protection;
+use crate::stored::entry::Entry;
+
+/// The snapshot that a query asks for.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Wanted {
+    /// This snapshot or a descendant of it on `main`.
+    AtLeast(i64),
+    /// Just this snapshot.
+    Exact(i64),
+    /// The snapshot that this tag or branch points at.
+    Ref(String),
+    /// The snapshot that was the head of `main` at this time, in milliseconds since 1970.
+    AsOf(i64),
+    /// The current version, if `main` leads through the one snapshot to the other.
+    Line {
+        /// The ancestor.
+        from: i64,
+        /// Its descendant, or itself.
+        to: i64,
+    },
+    /// What keeps this snapshot's files from expiry.
+    Protected(i64),
+}
+
+/// What one state of a table says to a request for a snapshot.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Resolution {
+    /// This version answers it. For `AtLeast` it is the current one, whose freshness is the
+    /// caller's to prove.
+    Root(Entry),
+    /// No such snapshot or ref is known. A later state of the table may have it.
+    Unknown,
+    /// The version of this snapshot is not published yet.
+    NotIndexedYet(i64),
+    /// For `AtLeast`: `main` may still take it up, from this branch or else from
+    /// write-audit-publish.
+    Aside(Option<String>),
+    /// For `AtLeast`: `main` held it, and has moved to a line that does not.
+    Abandoned,
+    /// For `AtLeast`: `main` took up its changes as this other snapshot.
+    CherryPicked(i64),
+    /// For `AtLeast`: nothing shows that `main` ever held it, and no branch leads to it.
+    Stranded,
+    /// The table no longer retains it. For `AtLeast`: the history between it and the head expired
+    /// unseen, so that nothing shows whether the head descends from it.
+    Expired,
+    /// For `AtLeast`: part of the history has expired, and the indexer has yet to look for it in the
+    /// table's earlier metadata files.
+    Untraced,
+    /// It is older than the index, and will never have a version.
+    BeforeIndex,
+    /// For `Protected`, of a retained snapshot.
+    Protected(Protection),
+    /// For `Ref`: an earlier format has left no trace of the tag's definition.
+    UnknownDefinition,
+}

@@ -1,0 +1,157 @@
+//! Finds the version that answers a request for a snapshot.
+
+use iceberg::spec::{MAIN_BRANCH, SnapshotReference, TableMetadata};
+use itertools::Itertools;
+use lakepin_lake::Table;
+
+use crate::error::Result;
+use crate::index::Index;
+use crate::index::as_of::head_at;
+use crate::index::resolution::{Resolution, Wanted};
+use crate::metadata::tags::{is_our_name, tagged_snapshot};
+use crate::rules::lineage::Lineage;
+use crate::stored::entry::Entry;
+use crate::stored::log::versions::Versions;
+use crate::stored::notes::TagNote;
+use crate::stored::state::IndexState;
+
+/// Resolves `wanted` against `index`. It reads the log only if the state itself does not settle it.
+pub async fn resolve(index: &Index, wanted: &Wanted) -> Result<Resolution> {
+    let Index { table, state, store, .. } = index;
+    let wanted = match wanted {
+        Wanted::AsOf(at_ms) => match head_at(index, *at_ms).await? {
+            Ok(id) => &Wanted::Exact(id),
+            Err(refusal) => return Ok(refusal),
+        },
+        Wanted::Protected(id) if table.metadata.snapshot_by_id(*id).is_some() => {
+            return Ok(Resolution::Protected(index.protection(*id)));
+        }
+        Wanted::Protected(id) => &Wanted::Exact(*id),
+        wanted => wanted,
+    };
+    let answer = |log: &Versions| {
+        let lineage = Lineage { table: &table.metadata, log };
+        match wanted {
+            Wanted::AtLeast(id) => at_least(table, state, lineage, *id),
+            Wanted::Exact(id) => exact(index, lineage, *id),
+            Wanted::Line { from, to } => {
+                let main = lineage.line(table.metadata.current_snapshot_id());
+                let leads_there = main.skip_while(|id| id != to).any(|id| id == *from);
+                state.current.filter(|_| leads_there).map_or(Resolution::Unknown, Resolution::Root)
+            }
+            Wanted::Ref(name) => by_ref(index, lineage, name),
+            Wanted::AsOf(_) | Wanted::Protected(_) => unreachable!("it became `Exact` above"),
+        }
+    };
+    if let Wanted::AtLeast(id) | Wanted::Exact(id) = wanted
+        && index.has_older_table()
+        && table.metadata.snapshot_by_id(*id).is_none()
+    {
+        return Ok(Resolution::Unknown);
+    }
+    match (answer(&Versions::recent(&state.log)), wanted) {
+        // The log may have a version that suits a tag better than one that the state keeps for another.
+        (Resolution::Root(found), _) if !state.log.is_kept(&found) => Ok(Resolution::Root(found)),
+        (found @ Resolution::NotIndexedYet(_), Wanted::AtLeast(_)) => Ok(found),
+        _ => Ok(answer(&Versions::load(state, store).await?)),
+    }
+}
+
+fn by_ref(index: &Index, lineage: Lineage<'_>, name: &str) -> Resolution {
+    let (table, notes) = (&index.table, &index.registration.notes);
+    let implicit = table.metadata.current_snapshot_id().filter(|_| name == MAIN_BRANCH);
+    let Some(id) = table.refs.get(name).map(|found| found.snapshot_id).or(implicit) else {
+        // An expiry that raced with `keep` takes the tag with its snapshot.
+        let is_lost = |it: &TagNote| {
+            it.is_kept && exact(index, lineage, it.snapshot_id) == Resolution::Expired
+        };
+        let is_lost =
+            !index.has_older_table() && notes.tags.get(name).into_iter().flatten().any(is_lost);
+        return if is_lost { Resolution::Expired } else { Resolution::Unknown };
+    };
+    if tagged_snapshot(table, name).is_none() || is_our_name(name) {
+        return exact(index, lineage, id);
+    }
+    // A planner notes a takeover before it looks for the tags that have to keep their definition.
+    let may_be_missed =
+        |it: Entry| notes.takeovers.last().is_some_and(|last| last.definition != it.definition);
+    match (notes.tag(name, id), exact(index, lineage, id)) {
+        (_, refusal @ (Resolution::Expired | Resolution::Unknown)) => refusal,
+        (Some(TagNote { definition: None, .. }), _) => Resolution::UnknownDefinition,
+        (Some(note), _) => (lineage.log.version_for(&note, &table.metadata))
+            .map_or(Resolution::NotIndexedYet(id), Resolution::Root),
+        (None, Resolution::Root(version)) if may_be_missed(version) => {
+            Resolution::NotIndexedYet(id)
+        }
+        (None, resolution) => resolution,
+    }
+}
+
+fn exact(index: &Index, lineage: Lineage<'_>, id: i64) -> Resolution {
+    let Some(snapshot) = lineage.table.snapshot_by_id(id) else {
+        let is_known = lineage.link(id).is_some()
+            || lineage.log.entry(id).is_some()
+            || lineage.table.snapshots().any(|child| child.parent_snapshot_id() == Some(id));
+        return if is_known { Resolution::Expired } else { Resolution::Unknown };
+    };
+    let is_head = lineage.table.current_snapshot_id() == Some(id);
+    match lineage.log.entry(id) {
+        Some(entry) => Resolution::Root(entry),
+        None if is_head || index.latest().covers(lineage.table)(snapshot) => {
+            Resolution::NotIndexedYet(id)
+        }
+        None => Resolution::BeforeIndex,
+    }
+}
+
+fn at_least(table: &Table, state: &IndexState, lineage: Lineage<'_>, id: i64) -> Resolution {
+    let main = lineage.line(lineage.table.current_snapshot_id());
+    let main = main.take_while_inclusive(|&ancestor| ancestor != id).collect_vec();
+    if main.last() == Some(&id) {
+        let is_new_enough = |entry: &Entry| entry.snapshot_id.is_some_and(|s| main.contains(&s));
+        return state
+            .current
+            .filter(is_new_enough)
+            .map_or(Resolution::NotIndexedYet(id), Resolution::Root);
+    }
+    let Some(link) = lineage.link(id) else { return Resolution::Unknown };
+    let was_on_main = lineage.log.link(id).is_some()
+        || table.metadata.history().iter().any(|entry| entry.snapshot_id == id);
+    let mut branches = table.refs.iter().filter(|(_, found)| found.is_branch());
+    let snapshot = table.metadata.snapshot_by_id(id);
+    let is_staged = snapshot
+        .is_some_and(|it| it.summary().additional_properties.contains_key("wap.id"))
+        && snapshot.and_then(|it| it.parent_snapshot_id()) == main.first().copied();
+    let leads_to_it =
+        |branch: &SnapshotReference| lineage.line(Some(branch.snapshot_id)).any(|it| it == id);
+    if let Some(copy) = main.iter().find(|&&copy| is_picked_from(&table.metadata, copy, id)) {
+        return Resolution::CherryPicked(*copy);
+    }
+    let branch = branches.find(|(_, branch)| leads_to_it(branch)).map(|(name, _)| name.clone());
+    if !was_on_main && (is_staged || branch.is_some()) {
+        return Resolution::Aside(branch);
+    }
+    let left_behind = if was_on_main { Resolution::Abandoned } else { Resolution::Stranded };
+    // It is not on the known part of `main`. Could it be further back, beyond a gap?
+    let Some(oldest) = main.iter().rev().find_map(|&ancestor| lineage.link(ancestor)) else {
+        return left_behind;
+    };
+    let is_ruled_out = (oldest.parent.is_none() && !oldest.may_be_orphan())
+        || link.sequence_number > oldest.sequence_number
+        || lineage.line(Some(id)).last() == main.last().copied();
+    // A table of format 1 has no sequence numbers, so only the snapshot's own line can rule that out.
+    let is_unordered = oldest.sequence_number == 0;
+    match lineage.log.link(oldest.id) {
+        _ if is_ruled_out => left_behind,
+        Some(_) if is_unordered && lineage.is_untraced(id) => Resolution::Untraced,
+        Some(_) => Resolution::Expired,
+        None => Resolution::Untraced,
+    }
+}
+
+fn is_picked_from(table: &TableMetadata, copy: i64, source: i64) -> bool {
+    let named = |copy| {
+        table.snapshot_by_id(copy)?.summary().additional_properties.get("source-snapshot-id")
+    };
+    named(copy).is_some_and(|named| named.parse() == Ok(source))
+}

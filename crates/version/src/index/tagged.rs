@@ -1,0 +1,162 @@
+//! Which version serves a tag, and what has to be noted or built for that to last.
+
+use std::sync::Arc;
+
+use iceberg::spec::Snapshot;
+use itertools::Itertools;
+
+use crate::index::Index;
+use crate::metadata::since::Since;
+use crate::metadata::tags::{Kept, kept, tagged_snapshot};
+use crate::rules::properties;
+use crate::stored::definition::Definition;
+use crate::stored::log::versions::Versions;
+use crate::stored::notes::{Notes, TagNote, Takeover};
+use crate::stored::registry::Registration;
+use crate::stored::root::Root;
+use crate::times::{LAPSE_MS, wall_clock_ms};
+
+/// An engine may move a tag with each commit, so only so many notes outlast their tags.
+const MOST_GONE_NOTES: usize = 1000;
+
+/// A version that the index should have, but lacks.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Lacking<'a> {
+    /// Its snapshot.
+    pub snapshot_id: i64,
+    /// Its definition.
+    pub definition: &'a Definition,
+    /// The later schema that it is to be read with, beside its snapshot's.
+    pub schema_id: Option<i32>,
+}
+
+impl Index {
+    /// What a new tag on a snapshot stands for, unless that gets no version.
+    pub fn note_for(&self, snapshot_id: i64, log: &Versions) -> Option<TagNote> {
+        let metadata = &self.table.metadata;
+        let snapshot = metadata.snapshot_by_id(snapshot_id)?;
+        match log.entry(snapshot_id).filter(|it| self.known(it.definition).is_some()) {
+            Some(version) => Some(TagNote {
+                schema_id: version.later_schema(metadata),
+                ..TagNote::new(snapshot_id, version.definition)
+            }),
+            None => self.latest().covers(metadata)(snapshot)
+                .then(|| TagNote::new(snapshot_id, self.definition_at(snapshot).id)),
+        }
+    }
+
+    /// The definition that served when `snapshot` was the head.
+    pub fn definition_at(&self, snapshot: &Snapshot) -> &Definition {
+        let id = self.registration.notes.definition_at(&self.table.metadata, snapshot);
+        id.and_then(|id| self.known(id)).unwrap_or_else(|| self.definition())
+    }
+
+    /// The versions that retained snapshots and their tags lack. A snapshot gets its own first.
+    pub fn lacking(&self, log: &Versions) -> Vec<Lacking<'_>> {
+        let unserved = |tag: Kept| {
+            let note = self.registration.notes.tag(&tag.name, tag.snapshot_id)?;
+            let TagNote { snapshot_id, schema_id, .. } = note;
+            let lacking =
+                Lacking { snapshot_id, definition: self.known(note.definition?)?, schema_id };
+            log.version_for(&note, &self.table.metadata).is_none().then_some(lacking)
+        };
+        let of_tags = kept(&self.table).into_iter().filter_map(unserved).collect_vec();
+        let own = |snapshot_id| {
+            let definition = self.definition_at(self.table.metadata.snapshot_by_id(snapshot_id)?);
+            let is_alike =
+                |it: &&Lacking| (it.snapshot_id, it.definition.id) == (snapshot_id, definition.id);
+            let schema_id = of_tags.iter().filter(is_alike).find_map(|it| it.schema_id);
+            Some(Lacking { snapshot_id, definition, schema_id })
+        };
+        let missing = log.missing(&self.table, self.latest()).into_iter().filter_map(own);
+        missing.chain(of_tags.iter().copied()).unique_by(|it| it.snapshot_id).collect()
+    }
+
+    /// Its registration with all that a planner must note now, if there is any. That includes what would be
+    /// lost once the `coming` version is the current one.
+    pub(crate) fn with_due_notes(
+        &self,
+        log: &Versions,
+        coming: Option<&Root>,
+    ) -> Option<Registration> {
+        let (metadata, address) = (&self.table.metadata, self.address().to_owned());
+        let mut noted = Registration::clone(&self.registration);
+        self.note_tags(&mut noted.notes, log, coming);
+        if !noted.notes.planners.contains(&address) {
+            noted.notes.planners.push(address.clone());
+        }
+        if !self.may_lag() {
+            noted.notes.homes.insert(metadata.location().to_owned());
+            if self.is_bound() {
+                self.age_notes(&mut noted.notes);
+            }
+        }
+        if let Some(root) = coming.filter(|_| !self.may_lag()) {
+            if noted.notes.takeovers.last().is_none_or(|last| last.definition != root.definition) {
+                let (definition, snapshot_id) = (root.definition, root.snapshot_id());
+                noted.notes.takeovers.push(Takeover {
+                    definition,
+                    snapshot_id,
+                    since: Since::of(metadata),
+                });
+            }
+            for definition in [self.definition()].into_iter().chain(self.pending()) {
+                let mut followed = definition.clone();
+                followed.note_columns(metadata);
+                if followed != *definition {
+                    noted.note_columns(Arc::new(followed), &address);
+                }
+            }
+        }
+        (noted != *self.registration).then_some(noted)
+    }
+
+    /// A tag's schema is noted once its version has a later one than its snapshot, or is about to be
+    /// replaced by one with other columns.
+    fn note_tags(&self, notes: &mut Notes, log: &Versions, coming: Option<&Root>) {
+        let (table, metadata) = (&self.table, &self.table.metadata);
+        let changing =
+            coming.filter(|root| root.has_other_columns(self.known(root.definition), table));
+        for Kept { name, snapshot_id, .. } in kept(table) {
+            let first = || {
+                self.restored_note(&name, snapshot_id).or_else(|| self.note_for(snapshot_id, log))
+            };
+            let Some(mut note) = notes.tag(&name, snapshot_id).or_else(first) else { continue };
+            if let Some(version) = log.version_for(&note, metadata) {
+                let is_changing = changing.is_some_and(|it| it.snapshot_id() == Some(snapshot_id));
+                let lasting =
+                    version.later_schema(metadata).or(is_changing.then_some(version.schema_id));
+                note.schema_id = note.schema_id.or(lasting);
+            }
+            notes.set_tag(&name, note);
+        }
+    }
+
+    /// A tag that comes back with a backup, and that no planner had seen, has the definition of that time.
+    fn restored_note(&self, name: &str, snapshot_id: i64) -> Option<TagNote> {
+        let table = Some(&self.table).filter(|table| !self.state.is_continued_by(table))?;
+        let (record, metadata) = (properties::record_of_any_format(table)?, &table.metadata);
+        let served = record.notes.definition_at(metadata, metadata.snapshot_by_id(snapshot_id)?)?;
+        let is_covered = record.latest().covers(metadata)(metadata.snapshot_by_id(snapshot_id)?);
+        record
+            .notes
+            .tag(name, snapshot_id)
+            .or(is_covered.then(|| TagNote::new(snapshot_id, served)))
+    }
+
+    /// Forgets the notes whose tags and snapshots have gone for longer than a backup is likely to be old.
+    fn age_notes(&self, notes: &mut Notes) {
+        let (table, now_ms) = (&self.table, wall_clock_ms());
+        notes.retain_tags(|name, note| {
+            let is_gone = tagged_snapshot(table, name) != Some(note.snapshot_id);
+            note.gone_at_ms = is_gone.then(|| note.gone_at_ms.unwrap_or(now_ms));
+            note.gone_at_ms.is_none_or(|at_ms| now_ms - at_ms < LAPSE_MS)
+                || table.metadata.snapshot_by_id(note.snapshot_id).is_some()
+        });
+        let gone_at = |note: &TagNote| note.gone_at_ms.filter(|_| !note.is_kept);
+        let times = notes.all_tags().filter_map(|(_, note)| gone_at(note));
+        if let Some(cut_ms) = times.sorted().rev().nth(MOST_GONE_NOTES) {
+            notes.retain_tags(|_, note| gone_at(note).is_none_or(|at_ms| at_ms > cut_ms));
+        }
+    }
+}

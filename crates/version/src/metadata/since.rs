@@ -1,0 +1,46 @@
+//! A moment in a table's history, and which snapshots came after it.
+
+use std::cell::LazyCell;
+use std::collections::HashSet;
+use std::iter::successors;
+
+use iceberg::spec::{Snapshot, TableMetadata};
+use serde::{Deserialize, Serialize};
+
+/// The table at one moment, such as when the index was created.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Since {
+    pub head: Option<i64>,
+    last_sequence_number: i64,
+    last_commit_ms: i64,
+}
+
+impl Since {
+    pub fn of(table: &TableMetadata) -> Self {
+        Self {
+            head: table.current_snapshot_id(),
+            last_sequence_number: table.last_sequence_number(),
+            last_commit_ms: table.snapshots().map(|s| s.timestamp_ms()).max().unwrap_or(0),
+        }
+    }
+
+    /// The test of whether a snapshot of `table` came later. Version 1 has no sequence numbers, a
+    /// restored table gives them out again, and writers' clocks differ, so any of three signs counts.
+    pub fn followers(self, table: &TableMetadata) -> impl Fn(&Snapshot) -> bool {
+        let descendants = LazyCell::new(move || self.descendants(table));
+        move |snapshot| {
+            snapshot.sequence_number() > self.last_sequence_number
+                || snapshot.timestamp_ms() > self.last_commit_ms
+                || descendants.contains(&snapshot.snapshot_id())
+        }
+    }
+
+    /// The snapshots of `main` that descend from the head of that moment.
+    fn descendants(self, table: &TableMetadata) -> HashSet<i64> {
+        let parent_of = |id: &i64| table.snapshot_by_id(*id)?.parent_snapshot_id();
+        let line = successors(table.current_snapshot_id(), parent_of);
+        let line: Vec<i64> = line.take(table.snapshots().len() + 1).collect();
+        let later = line.iter().position(|id| Some(*id) == self.head).unwrap_or(0);
+        line[..later].iter().copied().collect()
+    }
+}

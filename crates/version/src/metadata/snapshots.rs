@@ -1,0 +1,41 @@
+//! The order of a table's snapshots, and which of them keep each other's files.
+
+use iceberg::spec::{Operation, SnapshotRef, TableMetadata};
+use lakepin_lake::Table;
+
+pub(crate) fn oldest_first(table: &Table) -> Vec<i64> {
+    let mut snapshots: Vec<_> = table.metadata.snapshots().collect();
+    snapshots.sort_unstable_by_key(|s| (s.sequence_number(), s.timestamp_ms(), s.snapshot_id()));
+    snapshots.iter().map(|snapshot| snapshot.snapshot_id()).collect()
+}
+
+/// Format 1 has no sequence numbers.
+pub(crate) fn order_of(table: &TableMetadata, snapshot_id: i64) -> Option<(i64, i64)> {
+    table.snapshot_by_id(snapshot_id).map(|it| (it.sequence_number(), it.timestamp_ms()))
+}
+
+/// Whether `snapshot_id` is retained, and may have a data file that `successor` lacks. Expiry frees
+/// no file of a snapshot from which only additions lead to one that is kept.
+pub(crate) fn needs_pin(table: &TableMetadata, snapshot_id: i64, successor: Option<i64>) -> bool {
+    let added_to = |id: &i64| {
+        let snapshot = table.snapshot_by_id(*id)?;
+        let parent = table.snapshot_by_id(snapshot.parent_snapshot_id()?);
+        let only_adds = snapshot.summary().operation == Operation::Append
+            || parent.is_some_and(|parent| counts_show_no_removal(parent, snapshot));
+        snapshot.parent_snapshot_id().filter(|_| only_adds)
+    };
+    let mut line = std::iter::successors(successor, added_to).take(table.snapshots().len());
+    table.snapshot_by_id(snapshot_id).is_some() && !line.any(|id| id == snapshot_id)
+}
+
+/// An upsert by delete files calls itself an overwrite, although it keeps every data file.
+fn counts_show_no_removal(parent: &SnapshotRef, child: &SnapshotRef) -> bool {
+    let count = |snapshot: &SnapshotRef, key| {
+        snapshot.summary().additional_properties.get(key)?.parse::<u64>().ok()
+    };
+    let added = count(child, "added-data-files").unwrap_or(0);
+    let totals = count(parent, "total-data-files").zip(count(child, "total-data-files"));
+    count(child, "deleted-data-files").unwrap_or(0) == 0
+        && totals
+            .is_some_and(|(before, after)| before > 0 && before.checked_add(added) == Some(after))
+}

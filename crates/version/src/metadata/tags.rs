@@ -1,0 +1,190 @@
+//! A table's tags. Ours are the guard, which keeps the head and orders our commits, and the pins, which
+//! keep superseded snapshots.
+
+use std::time::Duration;
+
+use iceberg::spec::{SnapshotReference, SnapshotRetention};
+use iceberg::{TableRequirement, TableUpdate};
+use lakepin_blocks::ObjectId;
+use lakepin_lake::Table;
+
+use crate::metadata::snapshots::oldest_first;
+use crate::times::{LONGEST_READING_HOLDS, wall_clock_ms};
+
+const GUARD_PREFIX: &str = "lakepin-head-";
+const PIN_PREFIX: &str = "lakepin-pin-";
+const READERS_PIN_PREFIX: &str = "lakepin-pin-read-";
+/// How long an engine's expiry honours a tag that no indexer is left to remove.
+const GUARD_LEASE_MS: i64 = 24 * 3_600_000;
+const PIN_LEASE_MS: i64 = 600_000;
+/// The maximum age of the refs that have none of their own.
+const DEFAULT_AGE_PROPERTY: &str = "history.expire.max-ref-age-ms";
+
+/// A tag of ours on a table.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Tag {
+    /// Its name, which is never used again.
+    pub name: String,
+    /// The snapshot that it keeps from expiry.
+    pub snapshot_id: i64,
+    /// Whether it is a guard rather than a pin.
+    pub is_guard: bool,
+    /// When its maximum age runs out. A running indexer removes or renews it long before.
+    pub expires_at_ms: Option<i64>,
+}
+
+impl Tag {
+    /// Whether it has outlived its maximum age, by this machine's clock.
+    pub fn is_stale(&self) -> bool {
+        self.expires_at_ms.is_some_and(|at_ms| at_ms < wall_clock_ms())
+    }
+
+    /// Whether it is a pin that nodes have asked for.
+    pub(crate) fn is_for_readers(&self) -> bool {
+        self.name.starts_with(READERS_PIN_PREFIX)
+    }
+
+    pub(crate) fn needs_renewal(&self) -> bool {
+        self.expires_at_ms.is_some_and(|at_ms| at_ms - GUARD_LEASE_MS / 2 < wall_clock_ms())
+    }
+
+    pub(crate) fn assertion(&self) -> TableRequirement {
+        let (r#ref, snapshot_id) = (self.name.clone(), Some(self.snapshot_id));
+        TableRequirement::RefSnapshotIdMatch { r#ref, snapshot_id }
+    }
+
+    pub(crate) fn removal(&self) -> TableUpdate {
+        TableUpdate::RemoveSnapshotRef { ref_name: self.name.clone() }
+    }
+}
+
+/// Our tags on `table`.
+pub fn tags(table: &Table) -> Vec<Tag> {
+    let ours = |(name, found): (&String, &SnapshotReference)| {
+        let SnapshotRetention::Tag { max_ref_age_ms } = found.retention else { return None };
+        let is_guard = name.starts_with(GUARD_PREFIX);
+        let committed_at_ms = table.metadata.snapshot_by_id(found.snapshot_id)?.timestamp_ms();
+        is_our_name(name).then(|| Tag {
+            name: name.clone(),
+            snapshot_id: found.snapshot_id,
+            is_guard,
+            expires_at_ms: max_ref_age_ms.map(|age_ms| committed_at_ms.saturating_add(age_ms)),
+        })
+    };
+    table.refs.iter().filter_map(ours).collect()
+}
+
+/// A tag that is not an indexer's.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Kept {
+    /// Its name, which a query gives as `ref`.
+    pub name: String,
+    /// The snapshot that it keeps from expiry.
+    pub snapshot_id: i64,
+    /// When that snapshot was committed.
+    pub committed_at_ms: i64,
+    /// When an engine may remove the tag, if ever.
+    pub expires_at_ms: Option<i64>,
+}
+
+/// The tags of `table` that users or engines have set, by name.
+pub fn kept(table: &Table) -> Vec<Kept> {
+    let theirs = |(name, found): (&String, &SnapshotReference)| {
+        let SnapshotRetention::Tag { max_ref_age_ms } = found.retention else { return None };
+        let committed_at_ms = table.metadata.snapshot_by_id(found.snapshot_id)?.timestamp_ms();
+        let age_ms = max_ref_age_ms.or(default_age_ms(table));
+        (!is_our_name(name)).then(|| Kept {
+            name: name.clone(),
+            snapshot_id: found.snapshot_id,
+            committed_at_ms,
+            expires_at_ms: age_ms.and_then(|age_ms| committed_at_ms.checked_add(age_ms)),
+        })
+    };
+    table.refs.iter().filter_map(theirs).collect()
+}
+
+fn default_age_ms(table: &Table) -> Option<i64> {
+    table.metadata.properties().get(DEFAULT_AGE_PROPERTY)?.trim().parse().ok()
+}
+
+/// The snapshot of the tag `name`, if `table` has one.
+pub(crate) fn tagged_snapshot(table: &Table, name: &str) -> Option<i64> {
+    table.refs.get(name).filter(|found| !found.is_branch()).map(|tag| tag.snapshot_id)
+}
+
+pub(crate) fn is_our_name(name: &str) -> bool {
+    name.starts_with(GUARD_PREFIX) || name.starts_with(PIN_PREFIX)
+}
+
+/// Whether tags do no harm. In S3 Tables, any tag stops the expiry of all snapshots.
+pub fn may_tag(table: &Table) -> bool {
+    let bucket = table.metadata.location().split('/').nth(2).unwrap_or_default();
+    !bucket.ends_with("--table-s3")
+}
+
+/// The snapshot for the guard: the one that the table keeps longest anyway.
+pub(crate) fn guard_post(table: &Table) -> Option<i64> {
+    table.metadata.current_snapshot_id().or_else(|| oldest_first(table).pop())
+}
+
+/// Its name ends with the id of the `index`, since tags outlast a reset of the properties.
+pub(crate) fn new_guard(
+    table: &Table,
+    index: ObjectId,
+    generation: u64,
+    snapshot_id: i64,
+) -> TableUpdate {
+    let name = format!("{}-{index}", new_name(GUARD_PREFIX, generation));
+    new_tag(table, name, snapshot_id, GUARD_LEASE_MS)
+}
+
+/// The index that the guard of `table` was set for. Those of formats 1 to 3 do not say.
+pub(crate) fn guarded_index(table: &Table) -> Option<ObjectId> {
+    let index_of = |name: &String| name.strip_prefix(GUARD_PREFIX)?.split('-').nth(2)?.parse().ok();
+    table.refs.keys().find_map(index_of)
+}
+
+pub(crate) fn new_pin(
+    table: &Table,
+    generation: u64,
+    snapshot_id: i64,
+    hold: Duration,
+) -> TableUpdate {
+    let lease_ms = PIN_LEASE_MS.saturating_add(hold.as_millis() as i64);
+    new_tag(table, new_name(PIN_PREFIX, generation), snapshot_id, lease_ms)
+}
+
+pub(crate) fn readers_pin_name(generation: u64, snapshot_id: i64) -> String {
+    format!("{READERS_PIN_PREFIX}{generation}-{snapshot_id:016x}")
+}
+
+/// It lasts for as long as a reading can, so it needs no commit to renew it.
+pub(crate) fn new_readers_pin(
+    table: &Table,
+    name: String,
+    snapshot_id: i64,
+    hold: Duration,
+) -> TableUpdate {
+    let lease_ms = PIN_LEASE_MS.saturating_add((hold * LONGEST_READING_HOLDS).as_millis() as i64);
+    new_tag(table, name, snapshot_id, lease_ms)
+}
+
+/// The random part keeps a name from coming back when the generation does, because the index was
+/// dropped or a guard had to be set afresh.
+fn new_name(prefix: &str, generation: u64) -> String {
+    let (_, nonce) = uuid::Uuid::new_v4().as_u64_pair();
+    format!("{prefix}{generation}-{nonce:016x}")
+}
+
+fn new_tag(table: &Table, ref_name: String, snapshot_id: i64, lease_ms: i64) -> TableUpdate {
+    // A tag's age counts from its snapshot's commit, not from its own.
+    let now_ms = wall_clock_ms().max(table.metadata.last_updated_ms());
+    let committed_at_ms = table.metadata.snapshot_by_id(snapshot_id).map(|s| s.timestamp_ms());
+    let age_ms = now_ms.saturating_sub(committed_at_ms.unwrap_or(now_ms)).max(0);
+    let retention =
+        SnapshotRetention::Tag { max_ref_age_ms: Some(age_ms.saturating_add(lease_ms)) };
+    TableUpdate::SetSnapshotRef {
+        ref_name,
+        reference: SnapshotReference { snapshot_id, retention },
+    }
+}

@@ -1,0 +1,142 @@
+//! Finds the ancestry and the times of heads that the log lacks.
+
+use std::collections::{HashMap, HashSet};
+
+use futures::{StreamExt, stream};
+use iceberg::spec::{SnapshotLog, TableMetadata};
+use itertools::Itertools;
+use lakepin_lake::Table;
+
+use crate::error::Result;
+use crate::metadata::heads::are_plainly_neighbours;
+use crate::rules::lineage::Lineage;
+use crate::stored::history::{Link, Reign};
+use crate::stored::log::LogHead;
+use crate::stored::log::versions::Versions;
+
+const PARALLEL_METADATA_READS: usize = 8;
+
+/// Adds what `table` shows and `log` lacks to that, and to its `head`.
+pub(crate) async fn record_ancestry(
+    log: &mut Versions,
+    head: &mut LogHead,
+    table: &Table,
+) -> Result<()> {
+    let links = new_links(table, log).await?;
+    let side_links = new_side_links(table, log, &links);
+    head.add_history(links, side_links, plain_reigns(table, log));
+    log.follow(head);
+    Ok(())
+}
+
+/// The entries of retained snapshots in the table's log of heads whose reigns `log` lacks, each with
+/// the next entry, oldest first.
+pub(crate) fn unrecorded_heads<'a>(
+    metadata: &'a TableMetadata,
+    log: &Versions,
+) -> impl Iterator<Item = (&'a SnapshotLog, &'a SnapshotLog)> + use<'a> {
+    let known: HashSet<_> = log.reigns().map(Reign::start).collect();
+    metadata.history().iter().tuple_windows().filter(move |(before, _)| {
+        metadata.snapshot_by_id(before.snapshot_id).is_some()
+            && !known.contains(&(before.snapshot_id, before.timestamp_ms))
+    })
+}
+
+/// The reigns that `table` shows by itself, and that `log` lacks.
+fn plain_reigns(table: &Table, log: &Versions) -> Vec<Reign> {
+    let plain = unrecorded_heads(&table.metadata, log)
+        .filter(|(before, after)| are_plainly_neighbours(&table.metadata, before, after));
+    plain.map(|(before, after)| Reign::between(before, after)).collect()
+}
+
+/// The snapshots that `main` has held and that `log` lacks, oldest first.
+async fn new_links(table: &Table, log: &Versions) -> Result<Vec<Link>> {
+    let heads = |metadata: &TableMetadata| {
+        let heads = metadata.history().iter().map(|entry| entry.snapshot_id);
+        let heads = heads.chain(metadata.current_snapshot_id());
+        heads.filter(|&id| metadata.snapshot_by_id(id).is_some()).collect()
+    };
+    LinkSearch::new(log, |id| log.link(id).is_some()).run(table, heads).await
+}
+
+/// The links that the table shows by itself, and that neither `log` nor `new_links` has, oldest first.
+fn new_side_links(table: &Table, log: &Versions, new_links: &[Link]) -> Vec<Link> {
+    let on_main: HashSet<_> = new_links.iter().map(|link| link.id).collect();
+    let lineage = Lineage { table: &table.metadata, log };
+    let is_due = |link: &Link| !on_main.contains(&link.id) && !lineage.is_cut(link);
+    let mut new: Vec<_> = lineage.unrecorded().filter(is_due).collect();
+    new.sort_unstable_by_key(|link| (link.sequence_number, link.id));
+    new
+}
+
+/// The lines that an expiry has cut before `log` had them, as far as earlier metadata files show them.
+/// They may be those of `main` too, which takes them up with the next publication.
+pub(crate) async fn cut_links(table: &Table, log: &Versions) -> Result<Vec<Link>> {
+    let lineage = Lineage { table: &table.metadata, log };
+    let mut search = LinkSearch::new(log, |id| log.any_link(id).is_some());
+    search.wanted.extend(lineage.unrecorded().filter(|it| lineage.is_cut(it)).map(|it| it.id));
+    search.run(table, |_| Vec::new()).await
+}
+
+/// Follows snapshots back to those that are known.
+struct LinkSearch<'a, F> {
+    log: &'a Versions,
+    is_known: F,
+    found: HashMap<i64, (i64, Link)>,
+    /// Snapshots that are not known yet, or whose parents an earlier file may still name.
+    wanted: Vec<i64>,
+}
+
+impl<'a, F: Fn(i64) -> bool> LinkSearch<'a, F> {
+    fn new(log: &'a Versions, is_known: F) -> Self {
+        Self { log, is_known, found: HashMap::new(), wanted: Vec::new() }
+    }
+
+    /// Those that expired unseen are looked for in the table's earlier metadata files, each of which may
+    /// give `more` to follow. A gap that is recorded is final, so it fails while one may still be read.
+    async fn run(
+        mut self,
+        table: &Table,
+        more: fn(&TableMetadata) -> Vec<i64>,
+    ) -> Result<Vec<Link>> {
+        self.add(&table.metadata, more(&table.metadata));
+        let files = table.metadata.metadata_log().iter().rev();
+        let reads: Vec<_> = files.map(|file| table.earlier_metadata(&file.metadata_file)).collect();
+        let mut earlier = stream::iter(reads).buffered(PARALLEL_METADATA_READS);
+        while !self.wanted.is_empty() {
+            match earlier.next().await {
+                Some(Ok(metadata)) => self.add(&metadata, more(&metadata)),
+                Some(Err(error)) if error.is_transient() => return Err(error.into()),
+                Some(Err(error)) => tracing::debug!(%error, "cannot read earlier metadata"),
+                None => break,
+            }
+        }
+        let mut found: Vec<_> = self.found.into_values().collect();
+        found.sort_unstable_by_key(|(at_ms, link)| (link.sequence_number, *at_ms, link.id));
+        Ok(found.into_iter().map(|(_, link)| link).collect())
+    }
+
+    fn add(&mut self, metadata: &TableMetadata, more: Vec<i64>) {
+        let mut open = std::mem::take(&mut self.wanted);
+        open.extend(more);
+        let mut visited = HashSet::new();
+        while let Some(id) = open.pop() {
+            let found = self.found.get(&id).map(|(_, link)| link);
+            let is_settled = found.is_some_and(|link| !link.may_be_orphan());
+            if is_settled || (self.is_known)(id) || !visited.insert(id) {
+                continue;
+            }
+            let snapshot = metadata.snapshot_by_id(id);
+            match self.log.side_link(id).or(snapshot.map(|it| Link::of(it))) {
+                Some(link) => {
+                    self.found.insert(id, (snapshot.map_or(0, |it| it.timestamp_ms()), link));
+                    open.extend(link.parent);
+                    self.wanted.extend(link.may_be_orphan().then_some(id));
+                }
+                // The file is from before its commit, so it never had a parent.
+                None if found.is_some() => {}
+                None => self.wanted.push(id),
+            }
+        }
+    }
+}

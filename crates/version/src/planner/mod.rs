@@ -1,0 +1,11 @@
+//! What only a table's planner does: it publishes versions, commits tags and cleans up.
+
+pub(crate) mod ancestry;
+pub(crate) mod collect;
+pub(crate) mod fence;
+pub(crate) mod pace;
+pub(crate) mod pins;
+pub(crate) mod publish;
+pub(crate) mod readers;
+pub(crate) mod record;
+pub(crate) mod reigns;

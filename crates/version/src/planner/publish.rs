@@ -1,0 +1,326 @@
+//! Makes versions visible.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use itertools::Itertools;
+use lakepin_blocks::{ObjectId, ObjectRef};
+use tokio::sync::Mutex;
+use tokio::time::{Instant, sleep_until, timeout};
+
+use crate::error::{Error, Result, unless_lost};
+use crate::index::Index;
+use crate::index::follower::Follower;
+use crate::metadata::tags::tagged_snapshot;
+use crate::planner::ancestry::record_ancestry;
+use crate::planner::fence::Fence;
+use crate::planner::record::Recorder;
+use crate::rules::lineage::Lineage;
+use crate::storage::store::in_parallel;
+use crate::stored::entry::Entry;
+use crate::stored::log::StoredChunk;
+use crate::stored::log::versions::Versions;
+use crate::stored::notes::TagNote;
+use crate::stored::root::Root;
+use crate::stored::state::{IndexState, IndexerError};
+use crate::times::Timing;
+
+const MAX_ERROR_CHARS: usize = 1000;
+/// How often a version that waits for its tags looks whether it is their turn.
+const PIN_POLL: Duration = Duration::from_millis(50);
+
+/// The versions that are published together. Each replaces any earlier one of its snapshot.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Publication<'a> {
+    /// The new current version. It may be of the pending definition, which then takes over.
+    pub current: Option<&'a Root>,
+    /// The root of the current version that it is to replace, as the planner last saw it.
+    pub replaces: Option<ObjectRef>,
+    /// Versions that serve only `exact` and `ref`. Those of expired snapshots are left out.
+    pub older: &'a [Root],
+    /// The roots of the versions that those were built to replace.
+    pub repaired: &'a [ObjectRef],
+}
+
+/// Changes one index for as long as a planner runs. Clones share one queue, so that a process's
+/// changes never conflict with each other.
+#[derive(Clone)]
+pub struct Publisher {
+    pub(super) follower: Follower,
+    pub(super) timing: Timing,
+    /// Held during each change of the state.
+    pub(super) fence: Arc<Mutex<Fence>>,
+    pub(super) recorder: Arc<Recorder>,
+    next_turn: Arc<parking_lot::Mutex<Instant>>,
+}
+
+impl Publisher {
+    /// A publisher for the index that `follower` follows. Someone must keep that up to date.
+    pub fn new(follower: Follower, timing: Timing) -> Self {
+        Self {
+            recorder: Arc::new(Recorder::new(follower.clone(), timing)),
+            follower,
+            timing,
+            fence: Arc::default(),
+            next_turn: Arc::new(Instant::now().into()),
+        }
+    }
+
+    /// Waits until the gap after the last publication has passed.
+    pub async fn await_turn(&self) {
+        let next_turn = *self.next_turn.lock();
+        sleep_until(next_turn).await;
+    }
+
+    /// Whether `root` could become the current version now, without waiting for tags.
+    pub fn may_serve(&self, root: &Root) -> bool {
+        let index = self.follower.latest();
+        root.snapshot_id().is_none_or(|id| index.table.metadata.snapshot_by_id(id).is_some())
+            && !self.recorder.holds_up(&index, root.snapshot_id())
+    }
+
+    /// Whether this process has long been unable to get a commit through to the catalog.
+    pub fn is_stalled(&self) -> bool {
+        self.recorder.is_stalled()
+    }
+
+    /// Asks for the tags that `root` waits for. It returns after a moment, or when there is news.
+    pub async fn ask_for_tags(&self, root: &Root) {
+        let mut news = self.follower.subscribe();
+        self.recorder.ask_for(root.snapshot_id());
+        timeout(PIN_POLL, news.changed()).await.ok();
+    }
+
+    /// Stores the roots and publishes them in one write of the state, which it returns. All that they
+    /// name must be stored already, and the caller must have checked their coverage. A new current
+    /// version first waits for the tags that keep its files.
+    ///
+    /// [`Error::Outdated`] and [`Error::Collected`] call for a new plan. After any error the write
+    /// may still land, so the caller deletes nothing.
+    pub async fn publish(&self, publication: Publication<'_>) -> Result<IndexState> {
+        self.await_tags(publication.current).await;
+        *self.next_turn.lock() = Instant::now() + self.timing.commit_gap;
+        let before = self.follower.latest();
+        let roots: Vec<_> = publication.older.iter().chain(publication.current).collect();
+        let storing = roots.iter().map(|root| before.store.keep(root.write())).collect();
+        let stored = in_parallel(storing).await?;
+        let entries: Vec<_> = roots.iter().zip(&stored).map(|(root, &at)| root.entry(at)).collect();
+        let current = entries.get(publication.older.len()).copied();
+        let mut fence = self.fence.lock().await;
+        roots.iter().zip(&stored).for_each(|(root, &at)| fence.learn(at, root));
+        loop {
+            let base = self.follower.latest();
+            let Index { table, state, store, .. } = &base;
+            let mut next = state.clone();
+            let mut log = Versions::load_what_is_left(&mut next, store).await?;
+            if entries.iter().any(|entry| state.current == Some(*entry) || log.holds(entry)) {
+                return Ok(base.state);
+            }
+            record_ancestry(&mut log, &mut next.log, table).await?;
+            if let Some(entry) = current {
+                let lineage = Lineage { table: &table.metadata, log: &log };
+                check_succession(&base, publication.replaces, entry, lineage)?;
+                make_current(&base, &mut next, entry);
+            }
+            if let Some(noted) = base.with_due_notes(&log, publication.current) {
+                self.follower.note(&base, noted).await?;
+                continue;
+            }
+            for &entry in &entries {
+                add_entry(&base, &mut next, &mut log, entry, publication.repaired);
+            }
+            release_kept(&base, &mut next, &log);
+            log.follow(&next.log);
+            let is_added = |entry: &&Entry| Some(**entry) == current || log.holds(entry);
+            let added = entries.iter().filter(is_added).map(|entry| entry.root).collect_vec();
+            if added.is_empty() {
+                return Ok(base.state);
+            }
+            fence.check(store, state, &added).await?;
+            log.spill(&mut next, table, store).await?;
+            if let Some(root) = publication.current {
+                // Last of all, since an engine may have removed our tags during all of the above.
+                self.follower.refresh_table().await?;
+                if !self.may_serve(root) {
+                    drop(fence);
+                    self.await_tags(Some(root)).await;
+                    fence = self.fence.lock().await;
+                    continue;
+                }
+            }
+            if self.follower.replace(&base, next.clone()).await? {
+                return Ok(next);
+            }
+        }
+    }
+
+    async fn await_tags(&self, current: Option<&Root>) {
+        while let Some(root) = current
+            && self.recorder.holds_up(&self.follower.latest(), root.snapshot_id())
+        {
+            self.ask_for_tags(root).await;
+        }
+    }
+
+    /// Does what has become due: it records the state in the table, moves and releases our tags, notes
+    /// the users' tags, and writes a state file that is missing. A planner calls it several times a
+    /// second, and it makes no request while nothing is due.
+    pub async fn tend(&self) -> Result<()> {
+        let base = self.follower.latest();
+        let mut next = base.state.clone();
+        let noted = self.note_tags(&base, &mut next).await;
+        next.error.take_if(|error| !base.is_defined(error.definition));
+        self.forget_superseded(&base, &mut next);
+        self.follower.held.readers.lock().age(&mut next, &base.table, self.timing.hold);
+        if self.follower.owes_a_write(&base) || next != base.state {
+            let _turn = self.fence.lock().await;
+            self.follower.replace(&base, next).await?;
+        }
+        self.recorder.tend().await.and(noted)
+    }
+
+    /// Writes the notes that are due, and takes the versions that no tag needs out of `next`.
+    async fn note_tags(&self, base: &Index, next: &mut IndexState) -> Result<()> {
+        let log = Versions::load_what_is_left(&mut base.state.clone(), &base.store).await?;
+        match base.with_due_notes(&log, None) {
+            Some(noted) => self.follower.note(base, noted).await?,
+            None => release_kept(base, next, &log),
+        }
+        Ok(())
+    }
+
+    /// Takes the snapshots that have been superseded for the hold out of `next`.
+    fn forget_superseded(&self, base: &Index, next: &mut IndexState) {
+        let (mut ages, now, hold) =
+            (self.follower.held.superseded.lock(), Instant::now(), self.timing.hold);
+        ages.observe(base.served().0.iter().copied());
+        next.holds.forget_superseded(|served| ages.at(now, served), hold);
+    }
+
+    /// Reads those chunks of the log that are `suspect` from the store. If one is lost or corrupt, and
+    /// this process remembers it, it is stored again under a new name.
+    pub async fn mend_log(&self, suspect: impl Fn(&ObjectId) -> bool) -> Result<()> {
+        let Index { state, store, .. } = self.follower.latest();
+        for chunk in state.log.chunks().filter(|chunk| suspect(&chunk.id)).collect_vec() {
+            let Some(known) = store.log_chunks.lock().get(&chunk.id).cloned() else { continue };
+            if unless_lost(store.header::<StoredChunk>(chunk).await)?.is_some() {
+                continue;
+            }
+            let _turn = self.fence.lock().await;
+            let base = self.follower.latest();
+            if base.state.log.chunks().contains(&chunk) {
+                let mut next = base.state.clone();
+                next.log.rename_chunk(chunk, store.keep_header(&known.stored()).await?);
+                self.follower.replace(&base, next).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Records why the indexer cannot go on, for status and queries to name, or clears the record.
+    /// It writes only if that changes it. Publishing a current version of the definition clears it.
+    pub async fn report_error(&self, mut error: Option<IndexerError>) -> Result<()> {
+        if let Some(IndexerError { message, .. }) = &mut error {
+            *message = message.chars().take(MAX_ERROR_CHARS).collect();
+        }
+        let _turn = self.fence.lock().await;
+        let change = |state: &mut IndexState, index: &Index| {
+            if error.as_ref().is_none_or(|error| index.is_defined(error.definition)) {
+                state.error.clone_from(&error);
+            }
+        };
+        self.follower.update(change).await
+    }
+}
+
+/// The current version moves only forward along `main`, unless `main` itself has moved back.
+fn check_succession(
+    base: &Index,
+    replaces: Option<ObjectRef>,
+    next: Entry,
+    lineage: Lineage<'_>,
+) -> Result<()> {
+    let state = &base.state;
+    if !base.is_defined(next.definition) {
+        return Err(Error::Outdated("the index was altered"));
+    }
+    if state.current.map(|entry| entry.root) != replaces {
+        return Err(Error::Outdated("another version was published first"));
+    }
+    // From the head back to the new snapshot, which is seldom far.
+    let main = lineage.line(lineage.table.current_snapshot_id()).map(Some).chain([None]);
+    let mut later = main.take_while_inclusive(|id| *id != next.snapshot_id).collect_vec();
+    if later.pop() != Some(next.snapshot_id) {
+        return Err(Error::Outdated("its snapshot is not on main"));
+    }
+    if next.snapshot_id.is_some_and(|id| lineage.table.snapshot_by_id(id).is_none()) {
+        return Err(Error::Outdated("its snapshot expired"));
+    }
+    if state.current.is_some_and(|current| later.contains(&current.snapshot_id)) {
+        return Err(Error::Outdated("the current version is of a later snapshot"));
+    }
+    Ok(())
+}
+
+fn make_current(base: &Index, next: &mut IndexState, entry: Entry) {
+    let Index { table, registration, state, .. } = base;
+    if let Some(old) = state.current.filter(|old| old.definition != entry.definition)
+        && registration.has_unwitnessed_alter
+    {
+        next.cleanup.spare(old);
+    }
+    next.holds.supersede(state.current, entry, &table.metadata, state.generation + 1);
+    next.current = Some(entry);
+    next.error.take_if(|it| it.definition == entry.definition || it.definition != base.latest().id);
+}
+
+/// Adds `entry` to `next` and to its `log`, unless its snapshot has expired. It becomes that snapshot's own
+/// version, unless it was built for a tag. The one that it replaces is kept, in case a tag needs it.
+fn add_entry(
+    base: &Index,
+    next: &mut IndexState,
+    log: &mut Versions,
+    entry: Entry,
+    repaired: &[ObjectRef],
+) {
+    let metadata = &base.table.metadata;
+    let Some(id) = entry.snapshot_id.filter(|&id| metadata.snapshot_by_id(id).is_some()) else {
+        return;
+    };
+    let is_repaired = |old: &Entry| {
+        (old.snapshot_id, old.definition) == (Some(id), entry.definition)
+            && repaired.contains(&old.root)
+    };
+    let waits_for_it = |(_, note): (&str, &TagNote)| {
+        (note.snapshot_id, note.definition) == (id, Some(entry.definition))
+            && log.version_for(note, metadata).is_none_or(|it| is_repaired(&it))
+    };
+    let is_newer = || {
+        base.is_defined(entry.definition) && !base.registration.notes.all_tags().any(waits_for_it)
+    };
+    let (own, is_served) =
+        (log.entry(id), next.current.is_some_and(|it| it.snapshot_id == Some(id)));
+    if next.current == Some(entry)
+        || (!is_served && own.is_none_or(|it| is_repaired(&it) || is_newer()))
+    {
+        next.log.add_own(entry, own);
+    } else {
+        next.log.add_kept(entry);
+    }
+    next.log.retain_kept(|old| !is_repaired(old));
+    log.follow(&next.log);
+}
+
+/// Takes the kept versions that serve no tag out of `next`, whose `log` this is.
+fn release_kept(base: &Index, next: &mut IndexState, log: &Versions) {
+    // A catalog that has gone back may yet show the tags that it lacks.
+    let may_return = next.log.has_set_aside() || !base.shows_expiry();
+    let is_in_use = |(name, note): &(&str, &TagNote)| {
+        may_return || tagged_snapshot(&base.table, name) == Some(note.snapshot_id)
+    };
+    let notes = base.registration.notes.all_tags().filter(is_in_use);
+    let needed: HashSet<_> =
+        notes.filter_map(|(_, note)| log.version_for(note, &base.table.metadata)).collect();
+    next.log.retain_kept(|entry| needed.contains(entry));
+}

@@ -1,0 +1,157 @@
+//! The five rules that say which index a table has, and what may be done with it. They do no I/O.
+//!
+//! Iceberg gives a table no identity: a copy and a renamed table leave the same bytes. So no rule
+//! guesses which one a table is, and none changes a definition.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use lakepin_blocks::ObjectId;
+use lakepin_lake::TableName;
+
+use crate::metadata::locations::is_same_place;
+use crate::stored::registry::{Registration, Registry};
+
+/// What the rules see of one table.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Traces {
+    /// The name under which it was loaded.
+    pub name: TableName,
+    /// The index that its properties or its guard name.
+    pub stamp: Option<ObjectId>,
+    /// The copy of that index's registration in its properties.
+    pub record: Option<Arc<Registration>>,
+    /// Its location, and the earlier ones that it still shows.
+    pub homes: Vec<String>,
+    /// The indexes whose newest indexed snapshot it has never had.
+    pub lags: BTreeSet<ObjectId>,
+    /// Whether it is only another spelling of the table that is looked up.
+    pub is_spelling: bool,
+}
+
+/// Which index a table has.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Verdict {
+    /// None.
+    Unindexed,
+    /// None: its candidate belongs to this other table.
+    CopyOf(TableName),
+    /// This one answers its searches. It may know more than the registry, by rule 5.
+    Served(Arc<Registration>, Right),
+}
+
+/// What else a table may do with the index that serves it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Right {
+    /// Nothing: it has another name than the bound one, and may be a copy or a mere spelling.
+    Search,
+    /// Indexers follow it, and it may keep snapshots.
+    Follow {
+        /// Whether its address is bound. Indexers then record a rename, and heal the registry.
+        is_bound: bool,
+        /// Whether it has had the newest indexed snapshot.
+        has_newest: bool,
+    },
+}
+
+impl Right {
+    /// Rule 4: whether a command may alter or drop the index.
+    pub fn may_decide(self) -> bool {
+        self == Self::Follow { is_bound: true, has_newest: true }
+    }
+}
+
+/// Applies the rules to `table` in the catalog at `address`.
+///
+/// The `twins` are other tables of that catalog with the same UUID. They matter only if the index that
+/// serves without them is bound to another name. That name alone decides whether it serves, and the
+/// others whether indexers follow.
+pub fn look_up(registry: &Registry, address: &str, table: &Traces, twins: &[Traces]) -> Verdict {
+    let catalog = Kin { registry, address, table, twins };
+    let index = match catalog.index_of(table) {
+        Ok(index) => index,
+        Err(refusal) => return refusal,
+    };
+    let follow = Right::Follow {
+        is_bound: index.binding.has_address(address),
+        has_newest: !table.lags.contains(&index.id),
+    };
+    let right = if catalog.is_followed(&index) { follow } else { Right::Search };
+    Verdict::Served(index, right)
+}
+
+/// The tables with one UUID in one catalog.
+struct Kin<'a> {
+    registry: &'a Registry,
+    address: &'a str,
+    table: &'a Traces,
+    twins: &'a [Traces],
+}
+
+type Choice = Result<Arc<Registration>, Verdict>;
+
+impl Kin<'_> {
+    /// Rule 1: the live index that the stamp names, or else the one with the table's name and address.
+    fn candidate<'r>(
+        &self,
+        registry: &'r Registry,
+        table: &Traces,
+    ) -> Option<&'r Arc<Registration>> {
+        let live =
+            || registry.indexes().iter().filter(|it| it.is_live() && is_at_home(&table.homes, it));
+        let is_named = |index: &&Arc<Registration>| {
+            let binding = &index.binding;
+            binding.has_name(&table.name)
+                && (binding.has_address(self.address) || !binding.is_stamped)
+        };
+        let is_only = registry.indexes().len() == 1;
+        (live().find(|index| Some(index.id) == table.stamp))
+            .or_else(|| live().find(is_named))
+            .or_else(|| live().find(|index| is_only && !index.binding.is_stamped))
+    }
+
+    /// Rule 2: the candidate serves unless another table has its bound name.
+    fn searched(&self, registry: &Registry, table: &Traces) -> Choice {
+        let index = self.candidate(registry, table).ok_or(Verdict::Unindexed)?;
+        match self.holder(index).filter(|it| it.name != table.name && !it.is_spelling) {
+            Some(holder) => Err(Verdict::CopyOf(holder.name.clone())),
+            None => Ok(index.clone()),
+        }
+    }
+
+    /// Rule 3: while the bound name is vacant, indexers follow the one table that has the newest
+    /// indexed snapshot or an earlier name of the index.
+    fn is_followed(&self, index: &Registration) -> bool {
+        let is_heir = |table: &Traces| {
+            (!table.lags.contains(&index.id) || index.binding.earlier_names.contains(&table.name))
+                && self.index_of(table).is_ok_and(|its| its.id == index.id)
+        };
+        match self.holder(index) {
+            Some(holder) => holder.name == self.table.name,
+            None => is_heir(self.table) && !self.twins.iter().any(is_heir),
+        }
+    }
+
+    /// Rule 5: a record stands in for what the registry has lost, if it then selects its own table.
+    fn index_of(&self, table: &Traces) -> Choice {
+        if let Some(record) = &table.record
+            && let Ok(index) = self.searched(&self.registry.with_record(record), table)
+            && index.id == record.id
+        {
+            return Ok(index);
+        }
+        self.searched(self.registry, table)
+    }
+
+    /// The table under the name that `index` is bound to.
+    fn holder(&self, index: &Registration) -> Option<&Traces> {
+        [self.table].into_iter().chain(self.twins).find(|it| index.binding.has_name(&it.name))
+    }
+}
+
+/// A replica has its original's UUID, name and stamp, but the index describes none of its files.
+pub(crate) fn is_at_home(shown: &[String], index: &Registration) -> bool {
+    let homes = &index.notes.homes;
+    let is_known = |home: &String| homes.iter().any(|it| is_same_place(it, home));
+    homes.is_empty() || shown.iter().any(is_known)
+}

@@ -1,0 +1,211 @@
+//! The table properties that name an index, and record its registration and its versions.
+//!
+//! The record follows the registry and the state file, and stands in for what those have lost.
+
+use std::collections::HashMap;
+
+use iceberg::TableUpdate;
+use lakepin_blocks::ObjectId;
+use lakepin_lake::{Properties, Table};
+use lakepin_migrate::migrate_record;
+use serde::de::{DeserializeOwned, IgnoredAny};
+use serde::{Deserialize, Serialize};
+
+use crate::error::{Error, Result};
+use crate::metadata::locations::is_folder_of;
+use crate::metadata::parts;
+use crate::metadata::tags::{guarded_index, tagged_snapshot};
+use crate::stored::encoding::{STATE_FORMAT, json};
+use crate::stored::entry::Entry;
+use crate::stored::log::{LogHead, RecordedLog};
+use crate::stored::notes::TagNote;
+use crate::stored::registry::Registration;
+use crate::stored::state::IndexState;
+
+pub(crate) const PREFIX: &str = "lakepin.";
+/// Holds a [`Stamp`].
+pub(crate) const STAMP: &str = "lakepin.index";
+const RECORD: &str = "lakepin.record";
+const HEAD: &str = "lakepin.head";
+const ERROR: &str = "lakepin.error";
+/// Holds a command's [proof](crate::witness), until a command next records the index.
+pub(crate) const PROOF: &str = "lakepin.proof";
+const VERSION_PREFIX: &str = "lakepin.version.";
+
+/// Names an index by its folder, in every format.
+#[derive(Serialize, Deserialize)]
+struct Stamp {
+    location: String,
+}
+
+/// What leads to every version.
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default)]
+struct RecordedState {
+    location: String,
+    generation: u64,
+    current: Option<Entry>,
+    #[serde(flatten)]
+    log: RecordedLog,
+}
+
+/// The folder of the index that the properties of `table` name, unless they were copied from a table
+/// with another UUID.
+pub(crate) fn folder(table: &Table) -> Option<String> {
+    let Stamp { location } = property(table, STAMP).ok()??;
+    is_folder_of(table, &location).then_some(location)
+}
+
+/// The index that `table` names. Its guard does so too, since tags outlast a reset of the properties.
+pub(crate) fn stamp(table: &Table) -> Option<ObjectId> {
+    let named = folder(table).and_then(|folder| folder.rsplit('/').next()?.parse().ok());
+    named.or_else(|| guarded_index(table))
+}
+
+/// The copy that `table` has of the registration of the index that it names.
+pub(crate) fn record(table: &Table) -> Result<Option<Registration>> {
+    if let Some(format) = format_of(table, RECORD).filter(|&format| format > STATE_FORMAT) {
+        let name = &table.name;
+        return Err(Error::Invalid(format!(
+            "the index of {name} has format {format}: upgrade lakepin"
+        )));
+    }
+    let is_its = |it: &Registration| it.is_sound() && folder(table).as_ref() == Some(&it.location);
+    Ok(with_format(table, RECORD).filter(is_its))
+}
+
+/// Likewise, in whatever format it was recorded.
+pub(crate) fn record_of_any_format(table: &Table) -> Option<Registration> {
+    record(table).ok()?.or_else(|| serde_json::from_value(migrate_record(table)?.registration).ok())
+}
+
+/// The versions that `table` records for the index that it names.
+pub(crate) fn versions(table: &Table) -> Option<IndexState> {
+    if format_of(table, HEAD) != Some(STATE_FORMAT) {
+        return serde_json::from_value(migrate_record(table)?.state).ok();
+    }
+    let RecordedState { location, generation, current, log } = with_format(table, HEAD)?;
+    let keys = table.metadata.properties().keys().filter(|key| key.starts_with(VERSION_PREFIX));
+    let entries = keys.filter_map(|key| property::<Entry>(table, key).ok()?);
+    (folder(table)? == location).then(|| IndexState {
+        current,
+        generation,
+        error: property(table, ERROR).ok().flatten(),
+        log: LogHead::from_record(log, entries),
+        ..IndexState::default()
+    })
+}
+
+/// The versions that `table` records for this `index`.
+pub(crate) fn versions_of(table: &Table, index: &Registration) -> Option<IndexState> {
+    versions(table).filter(|_| stamp(table) == Some(index.id))
+}
+
+/// Whether `table` names an index, and only releases up to 0.3.0 have recorded it.
+pub(crate) fn are_before_format_4(table: &Table) -> bool {
+    folder(table).is_some() && format_of(table, HEAD) < Some(4)
+}
+
+/// Whether an indexer has recorded a version in `table`.
+pub(crate) fn have_a_version(table: &Table) -> bool {
+    versions(table).is_some_and(|recorded| recorded.current.is_some())
+}
+
+/// Whether `table` records `index` and its current snapshot, so that only details are out of date.
+pub(crate) fn record_the_gist(table: &Table, index: &Registration, state: &IndexState) -> bool {
+    let gist = |state: &IndexState| state.current.map(|it| (it.snapshot_id, it.definition));
+    record(table) == Ok(Some(abridged(index, table)))
+        && versions(table).is_some_and(|recorded| gist(&recorded) == gist(state))
+}
+
+/// The updates with which a command makes `table` name and record `index`.
+pub(crate) fn stamping(table: &Table, index: &Registration) -> Vec<TableUpdate> {
+    let own = versions(table).filter(|_| folder(table).as_ref() == Some(&index.location));
+    updates_to(table, index, &own.unwrap_or_default(), None)
+}
+
+/// The updates that also record the versions in `state`. There are none if only the generation differs.
+pub(crate) fn recording(
+    table: &Table,
+    index: &Registration,
+    state: &IndexState,
+) -> Vec<TableUpdate> {
+    updates_to(table, index, state, table.metadata.properties().get(PROOF))
+}
+
+fn updates_to(
+    table: &Table,
+    index: &Registration,
+    state: &IndexState,
+    proof: Option<&String>,
+) -> Vec<TableUpdate> {
+    let record = abridged(index, table);
+    let updates = |generation| {
+        let mut wanted = of(&record, state, generation);
+        wanted.extend(proof.map(|proof| (PROOF.to_owned(), proof.clone())));
+        replacing(table, wanted)
+    };
+    match with_format::<RecordedState>(table, HEAD) {
+        Some(head) if updates(head.generation).is_empty() => Vec::new(),
+        _ => updates(state.generation),
+    }
+}
+
+/// `index` with just the notes that `table` could not do without, so that few of its tags cost a commit.
+fn abridged(index: &Registration, table: &Table) -> Registration {
+    let is_covered = index.latest().covers(&table.metadata);
+    let is_implied = |note: &TagNote| {
+        (index.definitions.len(), note.definition, note.schema_id)
+            == (1, Some(index.latest().id), None)
+            && table.metadata.snapshot_by_id(note.snapshot_id).is_some_and(|it| is_covered(it))
+    };
+    let mut record = index.clone();
+    record.notes.planners.clear();
+    record.notes.retain_tags(|name, note| {
+        let is_coming = note.gone_at_ms.take().is_none() && note.is_kept;
+        (is_coming || tagged_snapshot(table, name) == Some(note.snapshot_id)) && !is_implied(note)
+    });
+    record
+}
+
+fn of(record: &Registration, state: &IndexState, generation: u64) -> Properties {
+    let head = RecordedState {
+        location: record.location.clone(),
+        generation,
+        current: state.current,
+        log: state.log.to_record(),
+    };
+    let version = |it: Entry| Some((format!("{VERSION_PREFIX}{}", it.snapshot_id?), json(&it)));
+    let mut properties: Properties = state.log.recent().filter_map(version).collect();
+    properties.insert(STAMP.to_owned(), json(&Stamp { location: record.location.clone() }));
+    properties.insert(RECORD.to_owned(), json(&(STATE_FORMAT, record)));
+    properties.insert(HEAD.to_owned(), json(&(STATE_FORMAT, head)));
+    properties.extend(state.error.iter().map(|error| (ERROR.to_owned(), json(error))));
+    properties
+}
+
+/// The updates that make `wanted` all the properties of the index.
+pub(crate) fn replacing(table: &Table, wanted: Properties) -> Vec<TableUpdate> {
+    let (present, wanted) = (table.metadata.properties(), parts::split(wanted));
+    let is_unwanted = |key: &&String| key.starts_with(PREFIX) && !wanted.contains_key(*key);
+    let removals: Vec<_> = present.keys().filter(is_unwanted).cloned().collect();
+    let updates: HashMap<_, _> =
+        wanted.into_iter().filter(|(key, value)| present.get(key) != Some(value)).collect();
+    let set = (!updates.is_empty()).then_some(TableUpdate::SetProperties { updates });
+    let removed = (!removals.is_empty()).then_some(TableUpdate::RemoveProperties { removals });
+    set.into_iter().chain(removed).collect()
+}
+
+/// The record and the head are each stored as a pair with their format.
+fn format_of(table: &Table, key: &str) -> Option<u32> {
+    property(table, key).ok()?.map(|(format, IgnoredAny)| format)
+}
+
+/// A copy that is damaged counts as none.
+fn with_format<T: DeserializeOwned>(table: &Table, key: &str) -> Option<T> {
+    property(table, key).ok()?.map(|(IgnoredAny, value)| value)
+}
+
+fn property<T: DeserializeOwned>(table: &Table, key: &str) -> serde_json::Result<Option<T>> {
+    parts::whole(table, key).map(|json| serde_json::from_str(&json)).transpose()
+}

@@ -1,0 +1,148 @@
+//! Which objects a version needs.
+
+use std::collections::{HashMap, HashSet};
+
+use itertools::Itertools;
+use lakepin_blocks::{ObjectId, ObjectKind, ObjectRef};
+
+use crate::error::{Result, unless_lost};
+use crate::storage::store::{IndexStore, in_parallel};
+use crate::stored::root::{FileList, Root};
+
+/// What the roots and lists that were read so far name. They never change, so each is read once.
+#[derive(Default)]
+pub(crate) struct Graph(HashMap<ObjectId, NamedObjects>);
+
+/// What one root or file list names.
+#[derive(Default)]
+pub(crate) struct NamedObjects {
+    leaves: Vec<ObjectId>,
+    pub file_lists: Vec<ObjectRef>,
+}
+
+/// The objects that some roots need.
+#[derive(Default)]
+pub(crate) struct Reach {
+    /// In the order in which they were found.
+    pub objects: Vec<ObjectId>,
+    members: HashSet<ObjectId>,
+    /// The roots and file lists that are lost, and whose objects are therefore left out.
+    pub lost: Vec<ObjectId>,
+}
+
+impl Reach {
+    fn extend(&mut self, objects: impl IntoIterator<Item = ObjectId>) {
+        self.objects.extend(objects.into_iter().filter(|&object| self.members.insert(object)));
+    }
+}
+
+impl NamedObjects {
+    pub fn named(&self) -> impl Iterator<Item = ObjectId> {
+        self.leaves.iter().copied().chain(self.file_lists.iter().map(|list| list.id))
+    }
+
+    fn of_root(root: &Root) -> Self {
+        Self {
+            leaves: root.objects().map(|object| object.id).collect(),
+            file_lists: root.file_lists.clone(),
+        }
+    }
+
+    fn of_files(FileList(files): FileList) -> Self {
+        Self { leaves: files.iter().map(|file| file.page_map.id).collect(), ..Self::default() }
+    }
+}
+
+impl Graph {
+    /// Saves reading a root that is at hand.
+    pub fn learn(&mut self, object: ObjectRef, root: &Root) {
+        self.0.insert(object.id, NamedObjects::of_root(root));
+    }
+
+    /// What `roots` need and the root `safe` does not name. Only the file lists in which they
+    /// differ are read. All else is then forgotten.
+    pub async fn beyond(
+        &mut self,
+        store: &IndexStore,
+        roots: &[ObjectRef],
+        safe: Option<ObjectRef>,
+    ) -> Result<Reach> {
+        let every_root = roots.iter().copied().chain(safe).collect_vec();
+        self.read(store, &every_root, |root| NamedObjects::of_root(&root)).await?;
+        let safe_lists: HashSet<_> = self.lists_of(safe.as_slice()).into_iter().collect();
+        let lists = roots.iter().flat_map(|root| self.lists_of(&[*root])).counts();
+        let new_lists = lists.keys().filter(|list| !safe_lists.contains(list));
+        // The files of a new list that are not new come from a list that some root lacks.
+        let replaced = safe_lists.iter().filter(|list| lists.get(list) != Some(&roots.len()));
+        let differing = new_lists.clone().chain(replaced.clone()).copied().collect_vec();
+        self.read(store, &differing, NamedObjects::of_files).await?;
+
+        let known = self.gather(safe.iter().chain(replaced), &HashSet::new());
+        let reach = self.gather(roots.iter().chain(new_lists), &known.members);
+        let kept: HashSet<_> = every_root.iter().chain(&differing).map(|one| one.id).collect();
+        self.0.retain(|object, _| kept.contains(object));
+        Ok(reach)
+    }
+
+    fn lists_of(&self, roots: &[ObjectRef]) -> Vec<ObjectRef> {
+        let known = roots.iter().filter_map(|root| self.0.get(&root.id));
+        known.flat_map(|root| &root.file_lists).copied().unique().collect()
+    }
+
+    /// `nodes` and their leaves, without those that are `left_out`.
+    fn gather<'a>(
+        &self,
+        nodes: impl Iterator<Item = &'a ObjectRef>,
+        left_out: &HashSet<ObjectId>,
+    ) -> Reach {
+        let mut reach = Reach::default();
+        for object in nodes {
+            let node = self.0.get(&object.id);
+            let leaves = node.into_iter().flat_map(|node| &node.leaves);
+            let named = [&object.id].into_iter().chain(leaves);
+            reach.extend(named.filter(|id| !left_out.contains(id)).copied());
+            reach.lost.extend(node.is_none().then_some(object.id));
+        }
+        reach
+    }
+
+    async fn read<T: ObjectKind>(
+        &mut self,
+        store: &IndexStore,
+        objects: &[ObjectRef],
+        node_of: fn(T) -> NamedObjects,
+    ) -> Result<()> {
+        let unknown = objects.iter().filter(|object| !self.0.contains_key(&object.id));
+        let unknown = unknown.copied().collect_vec();
+        let nodes = unknown.iter().zip(read_nodes(store, &unknown, node_of).await?);
+        self.0.extend(nodes.filter_map(|(object, node)| Some((object.id, node?))));
+        Ok(())
+    }
+}
+
+/// The node of each root, or none where that is lost.
+pub(crate) async fn read_roots(
+    store: &IndexStore,
+    at: &[ObjectRef],
+) -> Result<Vec<Option<NamedObjects>>> {
+    read_nodes(store, at, |root| NamedObjects::of_root(&root)).await
+}
+
+/// The node of each file list, or none where that is lost.
+pub(crate) async fn read_lists(
+    store: &IndexStore,
+    at: &[ObjectRef],
+) -> Result<Vec<Option<NamedObjects>>> {
+    read_nodes(store, at, NamedObjects::of_files).await
+}
+
+async fn read_nodes<T: ObjectKind>(
+    store: &IndexStore,
+    objects: &[ObjectRef],
+    node_of: fn(T) -> NamedObjects,
+) -> Result<Vec<Option<NamedObjects>>> {
+    let read = |&object: &ObjectRef| async move {
+        Ok(unless_lost(store.header(object).await)?.map(node_of))
+    };
+    in_parallel(objects.iter().map(read).collect()).await
+}

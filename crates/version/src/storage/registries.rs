@@ -1,0 +1,145 @@
+//! Finds and reads the registries that may hold a table's index.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use itertools::Itertools;
+use lakepin_blocks::ObjectId;
+use lakepin_lake::{Catalog, Revision, Table};
+
+use crate::error::{Error, Result, unless_closed};
+use crate::metadata::locations::homes_of;
+use crate::rules::properties;
+use crate::storage::registry_file::{FetchedRegistry, RegistryFile};
+use crate::storage::upgrade;
+use crate::storage::upgrade::Occasion;
+use crate::stored::registry::{Registration, Registry};
+use crate::stored::state::IndexState;
+
+/// A registry as it was read.
+#[derive(Debug, Clone)]
+pub(crate) struct RegistryView {
+    pub file: RegistryFile,
+    pub registry: Registry,
+    pub revision: Option<Revision>,
+    /// The states of its indexes that are still stored in an earlier format.
+    pub old_states: BTreeMap<ObjectId, IndexState>,
+}
+
+impl RegistryView {
+    /// What was `fetched` from `file`, or else what an earlier format has left of the indexes of `table`.
+    pub async fn new(
+        catalog: &Catalog,
+        table: &Table,
+        file: RegistryFile,
+        FetchedRegistry { registry, revision }: FetchedRegistry,
+    ) -> Result<Self> {
+        let lacks = |id| registry.as_ref().is_none_or(|it| it.get(id).is_none());
+        let may_name_one =
+            properties::stamp(table).is_some_and(lacks) && properties::record(table)?.is_none();
+        let may_list_one =
+            registry.as_ref().map_or(revision.is_some(), |it| !it.unmigrated.is_empty());
+        if (may_name_one || may_list_one)
+            && let Some(old) = unless_closed(upgrade::read(catalog, table, &file).await)?
+        {
+            return Ok(Self { file, registry: old.registry, revision, old_states: old.states });
+        }
+        let registry = registry.unwrap_or_default();
+        Ok(Self { file, registry, revision, old_states: BTreeMap::new() })
+    }
+
+    /// If it has lost what `table` records, the copy in the index's folder may know more than that.
+    pub async fn consult_copy(&mut self, table: &Table) -> Result<()> {
+        if let Some(record) = properties::record(table)?
+            && self.registry.lacks(&record)
+            && let Some(copy) = unless_closed(self.file.copy(&record.location).await)?
+            && copy.revision >= record.revision
+        {
+            self.registry = self.registry.with_record(&copy);
+        }
+        Ok(())
+    }
+}
+
+/// The registries that may hold a table's index, the likeliest first: the one that its stamp leads to,
+/// its own, and those of its earlier locations.
+pub(crate) struct RegistrySearch<'a> {
+    catalog: &'a Catalog,
+    table: &'a Table,
+    unread: VecDeque<String>,
+    read: BTreeSet<String>,
+}
+
+impl<'a> RegistrySearch<'a> {
+    pub fn of(catalog: &'a Catalog, table: &'a Table) -> Self {
+        let beside = |folder: String| RegistryFile::beside(table, &folder).location().to_owned();
+        let homes = homes_of(table, true).into_iter();
+        let own = homes.filter_map(|home| catalog.marker_of(table.metadata.uuid(), &home));
+        let unread = properties::folder(table).map(beside).into_iter().chain(own).collect();
+        Self { catalog, table, unread, read: BTreeSet::new() }
+    }
+
+    pub async fn next(&mut self) -> Result<Option<RegistryView>> {
+        while let Some(location) = self.unread.pop_front() {
+            if self.read.insert(location.clone()) {
+                let file = RegistryFile::at(self.table.storage_for(&location), &location);
+                let fetched = unless_closed(file.fetch().await)?;
+                let source = RegistryView::new(self.catalog, self.table, file, fetched).await?;
+                self.unread.extend(source.registry.earlier.iter().cloned());
+                return Ok(Some(source));
+            }
+        }
+        Ok(None)
+    }
+}
+
+/// Every registry that may hold an index of `table`, the likeliest first.
+pub async fn registries_of(
+    catalog: &Catalog,
+    table: &Table,
+) -> Result<Vec<(RegistryFile, Registry)>> {
+    let (mut sources, mut all) = (RegistrySearch::of(catalog, table), Vec::new());
+    while let Some(source) = sources.next().await? {
+        all.push((source.file, source.registry));
+    }
+    Ok(all)
+}
+
+/// The indexes of `table` and of its copies, dropped and purged ones included.
+pub(crate) async fn indexes_of(catalog: &Catalog, table: &Table) -> Result<Vec<Arc<Registration>>> {
+    let registries = registries_of(catalog, table).await?;
+    let stored = registries.iter().flat_map(|(_, registry)| registry.indexes()).cloned();
+    let mut indexes = stored.unique_by(|index| index.id).collect_vec();
+    if let Ok(Some(record)) = properties::record(table) {
+        match indexes.iter_mut().find(|index| index.id == record.id) {
+            Some(stored) if stored.revision < record.revision => *stored = Arc::new(record),
+            Some(_) => {}
+            None => indexes.push(Arc::new(record)),
+        }
+    }
+    Ok(indexes)
+}
+
+/// Writes each lost registry of `table` again, from the copies in its indexes' folders.
+pub(crate) async fn restore_registries(catalog: &Catalog, table: &Table) -> Result<()> {
+    for (file, registry) in registries_of(catalog, table).await? {
+        if !registry.indexes().is_empty() {
+            continue;
+        }
+        let copies = match file.recover(table.metadata.uuid()).await {
+            // A replica may be unable to reach its original's folder.
+            Err(Error::Lake(error)) if !error.is_transient() => continue,
+            copies => copies?,
+        };
+        let restore = |registry: &mut Registry| {
+            copies.indexes().iter().for_each(|copy| *registry = registry.with_record(copy));
+            registry.unmigrated.extend(copies.unmigrated.iter().cloned());
+            Ok(())
+        };
+        if copies != Registry::default() {
+            upgrade::store(catalog, table, &file, Occasion::Create).await?;
+            file.update(restore).await?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,192 @@
+//! Serves and stores the indexes of earlier formats, as [`lakepin_migrate`] gives them.
+//!
+//! Until an index is stored in today's format, every process migrates it in memory, and the earlier
+//! release may go on indexing. Each index of a registry is stored by itself, through its own table.
+
+use std::collections::BTreeMap;
+
+use lakepin_blocks::ObjectId;
+use lakepin_lake::{Catalog, Error as LakeError, Table};
+use lakepin_migrate::{Depth, Marker, OldIndex, gather, migrate};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+use crate::error::{Error, Result};
+use crate::storage::registry_file::RegistryFile;
+use crate::storage::state_file::{StateContents, file_in};
+use crate::storage::store::IndexStore;
+use crate::stored::encoding::encode;
+use crate::stored::registry::{Registration, Registry};
+use crate::stored::state::{IndexState, IndexerError};
+
+const MAX_TRIES: usize = 6;
+
+/// A registry with the indexes that it does not hold yet, and their states.
+pub(crate) struct Upgraded {
+    pub registry: Registry,
+    pub states: BTreeMap<ObjectId, IndexState>,
+}
+
+/// A migrated index. It is also its first state file, whose write stops the earlier release, and from
+/// which the registry is written even if the writer dies in between.
+#[derive(Serialize, Deserialize)]
+struct Migration {
+    state: IndexState,
+    registration: Registration,
+}
+
+/// What is about to be written to a registry.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Occasion {
+    /// A new index.
+    Create,
+    /// A change to this one.
+    Change(ObjectId),
+    /// A `bind` of this one, which says whose definition counts.
+    Bind(ObjectId),
+}
+
+/// Migrates in memory, unless no index of an earlier format lies beside `file`.
+pub(crate) async fn read(
+    catalog: &Catalog,
+    table: &Table,
+    file: &RegistryFile,
+) -> Result<Option<Upgraded>> {
+    let depth = if catalog.is_command() { Depth::History } else { Depth::States };
+    let marker = gather(catalog, table, file.location(), depth).await?;
+    let mut upgraded = Upgraded::begun_in(&marker)?;
+    for old in &marker.indexes {
+        let (mut new, is_in_doubt) = Migration::of(catalog, table, file, old).await?;
+        if is_in_doubt && catalog.is_command() {
+            let (definition, message) = (new.registration.latest().id, doubt(table));
+            new.state.error = Some(IndexerError { definition, message });
+        }
+        upgraded.add(new);
+    }
+    let has_news = !upgraded.states.is_empty() || !marker.earlier.is_empty();
+    Ok(has_news.then_some(upgraded))
+}
+
+/// Makes `file` a registry that holds the index of the `occasion`, and remembers the others.
+pub(crate) async fn store(
+    catalog: &Catalog,
+    table: &Table,
+    file: &RegistryFile,
+    occasion: Occasion,
+) -> Result<()> {
+    for _ in 0..MAX_TRIES {
+        if try_to_store(catalog, table, file, occasion).await? {
+            return Ok(());
+        }
+    }
+    Err(LakeError::Store(format!("{}: a write met another operation", file.location())).into())
+}
+
+async fn try_to_store(
+    catalog: &Catalog,
+    table: &Table,
+    file: &RegistryFile,
+    occasion: Occasion,
+) -> Result<bool> {
+    let marker = gather(catalog, table, file.location(), Depth::History).await?;
+    let mut upgraded = Upgraded::begun_in(&marker)?;
+    for old in &marker.indexes {
+        let is_bound = occasion == Occasion::Bind(old.id);
+        if !(is_bound || occasion == Occasion::Change(old.id) || old.is_in_marker) {
+            upgraded.registry.unmigrated.insert(old.folder.clone());
+            continue;
+        }
+        let (mut new, is_in_doubt) = Migration::of(catalog, table, file, old).await?;
+        if new.state.earlier_format.is_some() {
+            let store = IndexStore::at(table.storage_for(&old.folder), &old.folder);
+            if store.has_old_planner().await? {
+                return Err(Error::InUse(table.name.clone()));
+            } else if is_in_doubt && !is_bound {
+                return Err(Error::Invalid(doubt(table)));
+            }
+            new.state.replaced = new.state.generation;
+            new.state.generation += 1;
+            // Where the marker holds the state, it is the write of the registry that counts.
+            let bytes = match old.is_in_marker {
+                true => StateContents::of(new.state.clone()).encode(),
+                false => encode(&new),
+            };
+            let location = file_in(&old.folder);
+            if store.storage().replace(&location, bytes, old.revision.as_ref()).await?.is_none() {
+                return Ok(false);
+            }
+        }
+        upgraded.add(new);
+    }
+    let found = registry_in(&marker);
+    Ok(upgraded.registry == found
+        || file.replace(&found, &upgraded.registry, marker.revision.as_ref()).await?)
+}
+
+impl Upgraded {
+    /// The registry in `marker`, with the indexes of which only the state file was written.
+    fn begun_in(marker: &Marker) -> Result<Self> {
+        let mut upgraded = Self { registry: registry_in(marker), states: BTreeMap::new() };
+        upgraded.registry.unmigrated.clear();
+        upgraded.registry.earlier.extend(marker.earlier.iter().cloned());
+        for begun in &marker.begun {
+            upgraded.add(parse(begun)?);
+        }
+        Ok(upgraded)
+    }
+
+    fn add(&mut self, Migration { state, registration }: Migration) {
+        self.states.insert(registration.id, state);
+        self.registry.add_migrated(registration);
+    }
+}
+
+impl Migration {
+    /// That of the `old` index, and whether its definition is in doubt.
+    async fn of(
+        catalog: &Catalog,
+        table: &Table,
+        file: &RegistryFile,
+        old: &OldIndex,
+    ) -> Result<(Self, bool)> {
+        let migrated = migrate(old, table, catalog.fingerprint());
+        let mut new =
+            Self { state: parse(&migrated.state)?, registration: parse(&migrated.registration)? };
+        let stored = old
+            .upgraded
+            .as_ref()
+            .map(|json| StateContents::parse(&old.folder, json.to_string().as_bytes()));
+        let stored = stored.transpose()?.and_then(|contents| contents.state);
+        let Some(state) = stored.filter(|it| it.generation > new.state.generation) else {
+            new.state.earlier_format = Some(old.format);
+            return Ok((new, migrated.is_in_doubt));
+        };
+        // It was stored just now, or else the registry has lost it since.
+        let registered = file.read().await?.get(old.id).map(|it| Registration::clone(it));
+        let registration = registered.or(file.copy(&old.folder).await?).unwrap_or(new.registration);
+        Ok((Self { state, registration }, false))
+    }
+}
+
+fn registry_in(marker: &Marker) -> Registry {
+    marker
+        .registry
+        .as_ref()
+        .and_then(|it| parse(it).ok())
+        .filter(Registry::is_sound)
+        .unwrap_or_default()
+}
+
+fn parse<T: DeserializeOwned>(json: &Value) -> Result<T> {
+    T::deserialize(json)
+        .map_err(|cause| Error::Invalid(format!("cannot read an earlier release's index: {cause}")))
+}
+
+fn doubt(Table { name, .. }: &Table) -> String {
+    format!(
+        "the index of {name} cannot be upgraded yet, since a clone or an earlier address of the catalog \
+         has given it another definition: run `lakepin index bind {name}` in the catalog whose \
+         definition counts"
+    )
+}

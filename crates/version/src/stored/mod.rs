@@ -1,0 +1,14 @@
+//! The types that are stored: the registry, the state with its log, and a version's root. They do no I/O.
+
+pub(crate) mod cells;
+pub(crate) mod cleanup;
+pub(crate) mod definition;
+pub(crate) mod encoding;
+pub(crate) mod entry;
+pub(crate) mod history;
+pub(crate) mod holds;
+pub(crate) mod log;
+pub(crate) mod notes;
+pub(crate) mod registry;
+pub(crate) mod root;
+pub(crate) mod state;

@@ -1,0 +1,131 @@
+//! What `keep` and the planners write into the registry, so that every version can be built again as it
+//! was. A note is no decision: it comes from any address, and the first one holds.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use iceberg::spec::{Snapshot, TableMetadata};
+use lakepin_blocks::ObjectId;
+use serde::{Deserialize, Serialize};
+
+use crate::metadata::since::Since;
+use crate::stored::definition::Definition;
+
+/// The notes on one index.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Notes {
+    /// By name, what a tag stands for on each snapshot that it has pointed at. A restore may bring
+    /// any of them back.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub tags: BTreeMap<String, Vec<TagNote>>,
+    /// When each definition began to serve, the first one included, oldest first.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub takeovers: Vec<Takeover>,
+    /// The locations that the table has had. A replica, whose files lie elsewhere, has none of them.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub homes: BTreeSet<String>,
+    /// The addresses at which indexers have planned, in the order in which they began.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub planners: Vec<String>,
+    /// For each address that is not bound, the definitions with the columns that were noted there.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub columns: BTreeMap<String, Vec<Arc<Definition>>>,
+}
+
+/// What a tag on one snapshot is searched with.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct TagNote {
+    /// The snapshot.
+    pub snapshot_id: i64,
+    /// Its definition, unless an earlier format has left no trace of that.
+    pub definition: Option<ObjectId>,
+    /// The schema of its version, once that must stay. It can be read with this one and its snapshot's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub schema_id: Option<i32>,
+    /// Whether `keep` has asked for the tag, and has not released it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_kept: bool,
+    /// Since when a planner has missed the tag in the table.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub gone_at_ms: Option<i64>,
+}
+
+/// The moment from which a definition served.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Takeover {
+    /// The definition.
+    pub definition: ObjectId,
+    /// The snapshot of its first version.
+    pub snapshot_id: Option<i64>,
+    /// The table at that moment.
+    pub(crate) since: Since,
+}
+
+impl TagNote {
+    /// The note of a tag that has just been seen.
+    pub fn new(snapshot_id: i64, definition: ObjectId) -> Self {
+        let definition = Some(definition);
+        Self { snapshot_id, definition, schema_id: None, is_kept: false, gone_at_ms: None }
+    }
+}
+
+impl Notes {
+    /// The note of the tag `name` on one snapshot.
+    pub fn tag(&self, name: &str, snapshot_id: i64) -> Option<TagNote> {
+        self.tags.get(name)?.iter().find(|note| note.snapshot_id == snapshot_id).copied()
+    }
+
+    /// Adds a tag's note, or replaces that for the same snapshot.
+    pub fn set_tag(&mut self, name: &str, note: TagNote) {
+        let notes = self.tags.entry(name.to_owned()).or_default();
+        match notes.iter_mut().find(|old| old.snapshot_id == note.snapshot_id) {
+            Some(old) => *old = note,
+            None => notes.push(note),
+        }
+    }
+
+    /// Adds what is not yet noted of a tag.
+    pub fn add_tag(&mut self, name: &str, note: TagNote) {
+        let mut first = self.tag(name, note.snapshot_id).unwrap_or(note);
+        if first.definition == note.definition {
+            first.schema_id = first.schema_id.or(note.schema_id);
+        }
+        self.set_tag(name, first);
+    }
+
+    /// Keeps the tags' notes for which `stays` holds, which may also change them.
+    pub fn retain_tags(&mut self, mut stays: impl FnMut(&str, &mut TagNote) -> bool) {
+        self.tags.retain(|name, notes| {
+            notes.retain_mut(|note| stays(name, note));
+            !notes.is_empty()
+        });
+    }
+
+    /// Every note of a tag, with its name.
+    pub fn all_tags(&self) -> impl Iterator<Item = (&str, &TagNote)> {
+        self.tags.iter().flat_map(|(name, notes)| notes.iter().map(move |note| (&**name, note)))
+    }
+
+    /// The definition that served `snapshot` while it was the head of `table`, once any has served.
+    pub fn definition_at(&self, table: &TableMetadata, snapshot: &Snapshot) -> Option<ObjectId> {
+        let has_served = |it: &&Takeover| {
+            it.snapshot_id == Some(snapshot.snapshot_id()) || it.since.followers(table)(snapshot)
+        };
+        let takeover = self.takeovers.iter().skip(1).rfind(has_served).or(self.takeovers.first());
+        takeover.map(|takeover| takeover.definition)
+    }
+
+    /// These, with those that only `other` has.
+    pub(crate) fn with_those_of(&self, other: &Self) -> Self {
+        let mut all = self.clone();
+        other.all_tags().for_each(|(name, note)| all.add_tag(name, *note));
+        if other.takeovers.starts_with(&self.takeovers) {
+            all.takeovers.clone_from(&other.takeovers);
+        }
+        all.homes.extend(other.homes.iter().cloned());
+        all.planners
+            .extend(other.planners.iter().filter(|it| !self.planners.contains(it)).cloned());
+        all
+    }
+}

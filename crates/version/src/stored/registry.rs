@@ -1,0 +1,273 @@
+//! The registry: the indexes of all tables with one UUID, and what was decided about each.
+//!
+//! A *decision* (create, alter, drop, rename or bind) changes an index's binding or its definition, and
+//! raises its revision. Only commands decide, but for the rename that an indexer records.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use lakepin_blocks::ObjectId;
+use lakepin_lake::TableName;
+use serde::{Deserialize, Serialize};
+
+use crate::stored::definition::Definition;
+use crate::stored::notes::Notes;
+use crate::times::{GRACE_MS, wall_clock_ms};
+
+/// The indexes of a table and of its copies, oldest first. None is ever removed.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Registry {
+    indexes: Vec<Arc<Registration>>,
+    /// The registries from before the table got a new location.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub earlier: BTreeSet<String>,
+    /// The folders of the indexes that are still [stored in an earlier format](crate::storage::upgrade).
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub(crate) unmigrated: BTreeSet<String>,
+}
+
+/// All that the registry says of one index. The table's *record* is a copy of it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Registration {
+    /// The last part of `location`.
+    pub id: ObjectId,
+    /// The folder of the index's files.
+    pub location: String,
+    /// Rises with each decision.
+    pub revision: u64,
+    /// Whether it was dropped.
+    pub life: Life,
+    /// The table in which it was created.
+    pub created_in: TableName,
+    /// The table that it belongs to.
+    pub binding: Binding,
+    /// Every definition that it has had, and so at least one. The last is the one that is wanted.
+    pub definitions: Vec<Arc<Definition>>,
+    /// Whether the last alter may have been a clone's, so that it must stay cheap to undo.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_unwitnessed_alter: bool,
+    /// What `keep` and the planners have written down.
+    pub notes: Notes,
+}
+
+/// Whether an index was dropped.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Life {
+    /// It was not, or `bind` has undone that.
+    Live,
+    /// It serves no table, but still has its files.
+    Dropped {
+        /// When it was dropped.
+        at_ms: i64,
+    },
+    /// Its files are gone or going, so it can never come back.
+    Purged,
+}
+
+/// The table that an index belongs to.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Binding {
+    /// Its name, unless another index has taken that.
+    pub name: Option<TableName>,
+    /// The names that it had before.
+    pub earlier_names: BTreeSet<TableName>,
+    /// The [addresses](lakepin_lake::Catalog::fingerprint) of its catalog. The first has the best claim
+    /// to the planner's lease.
+    pub addresses: Vec<String>,
+    /// Whether the table bears the index's stamp. If not, lakepin makes no commits to it.
+    pub is_stamped: bool,
+    /// Whether the user allows commits under this name and at these addresses, although the table
+    /// deletes its old metadata files.
+    pub allows_commits: bool,
+    /// The generation of the index's state at the last `bind`. The table need not have what that had seen.
+    #[serde(default)]
+    pub waived_generation: u64,
+}
+
+impl Registry {
+    /// All indexes, dropped ones included.
+    pub fn indexes(&self) -> &[Arc<Registration>] {
+        &self.indexes
+    }
+
+    /// The index with this `id`.
+    pub fn get(&self, id: ObjectId) -> Option<&Arc<Registration>> {
+        self.indexes.iter().find(|index| index.id == id)
+    }
+
+    /// Adds or replaces an index. A name has one live index, so any other that had it loses it.
+    pub fn put(&mut self, new: Registration) {
+        let taken = new.binding.name.as_ref().filter(|_| new.is_live());
+        for other in self.indexes.iter_mut().filter(|other| other.id != new.id) {
+            if other.is_live() && taken.is_some_and(|name| other.binding.has_name(name)) {
+                Arc::make_mut(other).rename(None);
+            }
+        }
+        match self.indexes.iter_mut().find(|index| index.id == new.id) {
+            Some(index) => *index = Arc::new(new),
+            None => self.indexes.push(Arc::new(new)),
+        }
+    }
+
+    /// Adds an index of an earlier format. That is no decision, so it takes the name from no other.
+    pub(crate) fn add_migrated(&mut self, mut new: Registration) {
+        let has_its_place = |other: &Arc<Registration>| {
+            let (theirs, ours) = (&other.binding, &new.binding);
+            let are_apart =
+                ours.is_stamped && !ours.addresses.iter().any(|it| theirs.has_address(it));
+            other.is_live() && theirs.name == ours.name && !are_apart
+        };
+        if new.is_live() && self.indexes.iter().any(has_its_place) {
+            new.binding.earlier_names.extend(new.binding.name.take());
+        }
+        self.indexes.push(Arc::new(new));
+    }
+
+    /// Whether `record` proves that it has lost a decision.
+    pub fn lacks(&self, record: &Registration) -> bool {
+        self.get(record.id).is_none_or(|stored| stored.revision < record.revision)
+    }
+
+    /// Whether it is as lakepin writes them.
+    pub(crate) fn is_sound(&self) -> bool {
+        self.indexes.iter().all(|index| index.is_sound())
+    }
+
+    /// This, with whatever `record` proves that it has lost.
+    pub fn with_record(&self, record: &Registration) -> Self {
+        let mut healed = self.clone();
+        let stored = self.get(record.id).map_or(record, |stored| stored);
+        let mut latest = if record.revision > stored.revision { record } else { stored }.clone();
+        latest.notes = stored.notes.with_those_of(&record.notes);
+        healed.put(latest);
+        healed
+    }
+}
+
+impl Registration {
+    /// A new index of the table `name` at `address`, which is yet to be stamped.
+    pub fn new(definition: Definition, name: TableName, address: &str) -> Self {
+        let binding = Binding {
+            name: Some(name.clone()),
+            addresses: vec![address.to_owned()],
+            is_stamped: true,
+            ..Binding::default()
+        };
+        Self {
+            id: definition.id,
+            location: definition.location.clone(),
+            revision: 1,
+            life: Life::Live,
+            created_in: name,
+            binding,
+            definitions: vec![Arc::new(definition)],
+            has_unwitnessed_alter: false,
+            notes: Notes::default(),
+        }
+    }
+
+    /// Whether it has not been dropped.
+    pub fn is_live(&self) -> bool {
+        self.life == Life::Live
+    }
+
+    pub(crate) fn is_sound(&self) -> bool {
+        !self.definitions.is_empty()
+    }
+
+    /// The definition that was asked for last.
+    pub fn latest(&self) -> &Definition {
+        self.definitions.last().expect("an index is created with a definition")
+    }
+
+    /// One of its definitions, with the notes on its columns that hold at `address`.
+    pub fn definition(&self, id: ObjectId, address: &str) -> Option<&Definition> {
+        let noted = self.notes.columns.get(address).into_iter().flatten();
+        noted.chain(&self.definitions).find(|definition| definition.id == id).map(|it| &**it)
+    }
+
+    /// The claim of the indexers at `address` to the lease. The lowest is the best.
+    pub fn rank_of(&self, address: &str) -> usize {
+        let mut ranked = self.binding.addresses.iter().chain(&self.notes.planners);
+        ranked.position(|known| known == address).unwrap_or(usize::MAX)
+    }
+
+    /// Decides on a definition. One that it has had before calls off the changes since.
+    pub fn alter(&mut self, definition: Definition) {
+        self.definitions.retain(|earlier| earlier.id != definition.id);
+        self.definitions.push(Arc::new(definition));
+        self.revision += 1;
+    }
+
+    /// Decides on a drop or a purge.
+    pub fn end(&mut self, life: Life) {
+        (self.life, self.revision) = (life, self.revision + 1);
+    }
+
+    /// Decides on another name. That may be a copy's, so the consent to commits ends.
+    pub fn rename(&mut self, name: Option<TableName>) {
+        let earlier = std::mem::replace(&mut self.binding.name, name);
+        self.binding.earlier_names.extend(earlier);
+        self.binding.allows_commits = false;
+        self.revision += 1;
+    }
+
+    /// Decides that it belongs to the table `name` at `address`, which undoes a drop. The other
+    /// addresses stay bound if it `adds`. The consent to commits has to be given again.
+    pub fn bind(&mut self, name: TableName, address: &str, adds: bool) {
+        self.rename(Some(name));
+        self.life = Life::Live;
+        self.binding.addresses.retain(|other| adds && other != address);
+        self.binding.addresses.insert(0, address.to_owned());
+        for noted in self.notes.columns.remove(address).unwrap_or_default() {
+            self.note_columns(noted, address);
+        }
+    }
+
+    /// Takes a definition's notes on its columns. Those of an address that is not bound hold only
+    /// there, since a clone's schema may take another course.
+    pub(crate) fn note_columns(&mut self, noted: Arc<Definition>, address: &str) {
+        let definitions = match self.binding.has_address(address) {
+            true => &mut self.definitions,
+            false => self.notes.columns.entry(address.to_owned()).or_default(),
+        };
+        match definitions.iter_mut().find(|definition| definition.id == noted.id) {
+            Some(definition) => *definition = noted,
+            None => definitions.insert(0, noted),
+        }
+    }
+}
+
+impl Life {
+    /// When the index was dropped, if it still has its files.
+    pub fn dropped_at_ms(self) -> Option<i64> {
+        match self {
+            Self::Dropped { at_ms } => Some(at_ms),
+            Self::Live | Self::Purged => None,
+        }
+    }
+
+    /// Whether nothing is owed to the index any more, so that its files may go.
+    pub(crate) fn is_over(self) -> bool {
+        self == Self::Purged
+            || self.dropped_at_ms().is_some_and(|at| wall_clock_ms() - at > GRACE_MS)
+    }
+}
+
+impl Binding {
+    /// Whether `name` is the bound one.
+    pub fn has_name(&self, name: &TableName) -> bool {
+        self.name.as_ref() == Some(name)
+    }
+
+    /// Whether `address` is bound.
+    pub fn has_address(&self, address: &str) -> bool {
+        self.addresses.iter().any(|bound| bound == address)
+    }
+
+    /// Whether the consent to commits holds for the table `name` at `address`.
+    pub fn has_consent(&self, name: &TableName, address: &str) -> bool {
+        self.allows_commits && self.has_name(name) && self.has_address(address)
+    }
+}

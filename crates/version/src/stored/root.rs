@@ -1,0 +1,392 @@
+//! A version's root, and the lists of data files that it names.
+
+mod format4;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use iceberg::spec::{NameMapping, Schema, SchemaRef, Snapshot};
+use lakepin_blocks::{ObjectId, ObjectKind, ObjectRef, ObjectWriter, Reads, from_bytes};
+use lakepin_lake::{LiveFile, Table};
+use lakepin_pages::{FileFacts, Signature};
+use lakepin_segment::Columns;
+use serde::{Deserialize, Serialize};
+
+use crate::error::{Error, Result};
+use crate::stored::cells::CellDirectory;
+use crate::stored::definition::Definition;
+use crate::stored::entry::{ColumnsDigest, Entry};
+
+const MAX_ANCESTORS: usize = 128;
+
+/// All that a query needs to know of one version of an index.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Root {
+    /// The id of the definition that it was built for.
+    pub definition: ObjectId,
+    /// The snapshot that it covers, or none if the table had none.
+    pub snapshot: Option<SnapshotInfo>,
+    /// That snapshot's latest ancestors, its parent first.
+    pub ancestors: Vec<i64>,
+    /// The table's current schema when the version was made.
+    #[serde(with = "as_json")]
+    pub schema: SchemaRef,
+    /// The schema that the snapshot was written with, which `exact` and `ref` use.
+    #[serde(with = "as_json")]
+    pub snapshot_schema: SchemaRef,
+    /// The highest field id that the table had given out.
+    pub last_column_id: i32,
+    /// Field ids for data files that carry none.
+    #[serde(with = "as_json")]
+    pub name_mapping: Option<NameMapping>,
+    /// The indexed columns.
+    pub columns: Columns,
+    /// The length of most vectors in each vector column, once one has been seen.
+    pub dimensions: BTreeMap<i32, usize>,
+    /// Oldest first.
+    pub segments: Vec<SegmentEntry>,
+    /// [`FileList`]s that together hold each data file once. Versions share the unchanged ones.
+    pub file_lists: Vec<ObjectRef>,
+    /// The size of all objects that the version names, but for its ledger.
+    pub index_bytes: u64,
+    /// Large merges that a later version will probably have, so that query nodes can copy them
+    /// first. They are no part of this version, and clean-up does not keep them for it.
+    pub coming: Vec<Coming>,
+    /// The chunks of what only the indexers must know to go on from this version, oldest first.
+    pub ledger: Vec<ObjectRef>,
+    /// The objects of each run of the indexers' index of the keys that equality deletes name.
+    pub key_runs: Vec<Vec<ObjectRef>>,
+    /// The runs of the directory. No segment is in two of them, and some segments may be in none.
+    pub runs: Vec<RunEntry>,
+    /// The segments whose vectors have other lengths than `dimensions`.
+    pub strays: Strays,
+    /// The directories of cells, at most one for each vector column.
+    pub cells: Vec<CellDirectory>,
+    /// Large levels that later versions' directories will probably have. They are announced as
+    /// `coming` merges are.
+    pub coming_cells: Vec<CellDirectory>,
+    /// The columns of `snapshot_schema` that it should be searched by, in their order. Its segments
+    /// may lack one that was dropped or changed since.
+    pub declared_as_written: Option<Columns>,
+}
+
+impl ObjectKind for Root {
+    const NAME: &str = "root";
+    const FORMAT: u32 = 5;
+
+    fn from_earlier(_format: u32, header: &[u8]) -> lakepin_blocks::Result<Self> {
+        from_bytes::<format4::Root>(header)?.try_into()
+    }
+}
+
+/// A merged segment, and the ids of the segments that it replaces.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Coming {
+    /// The new segment.
+    pub merged: SegmentEntry,
+    /// The old ones.
+    pub inputs: Vec<ObjectId>,
+}
+
+impl Coming {
+    /// Removes the inputs from `segments`, and puts the merged segment where the first one was.
+    pub fn replace_inputs(&self, segments: &mut Vec<SegmentEntry>) {
+        let is_input = |entry: &SegmentEntry| self.inputs.contains(&entry.segment.id);
+        if let Some(first) = segments.iter().position(is_input) {
+            segments.retain(|entry| !is_input(entry));
+            segments.insert(first, self.merged);
+        }
+    }
+}
+
+/// A snapshot, as an answer names it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SnapshotInfo {
+    /// Its id.
+    pub id: i64,
+    /// Its sequence number, which is 0 in a v1 table.
+    pub sequence_number: i64,
+    /// When it was committed, by its writer's clock.
+    pub committed_at_ms: i64,
+}
+
+impl SnapshotInfo {
+    /// That of one of a table's snapshots.
+    pub fn of(snapshot: &Snapshot) -> Self {
+        let (id, sequence_number) = (snapshot.snapshot_id(), snapshot.sequence_number());
+        Self { id, sequence_number, committed_at_ms: snapshot.timestamp_ms() }
+    }
+}
+
+/// A segment, with what one version knows of its rows.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SegmentEntry {
+    /// The segment.
+    pub segment: ObjectRef,
+    /// Where its rows lie.
+    pub row_map: ObjectRef,
+    /// Which of its rows are dead, if any is.
+    pub mask: Option<ObjectRef>,
+    /// What the indexer recognises its rows by after a compaction.
+    pub fingerprints: ObjectRef,
+    /// Its rows, dead ones included.
+    pub rows: u32,
+    /// Its live rows.
+    pub live: u32,
+    /// An estimate of the memory that its texts and long filter values took to build. A merge takes it again.
+    pub text_bytes: u64,
+}
+
+/// The vectors that a segment has in one column.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Vectors {
+    /// The length of each.
+    pub dimensions: usize,
+    /// How many there are, those of dead rows included.
+    pub count: u32,
+}
+
+impl Vectors {
+    /// How many of them are live in `segment`, if rows with and without a vector die alike.
+    pub fn live_in(self, segment: &SegmentEntry) -> u64 {
+        (u64::from(self.count) * u64::from(segment.live)).div_ceil(segment.rows.into())
+    }
+}
+
+/// The segments that have vectors of another length than their version's, with all their vectors by
+/// column.
+pub type Strays = BTreeMap<ObjectId, BTreeMap<i32, Vectors>>;
+
+/// A run of the directory, which tells which of its segments a query may need.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RunEntry {
+    /// The small object that every node mounts.
+    pub outline: ObjectRef,
+    /// The object that holds its blocks.
+    pub body: ObjectRef,
+    /// The segments that it covers. The version may no longer have all of them.
+    pub segments: Arc<[ObjectId]>,
+    /// How much of the body holds the postings of rows.
+    pub posting_bytes: u64,
+}
+
+impl RunEntry {
+    /// Every object that it names.
+    pub fn objects(&self) -> impl Iterator<Item = ObjectRef> + use<> {
+        [self.outline, self.body].into_iter()
+    }
+}
+
+/// A data file of a version's snapshot.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileEntry {
+    /// Where it lies, as its manifest spells it.
+    pub location: Arc<str>,
+    /// Its length in bytes.
+    pub size: u64,
+    /// Its rows, deleted ones included.
+    pub rows: u64,
+    /// Its rows that were live when this entry was made. The ledger counts those that died since.
+    pub indexed_rows: u64,
+    /// Where its rows' pages lie.
+    pub page_map: ObjectRef,
+    /// What its manifest says of its rows.
+    pub facts: FileFacts,
+    /// A hash of its partition.
+    pub partition: u64,
+    /// The snapshot that added it.
+    pub added_by: Option<i64>,
+}
+
+impl FileEntry {
+    /// The entry of a `file` of which so many rows are indexed.
+    pub fn new(file: &LiveFile, page_map: ObjectRef, indexed_rows: u64) -> Self {
+        let LiveFile { size, rows, partition, added_by, .. } = *file;
+        let (location, facts) = (file.location.clone(), file.facts.clone());
+        Self { location, size, rows, indexed_rows, page_map, facts, partition, added_by }
+    }
+
+    /// The file as its manifest lists it.
+    pub fn listed(&self) -> LiveFile {
+        let Self { size, rows, partition, added_by, .. } = *self;
+        let (location, facts) = (self.location.clone(), self.facts.clone());
+        LiveFile { location, size, rows, facts, partition, added_by, deletes: Vec::new() }
+    }
+}
+
+impl Root {
+    /// A root for `snapshot_id` of `table` that has no segments or files yet.
+    pub fn new(table: &Table, definition: &Definition, snapshot_id: Option<i64>) -> Result<Self> {
+        let metadata = &table.metadata;
+        let retained =
+            |id| metadata.snapshot_by_id(id).ok_or(Error::Outdated("its snapshot expired"));
+        let snapshot = snapshot_id.map(retained).transpose()?;
+        let parent_of = |id: &i64| metadata.snapshot_by_id(*id)?.parent_snapshot_id();
+        let written_with =
+            snapshot.and_then(|snapshot| metadata.schema_by_id(snapshot.schema_id()?));
+        let written_with = written_with.unwrap_or(metadata.current_schema());
+        let then = snapshot.map(|snapshot| definition.as_of(metadata, snapshot));
+        let definition = then.as_deref().unwrap_or(definition);
+        Ok(Self {
+            definition: definition.id,
+            snapshot: snapshot.map(|snapshot| SnapshotInfo::of(snapshot)),
+            ancestors: std::iter::successors(snapshot_id, parent_of)
+                .skip(1)
+                .take(MAX_ANCESTORS)
+                .collect(),
+            schema: metadata.current_schema().clone(),
+            snapshot_schema: written_with.clone(),
+            last_column_id: metadata.last_column_id(),
+            name_mapping: table.name_mapping()?,
+            columns: definition.columns.clone(),
+            dimensions: BTreeMap::new(),
+            segments: Vec::new(),
+            file_lists: Vec::new(),
+            index_bytes: 0,
+            coming: Vec::new(),
+            ledger: Vec::new(),
+            key_runs: Vec::new(),
+            strays: Strays::new(),
+            runs: Vec::new(),
+            cells: Vec::new(),
+            coming_cells: Vec::new(),
+            declared_as_written: Some(definition.columns_served(
+                metadata,
+                written_with,
+                metadata.current_schema(),
+            )),
+        })
+    }
+
+    /// The root as a new object.
+    pub fn write(&self) -> (ObjectRef, Bytes) {
+        ObjectWriter::default().finish(self)
+    }
+
+    /// Reads a root, in one wave.
+    pub fn open(reads: &Reads, object: ObjectRef) -> lakepin_blocks::Result<Self> {
+        reads.header(object)
+    }
+
+    /// The id of the snapshot that it covers.
+    pub fn snapshot_id(&self) -> Option<i64> {
+        self.snapshot.map(|snapshot| snapshot.id)
+    }
+
+    /// What the segments took one of `columns` to be. That may be a column that was dropped after
+    /// the snapshot.
+    pub fn signature(&self, field: i32) -> Option<Signature> {
+        Signature::of(&self.schema, field).or_else(|| Signature::of(&self.snapshot_schema, field))
+    }
+
+    /// Those of `columns` whose indexed values are the ones that `schema` reads.
+    pub fn columns_in(&self, schema: &Schema) -> Columns {
+        let is_alike = |field| {
+            Signature::of(schema, field).is_some_and(|it| Some(it) == self.signature(field))
+        };
+        self.columns.only(is_alike)
+    }
+
+    /// Whether it lacks one of the `columns` as `schema` reads them.
+    pub fn lacks_any(&self, schema: &Schema, columns: &Columns) -> bool {
+        let held = self.columns_in(schema).fields();
+        columns.fields().iter().any(|field| !held.contains(field))
+    }
+
+    /// Whether a later change of the schema has it search its snapshot by fewer or other columns.
+    pub(crate) fn has_other_columns(&self, definition: Option<&Definition>, table: &Table) -> bool {
+        let schema = &self.snapshot_schema;
+        let snapshot = self.snapshot_id().and_then(|id| table.metadata.snapshot_by_id(id));
+        let definition = definition.zip(snapshot).map(|(it, at)| it.as_of(&table.metadata, at));
+        self.declared_as_written.as_ref().is_some_and(|declared| {
+            self.lacks_any(schema, declared)
+                || definition.is_some_and(|it| it.columns_in(&table.metadata, schema) != *declared)
+        })
+    }
+
+    /// The columns by which `exact` and `ref` search it.
+    pub fn columns_as_written(&self) -> Columns {
+        let held = self.columns_in(&self.snapshot_schema);
+        self.declared_as_written.as_ref().map(|declared| held.like(declared)).unwrap_or(held)
+    }
+
+    /// The rows that it serves.
+    pub fn live_rows(&self) -> u64 {
+        self.segments.iter().map(|entry| u64::from(entry.live)).sum()
+    }
+
+    /// Every object that it names, but for its file lists and their page maps. Clean-up keeps no
+    /// others.
+    pub fn objects(&self) -> impl Iterator<Item = ObjectRef> {
+        let for_indexers = self.ledger.iter().chain(self.key_runs.iter().flatten()).copied();
+        let runs = self.runs.iter().flat_map(RunEntry::objects);
+        let cells = self.cells.iter().flat_map(CellDirectory::objects);
+        self.segments
+            .iter()
+            .flat_map(SegmentEntry::objects)
+            .chain(runs)
+            .chain(cells)
+            .chain(for_indexers)
+    }
+
+    /// The entry for this root, once it is stored as `root`.
+    pub fn entry(&self, root: ObjectRef) -> Entry {
+        let (snapshot_id, schema_id) = (self.snapshot_id(), self.schema.schema_id());
+        let columns = Some(ColumnsDigest::of(&self.schema, self.name_mapping.as_ref()));
+        Entry { snapshot_id, schema_id, definition: self.definition, root, columns }
+    }
+}
+
+impl SegmentEntry {
+    /// Names its live rows. It stays the same while rows only move, and changes when one dies.
+    pub fn live_rows_id(&self) -> ObjectId {
+        self.mask.unwrap_or(self.segment).id
+    }
+
+    /// Every object that it names. Clean-up keeps only these.
+    pub fn objects(&self) -> impl Iterator<Item = ObjectRef> + use<> {
+        let Self { segment, row_map, mask, fingerprints, rows: _, live: _, text_bytes: _ } = *self;
+        [segment, row_map, fingerprints].into_iter().chain(mask)
+    }
+}
+
+/// An object that lists data files.
+#[derive(Serialize, Deserialize)]
+pub struct FileList(pub Vec<FileEntry>);
+
+impl ObjectKind for FileList {
+    const NAME: &str = "file list";
+    const FORMAT: u32 = 4;
+}
+
+impl FileList {
+    /// `files` as a new object.
+    pub fn write(files: Vec<FileEntry>) -> (ObjectRef, Bytes) {
+        ObjectWriter::default().finish(&Self(files))
+    }
+
+    /// Reads a list, in one wave.
+    pub fn open(reads: &Reads, object: ObjectRef) -> lakepin_blocks::Result<Vec<FileEntry>> {
+        reads.header(object).map(|Self(files)| files)
+    }
+}
+
+/// Stores Iceberg's types in Iceberg's own encoding, which outlasts the `iceberg` crate's structs.
+pub mod as_json {
+    use serde::de::{DeserializeOwned, Error as _};
+    use serde::ser::Error as _;
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    /// Writes `value` as a string of JSON.
+    pub fn serialize<T: Serialize, S: Serializer>(value: &T, to: S) -> Result<S::Ok, S::Error> {
+        serde_json::to_string(value).map_err(S::Error::custom)?.serialize(to)
+    }
+
+    /// Reads what [`serialize`] wrote.
+    pub fn deserialize<'a, T: DeserializeOwned, D: Deserializer<'a>>(
+        from: D,
+    ) -> Result<T, D::Error> {
+        serde_json::from_str(&String::deserialize(from)?).map_err(D::Error::custom)
+    }
+}
