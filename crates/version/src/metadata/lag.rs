@@ -5,7 +5,6 @@
 //! not descend from that, the versions of the missing snapshots are *set aside*, and clean-up spares
 //! them in case the catalog shows them again.
 
-
 use lakepin_lake::Table;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;

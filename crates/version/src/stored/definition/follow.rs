@@ -10,8 +10,8 @@ use itertools::Itertools;
 use lakepin_segment::filter::{check_indexable, column_type, is_shape, shapes_of};
 use lakepin_segment::{Columns, TextColumn, VectorColumn};
 
-use crate::stored::definition::{Definition, can_be_vector, is_text};
 use crate::stored::definition::line::Line;
+use crate::stored::definition::{Definition, can_be_vector, is_text};
 
 impl Definition {
     /// The indexed columns in one of the table's schemas. A column is followed by its field id.
