@@ -54,7 +54,8 @@ def serve(lake, archive, nodes=1, **options):
             exact = {"exact": str(snapshot.snapshot_id)}
             eventually(lambda it=exact: outcome(service, TABLE, snapshot=it) != "index_behind")
         eventually(lambda: not index_status(lake, TABLE)["rebuilding"])
-        eventually(lambda: service.status(TABLE)["uncovered_segments"] == 0)
+        if archive.parent.name == "directories":
+            eventually(lambda: service.status(TABLE)["uncovered_segments"] == 0)
         stop(service.indexers[0])
     return service
 

@@ -25,6 +25,7 @@ def test_a_tag_keeps_its_definition_in_the_rebuild_and_in_a_repair(tmp_path):
     with Lake(tmp_path) as lake:
         table = restore(lake, ARCHIVE)
         service = Service(lake, nodes=1, memory="0", disk="0")
+        eventually(lambda: outcome(service, table, **TOWELS) != "index_behind", timeout=60)
         assert service.search(table, **TOWELS)["count"] == 1
         eventually(lambda: not index_status(lake, table)["rebuilding"], timeout=60)
         service.restart_node(0)

@@ -7,6 +7,7 @@ Each archive is written with that release's binary as `TEST_BINARY`:
 One in the folder `swapped` ends after the rewrite, so that no row is missing from its index.
 """
 
+import json
 import sys
 import tempfile
 from pathlib import Path
@@ -14,7 +15,16 @@ from pathlib import Path
 import pyarrow as pa
 import pytest
 from changes import writer
-from changes.checks import EVERY_ROW, check, check_exact, ids, index_status, outcome, path_of
+from changes.checks import (
+    EVERY_ROW,
+    check,
+    check_exact,
+    ids,
+    index_folder,
+    index_status,
+    outcome,
+    path_of,
+)
 from changes.scan import live_rows
 from harness import Lake, Service, eventually
 from harness.archives import TABLE, restore, save
@@ -53,6 +63,22 @@ def test_rows_that_an_earlier_release_swapped_are_put_right(tmp_path):
         table = restore(lake, Path(__file__).parent / "swapped/format-3.tar.gz")
         check(Service(lake, nodes=1), table, [*REQUESTS, BY_LOST_COLUMN])
         lake.lakepin("verify", TABLE)
+
+
+def test_a_tag_keeps_a_dropped_column_that_only_its_version_had(tmp_path):
+    """Before format 4, an alter after the drop left such a column out of the definition."""
+    with Lake(tmp_path) as lake:
+        table = restore(lake, ARCHIVES[-1])
+        field, kept = table.schema().find_field("to_bin"), table.snapshot_by_name("rewritten")
+        rows = live_rows(table, kept.snapshot_id)
+        table.update_schema().delete_column("to_bin").commit()
+        stored = json.loads((state := index_folder(lake, table) / "state.json").read_text())
+        definition = stored["state"]["retired"][0]["definition"]
+        definition["columns"]["filters"].remove(field.field_id)
+        del definition["names"][str(field.field_id)]
+        state.write_text(json.dumps(stored))
+        service = Service(lake, nodes=1)
+        check_exact(service, table, kept.snapshot_id, [BY_LOST_COLUMN], rows=rows, ref="rewritten")
 
 
 def test_commits_during_the_rebuild_are_served_after_it(tmp_path):

@@ -1,5 +1,7 @@
 //! The migration itself, which does no I/O.
 
+use std::collections::BTreeMap;
+
 use itertools::Itertools;
 use lakepin_lake::Table;
 use serde_json::{Value, json};
@@ -15,6 +17,8 @@ pub struct Migrated {
     pub registration: Value,
     /// Its versions, without those that hold work of formats 1 to 3.
     pub state: Value,
+    /// The versions for a new chunk that is set aside, if other catalogs have some of their own.
+    pub aside: Value,
     /// Whether another catalog was promised another definition. Only a user can say which is the clone.
     pub is_in_doubt: bool,
 }
@@ -24,7 +28,8 @@ pub fn migrate(index: &OldIndex, table: &Table, address: &str) -> Migrated {
     let own = index.state.for_table(table, address);
     Migrated {
         registration: registration(index, &own, table, address),
-        state: state(&own),
+        state: state(index, &own),
+        aside: json!(index.aside.iter().filter(|entry| entry.is_trusted).collect_vec()),
         is_in_doubt: index.state.disputes(&own, table),
     }
 }
@@ -75,9 +80,16 @@ fn registration(index: &OldIndex, own: &State, table: &Table, address: &str) -> 
     })
 }
 
-fn state(own: &State) -> Value {
+fn state(index: &OldIndex, own: &State) -> Value {
     let current = own.current.filter(|entry| entry.is_trusted);
-    let kept = own.bound.values().filter(|entry| entry.is_trusted).unique_by(|entry| entry.root);
+    let others = || index.state.other_lines(own);
+    let displaced: BTreeMap<_, _> = others()
+        .filter_map(|it| {
+            Some((&it.owner.as_ref()?.catalog, it.current.filter(|it| it.is_trusted)?))
+        })
+        .collect();
+    let bound = [own].into_iter().chain(others()).flat_map(|it| it.bound.values());
+    let kept = bound.filter(|entry| entry.is_trusted).unique_by(|entry| entry.root);
     let mut recent = own.recent.clone();
     recent.retain(|_, entry| entry.is_trusted);
     json!({
@@ -89,6 +101,7 @@ fn state(own: &State) -> Value {
         "table_sequence_number": own.table_sequence_number,
         "seen": own.seen,
         "set_aside": own.set_aside,
+        "displaced": displaced,
         "kept": kept.collect_vec(),
         "served": own.served,
         "readings": current.map_or(&[][..], |_| &own.readings),

@@ -58,10 +58,12 @@ pub struct OldIndex {
     pub(crate) is_given_up: bool,
     /// The table that has it, where the state names none and just one can be meant.
     pub(crate) presumed_owner: Option<TableName>,
-    /// Whether the next three were read.
-    pub(crate) has_history: bool,
+    /// None if only the table was read. The rest is empty unless it is [`Depth::History`].
+    pub(crate) depth: Option<Depth>,
     /// The entries of its log.
     pub(crate) logged: BTreeMap<i64, Entry>,
+    /// If it has other lines, their versions and then those that are set aside.
+    pub(crate) aside: Vec<Entry>,
     /// The definitions that its versions have, but that format 1 did not keep.
     pub(crate) forgotten: Vec<Definition>,
     /// The definitions as the roots of tags have them, where the table has dropped a column since.
@@ -119,8 +121,8 @@ pub async fn gather(
             index.read_log(table, &own).await?;
             index.read_forgotten(table, &own).await?;
             index.read_as_built(table, &own).await?;
-            index.has_history = true;
         }
+        index.depth = Some(depth);
     }
     indexes.sort_by_key(|index| (record::names(table, index.id), index.state.generation));
     indexes.reverse();
@@ -141,8 +143,9 @@ impl OldIndex {
             is_stamped: true,
             is_given_up: false,
             presumed_owner: None,
-            has_history: false,
+            depth: None,
             logged: BTreeMap::new(),
+            aside: Vec::new(),
             forgotten: Vec::new(),
             as_built: Vec::new(),
         }
@@ -193,12 +196,26 @@ impl OldIndex {
     }
 
     async fn read_log(&mut self, table: &Table, own: &State) -> Result<()> {
-        let chunks = try_join_all(own.log.iter().map(|&chunk| self.header(table, chunk))).await?;
-        let parsed =
-            chunks.into_iter().flatten().flat_map(|(format, it)| LogChunk::parse(format, &it));
-        let entries = parsed.flat_map(|chunk| chunk.entries);
-        self.logged.extend(entries.filter_map(|entry| Some((entry.snapshot_id?, entry))));
+        let logged = self.entries_in(table, &own.log).await?;
+        self.logged.extend(logged.into_iter().filter_map(|it| Some((it.snapshot_id?, it))));
+        let (aside_in, mut aside) = (|it: &State| it.set_aside.map(|it| it.chunk), Vec::new());
+        for other in self.state.other_lines(own).collect_vec() {
+            let chunks = [aside_in(other).as_slice(), &other.log].concat();
+            aside.extend(self.entries_in(table, &chunks).await?);
+            aside.extend(other.recent.values());
+        }
+        if !aside.is_empty() {
+            aside.extend(self.entries_in(table, aside_in(own).as_slice()).await?);
+        }
+        self.aside = aside;
         Ok(())
+    }
+
+    async fn entries_in(&self, table: &Table, chunks: &[ObjectRef]) -> Result<Vec<Entry>> {
+        let headers = try_join_all(chunks.iter().map(|&chunk| self.header(table, chunk))).await?;
+        let parsed =
+            headers.into_iter().flatten().flat_map(|(format, it)| LogChunk::parse(format, &it));
+        Ok(parsed.flat_map(|chunk| chunk.entries).collect())
     }
 
     /// A root tells its definition. If all of them are lost, an earlier metadata file may.

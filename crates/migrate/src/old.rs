@@ -58,7 +58,7 @@ pub(crate) struct State {
     /// The generation of that table's record.
     #[serde(default)]
     pub seen_record: u64,
-    pub set_aside: Option<Value>,
+    pub set_aside: Option<SetAside>,
     /// The definitions before and after each alter that no planner has settled, oldest first.
     #[serde(default)]
     pub declared: Vec<Declared>,
@@ -201,6 +201,13 @@ pub(crate) struct Owner {
 pub(crate) struct Seen {
     file: String,
     pub updated_ms: i64,
+}
+
+/// The versions that a lagging or restored catalog may show again.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct SetAside {
+    at_ms: i64,
+    pub chunk: ObjectRef,
 }
 
 /// An index's passing to an address that was not known to lead to the same catalog.

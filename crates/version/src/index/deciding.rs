@@ -4,20 +4,22 @@ use std::sync::Arc;
 
 use lakepin_lake::{Catalog, Error as LakeError};
 
-use super::Index;
 use crate::error::{Error, Result};
-use crate::lookup::Right;
-use crate::registry::{Registration, Registry};
-use crate::upgrade::{self, Occasion};
+use crate::index::Index;
+use crate::rules::lookup::Right;
+use crate::storage::upgrade;
+use crate::storage::upgrade::Occasion;
+use crate::stored::registry::{Registration, Registry};
 use crate::witness::require_witness;
 
 impl Index {
-    /// Fails unless a command on its table may alter or drop it.
-    pub async fn require_decision(&self, catalog: &Catalog) -> Result<()> {
+    /// Fails unless a command on its table may alter or drop it. Says whether a planner has
+    /// [witnessed](crate::witness) that the table is no clone.
+    pub async fn require_decision(&self, catalog: &Catalog) -> Result<bool> {
         let (name, bound) = (&self.table.name, self.registration.binding.name.as_ref());
         let bind = format!("`lakepin index bind {name}`");
         Err(Error::Invalid(match self.right(catalog).await? {
-            right if right.may_decide() && !self.may_commit() => return Ok(()),
+            right if right.may_decide() && !self.may_commit() => return Ok(false),
             right if right.may_decide() => {
                 self.store_upgrade(catalog).await?;
                 return require_witness(catalog, &self.table, &self.store).await;
