@@ -13,14 +13,16 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from functools import cache
+from pathlib import Path
 from unittest.mock import patch
 
 import pytest
 from changes import writer
 from changes.catalogs import ReadOnly, await_record, stop
 from changes.checks import check, index_folder, index_status, outcome
+from changes.scan import live_rows
 from harness import FRAME_INDEX, Lake, Oracle, Refused, Service, eventually, frames
-from harness.archives import TABLE
+from harness.archives import TABLE, restore
 from harness.job import behind_rest
 
 REQUEST = {"text": {"query": "cup OR slipped"}, "filter": "model = 'v7'", "count": True}
@@ -153,3 +155,34 @@ def test_a_rolling_upgrade(tmp_path, catalog, old_indexers, report_figure):
         lake.lakepin("verify", TABLE)
         assert len(table.refresh().scan().to_arrow()) == 300 + 5 * traffic.counts["commits"]
         report_figure(f"{catalog}, {old_indexers}: {dict(traffic.counts)}")
+
+
+@pytest.mark.parametrize(
+    "archive",
+    sorted(Path(__file__).parent.rglob("format-[123].tar.gz")),
+    ids=lambda path: f"{path.parent.name}/{path.name}",
+)
+def test_an_older_index_that_the_previous_release_has_rebuilt_serves_at_once(tmp_path, archive):
+    def answers(service):
+        choices = [{"exact": str(snapshot.snapshot_id)} for snapshot in table.snapshots()]
+        choices += [{"ref": name} for name in table.refs() if not name.startswith("lakepin-")]
+        request = {"text": {"query": "towels OR cup OR jam"}, "count": True}
+        found = [service.search(table, **request, snapshot=choice) for choice in choices]
+        return [(it["hits"], it["count"], it["reading"]) for it in found]
+
+    with Lake(tmp_path) as lake:
+        table = restore(lake, archive)
+        with previous_release(), Service(lake, nodes=1) as old:
+            eventually(lambda: not index_status(lake, table)["rebuilding"])
+            old.restart_node(0)
+            if archive.parent.name == "directories":
+                eventually(lambda: old.status(table)["uncovered_segments"] == 0)
+            stop(old.indexers[0])
+            before = answers(old)
+        new = Service(lake, nodes=1, indexers=0)
+        assert answers(new) == before
+        lake.lakepin("verify", TABLE)
+        new.start_indexer(0)
+        writer.append(table, live_rows(table)[:1])
+        new.catch_up(table)
+        lake.lakepin("verify", TABLE)
