@@ -82,7 +82,8 @@ at which it was written, even where its design is current. [The docs](../README.
 |---|---|---|
 | [publishing-without-a-race](publishing-without-a-race.md) | Publishing by a conditional write | Current, but [tagging-before-serving](tagging-before-serving.md) replaces its timing of tags |
 | [tagging-before-serving](tagging-before-serving.md) | Tagging a snapshot before it is served | Current |
-| [whose-index](whose-index.md) | Copies of a table, and clones of a catalog | Current, but clones are [no longer disowned](bugs/L17-real-catalog-disowned.md) |
+| [registry](registry.md) | Which index a table has, among copies, clones and restores | Current |
+| [whose-index](whose-index.md) | Telling copies and clones apart by their traces | Replaced by [registry](registry.md) |
 | [what-may-delete](what-may-delete.md) | Every deletion and overwrite of an index's files, and what authorises it | Current |
 | [publishing-and-clean-up](publishing-and-clean-up.md) | Safe clean-up, and publishing by a catalog commit | Its publishing is replaced by [publishing-without-a-race](publishing-without-a-race.md) |
 

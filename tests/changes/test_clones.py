@@ -89,6 +89,17 @@ def test_it_deletes_no_file(catalog, own_service, refusal, way):
         check(service, table)
 
 
+def test_it_deletes_no_file_under_another_name(catalog, own_service):
+    service, catalog.refusal = own_service(nodes=1), ForbiddenError
+    table, objects = cloned(catalog, service)
+    catalog.clone.rename_table(NAME, f"{NAME}_trial")
+    with nothing_rebuilt(service.lake):
+        done = catalog.in_the_clone("index", "drop", f"{NAME}_trial", "--purge")
+        assert "indexers hold on to them" in done.stderr and are_all_there(objects)
+        service.lake.lakepin("index", "bind", NAME)
+        check(service, table)
+
+
 def test_its_orphans_spare_the_index_of_a_table_that_it_has_dropped(catalog, own_service):
     service = own_service(nodes=1)
     table, objects = cloned(catalog, service)
@@ -105,6 +116,22 @@ def test_where_nothing_may_commit_one_alter_undoes_its_alter(catalog, own_servic
     catalog.in_the_clone("index", "alter", NAME, "--metric=l2", "--remove=notes")
     eventually(lambda: metric(service, table) == "l2")
     await_clean_up(lake, table)
+    with nothing_rebuilt(lake):
+        lake.lakepin("index", "alter", NAME, *FRAME_INDEX)
+        eventually(lambda: metric(service, table) == "cosine")
+    check(service, table)
+
+
+def test_one_alter_undoes_the_alter_that_it_made_while_no_indexer_ran(catalog, own_service):
+    service = own_service(nodes=1, LAKEPIN_HOLD_SECONDS="1")
+    lake, (table, _) = service.lake, cloned(catalog, service)
+    stop(service.indexers[0])
+    catalog.fork()
+    catalog.in_the_clone("index", "alter", NAME, "--metric=l2", "--remove=notes")
+    service.start_indexer(0)
+    eventually(lambda: metric(service, table) == "l2")
+    for _ in range(2):
+        await_clean_up(lake, table)
     with nothing_rebuilt(lake):
         lake.lakepin("index", "alter", NAME, *FRAME_INDEX)
         eventually(lambda: metric(service, table) == "cosine")
