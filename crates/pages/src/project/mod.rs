@@ -80,7 +80,7 @@ impl Projection {
         Ok(Self(Arc::new(Wanted { targets, schema, mapped_names, plans: RwLock::default() })))
     }
 
-    /// One nullable column a field, named by its full dotted name.
+    /// One nullable column a field, named by its full dotted name. It holds no field ids.
     pub fn schema(&self) -> &SchemaRef {
         &self.0.schema
     }
@@ -122,19 +122,20 @@ impl Projection {
 fn column(target: &Target) -> iceberg::Result<Field> {
     let field = NestedField::optional(target.field().id, target.name(), target.type_from(0));
     let alone = Schema::builder().with_fields([field.into()]).build()?;
-    Ok(with_uuids(schema_to_arrow_schema(&alone)?.field(0), &alone))
+    Ok(for_any_table(schema_to_arrow_schema(&alone)?.field(0), &alone))
 }
 
-/// Marks the UUIDs in `field` with Arrow's extension type, which tells them from other 16 bytes.
-fn with_uuids(field: &Field, schema: &Schema) -> Field {
-    let child = |field: &FieldRef| Arc::new(with_uuids(field, schema));
+/// `field` without its ids, which name other columns in any table that its rows are saved to. Its UUIDs
+/// get Arrow's extension type, which tells them from other 16 bytes.
+fn for_any_table(field: &Field, schema: &Schema) -> Field {
+    let child = |field: &FieldRef| Arc::new(for_any_table(field, schema));
     let mut marked = field.clone().with_data_type(match field.data_type() {
         DataType::Struct(fields) => DataType::Struct(fields.iter().map(child).collect()),
         DataType::List(element) => DataType::List(child(element)),
         DataType::Map(entries, sorted) => DataType::Map(child(entries), *sorted),
         scalar => scalar.clone(),
     });
-    let id = field.metadata().get(PARQUET_FIELD_ID_META_KEY).and_then(|id| id.parse().ok());
+    let id = marked.metadata_mut().remove(PARQUET_FIELD_ID_META_KEY).and_then(|id| id.parse().ok());
     let declared = id.and_then(|id| schema.field_by_id(id));
     if declared.is_some_and(|declared| *declared.field_type == PrimitiveType::Uuid.into()) {
         marked.metadata_mut().insert(EXTENSION_TYPE_NAME_KEY.into(), UUID_EXTENSION.into());

@@ -154,7 +154,7 @@ async fn a_changed_byte_is_noticed_or_harmless() {
             let damaged = TestFile::new(bytes).await;
             match uncached().fetch(damaged.mapped(&map), &projection, &[row]).await {
                 Ok(fetched) => {
-                    assert_eq!(&fetched.columns[0], &batch.column(0).slice(row as usize, 1))
+                    assert_eq!(fetched.columns, without_ids(batch.slice(row as usize, 1).columns()))
                 }
                 Err(Error::Corrupt { .. }) => noticed += 1,
                 Err(other) => panic!("{other}"),

@@ -43,7 +43,7 @@ async fn corrupt_bytes_never_panic_and_never_pass_a_fetch() {
                 assert!(message.contains("a.parquet") && !message.contains("panic"), "{message}");
             }
             match uncached().fetch(damaged.mapped(&map), &projection, &all).await {
-                Ok(fetched) => assert_eq!(fetched.columns, batch.columns()),
+                Ok(fetched) => assert_eq!(fetched.columns, without_ids(batch.columns())),
                 Err(Error::Corrupt { .. }) => refused += 1,
                 Err(other) => panic!("seed {seed}: {other}"),
             }

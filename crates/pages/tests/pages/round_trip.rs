@@ -41,10 +41,7 @@ pub fn random_table(rng: &mut Rng, rows: usize) -> (Schema, RecordBatch) {
     let fields: Vec<_> =
         (0..4).map(|i| random_field(rng, &mut next_id, &format!("c{i}"), 0).into()).collect();
     let schema = Schema::builder().with_fields(fields).build().unwrap();
-    let projection = every_field(&schema);
-    let fields = projection.schema().fields().iter().zip(schema.as_struct().fields());
-    let fields = fields.map(|(read, field)| read.as_ref().clone().with_nullable(!field.required));
-    let arrow = Arc::new(arrow::datatypes::Schema::new(fields.collect::<Vec<_>>()));
+    let arrow = Arc::new(iceberg::arrow::schema_to_arrow_schema(&schema).unwrap());
     let columns = arrow.fields().iter().map(|field| random_array(rng, field, rows)).collect();
     (schema, RecordBatch::try_new(arrow, columns).unwrap())
 }
@@ -101,10 +98,10 @@ async fn scans_and_fetches_give_what_was_written() {
         // A map from a scan of part of one column serves all rows of all columns.
         let (start, len) = (rng.usize(..rows), rng.usize(..rows));
         let part = Some(start as u64..(start + len) as u64);
-        let expected = batch.slice(start, len.min(rows - start));
+        let expected = without_ids(batch.slice(start, len.min(rows - start)).columns());
         let first = Projection::new(&schema, &[1], None).unwrap();
         let (scanned, map) = file.scan(&first, part.clone()).await.unwrap();
-        assert_eq!(scanned.column(0), expected.column(0));
+        assert_eq!(scanned.column(0), &expected[0]);
         let fetcher = Fetcher::new(Arc::<UnboundedCache>::default());
         for count in [1, 5, 40, 5, 0] {
             let positions = random_positions(rng, rows, count);
@@ -117,7 +114,7 @@ async fn scans_and_fetches_give_what_was_written() {
             let options = ScanOptions { rows: part.clone(), map_pages: false, page_map };
             let mut scan =
                 Scan::open(&file.source, &projection, &file.facts, options).await.unwrap();
-            assert_eq!(drain(&mut scan, &projection).await.unwrap().columns(), expected.columns());
+            assert_eq!(drain(&mut scan, &projection).await.unwrap().columns(), expected);
         }
     }
 }
@@ -136,7 +133,7 @@ async fn a_scan_with_a_page_map_reads_only_its_own_part_of_a_row_group() {
     let planned = PlannedScan::new(&file.source, &projection, &file.facts, options).await.unwrap();
     assert!(planned.bytes_ahead() < file.source.size / 8);
     let scanned = drain(&mut planned.start().unwrap(), &projection).await.unwrap();
-    assert_eq!(scanned.columns(), batch.slice(8_050, 1_000).columns());
+    assert_eq!(scanned.columns(), without_ids(batch.slice(8_050, 1_000).columns()));
 }
 
 #[tokio::test]

@@ -161,7 +161,7 @@ impl TestFile {
         let fetched = fetcher.fetch(self.mapped(map), projection, positions).await.unwrap();
         let indices = UInt64Array::from(positions.to_vec());
         assert_eq!(fetched.columns.len(), expected.len());
-        for (found, expected) in fetched.columns.iter().zip(expected) {
+        for (found, expected) in fetched.columns.iter().zip(&without_ids(expected)) {
             assert_eq!(found, &take(expected, &indices, None).unwrap(), "at {positions:?}");
         }
         fetched.cost
@@ -170,11 +170,29 @@ impl TestFile {
     /// Checks that a scan, and a fetch of all rows, give `expected`.
     pub async fn check(&self, projection: &Projection, expected: &[ArrayRef]) -> PageMap {
         let (batch, map) = self.scan(projection, None).await.unwrap();
-        assert_eq!(batch.columns(), expected);
+        assert_eq!(batch.columns(), without_ids(expected));
         let all: Vec<u64> = (0..map.rows()).collect();
         self.check_fetch(&uncached(), &map, (projection, expected), &all).await;
         map
     }
+}
+
+/// `columns` as they are read: without the field ids that they were written with.
+pub fn without_ids(columns: &[ArrayRef]) -> Vec<ArrayRef> {
+    fn bare(data_type: &DataType) -> DataType {
+        let child = |field: &Arc<Field>| {
+            let mut field = Field::clone(field).with_data_type(bare(field.data_type()));
+            field.metadata_mut().remove(PARQUET_FIELD_ID_META_KEY);
+            Arc::new(field)
+        };
+        match data_type {
+            DataType::Struct(fields) => DataType::Struct(fields.iter().map(child).collect()),
+            DataType::List(element) => DataType::List(child(element)),
+            DataType::Map(entries, sorted) => DataType::Map(child(entries), *sorted),
+            scalar => scalar.clone(),
+        }
+    }
+    columns.iter().map(|column| cast(column, &bare(column.data_type())).unwrap()).collect()
 }
 
 pub async fn drain(scan: &mut Scan, projection: &Projection) -> Result<RecordBatch> {
