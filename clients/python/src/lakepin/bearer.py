@@ -1,7 +1,8 @@
 """A bearer token that may be renewed."""
 
-import threading
 from collections.abc import Callable
+
+from .per_process import PerProcess, new_lock
 
 
 class Token:
@@ -10,14 +11,14 @@ class Token:
     def __init__(self, source: str | Callable[[], str] | None) -> None:
         self._fetch = source if callable(source) else None
         self._value = None if callable(source) else source and source.strip()
-        self._lock = threading.Lock()
+        self._lock = PerProcess(new_lock)
 
     def current(self) -> str | None:
         return self._value or self.renewed(None)
 
     def renewed(self, refused: str | None) -> str | None:
         """The token to use in place of `refused`. Another thread may have fetched it already."""
-        with self._lock:
+        with self._lock.get():
             if self._fetch and self._value == refused:
                 self._value = self._fetch().strip()
             return self._value

@@ -37,7 +37,7 @@ PROBE: dict[str, Any] = {"limit": 0, "select": []}
 
 
 class Client:
-    """Connections to a cluster's query nodes. Threads may share it.
+    """Connections to a cluster's query nodes. Threads and processes may share it.
 
     `nodes` is a URL or several, and defaults to `LAKEPIN_URL`. `token` defaults to
     `LAKEPIN_TOKEN`. If it is a function, that is called for the first token, and again whenever a

@@ -9,6 +9,7 @@ import ssl
 import time
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
+from functools import partial
 from typing import Any, TypeVar
 
 import pyarrow as pa
@@ -16,6 +17,7 @@ import urllib3
 
 from .bearer import Token
 from .errors import Error, TemporaryError, Unreachable, error_in
+from .per_process import PerProcess
 from .query import encode
 
 ARROW_STREAM = "application/vnd.apache.arrow.stream"
@@ -69,9 +71,16 @@ class Node:
         tls = {"ca_certs": ca_file} if address.scheme == "https" else {}
         if tls and ca_file and not os.path.isfile(ca_file):
             raise Error(f"`ca_file` names no file: {ca_file}")
-        self.pool = urllib3.connection_from_url(
-            self.url, maxsize=KEPT_CONNECTIONS, retries=False, **tls
-        )
+        options = {"maxsize": KEPT_CONNECTIONS, "retries": False, **tls}
+        self._pool = PerProcess(partial(urllib3.connection_from_url, self.url, **options))
+
+    @property
+    def pool(self) -> urllib3.HTTPConnectionPool:
+        return self._pool.get()
+
+    def __getstate__(self) -> dict[str, Any]:
+        # Another machine has another monotonic clock.
+        return self.__dict__ | {"avoid_until": 0.0}
 
     def call(self, path: str, body: bytes | None, wait_s: float) -> bytes:
         """Posts `body`, or gets `path` if there is none."""
@@ -159,7 +168,7 @@ class Nodes:
 
     def __init__(self, nodes: Sequence[Node], timeout_s: float) -> None:
         self._nodes, self._timeout_s = list(nodes), timeout_s
-        self._turns = itertools.count(random.randrange(len(nodes)))
+        self._turns = PerProcess(partial(_turns_among, len(nodes)))
 
     def retrying(
         self, call: Callable[[Attempt], T], first: Node | None = None, *, tries_all: bool = False
@@ -191,6 +200,10 @@ class Nodes:
     def _in_turn(self, start: Node | None) -> list[Node]:
         """All nodes from `start` or the next in turn, with the lately unreachable ones last."""
         now = time.monotonic()
-        first = self._nodes.index(start) if start else next(self._turns) % len(self._nodes)
+        first = self._nodes.index(start) if start else next(self._turns.get()) % len(self._nodes)
         rotated = self._nodes[first:] + self._nodes[:first]
         return sorted(rotated, key=lambda node: node.avoid_until > now)
+
+
+def _turns_among(nodes: int) -> Iterator[int]:
+    return itertools.count(random.randrange(nodes))

@@ -3,8 +3,9 @@
 from collections import deque
 from dataclasses import dataclass
 from datetime import datetime
-from threading import Lock
 from typing import Any, Protocol, TypeAlias
+
+from .per_process import PerProcess, new_lock
 
 REMEMBERED_SNAPSHOTS = 256
 
@@ -67,17 +68,17 @@ class Seen:
 
     def __init__(self) -> None:
         self._oldest_first: deque[Snapshot] = deque(maxlen=REMEMBERED_SNAPSHOTS)
-        self._lock = Lock()
+        self._lock = PerProcess(new_lock)
         self.index_id: str | None = None
         """That of the newest."""
 
     def newest(self) -> Snapshot | None:
-        with self._lock:
+        with self._lock.get():
             return self._oldest_first[-1] if self._oldest_first else None
 
     def add(self, snapshot: Snapshot | None, index_id: str | None, after: Snapshot | None) -> None:
         """Remembers an answer, which is known to be no older than the snapshot `after`."""
-        with self._lock:
+        with self._lock.get():
             known = self._oldest_first
             if snapshot is None or (known and known[-1].snapshot_id == snapshot.snapshot_id):
                 return
@@ -86,10 +87,10 @@ class Seen:
                 self.index_id = index_id
 
     def discard(self, snapshot: Snapshot) -> None:
-        with self._lock:
+        with self._lock.get():
             if snapshot in self._oldest_first:
                 self._oldest_first.remove(snapshot)
 
     def clear(self) -> None:
-        with self._lock:
+        with self._lock.get():
             self._oldest_first.clear()
