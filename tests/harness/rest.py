@@ -42,6 +42,8 @@ class RestCatalog:
         self.catalog, self.credential, self.vended = catalog, credential, vended
         self.tokens, self.is_open = set(tokens), not tokens and not credential
         self.lock = threading.Lock()
+        self.read_restrictions = {}
+        """By the last part of a table's name."""
 
     @contextmanager
     def serving(self):
@@ -110,7 +112,10 @@ class RestCatalog:
             self.catalog._delete_old_metadata(table.io, table.metadata, after.metadata)
             return described(after)
         grants = [{"prefix": table.location(), "config": self.vended}] if self.vended else []
-        return described(table) | {"storage-credentials": grants, "config": self.config}
+        access = {"storage-credentials": grants, "config": self.config}
+        if name[-1] in self.read_restrictions:
+            access["read-restrictions"] = self.read_restrictions[name[-1]]
+        return described(table) | access
 
 
 class Handler(BaseHTTPRequestHandler):

@@ -32,7 +32,9 @@ pub type Result<T> = std::result::Result<T, Error>;
 impl From<LakeError> for Error {
     fn from(error: LakeError) -> Self {
         match error {
-            LakeError::Unreadable(_) | LakeError::Config(_) => Self::Refused(error.to_string()),
+            LakeError::Unreadable(_) | LakeError::Restricted(_) | LakeError::Config(_) => {
+                Self::Refused(error.to_string())
+            }
             _ => Self::Unavailable(error.to_string()),
         }
     }

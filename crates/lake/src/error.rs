@@ -28,6 +28,9 @@ pub enum Error {
     /// The catalog or the store does not allow us this, and a retry changes nothing.
     #[error("not allowed: {0}")]
     Denied(String),
+    /// The catalog hides some of this table's rows or values from us, so none may be read. It exists.
+    #[error("{0}")]
+    Restricted(String),
     /// The store failed, refused or did not answer.
     #[error("store: {0}")]
     Store(String),

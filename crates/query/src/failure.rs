@@ -46,6 +46,11 @@ impl Failure {
         matches!(self, Self::Query(error) if matches!(error.status(), 404 | 410))
     }
 
+    /// Whether a read of the catalog that fails so shows that the table must no longer be served.
+    pub fn ends_table(&self) -> bool {
+        matches!(self, Self::Query(error) if matches!(error.status(), 403 | 404))
+    }
+
     /// Whether the cause lies with some data, and not with the request.
     pub fn is_skippable(&self) -> bool {
         !matches!(self, Self::Query(error) if matches!(error.status(), 400 | 413))
@@ -94,6 +99,7 @@ impl From<lakepin_lake::Error> for Failure {
         match error {
             lakepin_lake::Error::Missing(_) => Self::Vanished(error.to_string()),
             lakepin_lake::Error::NoSuchTable(_) => ErrorCode::NotFound.because(error).into(),
+            lakepin_lake::Error::Restricted(_) => ErrorCode::Forbidden.because(error).into(),
             lakepin_lake::Error::Catalog(_) => ErrorCode::CatalogUnavailable.because(error).into(),
             _ => ErrorCode::StoreUnavailable.because(error).into(),
         }

@@ -11,8 +11,8 @@ use parking_lot::Mutex;
 use reqwest::header::IF_NONE_MATCH;
 use reqwest::{Method, RequestBuilder, StatusCode};
 use serde::Deserialize;
-use serde_json::json;
 use serde_json::value::RawValue;
+use serde_json::{Value, json};
 
 use super::rest_session::{Reply, Session};
 use super::{Backend, CatalogConfig, Listed, Loaded, Namespaces, listing};
@@ -45,6 +45,7 @@ struct TableReply {
     metadata: Box<RawValue>,
     config: Option<Properties>,
     storage_credentials: Option<Vec<StorageCredential>>,
+    read_restrictions: Option<HashMap<String, Value>>,
 }
 
 #[derive(Deserialize)]
@@ -67,6 +68,14 @@ struct Page {
 impl TableReply {
     fn setting(&self, name: &str) -> Option<&String> {
         self.config.as_ref()?.get(name)
+    }
+
+    /// Whether a reader must filter rows or mask values. A kind of restriction that we do not know counts.
+    fn is_restricted(&self) -> bool {
+        self.read_restrictions.iter().flatten().any(|(kind, demand)| {
+            let is_true = *demand == true || demand["type"] == "true";
+            !(demand.is_null() || *demand == json!([]) || kind == "required-row-filter" && is_true)
+        })
     }
 
     fn grants(&self) -> Grants {
@@ -121,15 +130,18 @@ impl Rest {
         Ok(Self { session, plain: Storage::default(), storages, have_tokens })
     }
 
-    /// A server that plans scans may hide rows, which a reader of the manifests would show.
-    async fn check_planning_mode(&self, name: &TableName, reply: &TableReply) -> Result<()> {
+    /// Restrictions, and a server that plans scans, may hide what a reader of the files would show.
+    async fn check_nothing_is_hidden(&self, name: &TableName, reply: &TableReply) -> Result<()> {
         let for_all_tables = self.session.server().await?.properties.get(PLANNING_MODE);
-        match reply.setting(PLANNING_MODE).or(for_all_tables) {
-            Some(mode) if mode.eq_ignore_ascii_case("server") => Err(Error::Unreadable(format!(
-                "the catalog demands server-side scan planning for {name}, which is not supported"
-            ))),
-            _ => Ok(()),
-        }
+        let demand = match reply.setting(PLANNING_MODE).or(for_all_tables) {
+            Some(mode) if mode.eq_ignore_ascii_case("server") => "server-side scan planning",
+            _ if reply.is_restricted() => "a row filter or a column mask (`read-restrictions`)",
+            _ => return Ok(()),
+        };
+        Err(Error::Restricted(format!(
+            "the catalog demands {demand} for {name}, which is not supported: lakepin must be \
+             allowed to read the whole table"
+        )))
     }
 
     /// The table's own token, if it has one. It is asked for anew, since nothing says when one expires.
@@ -247,7 +259,7 @@ impl Backend for Rest {
             _ => {
                 let etag = reply.etag.clone();
                 let table: TableReply = reply.parse()?;
-                self.check_planning_mode(name, &table).await?;
+                self.check_nothing_is_hidden(name, &table).await?;
                 if table.setting("token").is_some() {
                     self.have_tokens.lock().insert(name.clone());
                 }

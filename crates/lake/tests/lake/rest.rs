@@ -353,7 +353,7 @@ async fn a_table_whose_scans_the_server_must_plan_is_refused() {
     catalog.commit(&table, Vec::new(), vec![set("changed", "yes")]).await.unwrap();
     server.lock().table_config.insert("scan-planning-mode".into(), "server".into());
     let error = catalog.load(&table.name).await.unwrap_err();
-    assert!(matches!(&error, Error::Unreadable(why) if why.contains("planning")), "{error}");
+    assert!(matches!(&error, Error::Restricted(why) if why.contains("planning")), "{error}");
 }
 
 #[tokio::test]

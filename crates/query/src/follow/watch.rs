@@ -15,7 +15,6 @@ use self::reader::failure_of;
 use super::Table;
 use super::observation::{Observation, Report};
 use super::stand_in::Heard;
-use crate::api::ErrorCode;
 use crate::failure::{Failure, Result};
 use crate::follow::Tables;
 
@@ -56,9 +55,7 @@ impl Table {
             if self.source.age_of_trust().is_some_and(|age| age > CHECK_TRUST_AFTER) {
                 let read = self.reader.lock().await.read_table().await;
                 // The loss of the catalog is no trouble to a node that hears from its peers.
-                let is_gone =
-                    |it: &Failure| it.clone().for_client(false).code == ErrorCode::NotFound;
-                if read.as_ref().err().is_none_or(is_gone) {
+                if read.as_ref().err().is_none_or(Failure::ends_table) {
                     _ = self.take_read(tables, read, true);
                 }
             }
@@ -172,7 +169,7 @@ impl Table {
     ) -> Result<()> {
         let read = read.map(|observation| _ = self.accept(observation));
         let error = read.clone().err().map(|failure| failure.for_client(false));
-        let gone = error.as_ref().is_some_and(|error| error.code == ErrorCode::NotFound);
+        let gone = read.as_ref().is_err_and(Failure::ends_table);
         if gone {
             tables.by_name.write().retain(|_, table| !std::ptr::eq(&**table, self));
         }

@@ -183,13 +183,14 @@ impl Reader {
 
 /// The table's metadata and the index's state count as the catalog, although a store holds them.
 pub fn failure_of(error: lakepin_version::Error) -> Failure {
-    use lakepin_lake::Error::NoSuchTable;
+    use lakepin_lake::Error::{NoSuchTable, Restricted};
     use lakepin_version::Error::{Lake, NotIndexed};
     Failure::from(match error {
         NotIndexed(_) => {
             ErrorCode::NotFound.because(format!("{error}: declare one with `lakepin index create`"))
         }
         Lake(NoSuchTable(_)) => ErrorCode::NotFound.because(error),
+        Lake(Restricted(_)) => ErrorCode::Forbidden.because(error),
         _ => ErrorCode::CatalogUnavailable.because(error),
     })
 }

@@ -1,0 +1,62 @@
+"""A table of which a REST catalog hides rows or values is not served."""
+
+import pytest
+from harness import Refused, Service, eventually, frames
+from harness.job import behind_rest
+
+MASK = {"required-column-projections": [{"field-id": 1, "action": "replace-with-null"}]}
+
+
+@pytest.fixture(scope="module")
+def rest(lake):
+    with behind_rest(lake) as rest:
+        yield rest
+
+
+def test_only_restrictions_that_hide_something_refuse_a_table(lake, rest):
+    lake.create_table("robots.plain", frames(0, 10))
+    lake.lakepin("index", "create", "robots.plain", "--filter=frame_id")
+    for restrictions, is_refused in [
+        (MASK, True),
+        ({"required-row-filter": False}, True),
+        ({"required-row-filter": {"type": "not", "child": True}}, True),
+        ({"of-a-later-release": True}, True),
+        (None, False),
+        ({}, False),
+        ({"required-row-filter": None, "required-column-projections": []}, False),
+        ({"required-row-filter": True}, False),
+        ({"required-row-filter": {"type": "true"}}, False),
+    ]:
+        rest.read_restrictions["plain"] = restrictions
+        done = lake.lakepin("index", "status", "robots.plain", check=not is_refused)
+        assert ("read-restrictions" in done.stderr) == is_refused, restrictions
+
+
+def test_nodes_stop_serving_a_table_while_it_is_restricted(lake, rest):
+    service = Service(lake)
+    table, other = (lake.create_table(f"robots.{it}", frames(0, 10)) for it in ("masked", "open"))
+    for one in table, other:
+        service.index(one, "--filter=frame_id")
+    first = service.search(table, limit=1)
+    requests = [{}, {"snapshot": {"exact": first["snapshot"]["id"]}}]
+
+    def outcome(node, request):
+        try:
+            return len(service.search(table, node, limit=1, **request)["hits"])
+        except Refused as refused:
+            return refused.code, "read-restrictions" in refused.message
+
+    def outcomes(asked):
+        return {outcome(node, request) for node in service.nodes for request in asked}
+
+    with_cursor = [*requests, {"cursor": first["next_cursor"]}]
+    assert outcomes(with_cursor) == {1}
+    rest.read_restrictions["masked"] = MASK
+    eventually(lambda: outcomes(with_cursor) == {("forbidden", True)})
+    other.append(frames(10, 10))
+    service.catch_up(other)
+
+    rest.read_restrictions["masked"] = {}
+    eventually(lambda: outcomes(requests) == {1})
+    table.append(frames(10, 10))
+    service.catch_up(table)
