@@ -1,6 +1,7 @@
 """Parquet files as other writers make them, added to a table as they are."""
 
 import itertools
+import json
 
 import duckdb
 import numpy as np
@@ -114,3 +115,22 @@ def test_every_row_reads_as_it_was_written(lake, service, writer):
             oracle.check(request, service.search(table, **request))
     request = {"text": {"query": "cup slipped"}, "filter": "model = 'v7'", "count": True}
     oracle.check(request, service.search(table, **request))
+
+
+def test_a_file_with_some_field_ids_is_read_by_them_and_named_by_doctor(lake, service):
+    rows = pa.table({"a": [1], "b": [2], "c": [3]})
+    rows = rows.append_column("d", pa.array([[("k", 4)]], pa.map_(pa.string(), pa.int64())))
+    table = lake.create_table("imported.partly", rows)
+    plain, partial = (str(lake.folder / f"{name}.parquet") for name in ("plain", "partial"))
+    a, b, *others = rows.schema
+    swapped = [it.with_metadata({"PARQUET:field_id": n}) for it, n in [(a, "2"), (b, "1")]]
+    pq.write_table(rows, plain)
+    pq.write_table(rows.cast(pa.schema([*swapped, *others])), partial)
+    table.add_files([plain, partial])
+    service.index(table, "--filter=a")
+
+    (hit,) = service.search(table, filter="a = 2", select=["a", "b", "c"])["hits"]
+    assert (hit["file"], hit["row"]) == (partial, {"a": 2, "b": 1, "c": 3})
+    lines = lake.lakepin("doctor", "imported.partly", "--json").stdout.splitlines()
+    (found,) = (it for it in map(json.loads, lines) if it["check"] == "field ids")
+    assert found["level"] == "warning" and found["finding"].endswith(f"by the names: {partial}")

@@ -22,5 +22,5 @@ pub use error::{Error, Result};
 pub use fetch::{Cost, Fetched, Fetcher, MappedFile, Warmed};
 pub use map::PageMap;
 pub use project::{Constant, FileFacts, Projection, Signature, UUID_EXTENSION};
-pub use scan::{PlannedScan, Scan, ScanOptions};
+pub use scan::{PlannedScan, Scan, ScanOptions, has_partial_ids};
 pub use source::{FileSource, FindStore};

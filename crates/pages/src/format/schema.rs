@@ -111,7 +111,29 @@ impl Levels {
     }
 }
 
+impl Node {
+    /// Whether it or a field within it has an id, or else lacks one.
+    fn has_field(&self, with_id: bool) -> bool {
+        self.id.is_some() == with_id || self.has_inner_field(with_id)
+    }
+
+    fn has_inner_field(&self, with_id: bool) -> bool {
+        match &self.shape {
+            Shape::Leaf => false,
+            Shape::Struct(children) => children.iter().any(|child| child.has_field(with_id)),
+            // An element is found by its place, and a map's entry never has an id.
+            Shape::List(element) => element.has_inner_field(with_id),
+        }
+    }
+}
+
 impl FileSchema {
+    /// Whether some of its fields have ids and others do not.
+    pub fn has_partial_ids(&self) -> bool {
+        let has_field = |with_id| self.fields.iter().any(|field| field.has_field(with_id));
+        has_field(true) && has_field(false)
+    }
+
     pub fn new(root: &Type) -> Parsed<Self> {
         let mut schema = Self::default();
         schema.fields = schema.children(root, Levels::default())?;

@@ -127,6 +127,12 @@ impl Footer {
     }
 }
 
+/// Whether only some fields of a file have ids. Engines disagree on how to read such a file.
+pub async fn has_partial_ids(source: &FileSource) -> crate::Result<bool> {
+    let footer = Footer::read(source).await.map_err(|fault| fault.in_file(&source.location))?;
+    Ok(footer.layout.schema.has_partial_ids())
+}
+
 /// Whether a chunk of `rows` rows is too large to download only for its page map.
 pub fn is_large_binary(leaf: &Leaf, chunk: &Chunk, rows: u32) -> bool {
     let least = LARGE_BINARY_CHUNK_BYTES.max(LARGE_BINARY_ROW_BYTES * u64::from(rows));

@@ -22,6 +22,7 @@ use crate::format::{Cells, Leaf, RowReader};
 use crate::map::{Chunk, Layout, Pages, Stretch};
 use crate::project::Plan;
 use crate::{FileFacts, FileSource, PageMap, Projection};
+pub use footer::has_partial_ids;
 use footer::{Footer, is_large_binary};
 use read_ahead::ReadAhead;
 pub(crate) use read_ahead::{AHEAD_BYTES, WINDOW_BYTES};

@@ -8,7 +8,7 @@ use lakepin_lake::{LiveFile, Table};
 use lakepin_pages::Projection;
 use lakepin_version::{IndexState, Root};
 
-use super::{Check, Finding};
+use super::{Check, Finding, field_ids};
 use crate::commands::published::Published;
 
 const SMALL_FILE_ROWS: u64 = 10_000;
@@ -23,18 +23,20 @@ const COSTLY_VECTOR_BYTES: u64 = 128 << 10;
 const COMPACT: &str =
     "compact the table, as Spark's rewrite_data_files does. That needs no re-index";
 
-pub async fn check(table: &Table) -> Option<Finding> {
+pub async fn check(table: &Table) -> Vec<Finding> {
     let check = Check("files");
-    Some(match table.live_files(table.metadata.current_snapshot_id()?).await {
+    let Some(head) = table.metadata.current_snapshot_id() else { return Vec::new() };
+    let fault = match table.live_files(head).await {
         Ok(files) => match reach(table, &files).await {
-            Ok(()) => sizes(check, &files),
+            Ok(()) => return vec![sizes(check, &files), field_ids::check(table, &files).await],
             Err(error) => check.fault(error, "let indexers and nodes read the table's data files"),
         },
         Err(error) if error.is_transient() => check.fault(error, "check the store and its keys"),
         Err(error) => {
             check.fault(error, "if they are damaged, rewrite them with an Iceberg engine")
         }
-    })
+    };
+    vec![fault]
 }
 
 /// Checks that every file lies where the table may reach, and reads from one.

@@ -1,6 +1,7 @@
 //! `lakepin doctor`: what about a table, its store or its catalog is unsafe or slow.
 
 mod catalog;
+mod field_ids;
 mod files;
 mod index;
 mod lag;
