@@ -2,7 +2,7 @@
 
 import json
 import uuid
-from datetime import date
+from datetime import UTC, date, datetime, timedelta, timezone
 from decimal import Decimal
 
 import numpy as np
@@ -155,9 +155,28 @@ def test_a_binary_key_comes_back_from_csv(lake, service, tmp_path):
     assert picked(handle, path) == picked_in_shell(shell, path) == [*range(6)]
 
 
-@known_bug("W80")
 def test_a_key_with_a_time_picks_no_date(lake, service, tmp_path):
     keys = [date(2024, 1, day) for day in range(1, 7)]
     handle, _ = keyed_by(lake, service, "robots.dated", keys)
     (path := tmp_path / "keys.csv").write_text("key\n2024-01-02 17:30:00\n")
     assert len(handle.batch(path, skip_errors=True).errors) == 1
+
+
+def test_a_key_with_a_zone_picks_no_other_instant(lake, service):
+    keys = [datetime(2026, 6, 1, hour) for hour in range(6)]
+    handle, _ = keyed_by(lake, service, "robots.started", keys)
+    in_utc = keys[1].replace(tzinfo=UTC)
+    exact = [keys[1], in_utc, np.datetime64(keys[1], "ns"), pa.scalar(keys[1])]
+    assert picked(handle, [{"like": lakepin.example({"key": it})} for it in exact]) == [1] * 4
+    elsewhere = in_utc.astimezone(timezone(timedelta(hours=2)))
+    assert picked(handle, pa.table({"key": [elsewhere]})) == [1]
+    for key in elsewhere, np.datetime64("2026-06-01T01:00:00.000000001"):
+        with pytest.raises(lakepin.BadRequest, match="not an exact id"):
+            handle.search(like=lakepin.example({"key": key}))
+
+
+def test_the_client_cuts_no_nanoseconds_from_a_key(lake, service):
+    handle, _ = keyed_by(lake, service, "robots.timed", pa.array(range(6), pa.time64("us")))
+    assert picked(handle, pa.table({"key": pa.array([2000], pa.time64("ns"))})) == [2]
+    with pytest.raises(lakepin.BadRequest, match="not an exact id"):
+        handle.batch(pa.table({"key": pa.array([2001], pa.time64("ns"))}))

@@ -57,7 +57,9 @@ def queries_in(source: Queries) -> Iterable[Query]:
             found = found.reset_index(drop=True)
         table = pa.table(found)
         _check_unique(table.column_names, "the table of examples")
-        return [{"like": example(row)} for row in table.to_pylist()]
+        keys = _keys_among(table.column_names)
+        rows = zip(*table.select(keys).columns, strict=True)
+        return [{"like": example(dict(zip(keys, row, strict=True)))} for row in rows]
     if not hasattr(found, "ndim"):
         return cast(Iterable[Query], found)
     if found.ndim != 2:
@@ -108,9 +110,20 @@ def _cell_equality(column: str, cell: Cell) -> str:
 
 def _equality(column: str, value: Any) -> str:
     name = ".".join('"' + part.replace('"', '""') + '"' for part in column.split("."))
-    if value is None:
+    if (value := _unwrapped(value)) is None:
         return f"{name} IS NULL"
     if isinstance(value, bytes):
         return f"{name} = x'{value.hex()}'"
-    text = str(plain(value) if hasattr(value, "tolist") else value)
-    return f"{name} = '" + text.replace("'", "''") + "'"
+    return f"{name} = '" + str(value).replace("'", "''") + "'"
+
+
+def _unwrapped(value: Any) -> Any:
+    """A scalar of Arrow or NumPy as Python's own, or as text if that would lose nanoseconds."""
+    if isinstance(value, pa.TimestampScalar | pa.Time64Scalar):
+        # Arrow writes an offset without its seconds.
+        if getattr(value.type, "tz", None):
+            value = value.cast(pa.timestamp(value.type.unit, "UTC"))
+        return value.cast(pa.string()).as_py()
+    if getattr(getattr(value, "dtype", None), "kind", None) == "M":
+        return str(value)
+    return plain(value) if hasattr(value, "tolist") or hasattr(value, "as_py") else value

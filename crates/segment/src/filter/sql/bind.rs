@@ -14,9 +14,8 @@ use super::function::Now;
 use super::lists::ListTest;
 use super::literal::{Kind, Literal};
 use super::long_lists::LongLists;
-use super::number::is_exact_key;
 use super::operand::{EqualRanges, Operand, Subject, is_condition};
-use super::{MAX_DEPTH, too_deep, unsupported};
+use super::{MAX_DEPTH, exact_key, too_deep, unsupported};
 use crate::filter::predicate::{Condition, Join};
 use crate::filter::ranges::{KeyRange, KeyRanges};
 use crate::filter::{FilterError, Key, excerpt, go_on};
@@ -40,7 +39,7 @@ pub(super) struct Binder<'a> {
 #[derive(Clone, Copy, PartialEq)]
 pub(in crate::filter) enum Purpose {
     Matching,
-    /// It names one row, so an id that would be rounded to another is refused.
+    /// It names one row, so a key that would be cast to another is refused.
     Picking,
 }
 
@@ -52,18 +51,9 @@ impl Binder<'_> {
     ) -> Result<(Subject, EqualRanges), FilterError> {
         let ranges = operand.equal_ranges(literals)?;
         if self.purpose == Purpose::Picking
-            && let Some(Kind::Exact { scale }) = operand.kind()
+            && let Some(kind) = operand.kind()
         {
-            for literal in literals {
-                if let Literal::Quoted(text) = literal
-                    && !is_exact_key(text, scale)
-                {
-                    return Err(FilterError(format!(
-                        "'{}' is not an exact id; write all its digits and no more, with no separator or exponent",
-                        excerpt(text)
-                    )));
-                }
-            }
+            literals.iter().try_for_each(|literal| exact_key::check(literal, kind))?;
         }
         Ok(ranges)
     }

@@ -5,6 +5,7 @@ mod bind;
 mod column;
 mod comparison;
 mod dialect;
+mod exact_key;
 mod function;
 mod interval;
 mod like;

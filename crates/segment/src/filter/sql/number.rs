@@ -42,33 +42,6 @@ impl Exact {
     }
 }
 
-/// Whether the number in `text` can stand for only one value at `scale`. Python writes a small
-/// decimal as `1E-8`, but only a number that has lost digits has a positive exponent.
-pub(super) fn is_exact_key(text: &str, scale: u32) -> bool {
-    if scale == 0 {
-        return is_plain_integer(text);
-    }
-    let text = text.trim_ascii();
-    let (mantissa, exponent) = text.split_once(['e', 'E']).unwrap_or((text, "0"));
-    let Ok(exponent @ ..=0) = exponent.parse::<i64>() else { return false };
-    let decimals = mantissa.split_once('.').map_or(0, |(_, fraction)| fraction.len());
-    let excess = (decimals as i64).saturating_sub(exponent).saturating_sub(scale.into());
-    let digits = mantissa.bytes().rev().filter(u8::is_ascii_digit);
-    digits.take(usize::try_from(excess).unwrap_or(0)).all(|digit| digit == b'0')
-}
-
-/// Whether `text` can stand for only one integer. pandas writes `7.0`, which is exact as far as a
-/// double is. A spreadsheet's `81.000` may mean thousands, and its `1.2E+11` has lost digits.
-fn is_plain_integer(text: &str) -> bool {
-    match text.trim_ascii().split_once('.') {
-        None => text.trim_ascii().parse::<i128>().is_ok(),
-        Some((whole, "0" | "00")) => {
-            whole.parse::<i64>().is_ok_and(|it| it.unsigned_abs() < 1 << f64::MANTISSA_DIGITS)
-        }
-        Some(_) => false,
-    }
-}
-
 /// The digits at `scale` of the number in `text`, with halves rounded away from zero.
 pub(super) fn rounded_digits(text: &str, scale: u32) -> Option<i128> {
     let sign = if text.starts_with('-') { -1 } else { 1 };

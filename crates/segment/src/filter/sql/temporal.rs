@@ -32,6 +32,30 @@ pub(super) fn time(mut text: &str) -> Option<i128> {
     Some(time - time % NANOS_PER_MICRO)
 }
 
+/// Whether [`date`] drops nothing of `text`.
+pub(super) fn is_exact_date(text: &str) -> bool {
+    is_exact_timestamp(text, true, false) && Written::parse(text).is_none_or(|it| it.time == 0)
+}
+
+/// Whether [`timestamp`] drops nothing of `text`.
+pub(super) fn is_exact_timestamp(text: &str, nanos: bool, zoned: bool) -> bool {
+    let is_utc = |it: Written| offset_seconds(it.zone, it.day + it.time) == Some(0);
+    holds_fraction(text, nanos) && (zoned || Written::parse(text).is_none_or(is_utc))
+}
+
+/// Whether [`time`] drops nothing of `text`.
+pub(super) fn is_exact_time(mut text: &str) -> bool {
+    holds_fraction(text, false)
+        && take_time(&mut text).is_some()
+        && offset_seconds(text, 0) == Some(0)
+}
+
+/// Whether microseconds, or else `nanos`, hold the fraction of a second in `text`.
+fn holds_fraction(text: &str, nanos: bool) -> bool {
+    let (_, mut fraction) = text.split_once('.').unwrap_or_default();
+    take_digits(&mut fraction).trim_end_matches('0').len() <= if nanos { 9 } else { 6 }
+}
+
 fn special(text: &str, infinity: i128) -> Option<i128> {
     let words = [("infinity", infinity), ("-infinity", -infinity), ("epoch", 0)];
     words.into_iter().find(|(word, _)| word.eq_ignore_ascii_case(text)).map(|(_, nanos)| nanos)
