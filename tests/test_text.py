@@ -4,7 +4,7 @@ import random
 
 import pyarrow as pa
 import pytest
-from harness import Oracle
+from harness import Oracle, Refused
 
 PIECES = [
     *("slipped", "slips", "slipper", "dropped", "towel", "cup", "glass", "force", "20 degrees"),
@@ -137,3 +137,22 @@ def test_what_cannot_be_read_is_refused(service, table, text, named):
     url = f"{service.urls[0]}/v1/tables/robots.typed/search"
     answer = service.http.post(url, json={"text": text})
     assert answer.status_code == 400 and named in answer.json()["error"]["message"]
+
+
+def test_lucenes_operators_are_refused_with_a_hint(lake, service):
+    rows = pa.table({"notes": ["notes: cup slipped 1", "error:E42 at 12:30"], "task": ["a", "b"]})
+    service.index(table := lake.create_table("robots.lucene", rows), "--text=notes,task")
+    for query, hint in [
+        ("slipped~1", "fuzzy"),
+        ("slipped^2", "boosted"),
+        ("cup !slipped", "write NOT"),
+        ("cup || mug", "write OR"),
+        ("notes:slipped", "name a column"),
+        ('cup -Task:"a b"', "name a column"),
+        ("+task:(a OR b)", "name a column"),
+    ]:
+        with pytest.raises(Refused, match=f"bad_request.*{hint}"):
+            service.search(table, text={"query": query})
+        service.search(table, text={"query": query, "mode": "any"})
+    for query in "12:30", "error:E42", '"notes:cup" "slipped~1"':
+        assert len(service.search(table, text={"query": query})["hits"]) == 1

@@ -219,8 +219,17 @@ impl Names<'_> {
         };
         let column = |name| self.one_of("text", name, |it| &it.texts, |it| it.field);
         let columns: Vec<_> = names.into_iter().map(column).try_collect()?;
+        let names = self
+            .columns
+            .texts
+            .iter()
+            .map(|it| self.name(it.field))
+            .filter(|it| !it.is_empty())
+            .collect_vec();
         let query = match search.mode {
-            None | Some(TextMode::Grammar) => TextQuery::parse(&search.query, &columns),
+            None | Some(TextMode::Grammar) => {
+                TextQuery::parse_in_index(&search.query, &columns, &names)
+            }
             Some(TextMode::Any) => TextQuery::any_word(&search.query, &columns),
         };
         query.map_err(|cause| bad("text.query", cause))

@@ -103,11 +103,20 @@ impl TextQuery {
     /// assert_eq!(query.columns()[0].terms, [Term::Word("cup".into())]);
     /// ```
     pub fn parse(query: &str, columns: &[TextColumn]) -> Result<Self, TextError> {
+        Self::parse_in_index(query, columns, &[])
+    }
+
+    /// The same in an index whose text columns have these `names`. A word cannot start with `name:`.
+    pub fn parse_in_index(
+        query: &str,
+        columns: &[TextColumn],
+        names: &[&str],
+    ) -> Result<Self, TextError> {
         if query.len() > MAX_QUERY_BYTES {
             return Err(TextError::TooLong(query.len()));
         }
         let mut tokens = 0;
-        let condition = syntax::parse(query, |typed| {
+        let condition = syntax::parse(query, names, |typed| {
             let mut phrases = Vec::new();
             for &TextColumn { field, analyzer } in columns {
                 let terms = terms_of(typed, analyzer)?;
@@ -265,6 +274,9 @@ mod tests {
             ("x\"a b\"-like", "(x a_b like)"),
             ("a - b & \"\"", "(a b)"),
             ("-a", "-a"),
+            ("12:30 error:E42 stop! a != b", "(12_30 error_e42 stop a b)"),
+            ("~5 (~6) ~/bin a~b ^C x^y a|b R&D", "(5 6 bin a_b c x_y a_b r_d)"),
+            ("\"a~1 || !b^2\" \"c\"!", "(a_1_b_2 c)"),
             ("\"un cafe\u{301}*\" \"आपको नमस्*\" \"அன்பு வணக்*\"", "(un_cafe* आपको_नमस्* அன்பு_வணக்*)"),
             ("\"葛\u{E0100}*\" \"a ⚠\u{FE0F}*\" \"a b*\u{200E}\"", "(葛* a a_b*)"),
             ("a \u{200E}-b -\u{200E}c \u{200E}OR\u{200E} d*\u{200E}", "((a -b -c)|d*)"),
@@ -287,6 +299,16 @@ mod tests {
             ("a *", 3),
             ("a *ed", 3),
             ("sl*p", 1),
+            ("a || b", 3),
+            ("a&&b", 1),
+            ("a !b", 3),
+            ("a !(b c)", 3),
+            ("a !\"b c\"", 3),
+            ("a b~", 3),
+            ("(a b~0.8)", 4),
+            ("\"a b\"~2", 6),
+            ("a^2 b", 1),
+            ("(a b)^1.5", 6),
             (&format!("b {}*", "a".repeat(65)), 3),
             (&format!("{}a", "(".repeat(5_000)), 34),
         ] {

@@ -40,11 +40,13 @@ enum Item<L> {
 }
 
 /// Parses `query`. `bind` gives each word or phrase its meaning, or none if it is only punctuation.
+/// `column_names` are those of the index's text columns.
 pub(super) fn parse<L: PartialEq>(
     query: &str,
+    column_names: &[&str],
     bind: impl FnMut(Typed) -> Result<Option<L>, &'static str>,
 ) -> Result<Condition<L>, TextError> {
-    let items = items(query, bind)?;
+    let items = items(query, column_names, bind)?;
     if !items.iter().any(|(_, item)| matches!(item, Item::Leaf(_))) {
         return Err(TextError::NoToken);
     }
@@ -59,6 +61,7 @@ pub(super) fn parse<L: PartialEq>(
 /// Cuts `query` into items, each with the byte at which it starts.
 fn items<L>(
     query: &str,
+    column_names: &[&str],
     mut bind: impl FnMut(Typed) -> Result<Option<L>, &'static str>,
 ) -> Result<Vec<(usize, Item<L>)>, TextError> {
     let (mut items, mut rest) = (Vec::new(), query.trim_start_matches(is_blank));
@@ -81,6 +84,8 @@ fn items<L>(
         } else {
             let (word, after) = rest.split_at(rest.find(ends_word).unwrap_or(rest.len()));
             let shown = word.trim_end_matches(is_ignorable);
+            check_names_no_column(rest, column_names).map_err(refuse)?;
+            check_has_no_lucene_operator(&query[..at], shown, after).map_err(refuse)?;
             let (word, text) = shown.strip_suffix(STARS).map_or((word, word), |text| (shown, text));
             let item = match shown {
                 _ if query[..at].ends_with('-') => leaf(typed_word(word, text).map_err(refuse)?)?,
@@ -95,6 +100,47 @@ fn items<L>(
         rest = after.trim_start_matches(is_blank);
     }
     Ok(items)
+}
+
+/// Fails if `rest` starts with Lucene's `column:`. Any other colon is punctuation, as in `error:E42`.
+fn check_names_no_column(rest: &str, column_names: &[&str]) -> Result<(), &'static str> {
+    let is_column = |name: &str| {
+        let folded = || name.chars().flat_map(char::to_lowercase);
+        column_names.iter().any(|it| it.chars().flat_map(char::to_lowercase).eq(folded()))
+    };
+    match rest.strip_prefix('+').unwrap_or(rest).split_once(':') {
+        Some((name, _)) if is_column(name) => Err(
+            "a query cannot name a column: give that as the text's `column`, or put this in quotes",
+        ),
+        _ => Ok(()),
+    }
+}
+
+/// Lucene's operators would pass for punctuation, and silently find other rows. `word` stands outside
+/// quotes, between `before` and `after`.
+fn check_has_no_lucene_operator(before: &str, word: &str, after: &str) -> Result<(), &'static str> {
+    let has_token = |text: &str| text.contains(char::is_alphanumeric);
+    let is_number =
+        |text: &str| has_token(text) && text.chars().all(|c| c.is_ascii_digit() || c == '.');
+    let follows_group = before.ends_with(QUOTES) || before.ends_with(CLOSING);
+    let precedes_group = after.starts_with(QUOTES) || after.starts_with(OPENING);
+    let argument_of = |sign: char| {
+        let (operand, argument) = word.rsplit_once(sign)?;
+        (has_token(operand) || operand.is_empty() && follows_group).then_some(argument)
+    };
+    if word.contains("||") || word.contains("&&") {
+        Err("write OR for || and AND for &&; in quotes they are punctuation")
+    } else if word.starts_with('!') && (has_token(word) || precedes_group) {
+        Err("write NOT or - to exclude a word; in quotes a ! is punctuation")
+    } else if argument_of('~').is_some_and(|it| it.is_empty() || is_number(it)) {
+        Err(
+            "there is no fuzzy or proximity search: try a prefix, as in slip*; in quotes a ~ is punctuation",
+        )
+    } else if argument_of('^').is_some_and(is_number) {
+        Err("words cannot be boosted; in quotes a ^ is punctuation")
+    } else {
+        Ok(())
+    }
 }
 
 /// `word`, which is `text` with or without a final star.
