@@ -117,6 +117,31 @@ def test_a_csv_key_keeps_its_white_space(lake, service, tmp_path):
     assert shell(f"--batch={path}", check=False).returncode == 6
 
 
+@pytest.mark.parametrize("end", ["\n", "\r\n", "\r"])
+def test_a_batch_file_gives_all_its_queries_however_it_was_saved(handle, shell, tmp_path, end):
+    def saved(name, *lines):
+        (path := tmp_path / name).write_bytes(end.join([*lines, ""]).encode())
+        return path
+
+    for name in "filters.txt", "filters.csv":
+        path = saved(name, "id = 1 -- dropped", '{"vector": {"like": "id = 2"}}', "id = 3")
+        assert picked_in_shell(shell, path) == [1, 2, 3]
+    for lines in [
+        ["id,name", "1,=b", "3,d"],
+        ["sep=;", "id;name", "1;=b", "3;d"],
+        ['\ufeff"SEP=,"', "id", "1", "3"],
+        ["sep=|", "id|name", "1|=b", "3|d"],
+    ]:
+        path = saved("keys.csv", *lines)
+        assert picked(handle, path) == picked_in_shell(shell, path) == [1, 3]
+
+
+def test_a_comment_hides_no_later_line_of_a_filter(handle):
+    assert len(handle.search(filter="id < 4 -- early\r\nAND id > 2 -- late\r")) == 1
+    with pytest.raises(lakepin.BadRequest, match="carriage return"):
+        handle.search(filter="id < 4 -- early\rAND id > 2")
+
+
 def keyed_by(lake, service, name, keys):
     """A handle on a table of six rows with these `keys`, and the shell's search of it."""
     embedding = vectors(np.eye(6, dtype=np.float32))

@@ -3,6 +3,7 @@
 import codecs
 import csv
 import io
+import re
 from collections.abc import Iterator
 from pathlib import Path
 from typing import NamedTuple
@@ -10,6 +11,8 @@ from typing import NamedTuple
 from .errors import BadRequest
 
 DELIMITERS = ",;\t"
+# Excel's first line, such as `sep=;`.
+DECLARATION = re.compile(r'"?sep=([\t -/:-@\[-`{-~])\1*"?[\r\n]*', re.IGNORECASE)
 
 
 class Cell(NamedTuple):
@@ -39,13 +42,16 @@ def rows_of(path: Path) -> list[list[Cell]]:
 
 
 def _rows_in(content: bytes, delimiter: str) -> Iterator[list[Cell]]:
-    """Blank lines are left out. The `delimiter` holds unless the first row has one."""
+    """Blank lines are left out. The `delimiter` holds unless the first line shows one."""
     is_wide = content.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE))
     lines = io.StringIO(
         content.decode("utf-16" if is_wide else "utf-8-sig"), newline=""
     ).readlines()
     first = next((line for line in lines if line.strip()), "")
     delimiter = next((mark for mark in first if mark in DELIMITERS), delimiter)
+    if declared := DECLARATION.fullmatch(first):
+        delimiter = declared[1]
+        lines.remove(first)
     # A cell spans lines. One whose quote is left open would take all further rows.
     is_strict = sum(1 for _ in csv.reader(lines, delimiter=delimiter)) < len(lines)
     reader, start = csv.reader(lines, delimiter=delimiter, strict=is_strict), 0

@@ -52,7 +52,8 @@ fn with_flags(mut query: SearchRequest, flags: &Query) -> anyhow::Result<SearchR
 }
 
 fn starts_with_query(text: &str) -> bool {
-    text.trim_start().lines().next().is_some_and(|line| line.contains(['=', '{']))
+    let first = text.trim_start().split(['\r', '\n']).next().unwrap_or_default();
+    first.contains(['=', '{']) && csv_rows::declared_delimiter(text).is_none()
 }
 
 /// A line is a JSON request, or else a filter that picks an example.
@@ -70,6 +71,7 @@ fn from_lines(text: &str) -> anyhow::Result<Queries> {
         };
         Ok((index, query))
     };
+    let text = csv_rows::with_line_feeds(text);
     text.lines().map(str::trim).enumerate().filter(|(_, it)| !it.is_empty()).map(parse).collect()
 }
 

@@ -31,13 +31,16 @@ impl Cell {
 }
 
 /// The rows that are not blank. Any title above a line that names the `keys` is left out. The
-/// `delimiter` holds unless the first row has one.
+/// `delimiter` holds unless the file declares one or its first row has one.
 pub fn read(text: &str, keys: &[String], delimiter: u8) -> anyhow::Result<Vec<Row>> {
-    let title_lines = title_lines(&text.replace("\r\n", "\n").replace('\r', "\n"), keys)?;
+    let (declared, text) =
+        declared_delimiter(text).map_or((None, text), |(it, rest)| (Some(it), rest));
+    let title_lines = title_lines(&with_line_feeds(text), keys)?;
     let text = &text[line_starts(text).nth(title_lines).unwrap_or(text.len())..];
     let starts = line_starts(text).collect_vec();
     let first = text.trim_start().split(['\r', '\n']).next().unwrap_or_default();
-    let delimiter = first.bytes().find(|byte| DELIMITERS.contains(byte)).unwrap_or(delimiter);
+    let delimiter =
+        declared.or(first.bytes().find(|byte| DELIMITERS.contains(byte))).unwrap_or(delimiter);
     let mut reader = csv::ReaderBuilder::new();
     reader.delimiter(delimiter).has_headers(false).flexible(true);
     let mut rows = Vec::new();
@@ -56,6 +59,21 @@ pub fn read(text: &str, keys: &[String], delimiter: u8) -> anyhow::Result<Vec<Ro
         }
     }
     Ok(rows)
+}
+
+/// The delimiter that a first line such as Excel's `sep=;` names, and the text from that line's end on.
+pub fn declared_delimiter(text: &str) -> Option<(u8, &str)> {
+    let (line, rest) = text.split_at(text.find(['\r', '\n']).unwrap_or(text.len()));
+    let (name, value) = line.trim_matches('"').split_once('=')?;
+    // A spreadsheet that saves the line again fills it up with empty cells.
+    let delimiter = value.bytes().all_equal_value().ok()?;
+    (name.eq_ignore_ascii_case("sep") && !delimiter.is_ascii_alphanumeric())
+        .then_some((delimiter, rest))
+}
+
+/// `text` with a line feed for each line end of any system.
+pub fn with_line_feeds(text: &str) -> String {
+    text.replace("\r\n", "\n").replace('\r', "\n")
 }
 
 fn line_starts(text: &str) -> impl Iterator<Item = usize> {

@@ -3,7 +3,7 @@
 use lakepin_blocks::{Error, go_on};
 use sqlparser::ast::{Expr, Value};
 use sqlparser::dialect::DuckDbDialect;
-use sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer, TokenizerError};
+use sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer, TokenizerError, Whitespace};
 
 /// A filter is tokenized in pieces of about this size.
 const PIECE_BYTES: usize = 16 << 10;
@@ -32,6 +32,11 @@ impl LongLists {
             };
             let mut piece = piece
                 .map_err(|error| TokenizerError { location: shifted(error.location), ..error })?;
+            if let Some(comment) = piece.iter().find(|it| hides_a_line(&it.token)) {
+                let message =
+                    "a comment must end with a line feed, not a lone carriage return".into();
+                return Err(TokenizerError { message, location: shifted(comment.span.start) });
+            }
             piece.retain(|token| !matches!(token.token, Token::Whitespace(_)));
             for TokenWithSpan { span, .. } in &mut piece {
                 (span.start, span.end) = (shifted(span.start), shifted(span.end));
@@ -83,6 +88,12 @@ fn first_piece(sql: &str) -> (Result<Vec<TokenWithSpan>, TokenizerError>, &str) 
         }
         least_bytes = 2 * piece.len();
     }
+}
+
+/// DuckDB ends a comment at a carriage return, where the tokenizer reads on.
+fn hides_a_line(token: &Token) -> bool {
+    matches!(token, Token::Whitespace(Whitespace::SingleLineComment { comment, .. })
+        if comment.trim_end().contains('\r'))
 }
 
 /// Whether three tokens are a comma and a whole item after it.
