@@ -134,3 +134,19 @@ def test_a_file_with_some_field_ids_is_read_by_them_and_named_by_doctor(lake, se
     lines = lake.lakepin("doctor", "imported.partly", "--json").stdout.splitlines()
     (found,) = (it for it in map(json.loads, lines) if it["check"] == "field ids")
     assert found["level"] == "warning" and found["finding"].endswith(f"by the names: {partial}")
+
+
+def test_a_file_may_have_more_row_groups_than_16_bits_count(lake, service):
+    rows = pa.table({"tick": range(33_000)})
+    table = lake.create_table("imported.ticks", rows.slice(0, 0))
+    ticks, export, again = (lake.folder / f"{it}.parquet" for it in ("ticks", "export", "again"))
+    pq.write_table(rows, ticks, row_group_size=1)
+    table.add_files([str(ticks)])
+    service.index(table, "--filter=tick")
+    search = ["search", "imported.ticks", f"--url={service.urls[0]}", "--deadline-ms=60000"]
+    lake.lakepin(*search, "--all", f"--output={export}")
+    assert pq.read_table(export)["tick"] == rows["tick"]
+
+    pq.write_table(pq.read_table(export), export, row_group_size=1, write_statistics=False)
+    lake.lakepin(*search, f"--repeat={export}", f"--output={again}")
+    assert pq.read_table(again)["tick"] == rows["tick"]

@@ -13,7 +13,7 @@ mod values;
 pub use cells::{Cells, Cursor, RowReader, Run};
 pub use codec::Codec;
 pub use header::{Encoding, PageHeader, PageKind};
-pub use odd_footer::repaired;
+pub use odd_footer::decode_footer;
 pub use page::{Page, StoredPage};
 pub use schema::{FileSchema, Leaf, Meaning, Node, Physical, Shape};
 pub use values::{Dictionary, Values, byte_arrays};

@@ -1,8 +1,12 @@
-//! Footers that other readers take, and the `parquet` crate refuses for fields that nobody needs.
+//! Footers that other readers take, and the `parquet` crate refuses: for fields that nobody needs, or
+//! for their number of row groups.
+
+use parquet::errors::ParquetError;
+use parquet::file::metadata::{ParquetMetaData, ParquetMetaDataOptions, ParquetMetaDataReader};
 
 use super::bits::{byte, varint, zigzag};
 use super::header::skip;
-use crate::error::Parsed;
+use crate::error::{Parsed, ensure};
 
 /// The fields, each with its type, that lead from a footer to one of its parts.
 type Path = [(i64, u8)];
@@ -17,10 +21,70 @@ const PRIVATE_LISTS: &Path = &[(4, LIST), (1, LIST), (3, STRUCT), (15, LIST)];
 const NOTES: [&Path; 3] = [&[(5, LIST), (1, BINARY)], &[(5, LIST), (2, BINARY)], &[(6, BINARY)]];
 /// A field's first byte gives how far its number is from the last. This is past all known fields.
 const FAR_AHEAD: u8 = 15 << 4;
+const ROW_GROUPS: &Path = &[(4, LIST)];
+/// Before its release 60, the crate counts row groups in an `i16`. `iceberg` decides our release.
+const MOST_GROUPS: usize = 1 << 15;
+/// Starts a list of structs whose length follows.
+const LONG_LIST: u8 = 15 << 4 | STRUCT;
 
-/// The `footer` with those lists under a number that readers skip, and with blank notes, if that
+/// Decodes a Parquet file's `footer`, without its last eight bytes. The row groups' ordinals may repeat.
+pub fn decode_footer(footer: &[u8]) -> Result<ParquetMetaData, ParquetError> {
+    decode_in_parts(footer).or_else(|cause| decode_in_parts(&repaired(footer).ok_or(cause)?))
+}
+
+/// Gives the crate copies of `footer` that each list as many of its row groups as it takes.
+fn decode_in_parts(footer: &[u8]) -> Result<ParquetMetaData, ParquetError> {
+    let options = ParquetMetaDataOptions::new().with_encoding_stats_as_mask(false);
+    let decode =
+        |it: &[u8]| ParquetMetaDataReader::decode_metadata_with_options(it, Some(&options));
+    decode(footer).or_else(|cause| {
+        let Parts { before, groups, after } = Parts::of(footer).map_err(|_| cause)?;
+        let with_only = |groups: &[&[u8]]| {
+            // The length is a varint of three bytes.
+            let len = groups.len();
+            let head = [LONG_LIST, len as u8 | 0x80, (len >> 7) as u8 | 0x80, (len >> 14) as u8];
+            decode(&[before, &head, &groups.concat(), after].concat())
+                .map(ParquetMetaData::into_builder)
+        };
+        let mut all = Vec::new();
+        for part in groups.chunks(MOST_GROUPS) {
+            all.extend(with_only(part)?.take_row_groups());
+        }
+        Ok(with_only(&[])?.set_row_groups(all).build())
+    })
+}
+
+/// A footer, cut around its list of row groups.
+struct Parts<'a> {
+    before: &'a [u8],
+    groups: Vec<&'a [u8]>,
+    after: &'a [u8],
+}
+
+impl<'a> Parts<'a> {
+    fn of(footer: &'a [u8]) -> Parsed<Self> {
+        let mut start = footer.len();
+        find(&mut { footer }, ROW_GROUPS, &mut |_, list| start = footer.len() - list.len())?;
+        let ((before, mut after), mut groups) = (footer.split_at(start), Vec::new());
+        for _ in 0..list_len(&mut after)? {
+            let group = after;
+            // An empty struct is one byte, so a damaged footer could list very many.
+            ensure!(group.first() != Some(&0), "a row group has no fields");
+            skip(&mut after, STRUCT, 0)?;
+            groups.push(&group[..group.len() - after.len()]);
+        }
+        Ok(Self { before, groups, after })
+    }
+}
+
+fn list_len(input: &mut &[u8]) -> Parsed<u64> {
+    let short = byte(input)? >> 4;
+    if short == 15 { varint(input) } else { Ok(short.into()) }
+}
+
+/// The `footer` with the private lists under a number that readers skip, and with blank notes, if that
 /// changes it.
-pub fn repaired(footer: &[u8]) -> Option<Vec<u8>> {
+fn repaired(footer: &[u8]) -> Option<Vec<u8>> {
     let mut repaired = footer.to_vec();
     let start_of = |rest: &[u8]| footer.len() - rest.len();
     find(&mut { footer }, PRIVATE_LISTS, &mut |field, _| {
@@ -57,9 +121,7 @@ fn find(input: &mut &[u8], path: &Path, found: &mut impl FnMut(&[u8], &[u8])) ->
             }
             (true, inner, STRUCT) => find(input, inner, found)?,
             (true, inner, _) => {
-                let short = byte(input)? >> 4;
-                let items = if short == 15 { varint(input)? } else { short.into() };
-                (0..items).try_for_each(|_| find(input, inner, found))?;
+                (0..list_len(input)?).try_for_each(|_| find(input, inner, found))?;
             }
             // A boolean field has its value in its type.
             (false, _, 1 | 2) => {}

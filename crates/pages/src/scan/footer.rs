@@ -6,15 +6,15 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parquet::basic::PageType;
 use parquet::file::metadata::{
-    ColumnChunkMetaData, FooterTail, PageIndexPolicy, ParquetMetaData, ParquetMetaDataOptions,
-    ParquetMetaDataPushDecoder, ParquetMetaDataReader, RowGroupMetaData,
+    ColumnChunkMetaData, FooterTail, PageIndexPolicy, ParquetMetaData, ParquetMetaDataPushDecoder,
+    RowGroupMetaData,
 };
 use parquet::file::page_index::offset_index::PageLocation;
 use parquet::{DecodeResult, file::FOOTER_SIZE};
 
 use crate::FileSource;
 use crate::error::{Fault, Parsed, ensure};
-use crate::format::{Codec, FileSchema, Leaf, Meaning, repaired};
+use crate::format::{Codec, FileSchema, Leaf, Meaning, decode_footer};
 use crate::map::{Chunk, DataPage, Extent, Group, Layout, Pages};
 
 /// The first read, which holds the whole footer of most files.
@@ -51,13 +51,7 @@ impl Footer {
         }
         let parse = move || {
             let encoded = &tail[tail.len() - len..tail.len() - FOOTER_SIZE];
-            let options = ParquetMetaDataOptions::new().with_encoding_stats_as_mask(false);
-            let decode = |encoded: &[u8]| {
-                ParquetMetaDataReader::decode_metadata_with_options(encoded, Some(&options))
-            };
-            let metadata = decode(encoded)
-                .or_else(|cause| decode(&repaired(encoded).ok_or(cause)?))
-                .map_err(Fault::malformed)?;
+            let metadata = decode_footer(encoded).map_err(Fault::malformed)?;
             Ok(Self { layout: layout(&metadata, size)?, metadata, tail })
         };
         tokio::task::spawn_blocking(parse).await.map_err(Fault::malformed)?

@@ -5,7 +5,9 @@ use std::path::Path;
 
 use anyhow::Context;
 use lakepin_query::api::{AnswerBody, SearchRequest, SnapshotChoice, SnapshotName};
-use parquet::file::metadata::ParquetMetaDataReader;
+use parquet::file::FOOTER_SIZE;
+use parquet::file::metadata::{FooterTail, ParquetMetaData};
+use parquet::file::reader::ChunkReader;
 
 pub struct Record {
     /// Without a `limit`, it stands for all hits.
@@ -37,7 +39,7 @@ impl Record {
     }
 
     pub fn read(path: &Path) -> anyhow::Result<Self> {
-        let file = ParquetMetaDataReader::new().parse_and_finish(&File::open(path)?)?;
+        let file = footer_of(&File::open(path)?)?;
         let json = |key: &str| {
             let mut pairs = file.file_metadata().key_value_metadata().into_iter().flatten();
             let value = pairs.find(|pair| pair.key == key).and_then(|pair| pair.value.as_deref());
@@ -49,6 +51,17 @@ impl Record {
             page_rows: json("page_rows").ok().map(str::parse).transpose()?,
         })
     }
+}
+
+/// Python writes a row group for each page, which may be more than the `parquet` crate reads by itself.
+pub fn footer_of(file: &File) -> anyhow::Result<ParquetMetaData> {
+    let size = file.metadata()?.len();
+    let last = |len: usize| {
+        let start = size.checked_sub(len as u64).context("it is not a whole Parquet file")?;
+        anyhow::Ok(file.get_bytes(start, len)?)
+    };
+    let len = FooterTail::try_from(&last(FOOTER_SIZE)?[..])?.metadata_length();
+    Ok(lakepin_pages::decode_footer(&last(len + FOOTER_SIZE)?[..len])?)
 }
 
 /// Whether its vector search may miss rows. Which ones depends on the segments, and on how deep

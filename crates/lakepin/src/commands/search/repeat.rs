@@ -11,11 +11,13 @@ use arrow::datatypes::{Float64Type, Int64Type};
 use itertools::izip;
 use lakepin_query::api::{ErrorCode, Reading, SearchRequest, SnapshotChoice, SnapshotId};
 use parquet::arrow::ProjectionMask;
-use parquet::arrow::arrow_reader::{ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder};
+use parquet::arrow::arrow_reader::{
+    ArrowReaderMetadata, ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder,
+};
 
 use super::Client;
 use super::query::Query;
-use super::record::{Record, is_approximate};
+use super::record::{Record, footer_of, is_approximate};
 use crate::exit;
 
 /// By how much of itself a score may differ on another machine.
@@ -263,7 +265,9 @@ fn about(hits: &RecordBatch) -> anyhow::Result<impl Iterator<Item = (Option<f64>
 
 /// Reads those three columns of an export.
 fn last_columns(path: &Path) -> anyhow::Result<ParquetRecordBatchReader> {
-    let file = ParquetRecordBatchReaderBuilder::try_new(std::fs::File::open(path)?)?;
+    let file = std::fs::File::open(path)?;
+    let metadata = ArrowReaderMetadata::try_new(footer_of(&file)?.into(), Default::default())?;
+    let file = ParquetRecordBatchReaderBuilder::new_with_metadata(file, metadata);
     let last_three = (0..file.schema().fields().len()).rev().take(3);
     let about = ProjectionMask::roots(file.parquet_schema(), last_three);
     Ok(file.with_projection(about).build()?)
