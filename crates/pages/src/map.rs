@@ -105,16 +105,19 @@ pub(crate) struct Chunk {
 }
 
 impl Chunk {
+    /// Whether the indexer has read it, and taken the checksums of its pages.
+    pub fn is_summed(&self) -> bool {
+        let first = self.pages.as_ref().and_then(|pages| pages.data.first());
+        first.is_some_and(|page| page.extent.checksum.is_some())
+    }
+
     fn is_consistent(&self, rows: u32) -> bool {
         let holds = |extent: Extent| {
             extent.len > 0
                 && self.range.start <= extent.offset
                 && extent.range().end <= self.range.end
         };
-        let fits = |pages: &Arc<Pages>| {
-            let mut extents = pages.data.iter().map(|page| page.extent).chain(pages.dictionary);
-            pages.cover(rows) && extents.all(holds)
-        };
+        let fits = |pages: &Arc<Pages>| pages.cover(rows) && pages.extents().all(holds);
         !self.range.is_empty() && self.pages.as_ref().is_none_or(fits)
     }
 }
@@ -130,6 +133,10 @@ pub(crate) struct Pages {
 }
 
 impl Pages {
+    pub fn extents(&self) -> impl Iterator<Item = Extent> {
+        self.data.iter().map(|page| page.extent).chain(self.dictionary)
+    }
+
     /// The index of the page in which `row` of the group starts.
     pub fn page_of(&self, row: u32) -> usize {
         self.data.partition_point(|page| page.first_row <= row) - 1

@@ -44,27 +44,28 @@ pub struct Call<'a> {
     fetcher: &'a Fetcher,
     file: MappedFile<'a>,
     cost: Cost,
-    /// Whether it relies on checksums that this node took, and not the indexer.
-    uses_own_map: bool,
+    /// Whether it passes over the maps of chunks that this node has made.
+    maps_again: bool,
 }
 
 impl<'a> Call<'a> {
     pub fn new(fetcher: &'a Fetcher, file: MappedFile<'a>) -> Self {
-        Self { fetcher, file, cost: Cost::default(), uses_own_map: false }
+        Self { fetcher, file, cost: Cost::default(), maps_again: false }
     }
 
     pub async fn fetch(
         mut self,
         projection: &Projection,
         positions: &[u64],
-        tab: Tab<'_>,
+        mut tab: Tab<'_>,
     ) -> Parsed<Fetched> {
-        match self.fetch_rows(projection, positions, tab).await {
-            // Nothing tells which of two readings is the sound one, so a new map could bless rot.
-            Err(Fault::Malformed(cause)) if self.uses_own_map => Err(Fault::malformed(format!(
-                "{cause} (if the file is sound, a node's first read of it was not: restart the \
-                nodes with empty cache folders)"
-            ))),
+        match self.fetch_rows(projection, positions, &mut tab).await {
+            // The damage may have been in a reply, or in the read from which this node made a map.
+            Err(Fault::Malformed(_)) => {
+                self.maps_again = true;
+                tab.start_again();
+                self.fetch_rows(projection, positions, &mut tab).await
+            }
             outcome => outcome,
         }
     }
@@ -73,7 +74,7 @@ impl<'a> Call<'a> {
         &mut self,
         projection: &Projection,
         positions: &[u64],
-        mut tab: Tab<'_>,
+        tab: &mut Tab<'_>,
     ) -> Parsed<Fetched> {
         let (shelf, rows) = (&self.fetcher.shelf, positions.len());
         let plan = projection.plan(&self.file.map.layout.schema, self.file.map.schema_id)?;
@@ -91,7 +92,7 @@ impl<'a> Call<'a> {
         loop {
             tab.settle()?;
             if let Some(want) = wants.iter_mut().find(|want| want.lacks_huge_page()) {
-                self.sift(want, &mut tab).await?;
+                self.sift(want, tab).await?;
                 continue;
             }
             let (mut batch, bytes) =
@@ -99,7 +100,7 @@ impl<'a> Call<'a> {
             if batch.is_empty() {
                 break;
             }
-            self.read(&mut batch, bytes, Purpose::Rows, &mut tab).await?;
+            self.read(&mut batch, bytes, Purpose::Rows, tab).await?;
         }
         let mut sizes = vec![0; plan.leaves.len()];
         wants.iter().for_each(|want| sizes[want.slot] += want.found_bytes());
@@ -124,8 +125,9 @@ impl<'a> Call<'a> {
         let plan = projection.plan(&layout.schema, self.file.map.schema_id)?;
         let chunks = layout.groups.iter().flat_map(|group| {
             let narrow = plan.leaves.iter().filter(|&&leaf| {
-                let Chunk { range, is_wide, .. } = &group.chunks[leaf];
+                let chunk @ Chunk { range, is_wide, .. } = &group.chunks[leaf];
                 !is_wide
+                    && chunk.is_summed()
                     && (range.end - range.start) / u64::from(group.rows)
                         <= self.fetcher.warmed_row_bytes
             });
@@ -185,11 +187,18 @@ impl<'a> Call<'a> {
 
     fn column(&self, group: &Group, leaf: usize, pages: Arc<Pages>) -> Column {
         let chunk = &group.chunks[leaf];
+        let mut id = self.chunk_id(group, leaf);
+        if chunk.pages.is_none() {
+            // Nothing that was read under another map of this node's is used again.
+            let sums: Vec<_> = pages.extents().map(|extent| extent.checksum).collect();
+            id = ObjectId::derived((id, sums));
+        }
         Column {
-            id: self.chunk_id(group, leaf),
+            id,
             leaf: self.file.map.layout.schema.leaves[leaf],
             codec: chunk.codec,
-            is_wide: chunk.is_wide,
+            is_wide: chunk.is_wide || !chunk.is_summed(),
+            is_summed: chunk.is_summed(),
             rows: group.rows,
             pages,
         }
@@ -203,8 +212,9 @@ impl<'a> Call<'a> {
     /// The pages of a chunk that the indexer did not read. The first fetch from it streams it once.
     async fn unmapped_pages(&mut self, group: &Group, leaf: usize) -> Parsed<Arc<Pages>> {
         let id = self.chunk_id(group, leaf);
-        if let Some(pages) = self.fetcher.shelf.chunk_map(id).await {
-            self.uses_own_map = true;
+        if !self.maps_again
+            && let Some(pages) = self.fetcher.shelf.chunk_map(id).await
+        {
             return Ok(pages);
         }
         let (flight, pilot) = self.fetcher.chunk_maps.join(id);

@@ -146,7 +146,9 @@ impl Shelf {
         Some(cells)
     }
 
+    /// Replaces any earlier map.
     pub fn keep_chunk_map(&self, id: ObjectId, pages: &Arc<Pages>) {
+        self.cache.forget_stored(id, 0..u64::MAX);
         let pieces_offset = self.keep(id, pages, []).start;
         let kept = Kept { directory: ChunkMap(pages.clone()), pieces_offset };
         self.cache.keep_value((id, 0), Arc::new(kept), pages.weight());

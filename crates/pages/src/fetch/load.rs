@@ -108,7 +108,10 @@ pub struct Column {
     pub id: ObjectId,
     pub leaf: Leaf,
     pub codec: Codec,
+    /// Whether only its hot rows are cached.
     pub is_wide: bool,
+    /// Whether the indexer's checksums vouch for what is read. Otherwise it may be damaged unnoticed.
+    pub is_summed: bool,
     pub rows: u32,
     pub pages: Arc<Pages>,
 }

@@ -30,6 +30,11 @@ impl<'a> Tab<'a> {
         self.report(self.found_bytes + bytes, REPORTED_BYTES)
     }
 
+    /// Forgets the rows that were found. Their room is paid for, and serves those that come next.
+    pub fn start_again(&mut self) {
+        self.found_bytes = 0;
+    }
+
     /// Ends a step.
     pub fn settle(&mut self) -> Parsed<()> {
         self.report(self.found_bytes, 1)

@@ -2,10 +2,12 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use lakepin_blocks::{CacheKey, Joining, Reads, Weight};
 use tokio::sync::mpsc;
+use tokio::time::Instant;
 
 use super::kept::Shelf;
 use super::load::Column;
@@ -18,6 +20,14 @@ use crate::scan::{Sift, Taker};
 
 /// libzstd decodes a whole page about this many times faster, a byte, than pieces are decoded.
 const WHOLE_PAGE_SPEED: u64 = 3;
+/// A cached row that may be damaged unnoticed is read again after this long.
+const UNSUMMED_LIFE: Duration = Duration::from_secs(60);
+
+/// Such a row, in the cache's memory.
+struct Unsummed {
+    cell: Arc<Cells>,
+    read_at: Instant,
+}
 
 /// The wanted rows of one leaf that start in one page.
 pub struct Want {
@@ -71,8 +81,7 @@ impl Want {
                 shelf.rows(reads, self.column.page_id(self.page), leaf, &self.rows).map(Arc::new);
             return;
         }
-        let hot = |&row| shelf.cache.value(self.hot_key(row))?.downcast().ok();
-        self.found = self.rows.iter().map(hot).collect();
+        self.found = self.rows.iter().map(|&row| self.hot_row(shelf, row)).collect();
         if !self.is_met() {
             let excerpt = Excerpt::plan(&leaf, pages, self.page, &self.missing_rows());
             let limit = self.page_bytes() / WHOLE_PAGE_SPEED;
@@ -139,8 +148,8 @@ impl Want {
     fn fill(&mut self, cells: Vec<Cells>, shelf: &Shelf) {
         let missing: Vec<usize> = self.missing().collect();
         for (index, cell) in missing.into_iter().zip(cells) {
-            let (weight, cell) = (size_of::<Cells>() + cell.weight(), Arc::new(cell));
-            shelf.cache.keep_value(self.hot_key(self.rows[index]), cell.clone(), weight);
+            let cell = Arc::new(cell);
+            self.keep_hot_row(shelf, self.rows[index], cell.clone());
             self.found[index] = Some(cell);
         }
     }
@@ -154,6 +163,24 @@ impl Want {
             true => self.missing().map(|index| self.rows[index]).collect(),
             false => self.rows.clone(),
         }
+    }
+
+    fn hot_row(&self, shelf: &Shelf, row: u32) -> Option<Arc<Cells>> {
+        let kept = shelf.cache.value(self.hot_key(row))?;
+        if self.column.is_summed {
+            return kept.downcast().ok();
+        }
+        let Unsummed { cell, read_at } = kept.downcast_ref()?;
+        (read_at.elapsed() < UNSUMMED_LIFE).then(|| cell.clone())
+    }
+
+    fn keep_hot_row(&self, shelf: &Shelf, row: u32, cell: Arc<Cells>) {
+        let (key, weight) = (self.hot_key(row), size_of::<Cells>() + cell.weight());
+        if self.column.is_summed {
+            return shelf.cache.keep_value(key, cell, weight);
+        }
+        let kept = Arc::new(Unsummed { cell, read_at: Instant::now() });
+        shelf.cache.keep_value(key, kept, size_of::<Unsummed>() + weight);
     }
 
     /// The name of a row of a wide column in the cache's memory. Place 0 is the map of its chunk.

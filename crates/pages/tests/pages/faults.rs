@@ -3,13 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use arrow::array::{ArrayRef, Int64Array};
+use arrow::array::{ArrayRef, Int64Array, LargeBinaryArray};
 use fastrand::Rng;
 use lakepin_blocks::{Block, ObjectRef, ObjectWriter, Reads};
 use lakepin_pages::{Error, Fetcher, PageMap, Projection, Scan, ScanOptions};
 use object_store::ObjectStoreExt;
 use parquet::basic::Compression;
-use parquet::file::properties::WriterProperties;
+use parquet::file::properties::{EnabledStatistics, WriterProperties};
 
 use crate::round_trip::{random_properties, random_table};
 use crate::support::*;
@@ -137,6 +137,33 @@ async fn a_corrupt_cache_is_read_around() {
             file.check_fetch(&fetcher, &map, (&projection, &expected), &all).await.requests,
             1
         );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn nothing_outlasts_a_damaged_read_of_a_column_that_the_indexer_left_alone() {
+    let rng = &mut Rng::with_seed(0);
+    for (len, has_offset_index) in [(100, false), (100, true), (2000, false), (2000, true)] {
+        let values: Vec<Vec<u8>> =
+            (0..1000).map(|_| (0..len).map(|_| rng.u8(..)).collect()).collect();
+        let (schema, batch) = table(vec![Arc::new(LargeBinaryArray::from_iter_values(&values))]);
+        let properties = WriterProperties::builder()
+            .set_statistics_enabled(EnabledStatistics::None)
+            .set_offset_index_disabled(!has_offset_index);
+        let sound = TestFile::write(&batch, properties.build()).await;
+        let (all, none) = (every_field(&schema), Projection::new(&schema, &[], None).unwrap());
+        let (_, map) = sound.scan(&none, None).await.unwrap();
+        let mut bytes = sound.bytes.to_vec();
+        bytes[sound.bytes.windows(len).position(|it| it == values[5]).unwrap()] ^= 1;
+        let damaged = TestFile::new(bytes).await;
+
+        let fetcher = Fetcher::new(Arc::<UnboundedCache>::default());
+        fetcher.warm(damaged.mapped(&map), &all).await.unwrap();
+        fetcher.fetch(damaged.mapped(&map), &all, &[5]).await.unwrap();
+        tokio::time::advance(Duration::from_secs(60)).await;
+        let fetch = async || sound.check_fetch(&fetcher, &map, (&all, batch.columns()), &[5]).await;
+        assert!(fetch().await.requests > 0);
+        assert_eq!(fetch().await.requests, 0);
     }
 }
 
