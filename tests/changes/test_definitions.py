@@ -101,7 +101,7 @@ def test_alter_edits_single_columns_and_prints_every_change(lake, service, name)
     assert alter(lake, name, "--remove=notes") == [
         "removes text column notes",
         "removes filter column notes",
-        "makes task the default text column",
+        "leaves no default text column: queries must name theirs, until --text names one",
     ]
     for flags, cause in [
         (["--remove=id"], "no such column"),
@@ -133,7 +133,7 @@ def test_an_alter_leaves_a_dropped_column_unless_it_replaces_its_kind(lake, serv
     eventually(lambda: outcome(service, table, filter="task = 'fold'", snapshot=head) == "ok")
     assert set(towels(service, table, **head)) == {1}
     removed = "removes vector column wrist, which the table has dropped"
-    assert alter(lake, name, "--vector=head") == [removed]
+    assert alter(lake, name, "--vector=head") == [removed, "makes head the default vector column"]
 
     table.refresh().update_schema().add_column("notes", StringType()).commit()
     writer.append(table, rows(3).drop_columns("wrist"))
@@ -168,7 +168,7 @@ def test_an_alter_leaves_older_snapshots_a_column_that_was_added_again(lake, ser
         assert outcome(service, table, filter="id = 1", snapshot={"exact": first}) == "ok"
 
 
-def test_a_later_rename_leaves_a_kept_name_its_default_column(lake, service, name):
+def test_a_later_rename_gives_a_kept_name_no_other_default_column(lake, service, name):
     table = lake.create_table(name, rows().append_column("draft", rows()["notes"]))
     service.index(table, "--text=task,notes", "--stem=notes")
     table.refresh().update_schema().delete_column("task").commit()
@@ -176,10 +176,16 @@ def test_a_later_rename_leaves_a_kept_name_its_default_column(lake, service, nam
     service.catch_up(table)
     lake.lakepin("keep", name, "paper")
     table.refresh().update_schema().rename_column("draft", "task").commit()
-    eventually(lambda: set(towels(service, table)) == {2})
+    words, paper = {"query": "towels"}, {"ref": "paper"}
+    eventually(lambda: {outcome(service, table, text=words) for _ in service.urls} == {"ok"})
+    assert set(towels(service, table)) == {2}
     lake.lakepin("keep", name, "later")
     for _ in range(2):
-        assert set(towels(service, table, ref="paper")) == {4}
+        for _ in service.urls:
+            assert outcome(service, table, text=words, snapshot=paper) == "bad_request"
+        for _ in service.urls:
+            in_notes = words | {"column": "notes"}
+            assert service.search(table, text=in_notes, count=True, snapshot=paper)["count"] == 4
         assert set(towels(service, table, ref="later")) == {2}
         writer.append(table, rows(6))
         service.catch_up(table)

@@ -231,7 +231,7 @@ def test_a_kept_snapshot_has_its_first_columns_after_they_are_dropped(
         update.delete_column("old").delete_column("said").add_column("label", StringType())
     service.catch_up(table)
     for request in FIRSTS:
-        assert ids(service.search(table, **request, limit=1)) == [1]
+        assert "name one of" in refusal(service, table, **request).message
         assert ids(service.search(table, **request, limit=1, snapshot=PAPER)) == [0]
 
 
@@ -305,10 +305,11 @@ def test_a_kept_head_keeps_its_dropped_column_when_any_one_object_is_lost(own_se
     lake.lakepin("keep", NAME, "paper")
     table.refresh().update_schema().delete_column("notes").commit()
     service.catch_up(table)
+    in_title = {"column": "title", "query": "a"}
     for path in sorted(index_objects(index_folder(lake, table))):
         path.unlink(missing_ok=True)
         service.restart_node(0)
-        eventually(lambda: outcome(service, table, text={"query": "a"}) == "ok", timeout=60)
+        eventually(lambda: outcome(service, table, text=in_title) == "ok", timeout=60)
         assert towels(service, table) == 1
 
 

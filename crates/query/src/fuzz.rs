@@ -105,6 +105,7 @@ fn roots_and_file_lists() {
         cells: Vec::new(),
         coming_cells: Vec::new(),
         is_trusted: true,
+        defaults: None,
         declared_as_written: Default::default(),
         key_runs: vec![vec![object; 2]],
     };

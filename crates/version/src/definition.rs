@@ -14,7 +14,7 @@ use lakepin_segment::{Columns, MAX_SEGMENT_ROWS, TextColumn, VectorColumn, filte
 use serde::{Deserialize, Serialize};
 
 use crate::follow::{Birth, Step};
-use crate::{Error, Result, Root};
+use crate::{Error, Kinds, Result, Root};
 
 /// An index as a user asks for it, with column names as they were typed.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -25,6 +25,8 @@ pub struct IndexSpec {
     pub texts: Vec<(String, Analyzer)>,
     /// Columns that filters may name.
     pub filters: Vec<String>,
+    /// The kinds whose first column becomes the default, unless the present default stays indexed.
+    pub names_default: Kinds,
     /// Indexed columns that the table has dropped. A column that takes their name is indexed.
     pub dropped: Columns,
     /// Their last names, by field id.
@@ -40,6 +42,9 @@ pub struct Definition {
     pub id: ObjectId,
     /// The indexed columns.
     pub columns: Columns,
+    /// The kinds whose default was removed, so that their first column is not one.
+    #[serde(default, skip_serializing_if = "Kinds::is_empty")]
+    pub(crate) without_default: Kinds,
     /// Their names when they were declared, for speaking of those that were dropped since.
     pub names: BTreeMap<i32, String>,
     /// The most rows that a segment may have.
@@ -133,15 +138,9 @@ impl Definition {
 
     /// What takes this one's place for `spec`, which is an edit of the `latest` definition's.
     pub(crate) fn altered(&self, table: &Table, latest: &Self, spec: &IndexSpec) -> Result<Self> {
-        let schema = table.metadata.current_schema();
-        let mut new =
-            Self::of(&table.metadata, spec, ObjectId::random(), self.location.clone(), self.since)?;
-        // Queries that name no column get the first, which therefore stays first.
-        let Columns { vectors, texts, .. } = self.columns_in(&table.metadata, schema);
-        let (vector, text) = (vectors.first().map(|it| it.field), texts.first().map(|it| it.field));
-        new.columns.vectors.sort_by_key(|column| Some(column.field) != vector);
-        new.columns.texts.sort_by_key(|column| Some(column.field) != text);
-        Ok(new.inheriting(latest, &spec.dropped, &table.metadata))
+        let table = &table.metadata;
+        let new = Self::of(table, spec, ObjectId::random(), self.location.clone(), self.since)?;
+        Ok(new.succeeding([self, latest], spec, table))
     }
 
     fn of(
@@ -159,9 +158,18 @@ impl Definition {
         let columns = spec.columns(schema)?;
         let named = |field| Some((field, schema.name_by_field_id(field)?.to_owned()));
         let names = columns.fields().into_iter().filter_map(named).collect();
-        let (followed, births) = Default::default();
-        let mut new =
-            Self { id, columns, names, max_segment_rows, location, since, followed, births };
+        let (without_default, followed, births) = Default::default();
+        let mut new = Self {
+            id,
+            columns,
+            without_default,
+            names,
+            max_segment_rows,
+            location,
+            since,
+            followed,
+            births,
+        };
         new.note_births(table);
         Ok(new)
     }
@@ -179,6 +187,7 @@ impl Definition {
     /// Whether both ask for the same index.
     pub(crate) fn is_like(&self, other: &Self) -> bool {
         (&self.columns, self.max_segment_rows) == (&other.columns, other.max_segment_rows)
+            && self.without_default == other.without_default
     }
 
     /// What its flags gave before lists and structs had their shapes indexed.
@@ -230,6 +239,7 @@ impl Definition {
             vectors: vectors.iter().filter_map(|v| Some((name(v.field)?, v.metric))).collect(),
             texts: texts.iter().filter_map(|t| Some((name(t.field)?, t.analyzer))).collect(),
             filters: filters.iter().filter_map(|&field| name(field)).collect(),
+            names_default: Kinds::default(),
             dropped_names: dropped.fields().into_iter().map(last_names).collect(),
             dropped,
             max_segment_rows: self.max_segment_rows,

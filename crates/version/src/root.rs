@@ -16,7 +16,9 @@ use lakepin_pages::{FileFacts, Signature};
 use lakepin_segment::Columns;
 use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::{CellDirectory, ColumnsDigest, Definition, Entry, Error, IndexState, Result, Strays};
+use crate::{
+    CellDirectory, ColumnsDigest, Defaults, Definition, Entry, Error, IndexState, Result, Strays,
+};
 
 const MAX_ANCESTORS: usize = 128;
 
@@ -72,6 +74,8 @@ pub struct Root {
     /// The columns of `snapshot_schema` that it should be searched by, in their order. Its segments
     /// may lack one that was dropped or changed since.
     pub declared_as_written: Option<Columns>,
+    /// The columns of queries that name none. In an earlier format they are the first that it has.
+    pub defaults: Option<Defaults>,
 }
 
 impl ObjectKind for Root {
@@ -255,6 +259,11 @@ impl Root {
             cells: Vec::new(),
             coming_cells: Vec::new(),
             is_trusted: true,
+            defaults: Some(definition.defaults_served(
+                metadata,
+                written_with,
+                metadata.current_schema(),
+            )),
             declared_as_written: Some(definition.columns_served(
                 metadata,
                 written_with,

@@ -157,6 +157,8 @@ impl Planner {
         let shape = target.shape_after(&version);
         root.declared_as_written =
             Some(definition.columns_served(&table.metadata, &root.snapshot_schema, &shape.schema));
+        root.defaults =
+            Some(definition.defaults_served(&table.metadata, &root.snapshot_schema, &shape.schema));
         let tasks = self.tasks(&shape, urgency, &root, &version.contents);
         let tasks = tasks.for_transition(&transition).await?;
         let prepared = transition.prepare(&version.keys, &version.contents, &tasks).await?;

@@ -66,7 +66,12 @@ impl Plan {
         let (schema, columns) = (version.schema(as_written), version.columns(as_written));
         let declared =
             version.root.declared_as_written.as_ref().filter(|_| as_written).unwrap_or(columns);
-        let names = Names { root: &version.root, schema, columns, declared, now };
+        let defaults = match &version.root.defaults {
+            Some(defaults) if as_written => &defaults.as_written,
+            Some(defaults) => &defaults.as_served,
+            None => declared,
+        };
+        let names = Names { root: &version.root, schema, columns, declared, defaults, now };
         let vector = request.vector.as_ref().map(|vector| names.vector(vector)).transpose()?;
         let filter = request.filter.as_deref().filter(|filter| !filter.trim().is_empty());
         let matching = Matching {
@@ -155,6 +160,8 @@ struct Names<'a> {
     columns: &'a Columns,
     /// Those of the index's definition that the schema has. The version may lack some.
     declared: &'a Columns,
+    /// The first of each kind serves a request that names none.
+    defaults: &'a Columns,
     now: Now,
 }
 
@@ -280,7 +287,7 @@ impl Names<'_> {
             .map_err(|cause| bad("facets", cause))
     }
 
-    /// The one of the index's `kind` columns that `name` means, or else the first.
+    /// The one of the index's `kind` columns that `name` means, or else the default.
     fn one_of<C: Copy>(
         &self,
         kind: &str,
@@ -292,8 +299,8 @@ impl Names<'_> {
         let is_present = |column: &&C| self.schema.field_by_id(field_of(column)).is_some();
         let present = of_kind(self.columns).iter().filter(is_present);
         let mut declared = of_kind(self.declared).iter().filter(is_present).map(field_of);
-        let wanted = wanted.or(declared.clone().next());
-        let is_named = |column: &&C| wanted.is_none_or(|field| field == field_of(column));
+        let wanted = wanted.or(of_kind(self.defaults).iter().find(is_present).map(field_of));
+        let is_named = |column: &&C| wanted == Some(field_of(column));
         present.clone().find(is_named).copied().ok_or_else(|| {
             let known =
                 present.map(|column| format!("`{}`", self.name(field_of(column)))).join(", ");
@@ -308,6 +315,10 @@ impl Names<'_> {
                 }
                 Some(name) if !known.is_empty() => {
                     bad(kind, format!("`{name}` is not one of the index's {kind} columns: {known}"))
+                }
+                None if !known.is_empty() => {
+                    let cause = format!("the default column was removed, or this snapshot lacks it: name one of {known}");
+                    bad(&format!("{kind}.column"), cause)
                 }
                 _ => bad(kind, format!("the index has no {kind} column")),
             }

@@ -87,6 +87,7 @@ impl From<Root> for super::Root {
             coming_cells: old.coming_cells.into_iter().map(Into::into).collect(),
             is_trusted: old.is_trusted,
             declared_as_written: old.declared_as_written,
+            defaults: None,
         }
     }
 }

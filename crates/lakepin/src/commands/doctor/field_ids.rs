@@ -23,7 +23,7 @@ pub async fn check(table: &Table, files: &[LiveFile]) -> Finding {
         anyhow::Ok(lakepin_pages::has_partial_ids(&source).await?.then_some(source.location))
     };
     let outcomes: Vec<_> =
-        stream::iter(likeliest.map(|file| read(file))).buffered(FOOTERS_AT_ONCE).collect().await;
+        stream::iter(likeliest.map(read)).buffered(FOOTERS_AT_ONCE).collect().await;
     let check = Check("field ids");
     let extent =
         format!("{} of {} data files were checked", outcomes.iter().flatten().count(), files.len());

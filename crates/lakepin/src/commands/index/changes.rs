@@ -1,11 +1,11 @@
 //! What `index alter` changes, in words.
 
-use itertools::Itertools;
+use itertools::{Itertools, izip};
 use lakepin_lake::Table;
 use lakepin_segment::Columns;
 use lakepin_version::{Definition, IndexSpec};
 
-/// A line for each column that is added, removed or changed, and for each new default column.
+/// A line for each column that is added, removed or changed, and for each default that changes.
 pub fn between(before: &Definition, after: &Definition, table: &Table) -> Vec<String> {
     let [old, new] = [before, after].map(|definition| definition.spec(&table.metadata));
     let [old_columns, new_columns] = [&old, &new].map(columns);
@@ -35,13 +35,21 @@ pub fn between(before: &Definition, after: &Definition, table: &Table) -> Vec<St
             name.map(|it| format!("removes {kind} column {it}, which the table has dropped")),
         );
     }
-    let defaults = |spec: &IndexSpec| {
-        [spec.vectors.first().map(|it| plain(&it.0)), spec.texts.first().map(|it| plain(&it.0))]
+    let schema = table.metadata.current_schema();
+    let defaults = |definition: &Definition| {
+        let Columns { vectors, texts, .. } = definition.defaults_in(&table.metadata, schema);
+        let fields = [vectors.first().map(|it| it.field), texts.first().map(|it| it.field)];
+        fields.map(|field| schema.name_by_field_id(field?))
     };
-    for ((kind, old), new) in ["vector", "text"].into_iter().zip(defaults(&old)).zip(defaults(&new))
-    {
-        if let Some((_, new)) = old.zip(new).filter(|(old, new)| old != new) {
-            lines.push(format!("makes {new} the default {kind} column"));
+    let kinds = [
+        ("vector", old.vectors.len(), new.vectors.len()),
+        ("text", old.texts.len(), new.texts.len()),
+    ];
+    for ((kind, had, has), was, is) in izip!(kinds, defaults(before), defaults(after)) {
+        match is {
+            Some(name) if had > 0 && is != was => lines.push(format!("makes {name} the default {kind} column")),
+            None if has > 0 && was.is_some() => lines.push(format!("leaves no default {kind} column: queries must name theirs, until --{kind} names one")),
+            _ => {}
         }
     }
     if let Some(rows) =

@@ -68,6 +68,7 @@ impl ColumnFlags {
         if let Some(names) = names(&self.vector) {
             spec.vectors = keeping_options(names, &spec.vectors, Metric::Cosine, schema);
             spec.dropped.vectors.clear();
+            spec.names_default.vector = !spec.vectors.is_empty();
         }
         let added = add(&mut spec.vectors, &edits.add_vector, Metric::Cosine, schema);
         let measured = added.filter(|_| self.vector.is_none());
@@ -80,6 +81,7 @@ impl ColumnFlags {
         if let Some(names) = names(&self.text) {
             spec.texts = keeping_options(names, &spec.texts, Analyzer::default(), schema);
             spec.dropped.texts.clear();
+            spec.names_default.text = !spec.texts.is_empty();
         }
         add(&mut spec.texts, &edits.add_text, Analyzer::default(), schema);
         let only_adds =
