@@ -3,10 +3,24 @@ import os
 import pytest
 
 os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
+# Each worker's idle BLAS threads would otherwise spin on every core.
+os.environ.setdefault("OPENBLAS_NUM_THREADS", "2")
 pytest.register_assert_rewrite("harness")
 
 from harness import Lake, Service, kept_on_failure  # noqa: E402
 from harness.outside import SKIPS_FAIL  # noqa: E402
+from schedule import Recorder, Schedule  # noqa: E402
+
+
+def pytest_addoption(parser):
+    parser.addoption("--record-durations", action="store_true", help="write tests/durations.json")
+
+
+def pytest_configure(config):
+    if hasattr(config, "workerinput"):
+        config.pluginmanager.register(Schedule())
+    elif config.option.record_durations:
+        config.pluginmanager.register(Recorder())
 
 
 def pytest_sessionfinish(session):
@@ -54,5 +68,6 @@ def report_figure(record_property):
 
 def pytest_terminal_summary(terminalreporter):
     for report in terminalreporter.getreports("passed") + terminalreporter.getreports("failed"):
-        for _, line in getattr(report, "user_properties", []):
-            terminalreporter.write_line(line)
+        for name, line in getattr(report, "user_properties", []):
+            if name == "figure":
+                terminalreporter.write_line(line)
