@@ -47,6 +47,7 @@ pub use storage::reports::{
 };
 pub use storage::store::IndexStore;
 pub use stored::cells::{CellDirectory, Level};
+pub use stored::definition::defaults::{Defaults, Kinds};
 pub use stored::definition::{Definition, IndexSpec, is_vector};
 pub use stored::entry::{ColumnsDigest, Entry};
 pub use stored::log::versions::Versions;

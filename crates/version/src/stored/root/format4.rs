@@ -109,6 +109,7 @@ impl TryFrom<Root> for super::Root {
             coming_cells: each(old.coming_cells),
 
             declared_as_written: old.declared_as_written,
+            defaults: None,
         })
     }
 }
