@@ -183,6 +183,6 @@ def test_an_older_index_that_the_previous_release_has_rebuilt_serves_at_once(tmp
         assert answers(new) == before
         lake.lakepin("verify", TABLE)
         new.start_indexer(0)
-        writer.append(table, live_rows(table)[:1])
+        writer.append(table, live_rows(table)[:1].select(table.schema().column_names))
         new.catch_up(table)
         lake.lakepin("verify", TABLE)

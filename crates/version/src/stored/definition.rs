@@ -1,5 +1,6 @@
 //! What a user asked to have indexed.
 
+pub(crate) mod defaults;
 mod follow;
 mod line;
 mod stand_in;
@@ -19,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use crate::error::{Error, Result};
 use crate::metadata::locations::{is_same_place, parent_of};
 use crate::metadata::since::Since;
+use crate::stored::definition::defaults::Kinds;
 use crate::stored::definition::line::LineStep;
 use crate::stored::definition::stand_in::ColumnStandIn;
 use crate::stored::definition::void::Birth;
@@ -32,6 +34,8 @@ pub struct IndexSpec {
     pub texts: Vec<(String, Analyzer)>,
     /// Columns that filters may name.
     pub filters: Vec<String>,
+    /// The kinds whose first column becomes the default, unless the present default stays indexed.
+    pub names_default: Kinds,
     /// Indexed columns that the table has dropped. A column that takes their name is indexed.
     pub dropped: Columns,
     /// Their last names, by field id.
@@ -47,6 +51,9 @@ pub struct Definition {
     pub id: ObjectId,
     /// The indexed columns.
     pub columns: Columns,
+    /// The kinds whose default was removed, so that their first column is not one.
+    #[serde(default, skip_serializing_if = "Kinds::is_empty")]
+    without_default: Kinds,
     /// Their names when they were declared, for speaking of those that were dropped since.
     pub names: BTreeMap<i32, String>,
     /// The most rows that a segment may have.
@@ -81,15 +88,9 @@ impl Definition {
 
     /// What takes this one's place for `spec`, which is an edit of the `latest` definition's.
     pub(crate) fn altered(&self, table: &Table, latest: &Self, spec: &IndexSpec) -> Result<Self> {
-        let schema = table.metadata.current_schema();
-        let mut new =
-            Self::of(&table.metadata, spec, ObjectId::random(), self.location.clone(), self.since)?;
-        // Queries that name no column get the first, which therefore stays first.
-        let Columns { vectors, texts, .. } = self.columns_in(&table.metadata, schema);
-        let (vector, text) = (vectors.first().map(|it| it.field), texts.first().map(|it| it.field));
-        new.columns.vectors.sort_by_key(|column| Some(column.field) != vector);
-        new.columns.texts.sort_by_key(|column| Some(column.field) != text);
-        Ok(new.inheriting(latest, &spec.dropped, &table.metadata))
+        let table = &table.metadata;
+        let new = Self::of(table, spec, ObjectId::random(), self.location.clone(), self.since)?;
+        Ok(new.succeeding([self, latest], spec, table))
     }
 
     fn of(
@@ -107,10 +108,11 @@ impl Definition {
         let columns = spec.columns(schema)?;
         let named = |field| Some((field, schema.name_by_field_id(field)?.to_owned()));
         let names = columns.fields().into_iter().filter_map(named).collect();
-        let (followed, stand_ins, births) = Default::default();
+        let (without_default, followed, stand_ins, births) = Default::default();
         let mut new = Self {
             id,
             columns,
+            without_default,
             names,
             max_segment_rows,
             location,
@@ -131,6 +133,7 @@ impl Definition {
     /// Whether both ask for the same index.
     pub(crate) fn is_like(&self, other: &Self) -> bool {
         (&self.columns, self.max_segment_rows) == (&other.columns, other.max_segment_rows)
+            && self.without_default == other.without_default
     }
 
     /// What its flags gave before lists and structs had their shapes indexed.
@@ -156,6 +159,7 @@ impl Definition {
             vectors: vectors.iter().filter_map(|v| Some((name(v.field)?, v.metric))).collect(),
             texts: texts.iter().filter_map(|t| Some((name(t.field)?, t.analyzer))).collect(),
             filters: filters.iter().filter_map(|&field| name(field)).collect(),
+            names_default: Kinds::default(),
             dropped_names: dropped.fields().into_iter().map(last_names).collect(),
             dropped,
             max_segment_rows: self.max_segment_rows,

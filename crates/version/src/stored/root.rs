@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::error::{Error, Result};
 use crate::stored::cells::CellDirectory;
 use crate::stored::definition::Definition;
+use crate::stored::definition::defaults::Defaults;
 use crate::stored::entry::{ColumnsDigest, Entry};
 
 const MAX_ANCESTORS: usize = 128;
@@ -69,6 +70,8 @@ pub struct Root {
     /// The columns of `snapshot_schema` that it should be searched by, in their order. Its segments
     /// may lack one that was dropped or changed since.
     pub declared_as_written: Option<Columns>,
+    /// The columns of queries that name none. In an earlier format they are the first that it has.
+    pub defaults: Option<Defaults>,
 }
 
 impl ObjectKind for Root {
@@ -251,6 +254,11 @@ impl Root {
             runs: Vec::new(),
             cells: Vec::new(),
             coming_cells: Vec::new(),
+            defaults: Some(definition.defaults_served(
+                metadata,
+                written_with,
+                metadata.current_schema(),
+            )),
             declared_as_written: Some(definition.columns_served(
                 metadata,
                 written_with,

@@ -108,6 +108,7 @@ impl TryFrom<Root> for super::Root {
             cells: each(old.cells),
             coming_cells: each(old.coming_cells),
             declared_as_written: old.declared_as_written,
+            defaults: None,
         })
     }
 }
