@@ -4,7 +4,7 @@
 
 use std::collections::HashSet;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use async_trait::async_trait;
 use futures::stream::{self, BoxStream};
@@ -338,6 +338,7 @@ impl ObjectStore for Process {
             let is_new = !world.exists(&path);
             let written = now(world.bucket.put_opts(&path, payload.clone(), options.clone()))?;
             world.written.lock().extend(is_new.then(|| path.clone()));
+            world.written_at.lock().insert(path.clone(), Instant::now());
             if path.extension() == Some("json") {
                 process.check(Invariants::after_commit);
             }
@@ -381,7 +382,12 @@ impl ObjectStore for Process {
             let effect = || {
                 let written = process.world.written.lock();
                 let paths = written.iter().filter(|path| path.prefix_matches(&folder));
-                Ok(paths.map(|path| now(process.world.bucket.head(path))).collect::<Vec<_>>())
+                let describe = |path| {
+                    let age = process.world.written_at.lock()[path].elapsed();
+                    let last_modified = (SystemTime::now() - age).into();
+                    Ok(ObjectMeta { last_modified, ..now(process.world.bucket.head(path))? })
+                };
+                Ok(paths.map(describe).collect::<Vec<_>>())
             };
             process.store_request("list", effect).await.map(stream::iter)
         };

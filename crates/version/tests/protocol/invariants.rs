@@ -1,6 +1,7 @@
 //! What must hold at every moment, checked against the world's own record of history.
 
 use std::collections::{HashMap, HashSet, hash_map};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -28,8 +29,9 @@ pub struct Invariants {
 
 /// What is remembered of the index that exists now.
 struct Known {
+    registration: Arc<Registration>,
     state: IndexState,
-    /// The state file in the index's folder. `state` may also have tags that only the record names.
+    /// The state file in the index's folder.
     stored: Option<Bytes>,
     /// The snapshot and the definition that each of the users' tags first resolved to.
     tagged: HashMap<String, (Option<i64>, ObjectId)>,
@@ -97,7 +99,7 @@ impl Invariants {
         if self.judges_only_files {
             return self.check_files(before, loaded);
         }
-        let Index { table, state, store, .. } = loaded.clone();
+        let Index { table, registration, state, store, .. } = loaded.clone();
         let versions =
             now(Versions::load(&state, &store)).map_err(|_| "a chunk of the log is gone")?;
         let retained = versions.retained(&table);
@@ -122,6 +124,7 @@ impl Invariants {
             _ => None,
         };
         let mut index = Known {
+            registration,
             state,
             stored,
             tagged,
@@ -131,7 +134,7 @@ impl Invariants {
             needed_until: HashMap::new(),
             claims: Claims::default(),
         };
-        let before = before.filter(|before| before.state.definition.location == store.location());
+        let before = before.filter(|before| before.registration.location == store.location());
         let is_new =
             |path: &&Path| before.as_ref().is_none_or(|before| !before.needed.contains(*path));
         let is_whole = index.needed.iter().filter(is_new).all(|path| self.world.exists(path));
@@ -150,7 +153,7 @@ impl Invariants {
 
     /// A restore may bring back snapshots whose versions are gone. No other version may lack an object.
     fn check_files(&mut self, before: Option<Known>, index: Index) -> Verdict {
-        let Index { table, state, store, .. } = index;
+        let Index { table, registration, state, store, .. } = index;
         let versions =
             now(Versions::load(&state, &store)).map_err(|_| "a chunk of the log is gone")?;
         let retained = versions.retained(&table);
@@ -161,7 +164,7 @@ impl Invariants {
             needed.extend(objects.into_iter().filter(|_| is_whole));
         }
         let versioned: Vec<_> = retained.iter().filter_map(|entry| entry.snapshot_id).collect();
-        let before = before.filter(|before| before.state.definition.location == store.location());
+        let before = before.filter(|before| before.registration.location == store.location());
         let is_lost =
             |id: &i64| table.metadata.snapshot_by_id(*id).is_some() && !versioned.contains(id);
         let has_lost = before.as_ref().is_some_and(|before| before.versioned.iter().any(is_lost));
@@ -169,7 +172,7 @@ impl Invariants {
             state.current.filter(|_| before.is_some_and(|it| it.state.current != state.current));
         let (stored, tagged, unbound, needed_until, claims) = Default::default();
         self.index =
-            Some(Known { state, stored, tagged, unbound, versioned, needed, needed_until, claims });
+            Some(Known { registration, state, stored, tagged, unbound, versioned, needed, needed_until, claims });
         if let Some(entry) = published {
             let objects = self.objects_of(&store, entry.root)?.to_vec();
             let is_whole = objects.iter().all(|path| self.world.exists(path));
@@ -187,10 +190,12 @@ impl Invariants {
         if was_written {
             let follows = new.replaced == old.generation && new.generation > old.generation;
             require(follows, "a commit overwrote another")?;
-        } else if old != new {
-            let is_alike = without_recalled_tags(old) == without_recalled_tags(new);
-            require(is_alike, "the state changed without a write")?;
+        } else {
+            require(old == new, "the state changed without a write")?;
         }
+        // A tag that no planner has seen waits from the moment at which a takeover is noted.
+        let may_wait = was_written
+            || before.registration.notes.takeovers != after.registration.notes.takeovers;
         let kept = before
             .versioned
             .iter()
@@ -199,7 +204,7 @@ impl Invariants {
         require(kept, "a retained snapshot lost its version")?;
         for (tag, version) in before.tagged {
             if after.unbound.contains(&tag) {
-                require(was_written || before.unbound.contains(&tag), "a tag lost its version")?;
+                require(may_wait || before.unbound.contains(&tag), "a tag lost its version")?;
                 after.tagged.insert(tag, version);
             } else if table.refs.contains_key(&tag) {
                 require(after.tagged.get(&tag) == Some(&version), "a tag changed its definition")?;
@@ -244,6 +249,7 @@ impl Invariants {
                 current.and_then(|entry| entry.snapshot_id) != lake.metadata.current_snapshot_id()
             }
             Resolution::BeforeIndex
+            | Resolution::UnknownDefinition
             | Resolution::Aside(_)
             | Resolution::CherryPicked(_)
             | Resolution::Protected(_) => false,
@@ -276,17 +282,17 @@ impl Invariants {
 
     /// What must hold once the table has been quiet, and the processes healthy, for long enough.
     pub fn at_rest(&self) -> Verdict {
-        let table = now(self.observer.load(&name())).unwrap();
         let Known { state, needed, unbound, .. } =
             self.index.as_ref().ok_or("the index is gone")?;
-        let store = IndexStore::new(&table, &state.definition);
+        let index = now(Index::load(&self.observer, &name())).unwrap();
+        let Index { table, store, .. } = index.clone();
         let versions = now(Versions::load(state, &store)).unwrap();
         require(
-            state.is_caught_up(&table) && state.pending.is_none(),
+            state.is_caught_up(&table) && index.pending().is_none(),
             "the index never caught up",
         )?;
         require(
-            versions.missing(&table, &state.definition).is_empty(),
+            versions.missing(&table, index.latest()).is_empty(),
             "a snapshot never got its version",
         )?;
         if self.judges_only_files {
@@ -320,11 +326,3 @@ impl Invariants {
     }
 }
 
-/// A view of the state takes a tag's definition from the table's record, without any write.
-fn without_recalled_tags(state: &IndexState) -> serde_json::Value {
-    let mut fields = serde_json::to_value(state).unwrap();
-    for recalled in ["tagged", "retired"] {
-        fields.as_object_mut().unwrap().remove(recalled).unwrap();
-    }
-    fields
-}

@@ -1,10 +1,14 @@
 //! Stands in for the indexer: it makes objects that hold nothing, and shares them between versions
 //! the way real ones are shared.
 
-use lakepin_blocks::{ObjectRef, ObjectWriter};
+use std::convert::Infallible;
+use std::time::Duration;
+
+use lakepin_blocks::{ObjectId, ObjectRef, ObjectWriter};
 use lakepin_lake::{Catalog, Table, TableName};
 use lakepin_pages::FileFacts;
 use lakepin_version::*;
+use tokio::time::sleep;
 
 use crate::world::name;
 
@@ -39,22 +43,14 @@ impl Planner {
     /// Publishes the head or a pending definition, or else the oldest snapshot that was skipped, or
     /// else a merge if one is wanted. Says whether there was anything to do.
     pub async fn step(&mut self, merge: bool) -> Result<bool> {
-        let (table, mut state, store) = self.load().await?;
+        self.follower.refresh().await?;
+        self.follower.claim().await?;
+        let index = self.follower.latest();
+        let Index { table, mut state, store, .. } = index.clone();
         let versions = Versions::load_what_is_left(&mut state, &store).await?;
-        let skipped = versions.missing(&table, &state.definition).first().copied();
-        let is_behind = !state.is_caught_up(&table) || state.pending.is_some();
-        let skipped = skipped.map(|id| {
-            (
-                id,
-                state.definition_for(
-                    &table.metadata,
-                    table.metadata.snapshot_by_id(id).unwrap(),
-                    None,
-                ),
-            )
-        });
-        let skipped = skipped.or(state.owed_to_tags(&table, &versions).pop());
-        let outcome = if let Some((id, definition)) = skipped.filter(|_| !is_behind) {
+        let is_behind = !state.is_caught_up(&table) || index.pending().is_some();
+        let skipped = index.lacking(&versions).first().copied().filter(|_| !is_behind);
+        let outcome = if let Some(Lacking { snapshot_id: id, definition, .. }) = skipped {
             // On the oldest version, whose snapshot is the likeliest to expire meanwhile.
             let base =
                 versions.retained(&table).first().copied().filter(|_| self.trusts_old_versions);
@@ -62,8 +58,7 @@ impl Planner {
             let older = [self.fill(root, base, &store).await?];
             self.publisher.publish(Publication { older: &older, ..Publication::default() }).await
         } else if is_behind || merge {
-            let definition = state.pending.as_ref().unwrap_or(&state.definition);
-            let root = Root::new(&table, definition, table.metadata.current_snapshot_id())?;
+            let root = Root::new(&table, index.latest(), table.metadata.current_snapshot_id())?;
             let root = self.fill(root, state.current.filter(|_| is_behind), &store).await?;
             let replaces = state.current.map(|entry| entry.root);
             self.publisher
@@ -102,6 +97,29 @@ impl Planner {
         root.segments.push(segment);
         root.file_lists.push(files);
         Ok(root)
+    }
+}
+
+fn lease_of(store: &IndexStore) -> String {
+    format!("{}/planner", store.work_location())
+}
+
+pub async fn renew_lease(store: &IndexStore) -> Result<()> {
+    Ok(store.storage().put(&lease_of(store), "".into()).await?)
+}
+
+/// What an indexer does once its index is gone: it lets go of the lease, and objects to a purge if need be.
+pub async fn mourn(catalog: &Catalog, store: &IndexStore) -> Infallible {
+    let (indexer, mut has_lease) = (ObjectId::random(), true);
+    loop {
+        let remains = tend_drops(catalog, &name(), indexer).await;
+        if std::mem::take(&mut has_lease) {
+            _ = store.storage().delete(&lease_of(store)).await;
+        }
+        if remains.is_ok_and(|it| it != Remains::Disputed) {
+            return std::future::pending().await;
+        }
+        sleep(Duration::from_secs(15)).await;
     }
 }
 

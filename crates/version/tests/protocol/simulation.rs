@@ -180,11 +180,11 @@ impl Run {
     async fn operator(self, choice: u8) {
         let filters = [["id"], ["notes"], ["\"a.b\""], ["id"]][usize::from(choice)];
         if choice == 0 {
-            self.process(|process| async move { drop_index(&process.catalog(), &name()).await })
+            self.process(|process| async move { drop_index(&process.catalog(), &name(), true).await })
                 .await;
         }
         let declare = |process: Process| async move {
-            match create(&process.catalog(), &name(), &spec(&filters)).await {
+            match create(&process.catalog(), &name(), &spec(&filters), false).await {
                 Err(Error::AlreadyIndexed(_)) => {
                     let edit = |_, _: &_| Ok(spec(&filters));
                     alter(&process.catalog(), &name(), edit).await.map(|(_, after)| after)

@@ -45,6 +45,8 @@ pub struct World {
     /// The index's files in the order of their writing, since their random names must not decide
     /// the order of a listing.
     pub written: Arc<Mutex<Vec<Path>>>,
+    /// When each was last written, so that leases lapse by the virtual clock.
+    pub written_at: Arc<Mutex<HashMap<Path, Instant>>>,
     pub lake: Arc<Mutex<Lake>>,
     /// What loads show instead while the catalog lags. Commits still go to the lake.
     pub replica: Arc<Mutex<Option<Lake>>>,
@@ -156,8 +158,8 @@ impl World {
             restored_at: 0,
             parent_of,
         };
-        let (bucket, written, replica) = Default::default();
-        Self { bucket, written, replica, lake: Arc::new(Mutex::new(lake)) }
+        let (bucket, written, written_at, replica) = Default::default();
+        Self { bucket, written, written_at, replica, lake: Arc::new(Mutex::new(lake)) }
     }
 
     /// A clone of the catalog, over the same bucket.

@@ -11,6 +11,18 @@ impl Scene {
         scene
     }
 
+    /// Whether its indexers take the lease from those at the `other` address.
+    fn outranks(&self, other: &str) -> bool {
+        let index = self.index();
+        index.registration.rank_of(index.address()) < index.registration.rank_of(other)
+    }
+
+    /// Declares an index with an `--index-location` of its own.
+    pub(super) async fn create_apart(&self) -> Result<Definition> {
+        let catalog = self.planner.catalog.clone().with_index_location(Some("s3://lake/apart"))?;
+        create(&catalog, &name(), &spec(&["id"]), false).await
+    }
+
     /// Leaves no version that there was before in use, and cleans up.
     pub(super) async fn replace_everything(&mut self) {
         for _ in 0..12 {
@@ -36,19 +48,19 @@ async fn whatever_a_clone_does_the_original_keeps_its_versions_and_takes_its_ind
         // Ids follow sequence numbers here, and must not meet the clone's.
         (0..30).for_each(|_| _ = cloned.stage());
         let versions: Vec<_> = ids.iter().map(|&id| real.entry(Exact(id)).unwrap()).collect();
-        let before = real.load().1;
+        let before = real.index();
 
         let mut clone = Scene::claiming(&cloned, "clone").await;
-        let altered = clone.alter(&["notes"]).await;
+        assert_refused(clone.try_to_alter(&["notes"]).await, UNBOUND);
         clone.replace_everything().await;
-        assert_eq!(clone.load().1.definition, altered);
+        assert_eq!(clone.definition().id, before.definition().id);
         if is_dropped {
-            drop_index(&clone.planner.catalog, &name()).await.unwrap();
+            assert_refused(clone.purge().await, UNBOUND);
         }
         // A node of the original may reach its catalog at any address.
         for reader in [&real, &Scene::at(&real.world, "replica")] {
-            let state = reader.load().1;
-            assert_eq!((&state.definition, state.current), (&before.definition, before.current));
+            let index = reader.index();
+            assert_eq!((index.definition(), index.current()), (before.definition(), before.current()));
             for (&id, &version) in ids.iter().zip(&versions) {
                 assert_eq!(reader.entry(Exact(id)), Ok(version));
                 reader.assert_whole(version).await;
@@ -56,15 +68,9 @@ async fn whatever_a_clone_does_the_original_keeps_its_versions_and_takes_its_ind
         }
 
         real.planner.follower.claim().await.unwrap();
-        real.renew_lease().await;
-        if !is_dropped {
-            assert_eq!(clone.planner.follower.refresh().await.unwrap().state.definition, altered);
-            assert_eq!(clone.planner.follower.claim().await, Err(Error::InUse(name())));
-            drop_index(&clone.planner.catalog, &name()).await.unwrap();
-        }
-        assert_eq!(clone.planner.load().await.unwrap_err(), Error::NotIndexed(name()));
-        let own = create(&clone.planner.catalog, &name(), &spec(&["id"])).await.unwrap();
-        assert_ne!(own.location, before.definition.location);
+        assert!(real.outranks("clone"));
+        assert_refused(real.attending(clone.purge()).await, UNBOUND);
+        assert_ne!(clone.create_apart().await.unwrap().location, before.definition().location);
         let next = real.publish_append().await;
         assert_eq!(real.idle(600).await, []);
         assert_eq!(real.ask(AtLeast(next)), Ok(next));
@@ -77,10 +83,9 @@ async fn a_drop_in_a_clone_that_was_never_used_leaves_the_files() {
     let mut real = Scene::indexed(World::new(9)).await;
     real.publish_append().await;
     let (clone, stored) = (Scene::at(&real.world.with_cloned_catalog(), "clone"), real.stored());
-    let store = clone.load().2;
-    drop_index(&clone.planner.catalog, &name()).await.unwrap();
+    assert_refused(clone.purge().await, UNBOUND);
     for catalog in [&clone.planner.catalog, &real.planner.catalog] {
-        finish_drop(catalog, &name(), &store).await.unwrap();
+        tend_drops(catalog, &name(), lakepin_blocks::ObjectId::random()).await.unwrap();
     }
     assert_eq!(real.stored(), stored);
 }
@@ -91,13 +96,13 @@ async fn one_catalog_at_two_addresses_has_one_index() {
     let old = first.publish_append().await;
     let old = first.entry(Exact(old)).unwrap();
     let mut second = Scene::claiming(&first.world, "proxy").await;
-    let altered = second.alter(&["notes"]).await;
+    let altered = second.bind_and_alter(&["notes"]).await;
     first.publish_append().await;
     let head = second.publish_append().await;
     assert_eq!(first.entry(AtLeast(head)).unwrap().definition, altered.id);
     second.replace_everything().await;
     assert!(second.load().2.header::<Root>(old.root).await.is_err());
-    drop_index(&second.planner.catalog, &name()).await.unwrap();
+    second.purge().await.unwrap();
     assert_eq!(second.stored(), 0);
 }
 
@@ -113,18 +118,16 @@ async fn a_catalog_that_is_restored_elsewhere_goes_on_and_withstands_its_own_clo
     restored.replace_everything().await;
     let current = restored.load().1.current.unwrap();
 
-    drop_index(&lost.planner.catalog, &name()).await.unwrap();
-    restored.renew_lease().await;
-    let refusal = Scene::at(&stale, "stale").planner.follower.claim().await;
-    assert_eq!(refusal, Err(Error::InUse(name())));
+    assert_refused(lost.purge().await, OUTDATED);
+    Scene::claiming(&stale, "stale").await;
+    assert!(restored.outranks("stale"));
     let mut clone = Scene::claiming(&backup.with_cloned_catalog(), "clone").await;
     clone.replace_everything().await;
-    assert_eq!(restored.load().1.current, Some(current));
+    assert_eq!(restored.index().current(), Some(current));
     restored.assert_whole(current).await;
     let next = restored.publish_append().await;
     assert_eq!(restored.ask(AtLeast(next)), Ok(next));
-    clone.planner.load().await.unwrap();
-    assert_eq!(clone.planner.follower.claim().await, Err(Error::InUse(name())));
+    assert!(restored.outranks("clone"));
 }
 
 #[tokio::test(start_paused = true)]
@@ -157,7 +160,7 @@ async fn a_catalog_keeps_its_versions_whichever_others_take_the_index_in_turn() 
             served[turn] = scene.load().1.current.unwrap();
             for catalog in (0..3).filter(|&it| served[it].snapshot_id != Some(id)) {
                 let reader = Scene::at(&worlds[catalog], address(catalog));
-                assert_eq!(reader.load().1.current, Some(served[catalog]), "seed {seed}");
+                assert_eq!(reader.index().current(), Some(served[catalog]), "seed {seed}");
                 reader.assert_whole(served[catalog]).await;
             }
         }
@@ -171,47 +174,46 @@ async fn an_alter_from_another_address_outlives_a_look_that_lacks_its_mark() {
     first.idle(5).await;
     first.world.lag();
     let second = Scene::at(&first.world.without_lag(), "direct");
-    let altered = second.alter(&["notes"]).await;
+    let altered = second.bind_and_alter(&["notes"]).await;
     first.planner.load().await.unwrap();
     first.planner.follower.claim().await.unwrap();
-    assert_eq!(second.load().1.pending.as_ref(), Some(&altered));
+    assert_eq!(second.pending().as_ref(), Some(&altered));
     first.world.catch_up();
     first.planner.load().await.unwrap();
     first.planner.follower.claim().await.unwrap();
     let head = first.publish_append().await;
     assert_eq!(second.entry(AtLeast(head)).unwrap().definition, altered.id);
-    drop_index(&second.planner.catalog, &name()).await.unwrap();
+    second.purge().await.unwrap();
     assert_eq!(second.stored(), 0);
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_index_of_format_3_ceases_to_know_every_address_on_its_server() {
+async fn a_bound_address_stands_for_no_other_on_its_server() {
     let (world, server) = (World::new(9), "0123456789abcdef");
     world.append();
-    let of_format_3 = Process::flawless(&world).catalog().with_fingerprint(server);
-    create(&of_format_3, &name(), &spec(&["id"])).await.unwrap();
+    let first = Process::flawless(&world).catalog().with_fingerprint(server);
+    create(&first, &name(), &spec(&["id"]), false).await.unwrap();
     let mut real = Scene::claiming(&world, &format!("{server}-real")).await;
     let id = real.publish_append().await;
     real.idle(5).await;
     let version = real.entry(Exact(id)).unwrap();
     let clone = Scene::at(&world.with_cloned_catalog(), &format!("{server}-staging"));
-    clone.alter(&["notes"]).await;
-    assert_eq!(real.load().1.pending, None);
-    drop_index(&clone.planner.catalog, &name()).await.unwrap();
+    assert_refused(clone.try_to_alter(&["notes"]).await, UNBOUND);
+    assert_eq!(real.pending(), None);
+    assert_refused(clone.purge().await, UNBOUND);
     real.assert_whole(version).await;
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_running_planner_discards_the_alter_of_a_clone_at_its_own_address() {
+async fn a_running_planner_refuses_the_alter_of_a_clone_at_its_own_address() {
     let mut real = Scene::indexed(World::new(9)).await;
     real.publish_append().await;
     let own = real.alter(&["id", "notes"]).await;
     let clone = Scene::new(&real.world.with_cloned_catalog());
-    let theirs = clone.alter(&["notes"]).await;
-    assert_eq!(real.load().1.pending.as_ref(), Some(&own));
-    assert_eq!(clone.load().1.pending, Some(theirs));
+    assert_refused(real.attending(clone.try_to_alter(&["notes"])).await, UNSEEN);
+    assert_eq!(real.pending().as_ref(), Some(&own));
     real.idle(40).await;
-    assert_eq!(clone.load().1.pending.as_ref(), Some(&own));
+    assert_eq!(clone.pending().as_ref(), Some(&own));
     let head = real.publish_append().await;
     assert_eq!(real.entry(AtLeast(head)).unwrap().definition, own.id);
 }
@@ -232,8 +234,7 @@ async fn an_alter_outlives_a_planner_whose_replica_lacks_its_mark() {
         assert_eq!(scene.entry(AtLeast(head)).unwrap().definition, altered.id);
     }
     let table = scene.load().0;
-    let marks = table.metadata.properties().keys().filter(|key| key.starts_with("lakepin.alter."));
-    assert_eq!(marks.count(), 1);
+    assert!(!table.metadata.properties().contains_key("lakepin.proof"));
 }
 
 #[tokio::test(start_paused = true)]
@@ -262,8 +263,8 @@ async fn an_alter_outlives_a_lagging_replica_although_a_writers_clock_is_fast() 
         }
         scene.collector.collect(&Unpublished::default()).await.unwrap();
         let state = direct.load().1;
-        assert_eq!(state.pending.as_ref(), Some(&altered));
-        assert_eq!(state.current.unwrap().definition, state.definition.id);
+        assert_eq!(direct.pending().as_ref(), Some(&altered));
+        assert_eq!(state.current.unwrap().definition, direct.definition().id);
     }
     scene.world.catch_up();
     let head = scene.publish_append().await;
@@ -295,19 +296,21 @@ async fn the_alters_of_a_clone_hold_up_no_version_of_the_original() {
     let own = real.alter(&["id", "notes"]).await;
     real.idle(1).await;
     for filters in [&["notes"][..], &["id"], &["notes"]] {
-        let theirs = clone.alter(filters).await;
-        for _ in 0..3 {
-            real.idle(7).await;
-            let began = Instant::now();
-            let head = real.publish_append().await;
-            assert!(began.elapsed() < Duration::from_secs(10));
-            assert_eq!(real.entry(AtLeast(head)).unwrap().definition, own.id);
-        }
-        let state = clone.load().1;
-        assert_eq!((state.definition.id, &state.latest().columns), (own.id, &theirs.columns));
+        let altering = real.attending(clone.try_to_alter(filters));
+        let publishing = async {
+            for _ in 0..3 {
+                real.idle(7).await;
+                let began = Instant::now();
+                let head = real.publish_append().await;
+                assert!(began.elapsed() < Duration::from_secs(10));
+                assert_eq!(real.entry(AtLeast(head)).unwrap().definition, own.id);
+            }
+        };
+        assert_refused(tokio::join!(altering, publishing).0, "a clone");
+        assert_eq!((clone.definition().id, clone.pending()), (own.id, None));
     }
     real.idle(15).await;
-    assert!(!real.load().1.has_open_alter());
+    assert_eq!(real.pending(), None);
 }
 
 /// An index on a catalog without commits, its first snapshot, and the indexer that has taken it to a
@@ -323,12 +326,11 @@ async fn moved_without_a_mark() -> (Scene, i64, Scene) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_alter_at_an_address_that_was_left_without_a_mark_is_refused_until_it_can_last() {
+async fn an_alter_at_an_address_that_was_left_without_a_mark_lasts() {
     let (old, _, mut moved) = moved_without_a_mark().await;
-    let refusal = alter(&old.planner.catalog, &name(), |_, _| Ok(spec(&["notes"]))).await;
-    assert!(refusal.unwrap_err().to_string().contains("use the address of its indexers"));
-    moved.publish_append().await;
     let altered = old.alter(&["notes"]).await;
+    moved.publish_append().await;
+    assert_eq!(old.alter(&["notes"]).await.id, altered.id);
     let head = moved.publish_append().await;
     assert_eq!(old.entry(AtLeast(head)).unwrap().definition, altered.id);
 }
@@ -336,12 +338,12 @@ async fn an_alter_at_an_address_that_was_left_without_a_mark_is_refused_until_it
 #[tokio::test(start_paused = true)]
 async fn a_rollback_to_before_a_move_without_a_mark_brings_no_old_state_back() {
     let (old, first, mut moved) = moved_without_a_mark().await;
-    let altered = moved.alter(&["notes"]).await;
+    let altered = moved.bind_and_alter(&["notes"]).await;
     moved.publish_append().await;
     moved.world.move_main(first);
     for _ in 0..2 {
         moved.planner.step(false).await.unwrap();
-        let current = old.load().1.current.unwrap();
+        let current = old.index().current().unwrap();
         assert_eq!((current.snapshot_id, current.definition), (Some(first), altered.id));
         moved.world.expire();
     }
@@ -360,31 +362,29 @@ async fn an_alter_outlives_indexers_that_go_back_and_forth_without_a_mark() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known bug L31")]
 async fn an_alter_outlives_indexers_that_go_back_before_any_write() {
     let (old, _, moved) = moved_without_a_mark().await;
-    let altered = moved.alter(&["notes"]).await;
+    let altered = moved.bind_and_alter(&["notes"]).await;
     let mut back = Scene::claiming(&old.world, "").await;
     let head = back.publish_append().await;
-    assert_eq!(back.entry(AtLeast(head)).unwrap().definition, altered.id, "known bug L31");
+    assert_eq!(back.entry(AtLeast(head)).unwrap().definition, altered.id);
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known bug W70")]
 async fn an_alter_shows_at_an_address_that_was_left_without_a_mark() {
     let (old, _, mut moved) = moved_without_a_mark().await;
-    let altered = moved.alter(&["notes"]).await;
+    let altered = moved.bind_and_alter(&["notes"]).await;
     moved.planner.step(false).await.unwrap();
     assert_eq!(moved.load().1.current.unwrap().definition, altered.id);
-    assert_eq!(old.load().1.current.unwrap().definition, altered.id, "known bug W70");
+    assert_eq!(old.index().current().unwrap().definition, altered.id);
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_tag_keeps_its_definition_at_an_address_that_was_left_without_a_mark() {
     let (old, first, mut moved) = moved_without_a_mark().await;
-    let (head, created) = (old.ask(Ref("main".into())).unwrap(), old.load().1.definition.id);
+    let (head, created) = (old.ask(Ref("main".into())).unwrap(), old.definition().id);
     let definition = |name: &str| old.entry(Ref(name.into())).map(|it| it.definition);
-    let altered = moved.alter(&["notes"]).await.id;
+    let altered = moved.bind_and_alter(&["notes"]).await.id;
     moved.planner.step(false).await.unwrap();
     moved.world.tag("paper", head);
     moved.world.tag("draft", first);
@@ -398,14 +398,14 @@ async fn a_tag_keeps_its_definition_at_an_address_that_was_left_without_a_mark()
 #[tokio::test(start_paused = true)]
 async fn an_address_that_was_left_without_a_mark_follows_after_any_commit() {
     let (old, _, mut moved) = moved_without_a_mark().await;
-    let altered = moved.alter(&["notes"]).await;
+    let altered = moved.bind_and_alter(&["notes"]).await;
     moved.planner.step(false).await.unwrap();
     moved.idle(1).await;
     let updates = [("comment".into(), "frames".into())].into();
     moved.world.apply(&[], vec![TableUpdate::SetProperties { updates }]).unwrap();
     moved.idle(1).await;
     let followed = old.load().1;
-    assert_eq!(followed.definition.id, altered.id);
+    assert_eq!(old.definition().id, altered.id);
     moved.idle(1).await;
     assert_eq!(old.load().1.generation, followed.generation);
 }
@@ -419,7 +419,7 @@ async fn a_clones_alter_without_a_mark_leaves_the_original_its_tags() {
     real.world.tag("paper", head);
     let version = real.entry(Ref("paper".into()));
     let mut clone = Scene::claiming(&real.world.with_cloned_catalog(), "clone").await;
-    clone.alter(&["notes"]).await;
+    assert_refused(clone.try_to_alter(&["notes"]).await, UNBOUND);
     clone.planner.step(false).await.unwrap();
     real.world.append();
     assert_eq!(real.entry(Ref("paper".into())), version);
@@ -434,6 +434,7 @@ async fn an_outdated_clone_without_a_mark_is_not_taken_for_the_original() {
     let cloned = real.world.with_cloned_catalog();
     real.publish_append().await;
     real.publish_append().await;
-    Scene::claiming(&cloned, "clone").await.alter(&["notes"]).await;
-    assert_eq!(real.load().1.pending, None);
+    let clone = Scene::claiming(&cloned, "clone").await;
+    assert_refused(clone.try_to_alter(&["notes"]).await, UNBOUND);
+    assert_eq!(real.pending(), None);
 }

@@ -23,89 +23,100 @@ impl Scene {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known bug L11")]
-async fn a_clone_at_an_earlier_address_cannot_drop_the_index() {
+async fn a_bind_undoes_the_drop_of_a_clone_at_an_earlier_address_and_retires_that() {
     let (old, version) = unattended(Manner::Willing).await;
     let mut moved = Scene::claiming(&old.world, "new").await;
     moved.publish_append().await;
     let store = moved.load().2;
     let clone = Scene::new(&moved.world.with_cloned_catalog());
-    drop_index(&clone.planner.catalog, &name()).await.ok();
-    assert!(moved.has(&store, version), "known bug L11");
+    drop_index(&clone.planner.catalog, &name(), false).await.unwrap();
+    assert!(moved.has(&store, version));
+    moved.bind(false).await;
+    assert!(clone.purge().await.is_err());
+    assert_eq!(moved.entry(Exact(version.snapshot_id.unwrap())), Ok(version));
+    moved.assert_whole(version).await;
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known bug L11")]
-async fn the_planner_of_a_clone_at_the_same_address_cannot_alter_the_index() {
-    let (real, version) = unattended(Manner::Willing).await;
+async fn a_second_alter_undoes_that_of_a_clone_at_the_same_address_while_the_indexers_were_down() {
+    let (mut real, version) = unattended(Manner::Willing).await;
+    let columns = real.definition().columns;
     let mut clone = Scene::new(&real.world.with_cloned_catalog());
     clone.alter(&["notes"]).await;
     clone.planner.step(false).await.unwrap();
-    assert_eq!(real.load().1.latest().id, version.definition, "known bug L11");
+    real.idle(35).await;
+    real.alter(&["id"]).await;
+    real.planner.step(false).await.unwrap();
+    assert_eq!(real.definition().columns, columns);
+    assert_eq!(real.entry(Exact(version.snapshot_id.unwrap())), Ok(version));
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known bug L11")]
-async fn the_planner_of_a_clone_at_the_same_address_cleans_up_no_version() {
-    let (real, version) = unattended(Manner::Willing).await;
-    let store = real.load().2;
+async fn the_planner_of_a_clone_at_the_same_address_costs_no_definition() {
+    let (mut real, version) = unattended(Manner::Willing).await;
     Scene::new(&real.world.with_cloned_catalog()).replace_everything().await;
-    assert!(real.has(&store, version), "known bug L11");
+    real.idle(35).await;
+    let head = real.publish_append().await;
+    let rebuilt = real.entry(AtLeast(head)).unwrap();
+    assert_eq!(rebuilt.definition, version.definition);
+    real.assert_whole(rebuilt).await;
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known bug L11")]
-async fn a_clone_without_the_properties_does_not_find_the_index_by_a_replace() {
+async fn a_replaced_clone_at_the_same_address_may_search_but_not_drop() {
     let (real, _) = unattended(Manner::Willing).await;
     real.world.tag("paper", real.load().0.metadata.current_snapshot_id().unwrap());
     let cloned = real.world.with_cloned_catalog();
     cloned.reset_properties();
     cloned.replace_table();
     let found = Index::load(&Process::flawless(&cloned).catalog(), &name()).await;
-    assert!(found.is_err(), "known bug L11");
+    assert_eq!(found.unwrap().definition(), &real.definition());
+    assert_refused(real.attending(Scene::new(&cloned).purge()).await, UNSEEN);
+    real.assert_whole(real.entry(Ref("paper".into())).unwrap()).await;
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known bug L11")]
-async fn a_clone_without_the_properties_does_not_find_the_index_by_a_create() {
+async fn a_create_in_a_clone_at_the_same_address_changes_nothing() {
     let (real, _) = unattended(Manner::Willing).await;
+    let before = real.index();
     let cloned = real.world.with_cloned_catalog();
     cloned.reset_properties();
-    let own = create(&Process::flawless(&cloned).catalog(), &name(), &spec(&["id"])).await.unwrap();
-    assert_ne!(own.location, real.load().2.location(), "known bug L11");
+    let own = create(&Process::flawless(&cloned).catalog(), &name(), &spec(&["id"]), false).await.unwrap();
+    assert_eq!(&own, before.definition());
+    assert_eq!((real.index().registration, real.load().1), (before.registration, before.state));
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known bug L11")]
 async fn an_idle_index_outlives_a_replace_after_a_drop_in_a_clone_at_the_same_address() {
     let (real, version) = unattended(Manner::Willing).await;
     let store = real.load().2;
     real.world.tag("paper", version.snapshot_id.unwrap());
-    real.renew_lease().await;
     let clone = Scene::new(&real.world.with_cloned_catalog());
-    drop_index(&clone.planner.catalog, &name()).await.ok();
+    assert_refused(real.attending(clone.purge()).await, UNSEEN);
     assert!(real.has(&store, version));
     real.world.replace_table();
-    assert!(Index::load(&real.planner.catalog, &name()).await.is_ok(), "known bug L11");
+    assert!(Index::load(&real.planner.catalog, &name()).await.is_ok());
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known bug L11")]
-async fn a_clone_that_takes_no_commits_cannot_alter_the_index() {
-    let (mut real, version) = unattended(Manner::ReadOnly).await;
-    real.renew_lease().await;
+async fn the_alter_of_a_clone_that_takes_no_commits_leaves_the_version_that_undoes_it() {
+    let (mut real, _) = unattended(Manner::ReadOnly).await;
     let clone = Scene::new(&real.world.with_cloned_catalog());
-    alter(&clone.planner.catalog, &name(), |_, _| Ok(spec(&["notes"]))).await.ok();
+    let before = real.index();
+    real.attending(clone.alter(&["notes"])).await;
     real.idle(40).await;
-    assert_eq!(real.load().1.latest().id, version.definition, "known bug L11");
+    real.replace_everything().await;
+    assert_eq!(real.alter(&["id"]).await.columns, before.definition().columns);
+    assert_eq!(real.load().1.altered_away().next(), before.current());
+    real.assert_whole(before.current().unwrap()).await;
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known bug L11")]
-async fn a_clone_that_takes_no_commits_cannot_drop_the_index() {
-    let (real, _) = unattended(Manner::ReadOnly).await;
-    real.renew_lease().await;
+async fn a_clone_that_takes_no_commits_cannot_purge_the_index_and_a_bind_undoes_its_drop() {
+    let (real, version) = unattended(Manner::ReadOnly).await;
     let clone = Scene::new(&real.world.with_cloned_catalog());
-    drop_index(&clone.planner.catalog, &name()).await.ok();
-    assert!(Index::load(&real.planner.catalog, &name()).await.is_ok(), "known bug L11");
+    assert_eq!(real.attending(clone.purge()).await.unwrap().staying.len(), 1);
+    real.bind(false).await;
+    assert_eq!(real.entry(Exact(version.snapshot_id.unwrap())), Ok(version));
+    real.assert_whole(version).await;
 }

@@ -17,7 +17,7 @@ async fn a_kept_name_keeps_its_definition() {
     }
     let skipped = scene.world.append();
     scene.world.tag("unbuilt", skipped);
-    let before = scene.load().1.definition.id;
+    let before = scene.definition().id;
     scene.world.append();
     let latest = scene.alter(&["id", "notes"]).await.id;
     while scene.planner.step(false).await.unwrap() {}
@@ -68,8 +68,8 @@ async fn a_column_that_takes_a_dropped_ones_name_is_indexed_whatever_renames_cam
     for renames in [&[][..], &["other", "id"], &["other", "third", "other", "id"]] {
         let scene = Scene::indexed(World::new(9)).await;
         let filters = || {
-            let (table, state, _) = scene.load();
-            state.definition.columns_in(&table.metadata, table.metadata.current_schema()).filters
+            let table = scene.load().0;
+            scene.definition().columns_in(&table.metadata, table.metadata.current_schema()).filters
         };
         renames.iter().for_each(|name| scene.world.set_column(1, Some(name)));
         for (dropped, added) in [(1, 6), (6, 7)] {
@@ -85,7 +85,7 @@ async fn a_column_that_takes_a_dropped_ones_name_is_indexed_whatever_renames_cam
 async fn the_old_definition_serves_until_the_altered_one_is_built() {
     let mut scene = Scene::indexed(World::new(9)).await;
     scene.publish_append().await;
-    let (_, old, _) = scene.load();
+    let old = scene.index();
     let catalog = scene.planner.catalog.clone();
     let new = scene.alter(&["ID", "\"a.b\""]).await;
     assert_eq!(new.columns.filters, [1, 3]);
@@ -96,12 +96,12 @@ async fn the_old_definition_serves_until_the_altered_one_is_built() {
     let (stale, replaces, _) = scene.next_root().await;
     let state = scene.load().1;
     assert_eq!(
-        (state.definition, state.current, state.error),
-        (old.definition, old.current, error)
+        (&scene.definition(), state.current, state.error),
+        (old.definition(), old.state.current, error)
     );
     scene.planner.step(false).await.unwrap();
     let state = scene.load().1;
-    assert_eq!((state.definition, state.pending, state.error), (new, None, None));
+    assert_eq!((scene.definition(), scene.pending(), state.error), (new, None, None));
     let late = Publication { current: Some(&stale), replaces, ..Publication::default() };
     assert!(matches!(scene.planner.publisher.publish(late).await, Err(Error::Outdated(_))));
 }
@@ -125,17 +125,17 @@ async fn create_names_what_is_wrong() {
         (IndexSpec { max_segment_rows: Some(0), ..spec(&[]) }, "1 to 16777216"),
     ];
     for (spec, cause) in refused {
-        let error = create(&catalog, &name(), &spec).await.unwrap_err().to_string();
+        let error = create(&catalog, &name(), &spec, false).await.unwrap_err().to_string();
         assert!(error.contains(cause), "{error}");
     }
     let at = |location| catalog.clone().with_index_location(Some(location));
     assert!(at("here").err().unwrap().to_string().contains("relative"));
     assert!(at("hdfs://x/y").err().unwrap().to_string().contains("s3://"));
     assert_eq!(indexed_tables(&catalog, Duration::ZERO).await.unwrap(), []);
-    let definition = create(&catalog, &name(), &text("notes")).await.unwrap();
+    let definition = create(&catalog, &name(), &text("notes"), false).await.unwrap();
     assert!(definition.location.starts_with("s3://lake/robots/_lakepin/frames-"));
-    assert_eq!(create(&catalog, &name(), &text("NOTES")).await, Ok(definition));
-    assert_eq!(create(&catalog, &name(), &spec(&[])).await, Err(Error::AlreadyIndexed(name())));
+    assert_eq!(create(&catalog, &name(), &text("NOTES"), false).await, Ok(definition));
+    assert_eq!(create(&catalog, &name(), &spec(&[]), false).await, Err(Error::AlreadyIndexed(name())));
     assert_eq!(indexed_tables(&catalog, Duration::ZERO).await.unwrap(), [name()]);
 }
 
@@ -143,7 +143,7 @@ async fn create_names_what_is_wrong() {
 async fn a_name_that_was_kept_before_its_version_keeps_its_definition() {
     let mut scene = Scene::indexed(World::new(9)).await;
     scene.publish_append().await;
-    let (head, before) = (scene.world.append(), scene.load().1.definition.id);
+    let (head, before) = (scene.world.append(), scene.definition().id);
     keep(&scene.planner.catalog, &scene.load().0, "paper", Some(head)).await.unwrap();
     let altered = scene.alter(&["notes"]).await.id;
     scene.planner.step(false).await.unwrap();
@@ -180,13 +180,13 @@ async fn a_commit_after_a_restore_gets_no_retired_definition() {
     scene.publish_append().await;
     let altered = scene.alter(&["notes"]).await.id;
     scene.planner.step(false).await.unwrap();
-    let state = scene.load().1;
+    let index = scene.index();
     // Snapshots take their times from the wall clock.
     std::thread::sleep(Duration::from_millis(2));
     scene.world.restore(backup);
     let (id, lake) = (scene.world.append(), scene.world.lake.lock());
     assert_eq!(
-        state.definition_for(&lake.metadata, lake.metadata.snapshot_by_id(id).unwrap(), None).id,
+        index.definition_at(lake.metadata.snapshot_by_id(id).unwrap()).id,
         altered
     );
 }
@@ -199,11 +199,11 @@ async fn a_column_stays_indexed_when_the_schemas_that_led_to_it_are_removed() {
         scene.planner.step(false).await.unwrap();
     }
     let filters_without_old_schemas = || {
-        let (table, state, _) = scene.load();
+        let table = scene.load().0;
         let mut json = serde_json::to_value(&*table.metadata).unwrap();
         json["schemas"] = serde_json::json!([table.metadata.current_schema()]);
         let cleaned: TableMetadata = serde_json::from_value(json).unwrap();
-        state.definition.columns_in(&cleaned, cleaned.current_schema()).filters
+        scene.definition().columns_in(&cleaned, cleaned.current_schema()).filters
     };
     assert_eq!(filters_without_old_schemas(), [6]);
     scene.world.set_column(6, None);
@@ -212,15 +212,15 @@ async fn a_column_stays_indexed_when_the_schemas_that_led_to_it_are_removed() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn keep_records_an_alter_that_came_before_the_first_version() {
+async fn an_alter_that_came_before_the_first_version_is_recorded_before_and_after_a_keep() {
     let mut scene = Scene::indexed(World::new(9)).await;
     let altered = scene.alter(&["notes"]).await.id.to_string();
     let is_recorded =
-        |scene: &Scene| scene.load().0.metadata.properties()["lakepin.index"].contains(&altered);
+        |scene: &Scene| scene.load().0.metadata.properties()["lakepin.record"].contains(&altered);
     let manner = std::mem::replace(&mut scene.world.lake.lock().manner, Manner::ReadOnly);
     scene.publish_append().await;
     scene.world.lake.lock().manner = manner;
-    assert!(!is_recorded(&scene));
+    assert!(is_recorded(&scene));
     keep(&scene.planner.catalog, &scene.load().0, "paper", None).await.unwrap();
     assert!(is_recorded(&scene));
 }
@@ -249,12 +249,12 @@ async fn an_alter_on_the_record_of_keep_spares_the_tags_definition() {
     scene.world.add_column();
     assert!(scene.planner.step(false).await.unwrap());
     keep(&scene.planner.catalog, &scene.load().0, "paper", None).await.unwrap();
-    let (_, kept, store) = scene.load();
+    let (kept, store) = (scene.definition(), scene.load().2);
     scene.world.lose(&format!("{}/state.json", store.location()));
     let mut scene = Scene::new(&scene.world);
     let altered = scene.alter(&["notes"]).await;
-    assert!(scene.load().1.known(kept.definition.id).is_some());
+    assert!(scene.index().known(kept.id).is_some());
     assert!(scene.planner.step(false).await.unwrap());
     let definitions = ["paper", "main"].map(|it| scene.entry(Ref(it.into())).unwrap().definition);
-    assert_eq!(definitions, [kept.definition.id, altered.id]);
+    assert_eq!(definitions, [kept.id, altered.id]);
 }

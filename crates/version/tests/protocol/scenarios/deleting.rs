@@ -106,7 +106,7 @@ async fn a_clone_that_lacks_commits_cannot_drop_an_index_that_is_in_its_marker()
     let cloned = real.world.with_cloned_catalog();
     let later = real.publish_append().await;
     let version = real.entry(Exact(later)).unwrap();
-    let refusal = drop_index(&Scene::new(&cloned).planner.catalog, &name()).await.unwrap_err();
+    let refusal = Scene::new(&cloned).purge().await.unwrap_err();
     assert!(refusal.to_string().contains("lacks commits"));
     assert_eq!(real.entry(Exact(later)), Ok(version));
     real.assert_whole(version).await;
@@ -114,7 +114,7 @@ async fn a_clone_that_lacks_commits_cannot_drop_an_index_that_is_in_its_marker()
     // If it was a restore, an indexer settles that.
     let mut restored = Scene::new(&cloned);
     restored.idle(35).await;
-    drop_index(&restored.planner.catalog, &name()).await.unwrap();
+    restored.purge().await.unwrap();
     assert_eq!(restored.stored(), 0);
 }
 
@@ -149,8 +149,7 @@ async fn a_clone_at_the_same_address_that_lacks_commits_deletes_no_version() {
     real.assert_whole(version).await;
 
     real.idle(31).await;
-    let staying = drop_index(&clone.planner.catalog, &name()).await.unwrap();
-    assert_eq!(staying, [real.load().2.location()]);
+    assert_refused(clone.purge().await, OUTDATED);
     assert_eq!(real.entry(Exact(later)), Ok(version));
     real.assert_whole(version).await;
 }
@@ -161,10 +160,9 @@ async fn a_running_planner_keeps_its_files_from_a_clone_at_the_same_address() {
     let kept = real.publish_append().await;
     real.publish_append().await;
     real.idle(5).await;
-    real.renew_lease().await;
     let version = real.entry(Exact(kept)).unwrap();
     let dropping = Scene::new(&real.world.with_cloned_catalog());
-    assert_eq!(drop_index(&dropping.planner.catalog, &name()).await.unwrap().len(), 1);
+    assert_refused(real.attending(dropping.purge()).await, UNSEEN);
     real.assert_whole(version).await;
 
     let mut clone = Scene::new(&real.world.with_cloned_catalog());
@@ -198,7 +196,9 @@ async fn one_refused_commit_does_not_leave_an_index_unrecorded() {
         world.lake.lock().manner = Manner::Willing;
     };
     let (scene, ()) = tokio::join!(Scene::indexed(world.clone()), recover);
-    assert!(scene.planner.follower.latest().is_recorded());
+    let Index { table, registration, .. } = scene.index();
+    assert!(registration.binding.is_stamped);
+    assert!(table.metadata.properties().contains_key("lakepin.record"));
 }
 
 #[tokio::test(start_paused = true)]

@@ -22,8 +22,8 @@ async fn an_index_lives_its_whole_life_on_a_catalog_that_takes_no_tags_or_no_com
         scene.idle(1000).await;
         assert_eq!(scene.commits(), commits);
         assert!(keep(&catalog, &scene.load().0, "set", None).await.is_err());
-        drop_index(&catalog, &name()).await.unwrap();
-        assert_eq!(scene.planner.load().await.unwrap_err(), Error::NotIndexed(name()));
+        drop_index(&catalog, &name(), true).await.unwrap();
+        assert!(scene.has_lost_its_index());
         assert_eq!(indexed_tables(&catalog, Duration::ZERO).await.unwrap(), []);
         assert_eq!(scene.stored(), 0);
     }
@@ -42,7 +42,7 @@ async fn earlier_releases_can_read_neither_the_record_nor_the_state() {
     let (table, _, store) = scene.load();
     serde_json::from_str::<EarlierHead>(&table.metadata.properties()["lakepin.head"]).unwrap_err();
     let file = store.storage().get(&format!("{}/state.json", store.location())).await.unwrap();
-    assert_eq!(serde_json::from_slice::<serde_json::Value>(&file).unwrap()["format"], 4);
+    assert_eq!(serde_json::from_slice::<serde_json::Value>(&file).unwrap()["format"], 5);
 }
 
 #[tokio::test(start_paused = true)]
@@ -101,14 +101,14 @@ async fn a_drop_leaves_nothing_even_if_it_is_interrupted() {
         let (root, replaces, _) = scene.next_root().await;
         let process = scene.fallible(0);
         process.strike(step, Fault::Loss);
-        if drop_index(&process.catalog, &name()).await.is_err() {
-            let finished = drop_index(&scene.planner.catalog, &name()).await;
+        if drop_index(&process.catalog, &name(), true).await.is_err() {
+            let finished = scene.purge().await;
             assert!(matches!(finished, Ok(_) | Err(Error::NotIndexed(_))));
         }
         assert_eq!(scene.stored(), 0);
         let late = Publication { current: Some(&root), replaces, ..Publication::default() };
         assert!(scene.planner.publisher.publish(late).await.is_err());
-        assert_eq!(scene.planner.load().await.unwrap_err(), Error::NotIndexed(name()));
+        assert!(scene.has_lost_its_index());
         let lake = world.lake.lock();
         assert_eq!((lake.metadata.properties(), lake.refs().len()), (&untouched, 1));
     }
@@ -120,8 +120,8 @@ async fn a_table_with_copied_properties_leaves_the_original_index_alone() {
     scene.publish_append().await;
     let stored = scene.stored();
     scene.world.apply(&[], vec![TableUpdate::AssignUuid { uuid: uuid::Uuid::new_v4() }]).unwrap();
-    assert_eq!(scene.planner.load().await.unwrap_err(), Error::NotIndexed(name()));
-    drop_index(&scene.planner.catalog, &name()).await.unwrap();
+    assert!(scene.has_lost_its_index());
+    scene.purge().await.unwrap();
     assert_eq!(scene.stored(), stored);
 }
 
@@ -136,12 +136,12 @@ async fn a_drop_that_lands_late_spares_the_next_index() {
         let process = scene.fallible(seed);
         process.strike(step, Fault::Pause);
         let catalog = &scene.planner.catalog;
-        if drop_index(&process.catalog, &name()).await.is_err() {
-            drop_index(catalog, &name()).await.ok();
+        if drop_index(&process.catalog, &name(), true).await.is_err() {
+            drop_index(catalog, &name(), true).await.ok();
         }
-        let next = create(catalog, &name(), &spec(&["notes"])).await.unwrap();
+        let next = create(catalog, &name(), &spec(&["notes"]), false).await.unwrap();
         sleep(Duration::from_secs(600)).await;
-        let found = Index::load(catalog, &name()).await.map(|index| index.state.definition);
+        let found = Index::load(catalog, &name()).await.map(|index| index.definition().clone());
         assert_eq!(found, Ok(next), "seed {seed}, step {step}");
     }
 }
@@ -154,28 +154,28 @@ async fn a_slow_command_without_a_guard_spares_the_index_that_was_declared_meanw
         let world = World::new(9);
         let catalog = Process::flawless(&world).catalog();
         if is_drop {
-            create(&catalog, &name(), &spec(&["id"])).await.unwrap();
+            create(&catalog, &name(), &spec(&["id"]), false).await.unwrap();
         }
         let (fates, invariants) = (Fates::new(0), Arc::new(Mutex::new(Invariants::new(&world))));
         fates.lock().forced.push((step, Fault::Pause));
         let slow = Process::new(&world, &fates, &invariants).catalog();
         let slow = async {
             match is_drop {
-                true => drop_index(&slow, &name()).await.map(drop),
-                false => create(&slow, &name(), &spec(&["id"])).await.map(drop),
+                true => drop_index(&slow, &name(), true).await.map(drop),
+                false => create(&slow, &name(), &spec(&["id"]), false).await.map(drop),
             }
         };
         let meanwhile = async {
             // The slow command has come to its pause by then.
             sleep(Duration::from_secs(2)).await;
             if is_drop {
-                drop_index(&catalog, &name()).await.ok();
+                drop_index(&catalog, &name(), true).await.ok();
             }
-            create(&catalog, &name(), &spec(&["notes"])).await
+            create(&catalog, &name(), &spec(&["notes"]), false).await
         };
         let (slow, next) = tokio::join!(slow, meanwhile);
         sleep(Duration::from_secs(600)).await;
-        let found = Index::load(&catalog, &name()).await.map(|index| index.state.definition);
+        let found = Index::load(&catalog, &name()).await.map(|index| index.definition().clone());
         match next {
             // A drop that has yet to read the table names whichever index it finds.
             Ok(_) if is_drop && step == 0 => {}

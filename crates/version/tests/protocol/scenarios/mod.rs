@@ -28,8 +28,19 @@ use tokio::time::{Instant, sleep};
 
 use crate::faults::{Fates, Fault, Process};
 use crate::invariants::Invariants;
-use crate::planner::Planner;
+use crate::planner::{Planner, mourn, renew_lease};
 use crate::world::{Manner, World, name, now, path_of, spec};
+
+/// Words of the refusals of a decision.
+const UNBOUND: &str = "bound to another catalog address";
+const OUTDATED: &str = "lacks commits";
+const UNSEEN: &str = "do not see this catalog's commits";
+
+#[track_caller]
+fn assert_refused<T: std::fmt::Debug>(outcome: Result<T>, cause: &str) {
+    let refusal = outcome.unwrap_err().to_string();
+    assert!(refusal.contains(cause), "{refusal}");
+}
 
 struct Scene {
     world: World,
@@ -69,7 +80,7 @@ impl Scene {
     }
 
     async fn indexed(world: World) -> Self {
-        create(&Process::flawless(&world).catalog(), &name(), &spec(&["id"])).await.unwrap();
+        create(&Process::flawless(&world).catalog(), &name(), &spec(&["id"]), false).await.unwrap();
         Self::new(&world)
     }
 
@@ -87,6 +98,22 @@ impl Scene {
 
     fn load(&self) -> (Table, IndexState, IndexStore) {
         now(self.planner.load()).unwrap()
+    }
+
+    fn index(&self) -> Index {
+        now(self.planner.follower.refresh()).unwrap()
+    }
+
+    fn definition(&self) -> Definition {
+        self.index().definition().clone()
+    }
+
+    fn pending(&self) -> Option<Definition> {
+        self.index().pending().cloned()
+    }
+
+    fn has_lost_its_index(&self) -> bool {
+        matches!(now(self.planner.load()), Err(Error::NotIndexed(_)))
     }
 
     async fn publish_append(&mut self) -> i64 {
@@ -109,7 +136,27 @@ impl Scene {
     }
 
     async fn alter(&self, filters: &[&str]) -> Definition {
-        alter(&self.planner.catalog, &name(), |_, _| Ok(spec(filters))).await.unwrap().1
+        self.try_to_alter(filters).await.unwrap()
+    }
+
+    async fn try_to_alter(&self, filters: &[&str]) -> Result<Definition> {
+        Ok(alter(&self.planner.catalog, &name(), |_, _| Ok(spec(filters))).await?.1)
+    }
+
+    /// The first alter at a new address, which is refused until that is bound too.
+    async fn bind_and_alter(&self, filters: &[&str]) -> Definition {
+        assert_refused(self.try_to_alter(filters).await, UNBOUND);
+        self.bind(true).await;
+        self.alter(filters).await
+    }
+
+    async fn bind(&self, adds: bool) {
+        let options = BindOptions { adds, ..BindOptions::default() };
+        bind(&self.planner.catalog, &name(), options).await.unwrap();
+    }
+
+    async fn purge(&self) -> Result<Dropped> {
+        drop_index(&self.planner.catalog, &name(), true).await
     }
 
     fn is_recorded(&self) -> bool {
@@ -131,14 +178,21 @@ impl Scene {
         lost
     }
 
-    /// What a running indexer does, and this stand-in does not.
-    async fn renew_lease(&self) {
-        let store = self.load().2;
-        store
-            .storage()
-            .put(&format!("{}/planner", store.work_location()), "".into())
-            .await
-            .unwrap();
+    /// Runs `work` while this planner holds the lease, answers commands, and looks after a drop.
+    fn attending<F: Future>(&self, work: F) -> impl Future<Output = F::Output> + use<F> {
+        let Planner { catalog, follower, publisher, .. } = &self.planner;
+        let (catalog, follower, publisher) = (catalog.clone(), follower.clone(), publisher.clone());
+        let attend = async move {
+            while let Ok(index) = follower.refresh().await {
+                renew_lease(&index.store).await.unwrap();
+                publisher.hear_readers().await.unwrap();
+                sleep(Duration::from_secs(1)).await;
+            }
+            mourn(&catalog, &follower.latest().store).await
+        };
+        async move {
+            tokio::select! { biased; never = attend => match never {}, done = work => done }
+        }
     }
 
     async fn assert_whole(&self, entry: Entry) {
@@ -153,11 +207,12 @@ impl Scene {
         tags(&self.load().0).iter().map(|tag| tag.snapshot_id).collect()
     }
 
-    /// How many files there are, without tombstones and empty markers.
+    /// How many files there are, without tombstones, registries and empty files.
     fn stored(&self) -> usize {
-        let is_remnant = |path: &&_| {
+        let is_remnant = |path: &&object_store::path::Path| {
             let bytes = now(async { self.world.bucket.get(path).await?.bytes().await }).unwrap();
-            bytes.is_empty() || bytes.starts_with(br#"{"format":4,"dropped":"#)
+            let is_registry = path.parts().count() == 3;
+            is_registry || bytes.is_empty() || bytes.starts_with(br#"{"format":5,"dropped":"#)
         };
         self.world.written.lock().iter().filter(|path| !is_remnant(path)).count()
     }
@@ -169,7 +224,7 @@ impl Scene {
     async fn next_root(&mut self) -> (Root, Option<lakepin_blocks::ObjectRef>, IndexStore) {
         let (table, state, store) = self.load();
         let root =
-            Root::new(&table, &state.definition, table.metadata.current_snapshot_id()).unwrap();
+            Root::new(&table, &self.definition(), table.metadata.current_snapshot_id()).unwrap();
         let root = self.planner.fill(root, None, &store).await.unwrap();
         (root, state.current.map(|entry| entry.root), store)
     }

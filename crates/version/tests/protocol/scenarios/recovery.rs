@@ -69,7 +69,7 @@ async fn an_older_state_file_yields_to_the_record_and_to_the_writers_clocks() {
     scene.idle(140).await;
     store.storage().put(&location, backup).await.unwrap();
     let mut restarted = Scene::new(&scene.world);
-    assert_eq!(restarted.load().1.definition, altered);
+    assert_eq!(restarted.definition(), altered);
 
     let ahead_ms = restarted.load().0.metadata.last_updated_ms() + 30_000;
     scene.world.lake.lock().epoch_ms = Some(ahead_ms);

@@ -1,6 +1,9 @@
 //! An engine removes all of the table's properties.
 
+use lakepin_lake::TableName;
+
 use super::*;
+use crate::shelf::Shelf;
 use crate::world::Lake;
 
 impl World {
@@ -87,24 +90,22 @@ async fn it_outlives_one_that_began_with_the_guard_of_an_earlier_release() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known bug H56")]
 async fn a_new_index_outlives_one_that_began_before_the_last_was_dropped() {
     let (scene, _) = with_a_kept_snapshot().await;
     let began_with = scene.world.lake.lock().clone();
-    drop_index(&scene.planner.catalog, &name()).await.unwrap();
+    scene.purge().await.unwrap();
     Scene::indexed(scene.world.clone()).await.publish_append().await;
     scene.world.replace_table_from(Some(&began_with));
-    assert!(is_indexed(&scene.world, "").await, "known bug H56");
+    assert!(is_indexed(&scene.world, "").await);
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known bug H56")]
 async fn an_index_whose_guard_has_lapsed_outlives_many_commits_and_a_replace() {
     let (scene, _) = with_a_kept_snapshot().await;
     scene.world.remove_refs(|name| name.starts_with("lakepin-"));
     scene.world.outlast_the_metadata_log();
     scene.world.replace_table();
-    assert!(is_indexed(&scene.world, "").await, "known bug H56");
+    assert!(is_indexed(&scene.world, "").await);
 }
 
 #[tokio::test(start_paused = true)]
@@ -121,31 +122,31 @@ async fn removed_properties_come_back_by_a_running_planner_or_by_another_create(
 async fn a_reset_keeps_what_was_altered_since_a_move_to_another_address() {
     let (lost, _) = with_a_kept_snapshot().await;
     let mut restored = Scene::claiming(&lost.world.with_cloned_catalog(), "new").await;
-    let altered = restored.alter(&["notes"]).await;
+    let altered = restored.bind_and_alter(&["notes"]).await;
     restored.publish_append().await;
     let head = restored.world.replace_table();
     restored.planner.step(false).await.unwrap();
     restored.idle(5).await;
     assert!(restored.is_recorded());
     assert_eq!(restored.entry(AtLeast(head)).unwrap().definition, altered.id);
-    assert_ne!(lost.load().1.definition, altered);
+    assert_eq!(lost.definition().id, altered.id);
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_clone_without_the_properties_has_no_share_in_the_index() {
-    for address in ["", "clone"] {
-        let (real, _) = with_a_kept_snapshot().await;
-        real.renew_lease().await;
+async fn a_clone_without_the_properties_has_no_say_in_the_index() {
+    for (address, cause) in [("", UNSEEN), ("clone", UNBOUND)] {
+        let (real, version) = with_a_kept_snapshot().await;
         let cloned = real.world.with_cloned_catalog();
         cloned.reset_properties();
         cloned.append();
         if !address.is_empty() {
             cloned.replace_table();
         }
-        assert!(!is_indexed(&cloned, address).await);
-        let catalog = Process::flawless(&cloned).catalog().with_fingerprint(address);
-        let own = create(&catalog, &name(), &spec(&["id"])).await.unwrap();
-        assert_ne!(own.location, real.load().2.location());
+        let clone = Scene::at(&cloned, address);
+        let found = create(&clone.planner.catalog, &name(), &spec(&["id"]), false).await.unwrap();
+        assert_refused(real.attending(clone.try_to_alter(&["notes"])).await, cause);
+        assert_refused(real.attending(clone.purge()).await, cause);
+        assert_eq!((real.index().latest(), real.entry(paper())), (&found, Ok(version)));
     }
 }
 
@@ -153,20 +154,26 @@ async fn a_clone_without_the_properties_has_no_share_in_the_index() {
 async fn a_dropped_index_whose_files_stay_does_not_come_back_with_a_replace() {
     let (real, _) = with_a_kept_snapshot().await;
     let clone = Scene::claiming(&real.world.with_cloned_catalog(), "clone").await;
-    assert_eq!(drop_index(&clone.planner.catalog, &name()).await.unwrap().len(), 1);
+    assert_refused(clone.purge().await, UNBOUND);
     clone.world.replace_table();
-    assert!(!is_indexed(&clone.world, "clone").await);
-    assert_eq!(clone.planner.load().await.unwrap_err(), Error::NotIndexed(name()));
     real.world.replace_table();
     assert!(is_indexed(&real.world, "").await);
+
+    assert_eq!(drop_index(&real.planner.catalog, &name(), false).await.unwrap().staying.len(), 1);
+    for (scene, address) in [(real, ""), (clone, "clone")] {
+        scene.world.replace_table();
+        assert!(!is_indexed(&scene.world, address).await && scene.has_lost_its_index());
+    }
 }
 
-/// A scene whose index was dropped through an address that it does not know, so that its files stay.
+/// A scene whose index was dropped through a second address, and still has its files.
 async fn dropped_elsewhere(overlaps: bool) -> Scene {
     let (scene, _) = with_a_kept_snapshot().await;
     let began_with = scene.world.lake.lock().clone();
     let proxy = Scene::at(&scene.world, "proxy");
-    assert_eq!(drop_index(&proxy.planner.catalog, &name()).await.unwrap().len(), 1);
+    assert_refused(proxy.purge().await, UNBOUND);
+    proxy.bind(true).await;
+    assert_eq!(drop_index(&proxy.planner.catalog, &name(), false).await.unwrap().staying.len(), 1);
     scene.world.replace_table_from(overlaps.then_some(&began_with));
     scene
 }
@@ -175,24 +182,23 @@ async fn dropped_elsewhere(overlaps: bool) -> Scene {
 async fn nor_does_it_at_another_address_of_the_same_catalog() {
     let scene = dropped_elsewhere(false).await;
     assert!(!is_indexed(&scene.world, "").await);
-    assert_eq!(scene.planner.load().await.unwrap_err(), Error::NotIndexed(name()));
+    assert!(scene.has_lost_its_index());
     scene.world.outlast_the_metadata_log();
     assert!(!is_indexed(&scene.world, "").await);
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known bug L30")]
 async fn nor_does_it_there_with_a_replace_that_began_before_the_drop() {
-    assert!(!is_indexed(&dropped_elsewhere(true).await.world, "").await, "known bug L30");
+    assert!(!is_indexed(&dropped_elsewhere(true).await.world, "").await);
 }
 
 #[tokio::test(start_paused = true)]
 async fn an_index_that_has_gone_on_since_a_clones_drop_outlives_a_replace() {
-    for address in ["clone", ""] {
+    for (address, cause) in [("clone", UNBOUND), ("", OUTDATED)] {
         let (mut real, version) = with_a_kept_snapshot().await;
         let clone = Scene::at(&real.world.with_cloned_catalog(), address);
         real.publish_append().await;
-        assert_eq!(drop_index(&clone.planner.catalog, &name()).await.unwrap().len(), 1);
+        assert_refused(clone.purge().await, cause);
         std::thread::sleep(Duration::from_millis(5));
         real.publish_append().await;
         real.world.outlast_the_metadata_log();
@@ -205,7 +211,7 @@ async fn an_index_that_has_gone_on_since_a_clones_drop_outlives_a_replace() {
 async fn so_does_one_that_has_not_gone_on() {
     let (real, version) = with_a_kept_snapshot().await;
     let clone = Scene::at(&real.world.with_cloned_catalog(), "clone");
-    assert_eq!(drop_index(&clone.planner.catalog, &name()).await.unwrap().len(), 1);
+    assert_refused(clone.purge().await, UNBOUND);
     // Appends alone keep the table's time here, by which its log would show that it lacks the drop.
     std::thread::sleep(Duration::from_millis(5));
     real.world.add_column();
@@ -219,8 +225,8 @@ async fn a_moved_index_can_be_altered_straight_after_a_replace() {
     let (lost, version) = with_a_kept_snapshot().await;
     let moved = Scene::claiming(&lost.world.with_cloned_catalog(), "new").await;
     moved.world.replace_table_from(None);
-    let altered = moved.alter(&["notes"]).await;
-    assert_eq!((moved.load().1.pending, moved.entry(paper())), (Some(altered), Ok(version)));
+    let altered = moved.bind_and_alter(&["notes"]).await;
+    assert_eq!((moved.pending(), moved.entry(paper())), (Some(altered), Ok(version)));
 }
 
 #[tokio::test(start_paused = true)]
@@ -233,7 +239,6 @@ async fn an_index_that_is_not_recorded_again_outlives_its_state_file() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known bug L34")]
 async fn it_also_does_if_nothing_was_written_since_the_replace() {
     let (scene, _) = with_a_kept_snapshot().await;
     let store = scene.load().2;
@@ -242,23 +247,26 @@ async fn it_also_does_if_nothing_was_written_since_the_replace() {
     scene.world.replace_table_from(None);
     scene.world.lose(&file);
     let has_outlived = is_indexed(&scene.world, "").await;
-    // The README's remedy.
     store.storage().put(&file, backup).await.unwrap();
     assert!(is_indexed(&scene.world, "").await);
-    assert!(has_outlived, "known bug L34");
+    assert!(has_outlived);
 }
 
-/// Whether an alter that no planner has seen takes over after a replace.
+/// Whether an alter that no planner has built takes over after a replace.
 async fn outlives_a_replace(overlaps: bool, is_of_a_clone: bool) -> bool {
     let (mut scene, _) = with_a_kept_snapshot().await;
     let began_with = scene.world.lake.lock().clone();
     let world = if is_of_a_clone { scene.world.with_cloned_catalog() } else { scene.world.clone() };
-    let altered = Scene::new(&world).alter(&["notes"]).await;
+    let before = scene.definition();
+    match is_of_a_clone {
+        true => assert_refused(scene.attending(Scene::new(&world).try_to_alter(&["notes"])).await, UNSEEN),
+        false => _ = Scene::new(&world).alter(&["notes"]).await,
+    }
     scene.world.replace_table_from(overlaps.then_some(&began_with));
     scene = Scene::new(&scene.world);
     scene.idle(40).await;
     let head = scene.publish_append().await;
-    scene.entry(AtLeast(head)).unwrap().definition == altered.id
+    scene.entry(AtLeast(head)).unwrap().definition != before.id
 }
 
 #[tokio::test(start_paused = true)]
@@ -268,18 +276,19 @@ async fn an_alter_that_no_planner_has_seen_outlives_a_replace_unless_it_is_a_clo
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known bug L30")]
 async fn it_also_outlives_a_replace_that_began_before_it() {
-    assert!(outlives_a_replace(true, false).await, "known bug L30");
+    assert!(outlives_a_replace(true, false).await);
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_index_that_an_earlier_release_dropped_does_not_come_back() {
-    let (scene, _) = with_a_kept_snapshot().await;
+async fn a_lost_state_file_and_a_replace_cost_only_a_rebuild() {
+    let (scene, version) = with_a_kept_snapshot().await;
     scene.world.lose(&format!("{}/state.json", scene.load().2.location()));
     scene.world.replace_table();
-    assert!(!is_indexed(&scene.world, "").await);
-    assert_eq!(scene.planner.load().await.unwrap_err(), Error::NotIndexed(name()));
+    let mut restarted = Scene::new(&scene.world);
+    while restarted.planner.step(false).await.unwrap() {}
+    let rebuilt = restarted.entry(paper()).unwrap();
+    assert_eq!((rebuilt.snapshot_id, rebuilt.definition), (version.snapshot_id, version.definition));
 }
 
 #[tokio::test(start_paused = true)]
@@ -296,22 +305,30 @@ async fn an_index_that_no_marker_listed_outlives_a_replace() {
 async fn an_orphan_that_alone_serves_a_kept_snapshot_needs_force() {
     let (scene, _) = with_a_kept_snapshot().await;
     let (catalog, store) = (&scene.planner.catalog, scene.load().2);
-    scene.renew_lease().await;
+    renew_lease(&store).await.unwrap();
     scene.world.reset_properties();
-    create(catalog, &name(), &spec(&["id"])).await.unwrap();
-    let is_ours = async || {
+    create(catalog, &name(), &spec(&["id"]), false).await.unwrap();
+    let is_ours = async |catalog: &Catalog| {
         let found = orphans(catalog, store.storage(), "s3://lake/robots/_lakepin").await.unwrap();
         found.iter().map(|orphan| orphan.is_ours).collect::<Vec<_>>()
     };
-    assert_eq!(is_ours().await, [false]);
-    scene.world.remove_refs(|name| name == "paper");
-    assert_eq!(is_ours().await, [true]);
+    assert_eq!(is_ours(catalog).await, [false; 0]);
+
+    // A copy gets an index of its own, and outlives its original.
+    let (shelf, copy) = (Shelf::default(), scene.world.with_cloned_catalog());
+    let trial: TableName = "robots.trial".parse().unwrap();
+    *shelf.tables.lock() = [(name(), scene.world.clone()), (trial.clone(), copy.clone())].into();
+    create(&shelf.catalog(), &trial, &spec(&["id"]), false).await.unwrap();
+    shelf.tables.lock().remove(&name());
+    assert_eq!(is_ours(&shelf.catalog()).await, [false]);
+    copy.remove_refs(|name| name == "paper");
+    assert_eq!(is_ours(&shelf.catalog()).await, [true]);
 }
 
 #[tokio::test(start_paused = true)]
 async fn an_alter_through_another_address_outlives_a_replace() {
     let (scene, _) = with_a_kept_snapshot().await;
-    let altered = Scene::at(&scene.world, "proxy").alter(&["notes"]).await;
+    let altered = Scene::at(&scene.world, "proxy").bind_and_alter(&["notes"]).await;
     scene.world.replace_table_from(None);
-    assert_eq!(scene.load().1.latest().id, altered.id);
+    assert_eq!(scene.index().latest().id, altered.id);
 }

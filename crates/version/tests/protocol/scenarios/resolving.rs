@@ -11,7 +11,7 @@ async fn an_empty_table_has_a_version_until_its_first_snapshot_has_one() {
     scene.planner.step(false).await.unwrap();
     let (table, state, store) = scene.load();
     let root: Root = store.header(state.current.unwrap().root).await.unwrap();
-    assert_eq!(root, Root::new(&table, &state.definition, None).unwrap());
+    assert_eq!(root, Root::new(&table, &scene.definition(), None).unwrap());
     let first = scene.world.append();
     assert_eq!(scene.load().1.current, state.current);
     assert_eq!(scene.ask(AtLeast(first)), Err(NotIndexedYet(first)));

@@ -52,6 +52,8 @@ struct Story {
     latest: World,
     manner: Manner,
     told: Vec<(usize, Step)>,
+    /// The folders of the indexes whose drops were confirmed.
+    dropped: BTreeSet<String>,
 }
 
 fn table(at: usize) -> TableName {
@@ -68,7 +70,8 @@ impl Story {
         let twins =
             [(0, Twin { world: world.clone(), named: None, earlier_names: vec![], backup: None })]
                 .into();
-        let story = Self { shelf: Shelf::default(), twins, latest: world, manner, told: vec![] };
+        let (shelf, told, dropped) = Default::default();
+        let story = Self { shelf, twins, latest: world, manner, told, dropped };
         story.shelve();
         story
     }
@@ -101,6 +104,14 @@ impl Story {
         found
     }
 
+    async fn bind_its_own(&self, at: usize) {
+        let own = &self.twins[&at].named;
+        let index = own.as_ref().map(|folder| self.registered(folder).id);
+        let options = BindOptions { index, ..BindOptions::default() };
+        bind(&self.shelf.catalog(), &table(at), options).await.unwrap();
+        assert_eq!(&self.index_of(at).await, own);
+    }
+
     /// Takes the step if it is possible, and checks every table.
     async fn take(&mut self, at: usize, step: Step) {
         let (before, told) = (self.indexes().await, self.told.len());
@@ -125,12 +136,17 @@ impl Story {
         let (catalog, name, world) = (self.shelf.catalog(), table(at), twin.world.clone());
         match step {
             Create(filters) => {
-                _ = create(&catalog, &name, &spec(FILTERS[filters])).await;
+                _ = create(&catalog, &name, &spec(FILTERS[filters]), false).await;
                 twin.named = self.index_of(at).await;
             }
             Alter(filters) => _ = alter(&catalog, &name, |_, _| Ok(spec(FILTERS[filters]))).await,
-            DropIndex if drop_index(&catalog, &name).await.is_ok() => twin.named = None,
-            DropIndex => {}
+            DropIndex => {
+                let served = self.index_of(at).await;
+                if drop_index(&catalog, &name, true).await.is_ok() {
+                    twin.named = None;
+                    self.dropped.extend(served);
+                }
+            }
             RunIndexer => run_indexer(catalog, &name).await,
             Append => _ = world.append(),
             OutlastTheLog => (0..=LOGGED_FILES).for_each(|_| _ = world.append()),
@@ -166,33 +182,49 @@ impl Story {
                 remove_orphans(&catalog, found, Duration::ZERO, false).await.unwrap();
             }
         }
+        // These stamp a table that has an index by its name alone.
+        if matches!(step, RunIndexer | Alter(_)) && self.live_index_of(&twin).is_none() {
+            let stamp = twin.world.lake.lock().metadata.properties().get("lakepin.index").cloned();
+            let is_stamped = |folder: &String| stamp.is_some_and(|it| it.contains(folder));
+            twin.named = self.index_of(at).await.filter(is_stamped).or(twin.named);
+        }
         match step {
             RenameTo(_) | DropTable => self.twins.remove(&at),
             _ => self.twins.insert(at, twin),
         };
     }
 
+    fn live_index_of<'a>(&self, twin: &'a Twin) -> Option<&'a String> {
+        let is_live = |folder: &&String| !self.dropped.contains(*folder) && self.registered(folder).is_live();
+        twin.named.as_ref().filter(is_live)
+    }
+
+    fn registered(&self, folder: &str) -> Arc<Registration> {
+        let table = now(Process::flawless(&self.latest).catalog().load(&name())).unwrap();
+        let registry = now(RegistryFile::beside(&table, folder).read()).unwrap();
+        registry.indexes().iter().find(|index| index.location == folder).unwrap().clone()
+    }
+
+    /// The table that has the name to which the index in `folder` is bound.
+    fn holder_of(&self, folder: &str) -> Option<usize> {
+        self.twins.keys().copied().find(|&at| self.registered(folder).binding.has_name(&table(at)))
+    }
+
     async fn check(&self, at: usize, step: Step, before: &BTreeMap<usize, String>) {
         let (after, story) = (self.indexes().await, (self.manner, &self.told));
         for (at, folder) in &after {
-            let named = self.twins[at].named.as_ref();
-            // Known bug W78: a record of a dropped index counts as a late commit, which hides the next.
-            if let Some(named) = named
-                && !has_state(&self.latest, named).await
-            {
-                continue;
-            }
-            assert_eq!(
-                Some(folder),
-                named,
-                "table {at} has another's or a dropped index: {story:?}"
-            );
+            let is_its = match self.live_index_of(&self.twins[at]) {
+                Some(named) => named == folder,
+                None => self.holder_of(folder) == Some(*at),
+            };
+            assert!(is_its, "table {at} has another's index: {story:?}");
+            assert!(!self.dropped.contains(folder), "table {at} has a dropped index: {story:?}");
         }
         // A table and a copy that has inherited its index may vie for that.
         let named = || self.twins.values().filter_map(|twin| twin.named.as_ref());
         let unshared: BTreeSet<_> =
             named().filter(|it| named().filter(|other| other == it).count() == 1).collect();
-        // Without a guard, a replaced table may need `index create` to settle a doubt.
+        // Without a guard, a replaced table may need `index bind` to settle a doubt.
         let may_doubt = self.manner != Manner::Willing && step != RemoveOrphans;
         for (&owner, folder) in before.iter().filter(|it| unshared.contains(it.1) && !may_doubt) {
             let owner = match step {
@@ -200,11 +232,10 @@ impl Story {
                 RenameTo(to) if owner == at => to,
                 _ => owner,
             };
-            // Known bug H53: a copy without properties under an earlier name passes for the table.
-            let is_bare = |at| self.twins.get(at).is_some_and(|it| it.named.is_none());
+            // An index stays with its name if a copy takes that before an indexer has seen the rename.
             if let Some(twin) = self.twins.get(&owner)
                 && twin.named.as_ref() == Some(folder)
-                && !twin.earlier_names.iter().any(is_bare)
+                && self.holder_of(folder).is_none_or(|it| !twin.earlier_names.contains(&it) || it == owner)
             {
                 assert_eq!(after.get(&owner), Some(folder), "an index is lost: {story:?}");
             }
@@ -212,10 +243,6 @@ impl Story {
     }
 }
 
-async fn has_state(world: &World, folder: &str) -> bool {
-    let file = world.bucket.get(&path_of(&format!("{folder}/state.json"))).await.unwrap();
-    !file.bytes().await.unwrap().starts_with(br#"{"format":4,"dropped":"#)
-}
 
 async fn run_indexer(catalog: Catalog, name: &TableName) {
     let Ok(mut planner) = Planner::of(catalog, name, Timing::default()).await else { return };
@@ -282,7 +309,16 @@ async fn a_replaced_table_does_not_take_the_index_of_a_copy_that_is_gone() {
 #[tokio::test(start_paused = true)]
 async fn a_copy_that_takes_the_originals_name_keeps_its_index_and_so_does_the_original() {
     assert_all_keep_theirs(&[(0, DropTable), (1, RenameTo(0)), (0, Replace)]).await;
-    assert_all_keep_theirs(&[(0, RenameTo(2)), (1, RenameTo(0)), (0, Replace)]).await;
+    let swap = [(0, RenameTo(2)), (1, RenameTo(0)), (0, Replace)];
+    let mut story = Story::of(Manner::Willing, &[&INDEXED_TWINS[..], &swap].concat()).await;
+    // The original waits until the registry knows that its name has gone to the copy.
+    assert_eq!(Vec::from_iter(story.indexes().await.into_keys()), [0]);
+    story.take(0, RunIndexer).await;
+    assert_eq!(story.indexes().await.len(), 2);
+
+    let unguarded = Story::of(Manner::RefusesTags, &[&INDEXED_TWINS[..], &swap].concat()).await;
+    unguarded.bind_its_own(0).await;
+    assert_eq!(unguarded.index_of(2).await, unguarded.twins[&2].named);
 }
 
 #[tokio::test(start_paused = true)]
@@ -298,11 +334,9 @@ async fn a_renamed_table_keeps_its_index_through_many_commits_and_a_replace() {
     let steps = [&INDEXED_TWINS[..], &steps].concat();
     assert!(Story::of(Manner::Willing, &steps).await.index_of(2).await.is_some());
 
-    let mut unguarded = Story::of(Manner::RefusesTags, &steps).await;
-    let own = unguarded.twins[&2].named.clone();
+    let unguarded = Story::of(Manner::RefusesTags, &steps).await;
     assert_eq!(unguarded.index_of(2).await, None);
-    unguarded.take(2, Create(0)).await;
-    assert_eq!(unguarded.index_of(2).await, own);
+    unguarded.bind_its_own(2).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -343,59 +377,55 @@ async fn a_copy_under_the_originals_name_does_not_get_that_ones_index_by_droppin
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known bug W78")]
-async fn a_table_that_is_restored_to_a_dropped_index_does_not_get_a_copys() {
+async fn a_table_that_is_restored_to_a_dropped_index_gets_the_later_one_of_its_name() {
     let restored = [(0, Create(0)), (0, BackUp), (0, DropIndex), (0, Restore), (0, RenameTo(2))];
     let trial = [(2, CopyTo(0)), (0, Create(1)), (0, RunIndexer), (0, DropTable), (2, RenameTo(0))];
     let story = Story::of(Manner::Willing, &[restored, trial].concat()).await;
-    assert_eq!(story.index_of(0).await, None, "known bug W78");
+    let found = story.index_of(0).await;
+    assert!(found.is_some() && found != story.twins[&0].named);
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known bug H53")]
-async fn a_renamed_table_keeps_its_index_if_a_copy_from_before_that_takes_its_name() {
+async fn an_index_stays_with_its_name_if_a_copy_from_before_it_takes_that() {
     let steps =
         [(0, CopyTo(1)), (0, Create(0)), (0, RunIndexer), (0, RenameTo(2)), (1, RenameTo(0))];
     let mut story = Story::of(Manner::Willing, &steps).await;
-    let found = story.index_of(2).await;
-    // The README's remedy.
+    assert_eq!(Vec::from_iter(story.indexes().await.into_keys()), [0]);
     for (at, step) in [(0, RenameTo(1)), (2, RunIndexer), (1, RenameTo(0))] {
         story.take(at, step).await;
     }
     assert_eq!(Vec::from_iter(story.indexes().await.into_keys()), [2]);
-    assert!(found.is_some(), "known bug H53");
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known bug H54")]
 async fn a_table_that_is_restored_and_then_renamed_keeps_its_index() {
     let steps = [(0, Create(0)), (0, BackUp), (0, Append), (0, RunIndexer), (0, Restore)];
     let mut story = Story::of(Manner::Willing, &steps).await;
     story.take_unchecked(0, RenameTo(2)).await;
     let found = story.index_of(2).await;
-    // The README's remedy.
     for (at, step) in [(2, RenameTo(0)), (0, RunIndexer), (0, RenameTo(2))] {
         story.take(at, step).await;
     }
     assert!(story.index_of(2).await.is_some());
-    assert!(found.is_some(), "known bug H54");
+    assert!(found.is_some());
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known bug W71")]
-async fn an_unguarded_copy_does_not_get_its_originals_index_by_name_beyond_the_log() {
+async fn a_replace_changes_nothing_for_an_unguarded_copy_under_its_originals_name() {
     let steps = [(1, DropIndex), (0, DropTable), (1, RenameTo(0)), (0, OutlastTheLog)];
     let mut story = Story::of(Manner::RefusesTags, &[&INDEXED_TWINS[..3], &steps].concat()).await;
+    let found = story.index_of(0).await.unwrap();
     story.take_unchecked(0, Replace).await;
-    assert_eq!(story.index_of(0).await, None, "known bug W71");
+    assert_eq!(story.index_of(0).await, Some(found));
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known bug W81")]
-async fn a_copy_that_takes_the_name_at_once_leaves_the_index_to_the_original() {
+async fn a_copy_that_takes_the_name_at_once_has_the_index_until_the_original_is_bound() {
     let steps = [(0, Create(0)), (0, RunIndexer), (0, CopyTo(1)), (0, RenameTo(2))];
     let mut story = Story::of(Manner::Willing, &steps).await;
     story.take_unchecked(1, RenameTo(0)).await;
-    let found = (story.index_of(0).await.is_some(), story.index_of(2).await.is_some());
-    assert_eq!(found, (false, true), "known bug W81");
+    assert_eq!(story.index_of(0).await, story.twins[&2].named);
+    assert_refused(Index::load(&story.shelf.catalog(), &table(2)).await, "index bind robots.old");
+    story.bind_its_own(2).await;
+    assert_eq!(story.index_of(0).await, None);
 }
