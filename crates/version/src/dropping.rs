@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 use crate::bind::indexes_of;
 use crate::registry::GRACE_MS;
 use crate::registry_file::RegistryFile;
-use crate::stamping::{has_consent, has_traces, no_consent, strip};
+use crate::stamping::{has_consent, has_traces, no_consent, reloaded, strip};
 use crate::store::LEASE_LIFE;
 use crate::tags::wall_clock_ms;
 use crate::upgrade::{self, Occasion};
@@ -58,6 +58,14 @@ pub async fn drop_index(catalog: &Catalog, name: &TableName, purges: bool) -> Re
     let mut stamp = properties::stamp(&table);
     let (has_dropped, is_copy) = match Index::find(catalog, table.clone()).await? {
         Standing::Owns(index) => {
+            if stamp != Some(index.registration.id)
+                && stamp != properties::stamp(&reloaded(catalog, &table).await?)
+            {
+                return Err(LakeError::Conflict(
+                    "the table has got another index meanwhile".into(),
+                )
+                .into());
+            }
             index.require_decision(catalog).await?;
             let life = Life::Dropped { at_ms: wall_clock_ms() };
             let end = |index: &mut Registration| {

@@ -104,7 +104,7 @@ impl Invariants {
             now(Versions::load(&state, &store)).map_err(|_| "a chunk of the log is gone")?;
         let retained = versions.retained(&table);
         let mut needed = HashSet::new();
-        for entry in retained.iter().chain(&state.current) {
+        for entry in retained.iter().copied().chain(state.current).chain(state.altered_away()) {
             needed.extend(self.objects_of(&store, entry.root)?.iter().cloned());
         }
         let mut tagged = HashMap::new();
@@ -171,8 +171,17 @@ impl Invariants {
         let published =
             state.current.filter(|_| before.is_some_and(|it| it.state.current != state.current));
         let (stored, tagged, unbound, needed_until, claims) = Default::default();
-        self.index =
-            Some(Known { registration, state, stored, tagged, unbound, versioned, needed, needed_until, claims });
+        self.index = Some(Known {
+            registration,
+            state,
+            stored,
+            tagged,
+            unbound,
+            versioned,
+            needed,
+            needed_until,
+            claims,
+        });
         if let Some(entry) = published {
             let objects = self.objects_of(&store, entry.root)?.to_vec();
             let is_whole = objects.iter().all(|path| self.world.exists(path));
@@ -325,4 +334,3 @@ impl Invariants {
         require(now(store.list()).unwrap().iter().all(is_used), "garbage was never collected")
     }
 }
-

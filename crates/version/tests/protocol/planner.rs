@@ -8,7 +8,7 @@ use lakepin_blocks::{ObjectId, ObjectRef, ObjectWriter};
 use lakepin_lake::{Catalog, Table, TableName};
 use lakepin_pages::FileFacts;
 use lakepin_version::*;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::world::name;
 
@@ -43,6 +43,10 @@ impl Planner {
     /// Publishes the head or a pending definition, or else the oldest snapshot that was skipped, or
     /// else a merge if one is wanted. Says whether there was anything to do.
     pub async fn step(&mut self, merge: bool) -> Result<bool> {
+        timeout(Duration::from_secs(7200), self.plan(merge)).await.expect("the planner is stuck")
+    }
+
+    async fn plan(&mut self, merge: bool) -> Result<bool> {
         self.follower.refresh().await?;
         self.follower.claim().await?;
         let index = self.follower.latest();

@@ -180,8 +180,10 @@ impl Run {
     async fn operator(self, choice: u8) {
         let filters = [["id"], ["notes"], ["\"a.b\""], ["id"]][usize::from(choice)];
         if choice == 0 {
-            self.process(|process| async move { drop_index(&process.catalog(), &name(), true).await })
-                .await;
+            self.process(
+                |process| async move { drop_index(&process.catalog(), &name(), true).await },
+            )
+            .await;
         }
         let declare = |process: Process| async move {
             match create(&process.catalog(), &name(), &spec(&filters), false).await {

@@ -18,6 +18,8 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 pub const BUCKET: &str = "lake";
+/// What a clone adds to the count of commits, so that its metadata files get names of their own.
+pub const CLONE_COMMITS: usize = 100_000;
 
 pub fn name() -> TableName {
     "robots.frames".parse().unwrap()
@@ -165,8 +167,7 @@ impl World {
     /// A clone of the catalog, over the same bucket.
     pub fn with_cloned_catalog(&self) -> Self {
         let mut lake = self.lake.lock().clone();
-        // So that its metadata files get names of their own.
-        lake.commits += 100_000;
+        lake.commits += CLONE_COMMITS;
         lake.epoch_ms = lake.epoch_ms.map(|epoch_ms| epoch_ms - 99_000);
         Self { lake: Arc::new(Mutex::new(lake)), ..self.without_lag() }
     }
@@ -256,8 +257,9 @@ impl World {
             .or(lake.metadata.current_snapshot());
         let parent = parent.map(|parent| parent.snapshot_id());
         let sequence_number = lake.metadata.next_sequence_number();
-        // In no order, as real ids are.
-        let id = (lake.parent_of.len() as i64 + 1) * 7919 % 10007;
+        // In no order, as real ids are, and none is also a clone's.
+        let clones = (lake.commits / CLONE_COMMITS) as i64;
+        let id = (lake.parent_of.len() as i64 + 1) * 7919 % 10007 + clones * 10007;
         lake.rewrites.extend((operation != Operation::Append).then_some(id));
         let snapshot = Snapshot::builder()
             .with_snapshot_id(id)

@@ -7,8 +7,15 @@ impl Scene {
     /// What an indexer does when it starts.
     pub(super) async fn claiming(world: &World, address: &str) -> Self {
         let scene = Self::at(world, address);
-        scene.planner.follower.claim().await.unwrap();
+        scene.claim().await;
         scene
+    }
+
+    /// If the last planner had a later table, this one first waits in case its own catalog lags.
+    async fn claim(&self) {
+        self.index();
+        self.planner.follower.claim().await.unwrap();
+        sleep(Duration::from_secs(30)).await;
     }
 
     /// Whether its indexers take the lease from those at the `other` address.
@@ -45,7 +52,6 @@ async fn whatever_a_clone_does_the_original_keeps_its_versions_and_takes_its_ind
         for _ in 0..commits_since {
             ids.push(real.publish_append().await);
         }
-        // Ids follow sequence numbers here, and must not meet the clone's.
         (0..30).for_each(|_| _ = cloned.stage());
         let versions: Vec<_> = ids.iter().map(|&id| real.entry(Exact(id)).unwrap()).collect();
         let before = real.index();
@@ -60,14 +66,17 @@ async fn whatever_a_clone_does_the_original_keeps_its_versions_and_takes_its_ind
         // A node of the original may reach its catalog at any address.
         for reader in [&real, &Scene::at(&real.world, "replica")] {
             let index = reader.index();
-            assert_eq!((index.definition(), index.current()), (before.definition(), before.current()));
+            assert_eq!(
+                (index.definition(), index.current()),
+                (before.definition(), before.current())
+            );
             for (&id, &version) in ids.iter().zip(&versions) {
                 assert_eq!(reader.entry(Exact(id)), Ok(version));
                 reader.assert_whole(version).await;
             }
         }
 
-        real.planner.follower.claim().await.unwrap();
+        real.claim().await;
         assert!(real.outranks("clone"));
         assert_refused(real.attending(clone.purge()).await, UNBOUND);
         assert_ne!(clone.create_apart().await.unwrap().location, before.definition().location);
@@ -125,6 +134,7 @@ async fn a_catalog_that_is_restored_elsewhere_goes_on_and_withstands_its_own_clo
     clone.replace_everything().await;
     assert_eq!(restored.index().current(), Some(current));
     restored.assert_whole(current).await;
+    restored.claim().await;
     let next = restored.publish_append().await;
     assert_eq!(restored.ask(AtLeast(next)), Ok(next));
     assert!(restored.outranks("clone"));
@@ -142,8 +152,7 @@ async fn a_catalog_keeps_its_versions_whichever_others_take_the_index_in_turn() 
         first.idle(5).await;
         let mut worlds = vec![world.clone(), world.with_cloned_catalog()];
         worlds.push(world.with_cloned_catalog());
-        worlds[2].lake.lock().commits += 100_000;
-        // Ids follow sequence numbers here, and must not meet.
+        worlds[2].lake.lock().commits += crate::world::CLONE_COMMITS;
         for (clone, world) in worlds.iter().enumerate() {
             (0..10 * clone).for_each(|_| _ = world.stage());
         }
@@ -388,7 +397,7 @@ async fn a_tag_keeps_its_definition_at_an_address_that_was_left_without_a_mark()
     moved.planner.step(false).await.unwrap();
     moved.world.tag("paper", head);
     moved.world.tag("draft", first);
-    assert_eq!(definition("paper"), Err(NotIndexedYet(head)));
+    assert_eq!(definition("paper"), Ok(altered));
     moved.idle(1).await;
     assert_eq!([definition("paper"), definition("draft")], [Ok(altered), Ok(created)]);
     moved.publish_append().await;

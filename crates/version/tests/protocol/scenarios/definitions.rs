@@ -6,38 +6,43 @@ use super::*;
 
 #[tokio::test(start_paused = true)]
 async fn a_kept_name_keeps_its_definition() {
-    let mut scene = Scene::indexed(World::new(9)).await;
-    let (catalog, head) = (scene.planner.catalog.clone(), scene.publish_append().await);
-    let mut sets = Vec::new();
-    for (set, filter) in [("a", "notes"), ("b", "id"), ("c", "notes")] {
-        keep(&catalog, &scene.load().0, set, None).await.unwrap();
-        sets.push((set, scene.entry(Exact(head)).unwrap()));
-        scene.alter(&[filter]).await;
+    for is_recorded in [false, true] {
+        let mut scene = Scene::indexed(World::new(9)).await;
+        let (catalog, head) = (scene.planner.catalog.clone(), scene.publish_append().await);
+        scene.idle(if is_recorded { 5 } else { 0 }).await;
+        let mut sets = Vec::new();
+        for (set, filter) in [("a", "notes"), ("b", "id"), ("c", "notes")] {
+            keep(&catalog, &scene.load().0, set, None).await.unwrap();
+            sets.push((set, scene.entry(Exact(head)).unwrap()));
+            scene.alter(&[filter]).await;
+            scene.planner.step(false).await.unwrap();
+        }
+        let skipped = scene.world.append();
+        scene.world.tag("unbuilt", skipped);
+        let before = scene.definition().id;
+        scene.world.append();
+        let latest = scene.alter(&["id", "notes"]).await.id;
+        while scene.planner.step(false).await.unwrap() {}
+        assert_eq!(scene.entry(Ref("unbuilt".into())).unwrap().definition, before);
+        scene.world.move_main(skipped);
         scene.planner.step(false).await.unwrap();
-    }
-    let skipped = scene.world.append();
-    scene.world.tag("unbuilt", skipped);
-    let before = scene.definition().id;
-    scene.world.append();
-    let latest = scene.alter(&["id", "notes"]).await.id;
-    while scene.planner.step(false).await.unwrap() {}
-    assert_eq!(scene.entry(Ref("unbuilt".into())).unwrap().definition, before);
-    scene.world.move_main(skipped);
-    scene.planner.step(false).await.unwrap();
-    scene.idle(600).await;
-    assert_eq!(scene.entry(Ref("unbuilt".into())).unwrap().definition, before);
-    assert_eq!(scene.entry(Exact(skipped)).unwrap().definition, latest);
-    let store = scene.load().2;
-    for &(set, entry) in &sets {
-        assert_eq!(scene.entry(Ref(set.into())), Ok(entry));
-        store.header::<Root>(entry.root).await.unwrap();
-    }
+        scene.idle(600).await;
+        assert_eq!(scene.entry(Ref("unbuilt".into())).unwrap().definition, before);
+        assert_eq!(scene.entry(Exact(skipped)).unwrap().definition, latest);
+        let store = scene.load().2;
+        for &(set, entry) in &sets {
+            assert_eq!(scene.entry(Ref(set.into())), Ok(entry));
+            store.header::<Root>(entry.root).await.unwrap();
+        }
 
-    scene.world.remove_refs(|name| name == "a" || name == "b");
-    keep(&catalog, &scene.load().0, "a", Some(head)).await.unwrap();
-    assert_eq!(scene.entry(Ref("a".into())), scene.entry(Exact(head)));
-    scene.idle(600).await;
-    assert!(store.header::<Root>(sets[1].1.root).await.is_err());
+        scene.world.remove_refs(|name| name == "a" || name == "b");
+        keep(&catalog, &scene.load().0, "a", Some(head)).await.unwrap();
+        assert_eq!(scene.entry(Ref("a".into())), scene.entry(Exact(head)));
+        scene.idle(600).await;
+        // Until a planner has recorded a version, no alter counts as checked, so each can be undone.
+        assert_eq!(scene.load().1.altered_away().any(|it| it == sets[1].1), !is_recorded);
+        assert_eq!(store.header::<Root>(sets[1].1.root).await.is_err(), is_recorded);
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -135,7 +140,10 @@ async fn create_names_what_is_wrong() {
     let definition = create(&catalog, &name(), &text("notes"), false).await.unwrap();
     assert!(definition.location.starts_with("s3://lake/robots/_lakepin/frames-"));
     assert_eq!(create(&catalog, &name(), &text("NOTES"), false).await, Ok(definition));
-    assert_eq!(create(&catalog, &name(), &spec(&[]), false).await, Err(Error::AlreadyIndexed(name())));
+    assert_eq!(
+        create(&catalog, &name(), &spec(&[]), false).await,
+        Err(Error::AlreadyIndexed(name()))
+    );
     assert_eq!(indexed_tables(&catalog, Duration::ZERO).await.unwrap(), [name()]);
 }
 
@@ -185,10 +193,7 @@ async fn a_commit_after_a_restore_gets_no_retired_definition() {
     std::thread::sleep(Duration::from_millis(2));
     scene.world.restore(backup);
     let (id, lake) = (scene.world.append(), scene.world.lake.lock());
-    assert_eq!(
-        index.definition_at(lake.metadata.snapshot_by_id(id).unwrap()).id,
-        altered
-    );
+    assert_eq!(index.definition_at(lake.metadata.snapshot_by_id(id).unwrap()).id, altered);
 }
 
 #[tokio::test(start_paused = true)]
@@ -232,9 +237,11 @@ async fn keep_records_a_later_schema_that_the_planner_has_yet_to() {
     scene.idle(60).await;
     scene.world.add_column();
     assert!(scene.planner.step(false).await.unwrap());
-    let root = scene.entry(Exact(head)).unwrap().root.id.to_string();
+    let schema_id = scene.entry(Exact(head)).unwrap().schema_id;
     let is_recorded = |scene: &Scene| {
-        scene.load().0.metadata.properties()[&format!("lakepin.version.{head}")].contains(&root)
+        let record = scene.load().0.metadata.properties()["lakepin.record"].clone();
+        let (_, record): (u32, Registration) = serde_json::from_str(&record).unwrap();
+        record.notes.tag("paper", head).is_some_and(|note| note.schema_id == Some(schema_id))
     };
     assert!(!is_recorded(&scene));
     keep(&scene.planner.catalog, &scene.load().0, "paper", None).await.unwrap();

@@ -171,6 +171,7 @@ impl Scene {
         while Instant::now() < until {
             sleep(Duration::from_secs(1)).await;
             self.planner.follower.refresh().await.unwrap();
+            self.planner.follower.claim().await.unwrap();
             self.planner.publisher.tend().await.unwrap();
             let round = self.collector.collect(&Unpublished::default()).await.unwrap();
             lost = round.map_or(lost, |round| round.lost);

@@ -259,7 +259,10 @@ async fn outlives_a_replace(overlaps: bool, is_of_a_clone: bool) -> bool {
     let world = if is_of_a_clone { scene.world.with_cloned_catalog() } else { scene.world.clone() };
     let before = scene.definition();
     match is_of_a_clone {
-        true => assert_refused(scene.attending(Scene::new(&world).try_to_alter(&["notes"])).await, UNSEEN),
+        true => assert_refused(
+            scene.attending(Scene::new(&world).try_to_alter(&["notes"])).await,
+            UNSEEN,
+        ),
         false => _ = Scene::new(&world).alter(&["notes"]).await,
     }
     scene.world.replace_table_from(overlaps.then_some(&began_with));
@@ -288,7 +291,10 @@ async fn a_lost_state_file_and_a_replace_cost_only_a_rebuild() {
     let mut restarted = Scene::new(&scene.world);
     while restarted.planner.step(false).await.unwrap() {}
     let rebuilt = restarted.entry(paper()).unwrap();
-    assert_eq!((rebuilt.snapshot_id, rebuilt.definition), (version.snapshot_id, version.definition));
+    assert_eq!(
+        (rebuilt.snapshot_id, rebuilt.definition),
+        (version.snapshot_id, version.definition)
+    );
 }
 
 #[tokio::test(start_paused = true)]

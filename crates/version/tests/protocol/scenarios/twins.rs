@@ -195,7 +195,8 @@ impl Story {
     }
 
     fn live_index_of<'a>(&self, twin: &'a Twin) -> Option<&'a String> {
-        let is_live = |folder: &&String| !self.dropped.contains(*folder) && self.registered(folder).is_live();
+        let is_live =
+            |folder: &&String| !self.dropped.contains(*folder) && self.registered(folder).is_live();
         twin.named.as_ref().filter(is_live)
     }
 
@@ -235,14 +236,15 @@ impl Story {
             // An index stays with its name if a copy takes that before an indexer has seen the rename.
             if let Some(twin) = self.twins.get(&owner)
                 && twin.named.as_ref() == Some(folder)
-                && self.holder_of(folder).is_none_or(|it| !twin.earlier_names.contains(&it) || it == owner)
+                && self
+                    .holder_of(folder)
+                    .is_none_or(|it| !twin.earlier_names.contains(&it) || it == owner)
             {
                 assert_eq!(after.get(&owner), Some(folder), "an index is lost: {story:?}");
             }
         }
     }
 }
-
 
 async fn run_indexer(catalog: Catalog, name: &TableName) {
     let Ok(mut planner) = Planner::of(catalog, name, Timing::default()).await else { return };
@@ -308,17 +310,29 @@ async fn a_replaced_table_does_not_take_the_index_of_a_copy_that_is_gone() {
 
 #[tokio::test(start_paused = true)]
 async fn a_copy_that_takes_the_originals_name_keeps_its_index_and_so_does_the_original() {
-    assert_all_keep_theirs(&[(0, DropTable), (1, RenameTo(0)), (0, Replace)]).await;
-    let swap = [(0, RenameTo(2)), (1, RenameTo(0)), (0, Replace)];
-    let mut story = Story::of(Manner::Willing, &[&INDEXED_TWINS[..], &swap].concat()).await;
+    let swap = |leaves| [&INDEXED_TWINS[..], &[(0, leaves), (1, RenameTo(0))]].concat();
+    let mut story = Story::of(Manner::Willing, &swap(DropTable)).await;
+    story.take(0, Replace).await;
+    assert_eq!(story.indexes().await.len(), 1);
+
+    let mut story = Story::of(Manner::Willing, &swap(RenameTo(2))).await;
+    story.take(0, Replace).await;
     // The original waits until the registry knows that its name has gone to the copy.
     assert_eq!(Vec::from_iter(story.indexes().await.into_keys()), [0]);
     story.take(0, RunIndexer).await;
     assert_eq!(story.indexes().await.len(), 2);
 
-    let unguarded = Story::of(Manner::RefusesTags, &[&INDEXED_TWINS[..], &swap].concat()).await;
-    unguarded.bind_its_own(0).await;
-    assert_eq!(unguarded.index_of(2).await, unguarded.twins[&2].named);
+    // Without a guard, the copy loses its stamp together with its name, unless an indexer looks in between.
+    for leaves in [DropTable, RenameTo(2)] {
+        assert_all_keep_theirs(&[(0, leaves), (1, RenameTo(0)), (0, RunIndexer), (0, Replace)])
+            .await;
+        let mut unseen = Story::of(Manner::RefusesTags, &swap(leaves)).await;
+        unseen.take_unchecked(0, Replace).await;
+        unseen.bind_its_own(0).await;
+        for (&at, twin) in &unseen.twins {
+            assert_eq!(unseen.index_of(at).await, twin.named);
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -344,6 +358,8 @@ async fn a_drop_just_after_a_rename_spares_the_index_of_a_twin() {
     let steps = [(0, Create(0)), (0, RunIndexer), (0, RenameTo(2)), (2, CopyTo(1)), (1, DropIndex)];
     let mut story = Story::of(Manner::Willing, &steps).await;
     story.take(2, Replace).await;
+    assert_eq!(Vec::from_iter(story.indexes().await.into_keys()), [1, 2]);
+    story.bind_its_own(2).await;
     assert_eq!(Vec::from_iter(story.indexes().await.into_keys()), [2]);
 }
 
