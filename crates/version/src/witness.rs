@@ -20,8 +20,9 @@ use crate::storage::store::IndexStore;
 use crate::stored::registry::Registration;
 use crate::times::LONGEST_CATALOG_LAG;
 
-/// A planner that has not answered within this time is not running.
-const PATIENCE: Duration = Duration::from_secs(5);
+/// A planner is not running if it was asked so often, and never answered within this time.
+const ASKINGS: u32 = 5;
+const PATIENCE: Duration = Duration::from_secs(1);
 const POLL: Duration = Duration::from_millis(50);
 const YES: &[u8] = b"yes";
 
@@ -69,16 +70,21 @@ pub(crate) fn shows(table: &Table, proof: ObjectId) -> bool {
     table.metadata.properties().get(PROOF) == Some(&proof.to_string())
 }
 
+/// It asks again and again, so that neither a failed request of the planner nor a pause of this process
+/// passes for the planner's silence.
 async fn ask(store: &IndexStore, proof: ObjectId) -> Result<Option<bool>> {
-    let (storage, until) = (store.storage(), Instant::now() + PATIENCE);
+    let storage = store.storage();
     let (question, answer) = (file(store, proof, "question"), file(store, proof, "answer"));
-    storage.put(&question, Bytes::new()).await?;
-    store.ring().await?;
-    while Instant::now() < until {
-        sleep(POLL).await;
-        if let Found::Changed(bytes, _) = storage.get_if_changed(&answer, None).await? {
-            storage.delete(&answer).await?;
-            return Ok(Some(bytes == YES));
+    for _ in 0..ASKINGS {
+        storage.put(&question, Bytes::new()).await?;
+        store.ring().await?;
+        let until = Instant::now() + PATIENCE;
+        while Instant::now() < until {
+            sleep(POLL).await;
+            if let Found::Changed(bytes, _) = storage.get_if_changed(&answer, None).await? {
+                storage.delete(&answer).await?;
+                return Ok(Some(bytes == YES));
+            }
         }
     }
     storage.delete(&question).await?;

@@ -96,11 +96,13 @@ impl Registry {
         self.indexes.iter().find(|index| index.id == id)
     }
 
-    /// Adds or replaces an index. A name has one live index, so any other that had it loses it.
+    /// Adds or replaces an index. In each catalog a name has one live index, so any other that had it
+    /// there loses it.
     pub fn put(&mut self, new: Registration) {
         let taken = new.binding.name.as_ref().filter(|_| new.is_live());
         for other in self.indexes.iter_mut().filter(|other| other.id != new.id) {
-            if other.is_live() && taken.is_some_and(|name| other.binding.has_name(name)) {
+            let has_name = taken.is_some_and(|name| other.binding.has_name(name));
+            if other.is_live() && has_name && !other.binding.is_apart_from(&new.binding) {
                 Arc::make_mut(other).rename(None);
             }
         }
@@ -264,6 +266,13 @@ impl Binding {
     /// Whether `address` is bound.
     pub fn has_address(&self, address: &str) -> bool {
         self.addresses.iter().any(|bound| bound == address)
+    }
+
+    /// Whether no table could get both indexes by its name. One without a stamp goes by it at any address.
+    fn is_apart_from(&self, other: &Self) -> bool {
+        self.is_stamped
+            && other.is_stamped
+            && !self.addresses.iter().any(|it| other.has_address(it))
     }
 
     /// Whether the consent to commits holds for the table `name` at `address`.
