@@ -70,7 +70,10 @@ pub fn steps(rules: Rules, world: &World) -> Vec<(Event, World)> {
         }
     }
     for table in world.catalog_backup.tables() {
-        if world.catalogs[0].tables().all(|it| it.name == table.name || it.identity != table.identity) {
+        if world.catalogs[0]
+            .tables()
+            .all(|it| it.name == table.name || it.identity != table.identity)
+        {
             add(Kind::RestoreTable, 0, Some(table.name), &|it| it.catalogs[0].put(table.clone()));
         }
     }
@@ -127,7 +130,8 @@ impl Place<'_> {
     }
 
     fn create(self, world: &mut World) {
-        let new = Registration::new(world.new_definition(), self.table.name.full().clone(), self.address);
+        let new =
+            Registration::new(world.new_definition(), self.table.name.full().clone(), self.address);
         self.confirm(world, new);
     }
 
@@ -138,7 +142,12 @@ impl Place<'_> {
         self.confirm(world, index);
     }
 
-    fn decide(self, world: &mut World, index: &Registration, change: impl FnOnce(&mut Registration)) {
+    fn decide(
+        self,
+        world: &mut World,
+        index: &Registration,
+        change: impl FnOnce(&mut Registration),
+    ) {
         let mut index = self.renamed(index);
         world.store.registry.put(index.clone());
         change(&mut index);
@@ -146,7 +155,8 @@ impl Place<'_> {
     }
 
     fn keep(self, world: &mut World, index: &Registration) {
-        let (note, mut index) = (TagNote::new(self.table.head().into(), index.latest().id), index.clone());
+        let (note, mut index) =
+            (TagNote::new(self.table.head().into(), index.latest().id), index.clone());
         index.notes.add_tag("paper", note);
         self.note(world, index);
     }
@@ -171,7 +181,8 @@ impl Place<'_> {
         if index.binding.has_address(self.address) {
             registry.put(index.clone());
         } else if let Some(stored) = registry.get(index.id) {
-            registry.put(Registration { notes: index.notes.clone(), ..Registration::clone(stored) });
+            registry
+                .put(Registration { notes: index.notes.clone(), ..Registration::clone(stored) });
         }
         self.record(world, index);
     }

@@ -38,7 +38,11 @@ struct Findings {
 type Reached = (World, Vec<Event>);
 
 /// Checks every step from one world, and returns where they lead if the search `goes_on`.
-fn expand(rules: Rules, (world, history): &Reached, goes_on: bool) -> (Findings, Vec<(u128, Reached)>) {
+fn expand(
+    rules: Rules,
+    (world, history): &Reached,
+    goes_on: bool,
+) -> (Findings, Vec<(u128, Reached)>) {
     let (old, mut findings, mut next) = (answers(rules, world), Findings::default(), Vec::new());
     for (event, after) in steps(rules, world) {
         let history = || history.iter().copied().chain([event]);
@@ -61,11 +65,14 @@ fn explore(rules: Rules, depth: usize, awaited: Option<Promise>) -> Findings {
     let mut all = Findings::default();
     for events in 1..=depth {
         for worlds in std::mem::take(&mut frontier).chunks(WORLDS_AT_ONCE) {
-            let expanded: Vec<_> = worlds.par_iter().map(|it| expand(rules, it, events < depth)).collect();
+            let expanded: Vec<_> =
+                worlds.par_iter().map(|it| expand(rules, it, events < depth)).collect();
             for (findings, next) in expanded {
                 all.steps += findings.steps;
                 all.broken = findings.broken.into_iter().chain(all.broken).collect();
-                frontier.extend(next.into_iter().filter_map(|(key, it)| seen.insert(key).then_some(it)));
+                frontier.extend(
+                    next.into_iter().filter_map(|(key, it)| seen.insert(key).then_some(it)),
+                );
             }
             if awaited.is_some_and(|promise| all.broken.contains_key(&promise)) {
                 return all;
@@ -98,7 +105,8 @@ fn each_flaw_breaks_its_promise() {
     ];
     for (flaw, promise) in expected {
         let Findings { broken, .. } = explore(Rules(Some(flaw)), DEFAULT_DEPTH, Some(promise));
-        let history = broken.get(&promise).unwrap_or_else(|| panic!("{flaw:?} breaks only {broken:?}"));
+        let history =
+            broken.get(&promise).unwrap_or_else(|| panic!("{flaw:?} breaks only {broken:?}"));
         println!("{flaw:?} breaks {promise:?}: {history}");
     }
 }

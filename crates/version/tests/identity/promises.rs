@@ -55,7 +55,8 @@ pub fn broken_by(event: Event, (before, old): Moment, (after, new): Moment) -> V
     let mut broken = Broken::default();
     new.iter().for_each(|(table, index)| broken.check_state(after, table, index.as_deref()));
     if let Kind::Bind(_) = event.kind {
-        let is_served = new.iter().any(|(it, index)| Some(it.name) == event.table && index.is_some());
+        let is_served =
+            new.iter().any(|(it, index)| Some(it.name) == event.table && index.is_some());
         broken.require(BindEndsRefusal, is_served);
     }
     for (table, index) in old {
@@ -64,7 +65,9 @@ pub fn broken_by(event: Event, (before, old): Moment, (after, new): Moment) -> V
         match (index, later) {
             (None, None) => {}
             (Some(index), Some(later)) if is_unchanged(index, later) => {}
-            _ if before.catalogs[event.at].address == ELSEWHERE => broken.0.push(CloneElsewhereChangesNothing),
+            _ if before.catalogs[event.at].address == ELSEWHERE => {
+                broken.0.push(CloneElsewhereChangesNothing)
+            }
             (Some(index), _) if !before.truth.has_loss => {
                 broken.check_change(before, event, table, index, later.as_deref());
             }
@@ -104,7 +107,8 @@ impl Broken {
             && let Some(&own) = truth.owned.get(&table.identity)
             && index.is_none_or(|index| index.id != own)
         {
-            let (binding, is_stamped) = (&world.store.registry.get(own).unwrap().binding, table.stamp == Some(own));
+            let (binding, is_stamped) =
+                (&world.store.registry.get(own).unwrap().binding, table.stamp == Some(own));
             let is_bound = binding.has_name(table.name.full()) && binding.has_address(real.address);
             let is_owed = is_stamped || (is_bound && truth.confirmed.len() == 1);
             self.require(OwnStampHolds, index.is_none() || !is_stamped);
@@ -121,7 +125,8 @@ impl Broken {
         index: &Registration,
         later: Option<&Registration>,
     ) {
-        let actor = event.table.and_then(|name| before.catalogs[event.at].load(name)).unwrap_or(table);
+        let actor =
+            event.table.and_then(|name| before.catalogs[event.at].load(name)).unwrap_or(table);
         let is_bound = index.binding.has_name(table.name.full());
         let is_fresh = before.store.has_newest(index.id, actor);
         match event.kind {
@@ -146,6 +151,9 @@ impl Broken {
             }
             _ => {}
         }
-        self.require(KeptDefinitionsLast, later.is_none_or(|it| it.id != index.id || keeps_tags(index, it)));
+        self.require(
+            KeptDefinitionsLast,
+            later.is_none_or(|it| it.id != index.id || keeps_tags(index, it)),
+        );
     }
 }

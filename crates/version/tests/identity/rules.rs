@@ -51,7 +51,9 @@ impl Rules {
                 Some(Flaw::AnyAddressDecides) => *is_bound = true,
                 Some(Flaw::DeciderMayLag) => *has_newest = true,
                 // These two must not weaken rule 4 as well.
-                Some(Flaw::NameCountsAtAnyAddress) => *is_bound = index.binding.has_address(catalog.address),
+                Some(Flaw::NameCountsAtAnyAddress) => {
+                    *is_bound = index.binding.has_address(catalog.address)
+                }
                 Some(Flaw::HeirMayLag) => *has_newest = store.has_newest(index.id, table),
                 _ => {}
             }

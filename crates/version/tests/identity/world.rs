@@ -120,7 +120,8 @@ impl Store {
 impl World {
     /// One table, which has no index yet.
     pub fn bare() -> Self {
-        let table = Table { name: Name::Frames, snapshots: 1, stamp: None, record: None, identity: 0 };
+        let table =
+            Table { name: Name::Frames, snapshots: 1, stamp: None, record: None, identity: 0 };
         let catalog = Catalog { address: HOME, tables: [Some(table), None, None] };
         let (store, store_backup, replacing, count, truth) = Default::default();
         let catalogs = vec![catalog.clone()];

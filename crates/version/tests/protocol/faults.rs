@@ -58,6 +58,8 @@ pub struct Fates {
     pub random: fastrand::Rng,
     /// The chance of a fault at any step.
     pub rate: f64,
+    /// Whether those faults are all lost messages.
+    pub only_loses: bool,
     /// Faults that strike for certain, by step.
     pub forced: Vec<(usize, Fault)>,
     /// The chance of mischief for any request.
@@ -73,8 +75,8 @@ pub struct Fates {
 impl Fates {
     pub fn new(seed: u64) -> Arc<Mutex<Self>> {
         let random = fastrand::Rng::with_seed(seed);
-        let (rate, forced, mischief, lies, bug, steps, trace) = Default::default();
-        let fates = Self { random, rate, forced, mischief, lies, bug, steps, trace };
+        let (rate, only_loses, forced, mischief, lies, bug, steps, trace) = Default::default();
+        let fates = Self { random, rate, only_loses, forced, mischief, lies, bug, steps, trace };
         Arc::new(Mutex::new(fates))
     }
 
@@ -82,6 +84,7 @@ impl Fates {
         let forced =
             self.forced.iter().find(|(step, _)| *step == self.steps).map(|&(_, fault)| fault);
         let drawn = self.random.choice([Fault::Crash, Fault::Pause, Fault::Loss, Fault::Loss]);
+        let drawn = if self.only_loses { Some(Fault::Loss) } else { drawn };
         let fault = forced.or(drawn.filter(|_| self.random.f64() < self.rate));
         self.steps += 1;
         self.trace.push((Instant::now(), what));
@@ -101,6 +104,8 @@ pub struct Process {
     invariants: Option<Arc<Mutex<Invariants>>>,
     pub crashed: Arc<Notify>,
     pub is_indexer: bool,
+    /// The name under which the catalog lists the table. It also loads it by other spellings.
+    pub table: TableName,
     /// The last commit that it has loaded.
     seen: Arc<Mutex<usize>>,
 }
@@ -128,6 +133,7 @@ impl Process {
             invariants: None,
             crashed: Arc::default(),
             is_indexer: false,
+            table: name(),
             seen: Arc::default(),
         }
     }
@@ -229,13 +235,15 @@ impl Link {
 #[async_trait]
 impl Backend for Link {
     async fn list(&self) -> lakepin_lake::Result<Vec<Listed>> {
-        Ok(vec![Listed { name: name(), location: None }])
+        Ok(vec![Listed { name: self.process.table.clone(), location: None }])
     }
 
     async fn load(&self, name: &TableName, _: Option<Loaded>) -> lakepin_lake::Result<Loaded> {
         let World { lake, replica, .. } = &self.process.world;
         let subject = lake.lock().location();
-        if self.process.mischief(&subject) == Some(Mischief::Lie) {
+        if !name.resembles(&self.process.table)
+            || self.process.mischief(&subject) == Some(Mischief::Lie)
+        {
             return Err(Error::NoSuchTable(name.clone()));
         }
         let load = || {

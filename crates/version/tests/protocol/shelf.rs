@@ -23,7 +23,10 @@ impl Shelf {
 
     fn link(&self, name: &TableName) -> Result<impl Backend + use<>> {
         let world = self.tables.lock().get(name).cloned();
-        Ok(Process::flawless(&world.ok_or_else(|| Error::NoSuchTable(name.clone()))?).link())
+        let mut process =
+            Process::flawless(&world.ok_or_else(|| Error::NoSuchTable(name.clone()))?);
+        process.table = name.clone();
+        Ok(process.link())
     }
 }
 

@@ -6,6 +6,7 @@
 //!
 //! `LAKEPIN_SCHEDULES=10000` sets how many run, and `LAKEPIN_SCHEDULE="3 117 Pause"` replays one.
 
+mod commands;
 mod misleading;
 
 use std::sync::Arc;
@@ -83,7 +84,12 @@ impl Run {
         if process.has(Bug::ShortHold) {
             timing.hold /= 2;
         }
-        let Ok(mut planner) = Planner::open(process.catalog(), timing).await else { return };
+        if let Ok(planner) = Planner::open(process.catalog(), timing).await {
+            self.plan(planner).await;
+        }
+    }
+
+    async fn plan(&self, mut planner: Planner) {
         planner.trusts_old_versions = !self.invariants.lock().judges_only_files;
         let (publisher, mut collector) =
             (planner.publisher.clone(), Collector::new(planner.publisher.clone()));
@@ -118,7 +124,8 @@ impl Run {
         }
     }
 
-    async fn engines(&self) {
+    /// If it `has_users`, commands come in between.
+    async fn engines(&self, has_users: bool) {
         let (world, mut random) = (&self.world, self.random());
         while Instant::now() < self.quiet_at {
             // Some come on the heels of the last, as expiry does after a compaction.
@@ -127,6 +134,7 @@ impl Run {
             match random.u8(..43) {
                 0..11 => drop(world.append()),
                 11..18 => drop(world.rewrite()),
+                18..20 | 38..40 if !has_users => {}
                 18..20 => drop(tokio::spawn(self.clone().keeper(random.u32(..)))),
                 20..29 => world.expire(),
                 29..33 => {
@@ -221,7 +229,7 @@ async fn play(schedule: Schedule, bug: Option<Bug>) -> Outcome {
     if schedule.seed % 8 == 2 {
         tokio::spawn(run.clone().outages());
     }
-    run.engines().await;
+    run.engines(true).await;
     let busy_steps = run.fates.lock().steps;
     run.fates.lock().rate = 0.0;
     sleep(RECOVERY).await;
@@ -237,8 +245,24 @@ async fn play(schedule: Schedule, bug: Option<Bug>) -> Outcome {
 }
 
 fn run(schedule: Schedule, bug: Option<Bug>) -> Outcome {
+    on_virtual_clock(play(schedule, bug))
+}
+
+fn on_virtual_clock<T>(play: impl Future<Output = T>) -> T {
     let mut runtime = tokio::runtime::Builder::new_current_thread();
-    runtime.enable_time().start_paused(true).build().unwrap().block_on(play(schedule, bug))
+    runtime.enable_time().start_paused(true).build().unwrap().block_on(play)
+}
+
+/// Plays the range of seeds that `variable` names, and fails if any has a violation.
+fn check_seeds(variable: &str, default: &str, play: impl AsyncFn(u64) -> Vec<String> + Sync) {
+    let seeds = std::env::var(variable).unwrap_or(default.into());
+    let (first, end) = seeds.split_once(' ').unwrap();
+    let seeds: std::ops::Range<u64> = first.parse().unwrap()..end.parse().unwrap();
+    let failure = |seed| {
+        on_virtual_clock(play(seed)).first().map(|violation| format!("seed {seed}: {violation}"))
+    };
+    let failures: Vec<_> = seeds.into_par_iter().filter_map(failure).collect();
+    assert!(failures.is_empty(), "{} failed:\n{}", failures.len(), failures.join("\n"));
 }
 
 /// Half are seeds alone. The others have a crash or a pause at each step of the first seeds, or at

@@ -105,7 +105,7 @@ async fn one_catalog_at_two_addresses_has_one_index() {
     let old = first.publish_append().await;
     let old = first.entry(Exact(old)).unwrap();
     let mut second = Scene::claiming(&first.world, "proxy").await;
-    let altered = second.bind_and_alter(&["notes"]).await;
+    let altered = second.attending(second.bind_and_alter(&["notes"])).await;
     first.publish_append().await;
     let head = second.publish_append().await;
     assert_eq!(first.entry(AtLeast(head)).unwrap().definition, altered.id);

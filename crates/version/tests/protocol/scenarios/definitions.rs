@@ -6,15 +6,17 @@ use super::*;
 
 #[tokio::test(start_paused = true)]
 async fn a_kept_name_keeps_its_definition() {
-    for is_recorded in [false, true] {
+    for is_witnessed in [false, true] {
         let mut scene = Scene::indexed(World::new(9)).await;
         let (catalog, head) = (scene.planner.catalog.clone(), scene.publish_append().await);
-        scene.idle(if is_recorded { 5 } else { 0 }).await;
         let mut sets = Vec::new();
         for (set, filter) in [("a", "notes"), ("b", "id"), ("c", "notes")] {
             keep(&catalog, &scene.load().0, set, None).await.unwrap();
             sets.push((set, scene.entry(Exact(head)).unwrap()));
-            scene.alter(&[filter]).await;
+            match is_witnessed {
+                true => scene.attending(scene.alter(&[filter])).await,
+                false => scene.alter(&[filter]).await,
+            };
             scene.planner.step(false).await.unwrap();
         }
         let skipped = scene.world.append();
@@ -39,9 +41,9 @@ async fn a_kept_name_keeps_its_definition() {
         keep(&catalog, &scene.load().0, "a", Some(head)).await.unwrap();
         assert_eq!(scene.entry(Ref("a".into())), scene.entry(Exact(head)));
         scene.idle(600).await;
-        // Until a planner has recorded a version, no alter counts as checked, so each can be undone.
-        assert_eq!(scene.load().1.altered_away().any(|it| it == sets[1].1), !is_recorded);
-        assert_eq!(store.header::<Root>(sets[1].1.root).await.is_err(), is_recorded);
+        // An alter that no planner has witnessed may be a clone's, so the version before it stays.
+        assert_eq!(scene.load().1.altered_away().any(|it| it == sets[1].1), !is_witnessed);
+        assert_eq!(store.header::<Root>(sets[1].1.root).await.is_err(), is_witnessed);
     }
 }
 

@@ -60,14 +60,20 @@ struct Operator {
 impl Command {
     async fn run(self, catalog: &Catalog, table: &TableName, allows_commits: bool) -> Result<()> {
         match self {
-            Self::Alter(to) => alter(catalog, table, |_, _| Ok(spec(&[FILTERS[to]]))).await.map(drop),
-            Self::Drop | Self::Purge => drop_index(catalog, table, self == Self::Purge).await.map(drop),
+            Self::Alter(to) => {
+                alter(catalog, table, |_, _| Ok(spec(&[FILTERS[to]]))).await.map(drop)
+            }
+            Self::Drop | Self::Purge => {
+                drop_index(catalog, table, self == Self::Purge).await.map(drop)
+            }
             Self::Create => create(catalog, table, &spec(&["id"]), allows_commits).await.map(drop),
             Self::Bind => {
                 let options = BindOptions { allows_commits, ..BindOptions::default() };
                 bind(catalog, table, options).await.map(drop)
             }
-            Self::Keep(tag) => keep(catalog, &catalog.load(table).await?, &tag.to_string(), None).await.map(drop),
+            Self::Keep(tag) => {
+                keep(catalog, &catalog.load(table).await?, &tag.to_string(), None).await.map(drop)
+            }
         }
     }
 }
@@ -123,7 +129,14 @@ impl Operator {
             Sender::Twin => (&self.clone, "robots.frames", ""),
             Sender::RenamedTwin => (&self.clone, "robots.trial", ""),
         };
-        let fault = self.random.choice([Fault::Crash, Fault::Crash, Fault::Crash, Fault::Loss, Fault::Loss, Fault::Pause]);
+        let fault = self.random.choice([
+            Fault::Crash,
+            Fault::Crash,
+            Fault::Crash,
+            Fault::Loss,
+            Fault::Loss,
+            Fault::Pause,
+        ]);
         let strike = fault.filter(|_| is_struck).map(|fault| (self.random.usize(..60), fault));
         let (fates, table) = (Fates::new(self.random.u64(..)), table.parse::<TableName>().unwrap());
         fates.lock().forced.extend(strike);
@@ -152,12 +165,15 @@ impl Operator {
     async fn owners_turn(&mut self, command: Command, before: &Index) -> Verdict {
         let is_struck = self.random.bool();
         let is_confirmed = self.send(Sender::Owner, command, is_struck).await;
-        let is_decision = matches!(command, Command::Alter(_) | Command::Drop | Command::Purge | Command::Bind);
+        let is_decision =
+            matches!(command, Command::Alter(_) | Command::Drop | Command::Purge | Command::Bind);
         require(is_confirmed || is_struck || !is_decision, "the owner's decision was refused")?;
         let Some(after) = self.index() else {
             require(matches!(command, Command::Drop | Command::Purge), "the index is gone")?;
             let registry = now(self.registry_of(before).read()).unwrap();
-            if command == Command::Purge && registry.get(before.registration.id).unwrap().life == Life::Purged {
+            if command == Command::Purge
+                && registry.get(before.registration.id).unwrap().life == Life::Purged
+            {
                 self.kept.clear();
                 return self.insist(Command::Create).await;
             }
@@ -166,14 +182,20 @@ impl Operator {
         match command {
             _ if !is_confirmed => Ok(()),
             Command::Drop | Command::Purge => Err("a confirmed drop has no effect".into()),
-            Command::Alter(to) => require(after.latest().columns.filters == [to as i32 + 1], "a confirmed alter has no effect"),
+            Command::Alter(to) => require(
+                after.latest().columns.filters == [to as i32 + 1],
+                "a confirmed alter has no effect",
+            ),
             Command::Keep(tag) => {
                 let (name, notes) = (tag.to_string(), &after.registration.notes);
-                let note = after.table.refs.get(&name).and_then(|it| notes.tag(&name, it.snapshot_id));
+                let note =
+                    after.table.refs.get(&name).and_then(|it| notes.tag(&name, it.snapshot_id));
                 self.kept.insert(name, note.ok_or("a confirmed keep has no note")?.definition);
                 Ok(())
             }
-            Command::Create | Command::Bind => require(after.latest().id == before.latest().id, "the definition changed"),
+            Command::Create | Command::Bind => {
+                require(after.latest().id == before.latest().id, "the definition changed")
+            }
         }
     }
 
@@ -181,19 +203,33 @@ impl Operator {
         RegistryFile::beside(&index.table, index.store.location())
     }
 
-    async fn strangers_turn(&mut self, sender: Sender, command: Command, before: &Index) -> Verdict {
+    async fn strangers_turn(
+        &mut self,
+        sender: Sender,
+        command: Command,
+        before: &Index,
+    ) -> Verdict {
         if self.random.u8(..4) > 0 {
             self.clone = self.run.world.with_cloned_catalog();
         }
         let is_struck = self.random.bool();
         self.send(sender, command, is_struck).await;
-        let may_pass = !self.makes_commits && matches!(sender, Sender::Twin | Sender::RenamedTwin);
+        let makes_commits = self.makes_commits && before.may_commit();
+        let may_pass = match sender {
+            Sender::Twin => !makes_commits,
+            // The consent to commits does not hold under another name.
+            Sender::RenamedTwin => !makes_commits || self.allows_commits,
+            _ => false,
+        };
         match self.index() {
             Some(after) if after.latest().id == before.latest().id => {
-                require(after.may_commit() == before.may_commit(), "a stranger changed the consent")
+                let consent = |index: &Index| index.registration.binding.allows_commits;
+                require(consent(&after) == consent(before), "a stranger changed the consent")
             }
             _ if !may_pass => Err("a stranger altered or dropped the index".into()),
-            Some(_) => self.insist(Command::Alter(before.latest().columns.filters[0] as usize - 1)).await,
+            Some(_) => {
+                self.insist(Command::Alter(before.latest().columns.filters[0] as usize - 1)).await
+            }
             None => self.undo_drop(before).await,
         }
     }
@@ -214,14 +250,22 @@ impl Operator {
         self.insist(Create).await?;
         while Instant::now() < self.run.quiet_at {
             // An indexer has found a new index by then, and commits may have landed late.
-            let (decided, pause_s) = (self.index().map(|it| it.latest().id), self.random.u64(15..40));
+            let (decided, pause_s) =
+                (self.index().map(|it| it.latest().id), self.random.u64(15..40));
             sleep(Duration::from_secs(pause_s)).await;
             let before = self.index().filter(|it| Some(it.latest().id) == decided);
             let before = before.ok_or("a decision was undone")?;
             let (alter, keep) = (Alter(self.random.usize(..3)), Keep(self.random.u32(..)));
-            let command = self.random.choice([alter, alter, keep, keep, Drop, Purge, Create, Bind]).unwrap();
-            match self.random.choice([Owner, Owner, Owner, Spelling, CloneElsewhere, Twin, Twin, RenamedTwin]).unwrap() {
-                sender if sender == Owner || command == Bind => self.owners_turn(command, &before).await?,
+            let command =
+                self.random.choice([alter, alter, keep, keep, Drop, Purge, Create, Bind]).unwrap();
+            match self
+                .random
+                .choice([Owner, Owner, Owner, Spelling, CloneElsewhere, Twin, Twin, RenamedTwin])
+                .unwrap()
+            {
+                sender if sender == Owner || command == Bind => {
+                    self.owners_turn(command, &before).await?
+                }
                 sender => self.strangers_turn(sender, command, &before).await?,
             }
         }
@@ -232,14 +276,21 @@ impl Operator {
         let decided = self.index().map(|it| it.latest().id);
         self.run.fates.lock().rate = 0.0;
         sleep(Duration::from_secs(700)).await;
-        let index = self.index().filter(|it| Some(it.latest().id) == decided).ok_or("a decision was undone")?;
+        let index = self
+            .index()
+            .filter(|it| Some(it.latest().id) == decided)
+            .ok_or("a decision was undone")?;
         for (name, &definition) in &self.kept {
             let found = now(resolve(&index, &Wanted::Ref(name.clone()))).unwrap();
-            let is_kept = matches!(found, Resolution::Root(it) if Some(it.definition) == definition);
+            let is_kept =
+                matches!(found, Resolution::Root(it) if Some(it.definition) == definition);
             require(is_kept, "a kept snapshot was lost")?;
         }
         let mut keys = index.table.metadata.properties().keys().chain(index.table.refs.keys());
-        require(self.makes_commits || !keys.any(|it| it.starts_with("lakepin")), "a commit lacked the consent")?;
+        require(
+            self.makes_commits || !keys.any(|it| it.starts_with("lakepin")),
+            "a commit lacked the consent",
+        )?;
         let mut invariants = self.run.invariants.lock();
         invariants.after_commit();
         invariants.at_rest()

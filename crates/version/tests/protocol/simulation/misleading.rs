@@ -79,7 +79,7 @@ async fn play(seed: u64, recedes: bool) -> Vec<String> {
     tokio::spawn(run.clone().restarted_planner());
     tokio::spawn(run.clone().restarted_planner());
     tokio::spawn(run.clone().remove_orphans());
-    tokio::join!(run.engines(), run.clone().mislead(recedes));
+    tokio::join!(run.engines(true), run.clone().mislead(recedes));
     {
         let mut fates = run.fates.lock();
         (fates.rate, fates.mischief) = (0.0, 0.0);
@@ -97,24 +97,10 @@ async fn play(seed: u64, recedes: bool) -> Vec<String> {
 
 #[test]
 fn no_lag_restore_or_wrong_reply_costs_a_needed_file() {
-    check(DEFAULT_SEEDS, false);
+    check_seeds("LAKEPIN_MISLED", DEFAULT_SEEDS, async |seed| play(seed, false).await);
 }
 
 #[test]
 fn a_replica_that_goes_back_for_minutes_costs_no_needed_file() {
-    check(DEFAULT_SEEDS, true);
-}
-
-fn check(default_seeds: &str, recedes: bool) {
-    let seeds = std::env::var("LAKEPIN_MISLED").unwrap_or(default_seeds.into());
-    let (first, end) = seeds.split_once(' ').unwrap();
-    let seeds: std::ops::Range<u64> = first.parse().unwrap()..end.parse().unwrap();
-    let failure = |seed| {
-        let mut runtime = tokio::runtime::Builder::new_current_thread();
-        let violations =
-            runtime.enable_time().start_paused(true).build().unwrap().block_on(play(seed, recedes));
-        violations.first().map(|violation| format!("seed {seed}: {violation}"))
-    };
-    let failures: Vec<_> = seeds.into_par_iter().filter_map(failure).collect();
-    assert!(failures.is_empty(), "{} failed:\n{}", failures.len(), failures.join("\n"));
+    check_seeds("LAKEPIN_MISLED", DEFAULT_SEEDS, async |seed| play(seed, true).await);
 }
