@@ -5,6 +5,7 @@ import subprocess
 
 import pytest
 import sqlalchemy
+from changes.catalogs import stop
 from harness import FRAME_INDEX, Lake, Service, eventually, frames
 from harness.lake import ACCESS_KEY, REGION, SECRET_KEY
 from harness.outside import minio, postgres, program
@@ -65,11 +66,14 @@ def test_an_indexer_that_may_only_read_the_catalog_leaves_the_table_alone(lake):
     table = lake.create_table("robots.frames", frames(0, 500), location="s3://lake/robots/frames")
     query, indexer = variables_of("query", lake), variables_of("indexer", lake)
     lake.environment |= indexer | {"LAKEPIN_CATALOG": query["LAKEPIN_CATALOG"]}
-    with Service(lake, nodes=0), Service(lake, nodes=2, indexers=0, **query) as nodes:
+    with Service(lake, nodes=0) as indexers, Service(lake, nodes=2, indexers=0, **query) as nodes:
         nodes.index(table, *FRAME_INDEX)
         table.delete("frame_id < 100")
         written = table.metadata_location
         nodes.catch_up(table)
         assert nodes.search(table, count=True)["count"] == 400
+        lake.lakepin("index", "drop", "robots.frames")
+        eventually(lambda: not nodes.http.get(f"{nodes.urls[0]}/v1/tables").json()["tables"])
+        stop(indexers.indexers[0])
         lake.lakepin("index", "drop", "robots.frames", "--purge")
         assert table.refresh().metadata_location == written and list(table.refs()) == ["main"]

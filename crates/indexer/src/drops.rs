@@ -3,9 +3,10 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
+use futures::future::join_all;
 use lakepin_blocks::ObjectId;
 use lakepin_lake::{Catalog, Error as LakeError, TableName};
-use lakepin_version::{Error, Remains, tend_drops};
+use lakepin_version::{Error, Remains, tend_drops, withdraw_objections};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
@@ -34,6 +35,10 @@ impl Drops {
     pub async fn look_after(&self, name: &TableName) {
         let (catalog, table, me) = (self.catalog.clone(), name.clone(), self.me);
         let mut remains = tend(&catalog, name, me).await;
+        if remains == Remains::Nothing {
+            self.tasks.lock().remove(name);
+            return;
+        }
         let go_on = async move {
             let mut pause = FIRST_PAUSE;
             while remains != Remains::Nothing {
@@ -45,6 +50,16 @@ impl Drops {
         let mut tasks = self.tasks.lock();
         tasks.retain(|_, task| !task.is_finished());
         tasks.insert(name.clone(), AbortOnDropHandle::new(tokio::spawn(go_on.in_current_span())));
+    }
+
+    /// Stops looking after them, so that a purge need not wait for this indexer.
+    pub async fn leave(&self) {
+        let names: Vec<_> = std::mem::take(&mut *self.tasks.lock()).into_keys().collect();
+        let withdrawals =
+            names.iter().map(|name| withdraw_objections(&self.catalog, name, self.me));
+        for error in join_all(withdrawals).await.into_iter().filter_map(Result::err) {
+            tracing::debug!(%error, "cannot withdraw an objection to a purge");
+        }
     }
 }
 

@@ -66,7 +66,7 @@ pub async fn run(
         () = discover => {}
     }
     let handover = timeout(HANDOVER_TIMEOUT, futures::future::join_all(followed.into_values()));
-    _ = tokio::join!(handover, catalog.close());
+    _ = tokio::join!(handover, timeout(HANDOVER_TIMEOUT, drops.leave()), catalog.close());
     Ok(())
 }
 

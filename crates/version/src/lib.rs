@@ -24,7 +24,7 @@ mod witness;
 pub use commands::alter::alter;
 pub use commands::bind::{BindOptions, bind};
 pub use commands::create::create;
-pub use commands::dropping::{Dropped, Remains, drop_index, tend_drops};
+pub use commands::dropping::{Dropped, Remains, drop_index, tend_drops, withdraw_objections};
 pub use commands::keep::{keep, release};
 pub use commands::orphans::{Orphan, orphans, remove_orphans};
 pub use error::{Error, Result, Unindexed};

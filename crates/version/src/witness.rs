@@ -108,14 +108,21 @@ pub(crate) async fn object(
     if !was_its_table(catalog, table, dropped).await? {
         return Ok(false);
     }
-    let store = IndexStore::new(table, dropped.latest());
-    let objection = file(&store, indexer, "objection");
-    let stands = !dropped.binding.is_stamped || properties::stamp(table) == Some(dropped.id);
-    match stands {
-        true => store.storage().put(&objection, Bytes::new()).await?,
-        false => store.storage().delete(&objection).await?,
+    if dropped.binding.is_stamped && properties::stamp(table) != Some(dropped.id) {
+        return withdraw(table, dropped, indexer).await.map(|()| false);
     }
-    Ok(stands)
+    let store = IndexStore::new(table, dropped.latest());
+    store.storage().put(&file(&store, indexer, "objection"), Bytes::new()).await?;
+    Ok(true)
+}
+
+pub(crate) async fn withdraw(
+    table: &Table,
+    dropped: &Registration,
+    indexer: ObjectId,
+) -> Result<()> {
+    let store = IndexStore::new(table, dropped.latest());
+    Ok(store.storage().delete(&file(&store, indexer, "objection")).await?)
 }
 
 /// The clone may have given the index another name first, which no table has in this catalog.

@@ -89,20 +89,25 @@ impl Lease<'_> {
                 let heard_at = lease.since.max(listing.pulse.unwrap_or(lease).since);
                 vigil.is_dead(listing.at, heard_at, self.is_needed())
             });
+            knocked_at.take_if(|_| is_dead != Some(true));
             if !self.0.is_fit_to_plan() {
                 continue;
             }
             let (folder, record) = (&self.0.folder, self.record());
-            let is_ours = match (is_dead, self.rank_against_holder().await?) {
-                (None, _) if folder.create(File::Planner, &record).await? => return Ok(()),
-                (Some(_), Ordering::Less) | (Some(true), Ordering::Equal) => true,
-                (Some(true), Ordering::Greater) => self.knock(&listing, &mut knocked_at).await?,
-                _ => false,
+            let Some(is_dead) = is_dead else {
+                if folder.create(File::Planner, &record).await? {
+                    return Ok(());
+                }
+                continue;
+            };
+            let is_ours = match self.rank_against_holder().await? {
+                Ordering::Less => true,
+                Ordering::Equal => is_dead,
+                Ordering::Greater => is_dead && self.knock(&listing, &mut knocked_at).await?,
             };
             if is_ours {
                 return folder.put(File::Planner, &record).await;
             }
-            knocked_at.take_if(|_| is_dead != Some(true));
         }
     }
 

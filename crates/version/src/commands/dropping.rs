@@ -128,6 +128,19 @@ pub async fn tend_drops(catalog: &Catalog, name: &TableName, indexer: ObjectId) 
     Ok(remains)
 }
 
+/// Ends what [`tend_drops`] has disputed, for an `indexer` that stops. It would lapse as a lease does.
+pub async fn withdraw_objections(
+    catalog: &Catalog,
+    name: &TableName,
+    indexer: ObjectId,
+) -> Result<()> {
+    let table = catalog.load(name).await?;
+    for index in indexes_of(catalog, &table).await?.iter().filter(|index| !index.is_live()) {
+        witness::withdraw(&table, index, indexer).await?;
+    }
+    Ok(())
+}
+
 /// Returns the `indexes` that stay.
 async fn purge_all(
     catalog: &Catalog,

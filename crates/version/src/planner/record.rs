@@ -79,6 +79,12 @@ impl Books {
     fn need(&mut self, index: &Index) -> Option<Need> {
         let table = &index.table;
         self.observe(table);
+        if !index.may_commit() && index.registration.binding.is_stamped {
+            self.complain(format!(
+                "commits need `lakepin index bind {} --allow-commits`",
+                table.name
+            ));
+        }
         // Until a replica shows our last commit, all that it did would seem to be due again.
         let is_unseen = |(after, at): &(Table, Instant)| {
             precedes(table, after) && at.elapsed() < LONGEST_CATALOG_LAG

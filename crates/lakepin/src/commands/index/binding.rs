@@ -6,9 +6,8 @@ use lakepin_version::{BindOptions, Index};
 
 use crate::commands::{announce, shell_word};
 
-const COST: &str = "so expiry can delete files that queries are reading, and `lakepin keep` cannot \
-    work. Let expiry spare the snapshots of the last five minutes, and give every process the same \
-    --index-location, if any";
+const COST: &str = "so expiry can delete files that queries are reading. Let it spare the snapshots of \
+    the last five minutes";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -47,7 +46,7 @@ pub async fn run(args: Args, catalog: &Catalog) -> anyhow::Result<()> {
     if old.addresses.iter().any(|address| !new.has_address(address)) {
         announce(format_args!("  unbinds the catalog's other addresses, which --add would leave"));
     }
-    warn_without_commits(&index);
+    warn_without_commits(catalog, &index).await;
     Ok(())
 }
 
@@ -74,10 +73,18 @@ pub fn obstacle_to_commits(index: &Index) -> Option<(&'static str, String)> {
     }
 }
 
-pub fn warn_without_commits(index: &Index) {
+pub async fn warn_without_commits(catalog: &Catalog, index: &Index) {
+    let name = &index.table.name;
     if let Some((cause, remedy)) = obstacle_to_commits(index) {
-        let name = &index.table.name;
         announce(format_args!("lakepin makes no commits to {name}, since {cause}: {remedy}"));
-        announce(format_args!("until then it sets no tags, {COST}"));
+        announce(format_args!(
+            "until then `lakepin keep` cannot work and indexers set no tags, {COST}, and give every \
+             process the same --index-location, if any"
+        ));
+    } else if catalog.checks_commits(name).await == Ok(false) {
+        announce(format_args!(
+            "indexers make no commits to {name}, since the metastore lacks HIVE-26882. They set no \
+             tags, {COST}"
+        ));
     }
 }

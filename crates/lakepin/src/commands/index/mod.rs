@@ -83,7 +83,7 @@ pub async fn run(command: Command, settings: &Settings) -> anyhow::Result<()> {
             ));
             let follower =
                 Follower::open(&catalog, &catalog.listed_name(&table.name).await).await?;
-            binding::warn_without_commits(&follower.latest());
+            binding::warn_without_commits(&catalog, &follower.latest()).await;
             declaration.conclude(&catalog, &follower, &definition).await
         }
         Command::Alter { declaration, edits } => {
