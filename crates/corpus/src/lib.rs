@@ -21,5 +21,5 @@ mod tables;
 mod truth;
 
 pub use case::{CASES, Case};
-pub use measure::{Measured, Report, Settings, measure};
+pub use measure::{Measured, PROMISED_RECALL, Report, Settings, measure};
 pub use search::Work;

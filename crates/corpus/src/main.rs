@@ -5,12 +5,10 @@ use std::process::ExitCode;
 use anyhow::{Context, Result};
 use clap::Parser;
 use itertools::Itertools;
-use lakepin_corpus::{CASES, Case, Measured, Report, Settings, Work, measure};
+use lakepin_corpus::{CASES, Case, Measured, PROMISED_RECALL, Report, Settings, Work, measure};
 
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
-
-const PROMISED_RECALL: f64 = 0.95;
 
 /// Searches hard tables in one process. The exit code is 1 if any kind's recall is under 0.95.
 #[derive(Parser)]

@@ -22,6 +22,8 @@ use crate::table::Table;
 use crate::truth::Best;
 use crate::{tables, truth};
 
+/// Each kind of query must have this recall.
+pub const PROMISED_RECALL: f64 = 0.95;
 const LEAST_ROWS: usize = 20_000;
 
 /// The size of a measurement.

@@ -1,6 +1,7 @@
 //! Features of real robot clips, from the folder `LAKEPIN_TEST_DATA`.
 //!
-//! If that also holds the network that made them, the rows of its classifier serve as prompts.
+//! The network timm/resnet18.a1_in1k made them. If `LAKEPIN_TEST_RESNET` names its `model.safetensors`, the
+//! rows of its classifier serve as prompts.
 
 use std::fs::File;
 use std::path::PathBuf;
@@ -19,18 +20,14 @@ use crate::random::Rng;
 use crate::table::{FRAMES, Size, Table};
 
 const CLIPS: &str = "robot-frames/robot-frames.parquet";
-const NETWORK: &str = "resnet18.a1_in1k/model.safetensors";
+const NETWORK: &str = "LAKEPIN_TEST_RESNET";
 const FEATURES: usize = 512;
-
-fn path(name: &str) -> Result<PathBuf> {
-    let folder = std::env::var_os("LAKEPIN_TEST_DATA").context("LAKEPIN_TEST_DATA is not set")?;
-    Ok(PathBuf::from(folder).join(name))
-}
 
 /// Each clip's frames, cut to their first `dimensions`.
 fn clips(dimensions: usize) -> Result<Vec<Vec<f32>>> {
     ensure!(dimensions <= FEATURES, "real frames have only {FEATURES} dimensions");
-    let file = File::open(path(CLIPS)?).context(CLIPS)?;
+    let folder = std::env::var_os("LAKEPIN_TEST_DATA").context("LAKEPIN_TEST_DATA is not set")?;
+    let file = File::open(PathBuf::from(folder).join(CLIPS)).context(CLIPS)?;
     let mut clips = std::collections::BTreeMap::<_, Vec<_>>::new();
     for batch in ParquetRecordBatchReader::try_new(file, 1024)? {
         let batch = batch?;
@@ -45,11 +42,11 @@ fn clips(dimensions: usize) -> Result<Vec<Vec<f32>>> {
 }
 
 fn with_prompts(table: Table) -> Result<Table> {
-    if !path(NETWORK)?.exists() {
+    let Some(network) = std::env::var_os(NETWORK) else {
         eprintln!("without {NETWORK}, real frames get no prompts");
         return Ok(table);
-    }
-    let bytes = std::fs::read(path(NETWORK)?)?;
+    };
+    let bytes = std::fs::read(network).context(NETWORK)?;
     let (length, rest) = bytes.split_first_chunk().context(NETWORK)?;
     let (header, tensors) =
         rest.split_at_checked(u64::from_le_bytes(*length) as usize).context(NETWORK)?;

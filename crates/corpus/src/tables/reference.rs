@@ -29,10 +29,15 @@ pub fn reference(size: Size, vectors: Vectors) -> Table {
         table.kind(format!("mix: {kind}"), move |table, rng| {
             let asked = table.of_the_mix(kind, rng);
             let target = asked.vector.clone().expect("the kind has a vector");
-            let [like, unlike] = [target.like, target.unlike]
+            let [like, unlike]: [Vec<_>; 2] = [target.like, target.unlike]
                 .map(|frames| frames.into_iter().map(|frame| frame as usize).collect());
             let distinct = asked.is_one_an_episode.then_some(Distinct::Episode);
-            Query { like, unlike, distinct, ..Query::values(target.values) }.matching(&asked)
+            // An option may have changed the rows, and a lone example is sought as it is stored.
+            let values = match (&like[..], &unlike[..]) {
+                ([row], []) => table.vector(*row),
+                _ => target.values,
+            };
+            Query { like, unlike, distinct, ..Query::values(values) }.matching(&asked)
         })
     })
 }

@@ -120,7 +120,7 @@ mod x86 {
             for (step, &values) in query.iter().enumerate() {
                 for (total, start) in totals.iter_mut().zip(starts) {
                     // SAFETY: `check` showed that each picked row has a word for each step.
-                    let bits = unsafe { start.cast::<u64>().add(step).read_unaligned() };
+                    let bits = cast(unsafe { *start.cast::<[u8; 8]>().wrapping_add(step) });
                     let ones = _mm512_maskz_mov_epi8(bits, _mm512_set1_epi8(1));
                     *total = _mm512_dpbusd_epi32(*total, ones, cast(values));
                 }
@@ -143,7 +143,7 @@ mod x86 {
             for (step, &values) in query.iter().enumerate() {
                 for (total, start) in totals.iter_mut().zip(starts) {
                     // SAFETY: `check` showed that each picked row has a register for each step.
-                    let row = unsafe { start.cast::<__m512i>().add(step).read_unaligned() };
+                    let row = cast(unsafe { *start.cast::<[u8; 64]>().wrapping_add(step) });
                     *total =
                         _mm512_dpbusd_epi32(*total, _mm512_xor_si512(row, raise), cast(values));
                 }
