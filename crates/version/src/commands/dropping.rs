@@ -10,7 +10,7 @@ use lakepin_blocks::ObjectId;
 use lakepin_lake::{Catalog, Error as LakeError, Table, TableName};
 use tokio::time::{Instant, sleep};
 
-use crate::commands::stamping::{has_consent, has_traces, no_consent, strip};
+use crate::commands::stamping::{has_consent, has_traces, no_consent, reloaded, strip};
 use crate::error::{Error, Result};
 use crate::index::Index;
 use crate::index::find::Standing;
@@ -46,6 +46,14 @@ pub async fn drop_index(catalog: &Catalog, name: &TableName, purges: bool) -> Re
     let mut stamp = properties::stamp(&table);
     let (has_dropped, is_copy) = match Index::find(catalog, table.clone()).await? {
         Standing::Owns(index) => {
+            if stamp != Some(index.registration.id)
+                && stamp != properties::stamp(&reloaded(catalog, &table).await?)
+            {
+                return Err(LakeError::Conflict(
+                    "the table has got another index meanwhile".into(),
+                )
+                .into());
+            }
             index.require_decision(catalog).await?;
             let life = Life::Dropped { at_ms: wall_clock_ms() };
             let end = |index: &mut Registration| {
@@ -126,6 +134,19 @@ pub async fn tend_drops(catalog: &Catalog, name: &TableName, indexer: ObjectId) 
         }
     }
     Ok(remains)
+}
+
+/// Ends what [`tend_drops`] has disputed, for an `indexer` that stops. It would lapse as a lease does.
+pub async fn withdraw_objections(
+    catalog: &Catalog,
+    name: &TableName,
+    indexer: ObjectId,
+) -> Result<()> {
+    let table = catalog.load(name).await?;
+    for index in indexes_of(catalog, &table).await?.iter().filter(|index| !index.is_live()) {
+        witness::withdraw(&table, index, indexer).await?;
+    }
+    Ok(())
 }
 
 /// Returns the `indexes` that stay.
