@@ -19,11 +19,13 @@ from unittest.mock import patch
 import pytest
 from changes import writer
 from changes.catalogs import ReadOnly, await_record, stop
-from changes.checks import check, index_folder, index_status, outcome
+from changes.checks import check, check_exact, index_folder, index_status, outcome
 from changes.scan import live_rows
+from formats.test_wrong_indexes import BY_LOST_COLUMN, REQUESTS
 from harness import FRAME_INDEX, Lake, Oracle, Refused, Service, eventually, frames
 from harness.archives import TABLE, restore
 from harness.job import behind_rest
+from harness.trips import trips
 
 REQUEST = {"text": {"query": "cup OR slipped"}, "filter": "model = 'v7'", "count": True}
 BRISK = {"LAKEPIN_COMMIT_GAP_MS": "100", "LAKEPIN_HOLD_SECONDS": "10"}
@@ -185,4 +187,28 @@ def test_an_older_index_that_the_previous_release_has_rebuilt_serves_at_once(tmp
         new.start_indexer(0)
         writer.append(table, live_rows(table)[:1].select(table.schema().column_names))
         new.catch_up(table)
+        lake.lakepin("verify", TABLE)
+
+
+@pytest.mark.parametrize("waiting", ["head", "tag"])
+@pytest.mark.parametrize("number", [1, 3])
+def test_a_rebuild_that_the_previous_release_has_begun_is_finished(tmp_path, number, waiting):
+    with Lake(tmp_path) as lake:
+        table = restore(lake, Path(__file__).parent / f"wrong/format-{number}.tar.gz")
+        kept = table.snapshot_by_name("rewritten")
+        needed = kept.manifest_list if waiting == "tag" else f"{table.location()}/last.parquet"
+        hidden = path_of(lake, needed).rename(tmp_path / "hidden")
+        state = index_folder(lake, table) / "state.json"
+        with previous_release(), Service(lake, nodes=1) as old:
+            writer.append(table, trips()[:2])
+            old.catch_up(table)
+            if waiting == "tag":
+                eventually(lambda: '"is_trusted":true' in state.read_text())
+            stop(old.indexers[0])
+        assert json.loads(state.read_text())["format"] == 4
+        assert index_status(lake, table)["rebuilding"]
+        hidden.rename(path_of(lake, needed))
+        new = Service(lake, nodes=1)
+        check(new, table, REQUESTS)
+        check_exact(new, table, kept.snapshot_id, [*REQUESTS, BY_LOST_COLUMN], ref="rewritten")
         lake.lakepin("verify", TABLE)

@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 
 use crate::gather::OldIndex;
 use crate::history::History;
-use crate::old::State;
+use crate::old::{Definition, State, Words};
 use crate::{folder, record};
 
 /// An index as format 5 stores it.
@@ -71,13 +71,22 @@ fn registration(index: &OldIndex, own: &State, table: &Table, address: &str) -> 
             "is_stamped": index.is_stamped,
             "allows_commits": false,
         },
-        "definitions": history.definitions(),
+        "definitions": history.definitions().iter().map(definition).collect_vec(),
         "notes": {
             "tags": history.tags(),
             "takeovers": history.takeovers(),
             "homes": own.owner.as_ref().map(|owner| &owner.folder).as_slice(),
         },
     })
+}
+
+/// The `index create` that declared an index of format 1 may be repeated, although it now means other words.
+fn definition(old: &Definition) -> Value {
+    let mut new = json!(old);
+    if old.columns.texts.iter().any(|it| matches!(it.analyzer.words, Words::Format1)) {
+        new["has_unchosen_words"] = true.into();
+    }
+    new
 }
 
 fn state(index: &OldIndex, own: &State) -> Value {

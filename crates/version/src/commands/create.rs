@@ -136,6 +136,10 @@ fn register(
 fn is_as_wanted(existing: &Definition, table: &Table, wanted: &Definition) -> bool {
     let mut declared = existing.clone();
     declared.columns = declared.columns_in(&table.metadata, table.metadata.current_schema());
+    if existing.has_unchosen_words {
+        let pairs = declared.columns.texts.iter_mut().zip(&wanted.columns.texts);
+        pairs.for_each(|(own, wanted)| own.analyzer.words = wanted.analyzer.words);
+    }
     lies_as_wanted(existing, wanted) && declared.without_shapes().is_like(&wanted.without_shapes())
 }
 

@@ -54,7 +54,10 @@ pub struct Definition {
     /// The kinds whose default was removed, so that their first column is not one.
     #[serde(default, skip_serializing_if = "Kinds::is_empty")]
     without_default: Kinds,
-    /// Their names when they were declared, for speaking of those that were dropped since.
+    /// Whether it was declared before there was a choice of words.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) has_unchosen_words: bool,
+    /// The columns' names when they were declared, for speaking of those that were dropped since.
     pub names: BTreeMap<i32, String>,
     /// The most rows that a segment may have.
     pub max_segment_rows: Option<u32>,
@@ -113,6 +116,7 @@ impl Definition {
             id,
             columns,
             without_default,
+            has_unchosen_words: false,
             names,
             max_segment_rows,
             location,
