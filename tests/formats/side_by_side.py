@@ -19,7 +19,7 @@ from unittest.mock import patch
 import pytest
 from changes import writer
 from changes.catalogs import ReadOnly, await_record, stop
-from changes.checks import check, check_exact, index_folder, index_status, outcome
+from changes.checks import check, check_exact, index_folder, index_status, outcome, path_of
 from changes.scan import live_rows
 from formats.test_wrong_indexes import BY_LOST_COLUMN, REQUESTS
 from harness import FRAME_INDEX, Lake, Oracle, Refused, Service, eventually, frames
