@@ -76,16 +76,23 @@ impl Axes {
     }
 
     pub fn turn(&self, vector: &mut [f32]) {
-        for (done, mirror) in self.mirrors.iter().enumerate() {
-            let along = dot(mirror, &vector[done..]) as f32;
-            add(&mut vector[done..], -2.0 * along, mirror);
-        }
+        self.mirrors.iter().for_each(|mirror| reflect(vector, mirror));
+    }
+
+    pub fn turn_back(&self, vector: &mut [f32]) {
+        self.mirrors.iter().rev().for_each(|mirror| reflect(vector, mirror));
     }
 
     pub fn fit(&self, width: usize) -> bool {
         HEADS.contains(&self.head())
             && self.mirrors.iter().enumerate().all(|(done, mirror)| done + mirror.len() == width)
     }
+}
+
+fn reflect(vector: &mut [f32], mirror: &[f32]) {
+    let done = vector.len() - mirror.len();
+    let along = dot(mirror, &vector[done..]) as f32;
+    add(&mut vector[done..], -2.0 * along, mirror);
 }
 
 fn random(rng: &mut Rng, width: usize) -> Vec<f32> {
@@ -113,7 +120,7 @@ fn at_right_angles(mut vectors: Vec<Vec<f32>>) -> Vec<Vec<f32>> {
 }
 
 vectorised! {
-    fn add(sum: &mut [f32], weight: f32, vector: &[f32]) {
+    pub fn add(sum: &mut [f32], weight: f32, vector: &[f32]) {
         sum.iter_mut().zip(vector).for_each(|(sum, value)| *sum += weight * value);
     }
 }

@@ -8,8 +8,11 @@
 //! A first layer has signs for the space's head, which may be all of it. A second layer has a bit for every
 //! coordinate: it refines those of the head, and is the sign of any other.
 
+use std::f32::consts::FRAC_2_PI;
+
 use bytemuck::{Pod, Zeroable, bytes_of, pod_read_unaligned};
-use lakepin_segment::vector::kernels::{Rows, dot};
+use itertools::izip;
+use lakepin_segment::vector::kernels::{Rows, dot, masked_sums, quantise};
 use lakepin_segment::vectorised;
 
 use crate::lanes::Ends;
@@ -98,7 +101,8 @@ impl First {
     }
 }
 
-fn upper_half(value: f32) -> u32 {
+/// The upper 16 bits of `value`, rounded.
+pub fn upper_half(value: f32) -> u32 {
     (value.to_bits() + 0x8000) >> 16
 }
 
@@ -175,6 +179,26 @@ impl<'a> Anchor<'a> {
         Self { point: step, score, ..*self }
     }
 
+    /// About how far the `picks` among its children's `layers` lie from a `point`, squared, also under dot.
+    pub fn squared_distances(&self, layers: [Layer; 2], picks: &[u32], point: &[f32]) -> Vec<f32> {
+        let (arm, mut bytes) = (self.offset_of(point), vec![0; point.len()]);
+        let (step, squared_arm) = (quantise(&arm, &mut bytes).step, dot(&arm, &arm) as f32);
+        let [coarse, fine] = layers.map(|layer| {
+            let (bytes, mut sums) = (&bytes[..layer.signs], vec![0; picks.len()]);
+            masked_sums(bytes, layer.rows, picks, &mut sums);
+            let all: i32 = bytes.iter().map(|byte| i32::from(*byte)).sum();
+            sums.into_iter().map(move |set| (2 * set - all) as f32 * step)
+        });
+        let distances = izip!(picks, coarse, fine).map(|(pick, coarse, fine)| {
+            let [first, second] = layers.map(|layer| layer.rows.get(*pick));
+            let squared_offset =
+                FRAC_2_PI * self.head as f32 * end_of::<First>(first).factor().powi(2);
+            let product = end_of::<Second>(second).factor * (coarse + SECOND_WEIGHT * fine);
+            squared_arm + squared_offset - 2.0 * product
+        });
+        distances.collect()
+    }
+
     /// Under dot, its distance from the point that lies so far `along` the axis.
     pub fn length_from(&self, along: f64) -> f32 {
         let coded = self.axis.map_or(0.0, |axis| dot(axis, &self.point));
@@ -237,11 +261,17 @@ fn unbiased_factor(offset: &[f32], shape: &[f32]) -> f32 {
     (dot(offset, offset) / dot(offset, shape).max(1e-30)) as f32
 }
 
-fn put_signs(values: &[f32], out: &mut Vec<u8>) {
-    let byte = |eight: &[f32]| {
-        (0..8).fold(0, |byte, bit| byte | u8::from(eight[bit].is_sign_positive()) << bit)
-    };
-    out.extend(values.chunks_exact(8).map(byte));
+vectorised! {
+    /// Appends a bit for each of `values`, which is set for a positive sign.
+    pub fn put_signs(values: &[f32], out: &mut Vec<u8>) {
+        for some in values.as_chunks::<32>().0 {
+            let mut word = 0u32;
+            for (bit, value) in some.iter().enumerate() {
+                word |= (!value.to_bits() >> 31) << bit;
+            }
+            out.extend(word.to_le_bytes());
+        }
+    }
 }
 
 vectorised! {

@@ -4,16 +4,21 @@
 //! sample of cells. Every cell of every covered segment is an *entry* of its nearest group, whenever
 //! it arrived. A [`Shard`] holds some segments' entries for a range of groups, with the sets of those
 //! that hold each term and label. It is written from [`Source`]s, which are segments or other shards.
+//! It also holds the *marks* of their stretches.
 //!
 //! A [`Stripe`] is the tree with the shards that one node searches together. It ranks the groups,
 //! scans the entries of the best until further ones add almost nothing, and lists the best cells.
 //! It only ever says that a cell *may* match, and the segment then decides each row.
 
 mod axes;
+mod candidates;
+mod census;
 mod codes;
+mod compass;
 mod entries;
 mod labels;
 mod lanes;
+mod marks;
 mod matching;
 mod meter;
 mod outliers;
@@ -33,6 +38,10 @@ mod tree;
 mod wide;
 mod writer;
 
+pub use candidates::{Candidate, MarkProbe, Probed};
+pub use census::{Census, Reach};
+pub use compass::{Compass, Direction};
+pub use marks::{Signs, TIERS, Tier, Unfiled};
 pub use matching::{CellSearch, Matches};
 pub use meter::{Meter, Stage};
 pub use shard::Shard;

@@ -1,7 +1,6 @@
 //! The groups of one stripe, ranked for a query and handed out best first.
 
 use itertools::Itertools;
-use lakepin_segment::vector::kernels::dot;
 use lakepin_segment::vectorised;
 
 use crate::lanes::{LANES, Lanes, append, each, with_lanes};
@@ -38,14 +37,7 @@ pub struct Ranking {
 impl Ranking {
     /// The groups of a `stripe` for a `rotated` query.
     pub fn new(tree: &Tree, stripe: u32, rotated: Vec<f32>) -> Self {
-        let (point, origin) = match tree.space.axis() {
-            Some(_) => {
-                let point = direction(&rotated);
-                let origin = -dot(&point, &tree.space.centre);
-                (point, origin)
-            }
-            None => (tree.space.point(rotated), 0.0),
-        };
+        let (point, origin) = tree.space.query(rotated);
         let ((probe, regions), doubt) = (tree.probe(&point), tree.space.doubt(&point));
         let (lean, terms) = (lean(tree, point, &regions), probe.terms);
         let room = tree.groups.of_stripe(stripe).len() + LANES;

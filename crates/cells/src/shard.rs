@@ -1,18 +1,21 @@
 //! A shard, as it is stored and mounted.
 //!
-//! Its entries lie in the order of their groups. Their codes are mounted whole, so ranking reads
-//! nothing. The sets of entries are read like any other blocks.
+//! Its entries lie in the order of their groups. Their codes and marks are mounted whole, so ranking
+//! reads nothing. The sets of entries are read like any other blocks.
 
 use std::hash::{Hash, Hasher};
 use std::ops::Range;
 use std::sync::OnceLock;
 
-use lakepin_blocks::{Block, Error, ObjectId, ObjectKind, ObjectRef, Reads, Result, all};
+use lakepin_blocks::{
+    Block, Error, ObjectId, ObjectKind, ObjectRef, Reads, Result, all, from_bytes,
+};
 use lakepin_segment::Dictionary;
 use serde::{Deserialize, Serialize};
 
 use crate::codes::{self, Layer, Second, code_bytes, end_of};
 use crate::labels::Labels;
+use crate::marks::{Lists, StoredLists};
 use crate::outliers::Outliers;
 use crate::sets::Stored;
 use crate::tree::Tree;
@@ -32,11 +35,29 @@ pub(crate) struct Header {
     pub outliers: Vec<u8>,
     pub sets: Dictionary,
     pub labels: Vec<Labels>,
+    pub marks: Option<StoredLists>,
 }
 
 impl ObjectKind for Header {
     const NAME: &str = "shard";
-    const FORMAT: u32 = 4;
+    const FORMAT: u32 = 5;
+
+    /// Format 4 ends before the marks.
+    fn from_earlier(_format: u32, header: &[u8]) -> Result<Self> {
+        let (width, first_group, sizes, segments, layers, outliers, sets, labels) =
+            from_bytes(header)?;
+        Ok(Self {
+            width,
+            first_group,
+            sizes,
+            segments,
+            layers,
+            outliers,
+            sets,
+            labels,
+            marks: None,
+        })
+    }
 }
 
 /// A mounted shard.
@@ -46,6 +67,7 @@ pub struct Shard {
     /// The first entry of each of its groups, and then the end.
     pub(crate) starts: Vec<u32>,
     layers: [Vec<u8>; 2],
+    marks: Option<Lists>,
     pub(crate) outliers: Outliers,
     /// The entries of each segment.
     by_segment: OnceLock<Vec<Vec<u32>>>,
@@ -60,20 +82,22 @@ impl Hash for Shard {
 }
 
 impl Shard {
-    /// Reads a shard's header and codes, in two waves.
+    /// Reads a shard's header, codes and marks, in two waves.
     pub fn open(reads: &Reads, object: ObjectRef) -> Result<Self> {
         let mut header: Header = reads.header(object)?;
         let read = |blocks: &Vec<Block>| all(blocks.iter().map(|it| reads.bytes(object.id, *it)));
         let [first, second] = header.layers.each_ref().map(read);
-        let layers = [first?.concat(), second?.concat()];
+        let marks = header.marks.as_ref().map(|stored| Lists::open(reads, object.id, stored));
+        let (marks, layers) = (marks.transpose()?, [first?.concat(), second?.concat()]);
         let sizes = std::mem::take(&mut header.sizes);
         let entries: usize = sizes.iter().map(|size| *size as usize).sum();
         let contradiction =
             || Error::Corrupt(format!("the shard {} contradicts itself", object.id));
         let count = u32::try_from(entries).map_err(|_| contradiction())?;
         let [first, second] = codes::layers(&layers, count);
-        let is_whole =
-            entries.checked_mul(code_bytes::<Second>(header.width)) == Some(layers[1].len());
+        let is_whole = entries.checked_mul(code_bytes::<Second>(header.width))
+            == Some(layers[1].len())
+            && marks.iter().all(|marks| marks.are_among(count));
         if !(is_whole && [first, second].iter().all(|layer| layer.is_valid(count, header.width))) {
             return Err(contradiction());
         }
@@ -86,7 +110,8 @@ impl Shard {
         Stored::parse(&header.outliers)?.0.add_to(&mut outliers);
         let outliers = Outliers::new(&outliers, &starts, first.rows);
         let (by_segment, wide) = Default::default();
-        let shard = Self { id: object.id, header, starts, layers, outliers, by_segment, wide };
+        let shard =
+            Self { id: object.id, header, starts, layers, marks, outliers, by_segment, wide };
         let is_named = |entry| (shard.cell_of(entry).0 as usize) < shard.segments().len();
         (0..shard.entries()).all(is_named).then_some(shard).ok_or_else(contradiction)
     }
@@ -94,6 +119,11 @@ impl Shard {
     /// How many entries it has.
     pub fn entries(&self) -> u32 {
         self.starts[self.starts.len() - 1]
+    }
+
+    /// The marks of its entries, unless some of those were entered without any.
+    pub(crate) fn marks(&self) -> Option<&Lists> {
+        self.marks.as_ref()
     }
 
     /// The segments that it covers, by number.
@@ -109,6 +139,16 @@ impl Shard {
 
     pub(crate) fn groups(&self) -> Range<u32> {
         self.header.first_group..self.header.first_group + self.starts.len() as u32 - 1
+    }
+
+    pub(crate) fn group_of(&self, entry: u32) -> u32 {
+        self.header.first_group + self.starts.partition_point(|start| *start <= entry) as u32 - 1
+    }
+
+    /// Its entries of any of the tree's groups.
+    pub(crate) fn entries_of_group(&self, group: u32) -> Range<u32> {
+        let own = group.wrapping_sub(self.header.first_group) as usize;
+        self.starts.get(own..own + 2).map_or(0..0, |bounds| bounds[0]..bounds[1])
     }
 
     pub(crate) fn layers(&self) -> [Layer<'_>; 2] {

@@ -1,5 +1,7 @@
 //! Entries on their way into a shard: those of a segment, or of another shard.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use itertools::Itertools;
 use lakepin_blocks::{ObjectId, ObjectRef, Reads, Result, all};
@@ -9,6 +11,7 @@ use lakepin_segment::vector::VectorPart;
 use rayon::prelude::*;
 
 use crate::codes::Second;
+use crate::marks::{Marker, Unfiled};
 use crate::sets::{self, Kind, Name};
 use crate::shard::Shard;
 use crate::tree::Tree;
@@ -16,6 +19,8 @@ use crate::tree::Tree;
 /// A cell with under this share of the usual rows was set apart from its neighbours, so it is an
 /// outlier wherever it lies.
 const OUTLYING_ROWS_SHARE: f32 = 0.1;
+/// One thread makes the marks of so many cells at a time.
+const MARKED_AT_ONCE: usize = 64;
 /// Stands for the group of an entry that is left out.
 pub(crate) const LEFT_OUT: u32 = u32::MAX;
 
@@ -28,13 +33,14 @@ pub struct Source {
     pub(crate) layers: [Vec<u8>; 2],
     pub(crate) outliers: Bytes,
     pub(crate) sets: Vec<(Name, Bytes)>,
+    /// Absent until those of all entries have been added.
+    pub(crate) marks: Option<Vec<Unfiled>>,
 }
 
 impl Source {
-    /// The cells of a `segment`, with their terms and labels. Takes two waves at most.
+    /// The cells of a `segment`, with their terms and labels but no marks yet. Takes two waves at most.
     pub fn of_segment(reads: &Reads, tree: &Tree, segment: &Segment) -> Result<Self> {
-        let part = segment.vector(tree.field).filter(|it| it.dimensions() == Some(tree.dimensions));
-        let Some(part) = part else { return Ok(Self::default()) };
+        let Some(part) = tree.part_of(segment) else { return Ok(Self::default()) };
         let mut bare = Self { groups: vec![LEFT_OUT; part.cells()], ..Self::default() };
         bare.add_sets(reads, segment, part)?;
         Ok(Self { sets: bare.sets, ..Self::of_part(tree, segment.id(), part) })
@@ -118,7 +124,50 @@ impl Source {
                 .map(|layer| entries.iter().flat_map(|it| &it.1[layer]).copied().collect()),
             outliers: sets::encode(&outliers.collect_vec(), 0).into(),
             sets: Vec::new(),
+            marks: None,
         }
+    }
+
+    /// The marks of some `cells` of the `part` that it was made of. Takes one wave, which reads all their rows.
+    pub fn marks_of(
+        &self,
+        reads: &Reads,
+        tree: &Tree,
+        part: &VectorPart,
+        cells: Range<u32>,
+    ) -> Result<Vec<Unfiled>> {
+        let (Some(marking), &[Some(object)]) = (tree.marking(), &self.segments[..]) else {
+            return Ok(Vec::new());
+        };
+        let of_lot = |cells: &[u32]| {
+            let mut marker = Marker::new(&tree.space, marking);
+            all(cells.iter().map(|&cell| {
+                let (outline, group) =
+                    (part.outline(reads, object, cell)?, self.groups[cell as usize]);
+                marker.add(cell, tree.groups.stripe_of(group), outline, &tree.group_centre(group));
+                Ok(())
+            }))?;
+            Ok(marker.finish())
+        };
+        all(cells.collect_vec().par_chunks(MARKED_AT_ONCE).map(of_lot).collect::<Vec<_>>())
+    }
+
+    /// Adds the `marks` of all its entries.
+    pub fn add_marks(&mut self, marks: Vec<Unfiled>) {
+        self.marks = Some(marks);
+    }
+
+    /// Makes and adds the marks of all cells at once.
+    pub fn with_marks(mut self, reads: &Reads, tree: &Tree, part: &VectorPart) -> Result<Self> {
+        self.add_marks(self.marks_of(reads, tree, part, 0..part.cells() as u32)?);
+        Ok(self)
+    }
+
+    /// About how much it adds to the shards.
+    pub fn bytes(&self) -> u64 {
+        let sets = self.sets.iter().map(|(_, set)| set.len());
+        let marks = self.marks.iter().flatten().map(Unfiled::bytes);
+        self.layers.iter().map(Vec::len).chain(sets).chain(marks).sum::<usize>() as u64
     }
 
     /// The entries of a shard whose segments are `wanted`. The whole `object` must be at hand.
@@ -143,7 +192,10 @@ impl Source {
                 sets.push((Name::Label(labels.field, key), sets::encode(entries, rows).into()));
             })?;
         }
+        let stored = shard.marks().zip(shard.header.marks.as_ref());
+        let marks = stored.map(|(lists, stored)| Unfiled::of_lists(reads, shard.id, lists, stored));
         Ok(Self {
+            marks: marks.transpose()?.map(|marks| vec![marks]),
             groups: groups.map(kept).collect(),
             segments,
             layers: shard.layers().map(|layer| layer.rows.bytes.to_vec()),

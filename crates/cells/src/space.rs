@@ -11,6 +11,8 @@ use crate::axes::Axes;
 const FARTHEST: f32 = 1e12;
 /// With less, queries that are far from all rows lose hits. With more, too many second layers are read.
 const DOUBT: f32 = 1.25;
+/// The error of a product with a code of two bits a value, beside that product's deviation by chance.
+const TWO_BIT_ERROR: f32 = 0.36;
 
 /// Points are rotated as segments are, and measured from the table's centre, in a unit of about the rows'
 /// distance from it.
@@ -45,6 +47,11 @@ impl Space {
         FRAC_2_PI * self.head() as f32 * factor.powi(2)
     }
 
+    /// The deviation of what both layers of such a point say of its product with a direction.
+    pub fn error_of_codes(&self, factor: f32) -> f32 {
+        TWO_BIT_ERROR * (self.squared_offset(factor) / self.head() as f32).sqrt()
+    }
+
     /// How much nearer to `point` an entry may be than its first layer says, for not seeing beyond the head.
     /// The unit is that layer's factor times the group's distance, which is about half a deviation of its score.
     pub fn doubt(&self, point: &[f32]) -> f32 {
@@ -68,6 +75,26 @@ impl Space {
             axes.turn(&mut rotated);
         }
         rotated
+    }
+
+    /// The inverse of that.
+    pub fn rotated(&self, mut point: Vec<f32>) -> Vec<f32> {
+        if let Frame::Principal(axes) = &self.frame {
+            axes.turn_back(&mut point);
+        }
+        let pairs = point.iter_mut().zip(&self.centre);
+        pairs.for_each(|(value, centre)| *value = (f64::from(*value) * self.unit) as f32 + centre);
+        point
+    }
+
+    /// The point of a `rotated` query, and what a key of zero stands for as segments measure keys.
+    pub fn query(&self, rotated: Vec<f32>) -> (Vec<f32>, f64) {
+        if self.axis().is_none() {
+            return (self.point(rotated), 0.0);
+        }
+        let point = direction(&rotated);
+        let origin = -dot(&point, &self.centre);
+        (point, origin)
     }
 
     pub fn length(&self, rotated: f32) -> f32 {

@@ -2,6 +2,7 @@
 
 use lakepin_blocks::{Error, Reads, Result, all};
 use lakepin_nearest::Listing;
+use lakepin_segment::vector::Request;
 
 use crate::matching::{CellSearch, Matches};
 use crate::meter::{Meter, Stage};
@@ -40,9 +41,7 @@ impl Stripe<'_> {
         search: &CellSearch,
         meter: &mut dyn Meter,
     ) -> Result<Listing> {
-        let cell_rows = self.tree.habits.cell_rows;
-        let matches = |it: &Member| it.shard.matches(reads, search, it.indexes, cell_rows);
-        let matches = all(self.members.iter().map(matches))?;
+        let matches = self.matches(reads, search)?;
         let bytes = || matches.iter().map(|it| it.work_bytes).sum();
         meter.lap(Stage::Sets, &|| (bytes(), 0));
         self.scan(search, &matches, meter)
@@ -53,13 +52,19 @@ impl Stripe<'_> {
         self.scan(search, matches, &mut ())
     }
 
+    /// Each member's entries that may match. Takes one wave at most.
+    pub fn matches(&self, reads: &Reads, search: &CellSearch) -> Result<Vec<Matches>> {
+        let cell_rows = self.tree.habits.cell_rows;
+        all(self.members.iter().map(|it| it.shard.matches(reads, search, it.indexes, cell_rows)))
+    }
+
     fn scan(
         &self,
         search: &CellSearch,
         matches: &[Matches],
         meter: &mut dyn Meter,
     ) -> Result<Listing> {
-        self.check(search)?;
+        self.check(&search.request)?;
         Ok(Scan::new(self, search, matches, meter).list())
     }
 
@@ -68,7 +73,7 @@ impl Stripe<'_> {
         member.shard.groups().start - self.tree.groups.of_stripe(self.number).start
     }
 
-    fn check(&self, search: &CellSearch) -> Result<()> {
+    pub(crate) fn check(&self, request: &Request) -> Result<()> {
         let Self { tree, number, members } = self;
         let fits = |Member { shard, indexes }: &Member| {
             let (all, own) = (tree.groups.of_stripe(*number), shard.groups());
@@ -78,7 +83,7 @@ impl Stripe<'_> {
                 && own.end <= all.end
         };
         let is_whole = *number < tree.stripes && members.iter().all(fits);
-        match is_whole && search.request.query.values.len() == tree.dimensions {
+        match is_whole && request.query.values.len() == tree.dimensions {
             true => Ok(()),
             false => Err(Error::corrupt("a stripe's shards or its query do not fit its tree")),
         }

@@ -9,10 +9,11 @@ use fastrand::Rng;
 use itertools::Itertools;
 use lakepin_blocks::{ObjectId, Reads, Result, all};
 use lakepin_segment::vector::kernels::{add_bytes, dot, quantise};
-use lakepin_segment::vector::{Effort, Metric, Moments, VectorPart};
+use lakepin_segment::vector::{Effort, Metric, Moments, Outline, VectorPart};
 use rayon::prelude::*;
 
 use crate::axes::Axes;
+use crate::marks::Outlines;
 use crate::space::{Frame, Space, direction};
 use crate::tree::{Groups, Habits, Mean, Points, Tree};
 
@@ -41,6 +42,7 @@ pub struct Trainer {
     cells: Vec<(u32, f32)>,
     centroids: Vec<i8>,
     residuals: Vec<Vec<f32>>,
+    outlines: Outlines,
     moments: Moments,
     effort: Effort,
     /// The sums of the cells' rows, and of their squares.
@@ -61,6 +63,7 @@ impl Trainer {
             cells,
             centroids,
             residuals,
+            outlines: Outlines::default(),
             moments,
             effort,
             rows,
@@ -86,9 +89,17 @@ impl Trainer {
         }
         let wanted = self.wanted_residuals(parts);
         let at = |index| (index as f64 + 0.5) / wanted as f64;
-        let residuals = all((0..wanted).map(|index| part.residual(reads, object, at(index))))?;
+        let residuals = all((0..wanted).map(|index| part.residual(reads, object, at(index))));
+        let outline = |cell| part.outline(reads, object, cell);
+        let (outlines, residuals) = (all(Outlines::wanted(part, parts).map(outline))?, residuals?);
+        outlines.into_iter().for_each(|outline| self.add_outline(outline));
         self.add_with(part, residuals, share);
         Ok(())
+    }
+
+    /// Adds a cell to those that show how marks are to be made. Without any, the tree has no marks.
+    pub fn add_outline(&mut self, outline: Outline) {
+        self.outlines.add(outline);
     }
 
     /// How many rows' residuals it wants of the next of so many `parts`.
@@ -138,14 +149,17 @@ impl Trainer {
             spread: self.moments.spread(),
             effort: self.effort.times((self.effort.cells as f64).recip()),
         };
-        Some(Tree {
+        let tree = Tree {
             field: self.field,
             dimensions: self.dimensions,
             stripes,
             space,
             groups,
             habits,
-        })
+            marking: None,
+        };
+        let marking = self.outlines.finish(&tree.space, stripes, &|it| tree.nearest_centre(it));
+        Some(Tree { marking, ..tree })
     }
 
     /// Medians keep a few wild parts from deciding it.

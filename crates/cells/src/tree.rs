@@ -4,13 +4,15 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use itertools::{Itertools, izip};
-use lakepin_blocks::{Error, ObjectKind, ObjectRef, ObjectWriter, Reads, Result};
+use lakepin_blocks::{Error, ObjectKind, ObjectRef, ObjectWriter, Reads, Result, from_bytes};
+use lakepin_segment::Segment;
 use lakepin_segment::vector::kernels::{Rows, add_bytes, byte_products, dot, quantise};
-use lakepin_segment::vector::{Effort, Spread};
+use lakepin_segment::vector::{Effort, Spread, VectorPart};
 use serde::{Deserialize, Serialize};
 
 use crate::codes::{Anchor, First, Layer, Second, code_bytes};
 use crate::lanes::{Lanes, with_lanes};
+use crate::marks::Marking;
 use crate::picks::{Picks, Scored};
 use crate::probe::{Probe, ones};
 use crate::space::Space;
@@ -209,11 +211,42 @@ impl Groups {
         best
     }
 
+    fn slot_of(&self, group: u32) -> usize {
+        self.starts.partition_point(|start| *start <= group) - 1
+    }
+
+    pub fn region_of(&self, group: u32) -> usize {
+        self.slot_of(group) % self.regions.len()
+    }
+
+    /// About the `count` groups of a `stripe` that are nearest to `point`.
+    pub fn nearest_of_stripe(&self, point: &[f32], stripe: u32, count: usize) -> Vec<u32> {
+        let (probe, distances) = self.regions.distances(point);
+        let (mut picks, mut scored) = (Picks::default(), Vec::new());
+        let regions = distances.into_iter().enumerate();
+        for (region, distance) in
+            regions.k_smallest_relaxed_by(PROBED_REGIONS[1], |a, b| a.1.total_cmp(&b.1))
+        {
+            picks.extend(self.of_region(stripe as usize, region), distance);
+        }
+        with_lanes!(&probe, |lanes| picks.score(
+            lanes,
+            probe.terms,
+            self.layers(false)[0],
+            |Scored { codes, scores, count, .. }| scored.extend(izip!(codes, scores).take(count)),
+        ));
+        let nearest = scored.into_iter().k_smallest_relaxed_by(count, |a, b| a.1.total_cmp(&b.1));
+        nearest.map(|(group, _)| group).collect()
+    }
+
+    pub fn stripe_of(&self, group: u32) -> u32 {
+        (self.slot_of(group) / self.regions.len()) as u32
+    }
+
     /// What the codes say of a group.
     pub fn anchor<'a>(&self, group: u32, space: &'a Space) -> Anchor<'a> {
         let axis = space.axis();
-        let slot = self.starts.partition_point(|start| *start <= group) - 1;
-        let region = Anchor::exact(self.regions.get(slot % self.regions.len()), space.head(), axis);
+        let region = Anchor::exact(self.regions.get(self.region_of(group)), space.head(), axis);
         region.child(self.layers(axis.is_some()).map(|layer| layer.rows.get(group)))
     }
 
@@ -261,11 +294,18 @@ pub struct Tree {
     pub(crate) space: Space,
     pub(crate) groups: Groups,
     pub(crate) habits: Habits,
+    pub(crate) marking: Option<Marking>,
 }
 
 impl ObjectKind for Tree {
     const NAME: &str = "tree";
-    const FORMAT: u32 = 4;
+    const FORMAT: u32 = 5;
+
+    /// Format 4 ends before the marking.
+    fn from_earlier(_format: u32, header: &[u8]) -> Result<Self> {
+        let (field, dimensions, stripes, space, groups, habits) = from_bytes(header)?;
+        Ok(Self { field, dimensions, stripes, space, groups, habits, marking: None })
+    }
 }
 
 impl Tree {
@@ -281,6 +321,7 @@ impl Tree {
         let is_valid = tree.space.is_valid()
             && tree.stripes > 0
             && tree.habits.residuals.has_width(width)
+            && tree.marking.iter().all(|marking| marking.fits(width))
             && tree.groups.is_valid(&tree.space, tree.stripes);
         let contradiction = || Error::Corrupt(format!("the tree {} contradicts itself", object.id));
         is_valid.then_some(tree).ok_or_else(contradiction)
@@ -289,6 +330,27 @@ impl Tree {
     /// Into how many stripes its groups are divided.
     pub fn stripes(&self) -> u32 {
         self.stripes
+    }
+
+    /// The part of a `segment` that holds its vectors, if there is one.
+    pub fn part_of<'a>(&self, segment: &'a Segment) -> Option<&'a VectorPart> {
+        segment.vector(self.field).filter(|part| part.dimensions() == Some(self.dimensions))
+    }
+
+    /// How its shards' marks are made. A tree of format 3 or 4 has no marks.
+    pub(crate) fn marking(&self) -> Option<&Marking> {
+        self.marking.as_ref()
+    }
+
+    /// The rotated mean of a group.
+    pub(crate) fn group_centre(&self, group: u32) -> Vec<f32> {
+        self.space.rotated(self.groups.anchor(group, &self.space).point)
+    }
+
+    /// That of the group that is nearest to a `rotated` vector.
+    pub(crate) fn nearest_centre(&self, rotated: &[f32]) -> Vec<f32> {
+        let point = self.space.point(rotated.to_vec());
+        self.group_centre(self.groups.nearest(&point, self.habits.usual_offset).1)
     }
 
     /// Has its stripes searched as those of a table that is so many `times` as large, so that a benchmark

@@ -1,6 +1,7 @@
 //! Writes shards: puts entries in the order of their groups, and their sets with them.
 
 use std::collections::BTreeMap;
+use std::iter::repeat_n;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -12,6 +13,7 @@ use rayon::prelude::*;
 
 use crate::codes::{First, Second, code_bytes, end_of};
 use crate::labels::{Label, Labels};
+use crate::marks::{self, Home, Loose, Marking, StoredLists};
 use crate::probe::ones;
 use crate::sets::{self, Name, Stored};
 use crate::shard::Header;
@@ -37,6 +39,7 @@ pub fn write_shards(
         source.sets.iter().for_each(|(name, set)| sets.entry(name).or_default().push((index, set)));
     }
     let mut writers = numbers
+        .clone()
         .map(|number| Writer::new(tree.groups_of_shard(shards_a_stripe, number)))
         .collect_vec();
     let segments = sources.iter().flat_map(|source| source.segments.iter().flatten().copied());
@@ -56,8 +59,15 @@ pub fn write_shards(
                 .for_each(|(writer, list)| writer.push(name, list, rows_a_cell));
         }
     }
-    let finish = |(writer, outliers): (Writer, Vec<u32>)| writer.finish(tree, &segments, &outliers);
-    Ok(writers.into_iter().zip(outliers).map(finish).collect())
+    let are_marked = sources.iter().all(|it| it.marks.is_some() || it.groups.is_empty());
+    let finish = |(index, (mut writer, outliers)): (usize, (Writer, Vec<u32>))| {
+        let marks = tree.marking().filter(|_| are_marked).map(|marking| {
+            let stripe = (numbers.start + index as u32) / shards_a_stripe;
+            writer.write_marks(tree, (marking, stripe), places.marks(sources, index))
+        });
+        writer.finish(tree, &segments, &outliers, marks)
+    };
+    Ok(writers.into_iter().zip(outliers).enumerate().map(finish).collect())
 }
 
 /// Where each entry of each source goes: its number among those of all the new shards.
@@ -107,6 +117,21 @@ impl Places {
             starts.push(place);
         }
         Self { of_sources, starts }
+    }
+
+    /// The marks that `sources` have for the new shard of this `index`, each with its entry there.
+    fn marks<'a>(&self, sources: &'a [Source], index: usize) -> impl Iterator<Item = Loose<'a>> {
+        let own = self.starts[index]..self.starts[index + 1];
+        let lots = sources.iter().zip(&self.of_sources).flat_map(|(source, places)| {
+            source.marks.iter().flatten().map(move |lot| (lot, places))
+        });
+        lots.flat_map(move |(lot, places)| {
+            let own = own.clone();
+            lot.moved(move |entry| {
+                let place = places[entry as usize];
+                own.contains(&place).then(|| place - own.start)
+            })
+        })
     }
 
     /// Each shard's entries among the `pieces` of one set, and the set's matching rows for each cell.
@@ -174,7 +199,30 @@ impl Writer {
         }
     }
 
-    fn finish(self, tree: &Tree, segments: &[ObjectId], outliers: &[u32]) -> (ObjectRef, Bytes) {
+    fn write_marks<'a>(
+        &mut self,
+        tree: &Tree,
+        (marking, stripe): (&Marking, u32),
+        marks: impl Iterator<Item = Loose<'a>>,
+    ) -> StoredLists {
+        let seconds = self.layers[1].chunks(code_bytes::<Second>(tree.space.width()));
+        let groups =
+            (0..).zip(&self.sizes).flat_map(|(group, size)| repeat_n(group, *size as usize));
+        let home = |(group, code)| {
+            let second: Second = end_of(code);
+            Home { group, segment: second.segment, cell: second.cell() }
+        };
+        let homes = groups.zip(seconds).map(home).collect_vec();
+        marks::file(marking, stripe, marks.collect(), &homes, &mut self.out)
+    }
+
+    fn finish(
+        self,
+        tree: &Tree,
+        segments: &[ObjectId],
+        outliers: &[u32],
+        marks: Option<StoredLists>,
+    ) -> (ObjectRef, Bytes) {
         let Self { groups, sizes, layers, mut out, sets, labels } = self;
         let (entries, sets) = (sizes.iter().sum(), sets.finish(&mut out));
         let labels =
@@ -191,6 +239,7 @@ impl Writer {
             outliers: sets::encode(outliers, 0),
             sets,
             labels,
+            marks,
         })
     }
 }

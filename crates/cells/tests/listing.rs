@@ -134,8 +134,10 @@ impl Fixture {
                 .map(|(object, bytes)| (reads.supply(object.id, 0, bytes), object).1)
                 .collect()
         };
-        let enter =
-            |(segment, _): &(Segment, _)| Source::of_segment(&reads, &tree, segment).unwrap();
+        let enter = |(segment, _): &(Segment, _)| {
+            let source = Source::of_segment(&reads, &tree, segment).unwrap();
+            source.with_marks(&reads, &tree, segment.vector(VECTOR).unwrap()).unwrap()
+        };
         let mut levels =
             segments.chunks(3).map(|some| write(some.iter().map(enter).collect(), 1)).collect_vec();
         let gone = segments.remove(rng.usize(..6)).0.id();

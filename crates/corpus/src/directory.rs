@@ -30,7 +30,10 @@ impl Directory {
         }
         let rows = early.iter().map(|it| it.rows.len() as u64).sum();
         let tree = trainer.finish(rows, stripes).context("too few cells for a directory")?;
-        let enter = |it: &Mounted| Source::of_segment(&index.reads(), &tree, &it.segment);
+        let enter = |it: &Mounted| {
+            let reads = index.reads();
+            Source::of_segment(&reads, &tree, &it.segment)?.with_marks(&reads, &tree, it.part())
+        };
         let sources = index.segments.par_iter().map(enter).collect::<Result<Vec<_>>>()?;
         let mut shards = Vec::new();
         for (object, bytes) in write_shards(&tree, &sources, 1, 0..tree.stripes())? {

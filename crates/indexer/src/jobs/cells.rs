@@ -1,23 +1,32 @@
 //! Builds the directory of cells: its tree, and its shards from segments or from other shards.
 
 use std::cell::RefCell;
+use std::ops::Range;
 
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use lakepin_blocks::{ObjectId, ObjectRef, Reads};
+use lakepin_blocks::{Block, ObjectId, ObjectRef, Reads};
 use lakepin_cells::{Source, Trainer, Tree, write_shards};
 use lakepin_segment::{Segment, VectorColumn};
 use lakepin_version::SegmentEntry;
 use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
 
 use super::Context;
-use super::cover::{ahead, read_each};
+use super::cover::{ahead, open, read_each};
 use crate::Result;
-use crate::plan::levels::{MERGE_MEMORY_FACTOR, entering_memory_bytes};
+use crate::plan::levels::{MERGE_MEMORY_FACTOR, entering_memory_bytes, shards_a_stripe};
+use crate::plan::roster::rows_of;
 
+/// Entering so many rows takes as long as building one.
+const ENTERED_A_BUILT_ROW: u64 = 6;
 /// Shards are read side by side, up to this many.
 const PARALLEL_SHARDS: usize = 16;
 /// The same for the headers of the segments that are sampled.
 const PARALLEL_HEADERS: usize = 16;
+/// The vectors' codes are read with requests of this size, and this much is held at a time.
+const LOT_BYTES: u32 = 8 << 20;
+const READ_AHEAD_BYTES: usize = 64 << 20;
 
 /// Finds a tree in some of a table's segments.
 #[derive(Clone, Serialize, Deserialize)]
@@ -42,7 +51,10 @@ pub struct Enter {
     pub tree: ObjectRef,
     pub dimensions: usize,
     pub segments: Vec<SegmentEntry>,
-    pub shards_a_stripe: u32,
+    /// Only the task learns how many marks there are. It cuts its level into shards of at most this size,
+    /// unless that takes more than so many.
+    pub shard_bytes: u64,
+    pub most_shards_a_stripe: u32,
 }
 
 /// Makes one shard of a level from the shards of other levels that overlap it.
@@ -76,6 +88,11 @@ impl Train {
 }
 
 impl Enter {
+    /// The rows of a build that takes about as long.
+    pub fn cost(&self) -> u64 {
+        rows_of(&self.segments) / ENTERED_A_BUILT_ROW
+    }
+
     /// An estimate of its peak memory.
     pub fn memory_bytes(&self) -> u64 {
         self.segments.iter().map(|entry| entering_memory_bytes(entry, self.dimensions)).sum()
@@ -83,13 +100,39 @@ impl Enter {
 
     pub(super) async fn run(self, context: &Context<'_>) -> Result<Vec<ObjectRef>> {
         let tree = &context.read(self.tree, |reads| Tree::open(reads, self.tree)).await?;
-        let enter = |reads: &Reads, segment: &Segment| {
-            context.pool.install(|| Source::of_segment(reads, tree, segment))
-        };
-        let sources = read_each(context, &self.segments, ahead(&self.segments), enter);
-        let numbers = 0..tree.stripes() * self.shards_a_stripe;
-        put(context, tree, sources.try_collect().await?, self.shards_a_stripe, numbers).await
+        let room = Semaphore::new(READ_AHEAD_BYTES);
+        let sources = stream::iter(&self.segments).map(|entry| enter(context, tree, entry, &room));
+        let sources: Vec<_> = sources.buffered(ahead(&self.segments)).try_collect().await?;
+        let bytes = sources.iter().map(Source::bytes).sum();
+        let shards_a_stripe =
+            shards_a_stripe(bytes, tree.stripes(), self.shard_bytes).min(self.most_shards_a_stripe);
+        put(context, tree, sources, shards_a_stripe, 0..tree.stripes() * shards_a_stripe).await
     }
+}
+
+/// The entries of a segment. Their marks take all its vectors' codes, which are read as the `room` allows.
+async fn enter(
+    context: &Context<'_>,
+    tree: &Tree,
+    entry: &SegmentEntry,
+    room: &Semaphore,
+) -> Result<Source> {
+    let (object, segment) = open(context, entry).await?;
+    let entries =
+        |reads: &Reads| context.pool.install(|| Source::of_segment(reads, tree, &segment));
+    let mut source = context.read(object, entries).await?;
+    let Some(part) = tree.part_of(&segment) else { return Ok(source) };
+    let mark = async |(cells, block): (Range<u32>, Block)| {
+        let _held = room.acquire_many(block.len.min(LOT_BYTES)).await;
+        let marks = |reads: &Reads| {
+            reads.hint(object.id, block);
+            context.pool.install(|| source.marks_of(reads, tree, part, cells.clone()))
+        };
+        context.read(object, marks).await
+    };
+    let marks = try_join_all(part.lots(LOT_BYTES).map(mark)).await?;
+    source.add_marks(marks.into_iter().flatten().collect());
+    Ok(source)
 }
 
 impl MergeShards {
@@ -115,7 +158,7 @@ async fn put(
     tree: &Tree,
     sources: Vec<Source>,
     shards_a_stripe: u32,
-    numbers: std::ops::Range<u32>,
+    numbers: Range<u32>,
 ) -> Result<Vec<ObjectRef>> {
     let shards =
         context.pool.install(move || write_shards(tree, &sources, shards_a_stripe, numbers))?;

@@ -115,7 +115,10 @@ async fn store(context: &Context<'_>, builder: RunBuilder) -> Result<RunEntry> {
     Ok(RunEntry { outline, body, segments, posting_bytes })
 }
 
-async fn open(context: &Context<'_>, entry: &SegmentEntry) -> Result<(ObjectRef, Segment)> {
+pub(super) async fn open(
+    context: &Context<'_>,
+    entry: &SegmentEntry,
+) -> Result<(ObjectRef, Segment)> {
     let object = entry.segment;
     Ok((object, context.read(object, |reads| Segment::open(reads, object)).await?))
 }

@@ -134,10 +134,10 @@ impl Task {
             Job::Survey(pieces) => pieces.iter().map(|piece| piece.file.rows).sum(),
             Job::BuildKeys(build) => build.files.iter().map(|file| file.rows).sum(),
             Job::MergeKeys(merge) => merge.rows,
+            Job::Enter(enter) => enter.cost(),
             // It takes about as long as a build that needs as much memory.
             Job::Cover(cover) => cover.memory_bytes() / sizes::TEXT_BYTES_A_ROW,
             Job::Train(train) => train.memory_bytes / sizes::TEXT_BYTES_A_ROW,
-            Job::Enter(enter) => enter.memory_bytes() / sizes::TEXT_BYTES_A_ROW,
             Job::MergeShards(merge) => merge.memory_bytes() / sizes::TEXT_BYTES_A_ROW,
             Job::Remap(remap) => {
                 let arriving: u64 = remap.arrivals.iter().map(|file| file.live.len()).sum();

@@ -7,7 +7,7 @@ use std::collections::HashSet;
 
 use itertools::Itertools;
 use lakepin_blocks::{ObjectId, ObjectRef};
-use lakepin_cells::Trainer;
+use lakepin_cells::{Trainer, Unfiled};
 use lakepin_nearest::Size;
 use lakepin_segment::VectorColumn;
 use lakepin_version::{CellDirectory, Level, SegmentEntry};
@@ -66,14 +66,26 @@ fn code_bytes(rows: u64, dimensions: usize) -> u64 {
     rows.div_ceil(CELL_ROWS) * (dimensions as u64 / 4 + 24)
 }
 
-/// An estimate of what a segment adds to a level.
+/// An estimate of what a segment's entries and sets add to a level.
 fn entered_bytes(entry: &SegmentEntry, dimensions: usize) -> u64 {
     code_bytes(entry.rows.into(), dimensions) + entry.text_bytes / 32
 }
 
-/// The same for the memory of the task that enters it, which also reads its postings.
+/// What its marks add if each row is a stretch.
+fn most_mark_bytes(entry: &SegmentEntry, dimensions: usize) -> u64 {
+    u64::from(entry.rows) * Unfiled::bytes_a_mark(dimensions)
+}
+
+/// The most memory that a task takes to enter it, which also reads its postings.
 pub fn entering_memory_bytes(entry: &SegmentEntry, dimensions: usize) -> u64 {
-    2 * MERGE_MEMORY_FACTOR * entered_bytes(entry, dimensions)
+    MERGE_MEMORY_FACTOR
+        * (2 * entered_bytes(entry, dimensions) + most_mark_bytes(entry, dimensions))
+}
+
+/// Into how many shards of at most `shard_bytes` each of the `stripes` of a level of so many `bytes` is cut.
+/// It is a power of two, so the shards of any two levels nest.
+pub fn shards_a_stripe(bytes: u64, stripes: u32, shard_bytes: u64) -> u32 {
+    (bytes / u64::from(stripes)).div_ceil(shard_bytes.max(1)).next_power_of_two() as u32
 }
 
 /// Cuts steps into jobs that each take this much memory at most.
@@ -109,14 +121,19 @@ impl Sizing {
 
     /// Their levels are cut as the one that they will merge into.
     pub fn enter(self, directory: &CellDirectory, segments: &[SegmentEntry]) -> Vec<Enter> {
-        let CellDirectory { tree, dimensions, .. } = *directory;
-        let bytes = segments.iter().map(|entry| entered_bytes(entry, dimensions)).sum();
-        let shards_a_stripe = self.shards_a_stripe(directory, bytes);
+        let CellDirectory { tree, dimensions, stripes, .. } = *directory;
+        let most_bytes = |it| entered_bytes(it, dimensions) + most_mark_bytes(it, dimensions);
+        let most_bytes = segments.iter().map(most_bytes).sum();
+        let most_shards_a_stripe = shards_a_stripe(most_bytes, stripes, self.shard_bytes());
+        let shard_bytes_a_row = self.shard_bytes() as f64 / rows_of(segments).max(1) as f64;
         let cost = |entry: &SegmentEntry| {
             let memory = entering_memory_bytes(entry, dimensions) as f64 / self.memory_bytes as f64;
             u64::from(entry.rows).max((memory * MOST_ENTERED_ROWS as f64) as u64)
         };
-        let job = |segments| Enter { tree, dimensions, segments, shards_a_stripe };
+        let job = |segments: Vec<_>| {
+            let shard_bytes = (shard_bytes_a_row * rows_of(&segments) as f64) as u64;
+            Enter { tree, dimensions, segments, shard_bytes, most_shards_a_stripe }
+        };
         groups(segments, cost, MOST_ENTERED_ROWS).map(job).collect()
     }
 
@@ -127,8 +144,8 @@ impl Sizing {
         levels: &[Level],
         gone: &[ObjectId],
     ) -> Vec<MergeShards> {
-        let shards_a_stripe =
-            self.shards_a_stripe(directory, levels.iter().map(Level::bytes).sum());
+        let bytes = levels.iter().map(Level::bytes).sum();
+        let shards_a_stripe = shards_a_stripe(bytes, directory.stripes, self.shard_bytes());
         let count = (directory.stripes * shards_a_stripe) as usize;
         let job = |number: usize| {
             let overlapping = |level: &Level| -> Vec<ObjectRef> {
@@ -142,10 +159,8 @@ impl Sizing {
         (0..count).map(job).collect()
     }
 
-    /// It is a power of two, so the shards of any two levels nest.
-    fn shards_a_stripe(self, directory: &CellDirectory, bytes: u64) -> u32 {
-        let most = MOST_SHARD_BYTES.min(self.memory_bytes / MERGE_MEMORY_FACTOR).max(1);
-        (bytes / u64::from(directory.stripes)).div_ceil(most).next_power_of_two() as u32
+    fn shard_bytes(self) -> u64 {
+        MOST_SHARD_BYTES.min(self.memory_bytes / MERGE_MEMORY_FACTOR)
     }
 }
 

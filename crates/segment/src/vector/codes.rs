@@ -5,6 +5,8 @@
 //! at right angles to it. An inner product with the decoded vector is then right on average, and
 //! its error shrinks with the root of the width.
 
+use itertools::izip;
+
 use super::floats::{ROUNDER, magnitude, sum_pairs};
 use super::simd::vectorised;
 
@@ -112,6 +114,28 @@ vectorised! {
     }
 }
 
+vectorised! {
+    /// The same residual as `bytes`. Returns what a byte of 1 stands for, and the sum of their squares.
+    pub(super) fn decode_to_bytes(coarse: &[u8], fine: &[u8], bytes: &mut [i8]) -> (f32, f32) {
+        const EACH_BYTE: u64 = u64::MAX / 255;
+        let (low, high) = bytes.split_at_mut(bytes.len() / 2);
+        let (signs, nibbles) = (coarse.split_at(low.len() / 8), fine.as_chunks::<8>().0);
+        for (half, signs, shift) in [(low, signs.0, 0), (high, signs.1, 4)] {
+            for (eight, &signs, &nibbles) in izip!(half.as_chunks_mut::<8>().0, signs, nibbles) {
+                // Each byte keeps its own bit of the signs, which the sum carries to its top.
+                let own = u64::from(signs).wrapping_mul(EACH_BYTE) & 0x8040_2010_0804_0201;
+                let tops = own.wrapping_add(127 * EACH_BYTE) & (128 * EACH_BYTE);
+                let doubled = tops >> 2 | (u64::from_le_bytes(nibbles) >> shift & (15 * EACH_BYTE)) << 1;
+                let less_31 = doubled.wrapping_add(97 * EACH_BYTE) ^ (128 * EACH_BYTE);
+                *eight = bytemuck::cast(less_31.to_le_bytes());
+            }
+        }
+        let [scale, error] = factors(fine);
+        let step = (scale / 2.0).max(f32::MIN_POSITIVE);
+        (step, (Coarse::of(coarse).radius / step).powi(2) + (error / step).powi(2))
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -135,6 +159,13 @@ mod tests {
             );
             assert!((dot(&decoded, &residual) - radius * radius).abs() <= 1e-5 * radius * radius);
             assert!(error <= 0.08 * radius);
+
+            let mut bytes = vec![0; width];
+            let (step, squares) = decode_to_bytes(&coarse, &fine, &mut bytes);
+            let of_bytes: Vec<f32> = bytes.iter().map(|byte| step * f32::from(*byte)).collect();
+            let length = f64::from(squares.sqrt()) * f64::from(step);
+            assert!(Metric::L2.distance(&decoded, &of_bytes).sqrt() <= 1e-6 * radius + 1e-36);
+            assert!((length - norm(&decoded)).abs() <= 1e-5 * radius);
         }
     }
 }

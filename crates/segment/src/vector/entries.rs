@@ -12,19 +12,18 @@ use lakepin_blocks::{
 use serde::{Deserialize, Serialize};
 
 use super::codes::{self, Coarse, coarse_bytes};
-use super::floats::{add_bytes, median, quantise};
+use super::floats::{add_bytes, quantise};
 use super::part::VectorPart;
 use super::points::Points;
 use super::query::Target;
 use super::simd::{Rows, masked_sums, vectorised};
+use super::stretches;
 
 /// The entries of this many cells share a block.
 pub(super) const BLOCK_CELLS: usize = 1024;
 /// With fewer rows an entry than this, a part has no entries, and its rows are scanned instead.
 const LEAST_ROWS_AN_ENTRY: usize = 3;
-/// A stretch ends at a step that is this many times its cell's usual one, in squares, unless the
-/// step is within the second share of an ordinary row's squared radius.
-const JUMP: (f32, f32) = (1.8, 0.2);
+
 /// The entries of some consecutive cells, as they are stored.
 #[derive(Default, Serialize, Deserialize)]
 struct Stored {
@@ -45,24 +44,6 @@ pub(super) struct EntriesBuilder {
     rows: usize,
 }
 
-/// Cuts a cell's `rows` where they jump, and where they get further from the first of their stretch
-/// than the root of `ordinary`.
-fn stretches<'a>(points: &Points, rows: &'a [u32], ordinary: f32) -> Vec<&'a [u32]> {
-    let distance = |from: usize, to: usize| points.distance(rows[from], points, rows[to]);
-    let steps = (1..rows.len()).map(|index| distance(index - 1, index)).collect_vec();
-    let usual = if steps.is_empty() { 0.0 } else { median(steps.clone()) };
-    let jump = (JUMP.0 * usual).max(JUMP.1 * ordinary);
-    let (mut stretches, mut first) = (Vec::new(), 0);
-    for (index, step) in (1..).zip(steps) {
-        if step > jump || distance(first, index) > ordinary {
-            stretches.push(&rows[first..index]);
-            first = index;
-        }
-    }
-    stretches.push(&rows[first..]);
-    stretches
-}
-
 impl EntriesBuilder {
     /// Adds the cell of these `rows`, in the order of their tour. `ordinary` is the squared radius
     /// that most rows are within, and points are measured in `unit`s.
@@ -74,7 +55,7 @@ impl EntriesBuilder {
         ordinary: f32,
         unit: f32,
     ) {
-        let stretches = stretches(points, rows, ordinary);
+        let stretches = stretches::cut(points, rows, ordinary, ordinary);
         let (means, width) = (points.means(&stretches), centroid.0.len());
         let (mut offset, mut code) = (vec![0.0; width], vec![0; coarse_bytes(width)]);
         let mut widest = 0.0;

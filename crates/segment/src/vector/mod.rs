@@ -37,6 +37,7 @@ mod shortlist;
 mod signs;
 mod simd;
 mod streams;
+mod stretches;
 mod summary;
 mod surrounding;
 #[cfg(test)]
@@ -50,6 +51,7 @@ pub mod kernels {
     pub use super::floats::{Quantised, add_bytes, quantise, quantise_to};
     pub use super::metric::dot;
     pub use super::ranking::indexes_between;
+    pub use super::rotation::hadamard;
     pub use super::simd::{Rows, byte_products, masked_sums, prefetch};
 }
 
@@ -64,4 +66,5 @@ pub use ranking::{Effort, Ranked, by_key};
 pub use resident::FirstLayer;
 pub use rounds::{CellId, Found, Open, Request, Round, Yield};
 pub use segments::{Scope, Segments};
+pub use stretches::{Outline, Piece, Stretch, residual};
 pub use surrounding::Move;

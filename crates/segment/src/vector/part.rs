@@ -6,6 +6,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use itertools::Itertools;
 use lakepin_blocks::{Block, Error, ObjectId, Reads, Result, all};
 use serde::{Deserialize, Serialize};
 
@@ -68,6 +69,11 @@ impl Cell {
         Self { rows: rows as u16, step, inner, typical, outer }
     }
 
+    /// A radius that most of its rows are within.
+    fn ordinary_radius(&self) -> f32 {
+        self.typical + (self.outer - self.typical) / 8.0
+    }
+
     fn is_valid(&self) -> bool {
         (1..=MAX_CELL_ROWS).contains(&self.rows.into())
             && [0.0, self.inner, self.typical, self.outer, f32::MAX].is_sorted()
@@ -100,6 +106,8 @@ pub struct VectorPart {
     pub(super) centre_length: f64,
     /// About how far rows lie from the centre.
     pub(super) typical_length: f32,
+    /// About three rows in four lie within this of their centroids.
+    pub(super) ordinary_radius: f32,
     /// The places of each cell's rows.
     pub(super) partition: Partition,
     /// Where each cell starts in the object, and then where the last ends.
@@ -186,10 +194,23 @@ impl VectorPart {
         };
         let sampled = (0..partition.rows()).step_by(partition.rows() as usize / SAMPLED_ROWS + 1);
         let typical_length =
-            if cells.is_empty() { 0.0 } else { median(sampled.map(length_at).collect()) };
+            if cells.is_empty() { 0.0 } else { median(sampled.clone().map(length_at).collect()) };
         let typical_length = typical_length.max(1e-35);
+        let radii = sampled.map(|place| cells[partition.part_of(place) as usize].ordinary_radius());
+        let radii = radii.sorted_by(f32::total_cmp).collect_vec();
+        let ordinary_radius = radii.get(radii.len() * 3 / 4).copied().unwrap_or(0.0);
         let resident = Resident::default();
-        Self { centre_length, typical_length, header, width, partition, offsets, sketch, resident }
+        Self {
+            centre_length,
+            typical_length,
+            ordinary_radius,
+            header,
+            width,
+            partition,
+            offsets,
+            sketch,
+            resident,
+        }
     }
 
     /// The length of its vectors, unless no row is rankable.
@@ -331,6 +352,18 @@ impl VectorPart {
     /// About the length of [`VectorPart::whole_cell`], from what a scan has at hand anyway.
     pub(super) fn cell_bytes(&self, cell: u32) -> u64 {
         (self.places(cell).len() * (coarse_bytes(self.width) + fine_bytes(self.width))) as u64
+    }
+
+    /// All its cells in lots of about so many `bytes`, each with the range of the object that holds it.
+    pub fn lots(&self, bytes: u32) -> impl Iterator<Item = (Range<u32>, Block)> {
+        let mut first = 0;
+        std::iter::from_fn(move || {
+            let offset = *self.offsets[..self.cells()].get(first)?;
+            let end =
+                self.offsets[..self.cells()].partition_point(|it| *it <= offset + u64::from(bytes));
+            let cells = std::mem::replace(&mut first, end) as u32..end as u32;
+            Some((cells, Block { offset, len: (self.offsets[end] - offset) as u32 }))
+        })
     }
 
     pub(super) fn whole_cell(&self, cell: u32) -> Block {

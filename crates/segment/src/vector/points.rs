@@ -3,6 +3,7 @@
 use itertools::Itertools;
 use rayon::prelude::*;
 
+use super::codes;
 use super::floats::{add_bytes, quantise};
 use super::simd::{Rows, byte_products, prefetch, vectorised};
 
@@ -57,6 +58,16 @@ impl Points {
         let step = (quantised.step / unit).clamp(STEP_RANGE.0, STEP_RANGE.1);
         self.steps.push(step);
         self.squared_norms.push(quantised.sum_of_squares as f32 * step * step);
+    }
+
+    /// Adds the residual that has these two layers, divided by `unit`.
+    pub fn push_code(&mut self, coarse: &[u8], fine: &[u8], unit: f32) {
+        let start = self.bytes.len();
+        self.bytes.resize(start + self.width, 0);
+        let (step, sum_of_squares) = codes::decode_to_bytes(coarse, fine, &mut self.bytes[start..]);
+        let step = (step / unit).clamp(STEP_RANGE.0, STEP_RANGE.1);
+        self.steps.push(step);
+        self.squared_norms.push(sum_of_squares * step * step);
     }
 
     pub fn push_from(&mut self, other: &Self, point: u32) {

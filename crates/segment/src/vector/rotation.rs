@@ -111,7 +111,8 @@ vectorised! {
 }
 
 vectorised! {
-    fn hadamard(values: &mut [f32]) {
+    /// The Walsh-Hadamard transform of a power of two of `values`, at least 64. It is not scaled.
+    pub fn hadamard(values: &mut [f32]) {
         for block in values.as_chunks_mut::<WIDTH_STEP>().0 {
             for chunk in block.as_chunks_mut::<LANES>().0 {
                 // Hiding the address keeps the compiler from vectorising across chunks, with gathers.

@@ -53,7 +53,7 @@ struct CellDirectory {
     dimensions: usize,
     tree: ObjectRef,
     stripes: u32,
-    rows_until_training: u64,
+    _rows_until_training: u64,
     levels: Vec<Level>,
 }
 
@@ -94,9 +94,10 @@ impl From<Root> for super::Root {
 
 impl From<CellDirectory> for crate::CellDirectory {
     fn from(old: CellDirectory) -> Self {
-        let CellDirectory { column, dimensions, tree, stripes, rows_until_training, levels } = old;
+        let CellDirectory { column, dimensions, tree, stripes, levels, .. } = old;
         let levels = levels.into_iter().map(Into::into).collect();
-        Self { column, dimensions, tree, stripes, rows_until_training, levels }
+        // Its levels have no marks, which come with a new tree.
+        Self { column, dimensions, tree, stripes, rows_until_training: 0, levels }
     }
 }
 

@@ -1,0 +1,163 @@
+//! A shard's marks, as they are stored and mounted, and the probe that reads them.
+//!
+//! They lie in the order of their tiers and keys. Their signs are kept apart from the rest, since a probe
+//! reads nothing else of nearly all.
+
+use std::ops::Range;
+
+use itertools::Itertools;
+use lakepin_blocks::{Block, Error, ObjectId, Reads, Result, all};
+use lakepin_segment::vector::kernels::Rows;
+use serde::{Deserialize, Serialize};
+
+use super::aim::Aim;
+use super::keys::Shape;
+use super::mark::{Mark, TIERS, Tail, Tier};
+
+/// A probe reads so many lists at a time, whose marks then stay in the processor's cache.
+const LISTS_AT_ONCE: usize = 256;
+/// The same for the marks of a tier that is read whole.
+const MARKS_AT_ONCE: u32 = 4096;
+
+/// What a shard's header says of its marks.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct StoredLists {
+    pub(super) axes: usize,
+    pub(super) shapes: [Shape; TIERS],
+    pub(super) recurrences: [f32; TIERS],
+    pub(super) longest: [f32; TIERS],
+    pub(super) starts: Vec<Block>,
+    pub(super) signs: Vec<Block>,
+    pub(super) tails: Vec<Block>,
+    /// Only a merge reads these.
+    pub(super) winners: Vec<Block>,
+}
+
+/// The marks of one shard.
+pub struct Lists {
+    pub(super) axes: usize,
+    pub(super) shapes: [Shape; TIERS],
+    pub(super) recurrences: [f32; TIERS],
+    pub(super) longest: [f32; TIERS],
+    /// The first mark of each list of each tier, and then the end.
+    pub(super) starts: Vec<u32>,
+    pub(super) signs: Vec<u8>,
+    pub(super) tails: Vec<u8>,
+}
+
+/// The payloads of some `blocks`.
+pub(super) fn read(reads: &Reads, object: ObjectId, blocks: &[Block]) -> Result<Vec<bytes::Bytes>> {
+    all(blocks.iter().map(|block| reads.bytes(object, *block)))
+}
+
+pub(super) fn contradiction(object: ObjectId) -> Error {
+    Error::Corrupt(format!("the marks of the shard {object} contradict themselves"))
+}
+
+impl Lists {
+    /// Reads them in one wave.
+    pub(crate) fn open(reads: &Reads, object: ObjectId, stored: &StoredLists) -> Result<Self> {
+        let &StoredLists { axes, shapes, recurrences, longest, .. } = stored;
+        let arrays = [&stored.starts, &stored.signs, &stored.tails];
+        let arrays = all(arrays.map(|blocks| read(reads, object, blocks)))?;
+        let [starts, signs, tails] = [0, 1, 2].map(|array| arrays[array].concat());
+        let starts = starts.as_chunks().0.iter().map(|it| u32::from_le_bytes(*it)).collect_vec();
+        let marks = starts.last().map_or(0, |end| *end as usize);
+        let is_valid = [64, 128, 256].contains(&axes)
+            && shapes.iter().all(|shape| shape.is_valid())
+            && starts.len() == 1 + shapes.iter().map(|shape| shape.lists()).sum::<usize>()
+            && starts[0] == 0
+            && starts.is_sorted()
+            && [signs.len(), tails.len()] == [marks * axes / 8, marks * size_of::<Tail>()];
+        let lists = Self { axes, shapes, recurrences, longest, starts, signs, tails };
+        is_valid.then_some(lists).ok_or_else(|| contradiction(object))
+    }
+
+    /// Whether each is of one of so many `entries`.
+    pub(crate) fn are_among(&self, entries: u32) -> bool {
+        self.tails().iter().all(|tail| tail.entry() < entries)
+    }
+
+    /// How many marks a tier has.
+    pub fn count(&self, tier: Tier) -> u32 {
+        self.marks_of(tier).len() as u32
+    }
+
+    /// The bits of each part of a tier's keys. A part names one of half as many axes as it has values.
+    pub fn key_bits(&self, tier: Tier) -> impl Iterator<Item = u32> + use<> {
+        self.shapes[tier as usize].bits()
+    }
+
+    /// The share of a tier's marks that another of them, in another group and episode, is like beyond all chance.
+    pub fn recurrence(&self, tier: Tier) -> f32 {
+        self.recurrences[tier as usize]
+    }
+
+    /// The memory that they take.
+    pub fn bytes(&self) -> usize {
+        size_of_val(&self.starts[..]) + self.signs.len() + self.tails.len()
+    }
+
+    /// The length of a tier's longest residual, in the tree's unit.
+    pub fn longest(&self, tier: Tier) -> f32 {
+        self.longest[tier as usize]
+    }
+
+    /// Ranks a tier's lists for an aim, and reads those between two `shares` of them. The marks that have the
+    /// `least` agreement are added to `found`, but for about one in 200 of those that only just have it. Returns
+    /// how many marks and lists it read.
+    pub fn probe(
+        &self,
+        Aim { keys, sieve }: &mut Aim,
+        tier: Tier,
+        shares: &Range<f32>,
+        least: f32,
+        found: &mut Vec<Mark>,
+    ) -> [u64; 2] {
+        let (shape, starts, mut read) = (self.shapes[tier as usize], self.starts_of(tier), 0);
+        let rank = |share: f32| ((share * shape.lists() as f32).ceil() as usize).min(shape.lists());
+        let ranks = rank(shares.start)..rank(shares.end);
+        let mut sift = |lists: &[Range<u32>]| {
+            read += lists.iter().map(|list| list.len() as u64).sum::<u64>();
+            sieve.sift(self.signs(), lists, least, |mark, agreement| {
+                found.push(self.mark(tier, mark, agreement));
+            });
+        };
+        if ranks.is_empty() || sieve.axes() != self.axes {
+            return [0, 0];
+        } else if ranks.len() == shape.lists() {
+            let marks = self.marks_of(tier);
+            for start in marks.clone().step_by(MARKS_AT_ONCE as usize) {
+                sift(std::slice::from_ref(&(start..marks.end.min(start + MARKS_AT_ONCE))));
+            }
+        } else {
+            for keys in keys.first(shape, ranks.end)[ranks.start..].chunks(LISTS_AT_ONCE) {
+                let list = |key: &u32| starts[*key as usize]..starts[*key as usize + 1];
+                sift(&keys.iter().map(list).collect_vec());
+            }
+        }
+        [read, ranks.len() as u64]
+    }
+
+    pub(super) fn mark(&self, tier: Tier, number: u32, agreement: f32) -> Mark {
+        Mark::new(tier, agreement, self.signs().get(number), self.tails()[number as usize])
+    }
+
+    pub(super) fn signs(&self) -> Rows<'_> {
+        Rows { bytes: &self.signs, stride: self.axes / 8 }
+    }
+
+    pub(super) fn tails(&self) -> &[Tail] {
+        bytemuck::cast_slice(&self.tails)
+    }
+
+    pub(super) fn marks_of(&self, tier: Tier) -> Range<u32> {
+        let starts = self.starts_of(tier);
+        starts[0]..starts[starts.len() - 1]
+    }
+
+    fn starts_of(&self, tier: Tier) -> &[u32] {
+        let first: usize = self.shapes[..tier as usize].iter().map(|shape| shape.lists()).sum();
+        &self.starts[first..=first + self.shapes[tier as usize].lists()]
+    }
+}

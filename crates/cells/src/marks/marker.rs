@@ -1,0 +1,86 @@
+//! Makes the marks of cells.
+
+use lakepin_segment::vector::kernels::dot;
+use lakepin_segment::vector::{Outline, Piece, residual};
+
+use super::filing::{Record, Unfiled};
+use super::keys::winners;
+use super::mark::{Half, Tail, Tier};
+use super::marking::Marking;
+use crate::axes::add;
+use crate::codes::put_signs;
+use crate::space::Space;
+
+/// No bias is larger, so that scores stay finite.
+const GREATEST_BIAS: f64 = 1e30;
+
+pub struct Marker<'a> {
+    space: &'a Space,
+    marking: &'a Marking,
+    marks: Unfiled,
+}
+
+impl<'a> Marker<'a> {
+    pub fn new(space: &'a Space, marking: &'a Marking) -> Self {
+        Self { space, marking, marks: Unfiled::default() }
+    }
+
+    /// Adds the marks of an `entry` of a `stripe`, whose group has this rotated mean.
+    /// [`super::Gains`] says what their biases are for.
+    pub fn add(&mut self, entry: u32, stripe: u32, outline: Outline, group: &[f32]) {
+        let (space, Outline { centroid, radius, stretches, host }) = (self.space, outline);
+        let mut arm = centroid.clone();
+        add(&mut arm, -1.0, &space.centre);
+        let beyond_centre = dot(&arm, &arm) + 2.0 * dot(&arm, &space.centre);
+        let tail = |along: f32, bias: f64| {
+            let bias = Half::of(bias.clamp(-GREATEST_BIAS, GREATEST_BIAS) as f32);
+            Tail { entry: entry.to_le_bytes(), along: Half::of(along), bias, ..Tail::default() }
+        };
+        let squared = |radius: f32| f64::from(space.length(radius)).powi(2);
+        for (number, stretch) in (0..=u8::MAX).zip(stretches) {
+            let (along, residual) = (stretch.along, stretch.residual);
+            let bias = match space.axis() {
+                Some(axis) => -dot(axis, &residual) / space.unit,
+                None => {
+                    let of_centroid = f64::from(along) * beyond_centre + 2.0 * dot(&arm, &residual);
+                    of_centroid / space.unit.powi(2) + squared(stretch.radius)
+                }
+            };
+            self.push(stripe, Piece::Stretch(number), &residual, tail(along, bias));
+        }
+        let whole = tail(0.0, if space.axis().is_some() { 0.0 } else { squared(radius) });
+        if let Some(host) = host {
+            self.push(stripe, Piece::Departure, &residual(&centroid, &host), whole);
+        }
+        self.push(stripe, Piece::Offset, &residual(&centroid, group), whole);
+    }
+
+    fn push(&mut self, stripe: u32, piece: Piece, residual: &[f32], tail: Tail) {
+        let whitened = self.marking.whitening.whiten(residual, self.space.unit);
+        let whitened_length = dot(&whitened, &whitened).sqrt() as f32;
+        let suits = |tier: &Tier| {
+            tier.is_of_offsets() == (piece == Piece::Offset)
+                && (tier.is_bulk() || whitened_length > self.marking.floors[*tier as usize])
+        };
+        // Signs have the cosine √(2/π) with values from a bell curve.
+        let step = whitened_length / (std::f32::consts::FRAC_2_PI * whitened.len() as f32).sqrt();
+        let length = self.space.length(dot(residual, residual).sqrt() as f32);
+        put_signs(&whitened, &mut self.marks.signs);
+        self.marks.records.push(Record {
+            tier: Tier::ALL.into_iter().find(suits).expect("each sort has a bulk"),
+            winners: winners(&self.marking.turned(stripe, &whitened)),
+            tail: Tail {
+                piece: Tail::code_of(piece),
+                step: Half::of(step),
+                length: Half::of(length),
+                ..tail
+            },
+        });
+    }
+
+    pub fn finish(mut self) -> Unfiled {
+        self.marks.signs.shrink_to_fit();
+        self.marks.records.shrink_to_fit();
+        self.marks
+    }
+}

@@ -1,0 +1,225 @@
+//! Probes a directory whose segments show the same few things in all scenes.
+
+use arrow::array::ListArray;
+use arrow::datatypes::Float32Type;
+use fastrand::Rng;
+use itertools::Itertools;
+use lakepin_blocks::{ObjectId, ObjectRef, ObjectWriter, Reads};
+use lakepin_cells::{
+    Candidate, Census, Direction, MarkProbe, Matches, Member, Shard, Source, Stripe, Tier, Trainer,
+    Tree, write_shards,
+};
+use lakepin_segment::RowSet;
+use lakepin_segment::vector::{
+    Approximate, CellId, Metric, Piece, Request, VectorBuilder, VectorPart,
+};
+
+const THINGS: u64 = 6;
+const STRIPES: u32 = 2;
+const SEGMENTS: usize = 4;
+
+fn near(rng: &mut Rng, point: &[f32], size: f32) -> Vec<f32> {
+    point
+        .iter()
+        .map(|value| value + size * (0..3).map(|_| 2.0 * rng.f32() - 1.0).sum::<f32>())
+        .collect()
+}
+
+struct Built {
+    object: ObjectId,
+    part: VectorPart,
+    /// By number, each with the thing that it shows.
+    rows: Vec<(Vec<f32>, Option<u64>)>,
+}
+
+/// Episodes of 100 frames that drift. One in three shows a thing, for a moment or for half of its frames.
+fn build(rng: &mut Rng, metric: Metric, dimensions: usize, reads: &Reads) -> Built {
+    let mut rows = Vec::new();
+    for _ in 0..150 {
+        let scene = near(&mut Rng::with_seed(rng.u64(..5)).fork(), &vec![0.5; dimensions], 1.0);
+        let (mut frame, thing) = (near(rng, &scene, 0.8), rng.u64(..3 * THINGS));
+        let shown = rng.choice([40..44, 50..100]).unwrap();
+        for number in 0..100 {
+            frame = near(rng, &frame, 0.05);
+            let thing = Some(thing).filter(|thing| *thing < THINGS && shown.contains(&number));
+            let with = |thing| near(&mut Rng::with_seed(100 + thing).fork(), &frame, 0.3);
+            rows.push((thing.map_or(frame.clone(), with), thing));
+        }
+    }
+    let (mut builder, mut out) = (VectorBuilder::new(metric), ObjectWriter::default());
+    let lists = rows.iter().map(|row| Some(row.0.iter().copied().map(Some)));
+    builder.push(&ListArray::from_iter_primitive::<Float32Type, _, _>(lists)).unwrap();
+    let (part, numbering) = builder.finish_first(&mut out).unwrap();
+    let (object, bytes) = out.finish(&());
+    reads.supply(object.id, 0, bytes);
+    let rows = numbering.arrival_of.iter().map(|row| rows[*row as usize].clone()).collect();
+    Built { object: object.id, part, rows }
+}
+
+/// A directory that two levels were merged into, without the first segment. The last one is not asked.
+struct Fixture {
+    metric: Metric,
+    reads: Reads,
+    segments: Vec<Built>,
+    tree: Tree,
+    shards: Vec<Shard>,
+    indexes: Vec<Option<u32>>,
+}
+
+impl Fixture {
+    fn new(rng: &mut Rng, metric: Metric, dimensions: usize) -> Self {
+        let (reads, mut trainer) = (Reads::of_objects([]), Trainer::new(0, metric, dimensions));
+        let segments = (0..SEGMENTS).map(|_| build(rng, metric, dimensions, &reads)).collect_vec();
+        for Built { object, part, .. } in &segments[..2] {
+            trainer.add(&reads, (*object, part), 1.0, 2).unwrap();
+        }
+        let store = |(object, bytes): (ObjectRef, _)| (reads.supply(object.id, 0, bytes), object).1;
+        let tree =
+            Tree::open(&reads, store(trainer.finish(200_000, STRIPES).unwrap().write())).unwrap();
+        let write = |sources: Vec<Source>, each: u32| {
+            write_shards(&tree, &sources, each, 0..STRIPES * each).unwrap().into_iter().map(store)
+        };
+        let enter = |Built { object, part, .. }: &Built| {
+            Source::of_part(&tree, *object, part).with_marks(&reads, &tree, part).unwrap()
+        };
+        let levels = segments.chunks(2).flat_map(|some| write(some.iter().map(enter).collect(), 1));
+        let kept = |shard| Source::of_shard(&reads, shard, |id| id != segments[0].object).unwrap();
+        let merged = write(levels.map(kept).collect(), 2);
+        let shards = merged.map(|object| Shard::open(&reads, object).unwrap()).collect_vec();
+        let asked = &segments[..SEGMENTS - 1];
+        let index_of = |id: &ObjectId| Some(asked.iter().position(|it| it.object == *id)? as u32);
+        let indexes = shards[0].segments().iter().map(index_of).collect();
+        Self { metric, reads, segments, tree, shards, indexes }
+    }
+
+    fn stripes(&self) -> impl Iterator<Item = Stripe<'_>> {
+        (0..).zip(self.shards.chunks(2)).map(|(number, shards)| {
+            let members = shards.iter().map(|shard| Member { shard, indexes: &self.indexes });
+            Stripe { tree: &self.tree, number, members: members.collect() }
+        })
+    }
+
+    fn request(&self, values: &[f32]) -> Request {
+        let (query, metric) = (Approximate { values: values.to_vec(), error: 0.0 }, self.metric);
+        Request {
+            query,
+            from_examples: None,
+            metric,
+            limit: 10,
+            ceiling: f64::INFINITY,
+            exhaustive: false,
+        }
+    }
+
+    fn cell_of(&self, segment: u32, row: usize) -> CellId {
+        let Built { object, part, .. } = &self.segments[segment as usize];
+        CellId {
+            segment,
+            cell: part.cell_finder(&self.reads, *object).unwrap()(row as u32).unwrap(),
+        }
+    }
+
+    /// Reads all marks. Only the cells with even numbers match.
+    fn probe(&self, request: &Request, direction: &Direction) -> Vec<Candidate> {
+        let (direction, depths) = (direction.clone(), Tier::ALL.map(|_| 0.0..f32::INFINITY));
+        let probe =
+            MarkProbe { direction, depths, shortest: 0.0, least_agreement: 3.0, most: 10_000 };
+        let matches = |&Member { shard, .. }: &Member| {
+            let even = (0..shard.entries()).filter(|entry| shard.cell_of(*entry).1 % 2 == 0);
+            Matches::new(shard, &RowSet::from_sorted(even), 1.0)
+        };
+        let of_stripe = |stripe: Stripe| {
+            let matches = stripe.members.iter().map(matches).collect_vec();
+            let probed = stripe.probe(request, &matches, &probe).unwrap();
+            assert_eq!(probed.marks_read, stripe.census().marks.iter().sum::<u64>());
+            assert_eq!(probed.marks_read, stripe.marks_to_read(&probe.depths));
+            probed.marks
+        };
+        self.stripes().flat_map(of_stripe).collect()
+    }
+
+    /// The key of a row, as segments measure keys.
+    fn key(&self, query: &[f32], row: &[f32]) -> f64 {
+        let [query, row] = [query, row].map(|values| self.request(values).rotated());
+        match self.metric {
+            Metric::Dot => {
+                Metric::Dot.distance(&query, &row) / (-Metric::Dot.distance(&query, &query)).sqrt()
+            }
+            _ => Metric::L2.distance(&query, &row).sqrt(),
+        }
+    }
+}
+
+#[test]
+fn a_rows_residual_leads_to_its_thing_in_other_scenes() {
+    let rng = &mut Rng::with_seed(1);
+    for (metric, dimensions) in [(Metric::Cosine, 100), (Metric::L2, 300), (Metric::Dot, 128)] {
+        let fixture = Fixture::new(rng, metric, dimensions);
+        let (compass, own) = (fixture.tree.compass().unwrap(), &fixture.segments[1]);
+        let (mut wanted, mut errors) = (0, Vec::new());
+        for thing in 0..THINGS {
+            let showing = |segment: u32| {
+                let rows = fixture.segments[segment as usize].rows.iter().enumerate();
+                let rows = rows.filter(|(_, row)| row.1 == Some(thing));
+                rows.map(|(number, row)| (fixture.cell_of(segment, number), number as u32, &row.0))
+                    .collect_vec()
+            };
+            let trace = |cell: CellId, row: u32| {
+                let Built { object, part, .. } = &fixture.segments[cell.segment as usize];
+                let (own, piece, trace) =
+                    part.trace_of_row(&fixture.reads, *object, row).unwrap().unwrap();
+                assert_eq!(own, cell.cell);
+                (piece, compass.of_trace(piece, &trace))
+            };
+            let briefest = showing(1).into_iter().min_by_key(|it| own.part.cell_rows(it.0.cell));
+            let (cell, _, query) = briefest.unwrap();
+            let request = fixture.request(query);
+            let direction =
+                compass.from_background(&request.rotated(), &own.part.background(cell.cell));
+            let found = fixture.probe(&request, &direction);
+            assert!(found.iter().all(|it| [1, 2].contains(&it.cell.segment)));
+            assert!(found.iter().all(|it| it.is_match == (it.cell.cell % 2 == 0)));
+            for (cell, row, values) in showing(2).into_iter().unique_by(|it| it.0) {
+                let (piece, truth) = trace(cell, row);
+                wanted += 1;
+                if let Some(mark) = found.iter().find(|it| (it.cell, it.piece) == (cell, piece)) {
+                    assert!(truth.cosine_with(&mark.signs) > 0.85);
+                    errors.push(
+                        (mark.key - fixture.key(query, values)).abs() / f64::from(mark.error),
+                    );
+                }
+            }
+        }
+        let close = errors.iter().filter(|error| **error < 4.0).count();
+        assert!(wanted > 40 && close * 10 >= wanted * 8, "{metric:?}: {wanted}, {errors:.1?}");
+    }
+}
+
+#[test]
+fn the_nearest_centroid_is_that_of_a_rows_own_cell() {
+    let rng = &mut Rng::with_seed(2);
+    for metric in [Metric::L2, Metric::Dot] {
+        let fixture = Fixture::new(rng, metric, 64);
+        let Built { part, rows, .. } = &fixture.segments[1];
+        for row in (0..20).map(|_| rng.usize(..rows.len())) {
+            let rotated = fixture.request(&rows[row].0).rotated();
+            let near = fixture.stripes().flat_map(|stripe| stripe.near_centroids(&rotated, 2));
+            let (_, nearest) = near.min_by(|a, b| a.0.total_cmp(&b.0)).unwrap();
+            let own = part.rotated_centroid(fixture.cell_of(1, row).cell);
+            let group = fixture.tree.compass().unwrap().nearest_group(&rotated);
+            assert!(Metric::L2.distance(&nearest, &own) < 0.5 * Metric::L2.distance(&group, &own));
+        }
+    }
+}
+
+#[test]
+fn in_few_dimensions_chance_makes_few_candidates() {
+    let fixture = Fixture::new(&mut Rng::with_seed(3), Metric::L2, 3);
+    let census = fixture.stripes().fold(Census::default(), |sum, stripe| sum + stripe.census());
+    assert!(census.marks[Tier::Bulk as usize] > 1_000 && census.unmarked_entries == 0);
+    let Built { object, part, rows } = &fixture.segments[1];
+    let trace = part.trace(&fixture.reads, *object, 0, Piece::Stretch(0)).unwrap();
+    let direction = fixture.tree.compass().unwrap().of_trace(Piece::Stretch(0), &trace);
+    assert!(direction.cosine(&direction) > 0.99);
+    assert!(fixture.probe(&fixture.request(&rows[0].0), &direction).len() < 10);
+}
