@@ -1,9 +1,7 @@
 //! Deals one segment's postings into bands and lists.
 
 use itertools::Itertools;
-use lakepin_blocks::{
-    Block, Error, ObjectId, ObjectRef, ObjectWriter, Reads, Result, all, to_bytes,
-};
+use lakepin_blocks::{Block, Error, ObjectRef, ObjectWriter, Reads, Result, all, to_bytes};
 use lakepin_segment::text::{Class, ColumnWords};
 use lakepin_segment::{DictionaryWriter, Segment, varint};
 

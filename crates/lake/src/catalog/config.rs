@@ -184,7 +184,10 @@ mod tests {
             CatalogConfig { properties, ..CatalogConfig::new("glue://") }.fingerprint()
         };
         let usual = of("postgres://prod:secret@db/lake");
-        assert_eq!(usual, "5f3db4a394c8a3c6-da81f9520ffc37cb", "indexes have stored it since format 4");
+        assert_eq!(
+            usual, "5f3db4a394c8a3c6-da81f9520ffc37cb",
+            "indexes have stored it since format 4"
+        );
         assert_eq!(usual, of("postgresql://prod:new@db/lake?sslmode=require&password=newer"));
         assert_eq!(usual, of("postgres://prod:a?b/c#d@db/lake"));
         assert_ne!(usual, of("postgres://staging:secret@db/lake"));

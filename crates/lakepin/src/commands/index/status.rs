@@ -14,8 +14,7 @@ use lakepin_version::{Definition, Index, IndexStore, Progress, Root};
 use crate::commands::vectorless::Vectorless;
 use crate::exit;
 
-const REBUILDING: &str =
-    "versions are missing or of an earlier release, so indexers build them";
+const REBUILDING: &str = "versions are missing or of an earlier release, so indexers build them";
 const MISSING: &str = "dropped, or renamed without a trace. `lakepin index alter` adds a column";
 const DAMAGED: &str = "the current version is damaged until an indexer has repaired it";
 
