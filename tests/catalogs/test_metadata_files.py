@@ -181,8 +181,7 @@ def test_a_known_copy_gets_no_commit_that_would_delete_a_file(own_lake):
             ("index", "drop", "robots.copy"),
             ("keep", "robots.copy", "paper", "--release"),
         ):
-            done = lake.lakepin(*command, check=False)
-    assert done.returncode != 0 and "delete-after-commit" in done.stderr
+            assert "delete-after-commit" in lake.lakepin(*command, check=False).stderr
     assert lake.catalog.load_table("robots.copy").metadata_location == table.metadata_location
     assert not missing_from(table)
 

@@ -131,6 +131,11 @@ def index_objects(folder):
     return sizes
 
 
+def await_clean_up(lake, table):
+    (stray := index_folder(lake, table) / "objects" / ("ab" * 16)).write_bytes(b"unused")
+    eventually(lambda: not stray.exists())
+
+
 def pins(table):
     """The snapshots that our tags keep from expiring."""
     refs = table.refresh().refs().items()

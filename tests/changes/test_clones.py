@@ -4,6 +4,7 @@ import pytest
 from changes import writer
 from changes.catalogs import NAME, Limited, are_all_there, catalog_at, copy_catalog, stop
 from changes.checks import (
+    await_clean_up,
     check,
     check_exact,
     index_folder,
@@ -99,21 +100,21 @@ def test_its_orphans_spare_the_index_of_a_table_that_it_has_dropped(catalog, own
     check(service, table)
 
 
-def test_where_nothing_may_commit_one_alter_undoes_its_alter(catalog, own_service):
-    service, catalog.refusal = own_service(nodes=1, LAKEPIN_HOLD_SECONDS="1"), ForbiddenError
+@pytest.mark.parametrize("refusal", [None, ForbiddenError], ids=["indexers down", "no commits"])
+def test_where_no_planner_can_refuse_its_alter_one_alter_undoes_it(catalog, own_service, refusal):
+    service, catalog.refusal = own_service(nodes=1, LAKEPIN_HOLD_SECONDS="1"), refusal
     lake, (table, _) = service.lake, cloned(catalog, service)
+    if not refusal:
+        stop(service.indexers[0])
     catalog.in_the_clone("index", "alter", NAME, "--metric=l2", "--remove=notes")
+    if not refusal:
+        service.start_indexer(0)
     eventually(lambda: metric(service, table) == "l2")
     await_clean_up(lake, table)
     with nothing_rebuilt(lake):
         lake.lakepin("index", "alter", NAME, *FRAME_INDEX)
         eventually(lambda: metric(service, table) == "cosine")
     check(service, table)
-
-
-def await_clean_up(lake, table):
-    (stray := index_folder(lake, table) / "objects" / ("ab" * 16)).write_bytes(b"unused")
-    eventually(lambda: not stray.exists())
 
 
 def test_its_planner_takes_no_definition_from_a_kept_snapshot(catalog, own_service):

@@ -6,11 +6,11 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
-from itertools import count
+from itertools import count, product
 
 from changes import writer
 from changes.catalogs import NAME, rename_together
-from changes.checks import near, outcome
+from changes.checks import EVERY_ROW, await_clean_up, near, outcome, pins
 from harness import FRAME_INDEX, Refused, Service, eventually
 from harness.queries import FILTERS, TEXTS
 from requests.adapters import HTTPAdapter
@@ -73,15 +73,32 @@ class Run:
                 future.result()
         self.keep()
         self.settle()
+        self.ask_after_clean_up()
         assert not self.table.lost_commits()
+
+    def ask_after_clean_up(self):
+        """Neither a cache nor an indexer may make up for a file that the index has lost."""
+        self.end_indexers()
+        self.service.start_indexer(0, LAKEPIN_HOLD_SECONDS="1")
+        eventually(lambda: len(pins(self.table.load())) == 1)
+        writer.expire(self.table.load())
+        await_clean_up(self.lake, self.table.name)
+        self.service.close()
+        self.lake.lakepin("verify", self.table.name)
+        self.service = Service(self.lake, nodes=1, indexers=0)
+        choices = [{"ref": tag} for tag in self.kept] + [{"at_least": str(self.table.heads.last)}]
+        for choice, request in product(choices, [EVERY_ROW, typical(self.rng)]):
+            request = {"vector": near(0), "snapshot": choice} | request
+            answer = self.ask(self.table.name, 0, request)
+            assert not isinstance(answer, Refused), answer
 
     def go_through(self, upheaval, pool):
         print(f"{time.strftime('%X')} {upheaval.__name__}")
-        victims = self.rng.sample(range(INDEXERS), self.rng.randint(1, INDEXERS))
-        killing = pool.submit(self.kill, victims, self.rng.uniform(0, 3))
-        upheaval()
-        killing.result()
-        self.await_commits()
+        for stage in (upheaval, self.await_commits):
+            victims = self.rng.sample(range(INDEXERS), self.rng.randint(1, INDEXERS))
+            killing = pool.submit(self.kill, victims, self.rng.uniform(0, 3))
+            stage()
+            killing.result()
         self.settle()
         with self.writers_held():
             writer.expire(self.table.load())
@@ -209,10 +226,14 @@ class Run:
 
     def kill(self, victims, after_seconds):
         time.sleep(after_seconds)
+        self.end_indexers(victims)
+        for victim in victims:
+            self.service.start_indexer(victim)
+
+    def end_indexers(self, victims=range(INDEXERS)):
         for victim in victims:
             assert self.service.indexers[victim].poll() is None, "an indexer has crashed"
             self.service.indexers[victim].kill()
-            self.service.start_indexer(victim)
             self.kills += 1
 
     def write(self, number):
@@ -228,13 +249,7 @@ class Run:
             choices = [{}, {}, {"snapshot": {"at_least": str(table.heads.last)}}]
             if self.kept and table is self.table:
                 choices.append({"snapshot": {"ref": rng.choice(list(self.kept))}})
-            request = {
-                "vector": near(rng.randrange(2**32)),
-                "text": {"query": rng.choice(TEXTS)},
-                "filter": rng.choice(FILTERS[:4]),
-                "count": True,
-            }
-            request |= rng.choice(choices)
+            request = typical(rng) | rng.choice(choices)
             asking.append(pool.submit(self.ask, table.name, rng.randrange(NODES), request))
         for future in asking:
             future.result()
@@ -247,6 +262,15 @@ class Run:
             answer = refused
         self.exchanges.append(Exchange(name, request, sent, time.monotonic(), answer))
         return answer
+
+
+def typical(rng):
+    return {
+        "vector": near(rng.randrange(2**32)),
+        "text": {"query": rng.choice(TEXTS)},
+        "filter": rng.choice(FILTERS[:4]),
+        "count": True,
+    }
 
 
 def metric_of(answer):
