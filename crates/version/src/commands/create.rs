@@ -90,6 +90,8 @@ async fn accept(
         }
         let options = BindOptions { index: Some(registration.id), adds: true, allows_commits };
         bind(catalog, name, options).await?;
+    } else if index.is_bound() && !binding.is_stamped {
+        index.leave_pointer(catalog).await;
     } else if is_bound
         && index.may_commit()
         && properties::folder(table).as_ref() != Some(&registration.location)

@@ -86,7 +86,11 @@ pub(crate) async fn attach(catalog: &Catalog, table: &Table, index: &Registratio
         RegistryFile::beside(table, &index.location).update(unstamp).await?;
     }
     let found = Index::find(catalog, catalog.load(&table.name).await?).await?;
-    Ok(matches!(found, Standing::Owns(it) if it.registration.id == index.id))
+    let Standing::Owns(found) = found else { return Ok(false) };
+    if !found.registration.binding.is_stamped {
+        found.leave_pointer(catalog).await;
+    }
+    Ok(found.registration.id == index.id)
 }
 
 async fn stamp_unless_denied(

@@ -7,6 +7,7 @@ use lakepin_lake::{Catalog, Error as LakeError};
 use crate::error::{Error, Result};
 use crate::index::Index;
 use crate::rules::lookup::Right;
+use crate::storage::registry_file::RegistryFile;
 use crate::storage::upgrade;
 use crate::storage::upgrade::Occasion;
 use crate::stored::registry::{Registration, Registry};
@@ -98,6 +99,18 @@ impl Index {
             Ok((outcome, Arc::new(index)))
         };
         self.source.file.update(update).await
+    }
+
+    /// Lets a table that has moved find its registry after its metadata has forgotten the old location.
+    /// Indexers find a table without a stamp only in this way.
+    pub(crate) async fn leave_pointer(&self, catalog: &Catalog) {
+        let Self { table, source, .. } = self;
+        let own = catalog.marker_of(table.metadata.uuid(), table.metadata.location());
+        let Some(own) = own.filter(|own| own != source.file.location()) else { return };
+        let point = |it: &mut Registry| Ok(it.earlier.insert(source.file.location().to_owned()));
+        if let Err(error) = RegistryFile::at(table.storage_for(&own), &own).update(point).await {
+            tracing::warn!(%error, "cannot write beside the table's new location");
+        }
     }
 
     /// Whether it is still stored in an earlier format.

@@ -146,6 +146,7 @@ impl Follower {
     }
 
     /// Fails, since `table` lacks the index, unless a replica may be showing it from before it had that.
+    /// It would then not have the stamp of a later index.
     fn lose(&self, known: &Index, table: &Table, began: Instant) -> Result<bool> {
         self.latest.send_if_modified(|index| {
             if index.receded.as_ref().is_none_or(|(later, _)| precedes(later, &index.table)) {
@@ -154,7 +155,11 @@ impl Follower {
             index.table_read_at = began;
             false
         });
+        let (source, stamp) = (self.source(), properties::stamp(table));
+        let ids = source.registry.indexes().iter().map(|index| index.id);
+        let mut later_ids = ids.skip_while(|id| *id != known.registration.id).skip(1);
         let may_lag = table.metadata.uuid() == known.table.metadata.uuid()
+            && !later_ids.any(|id| Some(id) == stamp)
             && precedes(table, &known.table)
             && self.latest.borrow().may_lag();
         if may_lag { Ok(false) } else { Err(known.gone()) }

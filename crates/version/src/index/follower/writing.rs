@@ -11,10 +11,9 @@ use crate::error::{Error, Result};
 use crate::index::Index;
 use crate::index::follower::Follower;
 use crate::rules::lookup::Right;
-use crate::storage::registry_file::RegistryFile;
 use crate::storage::state_file::{StateContents, file_in};
 use crate::stored::log::versions::Versions;
-use crate::stored::registry::{Registration, Registry};
+use crate::stored::registry::Registration;
 use crate::stored::state::IndexState;
 use crate::times::wall_clock_ms;
 
@@ -57,7 +56,7 @@ impl Follower {
     /// [`Self::latest`] is newer afterwards.
     pub(crate) async fn note(&self, base: &Index, noted: Registration) -> Result<()> {
         if noted.notes.homes != base.registration.notes.homes {
-            self.leave_pointer(base).await;
+            base.leave_pointer(&self.catalog).await;
         }
         let replace = |index: &mut Registration| {
             if *index == *base.registration {
@@ -76,16 +75,6 @@ impl Follower {
         });
         drop(turn);
         self.refresh().await.map(drop)
-    }
-
-    /// Lets a table that has moved find its registry after its metadata has forgotten the old location.
-    async fn leave_pointer(&self, Index { table, source, .. }: &Index) {
-        let own = self.catalog.marker_of(table.metadata.uuid(), table.metadata.location());
-        let Some(own) = own.filter(|own| own != source.file.location()) else { return };
-        let point = |it: &mut Registry| Ok(it.earlier.insert(source.file.location().to_owned()));
-        if let Err(error) = RegistryFile::at(table.storage_for(&own), &own).update(point).await {
-            tracing::warn!(%error, "cannot write beside the table's new location");
-        }
     }
 
     /// Replaces the state of `base` with `next`. False means that the state has changed, perhaps by
