@@ -71,5 +71,5 @@ def test_an_indexer_that_may_only_read_the_catalog_leaves_the_table_alone(lake):
         written = table.metadata_location
         nodes.catch_up(table)
         assert nodes.search(table, count=True)["count"] == 400
-        lake.lakepin("index", "drop", "robots.frames", "--purge")
+        lake.lakepin("index", "drop", "robots.frames")
         assert table.refresh().metadata_location == written and list(table.refs()) == ["main"]

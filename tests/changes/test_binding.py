@@ -231,5 +231,6 @@ def test_the_record_in_the_table_heals_the_registry(own_service, loss):
     service.start_indexer(0)
     writer.append(table, frames(300, 100))
     check(service, table, metric="l2")
+    eventually(lambda: outcome(service, table, snapshot={"ref": "paper"}) == "ok")
     check_exact(service, table, kept, ref="paper")
     assert index_folder(lake, table) == folder and registry.read_bytes() != older

@@ -13,6 +13,7 @@ from changes.checks import (
     near,
     nothing_rebuilt,
     outcome,
+    pins,
 )
 from harness import FRAME_INDEX, Service, eventually, frames
 from pyiceberg.exceptions import ForbiddenError
@@ -153,7 +154,9 @@ def test_its_planner_takes_no_definition_from_a_kept_snapshot(catalog, own_servi
         writer.compact(clone)
         its_own.catch_up(clone)
         assert catalog.in_the_clone("keep", NAME, "paper").returncode == 0
-        eventually(lambda: writer.expire(clone, kept))
+        eventually(lambda: kept not in pins(clone))
+        # This deletes no data file, which the original would miss.
+        clone.maintenance.expire_snapshots().by_id(kept).commit()
         await_clean_up(lake, table)
     service.restart_node(0)
     service.start_indexer(0)

@@ -100,7 +100,11 @@ def test_a_copy_in_another_catalog_cannot_change_the_index(lake, service, name, 
     else:
         copy, file = "robots.copy", latest
     other.register_table(copy, file)
-    check_needs_binding(lake, copy, f"--catalog={uri}")
+    if kind == "replica":
+        assert has_no_index(lake, copy, f"--catalog={uri}")
+        lake.lakepin("index", "drop", copy, "--purge", f"--catalog={uri}")
+    else:
+        check_needs_binding(lake, copy, f"--catalog={uri}")
     assert all(path.exists() for path in objects)
     assert index_status(lake, table)["bound_to"] == name
 

@@ -8,7 +8,7 @@ from threading import Event
 
 import pytest
 from changes import writer
-from changes.catalogs import Limited, await_record
+from changes.catalogs import Limited, await_record, stop
 from changes.checks import (
     EVERY_ROW,
     check,
@@ -55,6 +55,9 @@ def test_an_index_lives_its_whole_life(own_lake, own_service, refusal, word, loc
         folder = index_folder(lake, table)
         lake.lakepin("index", "drop", name)
         eventually(lambda: all(outcome(service, table) == "not_found" for _ in service.urls))
+        if not word:
+            # Nothing shows a running indexer that the drop was not a clone's.
+            stop(service.indexers[0])
         lake.lakepin("index", "drop", name, "--purge")
         eventually(lambda: not index_files(folder.parents[1]))
 
