@@ -58,12 +58,16 @@ pub struct OldIndex {
     pub(crate) is_given_up: bool,
     /// The table that has it, where the state names none and just one can be meant.
     pub(crate) presumed_owner: Option<TableName>,
-    /// Whether the next two were read.
-    pub(crate) has_history: bool,
+    /// None if only the table was read. The rest is empty unless it is [`Depth::History`].
+    pub(crate) depth: Option<Depth>,
     /// The entries of its log.
     pub(crate) logged: BTreeMap<i64, Entry>,
+    /// If it has other lines, their versions and then those that are set aside.
+    pub(crate) aside: Vec<Entry>,
     /// The definitions that its versions have, but that format 1 did not keep.
     pub(crate) forgotten: Vec<Definition>,
+    /// The definitions as the roots of tags have them, where the table has dropped a column since.
+    pub(crate) as_built: Vec<Definition>,
 }
 
 /// A file of JSON as it was read. One that is damaged holds nothing.
@@ -116,8 +120,9 @@ pub async fn gather(
         if depth == Depth::History {
             index.read_log(table, &own).await?;
             index.read_forgotten(table, &own).await?;
-            index.has_history = true;
+            index.read_as_built(table, &own).await?;
         }
+        index.depth = Some(depth);
     }
     indexes.sort_by_key(|index| (record::names(table, index.id), index.state.generation));
     indexes.reverse();
@@ -138,9 +143,11 @@ impl OldIndex {
             is_stamped: true,
             is_given_up: false,
             presumed_owner: None,
-            has_history: false,
+            depth: None,
             logged: BTreeMap::new(),
+            aside: Vec::new(),
             forgotten: Vec::new(),
+            as_built: Vec::new(),
         }
     }
 
@@ -189,12 +196,26 @@ impl OldIndex {
     }
 
     async fn read_log(&mut self, table: &Table, own: &State) -> Result<()> {
-        let chunks = try_join_all(own.log.iter().map(|&chunk| self.header(table, chunk))).await?;
-        let parsed =
-            chunks.into_iter().flatten().flat_map(|(format, it)| LogChunk::parse(format, &it));
-        let entries = parsed.flat_map(|chunk| chunk.entries);
-        self.logged.extend(entries.filter_map(|entry| Some((entry.snapshot_id?, entry))));
+        let logged = self.entries_in(table, &own.log).await?;
+        self.logged.extend(logged.into_iter().filter_map(|it| Some((it.snapshot_id?, it))));
+        let (aside_in, mut aside) = (|it: &State| it.set_aside.map(|it| it.chunk), Vec::new());
+        for other in self.state.other_lines(own).collect_vec() {
+            let chunks = [aside_in(other).as_slice(), &other.log].concat();
+            aside.extend(self.entries_in(table, &chunks).await?);
+            aside.extend(other.recent.values());
+        }
+        if !aside.is_empty() {
+            aside.extend(self.entries_in(table, aside_in(own).as_slice()).await?);
+        }
+        self.aside = aside;
         Ok(())
+    }
+
+    async fn entries_in(&self, table: &Table, chunks: &[ObjectRef]) -> Result<Vec<Entry>> {
+        let headers = try_join_all(chunks.iter().map(|&chunk| self.header(table, chunk))).await?;
+        let parsed =
+            headers.into_iter().flatten().flat_map(|(format, it)| LogChunk::parse(format, &it));
+        Ok(parsed.flat_map(|chunk| chunk.entries).collect())
     }
 
     /// A root tells its definition. If all of them are lost, an earlier metadata file may.
@@ -206,8 +227,7 @@ impl OldIndex {
         let mut missing: BTreeSet<_> = versions.iter().map(|entry| entry.definition).collect();
         for version in versions {
             if missing.contains(&version.definition)
-                && let Some((format, header)) = self.header(table, version.root).await?
-                && let Ok(definition) = definition_of_root(format, &header, &own.definition)
+                && let Some(definition) = self.definition_of(table, own, version).await?
             {
                 missing.remove(&definition.id);
                 self.forgotten.push(definition);
@@ -225,6 +245,34 @@ impl OldIndex {
             self.forgotten.extend(found.filter(|definition| missing.remove(&definition.id)));
         }
         Ok(())
+    }
+
+    /// Before format 4, an alter forgot the dropped columns that its first version still had.
+    async fn read_as_built(&mut self, table: &Table, own: &State) -> Result<()> {
+        let metadata = &table.metadata;
+        let has_lost_a_column = |snapshot_id: i64| {
+            let schema =
+                metadata.snapshot_by_id(snapshot_id).and_then(|it| it.schema(metadata).ok());
+            let mut fields = schema.iter().flat_map(|it| it.field_id_to_name_map().keys());
+            fields.any(|&field| metadata.current_schema().field_by_id(field).is_none())
+        };
+        let of_refs = table.refs.values().filter_map(|it| self.entry(own, it.snapshot_id));
+        let versions = (of_refs.chain(own.bound.values().copied()))
+            .filter(|it| !it.is_trusted && it.snapshot_id.is_some_and(has_lost_a_column));
+        for version in versions.unique_by(|it| it.root).collect_vec() {
+            self.as_built.extend(self.definition_of(table, own, version).await?);
+        }
+        Ok(())
+    }
+
+    async fn definition_of(
+        &self,
+        table: &Table,
+        own: &State,
+        version: Entry,
+    ) -> Result<Option<Definition>> {
+        let root = self.header(table, version.root).await?;
+        Ok(root.and_then(|(format, it)| definition_of_root(format, &it, &own.definition).ok()))
     }
 
     /// The format and the header of an object, unless it is lost. One reply is not enough to believe that.

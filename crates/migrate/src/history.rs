@@ -8,7 +8,7 @@ use lakepin_blocks::ObjectId;
 use lakepin_lake::Table;
 use serde::Serialize;
 
-use crate::gather::OldIndex;
+use crate::gather::{Depth, OldIndex};
 use crate::old::{Definition, Entry, Since, State};
 use crate::{folder, record};
 
@@ -16,6 +16,8 @@ use crate::{folder, record};
 #[derive(Serialize)]
 pub(crate) struct Takeover {
     definition: ObjectId,
+    /// The snapshot of its first version.
+    snapshot_id: Option<i64>,
     since: Since,
 }
 
@@ -45,10 +47,16 @@ impl<'a> History<'a> {
     }
 
     /// All that a tag may need. The last is the one that is wanted.
-    pub fn definitions(&self) -> Vec<&Definition> {
+    pub fn definitions(&self) -> Vec<Definition> {
         let newest_first = self.states().flat_map(|state| state.definitions().rev());
-        let mut all = newest_first.chain(&self.index.forgotten).unique_by(|it| it.id).collect_vec();
+        let mut all =
+            newest_first.chain(&self.index.forgotten).unique_by(|it| it.id).cloned().collect_vec();
         all.reverse();
+        for built in &self.index.as_built {
+            if let Some(definition) = all.iter_mut().find(|it| it.id == built.id) {
+                definition.add_dropped(built, self.table.metadata.current_schema());
+            }
+        }
         all
     }
 
@@ -56,8 +64,7 @@ impl<'a> History<'a> {
     pub fn takeovers(&self) -> Vec<Takeover> {
         let Self { index, own, .. } = self;
         let last_of = |forgotten: &Definition| {
-            let versions = self.versions().filter(|(_, entry)| entry.definition == forgotten.id);
-            Some((forgotten.id, versions.map(|(snapshot, _)| snapshot).max_by_key(|it| order(it))?))
+            Some((forgotten.id, self.snapshots_of(forgotten.id).max_by_key(|it| order(it))?))
         };
         let forgotten = index.forgotten.iter().filter_map(last_of).sorted_by_key(|it| order(it.1));
         let (retired, ends): (Vec<_>, Vec<_>) = (forgotten.map(|(id, last)| (id, Since::at(last))))
@@ -65,7 +72,11 @@ impl<'a> History<'a> {
             .unzip();
         let served = retired.into_iter().chain(own.has_versions().then_some(own.definition.id));
         let starts = [own.definition.since].into_iter().chain(ends);
-        served.zip(starts).map(|(definition, since)| Takeover { definition, since }).collect()
+        let takeover = |(definition, since)| {
+            let first = self.snapshots_of(definition).min_by_key(|it| order(it));
+            Takeover { definition, snapshot_id: first.map(Snapshot::snapshot_id), since }
+        };
+        served.zip(starts).map(takeover).collect()
     }
 
     /// The notes by name. A tag that gets none has the definition that served its snapshot.
@@ -76,7 +87,10 @@ impl<'a> History<'a> {
         let all = self.states().flat_map(written_notes).chain(implied);
         let (known, mut notes) = (self.definitions(), BTreeMap::<_, Vec<_>>::new());
         for (name, mut note) in all.unique_by(|(name, note)| (*name, note.snapshot_id)) {
-            note.definition.take_if(|id| known.iter().all(|definition| definition.id != *id));
+            // A node has not looked for the forgotten ones.
+            if self.index.depth != Some(Depth::States) {
+                note.definition.take_if(|id| known.iter().all(|it| it.id != *id));
+            }
             note.schema_id = note.schema_id.or_else(|| self.later_schema(&note));
             note.is_kept = self.table.refs.get(name).is_some_and(|tag| {
                 let endless = SnapshotRetention::Tag { max_ref_age_ms: Some(i64::MAX) };
@@ -115,7 +129,7 @@ impl<'a> History<'a> {
     fn may_be_forgotten(&self, snapshot: &Snapshot) -> bool {
         let own = self.own;
         let mut known = self.versions().filter(|(_, entry)| own.knows_definition(entry.definition));
-        self.index.has_history
+        self.index.depth == Some(Depth::History)
             && own.current.is_some_and(|current| !current.is_trusted)
             && !own.definitions().any(Definition::is_first)
             && !known.any(|(earlier, _)| order(earlier) < order(snapshot))
@@ -132,6 +146,10 @@ impl<'a> History<'a> {
     /// The table's own first.
     fn states(&self) -> impl Iterator<Item = &State> {
         [self.own].into_iter().chain(&self.record).chain(self.index.state.lines())
+    }
+
+    fn snapshots_of(&self, definition: ObjectId) -> impl Iterator<Item = &Snapshot> {
+        self.versions().filter(move |(_, it)| it.definition == definition).map(|it| it.0)
     }
 
     fn versions(&self) -> impl Iterator<Item = (&Snapshot, Entry)> {

@@ -29,8 +29,7 @@ impl State {
 
     /// Whether some catalog was promised another definition than the one in the `own` state of `table`.
     pub fn disputes(&self, own: &Self, table: &Table) -> bool {
-        let mut others = self.lines().filter(|it| it.line() != own.line() && it.has_versions());
-        others.any(|other| other.latest().id != own.latest().id)
+        self.other_lines(own).any(|other| other.latest().id != own.latest().id)
             || own.declared.last().is_some_and(|alter| !alter.is_for(table))
     }
 
@@ -60,6 +59,11 @@ impl State {
         let written = || [self].into_iter().chain(self.parked.iter().flat_map(|it| &it.states));
         let kept = written().flat_map(Self::handovers).map(|it| &it.before);
         written().chain(kept).unique_by(|state| state.line())
+    }
+
+    /// Those that have versions, but for the `own` one.
+    pub fn other_lines(&self, own: &Self) -> impl Iterator<Item = &Self> {
+        self.lines().filter(|it| it.line() != own.line() && it.has_versions())
     }
 
     fn line(&self) -> Option<(&Option<String>, &String)> {

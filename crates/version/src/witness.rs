@@ -20,8 +20,9 @@ use crate::storage::store::IndexStore;
 use crate::stored::registry::Registration;
 use crate::times::LONGEST_CATALOG_LAG;
 
-/// A planner that has not answered within this time is not running.
-const PATIENCE: Duration = Duration::from_secs(5);
+/// A planner is not running if it was asked so often, and never answered within this time.
+const ASKINGS: u32 = 5;
+const PATIENCE: Duration = Duration::from_secs(1);
 const POLL: Duration = Duration::from_millis(50);
 const YES: &[u8] = b"yes";
 
@@ -69,16 +70,21 @@ pub(crate) fn shows(table: &Table, proof: ObjectId) -> bool {
     table.metadata.properties().get(PROOF) == Some(&proof.to_string())
 }
 
+/// It asks again and again, so that neither a failed request of the planner nor a pause of this process
+/// passes for the planner's silence.
 async fn ask(store: &IndexStore, proof: ObjectId) -> Result<Option<bool>> {
-    let (storage, until) = (store.storage(), Instant::now() + PATIENCE);
+    let storage = store.storage();
     let (question, answer) = (file(store, proof, "question"), file(store, proof, "answer"));
-    storage.put(&question, Bytes::new()).await?;
-    store.ring().await?;
-    while Instant::now() < until {
-        sleep(POLL).await;
-        if let Found::Changed(bytes, _) = storage.get_if_changed(&answer, None).await? {
-            storage.delete(&answer).await?;
-            return Ok(Some(bytes == YES));
+    for _ in 0..ASKINGS {
+        storage.put(&question, Bytes::new()).await?;
+        store.ring().await?;
+        let until = Instant::now() + PATIENCE;
+        while Instant::now() < until {
+            sleep(POLL).await;
+            if let Found::Changed(bytes, _) = storage.get_if_changed(&answer, None).await? {
+                storage.delete(&answer).await?;
+                return Ok(Some(bytes == YES));
+            }
         }
     }
     storage.delete(&question).await?;
@@ -108,14 +114,21 @@ pub(crate) async fn object(
     if !was_its_table(catalog, table, dropped).await? {
         return Ok(false);
     }
-    let store = IndexStore::new(table, dropped.latest());
-    let objection = file(&store, indexer, "objection");
-    let stands = !dropped.binding.is_stamped || properties::stamp(table) == Some(dropped.id);
-    match stands {
-        true => store.storage().put(&objection, Bytes::new()).await?,
-        false => store.storage().delete(&objection).await?,
+    if dropped.binding.is_stamped && properties::stamp(table) != Some(dropped.id) {
+        return withdraw(table, dropped, indexer).await.map(|()| false);
     }
-    Ok(stands)
+    let store = IndexStore::new(table, dropped.latest());
+    store.storage().put(&file(&store, indexer, "objection"), Bytes::new()).await?;
+    Ok(true)
+}
+
+pub(crate) async fn withdraw(
+    table: &Table,
+    dropped: &Registration,
+    indexer: ObjectId,
+) -> Result<()> {
+    let store = IndexStore::new(table, dropped.latest());
+    Ok(store.storage().delete(&file(&store, indexer, "objection")).await?)
 }
 
 /// The clone may have given the index another name first, which no table has in this catalog.

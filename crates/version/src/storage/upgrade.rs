@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use lakepin_blocks::ObjectId;
 use lakepin_lake::{Catalog, Error as LakeError, Table};
-use lakepin_migrate::{Depth, Marker, OldIndex, gather, migrate};
+use lakepin_migrate::{Depth, Marker, Migrated, OldIndex, gather, migrate};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -17,6 +17,8 @@ use crate::storage::registry_file::RegistryFile;
 use crate::storage::state_file::{StateContents, file_in};
 use crate::storage::store::IndexStore;
 use crate::stored::encoding::encode;
+use crate::stored::entry::Entry;
+use crate::stored::log::StoredChunk;
 use crate::stored::registry::{Registration, Registry};
 use crate::stored::state::{IndexState, IndexerError};
 
@@ -57,8 +59,9 @@ pub(crate) async fn read(
     let marker = gather(catalog, table, file.location(), depth).await?;
     let mut upgraded = Upgraded::begun_in(&marker)?;
     for old in &marker.indexes {
-        let (mut new, is_in_doubt) = Migration::of(catalog, table, file, old).await?;
-        if is_in_doubt && catalog.is_command() {
+        let migrated = migrate(old, table, catalog.fingerprint());
+        let mut new = Migration::of(file, old, &migrated).await?;
+        if migrated.is_in_doubt && new.state.earlier_format.is_some() && catalog.is_command() {
             let (definition, message) = (new.registration.latest().id, doubt(table));
             new.state.error = Some(IndexerError { definition, message });
         }
@@ -97,13 +100,18 @@ async fn try_to_store(
             upgraded.registry.unmigrated.insert(old.folder.clone());
             continue;
         }
-        let (mut new, is_in_doubt) = Migration::of(catalog, table, file, old).await?;
+        let migrated = migrate(old, table, catalog.fingerprint());
+        let mut new = Migration::of(file, old, &migrated).await?;
         if new.state.earlier_format.is_some() {
             let store = IndexStore::at(table.storage_for(&old.folder), &old.folder);
             if store.has_old_planner().await? {
                 return Err(Error::InUse(table.name.clone()));
-            } else if is_in_doubt && !is_bound {
+            } else if migrated.is_in_doubt && !is_bound {
                 return Err(Error::Invalid(doubt(table)));
+            }
+            let aside: Vec<Entry> = parse(&migrated.aside)?;
+            if !aside.is_empty() {
+                new.state.log.set_aside(store.keep_header(&StoredChunk::of(aside)).await?);
             }
             new.state.replaced = new.state.generation;
             new.state.generation += 1;
@@ -143,14 +151,8 @@ impl Upgraded {
 }
 
 impl Migration {
-    /// That of the `old` index, and whether its definition is in doubt.
-    async fn of(
-        catalog: &Catalog,
-        table: &Table,
-        file: &RegistryFile,
-        old: &OldIndex,
-    ) -> Result<(Self, bool)> {
-        let migrated = migrate(old, table, catalog.fingerprint());
+    /// The `old` index as it was `migrated`, unless it is stored in today's format by now.
+    async fn of(file: &RegistryFile, old: &OldIndex, migrated: &Migrated) -> Result<Self> {
         let mut new =
             Self { state: parse(&migrated.state)?, registration: parse(&migrated.registration)? };
         let stored = old
@@ -160,12 +162,12 @@ impl Migration {
         let stored = stored.transpose()?.and_then(|contents| contents.state);
         let Some(state) = stored.filter(|it| it.generation > new.state.generation) else {
             new.state.earlier_format = Some(old.format);
-            return Ok((new, migrated.is_in_doubt));
+            return Ok(new);
         };
         // It was stored just now, or else the registry has lost it since.
         let registered = file.read().await?.get(old.id).map(|it| Registration::clone(it));
         let registration = registered.or(file.copy(&old.folder).await?).unwrap_or(new.registration);
-        Ok((Self { state, registration }, false))
+        Ok(Self { state, registration })
     }
 }
 
