@@ -4,6 +4,7 @@ import pytest
 from changes import writer
 from changes.catalogs import NAME, Limited, are_all_there, catalog_at, copy_catalog, stop
 from changes.checks import (
+    await_clean_up,
     check,
     check_exact,
     index_folder,
@@ -12,6 +13,7 @@ from changes.checks import (
     near,
     nothing_rebuilt,
     outcome,
+    pins,
 )
 from harness import FRAME_INDEX, Service, eventually, frames
 from pyiceberg.exceptions import ForbiddenError
@@ -138,11 +140,6 @@ def test_one_alter_undoes_the_alter_that_it_made_while_no_indexer_ran(catalog, o
     check(service, table)
 
 
-def await_clean_up(lake, table):
-    (stray := index_folder(lake, table) / "objects" / ("ab" * 16)).write_bytes(b"unused")
-    eventually(lambda: not stray.exists())
-
-
 def test_its_planner_takes_no_definition_from_a_kept_snapshot(catalog, own_service):
     service = own_service(nodes=1)
     lake, (table, _) = service.lake, cloned(catalog, service)
@@ -157,7 +154,9 @@ def test_its_planner_takes_no_definition_from_a_kept_snapshot(catalog, own_servi
         writer.compact(clone)
         its_own.catch_up(clone)
         assert catalog.in_the_clone("keep", NAME, "paper").returncode == 0
-        eventually(lambda: writer.expire(clone, kept))
+        eventually(lambda: kept not in pins(clone))
+        # This deletes no data file, which the original would miss.
+        clone.maintenance.expire_snapshots().by_id(kept).commit()
         await_clean_up(lake, table)
     service.restart_node(0)
     service.start_indexer(0)
