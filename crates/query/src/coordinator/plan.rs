@@ -314,10 +314,17 @@ impl Names<'_> {
                     bad(kind, cause)
                 }
                 Some(name) if !known.is_empty() => {
-                    bad(kind, format!("`{name}` is not one of the index's {kind} columns: {known}"))
+                    let cause = format!(
+                        "`{name}` is not one of the index's {kind} columns: {known}; `lakepin index \
+                         alter` adds one"
+                    );
+                    bad(kind, cause)
                 }
                 None if !known.is_empty() => {
-                    let cause = format!("the default column was removed, or this snapshot lacks it: name one of {known}");
+                    let cause = format!(
+                        "the default column was removed, or this snapshot lacks it: name one of \
+                         {known}, or set a default with `lakepin index alter`"
+                    );
                     bad(&format!("{kind}.column"), cause)
                 }
                 _ => bad(kind, format!("the index has no {kind} column")),
