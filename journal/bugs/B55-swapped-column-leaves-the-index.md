@@ -8,4 +8,4 @@
 
 **Fix.** That of [W56](W56-rename-changes-a-kept-tag.md), in which only the line's last column gets an heir.
 
-**Test.** `a_column_that_was_added_again_and_has_swapped_its_name_is_followed` in `crates/version/src/follow/tests.rs`.
+**Test.** `a_column_that_was_added_again_and_has_swapped_its_name_is_followed` in `crates/version/src/stored/definition/follow/tests.rs`.

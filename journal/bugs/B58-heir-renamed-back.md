@@ -15,5 +15,5 @@ An alter by the planner itself was weighed and left: it rebuilds the index unask
 For the first twin, the table's metadata is the same whether or not the column has had its earlier name again. `index status` therefore names the missing column.
 For the second, `--remove` knows an entry by its last name both in the current schema and in the newest.
 
-**Tests.** `a_column_that_has_taken_an_indexed_ones_name_stays_indexed_when_it_is_renamed_back` in `crates/version/src/follow/tests.rs` and the next one. The property test there checks that no column which a planner has seen indexed leaves the index.
+**Tests.** `a_column_that_has_taken_an_indexed_ones_name_stays_indexed_when_it_is_renamed_back` in `crates/version/src/stored/definition/follow/tests.rs` and the next one. The property test there checks that no column which a planner has seen indexed leaves the index.
 `test_remove_forgets_a_column_whose_drop_brought_back_an_earlier_schema` is in `tests/changes/test_definitions.py`.

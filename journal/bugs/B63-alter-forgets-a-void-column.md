@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Tests.** `an_alter_leaves_a_column_whose_id_is_void` and the next one in `crates/version/src/follow/tests.rs`.
+**Tests.** `an_alter_leaves_a_column_whose_id_is_void` and the next one in `crates/version/src/stored/definition/follow/tests.rs`.

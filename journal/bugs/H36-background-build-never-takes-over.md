@@ -12,4 +12,4 @@ A limit of 30 s on the last round was tried, to keep the index fresh. Rounds at 
 **Cost.** After such a handover, new rows wait until the commits of the last round are indexed, and queries are refused if that takes over a minute.
 
 **Tests.** `test_an_altered_index_takes_over_although_each_commit_is_slow_to_index` in `tests/changes/test_index_life.py`, and
-`test_an_alter_that_cannot_be_built_does_not_hold_up_the_repair` in `tests/formats/test_wrong_indexes.py`.
+`test_an_alter_that_cannot_be_built_is_reported_and_can_be_called_off` in `tests/formats/test_wrong_indexes.py`.

@@ -13,4 +13,4 @@ and left the index without tags. It now needs three refusals, and deletes nothin
 
 **Cost.** The tombstone and an empty marker stay after a drop, and the tombstone is new in format 4. `index create` takes 2 s longer on a catalog without commits.
 
-**Test.** `test_a_table_keeps_its_index_when_an_old_copy_takes_its_name_at_once` and `test_a_glimpse_of_the_table_from_before_its_index_deletes_nothing` in `tests/changes/test_restores.py`.
+**Test.** `test_a_table_loses_nothing_when_an_old_copy_takes_its_name_at_once` and `test_a_glimpse_of_the_table_from_before_its_index_deletes_nothing` in `tests/changes/test_restores.py`.

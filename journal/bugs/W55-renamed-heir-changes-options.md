@@ -10,4 +10,4 @@ The same steps in the other order did it too.
 **Fix.** It shares its fix with [W56](W56-rename-changes-a-kept-tag.md). Each line of columns records the schema in which a column joined it, and a column on several lines has the options of the one that it joined first.
 A first attempt kept a separate map from each column to its owner. It needed a second way of following columns, and left W56.
 
-**Test.** `no_change_of_the_schema_changes_a_metric_or_the_columns_of_a_kept_snapshot` in `crates/version/src/follow/tests.rs`, over 2,000 seeded histories.
+**Test.** `no_change_of_the_schema_changes_a_metric_or_the_columns_of_a_kept_snapshot` in `crates/version/src/stored/definition/follow/tests.rs`, over 2,000 seeded histories.

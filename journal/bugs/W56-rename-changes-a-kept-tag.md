@@ -13,7 +13,7 @@ A root also holds the columns that the definition gives under its snapshot's sch
 
 **Cost.** The root and the definition's notes have other fields, within format 4. It causes [B58](B58-heir-renamed-back.md).
 
-**Tests.** `no_change_of_the_schema_changes_a_metric_or_the_columns_of_a_kept_snapshot` in `crates/version/src/follow/tests.rs`, which also found that an expiry made a namesake an heir,
+**Tests.** `no_change_of_the_schema_changes_a_metric_or_the_columns_of_a_kept_snapshot` in `crates/version/src/stored/definition/follow/tests.rs`, which also found that an expiry made a namesake an heir,
 and `test_a_later_rename_gives_a_kept_name_no_other_default_column` in `tests/changes/test_definitions.py`.
 
 ## Faults of the fix

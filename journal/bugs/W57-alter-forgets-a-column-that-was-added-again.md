@@ -8,4 +8,4 @@
 
 **Fix.** It also keeps each dropped column whose heir stays indexed. That costs nothing. At first such a column went to the end of the list, so the old snapshot's default could still change, as another model tester showed. It now stands in front of its heir.
 
-**Test.** `test_an_alter_leaves_older_snapshots_a_column_that_was_added_again` in `tests/changes/test_definitions.py`, and `an_alter_leaves_an_older_schema_its_default_column` in `crates/version/src/follow/tests.rs`.
+**Test.** `test_an_alter_leaves_older_snapshots_a_column_that_was_added_again` in `tests/changes/test_definitions.py`, and `an_alter_leaves_an_older_schema_its_default_column` in `crates/version/src/stored/definition/follow/tests.rs`.

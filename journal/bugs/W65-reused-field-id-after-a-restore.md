@@ -17,5 +17,5 @@ The table then looks as it does after a rename. Voiding such an id was weighed, 
 No column stands for it, queries by it are refused, and `index status` names it until `index alter` says what is meant. No restore can take a column of the table's first schema, so births now cover those too, and they are never in doubt.
 The cost falls on a later column that is renamed while no indexer runs, if its earlier schemas expire before one does: it needs an alter.
 
-**Tests.** `an_id_that_a_restore_gives_out_again_is_not_taken_for_the_indexed_column` and the next four in `crates/version/src/follow/tests.rs`.
+**Tests.** `an_id_that_a_restore_gives_out_again_is_not_taken_for_the_indexed_column` and the next four in `crates/version/src/stored/definition/follow/tests.rs`, and `tests/changes/test_followed_columns.py`.
 The one that showed the open case asked for the column with the old name, which cannot be told from a rename. It now asks for no column. For the same reason, the test of renames no longer expires every schema that links the names.

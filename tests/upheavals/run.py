@@ -79,8 +79,10 @@ class Run:
     def ask_after_clean_up(self):
         """Neither a cache nor an indexer may make up for a file that the index has lost."""
         self.end_indexers()
+        # On REST, pins go only soon after a commit.
+        self.table.write(self.rng)
         self.service.start_indexer(0, LAKEPIN_HOLD_SECONDS="1")
-        eventually(lambda: len(pins(self.table.load())) == 1)
+        eventually(lambda: pins(self.table.load()) == {self.table.heads.last})
         writer.expire(self.table.load())
         await_clean_up(self.lake, self.table.name)
         self.service.close()
