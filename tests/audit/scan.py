@@ -60,7 +60,7 @@ class Scan:
         return self.ids.setdefault(token, len(self.ids) + 1)
 
     def database(self):
-        database, rows = duckdb.connect(config={"threads": 1}), self.rows  # noqa: F841
+        database, rows = duckdb.connect(config={"threads": 1, "async_threads": 0}), self.rows  # noqa: F841
         return database.execute("CREATE TABLE t AS SELECT * EXCLUDE (embedding) FROM rows")
 
     def live(self, snapshot):

@@ -36,7 +36,7 @@ class Oracle:
         self.rows = rows.combine_chunks()
         self.index_of = {value: index for index, value in enumerate(rows[key].to_pylist())}
         assert len(self.index_of) == len(rows), f"{key} is not unique"
-        self.sql = duckdb.connect(config={"threads": 1})
+        self.sql = duckdb.connect(config={"threads": 1, "async_threads": 0})
         self.sql.execute("SET TimeZone = 'UTC'")
         self.sql.register("scan", self.rows.append_column("_row", pa.array(np.arange(len(rows)))))
         self.sql.execute("CREATE TABLE rows AS FROM scan")

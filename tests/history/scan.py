@@ -54,7 +54,7 @@ class Archive:
         return self.named[name].to_numpy()
 
     def _passes(self, sql):
-        with duckdb.connect(config={"threads": 1}) as connection:
+        with duckdb.connect(config={"threads": 1, "async_threads": 0}) as connection:
             connection.register("rows", self.named)
             query = f"SELECT coalesce({sql}, false) AS passes FROM rows"
             return connection.execute(query).fetchnumpy()["passes"]
