@@ -9,9 +9,8 @@ use arrow::datatypes::{DataType, Field};
 use clap::Parser;
 use itertools::Itertools;
 use lakepin_blocks::{ObjectId, ObjectWriter, Reads};
-use lakepin_cells::{
-    Census, MarkProbe, Matches, Member, Shard, Source, Stripe, Tier, Trainer, Tree, write_shards,
-};
+use lakepin_cells::{Matches, Member, Shard, Source, Stripe, Trainer, Tree, write_shards};
+use lakepin_nearest::{Census, Probe, Rule, Tier};
 use lakepin_sandbox::world::{Vectors, World};
 use lakepin_segment::RowSet;
 use lakepin_segment::vector::{Approximate, CellId, Metric, Request, VectorBuilder, VectorPart};
@@ -128,18 +127,16 @@ fn probe(options: &Options, world: &World, segments: &[Built], tree: &Tree, shar
             let request = request(world.vector(frame));
             let background = segments[cell.segment as usize].part.background(cell.cell);
             let direction = compass.from_background(&request.rotated(), &background);
-            let depths = Tier::ALL.map(|_| 0.0..depth);
-            let probe = MarkProbe {
-                direction,
-                depths,
-                shortest: 0.0,
-                least_agreement: 4.0,
-                most: usize::MAX,
-            };
-            let (probed, seconds) = timed(|| stripe.probe(&request, &matches, &probe).unwrap());
+            let shares = stripe.census().first_shares(&Rule::USUAL).map(|share| depth * share);
+            let Rule { least_agreement, margin, .. } = Rule::USUAL;
+            let probes =
+                [Probe { direction, shares, least_agreement, echo: 0.0, most: usize::MAX, margin }];
+            let (probed, seconds) =
+                timed(|| stripe.probe(&request, &matches, &probes).unwrap().remove(0));
             let alike = events.iter().filter(|it| it.0 == kind && it.1 != cell).collect_vec();
-            let found = alike.iter().filter(|it| probed.marks.iter().any(|mark| mark.cell == it.1));
-            let counts = [probed.marks.len(), found.count(), alike.len()].map(|it| it as f64);
+            let found =
+                alike.iter().filter(|it| probed.sightings.iter().any(|mark| mark.cell == it.1));
+            let counts = [probed.sightings.len(), found.count(), alike.len()].map(|it| it as f64);
             let figures = [seconds, probed.marks_read as f64, probed.lists_read as f64];
             sums.iter_mut().zip([figures, counts].concat()).for_each(|(sum, more)| *sum += more);
         }

@@ -1,48 +1,23 @@
 //! The directions that marks are probed with, and the backgrounds that they are taken from.
 
-use std::f32::consts::FRAC_2_PI;
-
 use itertools::Itertools;
+use lakepin_nearest::{Bearings, Direction, Seed, Tier};
 use lakepin_segment::vector::kernels::dot;
 use lakepin_segment::vector::{Piece, residual};
-use serde::{Deserialize, Serialize};
 
 use crate::axes::add;
-use crate::marks::{Marking, Signs};
+use crate::marks::Marking;
+use crate::matching::Matches;
 use crate::space::direction;
 use crate::stripe::Stripe;
 use crate::tree::Tree;
 
+/// A query that is no row takes its background from up to so many centroids.
+const NEAR_CENTROIDS: usize = 8;
 /// The centroids that are near a query are sought in so many of a stripe's groups, and in so many of the
 /// entries that each has in a shard.
 const NEAR_GROUPS: usize = 3;
 const NEAR_ENTRIES: usize = 256;
-
-/// The direction of a whitened residual, at length 1. It is the same in all stripes of a tree.
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
-pub struct Direction(pub(crate) Vec<f32>);
-
-impl Direction {
-    /// The direction of the sum of `some`.
-    pub fn mean<'a>(some: impl IntoIterator<Item = &'a Self>) -> Self {
-        let mut sum = Vec::new();
-        for one in some {
-            sum.resize(one.0.len(), 0.0);
-            add(&mut sum, 1.0, &one.0);
-        }
-        Self(direction(&sum))
-    }
-
-    /// Its cosine with an `other`.
-    pub fn cosine(&self, other: &Self) -> f32 {
-        dot(&self.0, &other.0) as f32
-    }
-
-    /// An estimate of its cosine with the residual that has these `signs`, which is right on average.
-    pub fn cosine_with(&self, signs: &Signs) -> f32 {
-        dot(&self.0, &signs.direction()) as f32 / FRAC_2_PI.sqrt()
-    }
-}
 
 /// Makes directions of rotated vectors.
 #[derive(Clone, Copy)]
@@ -71,7 +46,7 @@ impl Compass<'_> {
 
     /// The direction of the residuals that have the greatest product with a query.
     pub fn of_product(&self, rotated: &[f32]) -> Direction {
-        Direction(direction(&self.marking.whitening.colour(&direction(rotated), 1.0)))
+        Direction::of(self.marking.whitening.colour(&direction(rotated), 1.0))
     }
 
     /// The true direction of the mark of a `piece`, given [its trace](lakepin_segment::vector::VectorPart::trace).
@@ -82,19 +57,57 @@ impl Compass<'_> {
         }
     }
 
-    /// The agreement of a mark whose residual has just this `direction`. Any other's is about that times
-    /// its cosine. It is low where residuals span few axes, since chance then goes further.
-    pub fn full_agreement(&self, direction: &Direction) -> f32 {
-        self.marking.aim(0, &direction.0).full_agreement()
+    fn seed(&self, direction: Direction) -> Seed {
+        Seed { full_agreement: self.marking.aim(0, direction.values()).full_agreement(), direction }
     }
 
     fn of_residual(&self, mut residual: Vec<f32>) -> Direction {
         residual.resize(self.tree.space.width(), 0.0);
-        Direction(direction(&self.marking.whitening.whiten(&residual, self.tree.space.unit)))
+        Direction::of(self.marking.whitening.whiten(&residual, self.tree.space.unit))
     }
 }
 
 impl Stripe<'_> {
+    /// Where to probe for a query, unless some entries have no marks. It may know its `background`.
+    pub(crate) fn bearings(
+        &self,
+        rotated: &[f32],
+        background: Option<&[f32]>,
+        matches: &[Matches],
+    ) -> Option<Bearings> {
+        let compass = self.tree.compass().filter(|_| self.lists().count() == self.members.len())?;
+        let squared = |values: &[f32]| dot(values, values);
+        let from_group = residual(rotated, &compass.nearest_group(rotated));
+        let from_cell = match background.filter(|it| it.len() == rotated.len()) {
+            Some(background) => residual(rotated, background),
+            None => {
+                let mut mean = vec![0.0; rotated.len()];
+                let near = (1..).zip(self.near_centroids(rotated, NEAR_CENTROIDS));
+                let residuals = near.map(|(count, (_, mut centroid)): (u8, _)| {
+                    add(&mut centroid, -1.0, &mean);
+                    add(&mut mean, f32::from(count).recip(), &centroid);
+                    residual(rotated, &mean)
+                });
+                let all = residuals.chain([from_group.clone()]);
+                all.min_by(|a, b| squared(a).total_cmp(&squared(b)))?
+            }
+        };
+        let largest = self.lists().max_by_key(|lists| lists.count(Tier::Bulk));
+        let entries: u64 = self.members.iter().map(|it| u64::from(it.shard.entries())).sum();
+        let residual_length = squared(&from_cell).sqrt();
+        Some(Bearings {
+            census: self.census(),
+            reach: largest.map(|lists| self.reach(lists, Tier::Bulk)).unwrap_or_default(),
+            matching_share: matches.iter().map(|it| it.count as f32).sum::<f32>()
+                / entries.max(1) as f32,
+            is_remote: residual_length > self.tree.space.unit,
+            of_product: compass.seed(compass.of_product(&from_cell)),
+            from_cell: compass.seed(compass.of_residual(from_cell)),
+            from_group: compass.seed(compass.of_residual(from_group)),
+            residual_length,
+        })
+    }
+
     /// About the `count` centroids of the stripe that are nearest to a query, whatever its filter, each after
     /// its distance. They are rotated, and as their codes give them.
     pub fn near_centroids(&self, rotated: &[f32], count: usize) -> Vec<(f64, Vec<f32>)> {

@@ -38,10 +38,8 @@ mod tree;
 mod wide;
 mod writer;
 
-pub use candidates::{Candidate, MarkProbe, Probed};
-pub use census::{Census, Reach};
-pub use compass::{Compass, Direction};
-pub use marks::{Signs, TIERS, Tier, Unfiled};
+pub use compass::Compass;
+pub use marks::Unfiled;
 pub use matching::{CellSearch, Matches};
 pub use meter::{Meter, Stage};
 pub use shard::Shard;

@@ -1,7 +1,7 @@
 //! What one node searches together.
 
 use lakepin_blocks::{Error, Reads, Result, all};
-use lakepin_nearest::Listing;
+use lakepin_nearest::{Listing, OfMarks, Report};
 use lakepin_segment::vector::Request;
 
 use crate::matching::{CellSearch, Matches};
@@ -29,6 +29,27 @@ pub struct Stripe<'a> {
 }
 
 impl Stripe<'_> {
+    /// Answers the inquiry of a `search`. Takes one wave at most.
+    pub fn answer(&self, reads: &Reads, search: &CellSearch) -> Result<Report> {
+        let CellSearch { request, inquiry, .. } = search;
+        self.check(request)?;
+        let (matches, mut report) = (self.matches(reads, search)?, Report::default());
+        if inquiry.cells > 0 {
+            report.listing = Some(Scan::new(self, search, &matches, &mut ()).list());
+        }
+        match &inquiry.marks {
+            Some(OfMarks::Bearings { background }) => {
+                report.bearings =
+                    self.bearings(&request.rotated(), background.as_deref(), &matches);
+            }
+            Some(OfMarks::Probes(probes)) => {
+                report.probed = self.probe(request, &matches, probes)?
+            }
+            None => {}
+        }
+        Ok(report)
+    }
+
     /// Lists the best cells that may match. Takes one wave at most.
     pub fn list(&self, reads: &Reads, search: &CellSearch) -> Result<Listing> {
         self.list_metered(reads, search, &mut ())
@@ -44,28 +65,14 @@ impl Stripe<'_> {
         let matches = self.matches(reads, search)?;
         let bytes = || matches.iter().map(|it| it.work_bytes).sum();
         meter.lap(Stage::Sets, &|| (bytes(), 0));
-        self.scan(search, &matches, meter)
-    }
-
-    /// The same, given each member's `matches`.
-    pub fn list_among(&self, search: &CellSearch, matches: &[Matches]) -> Result<Listing> {
-        self.scan(search, matches, &mut ())
+        self.check(&search.request)?;
+        Ok(Scan::new(self, search, &matches, meter).list())
     }
 
     /// Each member's entries that may match. Takes one wave at most.
-    pub fn matches(&self, reads: &Reads, search: &CellSearch) -> Result<Vec<Matches>> {
+    fn matches(&self, reads: &Reads, search: &CellSearch) -> Result<Vec<Matches>> {
         let cell_rows = self.tree.habits.cell_rows;
         all(self.members.iter().map(|it| it.shard.matches(reads, search, it.indexes, cell_rows)))
-    }
-
-    fn scan(
-        &self,
-        search: &CellSearch,
-        matches: &[Matches],
-        meter: &mut dyn Meter,
-    ) -> Result<Listing> {
-        self.check(&search.request)?;
-        Ok(Scan::new(self, search, matches, meter).list())
     }
 
     /// Where a `member`'s groups start among its own.

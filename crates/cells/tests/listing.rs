@@ -11,7 +11,7 @@ use iceberg::spec::{ListType, NestedField, PrimitiveType, Schema, Type};
 use itertools::Itertools;
 use lakepin_blocks::{ObjectId, ObjectRef, Reads, all, run_in_memory};
 use lakepin_cells::{CellSearch, Member, Shard, Source, Stripe, Trainer, Tree, write_shards};
-use lakepin_nearest::{Coverage, Inquiry, Listing, Search, Step};
+use lakepin_nearest::{Coverage, Inquiry, Report, Search, Step};
 use lakepin_segment::filter::Predicate;
 use lakepin_segment::text::{Analyzer, TextQuery};
 use lakepin_segment::vector::{Approximate, CellId, Metric, Request, Scope, Segments};
@@ -167,7 +167,7 @@ impl Fixture {
     }
 
     /// Each stripe's listing of the segments that are `asked`, with nothing cached.
-    fn list(&self, search: &CellSearch, asked: &RowSet) -> Vec<Listing> {
+    fn answer(&self, search: &CellSearch, asked: &RowSet) -> Vec<Report> {
         let index_of = |id: &ObjectId| self.segments.iter().position(|it| it.0.id() == *id);
         let indexes = |shard: &Shard| {
             let indexes = shard.segments().iter().map(index_of);
@@ -179,12 +179,12 @@ impl Fixture {
                 let own =
                     self.shards.iter().zip(&indexes).filter(|((stripe, _), _)| *stripe == number);
                 let members = own.map(|((_, shard), indexes)| Member { shard, indexes }).collect();
-                Stripe { tree: &self.tree, number, members }.list(reads, search)
+                Stripe { tree: &self.tree, number, members }.answer(reads, search)
             }))
         };
-        let (listings, waves) = run_in_memory(&self.objects, list).unwrap();
+        let (reports, waves) = run_in_memory(&self.objects, list).unwrap();
         assert!(waves <= usize::from(search.filter.is_some() || search.text.is_some()));
-        listings
+        reports
     }
 
     /// The rows of each segment that match.
@@ -235,13 +235,14 @@ impl Fixture {
         let all = RowSet::all(rows.len() as u32);
         let coverage =
             Coverage::new(all.clone(), Some((&all, 0)), |_| 199_000_000 / rows.len() as u64);
-        let mut search = Search::new(cell_search.request.clone(), coverage);
+        let mut search = Search::new(cell_search.request.clone(), None, coverage);
         while let Some(Step { round, inquiry }) = search.step().cloned() {
             let request = search.request().clone();
             let found =
                 round.map(|(round, _)| segments.run(&self.reads, &request, &round).unwrap());
-            let list =
-                |inquiry| self.list(&CellSearch { request, inquiry, ..cell_search.clone() }, &all);
+            let list = |inquiry| {
+                self.answer(&CellSearch { request, inquiry, ..cell_search.clone() }, &all)
+            };
             search.advance(found, inquiry.map(list).unwrap_or_default());
         }
         let (query, cells) = (&cell_search.request.query.values, search.work().cells);
@@ -313,7 +314,8 @@ fn a_whole_listing_has_each_cell_with_a_match_once_and_rules_out_many() {
             let share = *rng.choice(&[1.0, 1.0, 0.7, 0.3]).unwrap();
             let asked: RowSet =
                 (0..fixture.segments.len() as u32).filter(|_| rng.f32() < share).collect();
-            let listings = fixture.list(&search, &asked);
+            let reports = fixture.answer(&search, &asked);
+            let listings = reports.into_iter().map(|it| it.listing.unwrap()).collect_vec();
             let listed =
                 listings.iter().flat_map(|it| &it.cells).map(|(_, cell, _)| *cell).collect_vec();
             assert!(

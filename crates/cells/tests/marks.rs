@@ -5,10 +5,8 @@ use arrow::datatypes::Float32Type;
 use fastrand::Rng;
 use itertools::Itertools;
 use lakepin_blocks::{ObjectId, ObjectRef, ObjectWriter, Reads};
-use lakepin_cells::{
-    Candidate, Census, Direction, MarkProbe, Matches, Member, Shard, Source, Stripe, Tier, Trainer,
-    Tree, write_shards,
-};
+use lakepin_cells::{Matches, Member, Shard, Source, Stripe, Trainer, Tree, write_shards};
+use lakepin_nearest::{Census, Direction, Probe, Sighting, Tier};
 use lakepin_segment::RowSet;
 use lakepin_segment::vector::{
     Approximate, CellId, Metric, Piece, Request, VectorBuilder, VectorPart,
@@ -120,20 +118,25 @@ impl Fixture {
     }
 
     /// Reads all marks. Only the cells with even numbers match.
-    fn probe(&self, request: &Request, direction: &Direction) -> Vec<Candidate> {
-        let (direction, depths) = (direction.clone(), Tier::ALL.map(|_| 0.0..f32::INFINITY));
-        let probe =
-            MarkProbe { direction, depths, shortest: 0.0, least_agreement: 3.0, most: 10_000 };
+    fn probe(&self, request: &Request, direction: &Direction) -> Vec<Sighting> {
+        let (direction, shares) = (direction.clone(), [1.0; _]);
+        let probes = [Probe {
+            direction,
+            shares,
+            least_agreement: 3.0,
+            echo: 3.0,
+            most: 10_000,
+            margin: 0.0,
+        }];
         let matches = |&Member { shard, .. }: &Member| {
             let even = (0..shard.entries()).filter(|entry| shard.cell_of(*entry).1 % 2 == 0);
             Matches::new(shard, &RowSet::from_sorted(even), 1.0)
         };
         let of_stripe = |stripe: Stripe| {
             let matches = stripe.members.iter().map(matches).collect_vec();
-            let probed = stripe.probe(request, &matches, &probe).unwrap();
+            let probed = stripe.probe(request, &matches, &probes).unwrap().remove(0);
             assert_eq!(probed.marks_read, stripe.census().marks.iter().sum::<u64>());
-            assert_eq!(probed.marks_read, stripe.marks_to_read(&probe.depths));
-            probed.marks
+            probed.sightings
         };
         self.stripes().flat_map(of_stripe).collect()
     }
@@ -215,8 +218,10 @@ fn the_nearest_centroid_is_that_of_a_rows_own_cell() {
 #[test]
 fn in_few_dimensions_chance_makes_few_candidates() {
     let fixture = Fixture::new(&mut Rng::with_seed(3), Metric::L2, 3);
-    let census = fixture.stripes().fold(Census::default(), |sum, stripe| sum + stripe.census());
-    assert!(census.marks[Tier::Bulk as usize] > 1_000 && census.unmarked_entries == 0);
+    let census: Census = fixture.stripes().map(|stripe| stripe.census()).sum();
+    let entries: u32 = fixture.shards.iter().map(Shard::entries).sum();
+    assert_eq!(census.marks[Tier::LongOffsets as usize..].iter().sum::<u64>(), u64::from(entries));
+    assert!(census.marks[Tier::Bulk as usize] > 1_000);
     let Built { object, part, rows } = &fixture.segments[1];
     let trace = part.trace(&fixture.reads, *object, 0, Piece::Stretch(0)).unwrap();
     let direction = fixture.tree.compass().unwrap().of_trace(Piece::Stretch(0), &trace);

@@ -4,7 +4,7 @@ use anyhow::Context;
 use itertools::Itertools;
 use lakepin_blocks::{ObjectId, Reads, Result};
 use lakepin_cells::{CellSearch, Member, Shard, Source, Stripe, Trainer, Tree, write_shards};
-use lakepin_nearest::Listing;
+use lakepin_nearest::Report;
 use rayon::prelude::*;
 
 use crate::index::{Index, Mounted};
@@ -54,7 +54,7 @@ impl Directory {
         })
     }
 
-    pub fn list(&self, reads: &Reads, search: &CellSearch) -> Result<Vec<Listing>> {
-        self.stripes().map(|stripe| stripe.list(reads, search)).try_collect()
+    pub fn answer(&self, reads: &Reads, search: &CellSearch) -> Result<Vec<Report>> {
+        self.stripes().map(|stripe| stripe.answer(reads, search)).try_collect()
     }
 }

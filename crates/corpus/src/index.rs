@@ -45,6 +45,8 @@ pub struct Index {
 /// A query, as a coordinator passes it on.
 pub struct Prepared {
     pub request: Request,
+    /// That of its example, if it has just one.
+    pub background: Option<Vec<f32>>,
     pub filter: Option<Predicate>,
     pub text: Option<TextQuery>,
     /// Each segment's column for `distinct_by`.
@@ -96,11 +98,12 @@ impl Index {
         let examples = query.examples().map(|row| self.places[row]).collect_vec();
         let mut vector = Approximate { values: query.values.clone(), error: 0.0 };
         let gaps = query.like.iter().map(|row| metric.gap(&query.values, &table.vector(*row)));
-        let mut from_examples = gaps.reduce(f64::max);
+        let (mut from_examples, mut background) = (gaps.reduce(f64::max), None);
         if let [(segment, number)] = examples[..] {
             let mounted = &self.segments[segment as usize];
             let code = mounted.part().approximate(&reads, mounted.segment.id(), number)?;
             (vector, from_examples) = (code.context("an example has no vector")?, Some(0.0));
+            background = mounted.part().background_of_row(&reads, mounted.segment.id(), number)?;
         }
         // One more hit tells whether there is a next page.
         let (limit, ceiling) = (query.limit + 1, f64::INFINITY);
@@ -120,7 +123,7 @@ impl Index {
             };
             self.segments.iter().map(column).try_collect()
         });
-        Ok(Prepared { request, filter, text, groups: groups.transpose()?, examples })
+        Ok(Prepared { request, background, filter, text, groups: groups.transpose()?, examples })
     }
 
     /// The rows of a segment that a query matches: all of them, or those among a `few`.

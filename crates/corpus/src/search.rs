@@ -103,23 +103,24 @@ pub fn search(
             Coverage::new(all.clone(), Some((&all, rows)), |segment| times * rows_of(segment))
         }
     };
-    let mut search = Search::by(way.rule.1, prepared.request.clone(), coverage);
+    let mut search =
+        Search::by(way.rule.1, prepared.request.clone(), prepared.background.clone(), coverage);
     let reads = index.reads();
     while let Some(Step { round, inquiry }) = search.step().cloned() {
         let request = search.request();
         let found = round.map(|(round, segments)| {
             in_segments(index, &reads, prepared, &segments.iter().collect_vec(), request, &round)
         });
-        let listings = inquiry.map(|inquiry| {
+        let reports = inquiry.map(|inquiry| {
             let (filter, text) = (prepared.filter.clone(), prepared.text.clone());
             let (request, is_distinct) = (request.clone(), prepared.groups.is_some());
-            directory.list(&reads, &CellSearch { filter, text, request, is_distinct, inquiry })
+            directory.answer(&reads, &CellSearch { filter, text, request, is_distinct, inquiry })
         });
-        search.advance(found.transpose()?, listings.transpose()?.unwrap_or_default());
+        search.advance(found.transpose()?, reports.transpose()?.unwrap_or_default());
     }
     let (work, candidates) = (search.work(), search.finish());
     let work = Work {
-        marks: 0.0,
+        marks: work.marks as f64,
         entries: work.entries as f64,
         stretches: work.stretches as f64,
         cells: work.cells as f64,

@@ -22,35 +22,35 @@ fn hold(case: &str, kinds: &str, limits: (u32, u32, f64)) {
 
 #[test]
 fn the_reference_mix() {
-    hold("reference", "^mix", (72_000, 660, 3.5));
+    hold("reference", "^mix", (29_000, 200, 2.5));
 }
 
 #[test]
 fn hits_that_share_only_an_object() {
-    hold("scenes", "^(new|like, (elsewhere|top 100|one an episode))$", (172_000, 1240, 4.4));
-    hold("cameras-100", "^(new|like, (elsewhere|four models))$", (40_000, 340, 4.4));
+    hold("scenes", "^(new|like, (elsewhere|top 100|one an episode))$", (104_000, 600, 3.4));
+    hold("cameras-100", "^(new|like, (elsewhere|four models))$", (38_000, 150, 2.7));
 }
 
 #[test]
 fn other_metrics() {
-    hold("scenes:l2", "^(new|like, elsewhere)$", (174_000, 1220, 4.4));
-    hold("events:128:dot:lengths", "^6 frames.*(prompt|like)$", (14_000, 70, 4.3));
+    hold("scenes:l2", "^(new|like, elsewhere)$", (81_000, 420, 3.8));
+    hold("events:128:dot:lengths", "^6 frames.*(prompt|like)$", (53_000, 70, 2.4));
 }
 
 #[test]
 fn long_vectors() {
-    hold("scenes:768", "^(new|like, elsewhere)$", (173_000, 1200, 4.4));
+    hold("scenes:768", "^(new|like, elsewhere)$", (71_000, 360, 3.5));
 }
 
 #[test]
 fn other_orders_of_rows() {
-    hold("scenes:streams", "^(new|like, elsewhere)$", (176_000, 1550, 4.4));
-    hold("scenes:shuffled:deletes", "^(new|like, elsewhere)$", (116_000, 1310, 3.3));
+    hold("scenes:streams", "^(new|like, elsewhere)$", (177_000, 1160, 4.7));
+    hold("scenes:shuffled:deletes", "^(new|like, elsewhere)$", (204_000, 1180, 6.1));
 }
 
 #[test]
 fn small_commits() {
-    hold("clips:commits", "^commit.*: (like|unlike ten)$", (41_000, 390, 4.4));
+    hold("clips:commits", "^commit.*: (like|unlike ten)$", (52_000, 360, 2.9));
 }
 
 /// Whether the `variable` names some outside data. CI must have all of it.
@@ -63,14 +63,14 @@ fn has(variable: &str) -> bool {
 #[test]
 fn real_frames() {
     if has("LAKEPIN_TEST_DATA") {
-        hold("real", "^(new|like, elsewhere|row minus another)$", (46_000, 620, 4.4));
+        hold("real", "^(new|like, elsewhere|row minus another)$", (40_000, 390, 3.0));
     }
 }
 
 #[test]
 fn prompts_on_real_frames() {
     if has("LAKEPIN_TEST_DATA") && std::env::var_os("LAKEPIN_TEST_RESNET").is_some() {
-        hold("real", "^class", (42_000, 820, 4.4));
-        hold("blends:256", "^class", (120_000, 1460, 4.4));
+        hold("real", "^class", (29_000, 260, 2.5));
+        hold("blends:256", "^class", (158_000, 1700, 5.2));
     }
 }

@@ -4,7 +4,7 @@ use lakepin_segment::RowSet;
 use lakepin_segment::vector::{CellId, Effort, Round};
 use serde::{Deserialize, Serialize};
 
-use crate::Rule;
+use crate::{Bearings, Probe, Probed, Rule};
 
 /// What is to be done next. Its two parts can be done at the same time.
 #[derive(Debug, Clone, Default)]
@@ -18,17 +18,42 @@ pub struct Step {
 /// What a search asks of each stripe.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Inquiry {
-    /// The least number of cells that all stripes together are to list.
+    /// The least number of cells that all stripes together are to list. With zero they make no list.
     pub cells: usize,
     /// How far they are to go for those.
     pub rule: Rule,
+    /// What is wanted of their marks.
+    pub marks: Option<OfMarks>,
+}
+
+/// What a search wants of a stripe's marks.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum OfMarks {
+    /// Its [`Bearings`].
+    Bearings {
+        /// The rotated centroid of the query's cell, if it is a row's.
+        background: Option<Vec<f32>>,
+    },
+    /// What each of these finds.
+    Probes(Vec<Probe>),
 }
 
 impl Inquiry {
     /// That for a list of so many `cells`.
     pub fn of_cells(cells: usize) -> Self {
-        Self { cells, rule: Rule::USUAL }
+        Self { cells, rule: Rule::USUAL, marks: None }
     }
+}
+
+/// A stripe's answer to an [`Inquiry`].
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Report {
+    /// Its best cells.
+    pub listing: Option<Listing>,
+    /// There are none unless all its entries have marks.
+    pub bearings: Option<Bearings>,
+    /// What each probe found.
+    pub probed: Vec<Probed>,
 }
 
 /// The best cells of many segments, ranked without a visit to them.

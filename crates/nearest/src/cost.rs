@@ -19,6 +19,10 @@ const LOOKED_BYTE: f64 = 8e-4;
 const SEGMENT: (f64, f64) = (20.0, 1e-4);
 /// The directory takes so long, so much longer for the root of its rows, and so much for each listed cell.
 const DIRECTORY: (f64, f64, f64) = (100.0, 0.1, 0.2);
+/// A stripe takes so long for a call, and so much longer for each probe.
+const STRIPE: (f64, f64) = (100.0, 40.0);
+/// A probe takes so long for each mark that it reads, and so much longer for one that it scores.
+const MARK: (f64, f64) = (0.003, 0.2);
 
 /// How large some segments are together.
 #[derive(Debug, Clone, Copy, Default)]
@@ -91,12 +95,23 @@ impl Coverage {
         self.size().favours_list(self.directory_rows, cells)
     }
 
+    /// About what the first probes take, with the call for their bearings.
+    pub(crate) fn probes(&self) -> f64 {
+        2.0 * STRIPE.0 + DIRECTORY.1 * (self.directory_rows as f64).sqrt()
+    }
+
     /// What a closer look at the matches of this `effort` takes, with the scan of so many `cells` after it.
     pub(crate) fn look(&self, effort: Effort, cells: usize) -> f64 {
         let visits = Size { segments: self.segments.len(), rows: self.rows }.ranking();
         let pass = LOOKED_BYTE * effort.entry_bytes as f64 + scan(effort, cells);
         visits + pass.min(SCANNED_BYTE * effort.scan_bytes as f64)
     }
+}
+
+/// What some probes of so many `stripes` take, given the marks that each reads and scores.
+pub(crate) fn probes(stripes: usize, marks: impl Iterator<Item = (f64, f64)>) -> f64 {
+    let of_probe = |(read, scored)| STRIPE.1 * stripes as f64 + MARK.0 * read + MARK.1 * scored;
+    STRIPE.0 * stripes as f64 + marks.map(of_probe).sum::<f64>()
 }
 
 /// What a scan takes of so many `cells` among those of this `effort`.

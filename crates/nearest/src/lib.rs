@@ -4,15 +4,18 @@
 //! rank or scan what it names. What they return never depends on who holds what, so neither do the hits.
 //!
 //! A search ends when all that it has not read is expected to hold a small share of the hits. The [`Rule`] has
-//! those shares. `stopping` estimates them for cells, and a stripe's [`Goal`] for groups. Where there are several
-//! ways to go on, `cost` tells which takes the least time. No cost ends a search.
+//! those shares. `stopping` estimates them for cells, a stripe's [`Goal`] for groups, and `trail` for the
+//! directory's marks. Where there are several ways to go on, `cost` tells which takes the least time. No cost ends a search.
 
 mod calls;
 mod cost;
 mod glance;
 mod goal;
 mod leads;
+mod lean;
+mod marks;
 mod odds;
+mod probes;
 mod ranking;
 mod rule;
 mod scans;
@@ -20,10 +23,13 @@ mod search;
 mod stopping;
 #[cfg(test)]
 mod tests;
+mod trail;
 
-pub use calls::{Inquiry, Listing, Step};
+pub use calls::{Inquiry, Listing, OfMarks, Report, Step};
 pub use cost::{Coverage, Size};
 pub use goal::{Entry, Goal, Outlook};
+pub use marks::{Census, MOST_AXES, PROBED_POWER, Reach, Signs, TIERS, Tier};
+pub use probes::{Bearings, Direction, Probe, Probed, Seed, Sighting};
 pub use rule::Rule;
 pub use search::{Search, Work};
 pub use stopping::chance_below;

@@ -24,6 +24,8 @@ pub struct Rule {
     /// Gaps may depend on keys, as under a filter that passes only distant rows. So a search goes on
     /// while its later half has found more than so many of the winning cells, and a tenth of them.
     pub late_winners: f64,
+    /// A wide cell is hoped to lean further than this share of the scanned ones.
+    pub far_lean: f64,
     /// A stripe opens at least so many groups, in units of the root of their number.
     pub least_groups: f32,
     /// It scans at least so many matching entries for each cell that it must list.
@@ -39,6 +41,34 @@ pub struct Rule {
     /// A cell of which few rows match costs as little as one part in so many of a whole one. Its list and
     /// head are more generous by as much, which saves the query a step.
     pub most_thinness: f32,
+    /// The share of the hits that the unread marks may be expected to hold.
+    pub missed_in_marks: f32,
+    /// If even a probe of all marks would leave more than this share, the search takes the closer look.
+    pub most_left: f32,
+    /// Of each tier, a first probe reads so many times a [power](crate::PROBED_POWER) of the table's marks.
+    pub probed_marks: f32,
+    /// It reads so many times more of the stretches' bulk.
+    pub bulk_depth: f32,
+    /// It scores the marks that agree with it by so many deviations of chance.
+    pub least_agreement: f32,
+    /// Each stripe reports at least so many of those.
+    pub first_sightings: usize,
+    /// A mark's cell is scanned if so many deviations of its estimate would make it a hit.
+    pub margin: f32,
+    /// Two marks show the same thing if their signs agree by so many deviations of chance.
+    pub alike: f32,
+    /// A witness that agrees with the others of its thing by so much less than an echo still counts.
+    pub doubt: f32,
+    /// Ordinary residuals are more than noise if this share of them recur.
+    pub recurring: f32,
+    /// Two long residuals that show the same thing are taken to have this cosine.
+    pub clearness: f32,
+    /// The seeds must have this chance to find each echo of a thing that the query may hold.
+    pub fair_chance: f32,
+    /// Or they must have this one to find each long residual that would make a hit.
+    pub good_chance: f32,
+    /// A remote query must have this one to find each residual that it may be made of.
+    pub remote_chance: f32,
 }
 
 impl Rule {
@@ -51,6 +81,7 @@ impl Rule {
         sampled_cells: 64,
         plainest_cells: 16,
         late_winners: 3.0,
+        far_lean: 0.98,
         least_groups: 8.0,
         least_entries: 16.0,
         late_hits: 0.03,
@@ -58,5 +89,19 @@ impl Rule {
         list_loss: 0.0002,
         head_loss: 0.01,
         most_thinness: 5.0,
+        missed_in_marks: 0.01,
+        most_left: 0.03,
+        probed_marks: 32.0,
+        bulk_depth: 4.0,
+        least_agreement: 3.5,
+        first_sightings: 64,
+        margin: 3.0,
+        alike: 3.5,
+        doubt: 0.0,
+        recurring: 0.02,
+        clearness: 0.6,
+        fair_chance: 0.5,
+        good_chance: 0.95,
+        remote_chance: 0.8,
     };
 }

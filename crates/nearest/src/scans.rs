@@ -97,19 +97,36 @@ impl Scans {
     /// What the cells that have a `key` have shown. Whether a cell that its radius rules out was scanned
     /// depends on its holder, so none counts.
     pub fn evidence(&self, key: impl Fn(&CellId) -> Option<f64>) -> Evidence {
-        let (cut, best) = match self.guessed_too_low() {
-            Some(glance) => (self.request.ceiling.min(glance.bar), glance.cells.clone()),
-            None => (self.request.ceiling, self.candidates.iter().map(|it| it.cell).collect()),
+        let best = match self.guessed_too_low() {
+            Some(glance) => glance.cells.clone(),
+            None => self.candidates.iter().map(|it| it.cell).collect(),
         };
         let key_of = self.request.keys();
         let cells = |rows| best.iter().copied().take(rows).unique();
-        let possible = self.yields.iter().filter(|it| it.bound <= cut);
         Evidence {
-            cut: key_of(cut),
+            cut: key_of(self.cut()),
             hit_cells: cells(self.request.limit).count(),
             winners: cells(usize::MAX).map(|it| key(&it).unwrap_or(f64::NEG_INFINITY)).collect(),
-            bests: possible.filter_map(|it| Some((key(&it.cell)?, key_of(it.best)))).collect(),
+            bests: self.bests().filter_map(|(cell, best)| Some((key(&cell)?, best))).collect(),
         }
+    }
+
+    /// The scanned cells that had a row to score, each with the key of its best.
+    pub fn bests(&self) -> impl Iterator<Item = (CellId, f64)> {
+        let (key_of, cut) = (self.request.keys(), self.cut());
+        self.yields
+            .iter()
+            .filter(move |it| it.bound <= cut)
+            .map(move |it| (it.cell, key_of(it.best)))
+    }
+
+    fn cut(&self) -> f64 {
+        self.guessed_too_low().map_or(f64::INFINITY, |it| it.bar).min(self.request.ceiling)
+    }
+
+    /// The cell of each of the best rows so far.
+    pub fn hit_cells(&self) -> Vec<CellId> {
+        self.candidates.iter().take(self.request.limit).map(|it| it.cell).collect()
     }
 
     /// The rows that may be among the best, by ascending estimate.

@@ -7,8 +7,11 @@
 //! | Any other | The cells that surround the query, and the best until the rest are expected to hold almost no hit |
 //!
 //! Cells are first ranked by their centroids, in the directory or in their segments. Centroids miss a row that is
-//! near the query only by its residual. So a closer look follows, which ranks by their stretches the cells
-//! that the best rows so far do not rule out.
+//! near the query only by its residual. So the search also probes the directory's marks, beside its first scan.
+//!
+//! The *closer look* stands in for the marks where segments have none, where it takes less time than the probes
+//! that are needed, and where no probe would do. It ranks by their stretches all matching cells that the best rows so
+//! far do not rule out.
 
 use std::mem::discriminant;
 
@@ -20,7 +23,8 @@ use crate::ranking::{Ranking, Way};
 use crate::rule::{GROWTH, Rule};
 use crate::scans::Scans;
 use crate::stopping::Verdict;
-use crate::{Coverage, Inquiry, Listing, Step};
+use crate::trail::{Need, Standing, Trail};
+use crate::{Coverage, Inquiry, Listing, OfMarks, Report, Step};
 
 /// How a search spends its work. None of this ends a search early.
 #[derive(Clone, Copy)]
@@ -41,6 +45,8 @@ pub(crate) const BUDGET: Budget =
 pub struct Work {
     /// The directory's entries.
     pub entries: u64,
+    /// Its marks.
+    pub marks: u64,
     /// The stretches that a closer look has scored.
     pub stretches: u64,
     /// The cells whose signs were scanned.
@@ -53,6 +59,15 @@ pub struct Work {
     pub has_looked: bool,
 }
 
+/// How far a search has come with the directory's marks.
+enum Marks {
+    /// It does without them.
+    Unused,
+    /// It has yet to ask for its bearings, from this background.
+    Unasked(Option<Vec<f32>>),
+    Probed(Box<Trail>),
+}
+
 /// One search of a table. The caller carries out each [`Search::step`], and hands over what was found.
 pub struct Search {
     rule: Rule,
@@ -61,33 +76,49 @@ pub struct Search {
     step: Option<Step>,
     scans: Scans,
     ranking: Ranking,
+    marks: Marks,
     /// Whether the ranking is the first of its way, so that its head is to be scanned.
     is_new_way: bool,
     work: Work,
 }
 
 impl Search {
-    /// A search by the usual rule.
-    pub fn new(request: Request, coverage: Coverage) -> Self {
-        Self::by(Rule::USUAL, request, coverage)
+    /// A search by the usual rule. If its query is a row's, it has that row's
+    /// [`background`](lakepin_segment::vector::VectorPart::background).
+    pub fn new(request: Request, background: Option<Vec<f32>>, coverage: Coverage) -> Self {
+        Self::by(Rule::USUAL, request, background, coverage)
     }
 
     /// A search by another `rule`.
-    pub fn by(rule: Rule, request: Request, coverage: Coverage) -> Self {
-        Self::within(BUDGET, rule, request, coverage)
+    pub fn by(
+        rule: Rule,
+        request: Request,
+        background: Option<Vec<f32>>,
+        coverage: Coverage,
+    ) -> Self {
+        Self::within(BUDGET, rule, request, background, coverage)
     }
 
-    pub(crate) fn within(budget: Budget, rule: Rule, request: Request, coverage: Coverage) -> Self {
+    pub(crate) fn within(
+        budget: Budget,
+        rule: Rule,
+        request: Request,
+        background: Option<Vec<f32>>,
+        coverage: Coverage,
+    ) -> Self {
         let Request { limit, ceiling, exhaustive, .. } = request;
         let cells = GROWTH * rule.first_cells.max(if ceiling.is_finite() { 0 } else { limit });
         let is_listed = !exhaustive && coverage.favours_list(cells);
+        let has_marks = !exhaustive && !coverage.covered.is_empty();
+        let marks = if has_marks { Marks::Unasked(background) } else { Marks::Unused };
         let (segments, scans) = (coverage.segments.clone(), Scans::new(request));
         let (step, ranking, work) = Default::default();
         let mut search =
-            Self { rule, budget, coverage, step, scans, ranking, is_new_way: true, work };
+            Self { rule, budget, coverage, step, scans, ranking, marks, is_new_way: true, work };
         if limit > 0 {
             let way = if is_listed { Way::Directory } else { Way::Segments };
-            search.step = Some(search.rank(way, cells, segments));
+            let step = search.rank(way, cells, segments);
+            search.step = Some(search.with_marks(step));
         }
         search
     }
@@ -107,9 +138,9 @@ impl Search {
         self.work
     }
 
-    /// Ends the step with what each holder of its segments has `found`, and with each stripe's listing. If the
+    /// Ends the step with what each holder of its segments has `found`, and with each stripe's report. If the
     /// directory cannot be read there are none, and the search does without it.
-    pub fn advance(&mut self, found: impl IntoIterator<Item = Found>, listings: Vec<Listing>) {
+    pub fn advance(&mut self, found: impl IntoIterator<Item = Found>, reports: Vec<Report>) {
         let Some(Step { round, inquiry }) = self.step.take() else { return };
         let round = round.map(|(round, _)| round);
         let found = round.as_ref().map(|round| self.scans.add(round, found)).unwrap_or_default();
@@ -117,30 +148,79 @@ impl Search {
         self.work.cells += found.scanned;
         self.work.rows += found.scored.rows;
         self.work.stretches += found.scored.stretches;
-        self.work.entries += listings.iter().map(|it| it.scanned).sum::<u64>();
-        let next = match round {
-            _ if inquiry.is_some() && listings.is_empty() => {
-                let covered = std::mem::take(&mut self.coverage.covered);
-                let open = covered.or(&found.open.segments.into_iter().collect());
-                Some(self.rank(Way::Segments, self.ranking.wanted, open))
-            }
-            Some(Round::ScanAll) => {
-                self.ranking = Ranking::default();
-                None
-            }
-            Some(Round::Scan { .. }) => self.go_on(),
-            Some(Round::Rank { .. } | Round::Look { .. }) | None => {
-                self.ranking.fill(found, &listings, &self.coverage, &self.scans);
-                self.begin_ranking()
-            }
+        let is_listed = inquiry.as_ref().is_some_and(|it| it.cells > 0);
+        let listings = self.take_in(inquiry.and_then(|it| it.marks), reports);
+        let is_ranked = is_listed || matches!(round, Some(Round::Rank { .. } | Round::Look { .. }));
+        let next = if is_listed && listings.is_empty() {
+            let covered = std::mem::take(&mut self.coverage.covered);
+            let open = covered.or(&found.open.segments.into_iter().collect());
+            self.marks = Marks::Unused;
+            Some(self.rank(Way::Segments, self.ranking.wanted, open))
+        } else if is_ranked {
+            self.ranking.fill(found, &listings, &self.coverage, &self.scans);
+            self.begin_ranking()
+        } else if round == Some(Round::ScanAll) {
+            self.ranking = Ranking::default();
+            None
+        } else {
+            self.go_on()
         };
-        self.step = next.or_else(|| self.scan_cells(Vec::new(), None));
+        let next = next.or_else(|| self.scan_cells(Vec::new(), None));
+        self.step = next.map(|step| self.with_marks(step));
     }
 
     /// The rows that may be among the best, by ascending estimate. They are at least `limit` rows
     /// or groups, if that many match.
     pub fn finish(self) -> Vec<Candidate> {
         self.scans.finish()
+    }
+
+    /// Takes in what the `reports` say of the marks, and returns their listings.
+    fn take_in(&mut self, asked: Option<OfMarks>, mut reports: Vec<Report>) -> Vec<Listing> {
+        self.work.marks +=
+            reports.iter().flat_map(|it| &it.probed).map(|it| it.marks_read).sum::<u64>();
+        match (asked, &mut self.marks) {
+            (None, _) => {}
+            (Some(OfMarks::Probes(probes)), Marks::Probed(trail)) if !reports.is_empty() => {
+                for probe in probes.into_iter().rev() {
+                    trail.add(probe, reports.iter_mut().filter_map(|it| it.probed.pop()).collect());
+                }
+            }
+            _ => {
+                let bearings: Option<_> = reports.iter_mut().map(|it| it.bearings.take()).collect();
+                let trail = bearings.and_then(|it| Trail::new(self.rule, self.request().limit, it));
+                self.marks = trail.map_or(Marks::Unused, |trail| Marks::Probed(trail.into()));
+            }
+        }
+        let listings: Vec<_> = reports.into_iter().filter_map(|it| it.listing).collect();
+        self.work.entries += listings.iter().map(|it| it.scanned).sum::<u64>();
+        listings
+    }
+
+    /// Has a `step` bring the bearings or the first probes too, unless a closer look would take less time.
+    fn with_marks(&mut self, mut step: Step) -> Step {
+        let is_scan = matches!(step.round, Some((Round::Scan { .. }, _)));
+        let is_worth = |time| is_scan && self.has_cells_left() && !self.look_beats(time);
+        let marks = match &self.marks {
+            Marks::Unasked(background)
+                if step.inquiry.is_some() || is_worth(self.coverage.probes()) =>
+            {
+                OfMarks::Bearings { background: background.clone() }
+            }
+            Marks::Probed(trail)
+                if !trail.has_probed() && is_worth(trail.time_of(&trail.first_probes())) =>
+            {
+                OfMarks::Probes(trail.first_probes())
+            }
+            _ => return step,
+        };
+        let cells = step.inquiry.map_or(0, |it| it.cells);
+        step.inquiry = Some(Inquiry { cells, rule: self.rule, marks: Some(marks) });
+        step
+    }
+
+    fn has_cells_left(&self) -> bool {
+        !self.ranking.open.is_empty() && !self.ranking.is_spent()
     }
 
     fn begin_ranking(&mut self) -> Option<Step> {
@@ -161,18 +241,28 @@ impl Search {
     }
 
     fn go_on(&mut self) -> Option<Step> {
-        if self.ranking.open.is_empty() || self.ranking.is_spent() {
+        if !self.has_cells_left() {
             return None;
         } else if self.request().exhaustive {
             return Some(self.scan_all());
-        } else if self.may_look() {
-            return Some(self.look(self.ranking.open.clone()));
         }
+        self.ranking.learn_lean(&self.scans, &self.rule);
         let evidence = self.scans.evidence(|cell| self.ranking.key(cell));
-        let due = self.ranking.surrounding.due(evidence.cut);
-        if due > 0 {
-            let cells = self.ranking.surrounding.take(due);
-            return self.scan_cells(cells, None);
+        if !matches!(&self.marks, Marks::Probed(trail) if trail.has_probed())
+            && let Some(step) = self.seek_residuals(evidence.cut)
+        {
+            return Some(step);
+        }
+        let (mut leads, verdict) =
+            (self.leads(evidence.cut), self.ranking.judge(&evidence, &self.rule));
+        if !leads.is_empty() {
+            // Leads can make a long scan needless, so only a short one goes with them.
+            if let Verdict::Scan(cells) = verdict
+                && cells <= GROWTH * self.rule.first_cells
+            {
+                leads.extend(self.ranking.take(cells, &self.rule));
+            }
+            return self.scan_cells(leads, None);
         }
         let Ranking { way, open, effort, wanted, .. } = &self.ranking;
         let first = GROWTH * self.rule.first_cells.max(self.request().limit);
@@ -180,8 +270,8 @@ impl Search {
         // The directory cannot judge every filter, such as a window of time, and then lists cells in vain.
         let listed_for_first = (first as f64 / self.scans.matching_share()) as usize;
         let leaves_directory = |cells| *way == Way::Directory && !self.coverage.favours_list(cells);
-        match self.ranking.judge(&evidence, &self.rule) {
-            Verdict::Stop => None,
+        match verdict {
+            Verdict::Stop => self.seek_residuals(evidence.cut),
             _ if leaves_directory(listed_for_first) => {
                 Some(self.rank(Way::Segments, first, open.clone()))
             }
@@ -200,6 +290,36 @@ impl Search {
         }
     }
 
+    /// The unscanned cells that may beat the `cut`, whatever their centroids say.
+    fn leads(&mut self, cut: f64) -> Vec<CellId> {
+        let Self { ranking, scans, .. } = self;
+        let mut cells = ranking.surrounding.take(ranking.surrounding.due(cut));
+        if let Marks::Probed(trail) = &mut self.marks {
+            cells.extend(trail.leads(&Standing::of(cut, ranking, scans)));
+        }
+        cells
+    }
+
+    /// What is still needed to find the rows that beat the `cut` by their residuals.
+    fn seek_residuals(&mut self, cut: f64) -> Option<Step> {
+        let mut unmarked = self.ranking.open.clone();
+        if let Marks::Probed(trail) = &mut self.marks {
+            match trail.need(&Standing::of(cut, &self.ranking, &self.scans)) {
+                Need::Nothing => unmarked = unmarked.and_not(&self.coverage.covered),
+                Need::Probes(probes) => {
+                    let time = trail.time_of(&probes);
+                    if !self.look_beats(time) {
+                        let marks = Some(OfMarks::Probes(probes));
+                        let inquiry = Inquiry { cells: 0, rule: self.rule, marks };
+                        return Some(Step { round: None, inquiry: Some(inquiry) });
+                    }
+                }
+                Need::Look => {}
+            }
+        }
+        (self.may_look() && !unmarked.is_empty()).then(|| self.look(unmarked))
+    }
+
     fn is_looking(&self) -> bool {
         matches!(self.ranking.way, Way::Look(_))
     }
@@ -214,7 +334,7 @@ impl Search {
     }
 
     fn look(&mut self, segments: RowSet) -> Step {
-        self.work.has_looked = true;
+        (self.work.has_looked, self.marks) = (true, Marks::Unused);
         let cells = GROWTH * self.rule.looked_cells.max(GROWTH * self.request().limit);
         self.rank(Way::Look(self.scans.cells_of(&segments)), cells, segments)
     }
@@ -227,7 +347,7 @@ impl Search {
         if way == Way::Directory {
             segments = segments.and_not(&self.coverage.covered);
             rows -= self.coverage.covered_rows;
-            inquiry = Some(Inquiry { cells, rule: self.rule });
+            inquiry = Some(Inquiry { cells, rule: self.rule, marks: None });
         }
         let quick = if self.is_new_way { self.budget.quick } else { 0 };
         let quick_bytes_a_row = quick as f64 / rows.max(1) as f64;

@@ -43,7 +43,7 @@ pub enum Call {
     RunBlocks { version: VersionName, blocks: Vec<(u32, Block)>, may_decline: bool },
     /// A [`Reply`] with the outcome of a step on each of some `runs`. One that has none leaves the work to its segments.
     SearchRuns { version: VersionName, runs: Vec<RunStep>, query: TextQuery, may_decline: bool },
-    /// A [`Reply`] with a listing of the best cells for each of some `copies` of stripes. It is of all
+    /// A [`Reply`] with a report from each of some `copies` of stripes. It is of all
     /// segments, or `only` of some.
     ListCells {
         version: VersionName,
@@ -339,6 +339,8 @@ pub struct Example {
     pub row: RowId,
     pub address: Address,
     pub vector: Option<Approximate>,
+    /// What its cell would be without the things in it.
+    pub background: Option<Vec<f32>>,
 }
 
 /// The rows that may lie within a distance.

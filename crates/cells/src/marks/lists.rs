@@ -98,11 +98,6 @@ impl Lists {
         size_of_val(&self.starts[..]) + self.signs.len() + self.tails.len()
     }
 
-    /// The length of a tier's longest residual, in the tree's unit.
-    pub fn longest(&self, tier: Tier) -> f32 {
-        self.longest[tier as usize]
-    }
-
     /// Ranks a tier's lists for an aim, and reads those between two `shares` of them. The marks that have the
     /// `least` agreement are added to `found`, but for about one in 200 of those that only just have it. Returns
     /// how many marks and lists it read.

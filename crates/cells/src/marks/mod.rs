@@ -25,7 +25,7 @@ pub(crate) use filing::{Home, Loose, file};
 pub use gains::Gains;
 pub use lists::Lists;
 pub(crate) use lists::StoredLists;
-pub use mark::{Mark, Signs, TIERS, Tier};
+pub use mark::Mark;
 pub(crate) use marker::Marker;
 pub use marking::Marking;
 pub(crate) use sample::Outlines;

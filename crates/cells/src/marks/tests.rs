@@ -3,6 +3,7 @@
 use fastrand::Rng;
 use itertools::Itertools;
 use lakepin_blocks::{ObjectWriter, Reads};
+use lakepin_nearest::Tier;
 use lakepin_segment::vector::kernels::dot;
 use lakepin_segment::vector::{Outline, Piece, Stretch};
 

@@ -35,7 +35,7 @@ fn clips(dimensions: usize) -> Result<Vec<Vec<f32>>> {
         let frames = arrow::compute::cast(&batch["embedding"], &floats)?;
         for (row, clip) in batch["clip"].as_primitive::<Int32Type>().values().iter().enumerate() {
             let frame = values(&frames, row).context("a frame has no vector")?;
-            clips.entry(*clip).or_default().extend(&unit(frame)[..dimensions]);
+            clips.entry(*clip).or_default().extend(&frame[..dimensions]);
         }
     }
     Ok(clips.into_values().collect())
@@ -85,7 +85,8 @@ pub fn real(size: Size) -> Result<Table> {
 
 /// Each episode blends four clips, which run there and back. Events are differences of real frames.
 pub fn blends(size: Size) -> Result<Table> {
-    let (clips, dimensions) = (clips(size.dimensions)?, size.dimensions);
+    let (mut clips, dimensions) = (clips(size.dimensions)?, size.dimensions);
+    clips.iter_mut().flat_map(|clip| clip.chunks_mut(dimensions)).for_each(normalise);
     let firsts = Vec::from_iter(clips.iter().map(|clip| clip[..dimensions].to_vec()));
     let table = Table::new(size, FRAMES, move |_, rng, rows| {
         for _ in 0..4 {

@@ -22,7 +22,7 @@ use lakepin_segment::{Address, Numbering, RowSet};
 use rayon::prelude::*;
 
 use crate::search::Budget;
-use crate::{Coverage, Listing, Rule, Search, Step};
+use crate::{Coverage, Listing, Report, Rule, Search, Step};
 
 /// With this, a small table is searched as one that is far too large to scan, and by its centroids alone.
 const NO_BUDGET: Budget = Budget { quick: 0, glanced_rows: 0, looks: false };
@@ -132,7 +132,8 @@ impl Ask<'_> {
                 Coverage::new(segments, None, |it| scopes[it as usize].part.rankable_rows().into())
             }
         };
-        let mut search = Search::within(self.budget, Rule::USUAL, self.request.clone(), coverage);
+        let mut search =
+            Search::within(self.budget, Rule::USUAL, self.request.clone(), None, coverage);
         let (mut sent, mut rounds) = (0, Vec::new());
         while let Some(Step { round, inquiry }) = search.step() {
             if let Some((cells, guess)) = inquiry.as_ref().map(|it| it.cells).zip(self.guess) {
@@ -142,7 +143,7 @@ impl Ask<'_> {
                 });
                 let listed = listed.collect_vec();
                 let listing = glances::listing(reads, &listed, search.request(), cells, guess)?;
-                search.advance([], vec![listing]);
+                search.advance([], vec![Report { listing: Some(listing), ..Report::default() }]);
                 continue;
             }
             let (round, asked) = round.as_ref().unwrap();

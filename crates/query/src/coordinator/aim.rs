@@ -26,6 +26,8 @@ pub struct Aim {
     pub examples: Vec<RowId>,
     /// The row whose vector is the query. It is read along with the candidates, which saves a wave.
     pub lone_example: Option<Address>,
+    /// What its cell would be without the things in it, if the query is the code of `lone_example`.
+    pub background: Option<Vec<f32>>,
     /// Rows that score above this may be left out.
     pub ceiling: f64,
     /// Whether the candidates must hold the best rows for certain.
@@ -69,6 +71,7 @@ impl Query<'_> {
                 (Approximate { values, error: 0.0 }, Some(gap), None)
             }
         };
+        let background = lone_example.as_ref().and_then(|_| picked[0].background.clone());
         let ceiling = self.plan.max_distance.unwrap_or(f64::INFINITY);
         let exhaustive = self.request.exact;
         Ok(Aim {
@@ -78,6 +81,7 @@ impl Query<'_> {
             from_examples,
             examples,
             lone_example,
+            background,
             ceiling,
             exhaustive,
             among: None,

@@ -6,12 +6,13 @@ use std::time::{Duration, Instant};
 use itertools::Itertools;
 use lakepin_cells::CellSearch;
 use lakepin_cluster::NodeId;
-use lakepin_nearest::{Coverage, Listing, Search, Step};
+use lakepin_nearest::{Coverage, Report, Search, Step};
 use lakepin_segment::RowSet;
 use lakepin_segment::vector::{Candidate, Found, Request};
 use lakepin_serving::placement::Placement;
 use lakepin_serving::routing::Routes;
 
+use super::aim::Aim;
 use super::query::Query;
 use crate::api::Skipped;
 use crate::failure::Result;
@@ -49,19 +50,19 @@ impl Query<'_> {
     /// The rows of the `holders` that may be among the best for a `request`.
     pub async fn search(
         &self,
-        session: u64,
+        aim: &Aim,
         holders: &Holders,
         request: Request,
         distinct_by: Option<i32>,
     ) -> Result<Vec<Candidate>> {
         let &Holders { field, ref matching, ref coverage } = holders;
-        let mut search = Search::new(request, coverage.clone());
+        let mut search = Search::new(request, aim.background.clone(), coverage.clone());
         while let Some(Step { round, inquiry }) = search.step().cloned() {
             let request = || search.request().clone();
             let of_segments = async {
                 let Some((round, segments)) = round else { return Ok(Vec::new()) };
                 let task = Task::Nearest { field, request: request(), round, distinct_by };
-                self.ask::<Found>(session, &segments, matching.clone(), task).await
+                self.ask::<Found>(aim.session, &segments, matching.clone(), task).await
             };
             let of_stripes = async {
                 let Some((inquiry, directory)) = inquiry.zip(self.version.cells.coverage(field))
@@ -73,21 +74,21 @@ impl Query<'_> {
                 let asked = CellSearch { filter, text, request: request(), is_distinct, inquiry };
                 self.list_cells(directory, &coverage.covered, asked.into()).await
             };
-            let (found, listings) = tokio::try_join!(of_segments, of_stripes)?;
-            search.advance(found.into_iter().map(|(_, found)| found), listings);
+            let (found, reports) = tokio::try_join!(of_segments, of_stripes)?;
+            search.advance(found.into_iter().map(|(_, found)| found), reports);
         }
         self.trace.lock().entries_scanned += search.work().entries;
         Ok(search.finish())
     }
 
-    /// Each stripe's best cells of some `segments`, or none if the directory cannot be read. Its nodes being
+    /// Each stripe's report on some `segments`, or none if the directory cannot be read. Its nodes being
     /// too busy is a failure, since asking every segment instead would only add to the load.
     async fn list_cells(
         &self,
         directory: &CellCoverage,
         segments: &RowSet,
         search: Arc<CellSearch>,
-    ) -> Result<Vec<Listing>> {
+    ) -> Result<Vec<Report>> {
         let placement = self.version.placement(Kind::Stripe);
         let (copies, owners): (Vec<u32>, Vec<NodeId>) =
             self.choose_copies(directory, &placement).into_iter().unzip();
@@ -105,11 +106,11 @@ impl Query<'_> {
             only: only.clone(),
             may_decline,
         };
-        let (stage, stripes) =
-            (self.optional_stage("cells"), (0..copies.len() as u32).collect_vec());
+        let stage = self.optional_stage(if search.inquiry.cells > 0 { "cells" } else { "marks" });
+        let stripes = (0..copies.len() as u32).collect_vec();
         let never_skipped = |_, reason| Skipped { segment: None, file: None, reason };
-        match self.gather::<Vec<Listing>>(stage, &routes[..], &stripes, call, never_skipped).await {
-            Ok(replies) => Ok(replies.into_iter().flat_map(|(_, listings)| listings).collect()),
+        match self.gather::<Vec<Report>>(stage, &routes[..], &stripes, call, never_skipped).await {
+            Ok(replies) => Ok(replies.into_iter().flat_map(|(_, reports)| reports).collect()),
             Err(failure) if failure.is_overload() => Err(failure),
             Err(failure) => {
                 super::directory::note_failure(&failure);

@@ -136,7 +136,7 @@ impl Query<'_> {
         let (query, metric) = (aim.query.clone(), column.metric);
         let request = Request { query, from_examples, metric, limit: depth, ceiling, exhaustive };
         let holders = self.holders(column.field, self.vector_matching(Some(aim))).await;
-        self.search(aim.session, &holders, request, distinct_by).await
+        self.search(aim, &holders, request, distinct_by).await
     }
 
     /// The rows that the vector ranks. The search itself passes over those that have no vector.

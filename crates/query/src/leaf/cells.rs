@@ -1,4 +1,4 @@
-//! Lists the best cells of a node's stripes of the directory.
+//! Lists the best cells of a node's stripes of the directory, and probes their marks.
 
 use std::borrow::Cow;
 
@@ -21,7 +21,7 @@ use crate::protocol::Reply;
 const BRIEF_ENTRIES: u64 = 1_000_000;
 
 impl Searcher {
-    /// A listing for each of some `copies` of stripes. It is of all segments, or `only` of some.
+    /// A report from each of some `copies` of stripes. It is of all segments, or `only` of some.
     pub async fn list_cells(
         &self,
         version: &Version,
@@ -37,7 +37,7 @@ impl Searcher {
                 let indexes = indexes.iter().map(|it| asked(it, only.as_ref())).collect_vec();
                 let members = stripe.shards.iter().zip(&indexes);
                 let members = members.map(|(shard, indexes)| Member { shard, indexes }).collect();
-                Stripe { tree: &stripe.tree, number: stripe.number, members }.list(reads, search)
+                Stripe { tree: &stripe.tree, number: stripe.number, members }.answer(reads, search)
             }))
         };
         let shards = stripes.iter().flat_map(|(stripe, _)| &stripe.shards);

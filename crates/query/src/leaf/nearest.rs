@@ -38,11 +38,13 @@ impl Leaf<'_> {
             .flat_map(|(segment, rows)| rows.iter().map(move |number| (segment, number)));
         all(rows.take(2).map(|((index, mounted), number)| {
             let address = mounted.row_map.addresses(reads, &[number]);
-            let vector =
-                vectors.part_of(mounted).map(|part| part.approximate(reads, mounted.id(), number));
+            let (part, object) = (vectors.part_of(mounted), mounted.id());
+            let vector = part.map(|part| part.approximate(reads, object, number));
+            let background = part.map(|part| part.background_of_row(reads, object, number));
             Ok(Example {
                 row: RowId { segment: *index, number },
                 vector: vector.transpose()?.flatten(),
+                background: background.transpose()?.flatten(),
                 address: address?.swap_remove(0),
             })
         }))

@@ -11,7 +11,7 @@ use super::simd::{Rows, masked_sums, vectorised};
 /// A row's floor lies this many deviations of its signs' error below its estimate.
 const SIGN_DEVIATIONS: f64 = 2.3;
 /// A whole scan and a closer look can afford more, since they are small or spend their time elsewhere.
-/// They need it too: far queries share their errors, so one unlucky row is lost to all of them. So do the
+/// Far queries need it: they share their errors, so one unlucky row is lost to all of them. So do the
 /// rows of one clip in a cell that spans much of its segment, since their residuals are nearly the same.
 /// Under dot all queries are far, and mostly point one way.
 pub(super) const WIDE_SIGN_DEVIATIONS: f64 = 3.3;
@@ -70,10 +70,11 @@ impl Signs {
         let unit = outer.max(1e-35);
         let lever = (leverage * pivot.arm_length + if query.is_dot { 0.0 } else { unit }).max(step);
         let is_spanning = outer * SQRT_2 > f64::from(target.part.typical_length);
+        let is_far = query.is_dot || pivot.arm_length > f64::from(target.part.typical_length);
         // The arm's bytes are each up to half a step off, and a scale is at most the radius.
         let (deviations, rounded) = match visit.is_certain {
             true => (1.0, 0.51 * step * width * outer),
-            false if query.has_wide_margin || is_spanning || query.is_dot => {
+            false if query.has_wide_margin || is_spanning || is_far => {
                 (WIDE_SIGN_DEVIATIONS / width.sqrt(), step * outer)
             }
             false => (SIGN_DEVIATIONS / width.sqrt(), step * outer),

@@ -167,6 +167,16 @@ impl VectorPart {
         self.rotated_centroid(self.host(cell).unwrap_or(cell))
     }
 
+    /// The background of the cell that holds a `row`, unless it has no score. Takes one wave at most.
+    pub fn background_of_row(
+        &self,
+        reads: &Reads,
+        object: ObjectId,
+        row: u32,
+    ) -> Result<Option<Vec<f32>>> {
+        Ok(self.cell_finder(reads, object)?(row).map(|cell| self.background(cell)))
+    }
+
     /// What `make` makes of the rows of each stretch of a cell, which has these residuals.
     fn each_stretch<T>(&self, points: &Points, make: impl Fn(&[u32]) -> T) -> Vec<T> {
         let rows = tour(points, (0..points.len() as u32).collect());

@@ -1,0 +1,159 @@
+//! Probes of the directory's marks: what one asks for, and what it finds.
+//!
+//! A probe reads the lists of marks that suit a direction. So it finds the rows that share a thing with the
+//! query, whatever their scenes.
+
+use std::f32::consts::FRAC_2_PI;
+
+use lakepin_segment::vector::kernels::dot;
+use lakepin_segment::vector::{CellId, Piece};
+use serde::{Deserialize, Serialize};
+
+use crate::marks::{Census, Reach, Signs, TIERS, Tier};
+
+/// The direction of a whitened residual, at length 1. It is the same in all stripes of a tree.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Direction(Vec<f32>);
+
+impl Direction {
+    /// That of a vector of any length.
+    pub fn of(mut values: Vec<f32>) -> Self {
+        let length = dot(&values, &values).sqrt().max(f64::MIN_POSITIVE);
+        values.iter_mut().for_each(|value| *value = (f64::from(*value) / length) as f32);
+        Self(values)
+    }
+
+    /// That of the sum of `some`, each times its weight.
+    pub(crate) fn of_sum<'a>(some: impl Iterator<Item = (f32, &'a Self)>) -> Self {
+        let mut sum = Vec::new();
+        for (weight, one) in some {
+            sum.resize(one.0.len(), 0.0);
+            sum.iter_mut().zip(&one.0).for_each(|(sum, value)| *sum += weight * value);
+        }
+        Self::of(sum)
+    }
+
+    /// Its values.
+    pub fn values(&self) -> &[f32] {
+        &self.0
+    }
+
+    /// Its cosine with an `other`.
+    pub fn cosine(&self, other: &Self) -> f32 {
+        dot(&self.0, &other.0) as f32
+    }
+
+    /// An estimate of its cosine with the residual that has these `signs`, which is right on average.
+    pub fn cosine_with(&self, signs: &Signs) -> f32 {
+        dot(&self.0, &signs.direction()) as f32 / FRAC_2_PI.sqrt()
+    }
+}
+
+/// A direction in which the query may hold a thing.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Seed {
+    /// The direction.
+    pub direction: Direction,
+    /// The agreement of a mark whose residual has just that. Any other's is about this times its cosine. It is
+    /// low where residuals span few axes, since chance then goes further.
+    pub full_agreement: f32,
+}
+
+/// What a stripe tells a search before it is probed.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Bearings {
+    /// Its marks.
+    pub census: Census,
+    /// The reach into the bulk of its largest shard.
+    pub reach: Reach,
+    /// The share of its entries that may match.
+    pub matching_share: f32,
+    /// The query's residual from its cell, or from the nearest cells of this stripe.
+    pub from_cell: Seed,
+    /// The length of that residual.
+    pub residual_length: f64,
+    /// Its residual from the nearest group.
+    pub from_group: Seed,
+    /// The residual that has the greatest product with it.
+    pub of_product: Seed,
+    /// Whether it lies far from all rows, as a prompt does.
+    pub is_remote: bool,
+}
+
+/// What to look for among the marks.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Probe {
+    /// What they should agree with.
+    pub direction: Direction,
+    /// The share of each tier that is read.
+    pub shares: [f32; TIERS],
+    /// The marks that agree by fewer deviations of chance are left out.
+    pub least_agreement: f32,
+    /// So are those that cannot match, unless they agree by so many.
+    pub echo: f32,
+    /// How many sightings that may match are wanted at most, and how many others.
+    pub most: usize,
+    /// Those with the best keys are wanted, after so many deviations have been taken from each.
+    pub margin: f32,
+}
+
+/// A mark that agrees with a probe. Keys are as segments measure them.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Sighting {
+    /// Its cell.
+    pub cell: CellId,
+    /// What of the cell it records.
+    pub piece: Piece,
+    /// Where it was filed.
+    pub tier: Tier,
+    /// Whether the cell may hold a match.
+    pub is_match: bool,
+    /// How far its signs agree with the probe, in deviations of chance.
+    pub agreement: f32,
+    /// An estimate of the key of an ordinary one of its rows.
+    pub key: f64,
+    /// One deviation of that estimate.
+    pub error: f32,
+    /// An estimate of the key of an ordinary row of its cell.
+    pub centroid_key: f64,
+    /// Its signs.
+    pub signs: Signs,
+    /// Tells what chance it had of being read.
+    pub reach: Reach,
+}
+
+impl Sighting {
+    /// The key of a row that is so many `deviations` better than its estimate.
+    pub(crate) fn floor(&self, deviations: f32) -> f64 {
+        self.key - f64::from(deviations * self.error)
+    }
+}
+
+/// What a probe found in one stripe.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Probed {
+    /// The best.
+    pub sightings: Vec<Sighting>,
+    /// The least floor of any that may match and was left out.
+    pub left_out: Option<f64>,
+    /// How many marks it compared.
+    pub marks_read: u64,
+    /// In how many lists.
+    pub lists_read: u64,
+}
+
+impl Probed {
+    /// Keeps as many of its sightings as the `probe` wants.
+    pub fn keep_best(&mut self, &Probe { most, margin, .. }: &Probe) {
+        let by_floor = |a: &Sighting, b: &Sighting| a.floor(margin).total_cmp(&b.floor(margin));
+        let cut = |some: &mut Vec<Sighting>| {
+            let next = (some.len() > most).then(|| *some.select_nth_unstable_by(most, by_floor).1);
+            some.truncate(most);
+            next.map(|next| next.floor(margin))
+        };
+        let mut others = self.sightings.extract_if(.., |it| !it.is_match).collect();
+        self.left_out = cut(&mut self.sightings);
+        cut(&mut others);
+        self.sightings.append(&mut others);
+    }
+}
