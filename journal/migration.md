@@ -31,7 +31,7 @@ The function was written before its tests. Archives of 0.4.0 in nine awkward mom
 | After a later loss of the folder, `exact` on the head of an alter had the earlier definition | The takeover's note lacked its first snapshot |
 | A node told users that a tag's definition was lost, although the indexer then found it | Nodes do not read the old roots. They now answer `index_behind` |
 | A tag lost a dropped column that only its root named | An alter before format 4 left such columns out of the definition |
-| A repeated `index create` failed on an index that 0.1.0 had declared | Its words became `plain`, as if someone had chosen that |
+| A repeated `index create` failed on an index that 0.1.0 had declared, and an alter kept its words | Its words became `plain`, as if someone had chosen that |
 
 ## A rolling upgrade
 

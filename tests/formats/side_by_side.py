@@ -12,7 +12,7 @@ import threading
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
-from functools import cache
+from functools import lru_cache
 from pathlib import Path
 from unittest.mock import patch
 
@@ -45,7 +45,7 @@ class Traffic:
     def __init__(self, table, service):
         self.table, self.services, self.outdated = table, [service], []
         self.counts, self.stopped = Counter(), threading.Event()
-        self.oracle = cache(lambda snapshot_id: Oracle.of(table, snapshot_id))
+        self.oracle = lru_cache(2)(lambda snapshot_id: Oracle.of(table, snapshot_id))
 
     def run(self):
         while not self.stopped.is_set():
@@ -185,7 +185,7 @@ def test_an_older_index_that_the_previous_release_has_rebuilt_serves_at_once(tmp
         assert answers(new) == before
         lake.lakepin("verify", TABLE)
         new.start_indexer(0)
-        writer.append(table, live_rows(table)[:1].select(table.schema().column_names))
+        writer.append(table, live_rows(table)[:1].drop_columns(["_file", "_position"]))
         new.catch_up(table)
         lake.lakepin("verify", TABLE)
 

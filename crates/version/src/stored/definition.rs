@@ -54,7 +54,7 @@ pub struct Definition {
     /// The kinds whose default was removed, so that their first column is not one.
     #[serde(default, skip_serializing_if = "Kinds::is_empty")]
     without_default: Kinds,
-    /// Whether it was declared before there was a choice of words.
+    /// Whether it was declared before there was a choice of words. An alter then gives it the default ones.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(crate) has_unchosen_words: bool,
     /// The columns' names when they were declared, for speaking of those that were dropped since.
@@ -156,7 +156,10 @@ impl Definition {
     pub fn spec(&self, table: &TableMetadata) -> IndexSpec {
         let schema = table.current_schema();
         let name = |field| typed_name(schema, field);
-        let Columns { vectors, texts, filters } = self.columns_in(table, schema);
+        let Columns { vectors, mut texts, filters } = self.columns_in(table, schema);
+        if self.has_unchosen_words {
+            texts.iter_mut().for_each(|it| it.analyzer.words = Analyzer::default().words);
+        }
         let dropped = self.dropped_columns(table);
         let last_names = |field| (field, self.last_names(table, field));
         IndexSpec {
