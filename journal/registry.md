@@ -48,5 +48,6 @@ Those are the prototype's numbers. It found two flaws in the first draft:
 - The planner's next record of the index removed a command's random value, often before the planner had looked for it. The record now leaves it.
 - The planner first inferred from the table's properties whether an alter could have been a clone's. That missed the alter of a clone while no indexer ran. The command now writes down whether it had a witness.
 - An indexer first objected to a purge only under the bound name. A clone that renamed its table moved that name with its drop, and could then purge the files.
+- An objection first ended when the table got another stamp. A clone that dropped the index and declared a new one had the original's planner stamp that, and could then purge the first.
 - The design was expected to delete about 3,300 lines and add 1,000. The guesses are gone, but the table above, the consent to commits and the migration take as much as they did.
   `crates/version/src` had 9,463 lines in release 0.4.0 and 9,712 with the registry, beside about 1,200 in `crates/migrate`.

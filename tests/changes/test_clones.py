@@ -1,5 +1,7 @@
 """A clone of the catalog answers at the very address of the original, whose planner is running."""
 
+import time
+
 import pytest
 from changes import writer
 from changes.catalogs import NAME, Limited, are_all_there, catalog_at, copy_catalog, stop
@@ -100,6 +102,26 @@ def test_it_deletes_no_file_under_another_name(catalog, own_service):
         assert "indexers hold on to them" in done.stderr and are_all_there(objects)
         service.lake.lakepin("index", "bind", NAME)
         check(service, table)
+
+
+def test_it_deletes_no_file_after_it_has_declared_another_index(catalog, own_service):
+    service = own_service(nodes=1)
+    lake, (table, objects) = service.lake, cloned(catalog, service)
+    folder = index_folder(lake, table)
+    stop(service.indexers[0])
+    catalog.fork()
+    assert catalog.in_the_clone("index", "drop", NAME).returncode == 0
+    service.start_indexer(0)
+    eventually(lambda: any(folder.rglob("*.objection")))
+    assert catalog.in_the_clone("index", "create", NAME, "--text=notes").returncode == 0
+    eventually(lambda: folder.name not in table.refresh().properties["lakepin.index"])
+    restamped = time.time()
+    eventually(lambda: all(it.stat().st_mtime > restamped for it in folder.rglob("*.objection")))
+    catalog.in_the_clone("index", "orphans", "--delete", "--force", "--watch-seconds=0")
+    assert are_all_there(objects)
+    lake.lakepin("index", "bind", NAME, f"--index={folder.name}")
+    eventually(lambda: metric(service, table) == "cosine")
+    check(service, table)
 
 
 def test_its_orphans_spare_the_index_of_a_table_that_it_has_dropped(catalog, own_service):

@@ -4,7 +4,7 @@ use iceberg::spec::{SnapshotReference, SnapshotRetention};
 use iceberg::{TableRequirement, TableUpdate};
 use lakepin_lake::{Catalog, Properties, Table};
 
-use crate::metadata::tags::{Kept, Tag, kept, tags};
+use crate::metadata::tags::{KeptTag, OwnTag, kept, tags};
 use crate::rules::properties;
 
 /// A tag without an age of its own would take on whatever default the table gets later.
@@ -19,26 +19,27 @@ pub(crate) async fn commit_guarded(
     mut updates: Vec<TableUpdate>,
 ) -> lakepin_lake::Result<Table> {
     let guards: Vec<_> = tags(table).into_iter().filter(|tag| tag.is_guard).collect();
-    updates.extend(guards.iter().map(Tag::removal));
+    updates.extend(guards.iter().map(OwnTag::removal));
     let (mut requirements, upgrades): (Vec<_>, Vec<_>) = upgrades(table).into_iter().unzip();
-    requirements.extend(guards.iter().map(Tag::assertion));
+    requirements.extend(guards.iter().map(OwnTag::assertion));
     catalog.commit(table, requirements, [updates, upgrades].concat()).await
 }
 
 /// Removes all our properties and tags.
 pub(crate) async fn erase(catalog: &Catalog, table: &Table) -> lakepin_lake::Result<Table> {
     let mut updates = properties::replacing(table, Properties::new());
-    updates.extend(tags(table).iter().filter(|tag| !tag.is_guard).map(Tag::removal));
+    updates.extend(tags(table).iter().filter(|tag| !tag.is_guard).map(OwnTag::removal));
     commit_guarded(catalog, table, updates).await
 }
 
 /// The changes that keep the tags of releases up to 0.3.0 from ageing out. Those had no age of their
 /// own, and look like an engine's. There are none once a later release has recorded the index.
 pub(crate) fn upgrades(table: &Table) -> Vec<(TableRequirement, TableUpdate)> {
-    let is_ageless = |tag: &Kept| {
+    let is_ageless = |tag: &KeptTag| {
         table.refs[&tag.name].retention == SnapshotRetention::Tag { max_ref_age_ms: None }
     };
-    let upgrade = |tag: Kept| (unmoved(table, &tag.name), endless_tag(&tag.name, tag.snapshot_id));
+    let upgrade =
+        |tag: KeptTag| (unmoved(table, &tag.name), endless_tag(&tag.name, tag.snapshot_id));
     if !properties::are_before_format_4(table) {
         return Vec::new();
     }

@@ -51,8 +51,8 @@ pub(crate) async fn require_witness(
     }
     Err(Error::Invalid(format!(
         "the indexers of {} do not see this catalog's commits, so it may be a clone of theirs: stop them \
-         if they are the clone's. `index create` with another --index-location gives a clone an index of \
-         its own",
+         if they are the clone's. At another address, `index create` with another --index-location gives \
+         a clone an index of its own",
         table.name
     )))
 }
@@ -114,12 +114,19 @@ pub(crate) async fn object(
     if !was_its_table(catalog, table, dropped).await? {
         return Ok(false);
     }
-    if dropped.binding.is_stamped && properties::stamp(table) != Some(dropped.id) {
-        return withdraw(table, dropped, indexer).await.map(|()| false);
-    }
     let store = IndexStore::new(table, dropped.latest());
-    store.storage().put(&file(&store, indexer, "objection"), Bytes::new()).await?;
-    Ok(true)
+    let objection = file(&store, indexer, "objection");
+    let stands = match properties::stamp(table) {
+        stamp if stamp == Some(dropped.id) || !dropped.binding.is_stamped => true,
+        // The clone may have gone on to declare an index, which our planner has stamped.
+        Some(_) => dropped.is_unwitnessed && store.storage().size(&objection).await?.is_some(),
+        None => false,
+    };
+    match stands {
+        true => store.storage().put(&objection, Bytes::new()).await?,
+        false => withdraw(table, dropped, indexer).await?,
+    }
+    Ok(stands)
 }
 
 pub(crate) async fn withdraw(

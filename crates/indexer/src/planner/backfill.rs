@@ -10,7 +10,7 @@ use iceberg::spec::SnapshotRef;
 use itertools::Itertools;
 use lakepin_blocks::ObjectId;
 use lakepin_lake::Table;
-use lakepin_version::{Entry, Index, Lacking, Root, Versions};
+use lakepin_version::{Index, Lacking, Root, VersionEntry, Versions};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -79,12 +79,12 @@ impl Planner {
         let left_alone: HashSet<i64> = coming.iter().chain(failed_at.keys()).copied().collect();
         let versions = Versions::load_what_is_left(&mut state, &self.site.store).await?;
         self.note_narrowed(&index, &versions, checked).await?;
-        let (spoiled, whole): (Vec<Entry>, Vec<Entry>) = {
+        let (spoiled, whole): (Vec<VersionEntry>, Vec<VersionEntry>) = {
             let spoiled = self.spoiled_roots.lock();
             versions.retained(table).into_iter().partition(|it| spoiled.contains(&it.root.id))
         };
         let snapshot_of = |id| table.metadata.snapshot_by_id(id);
-        let repair = |old: Entry| {
+        let repair = |old: VersionEntry| {
             let (snapshot_id, schema_id) = (old.snapshot_id?, Some(old.schema_id));
             let snapshot = snapshot_of(snapshot_id)?;
             let definition = index.known(old.definition).unwrap_or_else(|| index.definition());
@@ -182,8 +182,8 @@ impl Planner {
     async fn backfill_one(
         self: &Arc<Self>,
         table: &Table,
-        (snapshot, lacking, replaced): (&SnapshotRef, Lacking<'_>, Option<Entry>),
-        (at_hand, later, versions): (Option<Base>, Entry, &Versions),
+        (snapshot, lacking, replaced): (&SnapshotRef, Lacking<'_>, Option<VersionEntry>),
+        (at_hand, later, versions): (Option<Base>, VersionEntry, &Versions),
     ) -> Result<Base> {
         let schema = snapshot.schema_id().and_then(|id| table.metadata.schema_by_id(id));
         let old = match replaced {

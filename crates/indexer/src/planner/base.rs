@@ -9,7 +9,9 @@ use iceberg::spec::SnapshotRef;
 use itertools::Itertools;
 use lakepin_blocks::{ObjectKind, ObjectRef, Reads};
 use lakepin_lake::{Manifest, Table};
-use lakepin_version::{Definition, Entry, FileEntry, FileList, Root, SegmentEntry, Versions};
+use lakepin_version::{
+    Definition, FileEntry, FileList, Root, SegmentEntry, VersionEntry, Versions,
+};
 
 use super::Planner;
 use super::keys::Keys;
@@ -93,10 +95,10 @@ impl Planner {
         &self,
         target: &Target<'_>,
         at_hand: Option<Base>,
-        later: Option<Entry>,
+        later: Option<VersionEntry>,
         versions: &Versions,
     ) -> Result<Base> {
-        let ancestors: Vec<Entry> = lineage(&target.table.metadata, target.snapshot)
+        let ancestors: Vec<VersionEntry> = lineage(&target.table.metadata, target.snapshot)
             .filter_map(|snapshot| versions.entry(snapshot.snapshot_id()))
             .collect();
         let snapshot_id = target.snapshot.map(|snapshot| snapshot.snapshot_id());

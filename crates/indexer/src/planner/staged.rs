@@ -12,7 +12,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use iceberg::spec::SnapshotRef;
 use itertools::Itertools;
 use lakepin_lake::LiveFile;
-use lakepin_version::{Entry, SegmentEntry, Versions};
+use lakepin_version::{SegmentEntry, VersionEntry, Versions};
 
 use super::Planner;
 use super::tasks::Tasks;
@@ -26,7 +26,7 @@ const PARALLEL_HEADERS: usize = 32;
 
 impl Planner {
     /// The published versions of any of `snapshots`.
-    pub(super) async fn versions_of(&self, snapshots: &[i64]) -> Result<Vec<Entry>> {
+    pub(super) async fn versions_of(&self, snapshots: &[i64]) -> Result<Vec<VersionEntry>> {
         if snapshots.is_empty() {
             return Ok(Vec::new());
         }

@@ -6,7 +6,7 @@ use anyhow::ensure;
 use chrono::{DateTime, SecondsFormat};
 use lakepin_lake::{Catalog, Table, TableName};
 use lakepin_query::api::ErrorCode;
-use lakepin_version::{Error, Index, Kept, Resolution, Standing, Wanted, resolve};
+use lakepin_version::{Error, Index, KeptTag, Resolution, Standing, Wanted, resolve};
 
 use super::{announce, plain_table};
 use crate::settings::Settings;
@@ -74,7 +74,7 @@ pub fn confirmation(snapshot_id: i64, name: &str) -> String {
 }
 
 /// Why a tag cannot be searched, if it cannot.
-async fn obstacle(standing: &Standing, tag: &Kept) -> anyhow::Result<Option<&'static str>> {
+async fn obstacle(standing: &Standing, tag: &KeptTag) -> anyhow::Result<Option<&'static str>> {
     Ok(match standing {
         Standing::Owns(index) => match resolve(index, &Wanted::Ref(tag.name.clone())).await? {
             Resolution::Root(_) | Resolution::NotIndexedYet(_) => None,

@@ -6,7 +6,7 @@ use std::time::Duration;
 use chrono::{DateTime, SubsecRound, Utc};
 use lakepin_blocks::ObjectRef;
 use lakepin_version::Resolution::{Aside, NotIndexedYet, Unknown, Untraced};
-use lakepin_version::{Entry, Resolution, Wanted};
+use lakepin_version::{Resolution, VersionEntry, Wanted};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::api::{ErrorCode, SnapshotChoice};
@@ -67,7 +67,7 @@ impl Node {
                     // Only now is the table's last commit known.
                     check_past(*time, table.subscribe().borrow().last_commit())?;
                 }
-                let Resolution::Root(Entry { root, .. }) = resolution else {
+                let Resolution::Root(VersionEntry { root, .. }) = resolution else {
                     return Err(refusal(table, &wanted, resolution));
                 };
                 match table.version(root).await {
@@ -158,7 +158,7 @@ impl Node {
         &self,
         table: &Arc<Table>,
         id: i64,
-        newest: Entry,
+        newest: VersionEntry,
     ) -> Option<Arc<Version>> {
         let mut state = table.subscribe();
         let served = state.borrow().fresh().cloned();

@@ -3,6 +3,7 @@
 use lakepin_blocks::ObjectId;
 use lakepin_lake::{Catalog, Table, TableName};
 
+use crate::commands::deciding::require_decision;
 use crate::commands::stamping::stamp;
 use crate::error::Result;
 use crate::index::Index;
@@ -29,7 +30,7 @@ pub async fn alter(
     if wanted(index.latest())?.is_none() {
         return Ok((index.latest().clone(), index.latest().clone()));
     }
-    let is_witnessed = index.require_decision(catalog).await?;
+    let is_witnessed = require_decision(catalog, &index).await?;
     let mut last_try: Option<(Definition, ObjectId)> = None;
     let change = |registration: &mut Registration| {
         let latest = registration.latest().clone();
@@ -40,7 +41,7 @@ pub async fn alter(
         if let Some(altered) = wanted(&latest)? {
             let calls_off = serving.gives_all_of(&altered, &table.metadata);
             registration.alter(if calls_off { serving.clone() } else { altered });
-            registration.has_unwitnessed_alter = !is_witnessed;
+            registration.is_unwitnessed = !is_witnessed;
             last_try = Some((latest.clone(), registration.latest().id));
         }
         Ok(latest)

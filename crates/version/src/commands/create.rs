@@ -5,7 +5,7 @@ use std::sync::Arc;
 use lakepin_lake::{Catalog, Table, TableName};
 
 use crate::commands::bind::{BindOptions, bind, load_as_listed};
-use crate::commands::dropping::purge;
+use crate::commands::purging::purge;
 use crate::commands::stamping::{attach, prepare};
 use crate::error::{Error, Result};
 use crate::index::Index;

@@ -19,19 +19,6 @@ use crate::storage::registries::indexes_of;
 use crate::stored::log::versions::Versions;
 use crate::stored::registry::Registration;
 
-impl Index {
-    /// The names that [`keep`] has confirmed and nobody has released, but which the table has lost
-    /// together with their snapshots.
-    pub fn lost_tags(&self) -> Vec<(&str, i64)> {
-        let kept = self.registration.notes.all_tags().filter(|(_, note)| note.is_kept);
-        let is_lost = |(name, id): &(&str, i64)| {
-            !self.table.refs.contains_key(*name)
-                && self.table.metadata.snapshot_by_id(*id).is_none()
-        };
-        kept.map(|(name, note)| (name, note.snapshot_id)).filter(is_lost).collect()
-    }
-}
-
 /// Tags a snapshot that the index serves or will, by default the newest indexed, and returns its
 /// id. A name never moves to another snapshot, and asking twice is fine. From now on the name also
 /// keeps the definition that the snapshot is served with.

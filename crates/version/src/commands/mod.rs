@@ -3,7 +3,9 @@
 pub(crate) mod alter;
 pub(crate) mod bind;
 pub(crate) mod create;
+pub(crate) mod deciding;
 pub(crate) mod dropping;
 pub(crate) mod keep;
 pub(crate) mod orphans;
+pub(crate) mod purging;
 pub(crate) mod stamping;

@@ -12,11 +12,11 @@ use lakepin_blocks::ObjectId;
 use lakepin_lake::{Catalog, Error as LakeError, Storage, StoredFile, Table, TableName};
 use uuid::Uuid;
 
-use crate::commands::dropping::purge;
+use crate::commands::purging::purge;
 use crate::error::Result;
 use crate::index::Index;
 use crate::index::find::Standing;
-use crate::metadata::tags::{Kept, kept};
+use crate::metadata::tags::{KeptTag, kept};
 use crate::rules::properties;
 use crate::storage::registry_file::RegistryFile;
 use crate::storage::store::{IndexStore, is_own_file};
@@ -118,7 +118,7 @@ impl Orphan {
 fn replaces(new: &Registration, old: &Registration, table: &Table) -> bool {
     let (is_old, is_new) =
         (old.latest().covers(&table.metadata), new.latest().covers(&table.metadata));
-    let snapshot = |tag: Kept| table.metadata.snapshot_by_id(tag.snapshot_id);
+    let snapshot = |tag: KeptTag| table.metadata.snapshot_by_id(tag.snapshot_id);
     kept(table).into_iter().filter_map(snapshot).all(|it| is_new(it) || !is_old(it))
 }
 

@@ -10,7 +10,7 @@ use crate::commits::{commit_guarded, erase};
 use crate::error::{Error, Result};
 use crate::index::Index;
 use crate::index::find::Standing;
-use crate::metadata::tags::{Tag, guard_post, guarded_index, may_tag, new_guard, tags};
+use crate::metadata::tags::{OwnTag, guard_post, guarded_index, may_tag, new_guard, tags};
 use crate::rules::properties;
 use crate::storage::registries::registries_of;
 use crate::storage::registry_file::RegistryFile;
@@ -138,7 +138,7 @@ async fn try_to_stamp(
     }
     // Only the planner may move its guard, which protects the snapshots that are being served.
     if guarded_index(table) == Some(index.id) {
-        let guards = tags(table).iter().filter(|tag| tag.is_guard).map(Tag::assertion).collect();
+        let guards = tags(table).iter().filter(|tag| tag.is_guard).map(OwnTag::assertion).collect();
         return catalog.commit(table, guards, updates).await.map(drop);
     }
     // Where indexers make no commits, a guard would never move, and would keep its snapshot for ever.

@@ -2,10 +2,10 @@
 
 pub(crate) mod ages;
 mod as_of;
-mod deciding;
 pub(crate) mod find;
 pub(crate) mod follower;
 pub(crate) mod protection;
+mod registering;
 pub(crate) mod resolution;
 pub(crate) mod resolve;
 pub(crate) mod tagged;
@@ -21,7 +21,7 @@ use crate::rules::properties;
 use crate::storage::registries::RegistryView;
 use crate::storage::store::IndexStore;
 use crate::stored::definition::Definition;
-use crate::stored::entry::Entry;
+use crate::stored::entry::VersionEntry;
 use crate::stored::holds::HeldSnapshot;
 use crate::stored::registry::Registration;
 use crate::stored::state::IndexState;
@@ -88,10 +88,10 @@ impl Index {
 
     /// The version for the queries of this table that ask for no other. While an indexer at another
     /// address plans for a clone, that is the one which it found.
-    pub fn current(&self) -> Option<Entry> {
+    pub fn current(&self) -> Option<VersionEntry> {
         let Self { state, table, .. } = self;
         let is_ours =
-            |it: &Entry| it.is_of_the_head(table) && it.definition == self.definition().id;
+            |it: &VersionEntry| it.is_of_the_head(table) && it.definition == self.definition().id;
         // No indexer may be following an older table under another name.
         if !self.registration.binding.has_name(&table.name) && self.has_older_table() {
             let recorded = properties::versions_of(table, &self.registration);

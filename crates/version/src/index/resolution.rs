@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::index::protection::Protection;
-use crate::stored::entry::Entry;
+use crate::stored::entry::VersionEntry;
 
 /// The snapshot that a query asks for.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -32,7 +32,7 @@ pub enum Wanted {
 pub enum Resolution {
     /// This version answers it. For `AtLeast` it is the current one, whose freshness is the
     /// caller's to prove.
-    Root(Entry),
+    Root(VersionEntry),
     /// No such snapshot or ref is known. A later state of the table may have it.
     Unknown,
     /// The version of this snapshot is not published yet.

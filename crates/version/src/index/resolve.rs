@@ -10,7 +10,7 @@ use crate::index::as_of::head_at;
 use crate::index::resolution::{Resolution, Wanted};
 use crate::metadata::tags::{is_our_name, tagged_snapshot};
 use crate::rules::lineage::Lineage;
-use crate::stored::entry::Entry;
+use crate::stored::entry::VersionEntry;
 use crate::stored::log::versions::Versions;
 use crate::stored::notes::TagNote;
 use crate::stored::state::IndexState;
@@ -73,8 +73,9 @@ fn by_ref(index: &Index, lineage: Lineage<'_>, name: &str) -> Resolution {
         return exact(index, lineage, id);
     }
     // A planner notes a takeover before it looks for the tags that have to keep their definition.
-    let may_be_missed =
-        |it: Entry| notes.takeovers.last().is_some_and(|last| last.definition != it.definition);
+    let may_be_missed = |it: VersionEntry| {
+        notes.takeovers.last().is_some_and(|last| last.definition != it.definition)
+    };
     match (notes.tag(name, id), exact(index, lineage, id)) {
         (_, refusal @ (Resolution::Expired | Resolution::Unknown)) => refusal,
         (Some(TagNote { definition: None, .. }), _) => Resolution::UnknownDefinition,
@@ -108,7 +109,8 @@ fn at_least(table: &Table, state: &IndexState, lineage: Lineage<'_>, id: i64) ->
     let main = lineage.line(lineage.table.current_snapshot_id());
     let main = main.take_while_inclusive(|&ancestor| ancestor != id).collect_vec();
     if main.last() == Some(&id) {
-        let is_new_enough = |entry: &Entry| entry.snapshot_id.is_some_and(|s| main.contains(&s));
+        let is_new_enough =
+            |entry: &VersionEntry| entry.snapshot_id.is_some_and(|s| main.contains(&s));
         return state
             .current
             .filter(is_new_enough)

@@ -10,7 +10,7 @@ use crate::error::Result;
 use crate::index::Index;
 use crate::metadata::since::Since;
 use crate::metadata::snapshots::oldest_first;
-use crate::metadata::tags::{Kept, kept, tagged_snapshot};
+use crate::metadata::tags::{KeptTag, kept, tagged_snapshot};
 use crate::rules::properties;
 use crate::stored::definition::Definition;
 use crate::stored::log::versions::Versions;
@@ -48,6 +48,17 @@ impl Index {
         }
     }
 
+    /// The names that [`keep`] has confirmed and nobody has released, but which the table has lost
+    /// together with their snapshots.
+    pub fn lost_tags(&self) -> Vec<(&str, i64)> {
+        let kept = self.registration.notes.all_tags().filter(|(_, note)| note.is_kept);
+        let is_lost = |(name, id): &(&str, i64)| {
+            !self.table.refs.contains_key(*name)
+                && self.table.metadata.snapshot_by_id(*id).is_none()
+        };
+        kept.map(|(name, note)| (name, note.snapshot_id)).filter(is_lost).collect()
+    }
+
     /// The definition that served when `snapshot` was the head.
     pub fn definition_at(&self, snapshot: &Snapshot) -> &Definition {
         let id = self.registration.notes.definition_at(&self.table.metadata, snapshot);
@@ -56,7 +67,7 @@ impl Index {
 
     /// The versions that retained snapshots and their tags lack. A snapshot gets its own first.
     pub fn lacking(&self, log: &Versions) -> Vec<Lacking<'_>> {
-        let unserved = |tag: Kept| {
+        let unserved = |tag: KeptTag| {
             let note = self.registration.notes.tag(&tag.name, tag.snapshot_id)?;
             let TagNote { snapshot_id, schema_id, .. } = note;
             let lacking =
@@ -133,7 +144,7 @@ impl Index {
         let (table, metadata) = (&self.table, &self.table.metadata);
         let changing =
             coming.filter(|root| root.has_other_columns(self.known(root.definition), table));
-        for Kept { name, snapshot_id, .. } in kept(table) {
+        for KeptTag { name, snapshot_id, .. } in kept(table) {
             let first = || {
                 self.restored_note(&name, snapshot_id).or_else(|| self.note_for(snapshot_id, log))
             };

@@ -22,7 +22,7 @@ const DEFAULT_AGE_PROPERTY: &str = "history.expire.max-ref-age-ms";
 
 /// A tag of ours on a table.
 #[derive(Debug, Clone, PartialEq, Eq)]
-pub struct Tag {
+pub struct OwnTag {
     /// Its name, which is never used again.
     pub name: String,
     /// The snapshot that it keeps from expiry.
@@ -33,7 +33,7 @@ pub struct Tag {
     pub expires_at_ms: Option<i64>,
 }
 
-impl Tag {
+impl OwnTag {
     /// Whether it has outlived its maximum age, by this machine's clock.
     pub fn is_stale(&self) -> bool {
         self.expires_at_ms.is_some_and(|at_ms| at_ms < wall_clock_ms())
@@ -59,12 +59,12 @@ impl Tag {
 }
 
 /// Our tags on `table`.
-pub fn tags(table: &Table) -> Vec<Tag> {
+pub fn tags(table: &Table) -> Vec<OwnTag> {
     let ours = |(name, found): (&String, &SnapshotReference)| {
         let SnapshotRetention::Tag { max_ref_age_ms } = found.retention else { return None };
         let is_guard = name.starts_with(GUARD_PREFIX);
         let committed_at_ms = table.metadata.snapshot_by_id(found.snapshot_id)?.timestamp_ms();
-        is_our_name(name).then(|| Tag {
+        is_our_name(name).then(|| OwnTag {
             name: name.clone(),
             snapshot_id: found.snapshot_id,
             is_guard,
@@ -76,7 +76,7 @@ pub fn tags(table: &Table) -> Vec<Tag> {
 
 /// A tag that is not an indexer's.
 #[derive(Debug, Clone, PartialEq, Eq)]
-pub struct Kept {
+pub struct KeptTag {
     /// Its name, which a query gives as `ref`.
     pub name: String,
     /// The snapshot that it keeps from expiry.
@@ -88,12 +88,12 @@ pub struct Kept {
 }
 
 /// The tags of `table` that users or engines have set, by name.
-pub fn kept(table: &Table) -> Vec<Kept> {
+pub fn kept(table: &Table) -> Vec<KeptTag> {
     let theirs = |(name, found): (&String, &SnapshotReference)| {
         let SnapshotRetention::Tag { max_ref_age_ms } = found.retention else { return None };
         let committed_at_ms = table.metadata.snapshot_by_id(found.snapshot_id)?.timestamp_ms();
         let age_ms = max_ref_age_ms.or(default_age_ms(table));
-        (!is_our_name(name)).then(|| Kept {
+        (!is_our_name(name)).then(|| KeptTag {
             name: name.clone(),
             snapshot_id: found.snapshot_id,
             committed_at_ms,

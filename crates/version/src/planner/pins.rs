@@ -16,7 +16,7 @@ use tokio::time::Instant;
 use crate::index::Index;
 use crate::index::ages::HoldAges;
 use crate::metadata::snapshots::needs_pin;
-use crate::metadata::tags::{Tag, guard_post, new_guard, new_pin, new_readers_pin, tags};
+use crate::metadata::tags::{OwnTag, guard_post, new_guard, new_pin, new_readers_pin, tags};
 use crate::stored::holds::ReadSnapshot;
 use crate::times::overdue;
 
@@ -40,7 +40,7 @@ impl Pins {
 
     pub fn observe(&mut self, table: &Table) {
         let post = guard_post(table);
-        let is_holding = |tag: &Tag| !tag.is_guard || Some(tag.snapshot_id) != post;
+        let is_holding = |tag: &OwnTag| !tag.is_guard || Some(tag.snapshot_id) != post;
         self.held
             .tags
             .lock()
@@ -67,7 +67,7 @@ impl Pins {
         let tagged = tags.iter().map(|tag| tag.snapshot_id).collect_vec();
         // The head's version comes next, unless the indexers have yet to reach the guard.
         let current = index.served().1.map(|served| served.snapshot_id);
-        let has_reached = |guard: &Tag| guard.is_guard && Some(guard.snapshot_id) == current;
+        let has_reached = |guard: &OwnTag| guard.is_guard && Some(guard.snapshot_id) == current;
         // An expiry that raced with our commit may have taken the guard, and then no head would last.
         let is_unguarded = !tags.iter().any(|tag| tag.is_guard);
         let coming = (is_unguarded || tags.iter().any(has_reached)).then_some(post);
@@ -83,12 +83,12 @@ impl Pins {
 
     /// Whether a pin is to be released, of those that are `for_readers` or of the others.
     pub fn are_overdue(&self, index: &Index, post: i64, for_readers: bool) -> bool {
-        let is_of_kind = |tag: &Tag| !tag.is_guard && tag.is_for_readers() == for_readers;
+        let is_of_kind = |tag: &OwnTag| !tag.is_guard && tag.is_for_readers() == for_readers;
         let mut pins = tags(&index.table).into_iter().filter(is_of_kind);
         pins.any(|pin| self.is_overdue(&pin) && self.has_served(index, post, &pin, Instant::now()))
     }
 
-    fn is_overdue(&self, tag: &Tag) -> bool {
+    fn is_overdue(&self, tag: &OwnTag) -> bool {
         self.held.tags.lock().at(Instant::now(), &tag.name) >= overdue(self.hold)
     }
 
@@ -115,7 +115,7 @@ impl Pins {
         let pinned = staying.iter().map(|pin| pin.snapshot_id).collect_vec();
         owed(index, &all).for_each(|id| keep(id, &pinned));
 
-        let is_replaced = |pin: &Tag| !pin.is_for_readers() && new.contains(&pin.snapshot_id);
+        let is_replaced = |pin: &OwnTag| !pin.is_for_readers() && new.contains(&pin.snapshot_id);
         released.extend(staying.into_iter().filter(is_replaced));
         let generation = index.state.generation;
         let set = new.iter().map(|&id| new_pin(table, generation, id, self.hold));
@@ -123,18 +123,18 @@ impl Pins {
             |it: &ReadSnapshot| new_readers_pin(table, it.pin_name(), it.snapshot_id(), self.hold);
         let set = set.chain(unpinned(index, post).map(for_readers));
         let guard = new_guard(table, index.registration.id, generation, post);
-        released.iter().map(Tag::removal).chain(set).chain([guard]).collect()
+        released.iter().map(OwnTag::removal).chain(set).chain([guard]).collect()
     }
 
     /// The snapshots of those `tags` that no other planner can be about to release. A guard is never
     /// released: it moves on to a snapshot that has its files, or becomes a new pin.
-    fn lasting(&self, tags: &[Tag]) -> Vec<i64> {
+    fn lasting(&self, tags: &[OwnTag]) -> Vec<i64> {
         let is_young = |name| self.own.get(name).is_some_and(|at| at.elapsed() < self.hold / 2);
         let lasting = tags.iter().filter(|tag| tag.is_guard || is_young(&tag.name));
         lasting.map(|tag| tag.snapshot_id).collect()
     }
 
-    fn has_served(&self, index: &Index, post: i64, pin: &Tag, at: Instant) -> bool {
+    fn has_served(&self, index: &Index, post: i64, pin: &OwnTag, at: Instant) -> bool {
         let (age, (superseded, current)) =
             (self.held.tags.lock().at(at, &pin.name), index.served());
         let mut served = superseded.iter().chain(&current);
@@ -164,7 +164,7 @@ fn exchanged(index: &Index, next: Option<i64>) -> impl Iterator<Item = i64> {
 }
 
 /// The served snapshots that may have had to go without tags, newest first.
-fn owed(index: &Index, tags: &[Tag]) -> impl Iterator<Item = i64> {
+fn owed(index: &Index, tags: &[OwnTag]) -> impl Iterator<Item = i64> {
     let (superseded, current) = index.served();
     let guards = || tags.iter().filter(|tag| tag.is_guard);
     let unguarded = current

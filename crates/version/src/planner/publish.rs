@@ -18,7 +18,7 @@ use crate::planner::fence::Fence;
 use crate::planner::record::Recorder;
 use crate::rules::lineage::Lineage;
 use crate::storage::store::in_parallel;
-use crate::stored::entry::Entry;
+use crate::stored::entry::VersionEntry;
 use crate::stored::log::StoredChunk;
 use crate::stored::log::versions::Versions;
 use crate::stored::notes::TagNote;
@@ -132,7 +132,7 @@ impl Publisher {
             }
             release_kept(&base, &mut next, &log);
             log.follow(&next.log);
-            let is_added = |entry: &&Entry| Some(**entry) == current || log.holds(entry);
+            let is_added = |entry: &&VersionEntry| Some(**entry) == current || log.holds(entry);
             let added = entries.iter().filter(is_added).map(|entry| entry.root).collect_vec();
             if added.is_empty() {
                 return Ok(base.state);
@@ -238,7 +238,7 @@ impl Publisher {
 fn check_succession(
     base: &Index,
     replaces: Option<ObjectRef>,
-    next: Entry,
+    next: VersionEntry,
     lineage: Lineage<'_>,
 ) -> Result<()> {
     let state = &base.state;
@@ -263,10 +263,10 @@ fn check_succession(
     Ok(())
 }
 
-fn make_current(base: &Index, next: &mut IndexState, entry: Entry) {
+fn make_current(base: &Index, next: &mut IndexState, entry: VersionEntry) {
     let Index { table, registration, state, .. } = base;
     if let Some(old) = state.current.filter(|old| old.definition != entry.definition)
-        && registration.has_unwitnessed_alter
+        && registration.is_unwitnessed
     {
         next.cleanup.spare(old);
     }
@@ -281,14 +281,14 @@ fn add_entry(
     base: &Index,
     next: &mut IndexState,
     log: &mut Versions,
-    entry: Entry,
+    entry: VersionEntry,
     repaired: &[ObjectRef],
 ) {
     let metadata = &base.table.metadata;
     let Some(id) = entry.snapshot_id.filter(|&id| metadata.snapshot_by_id(id).is_some()) else {
         return;
     };
-    let is_repaired = |old: &Entry| {
+    let is_repaired = |old: &VersionEntry| {
         (old.snapshot_id, old.definition) == (Some(id), entry.definition)
             && repaired.contains(&old.root)
     };

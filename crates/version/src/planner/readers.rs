@@ -9,6 +9,7 @@ use std::collections::HashSet;
 
 use itertools::Itertools;
 use lakepin_blocks::ObjectRef;
+use lakepin_lake::Table;
 
 use crate::error::Result;
 use crate::index::Index;
@@ -23,27 +24,6 @@ use crate::stored::log::versions::Versions;
 use crate::stored::root::{Root, SnapshotInfo};
 use crate::stored::state::IndexState;
 use crate::witness;
-
-impl Index {
-    /// The snapshots that have the files of an expired one: its nearest descendants that we have tagged.
-    fn heirs_of(&self, expired: i64, log: &Versions) -> Vec<i64> {
-        let tagged: HashSet<_> = tags(&self.table).iter().map(|tag| tag.snapshot_id).collect();
-        let lineage = Lineage { table: &self.table.metadata, log };
-        let is_heir = |&id: &i64| {
-            let mut ancestors = lineage.line(Some(id)).skip(1);
-            ancestors.find(|it| *it == expired || tagged.contains(it)) == Some(expired)
-        };
-        tagged.iter().copied().filter(is_heir).sorted().collect()
-    }
-
-    /// The likeliest heir of an expired snapshot to which no known line leads.
-    fn first_tagged_after(&self, expired: &SnapshotInfo) -> Option<i64> {
-        let order = |id: &i64| order_of(&self.table.metadata, *id);
-        let is_later =
-            |id: &i64| order(id) >= Some((expired.sequence_number, expired.committed_at_ms));
-        tags(&self.table).iter().map(|tag| tag.snapshot_id).filter(is_later).min_by_key(order)
-    }
-}
 
 impl Publisher {
     /// Takes in the nodes' requests, if there are new ones. [`Self::tend`] then sets the pins. It also
@@ -79,12 +59,12 @@ impl Publisher {
             let root = storage.get(&format!("{folder}/{name}")).await.ok();
             let root = root.and_then(|json| serde_json::from_slice(&json).ok());
             let log = Versions::load(&index.state, &store).await?;
-            let mut heirs = index.heirs_of(*id, &log);
+            let mut heirs = heirs_of(&index.table, *id, &log);
             if heirs.is_empty()
                 && let Some(root) = root
                 && let Ok(Root { snapshot: Some(expired), .. }) = store.header(root).await
             {
-                heirs.extend(index.first_tagged_after(&expired));
+                heirs.extend(first_tagged_after(&index.table, &expired));
             }
             wanted.extend(heirs.into_iter().map(|heir| (heir, root)));
         }
@@ -107,4 +87,22 @@ impl Publisher {
         };
         self.follower.update(open).await
     }
+}
+
+/// The snapshots that have the files of an expired one: its nearest descendants that we have tagged.
+fn heirs_of(table: &Table, expired: i64, log: &Versions) -> Vec<i64> {
+    let tagged: HashSet<_> = tags(table).iter().map(|tag| tag.snapshot_id).collect();
+    let lineage = Lineage { table: &table.metadata, log };
+    let is_heir = |&id: &i64| {
+        let mut ancestors = lineage.line(Some(id)).skip(1);
+        ancestors.find(|it| *it == expired || tagged.contains(it)) == Some(expired)
+    };
+    tagged.iter().copied().filter(is_heir).sorted().collect()
+}
+
+/// The likeliest heir of an expired snapshot to which no known line leads.
+fn first_tagged_after(table: &Table, expired: &SnapshotInfo) -> Option<i64> {
+    let order = |id: &i64| order_of(&table.metadata, *id);
+    let is_later = |id: &i64| order(id) >= Some((expired.sequence_number, expired.committed_at_ms));
+    tags(table).iter().map(|tag| tag.snapshot_id).filter(is_later).min_by_key(order)
 }

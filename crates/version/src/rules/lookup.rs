@@ -104,10 +104,13 @@ impl Kin<'_> {
             binding.has_name(&table.name)
                 && (binding.has_address(self.address) || !binding.is_stamped)
         };
-        let is_only = registry.indexes().len() == 1;
+        let may_be_renamed = |index: &Registration| {
+            registry.indexes().len() == 1
+                || index.binding.name.as_ref().is_some_and(|it| it.resembles(&table.name))
+        };
         (live().find(|index| Some(index.id) == table.stamp))
             .or_else(|| live().find(is_named))
-            .or_else(|| live().find(|index| is_only && !index.binding.is_stamped))
+            .or_else(|| live().find(|index| !index.binding.is_stamped && may_be_renamed(index)))
     }
 
     /// Rule 2: the candidate serves unless another table has its bound name.

@@ -16,7 +16,7 @@ use crate::metadata::locations::is_folder_of;
 use crate::metadata::parts;
 use crate::metadata::tags::{guarded_index, tagged_snapshot};
 use crate::stored::encoding::{STATE_FORMAT, json};
-use crate::stored::entry::Entry;
+use crate::stored::entry::VersionEntry;
 use crate::stored::log::{LogHead, RecordedLog};
 use crate::stored::notes::TagNote;
 use crate::stored::registry::Registration;
@@ -44,7 +44,7 @@ struct Stamp {
 struct RecordedState {
     location: String,
     generation: u64,
-    current: Option<Entry>,
+    current: Option<VersionEntry>,
     #[serde(flatten)]
     log: RecordedLog,
 }
@@ -86,7 +86,7 @@ pub(crate) fn versions(table: &Table) -> Option<IndexState> {
     }
     let RecordedState { location, generation, current, log } = with_format(table, HEAD)?;
     let keys = table.metadata.properties().keys().filter(|key| key.starts_with(VERSION_PREFIX));
-    let entries = keys.filter_map(|key| property::<Entry>(table, key).ok()?);
+    let entries = keys.filter_map(|key| property::<VersionEntry>(table, key).ok()?);
     (folder(table)? == location).then(|| IndexState {
         current,
         generation,
@@ -175,7 +175,8 @@ fn of(record: &Registration, state: &IndexState, generation: u64) -> Properties 
         current: state.current,
         log: state.log.to_record(),
     };
-    let version = |it: Entry| Some((format!("{VERSION_PREFIX}{}", it.snapshot_id?), json(&it)));
+    let version =
+        |it: VersionEntry| Some((format!("{VERSION_PREFIX}{}", it.snapshot_id?), json(&it)));
     let mut properties: Properties = state.log.recent().filter_map(version).collect();
     properties.insert(STAMP.to_owned(), json(&Stamp { location: record.location.clone() }));
     properties.insert(RECORD.to_owned(), json(&(STATE_FORMAT, record)));

@@ -10,7 +10,7 @@ use lakepin_lake::{Error as LakeError, Table};
 use crate::error::{Result, unless_lost};
 use crate::storage::reports::report_damage;
 use crate::storage::store::{IndexStore, in_parallel};
-use crate::stored::entry::Entry;
+use crate::stored::entry::VersionEntry;
 use crate::stored::log::versions::Versions;
 use crate::stored::log::{LogChunk, StoredChunk};
 use crate::stored::state::IndexState;
@@ -58,7 +58,7 @@ impl Versions {
         let condemned = HashSet::<_>::from_iter(store.condemned(state).await?);
         let mut entries = log.in_doubt(&state.log, table, are_all);
         entries.retain(|entry| !condemned.contains(&entry.root.id));
-        let if_stored = async |it: Entry| Ok(store.exists(it.root.id).await?.then_some(it));
+        let if_stored = async |it: VersionEntry| Ok(store.exists(it.root.id).await?.then_some(it));
         let stored = in_parallel(entries.into_iter().map(if_stored).collect()).await?;
         let stored = stored.into_iter().flatten().collect_vec();
         if stored.is_empty() {

@@ -64,10 +64,7 @@ impl IndexStore {
     }
 
     pub(crate) fn work_location_of(&self, format: u32) -> String {
-        match format {
-            ..4 => self.all_work_location(),
-            _ => format!("{}/{format}", self.all_work_location()),
-        }
+        format!("{}/{format}", self.all_work_location())
     }
 
     /// The folder of all such folders. The indexers of formats 1 to 3 work in it directly.

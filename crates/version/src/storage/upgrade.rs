@@ -17,7 +17,7 @@ use crate::storage::registry_file::RegistryFile;
 use crate::storage::state_file::{StateContents, file_in};
 use crate::storage::store::IndexStore;
 use crate::stored::encoding::encode;
-use crate::stored::entry::Entry;
+use crate::stored::entry::VersionEntry;
 use crate::stored::log::StoredChunk;
 use crate::stored::registry::{Registration, Registry};
 use crate::stored::state::{IndexState, IndexerError};
@@ -109,7 +109,7 @@ async fn try_to_store(
             } else if migrated.is_in_doubt && !is_bound {
                 return Err(Error::Invalid(doubt(table)));
             }
-            let aside: Vec<Entry> = parse(&migrated.aside)?;
+            let aside: Vec<VersionEntry> = parse(&migrated.aside)?;
             if !aside.is_empty() {
                 new.state.log.set_aside(store.keep_header(&StoredChunk::of(aside)).await?);
             }

@@ -3,7 +3,7 @@
 use lakepin_blocks::{ObjectId, ObjectKind, ObjectRef};
 use serde::{Deserialize, Serialize};
 
-use crate::stored::entry::Entry;
+use crate::stored::entry::VersionEntry;
 use crate::times::{GRACE_MS, wall_clock_ms};
 
 /// What clean-up may delete, and what it spares although no snapshot needs it.
@@ -12,7 +12,7 @@ pub(crate) struct Cleanup {
     condemned: Option<ObjectRef>,
     /// Each with the time at which it was replaced.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    altered_away: Vec<(Entry, i64)>,
+    altered_away: Vec<(VersionEntry, i64)>,
 }
 
 /// The names of some objects.
@@ -36,12 +36,12 @@ impl Cleanup {
 
     /// The last versions from before the alters that may have been a clone's, newest first. A second
     /// alter starts from them, and so undoes the first without a rebuild.
-    pub fn altered_away(&self) -> impl Iterator<Item = Entry> {
+    pub fn altered_away(&self) -> impl Iterator<Item = VersionEntry> {
         self.altered_away.iter().rev().map(|&(entry, _)| entry)
     }
 
     /// Adds one of those.
-    pub fn spare(&mut self, replaced: Entry) {
+    pub fn spare(&mut self, replaced: VersionEntry) {
         self.altered_away.push((replaced, wall_clock_ms()));
     }
 

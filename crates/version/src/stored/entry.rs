@@ -12,7 +12,7 @@ use crate::stored::encoding::json;
 
 /// A published version.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Entry {
+pub struct VersionEntry {
     /// The snapshot that it covers, or none if the table had none.
     pub snapshot_id: Option<i64>,
     /// The table's current schema when it was made.
@@ -25,7 +25,7 @@ pub struct Entry {
     pub columns: Option<ColumnsDigest>,
 }
 
-impl Entry {
+impl VersionEntry {
     /// Whether it is that of `table`'s head, current schema and name mapping.
     pub(crate) fn is_of_the_head(&self, table: &Table) -> bool {
         let head = (table.metadata.current_snapshot_id(), table.metadata.current_schema_id());

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::metadata::snapshots::{needs_pin, order_of};
 use crate::metadata::tags::readers_pin_name;
-use crate::stored::entry::Entry;
+use crate::stored::entry::VersionEntry;
 use crate::times::overdue;
 
 /// Each is a tag in the table's metadata.
@@ -41,7 +41,7 @@ pub(crate) struct HeldSnapshot {
 }
 
 impl HeldSnapshot {
-    fn new(entry: Entry, table: &TableMetadata, generation: u64) -> Option<Self> {
+    fn new(entry: VersionEntry, table: &TableMetadata, generation: u64) -> Option<Self> {
         Self::of(entry.snapshot_id?, table, generation)
     }
 
@@ -119,7 +119,7 @@ impl Holds {
     /// The snapshots that later versions have superseded, and that of the `current` version.
     pub fn served(
         &self,
-        current: Option<Entry>,
+        current: Option<VersionEntry>,
         table: &TableMetadata,
     ) -> (&[HeldSnapshot], Option<HeldSnapshot>) {
         let current_id = current.and_then(|entry| entry.snapshot_id);
@@ -134,8 +134,8 @@ impl Holds {
     /// that has all the files of its predecessor stands for that too.
     pub fn supersede(
         &mut self,
-        current: Option<Entry>,
-        next: Entry,
+        current: Option<VersionEntry>,
+        next: VersionEntry,
         table: &TableMetadata,
         generation: u64,
     ) {

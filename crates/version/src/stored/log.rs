@@ -12,7 +12,7 @@ use lakepin_blocks::{ObjectKind, ObjectRef, from_bytes};
 use lakepin_migrate::migrate_log_chunk;
 use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::stored::entry::Entry;
+use crate::stored::entry::VersionEntry;
 use crate::stored::history::{Link, Reign};
 use crate::times::{LAPSE_MS, wall_clock_ms};
 
@@ -21,9 +21,9 @@ use crate::times::{LAPSE_MS, wall_clock_ms};
 pub(crate) struct LogHead {
     /// The latest entries by snapshot. They go before those in the chunks.
     #[serde(deserialize_with = "by_snapshot")]
-    recent: BTreeMap<i64, Entry>,
+    recent: BTreeMap<i64, VersionEntry>,
     /// The versions that serve only tags, since their snapshots were indexed again in another way.
-    kept: Vec<Entry>,
+    kept: Vec<VersionEntry>,
     /// The ancestry that is in no chunk yet.
     links: Vec<Link>,
     /// The same for the snapshots that `main` has not held.
@@ -37,7 +37,7 @@ pub(crate) struct LogHead {
     /// The versions that a catalog may show again, since it has lagged or was restored.
     set_aside: Option<SetAside>,
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    displaced: BTreeMap<String, Entry>,
+    displaced: BTreeMap<String, VersionEntry>,
 }
 
 /// What a table's properties hold of it, beside the recent entries.
@@ -47,7 +47,7 @@ pub(crate) struct RecordedLog {
     links: Vec<Link>,
     log: Vec<ObjectRef>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
-    kept: Vec<Entry>,
+    kept: Vec<VersionEntry>,
 }
 
 /// The versions that the table had when it went back or took another course.
@@ -62,18 +62,18 @@ struct SetAside {
 /// serde takes no JSON key for a number within a flattened struct.
 fn by_snapshot<'a, D: Deserializer<'a>>(
     from: D,
-) -> std::result::Result<BTreeMap<i64, Entry>, D::Error> {
-    BTreeMap::<String, Entry>::deserialize(from).map(|entries| keyed(entries.into_values()))
+) -> std::result::Result<BTreeMap<i64, VersionEntry>, D::Error> {
+    BTreeMap::<String, VersionEntry>::deserialize(from).map(|entries| keyed(entries.into_values()))
 }
 
-fn keyed(entries: impl IntoIterator<Item = Entry>) -> BTreeMap<i64, Entry> {
+fn keyed(entries: impl IntoIterator<Item = VersionEntry>) -> BTreeMap<i64, VersionEntry> {
     entries.into_iter().filter_map(|entry| Some((entry.snapshot_id?, entry))).collect()
 }
 
 impl LogHead {
     pub fn from_record(
         RecordedLog { links, log, kept }: RecordedLog,
-        recent: impl Iterator<Item = Entry>,
+        recent: impl Iterator<Item = VersionEntry>,
     ) -> Self {
         Self { recent: keyed(recent), kept, links, chunks: log, ..Self::default() }
     }
@@ -82,7 +82,7 @@ impl LogHead {
         RecordedLog { links: self.links.clone(), log: self.chunks.clone(), kept: self.kept.clone() }
     }
 
-    pub fn recent(&self) -> impl Iterator<Item = Entry> {
+    pub fn recent(&self) -> impl Iterator<Item = VersionEntry> {
         self.recent.values().copied()
     }
 
@@ -102,21 +102,21 @@ impl LogHead {
     }
 
     /// Makes `entry` its snapshot's version. The one that it has `replaced` is kept, in case a tag needs it.
-    pub fn add_own(&mut self, entry: Entry, replaced: Option<Entry>) {
+    pub fn add_own(&mut self, entry: VersionEntry, replaced: Option<VersionEntry>) {
         self.recent.extend(keyed([entry]));
         self.kept.splice(..0, replaced);
     }
 
     /// Adds a version that serves only tags.
-    pub fn add_kept(&mut self, entry: Entry) {
+    pub fn add_kept(&mut self, entry: VersionEntry) {
         self.kept.insert(0, entry);
     }
 
-    pub fn retain_kept(&mut self, stays: impl FnMut(&Entry) -> bool) {
+    pub fn retain_kept(&mut self, stays: impl FnMut(&VersionEntry) -> bool) {
         self.kept.retain(stays);
     }
 
-    pub fn is_kept(&self, entry: &Entry) -> bool {
+    pub fn is_kept(&self, entry: &VersionEntry) -> bool {
         self.kept.contains(entry)
     }
 
@@ -132,7 +132,7 @@ impl LogHead {
     }
 
     /// Names the `chunk` that [`Versions::overflow`] has made of it and of all but the first `staying` chunks.
-    pub fn spill_to(&mut self, chunk: ObjectRef, staying: usize, current: Option<Entry>) {
+    pub fn spill_to(&mut self, chunk: ObjectRef, staying: usize, current: Option<VersionEntry>) {
         self.chunks.splice(staying.., [chunk]);
         (self.links, self.side_links, self.reigns) = Default::default();
         self.recent = keyed(current);
@@ -154,12 +154,12 @@ impl LogHead {
     }
 
     /// For each address that may be another catalog's, the current version when it last had the planner.
-    pub fn displaced(&self) -> impl Iterator<Item = Entry> {
+    pub fn displaced(&self) -> impl Iterator<Item = VersionEntry> {
         self.displaced.values().copied()
     }
 
     /// Notes that the planning passes `from` an address, whose current version that was, `to` another.
-    pub fn displace(&mut self, from: Option<(String, Entry)>, to: &str) {
+    pub fn displace(&mut self, from: Option<(String, VersionEntry)>, to: &str) {
         self.displaced.extend(from);
         self.displaced.remove(to);
     }
@@ -168,11 +168,11 @@ impl LogHead {
 /// What the object of a chunk holds: versions, the ancestry of `main`, its reigns in the order in which they
 /// were found, and the links of other snapshots, which `main` may take up long after they have expired.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct StoredChunk(Vec<Entry>, Vec<Link>, Vec<Reign>, Vec<Link>);
+pub(crate) struct StoredChunk(Vec<VersionEntry>, Vec<Link>, Vec<Reign>, Vec<Link>);
 
 impl StoredChunk {
     /// One without history.
-    pub fn of(entries: Vec<Entry>) -> Self {
+    pub fn of(entries: Vec<VersionEntry>) -> Self {
         Self(entries, Vec::new(), Vec::new(), Vec::new())
     }
 }
@@ -189,7 +189,7 @@ impl ObjectKind for StoredChunk {
 
 #[derive(Debug)]
 pub(crate) struct LogChunk {
-    entries: BTreeMap<i64, Entry>,
+    entries: BTreeMap<i64, VersionEntry>,
     links: Vec<Link>,
     link_of: HashMap<i64, Link>,
     reigns: Vec<Reign>,

@@ -43,9 +43,9 @@ pub struct Registration {
     pub binding: Binding,
     /// Every definition that it has had, and so at least one. The last is the one that is wanted.
     pub definitions: Vec<Arc<Definition>>,
-    /// Whether the last alter may have been a clone's, so that it must stay cheap to undo.
+    /// Whether the last alter or drop may have been a clone's, so that it must stay cheap to undo.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub has_unwitnessed_alter: bool,
+    pub is_unwitnessed: bool,
     /// What `keep` and the planners have written down.
     pub notes: Notes,
 }
@@ -164,7 +164,7 @@ impl Registration {
             created_in: name,
             binding,
             definitions: vec![Arc::new(definition)],
-            has_unwitnessed_alter: false,
+            is_unwitnessed: false,
             notes: Notes::default(),
         }
     }

@@ -17,7 +17,7 @@ use crate::error::{Error, Result};
 use crate::stored::cells::CellDirectory;
 use crate::stored::definition::Definition;
 use crate::stored::definition::defaults::Defaults;
-use crate::stored::entry::{ColumnsDigest, Entry};
+use crate::stored::entry::{ColumnsDigest, VersionEntry};
 
 const MAX_ANCESTORS: usize = 128;
 
@@ -339,10 +339,10 @@ impl Root {
     }
 
     /// The entry for this root, once it is stored as `root`.
-    pub fn entry(&self, root: ObjectRef) -> Entry {
+    pub fn entry(&self, root: ObjectRef) -> VersionEntry {
         let (snapshot_id, schema_id) = (self.snapshot_id(), self.schema.schema_id());
         let columns = Some(ColumnsDigest::of(&self.schema, self.name_mapping.as_ref()));
-        Entry { snapshot_id, schema_id, definition: self.definition, root, columns }
+        VersionEntry { snapshot_id, schema_id, definition: self.definition, root, columns }
     }
 }
 

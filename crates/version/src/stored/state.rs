@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::metadata::lag::{SeenTable, is_older};
 use crate::stored::cleanup::Cleanup;
-use crate::stored::entry::Entry;
+use crate::stored::entry::VersionEntry;
 use crate::stored::holds::Holds;
 use crate::stored::log::LogHead;
 
@@ -23,7 +23,7 @@ pub struct IndexerError {
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct IndexState {
     /// The version for queries that ask for no other. It may lag behind the table.
-    pub current: Option<Entry>,
+    pub current: Option<VersionEntry>,
     /// Rises with each change, and at least to the time in milliseconds. So it also rises above the
     /// generations that were lost with a file, or when an older file was put back.
     pub generation: u64,
@@ -55,7 +55,7 @@ impl IndexState {
     }
 
     /// The last versions of earlier definitions, as far as they are kept for undoing an alter.
-    pub fn altered_away(&self) -> impl Iterator<Item = Entry> {
+    pub fn altered_away(&self) -> impl Iterator<Item = VersionEntry> {
         self.cleanup.altered_away()
     }
 

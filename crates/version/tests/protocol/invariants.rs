@@ -109,7 +109,7 @@ impl Invariants {
         }
         let mut tagged = HashMap::new();
         let mut unbound = HashSet::new();
-        for Kept { name, .. } in kept(&table) {
+        for KeptTag { name, .. } in kept(&table) {
             match now(resolve(&loaded, &Wanted::Ref(name.clone()))) {
                 Ok(Resolution::Root(it)) => {
                     _ = tagged.insert(name, (it.snapshot_id, it.definition))

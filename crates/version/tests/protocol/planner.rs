@@ -81,7 +81,7 @@ impl Planner {
     pub async fn fill(
         &mut self,
         mut root: Root,
-        base: Option<Entry>,
+        base: Option<VersionEntry>,
         store: &IndexStore,
     ) -> Result<Root> {
         if root.snapshot.is_none() {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use lakepin_lake::{Catalog, Table};
-use lakepin_version::{Index, Tag, may_tag};
+use lakepin_version::{Index, OwnTag, may_tag};
 
 use super::{Check, Finding};
 
@@ -57,9 +57,9 @@ fn tags(catalog: &Catalog, index: &Index) -> Option<Finding> {
     index.current()?.snapshot_id.filter(|_| may_tag(table) && index.may_commit())?;
     let (check, tags) = (Check("tags"), lakepin_version::tags(table));
     // Where the catalog stamps commits, an indexer leaves a pin until the writers' next snapshot.
-    let is_due = |tag: &&Tag| tag.is_stale() && (tag.is_guard || !catalog.stamps_commits());
+    let is_due = |tag: &&OwnTag| tag.is_stale() && (tag.is_guard || !catalog.stamps_commits());
     let stale: Vec<_> = tags.iter().filter(is_due).map(|tag| &*tag.name).collect();
-    let has_no_age = |tag: &Tag| tag.expires_at_ms.is_none();
+    let has_no_age = |tag: &OwnTag| tag.expires_at_ms.is_none();
     Some(if !tags.iter().any(|tag| tag.is_guard) {
         check.warning(
             format!("the lakepin-head tag is gone, {UNPROTECTED}"),

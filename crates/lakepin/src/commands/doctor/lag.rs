@@ -3,7 +3,7 @@
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use lakepin_lake::{Catalog, Table};
-use lakepin_version::{ColumnsDigest, Entry, Index};
+use lakepin_version::{ColumnsDigest, Index, VersionEntry};
 use tokio::time::{Instant, sleep};
 
 pub const SLOW_LAG: Duration = Duration::from_secs(15);
@@ -17,7 +17,8 @@ pub async fn measure(catalog: &Catalog, index: &Index) -> Option<Duration> {
     let Index { table, state, .. } = index;
     let current = index.current().filter(|_| !state.is_caught_up(table))?;
     let (shown, is_exact) = shown_by(table, current);
-    let (began, head_of) = (Instant::now(), |it: Entry| (it.snapshot_id, it.schema_id, it.columns));
+    let (began, head_of) =
+        (Instant::now(), |it: VersionEntry| (it.snapshot_id, it.schema_id, it.columns));
     while !is_exact && shown + began.elapsed() <= SLOW_LAG {
         sleep(POLL_PAUSE).await;
         if let Ok(now) = Index::load(catalog, &table.name).await
@@ -30,7 +31,7 @@ pub async fn measure(catalog: &Catalog, index: &Index) -> Option<Duration> {
 }
 
 /// The lag that the table itself shows, by its writers' clocks and this one, and whether that is all.
-fn shown_by(table: &Table, current: Entry) -> (Duration, bool) {
+fn shown_by(table: &Table, current: VersionEntry) -> (Duration, bool) {
     let metadata = &table.metadata;
     let history = metadata.history().iter().rev();
     let next = history.take_while(|entry| Some(entry.snapshot_id) != current.snapshot_id).last();

@@ -8,7 +8,7 @@ use lakepin_lake::Table;
 
 use crate::metadata::snapshots::oldest_first;
 use crate::stored::definition::Definition;
-use crate::stored::entry::Entry;
+use crate::stored::entry::VersionEntry;
 use crate::stored::history::{Link, Reign};
 use crate::stored::log::{LogChunk, LogHead, StoredChunk, keyed};
 use crate::stored::notes::TagNote;
@@ -24,7 +24,7 @@ pub struct Versions {
     /// Oldest first. The last is what the state holds itself.
     chunks: Vec<Arc<LogChunk>>,
     /// The versions that only tags keep.
-    kept: Vec<Entry>,
+    kept: Vec<VersionEntry>,
     /// The versions that are [set aside](crate::metadata::lag).
     aside: Option<Arc<LogChunk>>,
 }
@@ -49,7 +49,12 @@ impl Versions {
     }
 
     /// The versions to set aside: those whose snapshots `table` lacks, or all.
-    pub(crate) fn in_doubt(&self, head: &LogHead, table: &Table, are_all: bool) -> Vec<Entry> {
+    pub(crate) fn in_doubt(
+        &self,
+        head: &LogHead,
+        table: &Table,
+        are_all: bool,
+    ) -> Vec<VersionEntry> {
         let is_in_doubt = |&&id: &&i64| are_all || table.metadata.snapshot_by_id(id).is_none();
         let new = self.chunks.iter().flat_map(|chunk| chunk.entries.keys()).filter(is_in_doubt);
         let young = self.aside.iter().filter(|_| head.young_aside().is_some());
@@ -58,9 +63,9 @@ impl Versions {
     }
 
     /// The versions in use that were set aside, and whose snapshots are back in `table`.
-    fn returned(&self, table: &Table) -> impl Iterator<Item = Entry> {
+    fn returned(&self, table: &Table) -> impl Iterator<Item = VersionEntry> {
         let entries = self.aside.iter().flat_map(|chunk| &chunk.entries);
-        let is_back = |&(&id, &entry): &(&i64, &Entry)| {
+        let is_back = |&(&id, &entry): &(&i64, &VersionEntry)| {
             table.metadata.snapshot_by_id(id).is_some() && self.entry(id) == Some(entry)
         };
         entries.filter(is_back).map(|(_, &entry)| entry)
@@ -68,7 +73,7 @@ impl Versions {
 
     /// The versions that clean-up spares although `table` may lack their snapshots. Once their time
     /// is over, there are none, and `head` keeps only those whose snapshots have come back.
-    pub(crate) fn spared(&self, head: &mut LogHead, table: &Table) -> Vec<Entry> {
+    pub(crate) fn spared(&self, head: &mut LogHead, table: &Table) -> Vec<VersionEntry> {
         if head.set_aside.take_if(|it| wall_clock_ms() - it.at_ms > LAPSE_MS).is_some() {
             head.recent.extend(keyed(self.returned(table)));
         }
@@ -92,34 +97,39 @@ impl Versions {
     }
 
     /// The version of a snapshot. Its files are kept only while the table retains the snapshot.
-    pub fn entry(&self, snapshot_id: i64) -> Option<Entry> {
+    pub fn entry(&self, snapshot_id: i64) -> Option<VersionEntry> {
         self.all_chunks().find_map(|chunk| chunk.entries.get(&snapshot_id)).copied()
     }
 
     /// The version that serves a tag with this `note`. One with just its snapshot's schema stands in for
     /// one with a later schema, which may have expired before a repair.
-    pub(crate) fn version_for(&self, note: &TagNote, table: &TableMetadata) -> Option<Entry> {
+    pub(crate) fn version_for(
+        &self,
+        note: &TagNote,
+        table: &TableMetadata,
+    ) -> Option<VersionEntry> {
         let id = note.snapshot_id;
-        let is_its =
-            |it: &Entry| (it.snapshot_id, Some(it.definition)) == (Some(id), note.definition);
+        let is_its = |it: &VersionEntry| {
+            (it.snapshot_id, Some(it.definition)) == (Some(id), note.definition)
+        };
         let mut versions =
             self.entry(id).into_iter().chain(self.kept.iter().copied()).filter(is_its);
         let written_with =
             table.snapshot_by_id(id).and_then(|it| table.schema_by_id(it.schema_id()?));
         let has = |schema_id: Option<i32>| {
-            move |it: &Entry| schema_id.is_none_or(|id| id == it.schema_id)
+            move |it: &VersionEntry| schema_id.is_none_or(|id| id == it.schema_id)
         };
         (versions.clone().find(has(note.schema_id)))
             .or_else(|| versions.find(has(written_with.map(|schema| schema.schema_id()))))
     }
 
-    pub(crate) fn holds(&self, entry: &Entry) -> bool {
+    pub(crate) fn holds(&self, entry: &VersionEntry) -> bool {
         entry.snapshot_id.and_then(|id| self.entry(id)) == Some(*entry) || self.kept.contains(entry)
     }
 
     /// The versions of the snapshots that `table` retains, oldest first. Where a tag keeps a version
     /// of an earlier definition, its snapshot has several.
-    pub fn retained(&self, table: &Table) -> Vec<Entry> {
+    pub fn retained(&self, table: &Table) -> Vec<VersionEntry> {
         let kept = self.kept.iter().copied().into_group_map_by(|entry| entry.snapshot_id);
         let versions_of = |id| {
             let kept = kept.get(&Some(id)).into_iter().flatten().copied();

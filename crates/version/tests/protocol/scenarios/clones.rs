@@ -4,7 +4,7 @@ use super::deleting::timed_world;
 use super::*;
 
 /// An index whose indexers are down, and the version of its first snapshot.
-async fn unattended(manner: Manner) -> (Scene, Entry) {
+async fn unattended(manner: Manner) -> (Scene, VersionEntry) {
     let world = timed_world();
     world.lake.lock().manner = manner;
     let mut real = Scene::indexed(world).await;
@@ -17,7 +17,7 @@ async fn unattended(manner: Manner) -> (Scene, Entry) {
 
 impl Scene {
     /// Whether the root of `version` is still stored in this `store`.
-    fn has(&self, store: &IndexStore, version: Entry) -> bool {
+    fn has(&self, store: &IndexStore, version: VersionEntry) -> bool {
         self.world.exists(&path_of(&store.location_of(version.root.id)))
     }
 }

@@ -127,7 +127,7 @@ impl Scene {
         self.entry(wanted).map(|entry| entry.snapshot_id.unwrap())
     }
 
-    fn entry(&self, wanted: Wanted) -> std::result::Result<Entry, Resolution> {
+    fn entry(&self, wanted: Wanted) -> std::result::Result<VersionEntry, Resolution> {
         let index = now(Index::load(&self.planner.catalog, &name())).unwrap();
         match now(resolve(&index, &wanted)).unwrap() {
             Resolution::Root(entry) => Ok(entry),
@@ -196,7 +196,7 @@ impl Scene {
         }
     }
 
-    async fn assert_whole(&self, entry: Entry) {
+    async fn assert_whole(&self, entry: VersionEntry) {
         let store = self.load().2;
         let root: Root = store.header(entry.root).await.unwrap();
         for object in root.segments.iter().map(|it| it.segment).chain(root.file_lists) {

@@ -6,12 +6,12 @@ const HOLD_SECONDS: u64 = 130;
 
 impl Scene {
     /// What a node and the planner do for a running batch.
-    async fn ask_for_pin(&self, snapshot_id: i64, version: Entry) {
+    async fn ask_for_pin(&self, snapshot_id: i64, version: VersionEntry) {
         request_pin(&self.load().2, snapshot_id, version.root).await.unwrap();
         self.planner.publisher.hear_readers().await.unwrap();
     }
 
-    async fn read(&mut self, version: Entry, seconds: u64) {
+    async fn read(&mut self, version: VersionEntry, seconds: u64) {
         for _ in 0..seconds.div_ceil(20) {
             self.ask_for_pin(version.snapshot_id.unwrap(), version).await;
             self.idle(20).await;
@@ -26,7 +26,7 @@ impl Scene {
     }
 
     /// The versions of so many snapshots that have files of their own, and no pin any more.
-    async fn older_versions(&mut self, count: usize) -> Vec<Entry> {
+    async fn older_versions(&mut self, count: usize) -> Vec<VersionEntry> {
         let (mut versions, mut id) = (Vec::new(), self.publish_append().await);
         for _ in 0..count {
             versions.push(self.entry(Exact(id)).unwrap());

@@ -34,7 +34,7 @@ impl World {
 }
 
 /// An index, and the version of its tag `paper`.
-async fn with_a_kept_snapshot() -> (Scene, Entry) {
+async fn with_a_kept_snapshot() -> (Scene, VersionEntry) {
     let mut scene = Scene::indexed(World::new(99)).await;
     let id = scene.publish_append().await;
     scene.world.tag("paper", id);

@@ -6,42 +6,13 @@ use lakepin_lake::{Catalog, Error as LakeError};
 
 use crate::error::{Error, Result};
 use crate::index::Index;
-use crate::rules::lookup::Right;
 use crate::storage::registry_file::RegistryFile;
 use crate::storage::upgrade;
 use crate::storage::upgrade::Occasion;
 use crate::stored::registry::{Registration, Registry};
-use crate::witness::require_witness;
 
 impl Index {
-    /// Fails unless a command on its table may alter or drop it. Says whether a planner has
-    /// [witnessed](crate::witness) that the table is no clone.
-    pub async fn require_decision(&self, catalog: &Catalog) -> Result<bool> {
-        let (name, bound) = (&self.table.name, self.registration.binding.name.as_ref());
-        let bind = format!("`lakepin index bind {name}`");
-        Err(Error::Invalid(match self.right(catalog).await? {
-            right if right.may_decide() && !self.may_commit() => return Ok(false),
-            right if right.may_decide() => {
-                self.store_upgrade(catalog).await?;
-                return require_witness(catalog, &self.table, &self.store).await;
-            }
-            Right::Search => format!(
-                "{name} may be a copy, since its index is bound to {}: if the index is its own, run {bind}",
-                bound.map_or("no table".into(), ToString::to_string)
-            ),
-            Right::Follow { is_bound: false, .. } => format!(
-                "the index of {name} is bound to another catalog address: if this is the same catalog, \
-                 run {bind}, with --add to keep the other address. If it is a clone, `index create` with \
-                 another --index-location gives it an index of its own"
-            ),
-            Right::Follow { .. } => format!(
-                "{name} lacks commits that its index has seen, so this catalog may lag or be a clone: \
-                 if it was restored, let an indexer catch up, or run {bind}"
-            ),
-        }))
-    }
-
-    /// Makes a decision that [`Self::require_decision`] has allowed. A rename is recorded first, so that
+    /// Makes a decision that the rules have allowed. A rename is recorded first, so that
     /// no other index of that name takes the place of one that is dropped.
     pub async fn decide<T>(
         &self,
@@ -118,7 +89,7 @@ impl Index {
         self.source.old_states.contains_key(&self.registration.id)
     }
 
-    pub(super) async fn store_upgrade(&self, catalog: &Catalog) -> Result<()> {
+    pub(crate) async fn store_upgrade(&self, catalog: &Catalog) -> Result<()> {
         if self.awaits_upgrade() {
             let occasion = Occasion::Change(self.registration.id);
             upgrade::store(catalog, &self.table, &self.source.file, occasion).await?;
