@@ -50,4 +50,4 @@ Those are the prototype's numbers. It found two flaws in the first draft:
 - An indexer first objected to a purge only under the bound name. A clone that renamed its table moved that name with its drop, and could then purge the files.
 - An objection first ended when the table got another stamp. A clone that dropped the index and declared a new one had the original's planner stamp that, and could then purge the first.
 - The design was expected to delete about 3,300 lines and add 1,000. The guesses are gone, but the table above, the consent to commits and the migration take as much as they did.
-  `crates/version/src` had 9,463 lines in release 0.4.0 and 9,712 with the registry, beside about 1,200 in `crates/migrate`.
+  `crates/version/src` had 9,463 lines in release 0.4.0 and 9,712 with the registry, beside 1,351 in `crates/migrate`. Its division into layers and later fixes took it to 10,517.
