@@ -1,6 +1,8 @@
-# Three query nodes and two indexers. This example has never been applied to a cluster.
+# Three query nodes and two indexers. The tests check this example against Kubernetes' schemas,
+# but it has never been applied to a cluster.
 #
-# Set the image and the catalog, give each service account its policy from policies/, and then:
+# Set the image, the catalog and the storage class, give each service account its policy from
+# policies/, and then:
 #
 #   kubectl create secret generic lakepin \
 #     --from-literal=LAKEPIN_TOKEN="$(openssl rand -hex 32)" \
@@ -21,22 +23,23 @@ apiVersion: v1
 kind: ServiceAccount
 metadata: { name: lakepin-indexer }
 ---
-# For clients.
+# For clients. To change to a new release, start its StatefulSet under another name and label, and
+# then change this selector: see docs/operations.md.
 apiVersion: v1
 kind: Service
 metadata: { name: lakepin }
 spec:
-  selector: { app: lakepin-query }
+  selector: { app: lakepin-blue }
   ports: [{ name: http, port: 7470 }]
 ---
 # For --join: a node finds its peers before it is ready.
 apiVersion: v1
 kind: Service
-metadata: { name: lakepin-peers }
+metadata: { name: lakepin-blue }
 spec:
   clusterIP: None
   publishNotReadyAddresses: true
-  selector: { app: lakepin-query }
+  selector: { app: lakepin-blue }
   ports: [{ name: membership, port: 7470, protocol: UDP }]
 ---
 # For Prometheus to find the indexers. See monitoring/.
@@ -49,34 +52,43 @@ spec:
   ports: [{ name: metrics, port: 7471 }]
 ---
 apiVersion: apps/v1
-kind: Deployment
-metadata: { name: lakepin-query }
+kind: StatefulSet
+metadata: { name: lakepin-blue }
 spec:
   replicas: 3
-  # A new node fills its caches while it is already ready.
-  minReadySeconds: 30
-  strategy:
-    rollingUpdate: { maxSurge: 1, maxUnavailable: 0 }
+  serviceName: lakepin-blue
+  # A first pod that had to be ready before the second would copy the whole index. Updates still go
+  # one by one, each when the last pod is ready, which is when it has copied its share.
+  podManagementPolicy: Parallel
+  persistentVolumeClaimRetentionPolicy: { whenDeleted: Delete, whenScaled: Delete }
   selector:
-    matchLabels: { app: lakepin-query }
+    matchLabels: { app: lakepin-blue }
   template:
     metadata:
-      labels: { app: lakepin-query }
+      labels: { app: lakepin-blue }
     spec:
       serviceAccountName: lakepin-query
+      # The image's user, who must be able to write to the volume.
+      securityContext: { fsGroup: 65532 }
       # The variables that describe the service `lakepin` would start with LAKEPIN_ too.
       enableServiceLinks: false
-      # The drain, and then the longest deadline of a query.
-      terminationGracePeriodSeconds: 80
-      # Each segment has two owners, which should not fail together.
+      # The handover, the longest deadline of a query, and the saving of the cache.
+      terminationGracePeriodSeconds: 380
+      # Each new connection to the store would otherwise try every search domain first.
+      dnsConfig: { options: [{ name: ndots, value: "2" }] }
       topologySpreadConstraints:
+        # Pods can still be added while a zone is down.
+        - topologyKey: topology.kubernetes.io/zone
+          maxSkew: 1
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector:
+            matchLabels: { app: lakepin-blue }
         - topologyKey: kubernetes.io/hostname
           maxSkew: 1
           whenUnsatisfiable: DoNotSchedule
-          matchLabelKeys: [pod-template-hash]
           nodeTaintsPolicy: Honor
           labelSelector:
-            matchLabels: { app: lakepin-query }
+            matchLabels: { app: lakepin-blue }
       containers:
         - name: lakepin
           image: lakepin
@@ -84,13 +96,22 @@ spec:
             - serve
             # The pod's own address works for IPv4 and IPv6 alike.
             - --listen=$(POD_IP):7470
-            - --join=lakepin-peers:7470
+            - --join=lakepin-blue:7470
+            - --node-name=$(POD_NAME)
+            - --zone=$(ZONE)
             - --threads=4
             - --cache-memory=4GiB
             - --cache-disk=50GiB
             - --cache-dir=/cache
             - --drain-ms=10000
+            - --handover-ms=300000
           env:
+            - name: POD_NAME
+              valueFrom: { fieldRef: { fieldPath: metadata.name } }
+            # Kubernetes 1.35 and later copy this label from the machine. Before that, run one
+            # StatefulSet in each zone, and name the zone in its arguments.
+            - name: ZONE
+              valueFrom: { fieldRef: { fieldPath: "metadata.labels['topology.kubernetes.io/zone']" } }
             - name: POD_IP
               valueFrom: { fieldRef: { fieldPath: status.podIP } }
           envFrom:
@@ -106,14 +127,21 @@ spec:
             httpGet: { path: /healthz, port: http }
             timeoutSeconds: 5
           resources:
-            requests: { cpu: 4, memory: 8Gi, ephemeral-storage: 55Gi }
-            limits: { memory: 8Gi }
+            # The limit covers the page cache too, which should hold what the node owns first.
+            requests: { cpu: 4, memory: 16Gi }
+            limits: { memory: 16Gi }
           securityContext:
             allowPrivilegeEscalation: false
             readOnlyRootFilesystem: true
             capabilities: { drop: [ALL] }
           volumeMounts: [{ name: cache, mountPath: /cache }]
-      volumes: [{ name: cache, emptyDir: {} }]
+  volumeClaimTemplates:
+    - metadata: { name: cache }
+      spec:
+        # Local SSDs. If a machine is gone for good, delete its pod and that pod's claim.
+        storageClassName: local-ssd
+        accessModes: [ReadWriteOnce]
+        resources: { requests: { storage: 55Gi } }
 ---
 apiVersion: policy/v1
 kind: PodDisruptionBudget
@@ -121,7 +149,7 @@ metadata: { name: lakepin-query }
 spec:
   maxUnavailable: 1
   selector:
-    matchLabels: { app: lakepin-query }
+    matchLabels: { app: lakepin-blue }
 ---
 apiVersion: apps/v1
 kind: Deployment

@@ -9,8 +9,8 @@ scrape_configs:
     # A file with LAKEPIN_TOKEN, or with an OIDC token that the policy lets read `metrics`.
     authorization: { credentials_file: token }
     dns_sd_configs:
-      - { names: [lakepin-peers], type: A, port: 7470 }
-      - { names: [lakepin-peers], type: AAAA, port: 7470 }
+      - { names: [lakepin-blue, lakepin-green], type: A, port: 7470 }
+      - { names: [lakepin-blue, lakepin-green], type: AAAA, port: 7470 }
   - job_name: lakepin-indexer
     authorization: { credentials_file: token }
     dns_sd_configs:

@@ -9,17 +9,36 @@ const PROTOCOL: &[u8] = b"lakepin-peer/4";
 
 /// Makes tags that only holders of the secret can.
 #[derive(Clone, Copy)]
-pub struct Key([u8; blake3::KEY_LEN]);
+pub struct Key {
+    own: [u8; blake3::KEY_LEN],
+    /// The one before or after it, while a cluster changes keys.
+    other: Option<[u8; blake3::KEY_LEN]>,
+}
 
 impl Key {
     /// The key of a cluster with this secret.
     pub fn new(secret: Option<&str>) -> Self {
-        Self(blake3::derive_key("lakepin cluster key 1", secret.unwrap_or_default().as_bytes()))
+        let secret = secret.unwrap_or_default().as_bytes();
+        Self { own: blake3::derive_key("lakepin cluster key 1", secret), other: None }
+    }
+
+    /// This key, which also accepts what the holders of another `secret` send.
+    pub fn accepting(self, secret: Option<&str>) -> Self {
+        Self { other: secret.map(|secret| Self::new(Some(secret)).own), ..self }
+    }
+
+    /// Whether this key, or one that it accepts, has made `tag` for `parts`.
+    pub fn has_tagged(&self, parts: &[&[u8]], tag: &[u8; TAG_BYTES]) -> bool {
+        self.accepted().any(|key| key.tag(parts) == *tag)
+    }
+
+    pub(crate) fn accepted(&self) -> impl Iterator<Item = Self> {
+        [self.own].into_iter().chain(self.other).map(|own| Self { own, other: None })
     }
 
     /// Vouches for `parts`, of which the first names the purpose. Tags compare in constant time.
     pub fn tag(&self, parts: &[&[u8]]) -> blake3::Hash {
-        let mut hasher = blake3::Hasher::new_keyed(&self.0);
+        let mut hasher = blake3::Hasher::new_keyed(&self.own);
         for part in parts {
             hasher.update(&(part.len() as u64).to_le_bytes()).update(part);
         }

@@ -8,10 +8,12 @@ mod huge_pages;
 mod key;
 mod members;
 mod membership;
+mod profile;
 
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Instant;
 
 use bytes::Bytes;
 use tokio::net::TcpStream;
@@ -24,6 +26,7 @@ pub use calls::{
 pub use huge_pages::allow_huge_pages;
 pub use lakepin_blocks::Patience;
 pub use members::{Members, NodeId};
+pub use profile::{Profile, Size, Stage};
 
 use calls::{Callee, Caller, Credentials};
 pub use key::{Key, TAG_BYTES};
@@ -40,12 +43,21 @@ pub struct ClusterConfig {
     pub join: Vec<String>,
     /// The secret that all nodes share. It encrypts all that they send each other.
     pub key: Option<String>,
+    /// Another secret that peers may use, while the cluster changes from one to the next.
+    pub other_key: Option<String>,
+    /// A name that outlasts the node's address, and decides its share.
+    pub name: Option<String>,
+    /// Names the nodes that may fail together with it.
+    pub zone: Option<String>,
+    /// What it can take on.
+    pub size: Size,
 }
 
 impl ClusterConfig {
     /// A node at `listen` that joins no other, with no key.
     pub fn new(listen: SocketAddr) -> Self {
-        Self { listen, advertise: None, join: Vec::new(), key: None }
+        let (advertise, join, key, other_key, name, zone, size) = Default::default();
+        Self { listen, advertise, join, key, other_key, name, zone, size }
     }
 }
 
@@ -53,6 +65,7 @@ impl ClusterConfig {
 pub struct Cluster {
     me: NodeId,
     key: Key,
+    size: Size,
     membership: Membership,
     caller: Arc<Caller>,
     callee: Arc<Callee>,
@@ -62,12 +75,12 @@ impl Cluster {
     /// Joins the cluster. Returns once a peer has listed the members, or after a short wait if none
     /// answers; the node then keeps trying.
     pub async fn start(config: ClusterConfig) -> io::Result<Arc<Self>> {
-        let key = Key::new(config.key.as_deref());
+        let key = Key::new(config.key.as_deref()).accepting(config.other_key.as_deref());
         let (me, membership) = Membership::start(&config, key).await?;
         let credentials = Credentials::new(key);
         let caller = Caller::start(credentials.clone(), membership.watch());
         let callee = Arc::new(Callee::new(credentials));
-        Ok(Arc::new(Self { me, key, membership, caller, callee }))
+        Ok(Arc::new(Self { me, key, size: config.size, membership, caller, callee }))
     }
 
     /// The key that all of the cluster's nodes hold.
@@ -110,6 +123,17 @@ impl Cluster {
         self.membership.has_had_peers() && self.members().nodes().iter().all(is_unheard)
     }
 
+    /// Whether the node has not [`Self::joined`], although a node that it was told to join is up.
+    /// That one then has another key or release.
+    pub async fn is_shut_out(&self) -> bool {
+        self.membership.is_shut_out(self.me).await
+    }
+
+    /// What this node can take on.
+    pub fn size(&self) -> Size {
+        self.size
+    }
+
     /// Follows [`Self::members`].
     pub fn watch(&self) -> watch::Receiver<Arc<Members>> {
         self.membership.watch()
@@ -130,12 +154,27 @@ impl Cluster {
     /// Whether `node` refused a connection or left calls and pings unanswered for 125 to 150 ms.
     /// It is probed in the background, and cleared when it answers.
     pub fn is_suspect(&self, node: NodeId) -> bool {
-        self.caller.is_suspect(node)
+        self.suspect_since(node).is_some()
+    }
+
+    /// Since when that has held without a break.
+    pub fn suspect_since(&self, node: NodeId) -> Option<Instant> {
+        self.caller.suspect_since(node)
     }
 
     /// Resolves when [`Self::is_suspect`] holds for `node`.
     pub async fn suspected(&self, node: NodeId) {
         self.caller.suspected(node).await;
+    }
+
+    /// How far this node has come. It starts as [`Stage::Joining`].
+    pub fn stage(&self) -> Stage {
+        self.membership.stage()
+    }
+
+    /// Tells the peers that this node has reached `stage`, unless it has passed it.
+    pub fn reach(&self, stage: Stage) {
+        self.membership.reach(stage);
     }
 
     /// Tells the peers to stop counting on this node. Calls in both directions still work.

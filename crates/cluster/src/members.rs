@@ -4,11 +4,14 @@ use std::cmp::Reverse;
 use std::fmt;
 use std::hash::{Hash, Hasher};
 use std::net::{IpAddr, SocketAddr};
+use std::ops::Range;
 
 use lakepin_blocks::ObjectId;
 use serde::{Deserialize, Serialize};
 
-/// A node, named by its advertised address, so that it has the same share after a restart.
+use crate::{Profile, Stage};
+
+/// A node, by its advertised address.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct NodeId(pub SocketAddr);
 
@@ -35,36 +38,87 @@ impl fmt::Debug for NodeId {
     }
 }
 
-/// A set of nodes. Nodes that hold equal sets compute equal owners.
-#[derive(Debug, Clone, PartialEq, Eq)]
+/// The nodes that are up. Nodes that hold equal sets compute equal owners.
+///
+/// Those that are leaving rank for nothing, but have indexes too, after all the others.
+#[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub struct Members {
     nodes: Vec<NodeId>,
-    seeds: Vec<u64>,
+    profiles: Vec<Profile>,
+    /// How many are not leaving.
+    staying: usize,
+}
+
+impl FromIterator<(NodeId, Profile)> for Members {
+    fn from_iter<I: IntoIterator<Item = (NodeId, Profile)>>(members: I) -> Self {
+        let mut members = Vec::from_iter(members);
+        members.sort_unstable_by_key(|(node, profile)| (profile.stage == Stage::Leaving, *node));
+        members.dedup_by_key(|(node, _)| *node);
+        let staying = members.partition_point(|(_, profile)| profile.stage != Stage::Leaving);
+        // If all are leaving, nobody can take over.
+        let staying = if staying == 0 { members.len() } else { staying };
+        let (nodes, profiles) = members.into_iter().unzip();
+        Self { nodes, profiles, staying }
+    }
 }
 
 impl FromIterator<NodeId> for Members {
     fn from_iter<I: IntoIterator<Item = NodeId>>(nodes: I) -> Self {
-        let mut nodes: Vec<NodeId> = nodes.into_iter().collect();
-        nodes.sort_unstable();
-        nodes.dedup();
-        Self { seeds: nodes.iter().map(|node| seed(node.0)).collect(), nodes }
+        nodes.into_iter().map(|node| (node, Profile::new(node, None, None))).collect()
     }
 }
 
 impl Members {
-    /// The nodes, sorted.
+    /// The nodes that are not leaving, sorted.
     pub fn nodes(&self) -> &[NodeId] {
-        &self.nodes
+        &self.nodes[..self.staying]
     }
 
     /// Whether `node` is one of them.
     pub fn contains(&self, node: NodeId) -> bool {
-        self.nodes.binary_search(&node).is_ok()
+        self.nodes().binary_search(&node).is_ok()
     }
 
-    /// Where `node` stands among [`Self::nodes`].
+    /// The indexes of the nodes that are leaving.
+    pub fn leaving(&self) -> Range<usize> {
+        self.staying..self.nodes.len()
+    }
+
+    /// The index of `node`, also if it is leaving.
     pub fn index_of(&self, node: NodeId) -> Option<usize> {
-        self.nodes.binary_search(&node).ok()
+        let leaving = || Some(self.staying + self.nodes[self.leaving()].binary_search(&node).ok()?);
+        self.nodes().binary_search(&node).ok().or_else(leaving)
+    }
+
+    /// The node at `index`.
+    pub fn node(&self, index: usize) -> NodeId {
+        self.nodes[index]
+    }
+
+    /// What the node at `index` has told of itself.
+    pub fn profile(&self, index: usize) -> &Profile {
+        &self.profiles[index]
+    }
+
+    /// All that are up, in the order of their indexes.
+    pub fn iter(&self) -> impl Iterator<Item = (NodeId, Profile)> + Clone {
+        self.nodes.iter().copied().zip(self.profiles.iter().copied())
+    }
+
+    /// How many are at this `stage`.
+    pub fn count(&self, stage: Stage) -> usize {
+        self.profiles.iter().filter(|profile| profile.stage == stage).count()
+    }
+
+    /// False while the cluster starts as a whole, which is until half of the nodes have their shares.
+    pub fn is_serving(&self) -> bool {
+        2 * self.count(Stage::Joining) <= self.nodes.len()
+    }
+
+    /// Whether the `other` members have the same indexes and rankings.
+    pub fn ranks_like(&self, other: &Self) -> bool {
+        let name = |(node, profile): (NodeId, Profile)| (node, profile.name);
+        self.staying == other.staying && self.iter().map(name).eq(other.iter().map(name))
     }
 
     /// The `n` nodes that rank highest for `key`, best first, or all if there are fewer.
@@ -74,8 +128,8 @@ impl Members {
 
     /// The indexes of the `n` nodes that rank highest for `item`, best first.
     pub fn ranking(&self, item: ObjectId, n: usize) -> impl Iterator<Item = usize> + use<> {
-        let mut best: Vec<(u64, usize)> = Vec::with_capacity(n.min(self.nodes.len()) + 1);
-        for node in 0..self.nodes.len() {
+        let mut best: Vec<(u64, usize)> = Vec::with_capacity(n.min(self.staying) + 1);
+        for node in 0..self.staying {
             let score = self.score(node, item);
             if best.len() < n || best.last().is_some_and(|(worst, _)| score > *worst) {
                 best.insert(best.partition_point(|(other, _)| *other >= score), (score, node));
@@ -94,19 +148,15 @@ impl Members {
     /// at the `n`th, so the time that it takes grows only with the logarithm of the members.
     pub fn rank_within(&self, item: ObjectId, node: usize, n: usize) -> Option<usize> {
         let own = self.score(node, item);
-        let better = (0..self.nodes.len()).filter(|other| self.score(*other, item) > own);
+        let better = (0..self.staying).filter(|other| self.score(*other, item) > own);
         Some(better.take(n).count()).filter(|rank| *rank < n)
     }
 
     fn score(&self, node: usize, item: ObjectId) -> u64 {
-        let (node, item) = (self.seeds[node], u128::from_le_bytes(item.0) as u64);
+        let (node, item) = (self.profiles[node].name, u128::from_le_bytes(item.0) as u64);
         let product = u128::from(node ^ item) * u128::from(node.wrapping_add(item) | 1);
         (product >> 64) as u64 ^ product as u64
     }
-}
-
-pub(crate) fn seed(key: impl Hash) -> u64 {
-    u128::from_le_bytes(ObjectId::derived(key).0) as u64
 }
 
 #[cfg(test)]

@@ -28,6 +28,6 @@ pub use snapshot::{
 };
 pub use storage::{
     Confines, Found, Properties, Readers, ReadingPolicy, Revision, Storage, StoredFile,
-    is_ignored_in_tables, is_within, longest_store_wait,
+    is_ignored_in_tables, is_within, longest_store_wait, store_throttles,
 };
 pub use table::Table;

@@ -24,6 +24,9 @@ pub struct Settings {
     /// The secret with which query nodes prove themselves to each other
     #[arg(long, value_name = "SECRET")]
     cluster_key: Option<String>,
+    /// A second cluster key to accept, while the nodes change from one to the next
+    #[arg(long, value_name = "SECRET")]
+    other_cluster_key: Option<String>,
     #[command(flatten)]
     pub oidc: OidcSettings,
     /// Serve HTTPS with this PEM certificate chain. `search` trusts it
@@ -80,13 +83,21 @@ impl Settings {
         self.own_cluster_key().or(self.token())
     }
 
+    pub fn other_cluster_key(&self) -> Option<&str> {
+        self.other_cluster_key.as_deref().filter(|key| !key.is_empty())
+    }
+
     fn own_cluster_key(&self) -> Option<&str> {
         self.cluster_key.as_deref().filter(|key| !key.is_empty())
     }
 
     /// Refuses an address that other machines can reach, unless clients and peers must prove themselves.
     pub fn check_exposure(&self, listen: SocketAddr) -> anyhow::Result<()> {
-        for (name, secret) in [("TOKEN", &self.token), ("CLUSTER_KEY", &self.cluster_key)] {
+        for (name, secret) in [
+            ("TOKEN", &self.token),
+            ("CLUSTER_KEY", &self.cluster_key),
+            ("OTHER_CLUSTER_KEY", &self.other_cluster_key),
+        ] {
             ensure!(
                 secret.as_ref().is_none_or(|it| it.is_empty() || !it.trim().is_empty()),
                 crate::exit::usage(format!("LAKEPIN_{name} holds only white space"))
@@ -126,6 +137,7 @@ impl Settings {
             ("allow-location", Some(catalog.allowed_locations.join(","))),
             ("token", self.token.clone()),
             ("cluster-key", self.cluster_key.clone()),
+            ("other-cluster-key", self.other_cluster_key.clone()),
             ("oidc-issuer", oidc.oidc_issuer.clone()),
             ("oidc-audience", Some(oidc.oidc_audience.join(","))),
             ("oidc-client-id", oidc.oidc_client_id.clone()),

@@ -20,7 +20,7 @@ const BUCKETS_SECONDS: [f64; 18] = [
 ];
 const UPKEEP_PERIOD: Duration = Duration::from_secs(5);
 /// A counter that first appeared with an incident would show no increase for it, so these start at zero.
-const COUNTERS: [&str; 14] = [
+const COUNTERS: [&str; 15] = [
     "lakepin_calls_declined_total",
     "lakepin_catalog_reads_total",
     "lakepin_data_read_bytes_total",
@@ -31,6 +31,7 @@ const COUNTERS: [&str; 14] = [
     "lakepin_indexer_errors_total",
     "lakepin_membership_packets_refused_total",
     "lakepin_merges_total",
+    "lakepin_peer_read_bytes_total",
     "lakepin_peer_suspicions_total",
     "lakepin_store_hedges_total",
     "lakepin_store_throttles_total",

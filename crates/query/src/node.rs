@@ -22,8 +22,8 @@ use crate::failure::{Failure, Result};
 use crate::follow::Tables;
 use crate::leaf::Searcher;
 use crate::mount::Kind;
-use crate::protocol::Call;
-use crate::residency::Residency;
+use crate::protocol::{Call, Stock};
+use crate::residency::{Residency, chunk_for_peer};
 use crate::sampler::RecallSampler;
 
 /// One stateless query node.
@@ -98,6 +98,11 @@ impl Node {
         self.tables.handicap()
     }
 
+    /// Gives up the node's share, and waits until the queries that come do without it.
+    pub async fn hand_over(&self) {
+        self.tables.hand_over().await;
+    }
+
     /// Runs `compute` right here if it `is_brief`, and otherwise where it holds up no other work.
     pub(crate) async fn compute<T>(&self, is_brief: bool, compute: impl FnOnce() -> T) -> T {
         self.admission.cores.compute(is_brief, compute).await
@@ -123,6 +128,11 @@ impl Node {
             Call::Relay { table, object } => {
                 Ok(reply(self.tables.table_for_peer(&table).await?.objects().whole(object).await?))
             }
+            Call::Holds { table, object } => {
+                let table = self.tables.all().into_iter().find(|it| it.name == table);
+                Ok(reply(table.map_or(Stock::Coming, |table| table.share.stock_of(object))))
+            }
+            Call::Chunk { object, range } => Ok(chunk_for_peer(&self.cache, object, range).await),
             Call::ReadsStore { table } => {
                 Ok(reply(self.tables.table_for_peer(&table).await?.can_read_store().await))
             }

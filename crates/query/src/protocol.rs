@@ -4,10 +4,11 @@
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::ops::AddAssign;
+use std::ops::Range;
 use std::sync::Arc;
 
 use itertools::Itertools;
-use lakepin_blocks::{Block, ObjectRef};
+use lakepin_blocks::{Block, ObjectId, ObjectRef};
 use lakepin_cells::CellSearch;
 use lakepin_cluster::NodeId;
 use lakepin_segment::Address;
@@ -33,6 +34,10 @@ pub enum Call {
     Served { table: Arc<str>, generation: u64 },
     /// The bytes of a small object that every node needs.
     Relay { table: Arc<str>, object: ObjectRef },
+    /// What the node has of an object, as a [`Stock`].
+    Holds { table: Arc<str>, object: ObjectRef },
+    /// The bytes in a `range` of an object, if the node's disk has them.
+    Chunk { object: ObjectId, range: Range<u64> },
     /// Whether the node can read the table's store.
     ReadsStore { table: Arc<str> },
     /// Nothing, once the node holds its share of what the version adds.
@@ -68,6 +73,15 @@ pub enum Call {
     Activity,
     /// How many queries with this `id` the node had, which are now cancelled.
     Cancel { id: String },
+}
+
+/// What a node's disk has of an object.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Stock {
+    Whole,
+    /// The node is about to copy it, or has yet to plan its disk.
+    Coming,
+    Lacking,
 }
 
 /// Names an index version. A node reads its root only from that table's own index folder.

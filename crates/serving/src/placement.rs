@@ -2,7 +2,7 @@
 //!
 //! Owners follow from the members and the parts alone, so every node computes the same ones. A part
 //! goes to the nodes that rank highest for it, unless earlier parts have filled them. This is
-//! rendezvous hashing with bounded loads.
+//! rendezvous hashing with bounded loads. The second owner lies in another zone than the first.
 
 use std::sync::Arc;
 
@@ -10,7 +10,7 @@ use arrayvec::ArrayVec;
 use foldhash::HashMap;
 use itertools::Itertools;
 use lakepin_blocks::ObjectId;
-use lakepin_cluster::{Members, NodeId};
+use lakepin_cluster::{Members, NodeId, Profile, Stage};
 
 use crate::routing::Routes;
 
@@ -54,14 +54,21 @@ impl Placement {
     ///
     /// The `previous` placement changes no owner. It names the former owners, which are still warm.
     /// On the same members it also saves ranking its parts again, which takes time for each node.
+    /// A node that has none takes the owners from before the present nodes began to join and leave.
     pub fn new(members: &Arc<Members>, parts: &[(ObjectId, u64)], previous: Option<&Self>) -> Self {
+        if previous.is_none()
+            && let Some(established) = established(members)
+        {
+            let previous = Self::new(&Arc::new(established), parts, None);
+            return Self::new(members, parts, Some(&previous));
+        }
         let known: HashMap<_, _> =
             previous.iter().flat_map(|it| &it.parts).map(|part| (part.id, part)).collect();
         let before = previous.map_or(members, |previous| &previous.members);
-        let are_same_members = before == members;
+        let are_same_members = before.ranks_like(members);
         let still_member = |node: &u32| match are_same_members {
             true => Some(*node),
-            false => Some(members.index_of(before.nodes()[*node as usize])? as u32),
+            false => Some(members.index_of(before.node(*node as usize))? as u32),
         };
         let mut loads = Loads::new(members, parts.iter().map(|(_, weight)| *weight).sum());
         let place = |&(id, weight): &(ObjectId, u64)| {
@@ -110,7 +117,7 @@ impl Routes for Placement {
     }
 
     fn nodes(&self, item: u32) -> impl Iterator<Item = NodeId> {
-        self.parts[item as usize].route.iter().map(|node| self.members.nodes()[*node as usize])
+        self.parts[item as usize].route.iter().map(|node| self.members.node(*node as usize))
     }
 
     /// Former owners may not, since they follow from one node's history. One that was cut off has
@@ -118,7 +125,7 @@ impl Routes for Placement {
     fn may_read(&self, item: u32, node: NodeId) -> bool {
         let Placed { route, ranking, .. } = &self.parts[item as usize];
         let mut agreed = route.iter().take(OWNERS).chain(ranking.iter().take(STAND_INS));
-        agreed.any(|other| self.members.nodes()[*other as usize] == node)
+        agreed.any(|other| self.members.node(*other as usize) == node)
     }
 
     fn further_nodes(&self, item: u32) -> Vec<NodeId> {
@@ -127,6 +134,23 @@ impl Routes for Placement {
         let ranked = self.members.ranking(self.id(item), FURTHEST_RANK);
         ranked.map(|node| self.members.nodes()[node]).filter(|it| !has_had_its_turn(it)).collect()
     }
+}
+
+/// The members that have copied their shares, unless those are all or none.
+fn established(members: &Members) -> Option<Members> {
+    let warm = members.iter().filter(|(_, profile)| profile.stage != Stage::Joining);
+    let serving = |(node, profile)| (node, Profile { stage: Stage::Serving, ..profile });
+    Some(Members::from_iter(warm.map(serving))).filter(|it| !it.nodes().is_empty() && it != members)
+}
+
+/// Each node's zone, if it must not own a part together with another node of that zone.
+///
+/// The nodes of a zone that has over two thirds of all may. The few others would otherwise be second
+/// owners of more than their disks hold, and most parts would have one copy.
+fn zones_apart(members: &Members) -> Vec<Option<u32>> {
+    let zones = (0..members.nodes().len()).map(|node| members.profile(node).zone);
+    let sizes = zones.clone().flatten().counts();
+    zones.map(|zone| zone.filter(|zone| 3 * sizes[zone] <= 2 * members.nodes().len())).collect()
 }
 
 /// Adds those of `nodes` that `route` lacks, until it has `length` nodes.
@@ -141,6 +165,7 @@ fn extend(route: &mut Nodes<LONGEST_ROUTE>, nodes: impl Iterator<Item = u32>, le
 /// What the parts that are placed so far weigh on each node.
 struct Loads<'a> {
     members: &'a Members,
+    zones: Vec<Option<u32>>,
     /// One node's even share of one copy of all parts.
     share: f64,
     unplaced: f64,
@@ -155,7 +180,14 @@ impl<'a> Loads<'a> {
         let step = 1 << total.max(1).ilog2().saturating_sub(TOTAL_BITS - 1);
         let (unplaced, nodes) = (total.next_multiple_of(step) as f64, members.nodes().len());
         let (held, led) = (vec![0.0; nodes], vec![0.0; nodes]);
-        Self { members, share: unplaced / nodes as f64, unplaced, held, led }
+        Self {
+            members,
+            zones: zones_apart(members),
+            share: unplaced / nodes as f64,
+            unplaced,
+            held,
+            led,
+        }
     }
 
     /// Chooses the owners of the next part.
@@ -170,10 +202,13 @@ impl<'a> Loads<'a> {
         let mut owners = Nodes::new();
         for _ in 0..copies {
             let best = |max_load| self.best_within(id, ranking, max_load, &owners);
-            let free = (0..self.held.len() as u32).filter(|node| !owners.contains(node));
+            let free = (0..self.held.len() as u32).filter(|node| self.is_apart(*node, &owners));
             let load = |node: &u32| self.held[*node as usize];
+            let name = |node: &u32| self.members.profile(*node as usize).name;
             let node = (best(lagging_load).or_else(|| best(max_load)))
-                .or_else(|| free.min_by(|a, b| load(a).total_cmp(&load(b))))
+                .or_else(|| {
+                    free.min_by(|a, b| load(a).total_cmp(&load(b)).then(name(a).cmp(&name(b))))
+                })
                 .expect("a part has no more owners than there are nodes");
             self.held[node as usize] += weight;
             owners.push(node);
@@ -190,7 +225,13 @@ impl<'a> Loads<'a> {
         owners
     }
 
-    /// The best-ranked node within `max_load` that is not `taken`.
+    /// Whether `node` would outlive a failure of any of `owners`.
+    fn is_apart(&self, node: u32, owners: &[u32]) -> bool {
+        let zone = self.zones[node as usize];
+        owners.iter().all(|it| *it != node && (zone.is_none() || zone != self.zones[*it as usize]))
+    }
+
+    /// The best-ranked node within `max_load` that is apart from those that are `taken`.
     fn best_within(
         &self,
         id: ObjectId,
@@ -201,7 +242,8 @@ impl<'a> Loads<'a> {
         if max_load < 0.0 {
             return None;
         }
-        let has_room = |node: &u32| self.held[*node as usize] <= max_load && !taken.contains(node);
+        let has_room =
+            |node: &u32| self.held[*node as usize] <= max_load && self.is_apart(*node, taken);
         let beyond_ranking = || {
             let roomy = (0..self.held.len() as u32).filter(has_room);
             Some(self.members.best_of(id, roomy.map(|node| node as usize))? as u32)
@@ -321,6 +363,64 @@ mod tests {
                 assert!(route.starts_with(&expected) && route.iter().all_unique());
             }
             previous = next;
+        }
+    }
+
+    /// So many nodes in each zone.
+    fn zoned(sizes: &[u16]) -> Arc<Members> {
+        let zones = sizes.iter().enumerate().flat_map(|(zone, size)| (0..*size).map(move |_| zone));
+        let member = |((node, _), zone): ((_, _), usize)| {
+            (node, Profile::new(node, None, Some(&zone.to_string())))
+        };
+        Arc::new(members(sizes.iter().sum()).iter().zip(zones).map(member).collect())
+    }
+
+    #[test]
+    fn owners_lie_in_different_zones_and_the_nodes_of_equal_zones_have_even_loads() {
+        for sizes in [&[1, 1, 1][..], &[4, 4, 4], &[5, 5], &[30, 30, 30], &[2, 1], &[8, 3, 1]] {
+            let members = zoned(sizes);
+            let zone = |node| members.profile(members.index_of(node).unwrap()).zone;
+            for salt in 0..20 {
+                let placed = place(&members, &equal_items(salt, 15 * members.nodes().len() as u64));
+                assert!(placed.iter().all(|owners| zone(owners[0]) != zone(owners[1])));
+                let most = sorted_loads(&members, &placed, 2).pop().unwrap();
+                assert!(most <= if sizes.iter().all_equal() { 33 } else { 49 }, "{sizes:?} {most}");
+            }
+        }
+    }
+
+    #[test]
+    fn one_node_in_a_second_zone_does_not_stand_by_for_all_others() {
+        let members = zoned(&[11, 1]);
+        assert!(sorted_loads(&members, &place(&members, &equal_items(0, 180)), 2)[11] <= 33);
+    }
+
+    #[test]
+    fn a_named_node_has_the_same_share_at_any_address() {
+        let shares = [7000, 9000].map(|first_port| {
+            let node = |number| NodeId(([127, 0, 0, 1], first_port ^ number).into());
+            let member = |it: u16| (node(it), Profile::new(node(it), Some(&it.to_string()), None));
+            let members = Arc::new((0..12).map(member).collect());
+            let placement = Placement::new(&members, &equal_items(0, 40), None);
+            (0..12).map(|number| placement.share_of(node(number)).collect_vec()).collect_vec()
+        });
+        assert_eq!(shares[0], shares[1]);
+    }
+
+    #[test]
+    fn a_node_without_history_routes_to_the_owners_from_before_nodes_joined_and_began_to_leave() {
+        let items = equal_items(0, 100);
+        let stage = |number| match number {
+            0..4 => Stage::Leaving,
+            4..12 => Stage::Serving,
+            _ => Stage::Joining,
+        };
+        let staged = |(number, (node, it))| (node, Profile { stage: stage(number), ..it });
+        let changing: Arc<Members> = Arc::new(members(24).iter().enumerate().map(staged).collect());
+        let placement = Placement::new(&changing, &items, None);
+        for (index, former) in (0..).zip(place(&members(12), &items)) {
+            assert!(placement.owners(index).all(|node| changing.contains(node)));
+            assert!(former.iter().all(|node| placement.rank_of(*node, index).is_some()));
         }
     }
 }

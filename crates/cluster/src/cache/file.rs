@@ -63,7 +63,7 @@ pub(super) fn save(file: &File, saved: &Saved) -> io::Result<()> {
 
 fn header(list: &[u8]) -> Vec<u8> {
     // What callers derive names from may change between releases, so none reads another's cache.
-    let checksum = crate::members::seed((env!("CARGO_PKG_VERSION"), PAGE_BYTES, list));
+    let checksum = crate::profile::seed((env!("CARGO_PKG_VERSION"), PAGE_BYTES, list));
     [(list.len() as u64).to_le_bytes(), checksum.to_le_bytes()].concat()
 }
 

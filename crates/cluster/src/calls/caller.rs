@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::time::Instant;
 
 use bytes::Bytes;
 use foldhash::HashMap;
@@ -80,14 +81,14 @@ impl Caller {
         self.links.read().get(&node).inspect(|link| link.cancel(call));
     }
 
-    pub fn is_suspect(&self, node: NodeId) -> bool {
-        self.links.read().get(&node).is_some_and(|link| link.is_suspect())
+    pub fn suspect_since(&self, node: NodeId) -> Option<Instant> {
+        self.links.read().get(&node)?.suspect_since()
     }
 
     pub async fn suspected(&self, node: NodeId) {
         loop {
             let new_suspect = self.new_suspect.notified();
-            if self.is_suspect(node) {
+            if self.suspect_since(node).is_some() {
                 return;
             }
             new_suspect.await;
@@ -124,7 +125,8 @@ impl Caller {
             }
             _ = timeout(RECONNECT_PAUSE, link.is_wanted()).await;
             let members = &self.members;
-            let is_member = members.has_changed().is_ok() && members.borrow().contains(link.node);
+            let is_member =
+                members.has_changed().is_ok() && members.borrow().index_of(link.node).is_some();
             if !is_member && self.retire(&link) {
                 return;
             }

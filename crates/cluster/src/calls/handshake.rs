@@ -38,17 +38,21 @@ pub(super) type Stream = TlsStream<BufReader<TcpStream>>;
 pub(crate) struct Credentials {
     preface: blake3::Hash,
     connector: TlsConnector,
-    acceptor: TlsAcceptor,
+    /// By the preface of each key that is accepted.
+    acceptors: Vec<(blake3::Hash, TlsAcceptor)>,
 }
 
 impl Credentials {
     pub fn new(key: Key) -> Self {
-        let seed = key.for_peers("certificate");
-        let (client, server) = configure(seed.as_bytes()).expect("any 32 bytes are an Ed25519 key");
+        let configure = |key: Key| {
+            let seed = key.for_peers("certificate");
+            configure(seed.as_bytes()).expect("any 32 bytes are an Ed25519 key")
+        };
+        let acceptor = |key: Key| (key.for_peers("preface"), Arc::new(configure(key).1).into());
         Self {
             preface: key.for_peers("preface"),
-            connector: Arc::new(client).into(),
-            acceptor: Arc::new(server).into(),
+            connector: Arc::new(configure(key).0).into(),
+            acceptors: key.accepted().map(acceptor).collect(),
         }
     }
 
@@ -74,10 +78,10 @@ impl Credentials {
     pub(super) async fn accept(&self, mut tcp: TcpStream) -> io::Result<Stream> {
         let mut preface = [0; 1 + TAG_BYTES];
         tcp.read_exact(&mut preface).await?;
-        if self.preface != preface[1..] {
+        let Some((_, acceptor)) = self.acceptors.iter().find(|(it, _)| *it == preface[1..]) else {
             return Err(io::Error::other("it has another cluster key or release"));
-        }
-        self.acceptor.accept(buffered(tcp)).await.map(Stream::from)
+        };
+        acceptor.accept(buffered(tcp)).await.map(Stream::from)
     }
 }
 
@@ -120,8 +124,8 @@ mod tests {
     #[tokio::test]
     async fn a_copied_preface_lets_neither_side_pose_as_a_peer() {
         let member = Credentials::new(Key::new(Some("one")));
-        let stranger =
-            Credentials { preface: member.preface, ..Credentials::new(Key::new(Some("two"))) };
+        let mut stranger = Credentials::new(Key::new(Some("two")));
+        (stranger.preface, stranger.acceptors[0].0) = (member.preface, member.preface);
         for (caller, callee, is_accepted) in
             [(&member, &member, true), (&stranger, &member, false), (&member, &stranger, false)]
         {

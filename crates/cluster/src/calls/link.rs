@@ -4,10 +4,8 @@ use std::fmt::Display;
 use std::future::poll_fn;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, Waker, ready};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use foldhash::HashMap;
@@ -39,7 +37,7 @@ pub(super) struct Waiting {
 
 pub(super) struct Link {
     pub node: NodeId,
-    is_suspect: AtomicBool,
+    suspect_since: Mutex<Option<Instant>>,
     new_suspect: Arc<Notify>,
     state: Mutex<State>,
 }
@@ -59,7 +57,7 @@ struct State {
 
 impl Link {
     pub fn new(node: NodeId, new_suspect: Arc<Notify>) -> Self {
-        Self { node, is_suspect: AtomicBool::new(false), new_suspect, state: Mutex::default() }
+        Self { node, suspect_since: Mutex::default(), new_suspect, state: Mutex::default() }
     }
 
     pub fn send(&self, call: u64, request: Bytes, waiting: Waiting) {
@@ -94,8 +92,8 @@ impl Link {
         std::mem::take(&mut self.state.lock().is_used)
     }
 
-    pub fn is_suspect(&self) -> bool {
-        self.is_suspect.load(Relaxed)
+    pub fn suspect_since(&self) -> Option<Instant> {
+        *self.suspect_since.lock()
     }
 
     /// Begins to count the peer's silence afresh.
@@ -180,7 +178,10 @@ impl Link {
     }
 
     fn set_suspect(&self, suspect: bool, cause: &dyn Display) {
-        if self.is_suspect.swap(suspect, Relaxed) != suspect {
+        let mut since = self.suspect_since.lock();
+        if since.is_some() != suspect {
+            *since = suspect.then(Instant::now);
+            drop(since);
             tracing::info!(node = %self.node, suspect, %cause, "a peer's state changed");
             if suspect {
                 metrics::counter!("lakepin_peer_suspicions_total").increment(1);

@@ -12,26 +12,32 @@ mod simulation;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant, SystemTime};
 
-use tokio::net::UdpSocket;
+use futures::stream::{FuturesUnordered, StreamExt};
+use tokio::net::{TcpStream, UdpSocket};
 use tokio::sync::watch;
 use tokio::time::{sleep, sleep_until, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::key::Key;
-use crate::{ClusterConfig, Members, NodeId};
+use crate::{ClusterConfig, Members, NodeId, Profile, Stage};
 use packet::{Identity, MAX_PACKET_BYTES};
 use protocol::Protocol;
 
 /// A node that believes that it is alone takes on every object, so it waits this long for peers.
 const JOIN_WAIT: Duration = Duration::from_secs(2);
 const RESOLVE_PERIOD: Duration = Duration::from_secs(5);
+/// So many seeds are tried to see whether any is up.
+const PROBED_SEEDS: usize = 8;
 
 pub(crate) struct Membership {
     members: watch::Receiver<Arc<Members>>,
-    /// A receiver that never looks, and so tells whether the members ever changed.
-    first_members: watch::Receiver<Arc<Members>>,
+    seeds: watch::Receiver<Vec<SocketAddr>>,
+    stage: watch::Sender<Stage>,
+    has_had_peers: Arc<AtomicBool>,
     expects_peers: bool,
     leave: DropGuard,
 }
@@ -51,18 +57,24 @@ impl Membership {
         let expects_peers = !config.join.is_empty() && !names_only_me;
 
         let generation = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-        let protocol =
-            Protocol::new(Identity { node: me, generation }, key, rand::random(), Instant::now());
+        let profile = Profile::new(me, config.name.as_deref(), config.zone.as_deref());
+        let profile = Profile { stage: Stage::Joining, size: config.size, ..profile };
+        let identity = Identity { node: me, generation, profile };
+        let protocol = Protocol::new(identity, key, rand::random(), Instant::now());
         let (publish, mut members) = watch::channel(protocol.members());
-        let first_members = members.clone();
+        let ((stage, stages), has_had_peers) = (watch::channel(profile.stage), Arc::default());
+        let publish = (publish, Arc::clone(&has_had_peers));
         let (resolved, seeds) = watch::channel(seeds);
         let leave = CancellationToken::new();
         tokio::spawn(keep_resolving(config.join.clone(), config.listen, resolved));
-        tokio::spawn(drive(protocol, socket, seeds, publish, leave.clone()));
+        tokio::spawn(drive(protocol, socket, seeds.clone(), stages, publish, leave.clone()));
         if expects_peers {
             let _ = timeout(JOIN_WAIT, members.changed()).await;
         }
-        Ok((me, Self { members, first_members, expects_peers, leave: leave.drop_guard() }))
+        Ok((
+            me,
+            Self { members, seeds, stage, has_had_peers, expects_peers, leave: leave.drop_guard() },
+        ))
     }
 
     pub fn members(&self) -> Arc<Members> {
@@ -74,7 +86,24 @@ impl Membership {
     }
 
     pub fn has_had_peers(&self) -> bool {
-        self.first_members.has_changed().unwrap_or(true)
+        self.has_had_peers.load(Relaxed)
+    }
+
+    pub async fn is_shut_out(&self, me: NodeId) -> bool {
+        if self.joined() {
+            return false;
+        }
+        let seeds = self.seeds.borrow().clone().into_iter().filter(|seed| *seed != me.0);
+        let probes = FuturesUnordered::from_iter(seeds.take(PROBED_SEEDS).map(TcpStream::connect));
+        timeout(JOIN_WAIT, probes.any(|probe| std::future::ready(probe.is_ok()))).await == Ok(true)
+    }
+
+    pub fn stage(&self) -> Stage {
+        *self.stage.borrow()
+    }
+
+    pub fn reach(&self, next: Stage) {
+        self.stage.send_if_modified(|stage| std::mem::replace(stage, next.max(*stage)) < next);
     }
 
     pub fn watch(&self) -> watch::Receiver<Arc<Members>> {
@@ -95,7 +124,8 @@ async fn drive(
     mut protocol: Protocol,
     socket: UdpSocket,
     seeds: watch::Receiver<Vec<SocketAddr>>,
-    publish: watch::Sender<Arc<Members>>,
+    mut stages: watch::Receiver<Stage>,
+    (publish, has_had_peers): (watch::Sender<Arc<Members>>, Arc<AtomicBool>),
     leave: CancellationToken,
 ) {
     let mut buffer = [0; MAX_PACKET_BYTES];
@@ -106,6 +136,7 @@ async fn drive(
                 protocol.leave(Instant::now());
                 has_left = true;
             }
+            Ok(()) = stages.changed() => protocol.reach(*stages.borrow(), Instant::now()),
             received = socket.recv(&mut buffer) => if let Ok(len) = received {
                 protocol.receive(&buffer[..len], Instant::now());
             },
@@ -121,6 +152,7 @@ async fn drive(
         if !Arc::ptr_eq(&members, &publish.borrow()) {
             metrics::gauge!("lakepin_cluster_members").set(members.nodes().len() as f64);
             tracing::debug!(nodes = members.nodes().len(), "the members changed");
+            has_had_peers.fetch_or(members.iter().count() > 1, Relaxed);
             publish.send_replace(members);
         }
     }

@@ -5,22 +5,23 @@ use chacha20poly1305::{KeyInit, XChaCha20Poly1305};
 use foca::Member;
 use serde::{Deserialize, Serialize};
 
-use crate::NodeId;
 use crate::key::Key;
+use crate::{NodeId, Profile};
 
 pub(super) const MAX_PACKET_BYTES: usize = 1400;
 /// What is left for foca beside the longest envelope, the tag and the nonce.
-pub(super) const MAX_SWIM_BYTES: usize = 1300;
+pub(super) const MAX_SWIM_BYTES: usize = 1280;
 /// As many of the longest members as fit a packet.
-pub(super) const MEMBERS_PER_PACKET: usize = 38;
+pub(super) const MEMBERS_PER_PACKET: usize = 20;
 const NONCE_BYTES: usize = 24;
 
 /// One life of a node. SWIM never revives an identity, so a node that was declared down comes back
-/// under a higher generation.
+/// under a higher generation. So does one whose profile changes.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) struct Identity {
     pub node: NodeId,
     pub generation: u64,
+    pub profile: Profile,
 }
 
 impl foca::Identity for Identity {
@@ -63,10 +64,11 @@ impl Packet {
         [&sealed.expect("a packet is short enough to encrypt"), nonce.as_slice()].concat()
     }
 
-    /// `None` unless a holder of `key` sealed it.
+    /// `None` unless a key that `key` accepts has sealed it.
     pub fn open(sealed: &[u8], key: &Key) -> Option<Self> {
         let (sealed, nonce) = sealed.split_last_chunk::<NONCE_BYTES>()?;
-        lakepin_blocks::from_bytes(&cipher(key).decrypt(nonce.into(), sealed).ok()?).ok()
+        let decrypt = |key| cipher(&key).decrypt(nonce.into(), sealed).ok();
+        lakepin_blocks::from_bytes(&key.accepted().find_map(decrypt)?).ok()
     }
 }
 
@@ -80,7 +82,10 @@ mod tests {
 
     #[test]
     fn the_longest_packets_fit_and_only_their_key_opens_them() {
-        let from = Identity { node: NodeId(([255_u8; 16], 65535).into()), generation: u64::MAX };
+        let node = NodeId(([255_u8; 16], 65535).into());
+        let size = crate::Size { disk_mib: u32::MAX, memory_mib: u32::MAX, cores: u16::MAX };
+        let profile = Profile { zone: Some(u32::MAX), size, ..Profile::new(node, None, None) };
+        let from = Identity { node, generation: u64::MAX, profile };
         let member = Member::new(from, u16::MAX, foca::State::Down);
         let key = Key::new(Some("one"));
         for body in [
@@ -92,6 +97,7 @@ mod tests {
             assert!(!sealed.windows(16).any(|bytes| bytes == [255; 16]), "an address shows");
             assert!(Packet::open(&sealed, &key).is_some());
             assert!(Packet::open(&sealed, &Key::new(Some("two"))).is_none());
+            assert!(Packet::open(&sealed, &Key::new(Some("two")).accepting(Some("one"))).is_some());
             sealed[3] ^= 1;
             assert!(Packet::open(&sealed, &key).is_none());
         }

@@ -1,5 +1,6 @@
 //! The membership protocol as a state machine, with no socket and no clock.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::net::SocketAddr;
 use std::num::{NonZeroU32, NonZeroUsize};
@@ -13,8 +14,8 @@ use rand::seq::IteratorRandom;
 
 use super::packet::{Body, Identity, MAX_SWIM_BYTES, MEMBERS_PER_PACKET, Packet};
 use crate::key::Key;
-use crate::members::seed;
-use crate::{Members, NodeId};
+use crate::profile::seed;
+use crate::{Members, NodeId, Profile, Stage};
 
 const REPAIR_PERIOD: Duration = Duration::from_millis(500);
 /// Changes within this time are published as one, since each makes every node place objects anew.
@@ -72,7 +73,7 @@ impl Protocol {
             timers: BTreeMap::from([((now, 0), Timer::Repair)]),
             timers_made: 1,
             outgoing: Vec::new(),
-            members: Arc::new(Members::from_iter([me.node])),
+            members: Arc::new(members_of([me])),
             up: HashSet::from([me]),
             digest: seed(me),
             is_publish_due: false,
@@ -138,12 +139,20 @@ impl Protocol {
         }
     }
 
+    /// Announces that the node has reached `stage`.
+    pub fn reach(&mut self, stage: Stage, now: Instant) {
+        let profile = Profile { stage, ..self.me().profile };
+        self.outbid(Identity { profile, ..self.me() });
+        self.carry_out_effects(now);
+        self.publish(now);
+    }
+
     /// Announces the node's departure. Nothing but its last packets may follow.
     pub fn leave(&mut self, now: Instant) {
         log(self.foca.leave_cluster(&mut self.effects));
         self.carry_out_effects(now);
         if self.foca.num_members() > 0 {
-            self.members = Arc::new(self.foca.iter_members().map(|peer| peer.id().node).collect());
+            self.members = Arc::new(members_of(self.foca.iter_members().map(|peer| *peer.id())));
         }
     }
 
@@ -181,7 +190,7 @@ impl Protocol {
                 self.answer_claim(from, &member);
             } else if self.up.contains(member.id()) && member == Member::alive(*member.id()) {
                 continue;
-            } else if !is_down || !self.members.contains(node) {
+            } else if !is_down || self.members.index_of(node).is_none() {
                 self.apply([member], false);
             } else if self.doubted.insert(node) {
                 self.send(node.0, Body::List(vec![member.clone()]));
@@ -194,13 +203,20 @@ impl Protocol {
     /// one from before a restart, under a clock that has since gone back.
     fn answer_claim(&mut self, from: NodeId, claim: &Member<Identity>) {
         let (me, is_down) = (self.me(), claim.state() == State::Down);
-        let is_outdated = claim.id().win_addr_conflict(&me) || (is_down && *claim.id() == me);
-        if is_outdated && let Some(next) = claim.id().renew() {
-            log(self.foca.change_identity(next, &mut self.effects));
-            self.apply([], false);
+        let is_outdated = claim.id().generation >= me.generation && (is_down || *claim.id() != me);
+        if is_outdated {
+            self.outbid(Identity { generation: claim.id().generation, ..me });
         }
         if is_outdated || is_down {
             self.send(from.0, Body::List(Vec::new()));
+        }
+    }
+
+    /// Goes on as the generation after `identity`.
+    fn outbid(&mut self, identity: Identity) {
+        if let Some(next) = identity.renew() {
+            log(self.foca.change_identity(next, &mut self.effects));
+            self.apply([], false);
         }
     }
 
@@ -212,10 +228,9 @@ impl Protocol {
         let mut targets = Vec::from_iter(self.differing.take().map(|peer| peer.0));
         let is_alone = self.foca.num_members() == 0;
         if is_alone || self.repairs.is_multiple_of(REPAIRS_PER_SEARCH) {
-            let members = &self.members;
-            self.lost
-                .retain(|node, since| !members.contains(*node) && now < *since + MEMORY_OF_LOST);
-            let absent_seeds = seeds.iter().filter(|seed| !members.contains(NodeId(**seed)));
+            let is_absent = |node| self.members.index_of(node).is_none();
+            self.lost.retain(|node, since| is_absent(*node) && now < *since + MEMORY_OF_LOST);
+            let absent_seeds = seeds.iter().filter(|seed| is_absent(NodeId(**seed)));
             targets.extend(absent_seeds.sample(&mut self.rng, 3));
             targets.extend(self.lost.keys().choose(&mut self.rng).map(|node| node.0));
         }
@@ -227,14 +242,14 @@ impl Protocol {
     fn publish(&mut self, now: Instant) {
         self.is_publish_due = false;
         self.up = self.foca.iter_members().map(|peer| *peer.id()).chain([self.me()]).collect();
-        let members: Members = self.up.iter().map(|identity| identity.node).collect();
+        let members = members_of(self.up.iter().copied());
         self.digest = self.up.iter().map(seed).fold(0, u64::wrapping_add);
         if members == *self.members {
             return;
         }
-        let gone = self.members.nodes().iter().filter(|node| !members.contains(**node));
+        let gone = self.members.nodes().iter().filter(|node| members.index_of(**node).is_none());
         self.lost.extend(gone.map(|node| (*node, now)));
-        log(self.foca.set_config(config(members.nodes().len())));
+        log(self.foca.set_config(config(self.up.len())));
         self.members = Arc::new(members);
         if self.foca.num_members() == 0 {
             // It is likely this node that was cut off. It must not gossip its verdicts on return.
@@ -256,6 +271,22 @@ impl Protocol {
             }
         }
     }
+}
+
+/// Of the nodes with one name, the latest has its share, and replaces the one before. Any others go
+/// by their addresses, so that a cluster whose nodes were all given one name still spreads its work.
+fn members_of(up: impl IntoIterator<Item = Identity>) -> Members {
+    let mut up = Vec::from_iter(up);
+    up.sort_unstable_by_key(|Identity { node, generation, profile }| {
+        (profile.name, profile.stage == Stage::Leaving, Reverse(*generation), *node)
+    });
+    let namesakes = up.chunk_by(|one, other| one.profile.name == other.profile.name);
+    let member = |(later, &Identity { node, profile, .. }): (usize, &Identity)| match later {
+        0 => (node, profile),
+        1 => (node, Profile { stage: Stage::Leaving, ..profile }),
+        _ => (node, Profile { name: seed(node.0), ..profile }),
+    };
+    namesakes.flat_map(|namesakes| namesakes.iter().enumerate()).map(member).collect()
 }
 
 fn new_foca(me: Identity, rng: &mut SmallRng) -> Foca {

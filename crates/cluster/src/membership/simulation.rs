@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 use super::packet::Identity;
 use super::protocol::Protocol;
-use crate::NodeId;
 use crate::key::Key;
+use crate::{NodeId, Profile, Stage};
 
 const STEP: Duration = Duration::from_millis(10);
 const SEEDS: usize = 3;
@@ -39,7 +39,13 @@ impl Network {
     }
 
     fn start(&mut self, index: usize, generation: u64) -> Node {
-        let me = Identity { node: NodeId(address(index)), generation };
+        self.start_named(index, generation, None)
+    }
+
+    fn start_named(&mut self, index: usize, generation: u64, name: Option<&str>) -> Node {
+        let node = NodeId(address(index));
+        let profile = Profile { stage: Stage::Joining, ..Profile::new(node, name, None) };
+        let me = Identity { node, generation, profile };
         let protocol = Protocol::new(me, Key::new(None), self.rng.u64(..), self.now);
         Node { protocol, is_running: true, side: 0 }
     }
@@ -152,4 +158,37 @@ fn a_node_that_leaves_is_dropped_at_once() {
     network.nodes[4].is_running = false;
     network.converge_within(1);
     network.hold_for(20, Network::agrees);
+}
+
+#[test]
+fn all_hear_of_new_stages_and_nobody_is_dropped_meanwhile() {
+    for (seed, node_count) in (0..12).zip([2, 6, 24, 60].into_iter().cycle()) {
+        let mut network = Network::converged(node_count, seed);
+        for (stage, count) in [(Stage::Serving, node_count), (Stage::Leaving, node_count / 2)] {
+            let now = network.now;
+            network.nodes[..count].iter_mut().for_each(|node| node.protocol.reach(stage, now));
+            network.hold_for(10, |network| {
+                network.nodes.iter().all(|it| it.protocol.members().iter().count() == node_count)
+            });
+            assert!(network.nodes.iter().all(|it| it.protocol.members().count(stage) == count));
+        }
+    }
+}
+
+#[test]
+fn a_node_takes_the_place_of_its_namesake_but_one_name_does_not_leave_all_to_one_node() {
+    let mut network = Network::converged(6, 0);
+    let share_of = |network: &Network, index| {
+        let members = network.nodes[0].protocol.members();
+        Vec::from_iter((0..200).filter(|key| members.ranked(key, 1) == [NodeId(address(index))]))
+    };
+    let mut shares = Vec::new();
+    for index in 1..6 {
+        network.nodes[index] = network.start_named(index, 2000 + index as u64, Some("twin"));
+        network.hold_for(4, |_| true);
+        shares.push(share_of(&network, index));
+    }
+    let kept = shares[4].iter().filter(|key| shares[3].contains(key));
+    assert!(kept.count() > shares[4].len() * 2 / 3);
+    assert!((0..6).all(|index| share_of(&network, index).is_empty() == (index == 4)));
 }

@@ -36,6 +36,7 @@ pub(crate) use self::by_table::TableStorages;
 pub use self::conditional::{Found, Revision};
 pub(crate) use self::grant::{Grants, Renew};
 pub(crate) use self::homes::{Doubt, Home, Neighbours};
+pub use self::http::pace::store_throttles;
 pub use self::http::waits::longest_store_wait;
 use self::location::Location;
 pub use self::location::is_within;

@@ -33,7 +33,7 @@ pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
     if let Some(listen) = args.metrics_listen {
         let routes =
             http::indexer_routes(telemetry::start_metrics(settings)?, Access::new(settings)?);
-        tokio::spawn(Server::bind(listen, settings)?.run(routes, stop.clone(), Duration::ZERO));
+        tokio::spawn(Server::bind(listen, settings)?.run(routes, stop.clone(), async {}));
     }
     let catalog = settings.connect().await?;
     let mut config = settings.threads.map(IndexerConfig::with_cores).unwrap_or_default();

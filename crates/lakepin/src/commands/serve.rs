@@ -6,8 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use lakepin_cluster::{Cluster, ClusterConfig, NodeCache};
+use lakepin_cluster::{Cluster, ClusterConfig, NodeCache, Size};
 use lakepin_query::Node;
+use tokio::time::{sleep, timeout};
 
 use super::{DEFAULT_ADDRESS, announce, url_of};
 use crate::http::{self, Access, App, Server};
@@ -25,6 +26,12 @@ pub struct Args {
     /// Any other nodes of the cluster. A DNS name may stand for several
     #[arg(long, value_name = "ADDR,…", value_delimiter = ',')]
     join: Vec<String>,
+    /// The nodes of a zone may fail together, so a segment's two owners lie in different zones
+    #[arg(long, value_name = "NAME")]
+    zone: Option<String>,
+    /// A name that no other node has, by which it keeps its share at a new address [default: its address]
+    #[arg(long, value_name = "NAME")]
+    node_name: Option<String>,
     /// Where to keep the disk cache, also across restarts [default: a temporary file]
     #[arg(long, value_name = "DIR")]
     cache_dir: Option<PathBuf>,
@@ -33,6 +40,9 @@ pub struct Args {
     /// How long to go on answering after SIGTERM, while /readyz fails
     #[arg(long, value_name = "MS", default_value_t = 1000)]
     drain_ms: u64,
+    /// The longest that it goes on after SIGTERM while queries need what no other node has copied yet
+    #[arg(long, value_name = "MS", default_value_t = 20_000)]
+    handover_ms: u64,
     /// The usual time between the cluster's live queries whose recall is measured. 0 turns that off
     #[arg(long, value_name = "MS", default_value_t = 30_000)]
     recall_every_ms: u64,
@@ -63,6 +73,14 @@ pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
         advertise: args.advertise,
         join: args.join.into_iter().filter(|name| !name.is_empty()).collect(),
         key: settings.cluster_key().map(str::to_owned),
+        other_key: settings.other_cluster_key().map(str::to_owned),
+        name: trimmed(args.node_name),
+        zone: trimmed(args.zone),
+        size: Size {
+            disk_mib: (cache.disk_capacity() >> 20).try_into().unwrap_or(u32::MAX),
+            memory_mib: (cache.memory_capacity() >> 20).try_into().unwrap_or(u32::MAX),
+            cores: process::threads(settings.threads).try_into().unwrap_or(u16::MAX),
+        },
     })
     .await?;
     if !cluster.joined() {
@@ -75,18 +93,25 @@ pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
         tokio::spawn(node.clone().sample_recall(Duration::from_millis(args.recall_every_ms)));
     }
 
-    let app = App { node, cache: cache.clone(), metrics, stop: stop.clone() };
+    let app = App { node: node.clone(), cache: cache.clone(), metrics, stop: stop.clone() };
     let routes = http::node_routes(app, access);
     server.cluster = Some(cluster.clone());
-    let serving = server.run(routes, stop.clone(), Duration::from_millis(args.drain_ms));
-    let leaving = async {
-        stop.cancelled().await;
+    let drain = async {
         tracing::info!("stopping");
+        let handover = timeout(Duration::from_millis(args.handover_ms), node.hand_over());
+        if tokio::join!(handover, sleep(Duration::from_millis(args.drain_ms))).0.is_err() {
+            tracing::warn!("queries still use this node's copies, but --handover-ms is over");
+        }
         cluster.leave().await;
     };
     tracing::info!(node = %cluster.me(), version = env!("CARGO_PKG_VERSION"), "serving");
     announce(format_args!("listening on {url}"));
-    tokio::join!(serving, leaving);
+    server.run(routes, stop, drain).await;
     cache.close().await;
     Ok(())
+}
+
+/// A variable that is set to nothing names nothing.
+fn trimmed(name: Option<String>) -> Option<String> {
+    name.map(|name| name.trim().to_owned()).filter(|name| !name.is_empty())
 }

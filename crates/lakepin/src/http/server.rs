@@ -19,7 +19,7 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use lakepin_cluster::{Cluster, PEER_MARK};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::ServerConfig;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
@@ -91,9 +91,14 @@ impl Server {
         Ok(Self { address: listener.local_addr()?, listener, tls, cluster: None })
     }
 
-    /// Serves `routes` until `stop`, and for `drain` more, while it asks clients to close their
+    /// Serves `routes` until `stop`, and then until `drain` ends, while it asks clients to close their
     /// connections. Then it closes the port and finishes the requests in flight.
-    pub async fn run(mut self, routes: Router, stop: CancellationToken, drain: Duration) {
+    pub async fn run(
+        mut self,
+        routes: Router,
+        stop: CancellationToken,
+        drain: impl Future<Output = ()>,
+    ) {
         let (connections, drained) = (TaskTracker::new(), CancellationToken::new());
         let accept = async {
             loop {
@@ -116,7 +121,7 @@ impl Server {
         };
         tokio::select! {
             () = accept => {}
-            () = async { stop.cancelled().await; sleep(drain).await } => {}
+            () = async { stop.cancelled().await; drain.await } => {}
         }
         drop(self.listener);
         drained.cancel();

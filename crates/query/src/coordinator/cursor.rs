@@ -110,7 +110,7 @@ impl Cursor {
         }
         let bytes = text.trim().strip_prefix(MARK).map(bytes_of).unwrap_or_default();
         (bytes.split_last_chunk::<TAG_BYTES>())
-            .filter(|(body, tag)| key.tag(&[PURPOSE, &ranking(table, request), body]) == **tag)
+            .filter(|(body, tag)| key.has_tagged(&[PURPOSE, &ranking(table, request), body], tag))
             .and_then(|(body, _)| from_bytes::<Self>(body).ok())
             .filter(|cursor| {
                 request.snapshot.is_none() || to_bytes(&request.snapshot) == cursor.snapshot

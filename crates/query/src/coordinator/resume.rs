@@ -104,10 +104,10 @@ impl Resume {
         deadline: Instant,
     ) -> Result<Arc<Version>> {
         let exact = self.snapshot_id.map(|id| SnapshotChoice::Exact(SnapshotId(id)));
+        let is_signed =
+            || node.cluster.key().has_tagged(&[PURPOSE, &to_bytes(&self.root)], &self.signature);
         let gone = match node.pin(table, exact.as_ref(), deadline).await {
-            Err(gone) if gone.is_absence() && signature_of(node, self.root) == self.signature => {
-                gone
-            }
+            Err(gone) if gone.is_absence() && is_signed() => gone,
             version => return version,
         };
         let late = |_| ErrorCode::DeadlineExceeded.because("the index was not read in time");
@@ -118,7 +118,7 @@ impl Resume {
     }
 }
 
-fn signature_of(node: &Node, root: ObjectRef) -> impl PartialEq<Signature> + Into<Signature> {
+fn signature_of(node: &Node, root: ObjectRef) -> impl Into<Signature> {
     node.cluster.key().tag(&[PURPOSE, &to_bytes(&root)])
 }
 

@@ -156,8 +156,8 @@ pub async fn scatter<T: DeserializeOwned>(
 }
 
 fn with_view<T>(peers: &Peers, router: &Mutex<Router>, act: impl FnOnce(&mut View) -> T) -> T {
-    let is_silent = &|node| peers.cluster.is_suspect(node);
-    act(&mut View { router: &mut router.lock(), is_silent, now: Instant::now().into_std() })
+    let silent_since = &|node| peers.cluster.suspect_since(node);
+    act(&mut View { router: &mut router.lock(), silent_since, now: Instant::now().into_std() })
 }
 
 fn verdict<T>(reply: &Result<T>) -> Verdict {

@@ -46,7 +46,6 @@ impl Tables {
                         is_behind_peer |= is_from_peer;
                     }
                     self.listed.fetch_or(!is_behind_peer, Relaxed);
-                    self.has_started();
                 }
                 Err(error) => tracing::warn!(%error, "cannot list the catalog's tables"),
             }
@@ -147,6 +146,12 @@ impl Tables {
         name: &VersionName,
         may_decline: bool,
     ) -> Result<(Arc<Table>, Arc<Version>)> {
+        if may_decline
+            && !self.listed.load(Relaxed)
+            && !self.by_name.read().contains_key(&name.table)
+        {
+            return Err(Failure::Cold(Vec::new()));
+        }
         let table = self.table_for_peer(&name.table).await?;
         if may_decline && table.has_missed(name.root) {
             return Err(Failure::Cold(Vec::new()));

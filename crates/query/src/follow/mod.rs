@@ -14,6 +14,7 @@ mod serve;
 mod sleep;
 mod source;
 mod spellings;
+mod stages;
 mod stand_in;
 mod status;
 mod storage_settings;
@@ -27,16 +28,15 @@ pub use table::{State, Table};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 
 use lakepin_cluster::NodeCache;
 use lakepin_lake::Catalog;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 
 use self::opening::Openings;
 use self::source::Addresses;
 use self::spellings::Spellings;
-use crate::api::{ErrorCode, QueryError};
+use self::stages::Hindrance;
 use crate::calls::Peers;
 use crate::residency::Residency;
 
@@ -52,8 +52,7 @@ pub struct Tables {
     openings: Openings,
     /// Whether `by_name` has been filled from a listing of the catalog.
     listed: AtomicBool,
-    /// Whether the node has taken up the tables that others served before it started.
-    has_started: AtomicBool,
+    hindrance: Mutex<Hindrance>,
 }
 
 impl Tables {
@@ -63,7 +62,7 @@ impl Tables {
         cache: Arc<NodeCache>,
         residency: Residency,
     ) -> Arc<Self> {
-        let (addresses, by_name, spellings, openings, listed, has_started) = Default::default();
+        let (addresses, by_name, spellings, openings, listed, hindrance) = Default::default();
         let tables = Arc::new(Self {
             catalog,
             addresses,
@@ -74,31 +73,15 @@ impl Tables {
             spellings,
             openings,
             listed,
-            has_started,
+            hindrance,
         });
         tokio::spawn(tables.clone().discover_tables());
         tokio::spawn(tables.clone().follow_storage_settings());
+        tokio::spawn(tables.clone().join());
         tables
     }
 
     pub fn all(&self) -> Vec<Arc<Table>> {
         self.by_name.read().values().cloned().collect()
-    }
-
-    /// Why another node would serve better than this one, if it would. What all nodes meet together,
-    /// such as a new index or a catalog that is down, is no such reason.
-    pub fn handicap(&self) -> Option<QueryError> {
-        if !self.has_started() {
-            let cause = "the node has yet to take up its share of the indexed tables";
-            return Some(ErrorCode::IndexBehind.because(cause));
-        }
-        self.by_name.read().values().find_map(|table| table.handicap())
-    }
-
-    fn has_started(&self) -> bool {
-        let has_started = self.has_started.load(Relaxed)
-            || self.listed.load(Relaxed)
-                && self.by_name.read().values().all(|table| table.is_taken_up());
-        self.has_started.fetch_or(has_started, Relaxed) || has_started
     }
 }

@@ -8,17 +8,24 @@ use super::Table;
 use crate::api::{ColumnStatus, ErrorCode, IndexStatus, QueryError, TableStatus};
 
 impl Table {
-    /// Whether queries will not wait for this node to mount its share, or there is none to mount.
-    ///
+    /// Whether the node holds its share, or there is none to hold.
+    pub(super) fn is_taken_up(&self) -> bool {
+        self.has_nothing_to_serve()
+            || (self.state.borrow().served.is_some() && self.share.is_warm())
+    }
+
     /// A node that starts while the index is behind a commit has seen nothing that proves its version
     /// fresh, and would refuse what the others answer. It waits for a proof, but not for long, since
     /// no node may have one.
-    pub(super) fn is_taken_up(&self) -> bool {
+    pub(super) fn is_proved(&self) -> bool {
+        self.has_nothing_to_serve()
+            || self.share.has_had_time_to_start()
+            || !self.state.borrow().is_starting()
+    }
+
+    fn has_nothing_to_serve(&self) -> bool {
         let state = self.state.borrow();
-        let is_proved = !state.is_starting() || self.share.has_had_time_to_start();
-        state.observation.facts.root.is_none()
-            || state.mount_error.is_some()
-            || (state.served.is_some() && is_proved && self.share.is_warm())
+        state.observation.facts.root.is_none() || state.mount_error.is_some()
     }
 
     /// A trouble with this table that other nodes do not have.

@@ -151,10 +151,10 @@ impl Table {
         version.get_or_try_init(|| Box::pin(Version::open(&self.objects, name()))).await.cloned()
     }
 
-    /// Whether this node has heard nothing of the table for a while, and has not mounted `root`.
+    /// Whether this node is new to the table or has heard nothing of it for a while, and has not mounted `root`.
     pub fn has_missed(&self, root: ObjectRef) -> bool {
         let is_unheard = |served: &Served| served.heard_at.elapsed() > AWAY_AFTER;
-        self.state.borrow().served.as_ref().is_some_and(is_unheard)
+        self.state.borrow().served.as_ref().is_none_or(is_unheard)
             && !self.versions.lock().get(&root).is_some_and(|it| it.version.initialized())
     }
 

@@ -7,6 +7,7 @@ use lakepin_blocks::{ObjectId, ObjectRef, Reads};
 use lakepin_cluster::{Members, NodeId};
 use lakepin_lake::Confines;
 use lakepin_pages::{FileFacts, FileSource, MappedFile, PageMap};
+use lakepin_serving::placement::OWNERS;
 use lakepin_version::{FileEntry, FileList};
 use parking_lot::Mutex;
 
@@ -24,7 +25,11 @@ pub fn file_id(location: &str) -> ObjectId {
 /// A data file's name, and the nodes to ask for its rows. The first two own it.
 pub fn file_route(members: &Members, location: &str) -> (ObjectId, Vec<NodeId>) {
     let id = file_id(location);
-    (id, members.ranking(id, ROUTE_LENGTH).map(|node| members.nodes()[node]).collect())
+    let mut route = Vec::from_iter(members.ranking(id, ROUTE_LENGTH));
+    let former = members.leaving().filter(|node| members.rank_within(id, *node, 1).is_some());
+    let after_owners = OWNERS.min(route.len());
+    route.splice(after_owners..after_owners, former);
+    (id, route.into_iter().map(|node| members.node(node)).collect())
 }
 
 /// One of a root's file lists. Versions that share the list share this.

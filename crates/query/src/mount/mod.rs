@@ -34,6 +34,7 @@ pub use lowest::LowestAddresses;
 pub use mounts::Pin;
 pub use objects::Objects;
 pub use parts::{Kind, MountedSegment, Part};
+pub use ranges::COPY_CHUNK_BYTES;
 pub use stripes::CellCoverage;
 
 use crate::api::{ErrorCode, Reading, SnapshotName};

@@ -8,10 +8,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
-use lakepin_blocks::{ObjectId, ObjectRef, Reads, Wave};
+use lakepin_blocks::{Cache, ObjectId, ObjectRef, Reads, Wave};
 use lakepin_cluster::NodeCache;
 use lakepin_lake::Storage;
-use lakepin_serving::residency::Urgency;
 use lakepin_version::IndexStore;
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, watch};
@@ -37,7 +36,7 @@ type Parse<T> = fn(&Reads, ObjectRef) -> lakepin_blocks::Result<T>;
 type Relayed = (Instant, Arc<OnceCell<Bytes>>);
 
 pub struct Objects {
-    table: Arc<str>,
+    pub table: Arc<str>,
     data_files: Storage,
     pub ranges: Arc<Ranges>,
     pub peers: Peers,
@@ -165,11 +164,6 @@ impl Objects {
         parse(self.whole(object).await?).await
     }
 
-    /// Copies to the disk what it lacks of an object's blocks.
-    pub async fn copy(&self, object: ObjectRef, urgency: Urgency) -> Result<()> {
-        self.store_health.observe(self.ranges.copy(object, urgency)).await
-    }
-
     /// All of a small object.
     pub async fn whole(self: &Arc<Self>, object: ObjectRef) -> Result<Bytes> {
         if object.size() > LARGEST_RELAYED_BYTES {
@@ -209,6 +203,12 @@ impl Objects {
     /// Whether somebody holds the object's header, or did until lately.
     pub fn is_open(&self, object: ObjectId) -> bool {
         self.opened.lock().contains_key(&object)
+    }
+
+    /// Whether the object can be opened without the store.
+    pub fn has_header(&self, object: ObjectRef) -> bool {
+        self.is_open(object.id)
+            || self.ranges.cache.holds(object.id, object.header.offset..object.size())
     }
 
     /// Notes the objects for whose stored bytes a computation over `reads` failed.

@@ -133,7 +133,9 @@ impl Part {
     /// Whether a node can answer for it without reading much from the store.
     pub fn is_warm(&self, objects: &Objects) -> bool {
         match self {
-            Self::Segment(entry) => objects.ranges.has_copy(entry.segment),
+            Self::Segment(SegmentEntry { segment, .. }) => {
+                objects.ranges.has_copy(*segment) && objects.has_header(*segment)
+            }
             Self::Run { body, .. } | Self::LiveRows { run: body, .. } => {
                 objects.ranges.has_copy(*body)
             }

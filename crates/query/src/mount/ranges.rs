@@ -25,9 +25,10 @@ const LEAST_LOAD_KIB: u32 = 32;
 /// Queries read no more than this at once of the objects that are being copied. Thousands of small
 /// reads of one object leave its copy no bandwidth, and so never end.
 const LOADS_BESIDE_COPIES: usize = 128;
-const COPY_CHUNK_BYTES: u64 = 4 << 20;
+pub const COPY_CHUNK_BYTES: u64 = 4 << 20;
 /// A copy ahead of time leaves the network to queries.
 const CHUNKS_AT_ONCE: usize = 8;
+const SPARE_CHUNKS_AT_ONCE: usize = 4;
 /// A copy that queries are missing takes few waves.
 const MISSED_CHUNKS_AT_ONCE: usize = 40;
 /// One object may lie on one machine of the store, whose other reads wait behind these.
@@ -46,6 +47,8 @@ pub struct Ranges {
     copies: Mutex<HashMap<ObjectId, watch::Receiver<()>>>,
     copy_turns: Semaphore,
     missed_copy_turns: Semaphore,
+    yielding_copy_turns: Semaphore,
+    spare_copy_turns: Semaphore,
 }
 
 /// Takes a load off the list when it ends, or when its last query gives up.
@@ -62,6 +65,8 @@ impl Ranges {
             copies: Mutex::default(),
             copy_turns: Semaphore::new(CHUNKS_AT_ONCE),
             missed_copy_turns: Semaphore::new(MISSED_CHUNKS_AT_ONCE),
+            yielding_copy_turns: Semaphore::new(CHUNKS_AT_ONCE),
+            spare_copy_turns: Semaphore::new(SPARE_CHUNKS_AT_ONCE),
         })
     }
 
@@ -84,8 +89,13 @@ impl Ranges {
         self.cache.disk_bytes_of(object.id) >= object.header.offset
     }
 
-    /// Copies to the disk cache what it lacks of an object's blocks.
-    pub async fn copy(&self, object: ObjectRef, urgency: Urgency) -> Result<()> {
+    /// Copies to the disk cache what it lacks of an object's blocks, in chunks that `read` gives.
+    pub async fn copy<F: Future<Output = Result<Bytes>>>(
+        &self,
+        object: ObjectRef,
+        urgency: Urgency,
+        read: impl Fn(Range<u64>) -> F + Copy,
+    ) -> Result<()> {
         let (_under_way, copy) = watch::channel(());
         self.copies.lock().insert(object.id, copy.clone());
         scopeguard::defer! {
@@ -93,7 +103,9 @@ impl Ranges {
         }
         let turns = match urgency {
             Urgency::Missed => &self.missed_copy_turns,
-            Urgency::Awaited | Urgency::Later => &self.copy_turns,
+            Urgency::Awaited => &self.copy_turns,
+            Urgency::Later => &self.yielding_copy_turns,
+            Urgency::Spare => &self.spare_copy_turns,
         };
         let end = object.header.offset;
         let starts = stream::iter((0..end).step_by(COPY_CHUNK_BYTES as usize));
@@ -101,7 +113,7 @@ impl Ranges {
             let chunk = start..end.min(start + COPY_CHUNK_BYTES);
             if !self.cache.holds(object.id, chunk.clone()) {
                 let _turn = turns.acquire().await;
-                self.cache.warm(object.id, start, self.read(object.id, chunk).await?).await;
+                self.cache.warm(object.id, start, read(chunk).await?).await;
             }
             Result::Ok(())
         };
@@ -179,7 +191,7 @@ mod tests {
 
         let object = ObjectRef { id, header: Block { offset: 1000, len: 100 } };
         let turn = ranges.missed_copy_turns.acquire_many(MISSED_CHUNKS_AT_ONCE as u32).await;
-        let mut copy = pin!(ranges.copy(object, Urgency::Missed));
+        let mut copy = pin!(ranges.copy(object, Urgency::Missed, |chunk| ranges.read(id, chunk)));
         assert!(futures::poll!(&mut copy).is_pending());
         assert!(!ranges.await_copy(&vec![(other, 0..10)]).await);
         let mut wait = pin!(ranges.await_copy(&wave));

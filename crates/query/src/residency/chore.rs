@@ -4,12 +4,13 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use lakepin_blocks::{ObjectId, ObjectRef};
+use lakepin_blocks::ObjectId;
 use lakepin_pages::{Fetcher, Projection};
 use lakepin_serving::residency::{Job, Lane, Role, Urgency};
 
 use super::held_signs::Signs;
 use super::owned_files::OwnedFiles;
+use super::sources::{Sources, Wanted};
 use crate::admission::cores;
 use crate::failure::Result;
 use crate::mount::{Objects, Part};
@@ -31,7 +32,7 @@ pub struct Missing {
 
 pub enum Chore {
     Mount(Arc<Objects>, Part),
-    Copy(Arc<Objects>, ObjectRef, Role),
+    Copy(Arc<Objects>, Wanted, Role),
     LoadSigns(Arc<Signs>),
     /// Of these files, this many may be unmounted.
     MountPageMaps(Arc<OwnedFiles>, usize),
@@ -51,7 +52,7 @@ impl Missing {
         let at_once = |lane: Lane, count: &usize| lane.width().min(*count) as u64;
         let (lane, id, size) = match &self.chore {
             Chore::Mount(_, part) => (Lane::Headers, part.mount_key(), 1),
-            Chore::Copy(_, object, _) => (Lane::Copies, object.id, object.size()),
+            Chore::Copy(_, Wanted { object, .. }, _) => (Lane::Copies, object.id, object.size()),
             Chore::LoadSigns(signs) => {
                 (Lane::Signs, signs.entry.segment.id, signs.entry.segment.size())
             }
@@ -67,22 +68,28 @@ impl Missing {
 
     /// Does the chore. A long one gets a thread of low priority, so that no call waits behind it,
     /// unless queries are already suffering for lack of it.
-    pub fn start(self, fetcher: &Fetcher) -> BoxFuture<'static, Result<()>> {
+    pub fn start(self, fetcher: &Fetcher, sources: Arc<Sources>) -> BoxFuture<'static, Result<()>> {
         let is_short = matches!(
             self.chore,
             Chore::Mount(_, Part::Segment(..) | Part::LiveRows { .. }) | Chore::MountPageMaps(..)
         );
         match is_short || self.urgency == Urgency::Missed {
-            true => self.fetch(fetcher),
-            false => cores::run_aside(self.fetch(fetcher)).boxed(),
+            true => self.fetch(fetcher, sources),
+            false => cores::run_aside(self.fetch(fetcher, sources)).boxed(),
         }
     }
 
-    fn fetch(self, fetcher: &Fetcher) -> BoxFuture<'static, Result<()>> {
+    fn fetch(self, fetcher: &Fetcher, sources: Arc<Sources>) -> BoxFuture<'static, Result<()>> {
+        let urgency = self.urgency;
         match self.chore {
-            Chore::Mount(objects, part) => async move { part.mount(&objects).await }.boxed(),
-            Chore::Copy(objects, object, role) => Box::pin(async move {
-                objects.copy(object, self.urgency).await?;
+            Chore::Mount(objects, part) => Box::pin(async move {
+                for object in part.copied() {
+                    sources.turn_to_open(&objects, object, urgency).await;
+                }
+                part.mount(&objects).await
+            }),
+            Chore::Copy(objects, wanted @ Wanted { object, .. }, role) => Box::pin(async move {
+                sources.copy(&objects, &wanted).await?;
                 if matches!(role, Role::StandsBy | Role::WillStandBy)
                     && object.size() >= COOLED_BYTES
                 {
@@ -91,11 +98,11 @@ impl Missing {
                 Ok(())
             }),
             Chore::LoadSigns(signs) => signs.load().boxed(),
-            Chore::MountPageMaps(files, _) => files.mount_page_maps().boxed(),
+            Chore::MountPageMaps(files, _) => files.mount_page_maps(sources, urgency).boxed(),
             Chore::CopyColumns(files, count, Copied { projection, is_short_of_room }) => {
                 let fetcher = fetcher.clone();
                 let fetcher = if is_short_of_room { fetcher.short_of_room() } else { fetcher };
-                files.copy_columns(fetcher, projection, count).boxed()
+                files.copy_columns(fetcher, projection, count, sources, urgency).boxed()
             }
         }
     }

@@ -59,7 +59,12 @@ impl HeldFiles {
             .projection(&columns)
             .ok()
             .map(|projection| Copied { projection, is_short_of_room });
-        if self.found_for.replace((members.clone(), columns, is_short_of_room)) != self.found_for {
+        let is_same = |(for_members, for_columns, for_room): &(Arc<Members>, _, _)| {
+            for_members.ranks_like(&members)
+                && (for_columns, *for_room) == (&columns, is_short_of_room)
+        };
+        if !self.found_for.as_ref().is_some_and(is_same) {
+            self.found_for = Some((members.clone(), columns, is_short_of_room));
             known.clear();
         }
         let old_lists = leaving.map_or(&[][..], |version| &version.file_lists);

@@ -4,27 +4,33 @@ use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
-use lakepin_blocks::{ObjectId, ObjectRef};
-use lakepin_cluster::NodeCache;
+use lakepin_blocks::ObjectId;
+use lakepin_cluster::{NodeCache, NodeId, Stage};
 use lakepin_serving::residency::{Asked, Holding, Role, Tense, Urgency, Want};
+use lakepin_serving::routing::Routes;
 use strum::VariantArray;
 use tokio::time::Instant;
 
 use super::chore::{Chore, Missing};
 use super::held_signs::HeldSigns;
+use super::sources::Wanted;
 use crate::mount::{Kind, Objects, Part, Pin, Version};
 
 /// A node that answers for this many rows has enough in memory to fill huge pages.
 const HUGE_PAGES_FROM_ROWS: u64 = 250_000;
 /// A version does not wait for the copy of a larger run, since queries can do without.
 const AWAITED_RUN_BYTES: u64 = 64 << 20;
+/// A mounted header takes about this many times its stored bytes.
+const MOUNTED_HEADER_GROWTH: u64 = 2;
+
+type Route = Arc<[NodeId]>;
 
 pub struct HeldParts {
     objects: Arc<Objects>,
     /// The parts that the node has a role for, the most needed first.
-    parts: Vec<(Part, Role, Urgency)>,
+    parts: Vec<(Part, Role, Urgency, Route)>,
     /// The objects of those parts, each once.
-    wanted: Vec<(ObjectRef, Role, Urgency)>,
+    wanted: Vec<(Wanted, Role)>,
     /// By the names under which the parts are mounted.
     pins: HashMap<ObjectId, Pin>,
     /// The objects that some plan has put on the disk.
@@ -56,34 +62,42 @@ impl HeldParts {
         let versions =
             [(newest, Tense::Current)].into_iter().chain(leaving.zip(Some(Tense::Leaving)));
         let shares = versions.flat_map(|(version, tense)| share_of(version, tense));
-        let roles = shares.filter_map(|(part, rank, tense)| {
+        let roles = shares.filter_map(|(part, rank, tense, route)| {
             let (id, is_current) = (part.id(), tense == Tense::Current);
             let is_new = is_current && leaving.is_some() && !old_keys.contains(&part.mount_key());
             let bytes = part.copied().into_iter().map(|object| object.size()).sum();
             let asked =
                 asked.get(&id).filter(|it| it.is_recent(now) && it.is_worth_holding(rank, bytes));
             let urgency = Urgency::of(asked.is_some_and(|asked| asked.was_cold), is_new);
-            let tense = if is_current && old_ids.contains(&id) { Tense::Staying } else { tense };
-            let role = Role::of(rank, tense, asked.is_some(), cache.disk_bytes_of(id) > 0)?;
-            Some((part, role, urgency))
+            let tense = match is_current && leaving.is_some() {
+                true if old_ids.contains(&id) => Tense::Staying,
+                true => Tense::New,
+                false => tense,
+            };
+            let held: u64 = part.copied().iter().map(|it| cache.disk_bytes_of(it.id)).sum();
+            let role = Role::of(rank, tense, asked.is_some(), 2 * held > bytes)?;
+            Some((part, role, urgency, route))
         });
         // A part that has moved here has a warm former owner meanwhile, and a merged one has none.
         self.parts = roles
-            .sorted_by_key(|(_, role, urgency)| (*role != Role::WillAnswer, *role, *urgency))
+            .sorted_by_key(|(_, role, urgency, _)| (*role != Role::WillAnswer, *role, *urgency))
             .collect();
-        let objects = self.parts.iter().flat_map(|&(ref part, role, urgency)| {
+        let is_joining = self.objects.peers.cluster.stage() == Stage::Joining;
+        let objects = self.parts.iter().flat_map(|&(ref part, role, urgency, ref route)| {
             let is_slow = matches!(part, Part::Run { body, .. } if body.size() > AWAITED_RUN_BYTES);
             let urgency =
                 if is_slow && urgency == Urgency::Awaited { Urgency::Later } else { urgency };
-            part.copied().into_iter().map(move |object| (object, role, urgency))
+            let urgency = urgency.of_copy(role, is_joining);
+            let wanted = move |object| (Wanted { object, urgency, route: route.clone() }, role);
+            part.copied().into_iter().map(wanted)
         });
-        self.wanted = objects.unique_by(|(object, ..)| object.id).collect();
+        self.wanted = objects.unique_by(|(wanted, _)| wanted.object.id).collect();
         let used = self.parts.iter().filter_map(|(part, ..)| Some((part, asked.get(&part.id())?)));
         let rates = used.flat_map(|(part, asked)| {
             part.copied().into_iter().map(|object| (object, asked.calls_per_second(now)))
         });
         let rates = rates.into_grouping_map().reduce(|most, _, rate| most.max(rate));
-        self.wanted.iter().map(move |&(object, role, _)| {
+        self.wanted.iter().map(move |&(Wanted { object, .. }, role)| {
             let held = cache.disk_bytes_of(object.id);
             let room = cache.disk_room_of(object.id)
                 + NodeCache::room_for(object.size().saturating_sub(held));
@@ -101,60 +115,71 @@ impl HeldParts {
     }
 
     /// Takes a grant for each want. It keeps what has room, and lists what is `missing` of that.
-    pub fn take_up(&mut self, grants: &mut impl Iterator<Item = u64>, missing: &mut Vec<Missing>) {
-        self.pin(missing);
-        let (mut protected, mut evicted) = (Vec::new(), Vec::new());
-        for (&(object, role, urgency), granted) in self.wanted.iter().zip(grants) {
+    /// Returns whether all that the node is to answer for has room.
+    pub fn take_up(
+        &mut self,
+        grants: &mut impl Iterator<Item = u64>,
+        missing: &mut Vec<Missing>,
+    ) -> bool {
+        let (mut protected, mut evicted, mut fits) = (Vec::new(), Vec::new(), true);
+        for (&(ref wanted, role), granted) in self.wanted.iter().zip(grants) {
+            let Wanted { object, urgency, .. } = *wanted;
+            fits &= granted > 0 || role > Role::TakesOver;
             if role == Role::HasCopy {
                 evicted.extend((granted == 0).then_some(object.id));
             } else if granted > 0 {
                 protected.push(object.id);
                 if !self.objects.ranges.has_copy(object) {
-                    let chore = Chore::Copy(self.objects.clone(), object, role);
-                    missing.push(Missing {
-                        chore,
-                        urgency,
-                        delays_readiness: role == Role::Answers,
-                    });
+                    let chore = Chore::Copy(self.objects.clone(), wanted.clone(), role);
+                    missing.push(Missing { chore, urgency, delays_readiness: !role.is_future() });
                 }
             }
         }
         self.copied.extend(&protected);
         self.objects.protect(protected);
         self.objects.ranges.cache.forget_objects(evicted);
+        fits
     }
 
     /// Likewise for the signs that fit in `room_bytes` of memory, which are then so much less.
     pub fn take_up_signs(&mut self, room_bytes: &mut u64, missing: &mut Vec<Missing>) {
-        let parts = self.parts.iter().map(|(part, role, _)| (part, *role));
+        let parts = self.parts.iter().map(|(part, role, ..)| (part, *role));
         self.signs.take_up(&self.objects, parts, room_bytes, missing);
     }
 
-    /// Headers are mounted whether or not the disk has room for their parts.
-    fn pin(&mut self, missing: &mut Vec<Missing>) {
-        let answered = self.parts.iter().filter(|(_, role, _)| *role == Role::Answers);
+    /// Likewise for headers, which are mounted whether or not the disk has room for their parts.
+    pub fn take_up_headers(&mut self, room_bytes: &mut u64, missing: &mut Vec<Missing>) -> bool {
+        let answered = self.parts.iter().filter(|(_, role, ..)| *role <= Role::TakesOver);
         if answered.map(|(part, ..)| part.weight()).sum::<u64>() >= HUGE_PAGES_FROM_ROWS {
             lakepin_cluster::allow_huge_pages(true);
         }
-        let mut known = std::mem::take(&mut self.pins);
-        let parts = self.parts.iter().filter(|(_, role, _)| *role != Role::HasCopy);
-        for &(ref part, role, urgency) in parts.unique_by(|(part, ..)| part.mount_key()) {
+        let (mut known, mut counted, mut fits) =
+            (std::mem::take(&mut self.pins), HashSet::default(), true);
+        let parts = self.parts.iter().filter(|(_, role, ..)| *role != Role::HasCopy);
+        for &(ref part, role, urgency, _) in parts.unique_by(|(part, ..)| part.mount_key()) {
+            let headers = part.copied().into_iter().filter(|object| counted.insert(object.id));
+            let stored: u64 = headers.map(|object| object.size() - object.header.offset).sum();
+            let Some(left) = room_bytes.checked_sub(MOUNTED_HEADER_GROWTH * stored) else {
+                fits &= role > Role::TakesOver;
+                continue;
+            };
+            *room_bytes = left;
             let key = part.mount_key();
             let pin = known.remove(&key).unwrap_or_else(|| self.objects.mounts.pin(key));
             if !pin.is_mounted() {
                 let chore = Chore::Mount(self.objects.clone(), part.clone());
-                let delays_readiness = !matches!(role, Role::WillAnswer | Role::WillStandBy);
-                missing.push(Missing { chore, urgency, delays_readiness });
+                missing.push(Missing { chore, urgency, delays_readiness: !role.is_future() });
             }
             self.pins.insert(key, pin);
         }
+        fits
     }
 
     /// Frees the memory of what is no longer mounted, and the disk too unless it is still wanted.
     pub fn sweep(&mut self) {
         let Self { objects, wanted, copied, .. } = self;
         objects.ranges.cache.forget_values(objects.unmount_unused());
-        let wanted: HashSet<_> = wanted.iter().map(|(object, ..)| object.id).collect();
+        let wanted: HashSet<_> = wanted.iter().map(|(wanted, _)| wanted.object.id).collect();
         let unneeded = copied.extract_if(|id| !wanted.contains(id) && !objects.is_open(*id));
         objects.ranges.cache.forget_objects(unneeded);
     }
@@ -168,20 +193,20 @@ impl Drop for HeldParts {
 }
 
 /// The parts on whose routes this node stands, the newest first, with its rank on each.
-fn share_of(version: &Version, tense: Tense) -> Vec<(Part, usize, Tense)> {
+fn share_of(version: &Version, tense: Tense) -> Vec<(Part, usize, Tense, Route)> {
     let is_merged =
         |part: &Part| version.root.coming.iter().any(|it| it.merged.segment.id == part.id());
     let mut share = Vec::new();
     for &kind in Kind::VARIANTS {
-        for (index, rank) in
-            version.placement(kind).share_of(version.objects.peers.cluster.me()).rev()
-        {
+        let placement = version.placement(kind);
+        for (index, rank) in placement.share_of(version.objects.peers.cluster.me()).rev() {
+            let route: Route = placement.nodes(index).collect();
             let part = version.parts(kind)[index as usize].clone();
             if Kind::served().contains(&kind) {
                 let parts = version.companions(&part).into_iter().chain([part]);
-                share.extend(parts.map(|part| (part, rank, tense)));
+                share.extend(parts.map(|part| (part, rank, tense, route.clone())));
             } else if tense == Tense::Current && (kind == Kind::ComingStripe || is_merged(&part)) {
-                share.push((part, rank, Tense::Coming));
+                share.push((part, rank, Tense::Coming, route));
             }
         }
     }

@@ -9,7 +9,7 @@ use lakepin_serving::residency::{Urgency, Want};
 use super::chore::{Chore, Key, Missing};
 use super::held_files::HeldFiles;
 use super::held_parts::HeldParts;
-use super::share::{Share, Versions};
+use super::share::{Planned, Share, Versions};
 
 pub struct Holdings {
     share: Arc<Share>,
@@ -48,19 +48,27 @@ impl Holdings {
         true
     }
 
-    /// Takes a grant for each of those wants, and some of the `room_for_signs`. Returns what is to be fetched.
+    /// Takes a grant for each of those wants, and some of the rooms in memory. Returns what is to be fetched.
     pub fn take_up(
         &mut self,
         grants: &mut impl Iterator<Item = u64>,
+        room_for_headers: &mut u64,
         room_for_signs: &mut u64,
     ) -> Vec<Missing> {
         let mut missing = Vec::new();
-        self.parts.take_up(grants, &mut missing);
+        let fits_memory = self.parts.take_up_headers(room_for_headers, &mut missing);
+        let fits_disk = self.parts.take_up(grants, &mut missing);
         self.parts.take_up_signs(room_for_signs, &mut missing);
         self.files.take_up(grants, &mut missing);
         if self.share.objects.store_health.is_cut_off() {
             missing.clear();
         }
+        let coming = missing.iter().filter_map(|missing| match &missing.chore {
+            Chore::Copy(_, wanted, _) => Some(wanted.object.id),
+            _ => None,
+        });
+        *self.share.planned.lock() = Some(Planned { coming: coming.collect(), fits_disk });
+        self.share.lacks_memory.store(!fits_memory, Relaxed);
         // A node that has yet to mount older page maps would hold back every version for them.
         let is_behind = missing.iter().any(|missing| {
             matches!(missing.chore, Chore::MountPageMaps(..)) && missing.urgency == Urgency::Later
@@ -87,8 +95,7 @@ impl Holdings {
         }
         if !share.is_warm() {
             first_jobs.retain(|key| !have_ended(key));
-            let is_warm = first_jobs.is_empty() || share.has_had_time_to_start();
-            share.is_warm.store(is_warm, Relaxed);
+            share.is_warm.store(first_jobs.is_empty(), Relaxed);
         }
     }
 

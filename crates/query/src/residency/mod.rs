@@ -11,6 +11,7 @@ mod holdings;
 mod owned_files;
 mod reconciler;
 mod share;
+mod sources;
 
 use std::sync::Arc;
 
@@ -19,6 +20,7 @@ use lakepin_pages::Fetcher;
 use tokio::sync::{Notify, mpsc};
 
 pub use share::Share;
+pub use sources::chunk_for_peer;
 
 use crate::mount::Objects;
 use reconciler::Reconciler;

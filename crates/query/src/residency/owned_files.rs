@@ -5,16 +5,17 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
-use futures::{FutureExt, StreamExt, stream};
+use futures::{StreamExt, stream};
 use itertools::Itertools;
 use lakepin_blocks::{Cache, ObjectId};
 use lakepin_cluster::{Members, NodeCache};
 use lakepin_pages::{Fetcher, Projection};
 use lakepin_serving::placement::OWNERS;
-use lakepin_serving::residency::Lane;
+use lakepin_serving::residency::{Lane, Urgency};
 use lakepin_version::FileEntry;
 use parking_lot::Mutex;
 
+use super::sources::Sources;
 use crate::failure::Result;
 use crate::mount::{Files, Objects, OpenFile, Pin};
 
@@ -143,9 +144,16 @@ impl OwnedFiles {
     }
 
     /// Mounts the page maps that are pinned.
-    pub async fn mount_page_maps(self: Arc<Self>) -> Result<()> {
+    pub async fn mount_page_maps(
+        self: Arc<Self>,
+        sources: Arc<Sources>,
+        urgency: Urgency,
+    ) -> Result<()> {
         let missing = self.held.lock().pins.iter().positions(|pin| !pin.is_mounted()).collect_vec();
-        let mount = |file| OpenFile::mount(&self.objects, self.entry(file)).map(|it| it.map(drop));
+        let mount = async |file: usize| {
+            sources.turn_to_open(&self.objects, self.entry(file).page_map, urgency).await;
+            OpenFile::mount(&self.objects, self.entry(file)).await.map(drop)
+        };
         let mounts = stream::iter(missing).map(mount).buffer_unordered(Lane::Headers.width());
         mounts.fold(Ok(()), async |all, one| all.and(one)).await
     }
@@ -170,6 +178,8 @@ impl OwnedFiles {
         fetcher: Fetcher,
         projection: Projection,
         count: usize,
+        sources: Arc<Sources>,
+        urgency: Urgency,
     ) -> Result<()> {
         let missing = {
             let Held { pages, sizes, .. } = &mut *self.held.lock();
@@ -177,7 +187,8 @@ impl OwnedFiles {
             pages.resize(pages.len().max(count), None);
             pages.iter().take(count).positions(Option::is_none).collect_vec()
         };
-        let copy = |file| self.copy_file(&fetcher, &projection, file);
+        let copy =
+            |file| self.copy_file(&fetcher, &projection, file, sources.turn_at_store(urgency));
         let copies = stream::iter(missing).map(copy).buffer_unordered(Lane::Columns.width());
         copies.fold(Ok(()), async |all, one| all.and(one)).await
     }
@@ -187,10 +198,14 @@ impl OwnedFiles {
         fetcher: &Fetcher,
         projection: &Projection,
         file: usize,
+        turn_at_store: impl Future<Output = ()>,
     ) -> Result<()> {
         let open = OpenFile::mount(&self.objects, self.entry(file)).await?;
-        let written = HashMap::from_iter(fetcher.warm(open.mapped(), projection).await?.pages);
         let pages = fetcher.narrow_pages(open.mapped(), projection);
+        if pages.iter().any(|page| self.objects.ranges.cache.disk_room_of(*page) == 0) {
+            turn_at_store.await;
+        }
+        let written = HashMap::from_iter(fetcher.warm(open.mapped(), projection).await?.pages);
         let room = |page: &ObjectId| match written.get(page) {
             Some(&bytes) => NodeCache::room_for(bytes),
             None => self.objects.ranges.cache.disk_room_of(*page),

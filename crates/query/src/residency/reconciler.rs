@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use itertools::Itertools;
-use lakepin_cluster::{Cluster, NodeCache};
+use lakepin_cluster::{Cluster, NodeCache, Stage};
 use lakepin_pages::Fetcher;
-use lakepin_serving::residency::{Backlog, Budgets, PLAN_EVERY, Settling, Urgency, plan};
+use lakepin_serving::residency::{Backlog, Budgets, Lane, PLAN_EVERY, Settling, Urgency, plan};
 use tokio::sync::{Notify, mpsc};
 use tokio::task::{AbortHandle, Id, JoinError, JoinSet};
 use tokio::time::{Instant, sleep_until};
@@ -15,12 +15,16 @@ use tokio::time::{Instant, sleep_until};
 use super::chore::{Key, Missing};
 use super::holdings::Holdings;
 use super::share::Share;
-use crate::failure::Result;
+use super::sources::Sources;
+use crate::calls::Peers;
+use crate::failure::{Failure, Result};
 
 /// What is neither planned nor used is unmounted after one or two of these.
 const SWEEP_EVERY: Duration = Duration::from_secs(8);
 /// Page maps may take as much as the memory cache beside it, and at least this.
 const LEAST_PAGE_MAP_BYTES: u64 = 256 << 20;
+/// So may the headers of parts, and at least this.
+const LEAST_HEADER_BYTES: u64 = 1 << 30;
 /// How much of the memory cache the signs of whole segments may take.
 const SIGNS_PERCENT: u64 = 60;
 
@@ -28,6 +32,7 @@ pub struct Reconciler {
     cluster: Arc<Cluster>,
     cache: Arc<NodeCache>,
     fetcher: Fetcher,
+    sources: Arc<Sources>,
     tables: Vec<Holdings>,
     backlog: Backlog<Key>,
     /// What each job that waits in the backlog is to fetch.
@@ -41,6 +46,7 @@ pub struct Reconciler {
 impl Reconciler {
     pub fn new(cluster: Arc<Cluster>, cache: Arc<NodeCache>, fetcher: Fetcher) -> Self {
         Self {
+            sources: Sources::new(Peers::new(cluster.clone())),
             cluster,
             cache,
             fetcher,
@@ -59,7 +65,8 @@ impl Reconciler {
         replan: Arc<Notify>,
     ) {
         let mut members = self.cluster.watch();
-        let mut settling = Settling::new(members.borrow().nodes().len());
+        let mut known = members.borrow().clone();
+        let mut settling = Settling::new(known.iter().count());
         let (mut plan_at, mut sweep_at) = (Instant::now(), Instant::now() + SWEEP_EVERY);
         let joined_by = Instant::now() + Settling::LONGEST;
         loop {
@@ -76,17 +83,20 @@ impl Reconciler {
             }
             // A node that knows only part of a starting cluster would take on the others' reads.
             let has_joined = self.cluster.joined() || now > joined_by;
-            let least = if has_joined { Urgency::Later } else { Urgency::Awaited };
+            let stays = has_joined && self.cluster.stage() != Stage::Leaving;
+            let least = if stays { Urgency::Spare } else { Urgency::Awaited };
             self.start_jobs(least.min(settling.least_urgency(now.into_std())));
             tokio::select! {
                 () = sleep_until(plan_at) => {}
                 () = replan.notified() => plan_at = now,
                 Ok(()) = members.changed() => {
-                    let count = members.borrow().nodes().len();
-                    plan_at = settling.note_change(count, Instant::now().into_std()).into();
+                    if !std::mem::replace(&mut known, members.borrow().clone()).ranks_like(&known) {
+                        let count = known.iter().count();
+                        plan_at = settling.note_change(count, Instant::now().into_std()).into();
+                    }
                 }
                 Some(ended) = self.tasks.join_next_with_id() => {
-                    self.end_job(ended);
+                    plan_at = self.end_job(ended).into_iter().fold(plan_at, Instant::min);
                     if self.running.is_empty() && self.waiting.is_empty() {
                         plan_at = now;
                     }
@@ -103,9 +113,14 @@ impl Reconciler {
         let mut grants = plan(&wants, budgets).into_iter();
         let for_signs = self.cache.memory_capacity() / 100 * SIGNS_PERCENT;
         let (mut room, tables) = (for_signs, self.tables.iter_mut());
-        let missing = tables.flat_map(|it| it.take_up(&mut grants, &mut room)).collect_vec();
+        let mut for_headers = self.cache.memory_capacity().max(LEAST_HEADER_BYTES);
+        let missing = tables
+            .flat_map(|it| it.take_up(&mut grants, &mut for_headers, &mut room))
+            .collect_vec();
         self.cache.set_aside(for_signs - room);
-        let jobs = missing.iter().map(Missing::job).collect();
+        let jobs = missing.iter().map(Missing::job).collect_vec();
+        let copies = jobs.iter().filter(|job| job.lane == Lane::Copies);
+        metrics::gauge!("lakepin_missing_bytes").set(copies.map(|it| it.size).sum::<u64>() as f64);
         for cancelled in self.backlog.replace(jobs, Instant::now().into_std()) {
             self.running.remove(&cancelled).inspect(|task| task.abort());
         }
@@ -118,23 +133,29 @@ impl Reconciler {
     fn start_jobs(&mut self, least: Urgency) {
         while let Some(job) = self.backlog.start(least) {
             let missing = self.waiting.remove(&job.key).expect("the backlog has no other jobs");
-            self.running.insert(job.key, self.tasks.spawn(missing.start(&self.fetcher)));
+            self.running.insert(
+                job.key,
+                self.tasks.spawn(missing.start(&self.fetcher, self.sources.clone())),
+            );
         }
     }
 
-    fn end_job(&mut self, ended: std::result::Result<(Id, Result<()>), JoinError>) {
+    /// Returns when the job may start again.
+    fn end_job(
+        &mut self,
+        ended: std::result::Result<(Id, Result<()>), JoinError>,
+    ) -> Option<Instant> {
         let task = ended.as_ref().map_or_else(|error| error.id(), |(task, _)| *task);
-        let Some((key, _)) = self.running.extract_if(|_, running| running.id() == task).next()
-        else {
-            return;
-        };
+        let (key, _) = self.running.extract_if(|_, running| running.id() == task).next()?;
         if let Ok((_, Err(error))) = &ended
+            && !matches!(error, Failure::Cold(_))
             && !std::mem::replace(&mut self.has_warned, true)
         {
             tracing::warn!(%error, "cannot warm up");
         }
-        self.backlog.end(key, matches!(ended, Ok((_, Ok(())))), Instant::now().into_std());
+        let succeeded = matches!(ended, Ok((_, Ok(()))));
         self.report();
+        Some(self.backlog.end(key, succeeded, Instant::now().into_std()).into())
     }
 
     fn report(&mut self) {

@@ -5,19 +5,20 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
-use lakepin_blocks::ObjectId;
+use lakepin_blocks::{ObjectId, ObjectRef};
 use lakepin_serving::residency::Asked;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::Instant;
 
+use crate::api::{ErrorCode, QueryError};
 use crate::failure::{Failure, Result};
-use crate::mount::{Kind, Objects, OpenFile, Version};
-use crate::protocol::FileRows;
+use crate::mount::{Kind, Objects, OpenFile, Part, Version};
+use crate::protocol::{FileRows, Stock};
 
-/// A node with a large share is ready after this long, and goes on copying.
+/// In a cluster that starts as a whole, a node is ready after this long, and goes on copying.
 const LONGEST_START: Duration = Duration::from_secs(10);
 
 pub struct Share {
@@ -28,11 +29,22 @@ pub struct Share {
     /// The newest generation that need not wait for this node any longer.
     pub(super) prepared: watch::Sender<u64>,
     pub(super) is_warm: AtomicBool,
+    /// Whether the headers of the parts that the node is to answer for outgrow their memory.
+    pub(super) lacks_memory: AtomicBool,
+    pub(super) planned: Mutex<Option<Planned>>,
     /// When the node first had a version to hold.
     began: OnceLock<Instant>,
     /// Taken when the share is handed to the reconciler.
     reconciler: Mutex<Option<mpsc::UnboundedSender<Arc<Share>>>>,
     replan: Arc<Notify>,
+}
+
+/// What the last plan has made of the disk.
+pub(super) struct Planned {
+    /// The objects that were yet to be copied.
+    pub coming: HashSet<ObjectId>,
+    /// Whether it has room for all parts that the node is to answer for.
+    pub fits_disk: bool,
 }
 
 /// The versions to hold, each with its generation.
@@ -56,13 +68,15 @@ impl Share {
             asked: Mutex::default(),
             prepared: watch::Sender::new(0),
             is_warm: AtomicBool::new(false),
+            lacks_memory: AtomicBool::new(false),
+            planned: Mutex::default(),
             began: OnceLock::new(),
             reconciler: Mutex::new(Some(reconciler)),
             replan,
         }
     }
 
-    /// Whether the node has taken up its first share, or has had time to.
+    /// Whether the node has taken up its first share.
     pub fn is_warm(&self) -> bool {
         self.is_warm.load(Relaxed)
     }
@@ -70,6 +84,41 @@ impl Share {
     /// Whether the node has had its first version for so long that readiness waits for nothing more.
     pub fn has_had_time_to_start(&self) -> bool {
         self.began.get().is_some_and(|began| began.elapsed() > LONGEST_START)
+    }
+
+    /// Whether the node has a disk cache, and that is too small for the parts that it is to answer for.
+    pub fn lacks_disk(&self) -> bool {
+        self.planned.lock().as_ref().is_some_and(|planned| !planned.fits_disk)
+            && self.objects.ranges.cache.disk_capacity() > 0
+    }
+
+    /// Why the node cannot serve the table without its peers, if it is without them and cannot.
+    pub fn overtaxed(&self) -> Option<QueryError> {
+        let cluster = &self.objects.peers.cluster;
+        let cause = "the node hears none of its peers, and its --cache-memory is too small for a whole table";
+        (self.lacks_memory.load(Relaxed) && (!cluster.joined() || cluster.is_alone()))
+            .then(|| ErrorCode::NodeUnavailable.because(cause))
+    }
+
+    /// Whether queries are being answered from this node's copies.
+    pub fn is_relied_on(&self) -> bool {
+        let now = Instant::now().into_std();
+        self.asked.lock().values().any(|asked| asked.is_relied_on(now))
+    }
+
+    pub fn stock_of(&self, object: ObjectRef) -> Stock {
+        match &*self.planned.lock() {
+            _ if self.objects.ranges.has_copy(object) => Stock::Whole,
+            Some(planned) if !planned.coming.contains(&object.id) => Stock::Lacking,
+            _ => Stock::Coming,
+        }
+    }
+
+    /// A stripe can do without the disk, but is better asked where it has it.
+    fn is_cold(&self, part: &Part) -> bool {
+        let is_coming = |object: &ObjectRef| self.stock_of(*object) == Stock::Coming;
+        !part.is_warm(&self.objects)
+            || matches!(part, Part::Stripe(_)) && part.copied().iter().any(is_coming)
     }
 
     /// Queries have moved to `version`.
@@ -113,10 +162,13 @@ impl Share {
         indexes: &[u32],
         may_decline: bool,
     ) -> Result<()> {
+        if let Some(refusal) = self.overtaxed() {
+            return Err(refusal.into());
+        }
         let (recent, at) = (version.recent(kind), Instant::now());
         let check = |(offset, calls): (usize, u32)| {
             let part = version.part(kind, indexes[offset])?;
-            Ok((offset, part.id(), calls, !part.is_warm(&self.objects)))
+            Ok((offset, part.id(), calls, self.is_cold(part)))
         };
         let parts: Vec<_> =
             recent.unchecked(indexes, at).into_iter().map(check).collect::<Result<_>>()?;

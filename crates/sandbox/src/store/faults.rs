@@ -2,11 +2,12 @@
 
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 use axum::body::Body;
 use axum::response::Response;
 use futures::{StreamExt, TryStreamExt, stream};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use serde::Deserialize;
 
 use super::call::Call;
@@ -42,6 +43,11 @@ pub struct Rule {
     rate: Option<f64>,
     /// How often the rule may still strike in this process; absent means always.
     times: Option<AtomicU64>,
+    /// So many matching requests a second are spared, in bursts of up to as many.
+    beyond_per_second: Option<f64>,
+    /// When the requests that were spared will all have been due at that rate.
+    #[serde(skip)]
+    spared_until: Mutex<Option<Instant>>,
 }
 
 impl Rule {
@@ -50,8 +56,19 @@ impl Rule {
         let take_one = |left: &AtomicU64| left.fetch_update(Relaxed, Relaxed, |n| n.checked_sub(1));
         (self.methods.is_empty() || self.methods.iter().any(is_called))
             && self.selector.matches(&call.label)
+            && !self.beyond_per_second.is_some_and(|limit| self.is_within(limit))
             && self.rate.is_none_or(|rate| fastrand::f64() < rate)
             && self.times.as_ref().is_none_or(|left| take_one(left).is_ok())
+    }
+
+    fn is_within(&self, per_second: f64) -> bool {
+        let (mut spared_until, now) = (self.spared_until.lock(), Instant::now());
+        let ahead_s = (spared_until.unwrap_or(now) - now).as_secs_f64() + 1.0 / per_second;
+        let is_within = (0.0..=1.0).contains(&ahead_s);
+        if is_within {
+            *spared_until = Some(now + Duration::from_secs_f64(ahead_s));
+        }
+        is_within
     }
 }
 

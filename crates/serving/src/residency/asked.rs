@@ -52,6 +52,11 @@ impl Asked {
         now.saturating_duration_since(self.last) < ASKED_FOR
     }
 
+    /// Whether queries are being answered from the node's copy.
+    pub fn is_relied_on(&self, now: Instant) -> bool {
+        self.is_recent(now) && !self.was_cold
+    }
+
     /// Whether the part still counts as in use. After that the series can be forgotten.
     pub fn is_in_use(&self, now: Instant) -> bool {
         now.saturating_duration_since(self.last) < USED_FOR

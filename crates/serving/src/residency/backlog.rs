@@ -6,6 +6,8 @@ use std::time::{Duration, Instant};
 
 use foldhash::{HashMap, HashSet};
 
+use super::Role;
+
 /// A job that has failed waits this long before it is tried again.
 const REST_AFTER_FAILURE: Duration = Duration::from_secs(1);
 /// A job that has succeeded and is wanted again has been undone by an eviction, and may be again.
@@ -48,8 +50,10 @@ pub enum Urgency {
     Missed,
     /// A new version waits for it.
     Awaited,
-    /// Nobody does.
+    /// No query does, but the node is to answer for it, or is not ready without it.
     Later,
+    /// Nobody does. It is of use only after a failure.
+    Spare,
 }
 
 impl Urgency {
@@ -60,6 +64,32 @@ impl Urgency {
             (_, true) => Self::Awaited,
             _ => Self::Later,
         }
+    }
+
+    /// That of a copy for `role`. A node that `is_joining` is not ready without its spare copies,
+    /// since the next node may be stopped as soon as it is.
+    pub fn of_copy(self, role: Role, is_joining: bool) -> Self {
+        if self == Self::Later && role == Role::StandsBy && !is_joining {
+            Self::Spare
+        } else {
+            self
+        }
+    }
+
+    /// Whether such work gives way to queries.
+    pub fn yields(self) -> bool {
+        self >= Self::Later
+    }
+
+    /// The least time that a node with so many `cores` takes for so many `bytes` of such copies.
+    /// Copying takes CPU time, and the node that a spare copy replaces may soon be back.
+    pub fn least_time(self, bytes: u64, cores: u16) -> Duration {
+        let per_core_second = match self {
+            Self::Missed | Self::Awaited => return Duration::ZERO,
+            Self::Later => 64e6,
+            Self::Spare => 16e6,
+        };
+        Duration::from_secs_f64(bytes as f64 / per_core_second / f64::from(cores.max(1)))
     }
 }
 
@@ -100,14 +130,13 @@ impl<K> Default for Backlog<K> {
 
 impl<K: Copy + Eq + Hash> Backlog<K> {
     /// Replaces the backlog with `jobs`, which start in their order. Returns the jobs to cancel: those
-    /// that are no longer wanted, and those that start again since queries have come to miss them.
+    /// that are no longer wanted, and those that start again since they have become more urgent.
     pub fn replace(&mut self, jobs: Vec<Job<K>>, now: Instant) -> Vec<K> {
         self.rests_until.retain(|_, until| now < *until);
         self.queues.values_mut().for_each(|queue| queue.waiting.clear());
         let mut continued = HashSet::default();
         for job in jobs.into_iter().filter(|job| !self.rests_until.contains_key(&job.key)) {
-            let is_missed = |job: &Job<K>| job.urgency == Urgency::Missed;
-            if self.running.get(&job.key).is_some_and(|it| is_missed(it) || !is_missed(&job)) {
+            if self.running.get(&job.key).is_some_and(|it| it.urgency <= job.urgency) {
                 continued.insert(job.key);
             } else {
                 let empty = || Queue { waiting: VecDeque::new(), under_way: 0 };
@@ -134,11 +163,12 @@ impl<K: Copy + Eq + Hash> Backlog<K> {
         Some(job)
     }
 
-    /// Takes in that a job has ended.
-    pub fn end(&mut self, key: K, succeeded: bool, now: Instant) {
+    /// Takes in that a job has ended. Returns when it may start again.
+    pub fn end(&mut self, key: K, succeeded: bool, now: Instant) -> Instant {
         self.stop(&key);
         let rest = if succeeded { REST_AFTER_SUCCESS } else { REST_AFTER_FAILURE };
         self.rests_until.insert(key, now + rest);
+        now + rest
     }
 
     /// Whether the job has just ended, and so will not be started for now.

@@ -6,11 +6,13 @@
 
 mod asked;
 mod backlog;
+mod pace;
 mod plan;
 mod settling;
 
 pub use asked::Asked;
 pub use backlog::{Backlog, Job, Lane, Urgency};
+pub use pace::Pace;
 pub use plan::{Budgets, Holding, Role, Tense, Want, plan};
 pub use settling::Settling;
 

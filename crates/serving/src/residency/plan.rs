@@ -17,11 +17,11 @@ const CHANCE_CALLS: u64 = 4;
 /// What a node is to a part or a data file. An earlier role has the better claim.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Role {
-    /// It is the first owner.
+    /// It is the first owner, and has the part or is being waited for.
     Answers,
     /// It is being asked, since the nodes before it on the route are cold, slow or away.
     StandsIn,
-    /// It will be the first owner in the next version, and the present one can stand in meanwhile.
+    /// It is or will be the first owner, and the former one answers until it has the part.
     TakesOver,
     /// It will be the first owner of a merge that is announced.
     WillAnswer,
@@ -36,8 +36,10 @@ pub enum Role {
 /// When a part is served.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Tense {
-    /// In the newest version that the node knows of.
+    /// In the version that queries use, and no newer one is known.
     Current,
+    /// Only in the version that queries are about to move to.
+    New,
     /// In that version, and in the one that queries have yet to leave.
     Staying,
     /// Only until queries move to that version.
@@ -47,15 +49,21 @@ pub enum Tense {
 }
 
 impl Role {
+    /// Whether it is for a part that no version has yet.
+    pub fn is_future(self) -> bool {
+        matches!(self, Self::WillAnswer | Self::WillStandBy)
+    }
+
     /// The role of the node that stands at `rank` on a part's route, if it has any.
     pub fn of(rank: usize, tense: Tense, is_asked: bool, has_copy: bool) -> Option<Self> {
         match (tense, rank) {
             (Tense::Coming, 0) => Some(Self::WillAnswer),
             (Tense::Coming, ..OWNERS) => Some(Self::WillStandBy),
-            (Tense::Current | Tense::Leaving, 0) => Some(Self::Answers),
+            (Tense::New, 0) => Some(Self::Answers),
+            (Tense::Current | Tense::Leaving, 0) if is_asked || has_copy => Some(Self::Answers),
             _ if is_asked => Some(Self::StandsIn),
-            (Tense::Staying, 0) => Some(Self::TakesOver),
-            (Tense::Current | Tense::Staying, ..OWNERS) => Some(Self::StandsBy),
+            (_, 0) => Some(Self::TakesOver),
+            (Tense::Current | Tense::New | Tense::Staying, ..OWNERS) => Some(Self::StandsBy),
             _ => has_copy.then_some(Self::HasCopy),
         }
     }
@@ -107,12 +115,16 @@ pub fn plan(wants: &[Want], budgets: Budgets) -> Vec<u64> {
     let mut order: Vec<usize> = (0..wants.len()).collect();
     order.sort_by_key(|index| claim(&wants[*index]));
     let (mut grants, mut on_disk, mut in_memory) = (vec![0; wants.len()], 0, 0);
+    let disk = |percent| budgets.disk / 100 * percent;
+    // Columns save a query one read, so they give way if all the parts in use then fit.
+    let in_use = wants.iter().filter(|it| it.holding == Holding::Part && it.role <= Role::StandsIn);
+    let beside_parts = disk(PARTS_PERCENT).checked_sub(in_use.map(|want| want.bytes).sum());
+    let columns_first = disk(COLUMNS_FIRST_PERCENT).min(beside_parts.unwrap_or(u64::MAX));
     for index in order {
         let Want { holding, role, bytes, .. } = wants[index];
-        let disk = |percent| budgets.disk / 100 * percent;
         let (taken, limit) = match (holding, role) {
             (Holding::PageMaps, _) => (&mut in_memory, budgets.page_maps),
-            (Holding::Columns, Role::Answers) => (&mut on_disk, disk(COLUMNS_FIRST_PERCENT)),
+            (Holding::Columns, Role::Answers) => (&mut on_disk, columns_first),
             (Holding::Columns, _) | (_, Role::HasCopy) => (&mut on_disk, disk(OTHERS_PERCENT)),
             (Holding::Part, _) => (&mut on_disk, disk(PARTS_PERCENT)),
         };
@@ -196,7 +208,7 @@ mod tests {
             ..want(Holding::Part, Role::of(0, tense, false, is_old).unwrap(), 400)
         };
         let wants =
-            [part(Tense::Staying, true), part(Tense::Current, false), part(Tense::Leaving, true)];
+            [part(Tense::Staying, true), part(Tense::New, false), part(Tense::Leaving, true)];
         assert_eq!(plan(&wants, BUDGETS), [0, 400, 400]);
     }
 
@@ -223,5 +235,15 @@ mod tests {
             wants.iter_mut().zip(&grants).for_each(|(want, grant)| want.is_held = *grant > 0);
             assert_eq!(plan(&wants, BUDGETS), grants);
         }
+    }
+
+    #[test]
+    fn a_former_owner_keeps_what_it_is_asked_about_before_it_takes_over_anything() {
+        let part = |rank, is_old| Want {
+            is_held: is_old,
+            ..want(Holding::Part, Role::of(rank, Tense::Current, is_old, is_old).unwrap(), 900)
+        };
+        let columns = want(Holding::Columns, Role::Answers, 200);
+        assert_eq!(plan(&[part(0, false), part(2, true), columns], BUDGETS), [0, 900, 90]);
     }
 }

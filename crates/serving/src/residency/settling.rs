@@ -47,7 +47,7 @@ impl Settling {
     /// everything in its own view, and so does every other such node, so it fetches only what its queries miss.
     pub fn least_urgency(&self, now: Instant) -> Urgency {
         match self.run.filter(|run| now < run.ends) {
-            None => Urgency::Later,
+            None => Urgency::Spare,
             Some(run) if self.has_lost_most(run) => Urgency::Missed,
             Some(_) => Urgency::Awaited,
         }

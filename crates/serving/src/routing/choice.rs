@@ -14,7 +14,8 @@ use crate::placement::OWNERS;
 pub(super) const COLD: Duration = Duration::from_millis(250);
 /// A cold call takes this many times the work of a warm one, and so feels a queue this many times over.
 pub(super) const COLD_WORK: u32 = 8;
-/// A node whose queue was this long when it last replied may be silent only because it is busy.
+/// A node whose queue was this long when it last replied may be silent only because it is busy,
+/// though not for longer than another takes to read the store.
 const BUSY: Duration = Duration::from_millis(25);
 /// How much quicker a node must be to take over from one that is earlier on a route. Each round draws
 /// its margin from this range, so a node sheds more rounds the longer its queue is. It sheds whole
@@ -25,19 +26,23 @@ const MARGIN_US: Range<u64> = 10_000..30_000;
 pub struct View<'a> {
     /// What replies have told.
     pub router: &'a mut Router,
-    /// Whether a node has stopped answering even pings.
-    pub is_silent: &'a dyn Fn(NodeId) -> bool,
+    /// When a node stopped answering even pings, if it has.
+    pub silent_since: &'a dyn Fn(NodeId) -> Option<Instant>,
     /// The moment.
     pub now: Instant,
 }
 
 impl View<'_> {
     pub(super) fn delay(&self, node: NodeId) -> Duration {
-        match self.router.delay(node, self.now) {
-            queue if !(self.is_silent)(node) => queue,
-            queue if queue > BUSY => queue.max(COLD),
+        match (self.router.delay(node, self.now), (self.silent_since)(node)) {
+            (queue, None) => queue,
+            (queue, Some(since)) if queue > BUSY && self.now < since + COLD => queue.max(COLD),
             _ => ABSENT,
         }
+    }
+
+    pub(super) fn is_silent(&self, node: NodeId) -> bool {
+        (self.silent_since)(node).is_some()
     }
 
     /// Whether `node` does none of the work that it is given, so that giving it to another adds no load.
@@ -129,7 +134,7 @@ impl<'a> Chooser<'a> {
         if to_beat.is_some() || *without_stand_ins {
             return None;
         }
-        let heard = routes.further_nodes(item).into_iter().filter(|node| !(view.is_silent)(*node));
+        let heard = routes.further_nodes(item).into_iter().filter(|node| !view.is_silent(*node));
         let node = heard.chain([view.router.me]).find(|node| !tried.contains(node))?;
         Some(Choice { node, insist: true, stands_in: true })
     }

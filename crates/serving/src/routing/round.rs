@@ -316,7 +316,7 @@ impl<R: Routes> Round<R> {
     fn hears_nobody(&self, item: u32, view: &View) -> bool {
         let others = || self.routes.nodes(item).filter(|node| *node != view.router.me);
         let owns = self.routes.nodes(item).take(OWNERS).contains(&view.router.me);
-        !owns && others().count() > OWNERS && others().all(view.is_silent)
+        !owns && others().count() > OWNERS && others().all(|node| view.is_silent(node))
     }
 
     fn add(&mut self, shares: Vec<(Choice, Vec<u32>)>, backs_up: Option<usize>, now: Instant) {

@@ -15,6 +15,7 @@ fn node(port: u16) -> NodeId {
 struct Rig {
     router: Router,
     silent: Vec<u16>,
+    silent_for: Duration,
     now: Instant,
 }
 
@@ -23,12 +24,19 @@ type Sent = (u16, Vec<u32>, bool);
 impl Rig {
     fn new() -> Self {
         let now = Instant::now();
-        Self { router: Router::new(node(0), now), silent: Vec::new(), now }
+        Self {
+            router: Router::new(node(0), now),
+            silent: Vec::new(),
+            silent_for: Duration::ZERO,
+            now,
+        }
     }
 
     fn with_view<T>(&mut self, act: impl FnOnce(&mut View) -> T) -> T {
-        let is_silent = &|node: NodeId| self.silent.contains(&node.0.port());
-        act(&mut View { router: &mut self.router, is_silent, now: self.now })
+        let silent_since = &|node: NodeId| {
+            self.silent.contains(&node.0.port()).then(|| self.now - self.silent_for)
+        };
+        act(&mut View { router: &mut self.router, silent_since, now: self.now })
     }
 
     /// Runs a round of two items for up to 2 s. Gives its calls, and the nodes of its outcomes.
@@ -284,4 +292,14 @@ fn nodes_that_were_cut_off_agree_on_who_reads_the_store_once_they_are_back() {
         let readers = (0..50).map(reader_for).unique().collect_vec();
         assert!(readers.len() == 1 || readers.iter().all(|it| usual.contains(it)), "{readers:?}");
     }
+}
+
+#[test]
+fn a_long_silence_sends_a_call_to_a_cold_node_although_all_are_busy() {
+    let mut rig = Rig { silent: vec![1], silent_for: Duration::from_secs(1), ..Rig::new() };
+    for port in (0..60).flat_map(|_| 1..=4) {
+        rig.router.note_delay(node(port), Duration::from_millis(60), rig.now);
+    }
+    let (sent, answered) = rig.run(LIGHT, all_cold);
+    assert!(answered == [2] && sent.iter().all(|sent| sent.0 != 1));
 }

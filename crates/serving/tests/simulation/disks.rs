@@ -1,12 +1,15 @@
 //! Each node's disk and its link to the store, driven by the real plan and backlog.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Instant;
 
 use itertools::Itertools;
+use lakepin_cluster::Stage;
 use lakepin_serving::residency::*;
+use lakepin_serving::routing::Routes;
 
 use crate::schedule::{Bug, MS, Time, Trouble};
-use crate::world::{NodeEvent, World};
+use crate::world::{NodeEvent, World, index};
 
 /// A node reads this fast for its queries, and as fast again for its copies.
 const LINK_BYTES_PER_US: u64 = 600;
@@ -26,6 +29,10 @@ pub struct Disk {
     link_free_at: [Time; 2],
     /// The bytes that its queries have asked of the store and still hold.
     pub cold_bytes: u64,
+    /// Whether some plan has found nothing missing but what the next version adds.
+    pub has_its_share: bool,
+    /// When the copies of each urgency may go on.
+    resume_at: BTreeMap<Urgency, Time>,
 }
 
 struct Copy {
@@ -39,6 +46,10 @@ struct Copy {
 impl Disk {
     pub fn is_copying(&self, segment: u32) -> bool {
         self.copies.contains_key(&segment)
+    }
+
+    pub fn is_relied_on(&self, now: Instant) -> bool {
+        self.asked.values().any(|asked| asked.is_relied_on(now))
     }
 
     fn held(&self, segment: u32) -> u64 {
@@ -103,11 +114,15 @@ impl World {
                 let (urgency, holding) = (Urgency::of(is_missed, is_new), Holding::Part);
                 let want = |role| {
                     let want = Want { holding, role, bytes, is_in_use, calls_per_second, is_held };
-                    (segment, want, urgency)
+                    (segment, want, urgency.of_copy(role, it.stage == Stage::Joining))
                 };
-                let stays = tense == Tense::Current && next.is_some() && !is_new;
-                let tense = if stays { Tense::Staying } else { tense };
-                wanted.extend(Role::of(rank, tense, asked.is_some(), is_held).map(want));
+                let tense = match tense == Tense::Current && next.is_some() {
+                    true if is_new => Tense::New,
+                    true => Tense::Staying,
+                    false => tense,
+                };
+                let has_copy = 2 * it.disk.held(segment) > bytes;
+                wanted.extend(Role::of(rank, tense, asked.is_some(), has_copy).map(want));
             }
         }
         wanted.sort_by_key(|(_, want, _)| want.role);
@@ -139,6 +154,7 @@ impl World {
                 jobs.extend((disk.held(key) < want.bytes && has_store).then_some(job));
             }
         }
+        disk.has_its_share |= jobs.iter().all(|job| job.urgency == Urgency::Awaited);
         if is_unpaced {
             jobs.retain(|job| !disk.is_copying(job.key));
             jobs.into_iter().for_each(|job| self.start_copy(node, job));
@@ -155,12 +171,21 @@ impl World {
 
     fn start_copies(&mut self, node: usize) {
         let least = self.nodes[node].settling.least_urgency(self.instant());
+        let is_leaving = self.nodes[node].stage == Stage::Leaving;
+        let least = if is_leaving { least.min(Urgency::Awaited) } else { least };
         while let Some(job) = self.nodes[node].disk.backlog.start(least) {
             self.start_copy(node, job);
         }
     }
 
     fn start_copy(&mut self, node: usize, Job { key, urgency, .. }: Job<u32>) {
+        let route = self.route_of(node, key);
+        let is_coming = |first: &usize| {
+            self.reaches(node, *first) && self.nodes[*first].disk.protected.contains(&key)
+        };
+        if urgency.yields() && !self.has_holder(node, key) && route.first().is_some_and(is_coming) {
+            return self.end_copy(node, key, false);
+        }
         let disk = &mut self.nodes[node].disk;
         disk.copies_begun += 1;
         let copy = Copy { number: disk.copies_begun, urgency, offset: disk.held(key), chunk: 0 };
@@ -173,8 +198,18 @@ impl World {
         let Some(copy) = self.nodes[node].disk.copies.get_mut(&segment) else { return };
         let at_once = if copy.urgency == Urgency::Missed { 160 << 20 } else { 32 << 20 };
         copy.chunk = (self.table.sizes[segment as usize] - copy.offset).min(at_once);
-        let (bytes, copy) = (copy.chunk, copy.number);
-        let delay = self.read_store(node, segment, bytes, true);
+        let (bytes, urgency, copy) = (copy.chunk, copy.urgency, copy.number);
+        let mut delay = match self.has_holder(node, segment) {
+            true => self.read_peer(node, segment, bytes),
+            false => self.read_store(node, segment, bytes, true),
+        };
+        let (cores, it) = (self.schedule.workload.cores() as u16, &mut self.nodes[node]);
+        if it.members.is_serving() {
+            let resume_at = it.disk.resume_at.entry(urgency).or_default();
+            *resume_at =
+                self.now.max(*resume_at) + urgency.least_time(bytes, cores).as_micros() as Time;
+            delay = delay.max(*resume_at - self.now);
+        }
         self.after(delay, node, NodeEvent::ChunkArrives { segment, copy });
     }
 
@@ -191,10 +226,42 @@ impl World {
         if has_store && !is_whole {
             return self.read_chunk(node, segment);
         }
-        let now = self.instant();
-        self.nodes[node].disk.copies.remove(&segment);
-        self.nodes[node].disk.backlog.end(segment, has_store, now);
+        self.end_copy(node, segment, has_store);
         self.start_copies(node);
+    }
+
+    fn end_copy(&mut self, node: usize, segment: u32, succeeded: bool) {
+        let (now, disk) = (self.instant(), &mut self.nodes[node].disk);
+        disk.copies.remove(&segment);
+        let rest = disk.backlog.end(segment, succeeded, now) - now;
+        if rest < PLAN_EVERY {
+            self.after(rest.as_micros() as Time, node, NodeEvent::Plan { is_due: false });
+        }
+    }
+
+    fn route_of(&self, node: usize, segment: u32) -> Vec<usize> {
+        let layout = &self.nodes[node].layout;
+        let item = layout.segments.iter().position(|other| *other == segment);
+        item.into_iter().flat_map(|item| layout.placement.nodes(item as u32)).map(index).collect()
+    }
+
+    fn has_holder(&self, node: usize, segment: u32) -> bool {
+        let mut route = self.route_of(node, segment).into_iter();
+        route.any(|peer| self.reaches(node, peer) && !self.is_cold(peer, segment))
+    }
+
+    fn reaches(&self, node: usize, peer: usize) -> bool {
+        node != peer
+            && ![node, peer].iter().any(|it| self.nodes[*it].is_away())
+            && !self.has_bug(Bug::NeverAsksPeers)
+    }
+
+    /// The judge counts such a read like one of the store.
+    fn read_peer(&mut self, node: usize, segment: u32, bytes: u64) -> Time {
+        self.record.note_read((node, false), segment, bytes, true);
+        let free_at = &mut self.nodes[node].disk.link_free_at[1];
+        *free_at = self.now.max(*free_at) + bytes / LINK_BYTES_PER_US;
+        *free_at - self.now
     }
 
     /// Evicts what is not protected, and then anything, until `bytes` more fit.
@@ -232,6 +299,8 @@ impl World {
         let link =
             queue(&mut self.nodes[node].disk.link_free_at[usize::from(is_copy)], LINK_BYTES_PER_US);
         let object = queue(self.object_free_at.entry(segment).or_default(), OBJECT_BYTES_PER_US);
-        link.max(object) + self.random.u64(30 * MS..120 * MS)
+        let limit = self.schedule.cloud.store_bytes_per_us;
+        let store = limit.map_or(0, |limit| queue(&mut self.store_free_at, limit));
+        link.max(object).max(store) + self.random.u64(30 * MS..120 * MS)
     }
 }

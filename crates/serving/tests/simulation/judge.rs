@@ -23,6 +23,8 @@ pub struct Record {
     readers: BTreeMap<u32, BTreeSet<usize>>,
     most_held_calls: usize,
     most_copies: usize,
+    /// The operator's steps that were not taken by the end.
+    pub steps_left: usize,
 }
 
 /// What became of a query.
@@ -122,6 +124,24 @@ impl Record {
     /// The p99, in ms, of the answers to the queries that were due in these `seconds`.
     pub fn p99_ms_in(&self, seconds: Range<usize>) -> Time {
         p99_ms(&self.seconds[seconds].concat(), |it| it.latency)
+    }
+
+    /// The record of the queries that some nodes were sent.
+    pub fn of_nodes(&self, is_one: impl Fn(usize) -> bool) -> Self {
+        let mut record = self.clone();
+        record.seconds.iter_mut().for_each(|queries| queries.retain(|it| is_one(it.node)));
+        record
+    }
+
+    /// What queries read from the store, in multiples of the index.
+    pub fn cold_reads(&self) -> f64 {
+        self.cold_bytes as f64 / self.index_bytes as f64
+    }
+
+    /// The seconds in which a query failed, or the p99 was over so many ms.
+    pub fn bad_seconds(&self, bound_ms: Time) -> Vec<usize> {
+        let is_bad = |it: &Vec<_>| failures(it) > 0 || p99_ms(it, |it| it.latency) > bound_ms;
+        self.seconds.iter().positions(is_bad).collect()
     }
 
     /// The bounds that the run broke.

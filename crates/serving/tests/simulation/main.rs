@@ -6,8 +6,10 @@
 
 mod cores;
 mod disks;
+mod events;
 mod judge;
 mod load;
+mod operator;
 mod queries;
 mod schedule;
 mod table;
@@ -136,9 +138,7 @@ fn the_p99_is_within_its_bound_in_a_burst_of_costly_queries() {
     });
 }
 
-/// Known bug H16.
 #[test]
-#[should_panic(expected = "p99 after recovery")]
 fn the_p99_after_recovery_is_within_its_bound() {
     assert_eq!(run(&Schedule::new(9845)).violations(), [""; 0]);
 }

@@ -112,7 +112,9 @@ impl World {
         let gap = self.exponential(SECOND as f64 / self.load.per_second / crowding);
         self.at(self.now + gap, Event::QueryDue);
         let draws = [(); 8].map(|()| self.random.usize(..self.nodes.len()));
-        let Some(node) = draws.into_iter().find(|node| self.is_ready(*node)) else {
+        // A load balancer never draws the nodes that its operator has not started, or has stopped.
+        let rest = (0..self.nodes.len()).filter(|_| self.schedule.cloud.zones > 0);
+        let Some(node) = draws.into_iter().chain(rest).find(|node| self.is_ready(*node)) else {
             return self.record.note_query(self.now, Outcome::failure(draws[0]));
         };
         self.sent += 1;
@@ -142,6 +144,11 @@ impl World {
         if self.queries.get(&number).is_some_and(|query| query.stage == 0) {
             self.after(DEADLINE / 2, node, NodeEvent::Check { query: number, stage: 0 });
         }
+    }
+
+    /// Whether `node` has a query under way.
+    pub fn coordinates(&self, node: usize) -> bool {
+        self.queries.values().any(|query| query.node == node)
     }
 
     fn admit(&mut self, node: usize) {
@@ -267,14 +274,15 @@ impl World {
         if self.has_bug(Bug::CoordinatorsStandIn) && self.random.u8(..10) == 0 {
             router = Router::new(id(node), now);
         }
-        let is_silent = &|peer: NodeId| {
+        let silent_since = &|peer: NodeId| {
             let (peer, owed_since) = (index(peer), &self.nodes[node].owed_since);
             let is_swamped = self.nodes[peer].cores.delay(self.now) > SILENT_AFTER;
-            peer != node
-                && (is_swamped
-                    || owed_since.get(&peer).is_some_and(|at| self.now >= at + SILENT_AFTER))
+            let silent_for =
+                owed_since.get(&peer).and_then(|at| self.now.checked_sub(at + SILENT_AFTER));
+            let silent_for = silent_for.or(is_swamped.then_some(0)).filter(|_| peer != node)?;
+            Some(now - Duration::from_micros(silent_for))
         };
-        let outcome = act(&mut View { router: &mut router, is_silent, now });
+        let outcome = act(&mut View { router: &mut router, silent_since, now });
         self.nodes[node].router = router;
         outcome
     }

@@ -27,6 +27,32 @@ pub struct Schedule {
     pub disk_shares: f64,
     pub faults: Vec<Fault>,
     pub bug: Option<Bug>,
+    pub cloud: Cloud,
+}
+
+/// Where the cluster runs, and what its operator does. By default nothing is done, in no zones.
+#[derive(Debug, Clone, Default)]
+pub struct Cloud {
+    /// The nodes lie in these in turn.
+    pub zones: usize,
+    /// The nodes beyond the first, which run only once they are started.
+    pub further_nodes: usize,
+    /// What the store gives all nodes together, if that is limited.
+    pub store_bytes_per_us: Option<u64>,
+    pub steps: Vec<Operation>,
+    /// The run lasts at least this long.
+    pub lasts: Time,
+}
+
+#[derive(Debug, Clone)]
+pub enum Operation {
+    Wait(Time),
+    /// With empty disks.
+    Start(Vec<usize>),
+    /// Until all have copied their shares.
+    AwaitServing,
+    /// By SIGTERM.
+    Stop(Vec<usize>),
 }
 
 /// What the queries are like, and the machines that they run on.
@@ -94,6 +120,12 @@ pub enum Bug {
     CopiesAllAtOnce,
     /// Admission takes the time that a call spends on the network for a queue.
     TransitIsQueue,
+    /// The nodes do not tell each other their zones.
+    IgnoresZones,
+    /// A node that is stopped takes no more calls.
+    NeverHandsOver,
+    /// Every copy comes from the store.
+    NeverAsksPeers,
 }
 
 impl Display for Schedule {
@@ -148,7 +180,17 @@ impl Schedule {
             let time = SECOND..random.u64(2 * SECOND..12 * SECOND);
             faults.push(Fault { trouble, nodes: (0..count).collect(), time });
         }
-        Self { seed, nodes, segments, workload, load: 0.8, disk_shares, faults, bug: None }
+        Self {
+            seed,
+            nodes,
+            segments,
+            workload,
+            load: 0.8,
+            disk_shares,
+            faults,
+            bug: None,
+            cloud: Cloud::default(),
+        }
     }
 
     /// A cluster with the reference disks, in which a fault of 8 s begins every 2 s.
@@ -168,6 +210,7 @@ impl Schedule {
             disk_shares: 2.3,
             faults,
             bug: None,
+            cloud: Cloud::default(),
         }
     }
 
@@ -186,6 +229,7 @@ impl Schedule {
             disk_shares: 2.7,
             faults,
             bug: None,
+            cloud: Cloud::default(),
         }
     }
 
@@ -197,6 +241,7 @@ impl Schedule {
     /// The queries that are due in this time must all be answered, and promptly.
     pub fn judged(&self) -> Range<Time> {
         let start = self.faults.iter().map(|fault| fault.time.end).max().unwrap_or(0) + RECOVERY;
+        let start = start.max(self.cloud.lasts);
         start..start + JUDGED
     }
 }

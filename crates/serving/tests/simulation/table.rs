@@ -7,7 +7,7 @@ use fastrand::Rng;
 use foldhash::HashMap;
 use itertools::Itertools;
 use lakepin_blocks::ObjectId;
-use lakepin_cluster::{Members, NodeId};
+use lakepin_cluster::Members;
 use lakepin_serving::placement::Placement;
 use lakepin_serving::routing::Routes;
 
@@ -16,7 +16,7 @@ use crate::schedule::{Bug, MS, SECOND, Schedule, Time};
 use crate::world::{Event, NodeEvent, World, id, index};
 
 /// What a node is the first owner of. It takes a few seconds to copy, as the target of 10 s assumes.
-const SHARE_BYTES: u64 = 800 << 20;
+pub const SHARE_BYTES: u64 = 800 << 20;
 const COMMIT_EVERY: Time = 3 * SECOND;
 /// No owner holds a version back for longer.
 const WARM_UP_WAIT: Time = 5 * SECOND;
@@ -32,7 +32,7 @@ pub struct Table {
     pub disk_bytes: u64,
     reshuffles: bool,
     /// Nodes with the same history share a layout, which saves the simulation's time alone.
-    layouts: HashMap<(Vec<NodeId>, usize, usize), Rc<Layout>>,
+    layouts: HashMap<(Arc<Members>, usize, usize), Rc<Layout>>,
 }
 
 /// One version, placed on one view of the members.
@@ -113,7 +113,7 @@ impl Table {
         version: usize,
         previous: Option<&Layout>,
     ) -> Rc<Layout> {
-        let key = (members.nodes().to_vec(), version, previous.map_or(0, |it| it.number));
+        let key = (members.clone(), version, previous.map_or(0, |it| it.number));
         let (number, segments) = (self.layouts.len() + 1, &self.versions[version]);
         let salt = if self.reshuffles { members.nodes().len() } else { 0 };
         let place = || {
@@ -121,8 +121,10 @@ impl Table {
                 |segment: &u32| (ObjectId::derived((salt, segment)), self.sizes[*segment as usize]);
             let parts = segments.iter().map(part).collect_vec();
             let placement = Placement::new(members, &parts, previous.map(|it| &it.placement));
-            let mut shares =
-                vec![Vec::new(); members.nodes().last().map_or(0, |it| index(*it) + 1)];
+            let mut shares = vec![
+                Vec::new();
+                members.iter().map(|(node, _)| index(node) + 1).max().unwrap_or(0)
+            ];
             for (item, segment) in segments.iter().enumerate().rev() {
                 for (rank, node) in placement.nodes(item as u32).enumerate() {
                     shares[index(node)].push((*segment, rank));

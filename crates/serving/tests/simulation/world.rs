@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use fastrand::Rng;
 use foldhash::HashMap;
-use lakepin_cluster::{Members, NodeId};
+use lakepin_cluster::{Members, NodeId, Stage};
 use lakepin_serving::admission::Gate;
 use lakepin_serving::residency::Settling;
 use lakepin_serving::routing::Router;
@@ -17,6 +17,7 @@ use crate::cores::Cores;
 use crate::disks::Disk;
 use crate::judge::Record;
 use crate::load::Load;
+use crate::operator::Operator;
 use crate::queries::{Query, Request};
 use crate::schedule::{Bug, MS, SECOND, Schedule, Time, Trouble};
 use crate::table::{Layout, Table};
@@ -28,11 +29,13 @@ const REJOINS_AFTER: Time = SECOND / 2;
 const GOSSIP: Time = 400 * MS;
 /// How long a load balancer takes to notice that a node is not ready.
 const UNREADY_AFTER: Time = 200 * MS;
+const LONGEST_START: Time = 10 * SECOND;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Event {
     QueryDue,
     Commit,
+    Operate,
     Fault {
         fault: u32,
         begins: bool,
@@ -68,6 +71,8 @@ pub enum NodeEvent {
 pub struct Node {
     /// Counts the starts of its process.
     pub run: u32,
+    pub stage: Stage,
+    started_at: Time,
     troubles: Vec<(Trouble, Time)>,
     /// What a paused process has yet to see.
     pub held_back: Vec<NodeEvent>,
@@ -101,6 +106,8 @@ pub struct World {
     pub object_free_at: HashMap<u32, Time>,
     pub queries: HashMap<u64, Query>,
     pub record: Record,
+    pub operator: Operator,
+    pub store_free_at: Time,
 }
 
 pub fn id(node: usize) -> NodeId {
@@ -120,6 +127,8 @@ impl Node {
     ) -> Self {
         Self {
             run: 0,
+            stage: Stage::Serving,
+            started_at: 0,
             troubles: Vec::new(),
             held_back: Vec::new(),
             members: members.clone(),
@@ -143,7 +152,7 @@ impl Node {
         self.troubles.iter().any(|(other, since)| *other == trouble && *since < time)
     }
 
-    fn is_away(&self) -> bool {
+    pub fn is_away(&self) -> bool {
         [Trouble::Dies, Trouble::Pauses, Trouble::LosesPeers].iter().any(|it| self.has(*it))
     }
 }
@@ -152,18 +161,21 @@ impl World {
     /// A cluster whose nodes hold their shares.
     pub fn new(schedule: Schedule) -> Self {
         let (mut random, epoch) = (Rng::with_seed(schedule.seed), Instant::now());
-        let members = Arc::new((0..schedule.nodes).map(id).collect());
+        let members =
+            Arc::new((0..schedule.nodes).map(|it| schedule.member(it, Stage::Serving)).collect());
         let mut table = Table::new(&schedule, &mut random);
         let layout = table.layout(&members, 0, None);
         let first_shares = table.first_shares(&members);
         table.size_disks(&schedule, &first_shares);
         let cores = schedule.workload.cores();
-        let nodes = (0..schedule.nodes)
+        let nodes = (0..schedule.nodes + schedule.cloud.further_nodes)
             .map(|node| Node::start((node, cores), &members, layout.clone(), epoch));
         let mut world = Self {
             nodes: nodes.collect(),
             load: Load::new(&schedule, &first_shares),
             sent: 0,
+            operator: Operator::default(),
+            store_free_at: 0,
             object_free_at: HashMap::default(),
             record: Record::new(&schedule, table.bytes()),
             schedule,
@@ -176,7 +188,8 @@ impl World {
             table,
             queries: HashMap::default(),
         };
-        (0..world.nodes.len()).for_each(|node| world.start_warm(node));
+        (0..world.schedule.nodes).for_each(|node| world.start_warm(node));
+        (world.schedule.nodes..world.nodes.len()).for_each(|node| world.set_running(node, false));
         for (fault, time) in (0..).zip(world.schedule.faults.clone()).map(|(at, it)| (at, it.time))
         {
             world.at(time.start, Event::Fault { fault, begins: true });
@@ -184,6 +197,7 @@ impl World {
         }
         world.at(0, Event::QueryDue);
         world.at(SECOND, Event::Commit);
+        world.at(0, Event::Operate);
         world
     }
 
@@ -198,6 +212,7 @@ impl World {
                 Event::QueryDue if time < last_due => self.receive_query(),
                 Event::QueryDue => {}
                 Event::Commit => self.commit(),
+                Event::Operate => self.operate(),
                 Event::Fault { fault, begins } => self.strike(fault, begins),
                 Event::Dropped { fault } => self.change_members(fault, false),
                 Event::Rejoins { fault } => self.change_members(fault, true),
@@ -255,7 +270,13 @@ impl World {
     /// Whether a load balancer would send queries to `node`.
     pub fn is_ready(&self, node: usize) -> bool {
         let (it, noticed) = (&self.nodes[node], self.now.saturating_sub(UNREADY_AFTER));
-        !it.has(Trouble::Dies)
+        let has_started = match it.stage {
+            Stage::Joining => !it.members.is_serving() && self.now > it.started_at + LONGEST_START,
+            stage => stage == Stage::Serving,
+        };
+        // The schedules without zones are the harsher for sending queries to cold nodes too.
+        (has_started || self.schedule.cloud.zones == 0)
+            && !it.has(Trouble::Dies)
             && !it.has_had(Trouble::Pauses, noticed)
             && !self.knows_store_is_lost(node)
     }
@@ -294,13 +315,22 @@ impl World {
         }
     }
 
+    pub fn set_running(&mut self, node: usize, runs: bool) {
+        self.nodes[node].troubles = Vec::from_iter((!runs).then_some((Trouble::Dies, self.now)));
+        self.restart(node);
+        if runs {
+            self.reconnect(node);
+        }
+    }
+
     fn restart(&mut self, node: usize) {
         let layout = self.table.layout(&self.members, self.table.served, None);
         let cores = self.schedule.workload.cores();
         let fresh = Node::start((node, cores), &self.members, layout, self.instant());
         let (troubles, run) =
             (std::mem::take(&mut self.nodes[node].troubles), self.nodes[node].run + 1);
-        self.nodes[node] = Node { troubles, run, ..fresh };
+        self.nodes[node] =
+            Node { troubles, run, stage: Stage::Joining, started_at: self.now, ..fresh };
         self.lose_calls_of(node);
         if !self.nodes[node].has(Trouble::Dies) {
             self.after(REJOINS_AFTER + GOSSIP, node, NodeEvent::Plan { is_due: true });
@@ -315,12 +345,24 @@ impl World {
 
     fn change_members(&mut self, fault: u32, rejoin: bool) {
         let struck = &self.schedule.faults[fault as usize].nodes;
-        let is_member =
-            |node: &usize| match struck.contains(node) && self.nodes[*node].is_away() != rejoin {
-                true => rejoin,
-                false => self.members.contains(id(*node)),
-            };
-        let members: Members = (0..self.nodes.len()).filter(is_member).map(id).collect();
+        let changed = struck.iter().copied().filter(|node| self.nodes[*node].is_away() != rejoin);
+        self.set_members(&Vec::from_iter(changed), rejoin);
+    }
+
+    /// Takes some nodes in or out, and spreads word of that and of all nodes' stages.
+    pub fn set_members(&mut self, changed: &[usize], are_members: bool) {
+        let is_member = |node: &usize| match changed.contains(node) {
+            true => are_members,
+            false => self.members.index_of(id(*node)).is_some(),
+        };
+        // A node that has died tells nobody.
+        let member = |node: usize| match self.members.index_of(id(node)) {
+            Some(at) if self.nodes[node].has(Trouble::Dies) => {
+                (id(node), *self.members.profile(at))
+            }
+            _ => self.schedule.member(node, self.nodes[node].stage),
+        };
+        let members: Members = (0..self.nodes.len()).filter(is_member).map(member).collect();
         if members != *self.members && !members.nodes().is_empty() {
             self.members = Arc::new(members);
         }
@@ -332,7 +374,7 @@ impl World {
 
     /// A node that the others have dropped has dropped them too, unless it was not running.
     fn hear_of_members(&mut self, node: usize) {
-        let members = match self.members.contains(id(node)) {
+        let members = match self.members.index_of(id(node)).is_some() {
             false if self.nodes[node].has(Trouble::LosesPeers) => {
                 Arc::new([id(node)].into_iter().collect())
             }
@@ -340,9 +382,11 @@ impl World {
             true => self.members.clone(),
         };
         if members != self.nodes[node].members {
-            self.nodes[node].members = members;
+            let before = std::mem::replace(&mut self.nodes[node].members, members);
             self.update_layout(node);
-            self.note_new_members(node);
+            if !before.ranks_like(&self.nodes[node].members) {
+                self.note_new_members(node);
+            }
         }
     }
 

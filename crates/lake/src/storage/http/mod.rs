@@ -1,6 +1,6 @@
 //! How requests reach S3: with patience that fits each kind, and without echoed credentials.
 
-mod pace;
+pub(super) mod pace;
 pub(super) mod waits;
 
 use std::collections::HashMap;

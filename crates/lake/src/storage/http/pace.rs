@@ -1,6 +1,7 @@
 //! When a request is sent again: early if the store has stalled on it, and late if the store has asked
 //! its clients to slow down. Both follow from the store's recent replies.
 
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -31,6 +32,13 @@ const LONGEST_ASKED_PAUSE: Duration = Duration::from_secs(10);
 const THROTTLE_WEIGHT: f64 = 0.25;
 /// While the store throttles more than this share, a retry would only add to the cause.
 const HOPELESS_SHARE: f64 = 0.8;
+
+static THROTTLES: AtomicU64 = AtomicU64::new(0);
+
+/// How often a store has asked this process to slow down.
+pub fn store_throttles() -> u64 {
+    THROTTLES.load(Ordering::Relaxed)
+}
 
 /// What a process has learned of its stores' replies.
 pub struct Pace(Mutex<Recent>);
@@ -95,6 +103,7 @@ impl Pace {
     /// It waits at least as long as the store has `asked`, within a limit.
     pub async fn back_off(&self, asked: Option<Duration>) -> Result<(), Throttled> {
         metrics::counter!("lakepin_store_throttles_total").increment(1);
+        THROTTLES.fetch_add(1, Ordering::Relaxed);
         let share = {
             let share = &mut self.0.lock().throttled_share;
             std::mem::replace(share, *share + (1.0 - *share) * THROTTLE_WEIGHT)

@@ -1,0 +1,59 @@
+//! What a node tells its peers about itself.
+
+use std::hash::Hash;
+
+use lakepin_blocks::ObjectId;
+use serde::{Deserialize, Serialize};
+
+use crate::NodeId;
+
+/// How far a node has come in its life. It never goes back.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Stage {
+    /// It has yet to copy its share.
+    Joining,
+    /// It has copied its share.
+    Serving,
+    /// It owns nothing any more, and answers until the new owners can.
+    Leaving,
+}
+
+/// All that placement knows of a node. Names are hashed, since every packet carries some profiles.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Profile {
+    /// Decides the node's share.
+    pub name: u64,
+    /// Nodes of one zone may fail together.
+    pub zone: Option<u32>,
+    /// How far it has come.
+    pub stage: Stage,
+    /// What it can take on.
+    pub size: Size,
+}
+
+/// What a node can take on.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Size {
+    /// Its disk cache.
+    pub disk_mib: u32,
+    /// Its memory cache.
+    pub memory_mib: u32,
+    /// Its threads for queries.
+    pub cores: u16,
+}
+
+impl Profile {
+    /// That of a serving node without caches. If it has no `name`, its address stands for one.
+    pub fn new(node: NodeId, name: Option<&str>, zone: Option<&str>) -> Self {
+        Self {
+            name: name.map_or_else(|| seed(node.0), seed),
+            zone: zone.map(|zone| seed(zone) as u32),
+            stage: Stage::Serving,
+            size: Size::default(),
+        }
+    }
+}
+
+pub(crate) fn seed(key: impl Hash) -> u64 {
+    u128::from_le_bytes(ObjectId::derived(key).0) as u64
+}

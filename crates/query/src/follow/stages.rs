@@ -1,0 +1,75 @@
+//! Takes a node through the stages of its life, and says when it should be sent queries.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use lakepin_cluster::Stage;
+use tokio::time::sleep;
+
+use super::Tables;
+use crate::api::{ErrorCode, QueryError};
+
+const CHECK_EVERY: Duration = Duration::from_millis(50);
+const PROBE_EVERY: Duration = Duration::from_secs(1);
+const STARTING: &str = "the node has yet to take up its share of the indexed tables";
+const SHUT_OUT: &str = "the nodes of --join have another cluster key or release, or cannot be \
+    reached on UDP, and this node's --cache-disk is too small for it to serve alone";
+
+/// Why a starting node is not ready.
+pub(super) struct Hindrance(Option<&'static str>);
+
+impl Default for Hindrance {
+    fn default() -> Self {
+        Self(Some(STARTING))
+    }
+}
+
+impl Tables {
+    /// Why another node would serve better than this one, if it would. What all nodes meet together,
+    /// such as a new index or a catalog that is down, is no such reason.
+    pub fn handicap(&self) -> Option<QueryError> {
+        if let Hindrance(Some(cause)) = *self.hindrance.lock() {
+            return Some(ErrorCode::IndexBehind.because(cause));
+        }
+        self.by_name.read().values().find_map(|it| it.handicap().or_else(|| it.share.overtaxed()))
+    }
+
+    /// Makes the node ready once it holds its share. Where no others serve, it does not wait long.
+    pub(super) async fn join(self: Arc<Self>) {
+        let cluster = &self.peers.cluster;
+        while cluster.stage() == Stage::Joining {
+            sleep(CHECK_EVERY).await;
+            let (is_listed, tables) = (self.listed.load(Relaxed), self.all());
+            if !is_listed || !tables.iter().all(|table| table.is_proved()) {
+                continue;
+            }
+            let is_shut_out = cluster.is_shut_out().await;
+            let cold = Vec::from_iter(tables.iter().filter(|table| !table.is_taken_up()));
+            if is_shut_out && tables.iter().any(|table| table.share.lacks_disk()) {
+                self.hindrance.lock().0.iter_mut().for_each(|cause| *cause = SHUT_OUT);
+            } else if cold.is_empty() {
+                cluster.reach(Stage::Serving);
+                *self.hindrance.lock() = Hindrance(None);
+            } else if !is_shut_out
+                && !cluster.members().is_serving()
+                && cold.iter().all(|table| table.share.has_had_time_to_start())
+            {
+                *self.hindrance.lock() = Hindrance(None);
+            }
+            if !cluster.joined() {
+                sleep(PROBE_EVERY).await;
+            }
+        }
+    }
+
+    /// Gives up the node's share, and waits until queries do without it, or no node is left to take it.
+    pub async fn hand_over(&self) {
+        self.peers.cluster.reach(Stage::Leaving);
+        let has_heirs =
+            || self.peers.cluster.members().iter().any(|(_, it)| it.stage != Stage::Leaving);
+        while has_heirs() && self.all().iter().any(|table| table.share.is_relied_on()) {
+            sleep(CHECK_EVERY).await;
+        }
+    }
+}

@@ -1,0 +1,168 @@
+//! Where a node gets what its plan lacks, and how fast: from a peer's disk if it can, and from the
+//! store only at a pace that leaves that to the queries.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::stream::{FuturesUnordered, StreamExt};
+use lakepin_blocks::{Cache, ObjectId, ObjectRef};
+use lakepin_cluster::{NodeCache, NodeId};
+use lakepin_serving::residency::{Pace, Urgency};
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::calls::{Peers, reply_of_size};
+use crate::failure::{Failure, Result};
+use crate::mount::{COPY_CHUNK_BYTES, Objects};
+use crate::protocol::{Call, Stock};
+
+/// A peer that takes longer over a question or a chunk is passed over.
+const PEER_WAIT: Duration = Duration::from_secs(2);
+/// A peer is near, so these fill the link to it.
+const PEER_CHUNKS_AT_ONCE: usize = 3;
+const URGENCIES: usize = Urgency::Spare as usize + 1;
+
+pub struct Sources {
+    peers: Peers,
+    /// Its line is that of the reads which wait for their turns.
+    pace: tokio::sync::Mutex<Pace>,
+    peer_turns: [Semaphore; URGENCIES],
+    /// When the copies of each urgency may go on.
+    resume_at: Mutex<[Instant; URGENCIES]>,
+}
+
+/// An object to copy.
+#[derive(Clone)]
+pub struct Wanted {
+    pub object: ObjectRef,
+    pub urgency: Urgency,
+    /// The nodes that may have it, with its first owner first.
+    pub route: Arc<[NodeId]>,
+}
+
+impl Sources {
+    pub fn new(peers: Peers) -> Arc<Self> {
+        Arc::new(Self {
+            peers,
+            pace: Pace::new(Instant::now().into_std()).into(),
+            peer_turns: std::array::from_fn(|_| Semaphore::new(PEER_CHUNKS_AT_ONCE)),
+            resume_at: Mutex::new([Instant::now(); URGENCIES]),
+        })
+    }
+
+    /// Waits until work of this `urgency` may read the store once more.
+    pub async fn turn_at_store(&self, urgency: Urgency) {
+        if urgency.yields() {
+            let (mut pace, refusals) = (self.pace.lock().await, lakepin_lake::store_throttles);
+            while let Err(at) = pace.take(refusals(), self.is_serving(), Instant::now().into_std())
+            {
+                sleep_until(at.into()).await;
+            }
+        }
+    }
+
+    /// The same for reading the header of `object`, unless the node has that.
+    pub async fn turn_to_open(&self, objects: &Objects, object: ObjectRef, urgency: Urgency) {
+        if !objects.has_header(object) {
+            self.turn_at_store(urgency).await;
+        }
+    }
+
+    /// Copies to the disk what it lacks of an object. It fails as [`Failure::Cold`] if the copy can
+    /// wait for the first owner's, so that the bytes leave the store only once.
+    pub async fn copy(&self, objects: &Objects, wanted: &Wanted) -> Result<()> {
+        let Wanted { object, urgency, .. } = *wanted;
+        let holder = &Mutex::new(self.holder(objects, wanted).await?);
+        let read = |chunk: Range<u64>| async move {
+            self.turn_for(chunk.end - chunk.start, urgency).await;
+            if let Some(bytes) = self.read_peer(holder, object.id, chunk.clone(), urgency).await {
+                return Ok(bytes);
+            }
+            self.turn_at_store(urgency).await;
+            objects.store_health.observe(objects.ranges.read(object.id, chunk)).await
+        };
+        objects.ranges.copy(object, urgency, read).await
+    }
+
+    /// The first peer to say that it has all of the object.
+    async fn holder(&self, objects: &Objects, wanted: &Wanted) -> Result<Option<NodeId>> {
+        let call = Call::Holds { table: objects.table.clone(), object: wanted.object };
+        let mut stocks = FuturesUnordered::new();
+        for &peer in wanted.route.iter().filter(|node| **node != self.peers.cluster.me()) {
+            let stock = self.ask(peer, &call);
+            stocks.push(async move { (peer, stock.await) });
+        }
+        let mut outcome = Ok(None);
+        while let Some((peer, stock)) = stocks.next().await {
+            match stock {
+                Some(Stock::Whole) => return Ok(Some(peer)),
+                Some(Stock::Coming) if peer == wanted.route[0] && wanted.urgency.yields() => {
+                    outcome = Err(Failure::Cold(Vec::new()));
+                }
+                _ => {}
+            }
+        }
+        outcome
+    }
+
+    /// A `holder` that fails once is not asked again.
+    async fn read_peer(
+        &self,
+        holder: &Mutex<Option<NodeId>>,
+        object: ObjectId,
+        range: Range<u64>,
+        urgency: Urgency,
+    ) -> Option<Bytes> {
+        let _turn = self.peer_turns[urgency as usize].acquire().await;
+        let peer = (*holder.lock())?;
+        let bytes = self.ask::<Option<Bytes>>(peer, &Call::Chunk { object, range }).await.flatten();
+        match &bytes {
+            Some(it) => {
+                metrics::counter!("lakepin_peer_read_bytes_total").increment(it.len() as u64)
+            }
+            None => *holder.lock() = None,
+        }
+        bytes
+    }
+
+    async fn ask<T: DeserializeOwned>(&self, peer: NodeId, call: &Call) -> Option<T> {
+        tokio::select! {
+            biased;
+            () = self.peers.cluster.suspected(peer) => None,
+            reply = self.peers.call(peer, call) => reply.ok(),
+            () = sleep(PEER_WAIT) => None,
+        }
+    }
+
+    /// Waits until copies of this `urgency` may move so many more `bytes`.
+    async fn turn_for(&self, bytes: u64, urgency: Urgency) {
+        if urgency.yields() && self.is_serving() {
+            let turn = {
+                let next = &mut self.resume_at.lock()[urgency as usize];
+                let turn = Instant::now().max(*next);
+                *next = turn + urgency.least_time(bytes, self.peers.cluster.size().cores);
+                turn
+            };
+            sleep_until(turn).await;
+        }
+    }
+
+    fn is_serving(&self) -> bool {
+        self.peers.cluster.members().is_serving()
+    }
+}
+
+/// The reply to a peer's [`Call::Chunk`].
+pub async fn chunk_for_peer(cache: &NodeCache, object: ObjectId, range: Range<u64>) -> Bytes {
+    let bytes = match range.end.checked_sub(range.start) {
+        Some(1..=COPY_CHUNK_BYTES) => {
+            cache.read_stored(vec![(object, range)]).await.pop().flatten()
+        }
+        _ => None,
+    };
+    reply_of_size(&bytes, bytes.as_ref().map_or(0, Bytes::len))
+}

@@ -1,0 +1,118 @@
+//! A cloud's ordinary events, on nodes in three zones with the reference disks, at half of the peak.
+
+use std::ops::Range;
+
+use itertools::{Itertools, iproduct};
+use rayon::prelude::*;
+
+use crate::judge::Record;
+use crate::schedule::Operation::{self, *};
+use crate::schedule::{Bug, Cloud, Fault, SECOND, Schedule, Time, Trouble, Workload};
+use crate::table::SHARE_BYTES;
+use crate::{run, variable};
+
+const TARGET_MS: Time = 400;
+
+/// Clusters of each size and workload, with several seeds.
+fn clusters(event: impl Fn(&mut Schedule)) -> Vec<Schedule> {
+    let seeds = variable("SEED").map_or(0..variable("SCHEDULES").unwrap_or(1), |it| it..it + 1);
+    let cases = iproduct!(seeds, [6, 12], [Workload::Segments, Workload::Directory]);
+    let cluster = |(seed, nodes, workload)| {
+        let cloud = Cloud { zones: 3, ..Cloud::default() };
+        let mut schedule =
+            Schedule { seed, workload, load: 0.5, cloud, ..Schedule::with_faults(nodes, &[]) };
+        event(&mut schedule);
+        schedule
+    };
+    cases.map(cluster).collect()
+}
+
+/// All `schedules` must pass, and some must not with the `bug`.
+fn check(schedules: &[Schedule], bug: Option<Bug>, passes: impl Fn(&Record) -> bool + Sync) {
+    let failure = |schedule: &Schedule| {
+        let (record, seed) = (run(schedule), schedule.seed);
+        if variable("SEED").is_some() {
+            println!("{schedule}\n{}", record.timeline());
+        }
+        let (failed, seconds) = (record.failed(), record.bad_seconds(TARGET_MS));
+        assert_eq!(record.steps_left, 0, "seed {seed}, {schedule}");
+        (!passes(&record)).then(|| format!("seed {seed}, {schedule}: {failed} failed, {seconds:?}"))
+    };
+    let failures: Vec<_> = schedules.par_iter().filter_map(failure).collect();
+    assert!(
+        failures.is_empty(),
+        "{} of {}:\n{}",
+        failures.len(),
+        schedules.len(),
+        failures.join("\n")
+    );
+    let is_caught = |it: &Schedule| !passes(&run(&Schedule { bug, ..it.clone() }));
+    assert!(bug.is_none() || schedules.iter().any(is_caught), "{bug:?} was not caught");
+}
+
+fn strike(schedule: &mut Schedule, trouble: Trouble, every: usize, time: Range<Time>) {
+    let nodes = (0..schedule.nodes).step_by(every).collect();
+    schedule.faults.push(Fault { trouble, nodes, time });
+}
+
+fn operate(schedule: &mut Schedule, seconds: Time, steps: impl IntoIterator<Item = Operation>) {
+    schedule.cloud.steps = [Wait(2 * SECOND)].into_iter().chain(steps).collect();
+    (schedule.cloud.further_nodes, schedule.cloud.lasts) = (schedule.nodes, seconds * SECOND);
+}
+
+#[test]
+fn a_zone_that_is_lost_and_returns_fails_no_query_elsewhere_and_slows_them_for_3_s_at_most() {
+    for trouble in [Trouble::Dies, Trouble::Pauses] {
+        let schedules = clusters(|it| strike(it, trouble, 3, 2 * SECOND..25 * SECOND));
+        check(&schedules, None, |record| {
+            let record = record.of_nodes(|node| node % 3 > 0);
+            record.failed() == 0 && record.bad_seconds(TARGET_MS).iter().all(|it| *it < 5)
+        });
+    }
+}
+
+#[test]
+fn with_room_for_two_copies_a_lost_zone_sends_no_query_to_the_store_for_the_index() {
+    let schedules = clusters(|schedule| {
+        strike(schedule, Trouble::Dies, 3, 2 * SECOND..10 * SECOND);
+        schedule.disk_shares = 4.0;
+    });
+    check(&schedules, Some(Bug::IgnoresZones), |record| record.cold_reads() == 0.0);
+}
+
+#[test]
+fn every_node_is_replaced_in_turn_without_a_slow_second() {
+    let schedules = clusters(|schedule| {
+        let nodes = schedule.nodes;
+        let replace = |old| [Start(vec![nodes + old]), AwaitServing, Wait(SECOND), Stop(vec![old])];
+        operate(schedule, 32 * nodes as Time, (0..nodes).flat_map(replace));
+    });
+    check(&schedules, Some(Bug::NeverDeclines), |record| record.bad_seconds(TARGET_MS).is_empty());
+}
+
+#[test]
+fn the_nodes_are_doubled_and_halved_without_a_slow_second() {
+    let schedules = clusters(|schedule| {
+        let all = 0..2 * schedule.nodes;
+        let (new, half) =
+            (all.clone().skip(schedule.nodes).collect(), all.step_by(2).collect_vec());
+        operate(schedule, 60, [Start(new), AwaitServing, Wait(5 * SECOND), Stop(half)]);
+    });
+    check(&schedules, Some(Bug::NeverHandsOver), |record| record.bad_seconds(TARGET_MS).is_empty());
+}
+
+#[test]
+fn after_all_restart_with_empty_disks_queries_fail_for_little_longer_than_one_copy_takes() {
+    const COPY: Time = 6 * SECOND;
+    let schedules = clusters(|schedule| {
+        strike(schedule, Trouble::Dies, 1, 2 * SECOND..2 * SECOND + 1);
+        schedule.cloud.store_bytes_per_us = Some(SHARE_BYTES * schedule.nodes as u64 / COPY);
+        schedule.cloud.lasts = 3 * COPY;
+    });
+    check(&schedules, Some(Bug::NeverAsksPeers), |record| {
+        record
+            .bad_seconds(Time::MAX)
+            .iter()
+            .all(|it| *it as Time * SECOND < 2 * SECOND + COPY * 3 / 2)
+    });
+}

@@ -1,0 +1,83 @@
+//! Starts and stops nodes as a schedule says, and takes each through the stages of its life.
+
+use lakepin_cluster::{NodeId, Profile, Stage};
+
+use crate::schedule::{Bug, MS, Operation, SECOND, Schedule, Time, Trouble};
+use crate::world::{Event, World, id};
+
+const CHECK_EVERY: Time = 50 * MS;
+const DRAIN: Time = SECOND;
+const LONGEST_HANDOVER: Time = 20 * SECOND;
+
+#[derive(Default)]
+pub struct Operator {
+    next_step: usize,
+    resumes_at: Time,
+    /// The nodes that have been stopped and still run, and since when.
+    stopping: Vec<(usize, Time)>,
+}
+
+impl Schedule {
+    pub fn member(&self, node: usize, stage: Stage) -> (NodeId, Profile) {
+        let zone =
+            node.checked_rem(self.cloud.zones).filter(|_| self.bug != Some(Bug::IgnoresZones));
+        let zone = zone.map(|zone| zone as u32);
+        (id(node), Profile { stage, zone, ..Profile::new(id(node), None, None) })
+    }
+}
+
+impl World {
+    pub fn operate(&mut self) {
+        while self.now >= self.operator.resumes_at && self.take_step() {
+            self.operator.next_step += 1;
+        }
+        let is_warm = |node: &usize| self.is_joining(*node) && self.nodes[*node].disk.has_its_share;
+        self.reach(&Vec::from_iter((0..self.nodes.len()).filter(is_warm)), Stage::Serving);
+        for (node, since) in std::mem::take(&mut self.operator.stopping) {
+            let is_relied_on = self.nodes[node].disk.is_relied_on(self.instant());
+            let stays = if is_relied_on { LONGEST_HANDOVER } else { DRAIN };
+            if self.now < since + stays || self.coordinates(node) {
+                self.operator.stopping.push((node, since));
+            } else {
+                self.set_running(node, false);
+                self.set_members(&[node], false);
+            }
+        }
+        self.record.steps_left = self.schedule.cloud.steps.len() - self.operator.next_step;
+        self.at(self.now + CHECK_EVERY, Event::Operate);
+    }
+
+    /// Returns false if the next step has to wait.
+    fn take_step(&mut self) -> bool {
+        match self.schedule.cloud.steps.get(self.operator.next_step).cloned() {
+            None => return false,
+            Some(Operation::Wait(time)) => self.operator.resumes_at = self.now + time,
+            Some(Operation::AwaitServing) => {
+                return !(0..self.nodes.len()).any(|node| self.is_joining(node));
+            }
+            Some(Operation::Start(nodes)) => {
+                nodes.iter().for_each(|node| self.set_running(*node, true));
+                self.set_members(&nodes, true);
+            }
+            Some(Operation::Stop(nodes)) => {
+                self.operator.stopping.extend(nodes.iter().map(|node| (*node, self.now)));
+                self.reach(&nodes, Stage::Leaving);
+                if self.has_bug(Bug::NeverHandsOver) {
+                    self.set_members(&nodes, false);
+                }
+            }
+        }
+        true
+    }
+
+    fn is_joining(&self, node: usize) -> bool {
+        self.nodes[node].stage == Stage::Joining && !self.nodes[node].has(Trouble::Dies)
+    }
+
+    fn reach(&mut self, nodes: &[usize], stage: Stage) {
+        nodes.iter().for_each(|node| self.nodes[*node].stage = stage);
+        if !nodes.is_empty() {
+            self.set_members(&[], true);
+        }
+    }
+}

@@ -1,0 +1,135 @@
+"""Nodes join, leave, lose a zone and change their key, and no query has to read the index cold."""
+
+import shutil
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+import requests
+from harness import FRAME_INDEX, Service, eventually, frames
+from test_metrics import metrics
+
+DIMENSIONS = 64
+FROM_STORE = "lakepin_index_read_bytes_total"
+FROM_PEERS = "lakepin_peer_read_bytes_total"
+MEMBERS = "lakepin_cluster_members"
+
+
+class Zoned(Service):
+    """Its nodes lie in three zones in turn."""
+
+    def start_node(self, node, **variables):
+        own = {"LAKEPIN_ZONE": f"zone {node % 3}", "LAKEPIN_NODE_NAME": f"node {node}"}
+        super().start_node(node, **own | {"LAKEPIN_RECALL_EVERY_MS": "0"} | variables)
+
+    def readiness(self, node):
+        return requests.get(f"{self.urls[node]}/readyz")
+
+    def await_ready(self, *nodes):
+        eventually(lambda: all(self.readiness(node).ok for node in nodes or self.nodes))
+
+    def total(self, name, nodes):
+        return sum(metrics(self, node)[name] for node in nodes)
+
+    def wipe(self, node):
+        self.nodes[node].kill()
+        self.nodes[node].wait()
+        shutil.rmtree(self.folder / f"cache-{node}")
+
+
+@pytest.fixture(scope="module")
+def table(lake):
+    table = lake.create_table("robots.frames", frames(0, 60_000, DIMENSIONS))
+    with Service(lake, nodes=1) as service:
+        service.index(table, *FRAME_INDEX, "--max-segment-rows=2500")
+        eventually(lambda: service.status(table)["uncovered_segments"] == 0)
+        table.index_bytes = service.status(table)["index_bytes"]
+    return table
+
+
+def read_by_a_query(service, table, node):
+    """The bytes that a query of every segment reads from the store."""
+    query = {"facets": ["episode_id"], "filter": f"frame_id % 7 < {time.time_ns()}", "limit": 0}
+    answer = service.search(table, node=node, count=True, explain=True, **query)
+    assert answer["count"] == 60_000
+    return answer["explain"]["store_bytes"]
+
+
+def test_the_index_leaves_the_store_once_and_a_lost_zone_leaves_a_copy_of_it(lake, table):
+    with Zoned(lake, nodes=6, indexers=0) as service:
+        service.await_ready()
+        eventually(lambda: service.total(FROM_PEERS, range(6)) > 0.7 * table.index_bytes)
+        eventually(lambda: service.total("lakepin_missing_bytes", range(6)) == 0)
+        assert service.total(FROM_STORE, range(6)) < 1.5 * table.index_bytes
+        for node in 0, 3:
+            service.wipe(node)
+        assert read_by_a_query(service, table, 1) == 0
+
+
+def test_a_new_node_is_ready_only_with_its_share_which_its_peers_give_it(lake, table):
+    with Zoned(lake, indexers=0) as service:
+        service.await_ready()
+        eventually(lambda: service.total("lakepin_missing_bytes", range(3)) == 0)
+        service.wipe(2)
+        service.start_node(2)
+        service.await_ready(2)
+        read = metrics(service, 2)
+        assert read[FROM_PEERS] > 0.4 * table.index_bytes > read[FROM_STORE]
+
+
+def test_a_node_that_is_stopped_answers_until_the_others_have_its_share(lake, table):
+    with Zoned(lake, nodes=4, indexers=0, LAKEPIN_DRAIN_MS="0") as service:
+        service.await_ready()
+        eventually(lambda: service.total("lakepin_missing_bytes", range(4)) == 0)
+        assert read_by_a_query(service, table, 0) == 0
+        leaving = [service.nodes[node] for node in (1, 2, 3)]
+        for process in leaving:
+            process.terminate()
+        before = metrics(service)[FROM_STORE]
+        while any(process.poll() is None for process in leaving):
+            read_by_a_query(service, table, 0)
+        assert read_by_a_query(service, table, 0) == 0
+        assert metrics(service)[FROM_STORE] - before < 0.2 * table.index_bytes
+
+
+def test_a_node_that_joins_while_the_store_throttles_fails_no_query(lake, table):
+    """H60."""
+    with Zoned(lake, indexers=0) as service, ThreadPoolExecutor(32) as pool:
+        service.await_ready()
+        eventually(lambda: service.total("lakepin_missing_bytes", range(3)) == 0)
+        service.wipe(2)
+        rule = {"fault": "unavailable", "key": "/objects/|parquet$", "beyond_per_second": 12}
+        lake.store("faults", [rule])
+        service.callback(lake.store, "faults", [])
+        service.restart_node(2)
+        answers = []
+        while not service.readiness(2).ok:
+            vector = {"like": f"frame_id = {1001 + 20 * len(answers)}"}
+            answers.append(pool.submit(service.search, table, node=0, vector=vector, limit=1))
+            time.sleep(0.5)
+        assert all(answer.result()["hits"] for answer in answers)
+        assert metrics(service, 2)["lakepin_store_throttles_total"] < 30
+
+
+def test_the_cluster_key_changes_in_three_rounds_that_keep_the_cluster_and_its_cursors(lake, table):
+    with Zoned(lake, nodes=2, indexers=0, LAKEPIN_CLUSTER_KEY="old") as service:
+        for own, other in ("old", "new"), ("new", "old"), ("new", ""):
+            for node in service.nodes:
+                service.await_ready()
+                cursor = service.search(table, node=node, select=[])["next_cursor"]
+                service.restart_node(node, LAKEPIN_CLUSTER_KEY=own, LAKEPIN_OTHER_CLUSTER_KEY=other)
+                service.await_ready()
+                assert service.total(MEMBERS, service.nodes) == 4
+                assert metrics(service, node)[FROM_PEERS] > 0
+                assert service.search(table, node=node, select=[], cursor=cursor)["hits"]
+
+
+def test_a_node_with_another_key_is_ready_only_if_it_can_serve_as_well_alone(lake, table):
+    """H62."""
+    with Zoned(lake, indexers=0, disk=str(table.index_bytes * 2 // 3)) as service:
+        service.await_ready()
+        service.restart_node(2, LAKEPIN_CLUSTER_KEY="another")
+        eventually(lambda: "another cluster key or release" in service.readiness(2).text)
+        for node in 0, 1:
+            service.wipe(node)
+        service.await_ready(2)
