@@ -25,8 +25,8 @@ pub use calls::{
 };
 pub use huge_pages::allow_huge_pages;
 pub use lakepin_blocks::Patience;
-pub use members::{Members, NodeId};
-pub use profile::{Profile, Size, Stage};
+pub use members::Members;
+pub use profile::{NodeId, Profile, Size, Stage};
 
 use calls::{Callee, Caller, Credentials};
 pub use key::{Key, TAG_BYTES};

@@ -1,42 +1,12 @@
 //! Who owns what: rendezvous hashing over the members.
 
 use std::cmp::Reverse;
-use std::fmt;
-use std::hash::{Hash, Hasher};
-use std::net::{IpAddr, SocketAddr};
+use std::hash::Hash;
 use std::ops::Range;
 
 use lakepin_blocks::ObjectId;
-use serde::{Deserialize, Serialize};
 
-use crate::{Profile, Stage};
-
-/// A node, by its advertised address.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct NodeId(pub SocketAddr);
-
-/// One number, since routing hashes a node for each of a round's items.
-impl Hash for NodeId {
-    fn hash<H: Hasher>(&self, state: &mut H) {
-        let address = match self.0.ip() {
-            IpAddr::V4(address) => address.to_bits().into(),
-            IpAddr::V6(address) => address.to_bits(),
-        };
-        state.write_u128(address.rotate_left(16) ^ u128::from(self.0.port()));
-    }
-}
-
-impl fmt::Display for NodeId {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.0.fmt(f)
-    }
-}
-
-impl fmt::Debug for NodeId {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.0.fmt(f)
-    }
-}
+use crate::{NodeId, Profile, Stage};
 
 /// The nodes that are up. Nodes that hold equal sets compute equal owners.
 ///

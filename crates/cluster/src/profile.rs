@@ -1,11 +1,38 @@
 //! What a node tells its peers about itself.
 
-use std::hash::Hash;
+use std::fmt;
+use std::hash::{Hash, Hasher};
+use std::net::{IpAddr, SocketAddr};
 
 use lakepin_blocks::ObjectId;
 use serde::{Deserialize, Serialize};
 
-use crate::NodeId;
+/// A node, by its advertised address.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct NodeId(pub SocketAddr);
+
+/// One number, since routing hashes a node for each of a round's items.
+impl Hash for NodeId {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        let address = match self.0.ip() {
+            IpAddr::V4(address) => address.to_bits().into(),
+            IpAddr::V6(address) => address.to_bits(),
+        };
+        state.write_u128(address.rotate_left(16) ^ u128::from(self.0.port()));
+    }
+}
+
+impl fmt::Display for NodeId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+impl fmt::Debug for NodeId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
 
 /// How far a node has come in its life. It never goes back.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
