@@ -6,11 +6,8 @@
 
 **Cause.** Format 3 stored only a hash of the server, which has to match every address there. The first write of format 4 kept that hash among the known addresses for good.
 
-**Fix.** The first write drops it, and leaves the writer's whole address. Every other address then needs a mark.
+**Fix.** In 0.4.0 the first write dropped that hash, and left the writer's whole address. [The migration](../migration.md) now binds no address for it, not even the writer's.
 
-Until that write, a clone on the server is one [with the same spelling](L11-clone-harms-the-index.md), as it was for 0.3.0. Counting every upgrade as a move would close that too.
-But every index would then keep its old objects for 30 days, and no drop in that time would remove its files.
+**Cost.** The first alter or drop after the upgrade needs `index bind`.
 
-**Cost.** An address that format 3 knew, other than the first writer's, commits one mark.
-
-**Test.** `an_index_of_format_3_ceases_to_know_every_address_on_its_server` in `crates/version/tests/protocol/scenarios/addresses.rs`.
+**Test.** `test_no_clone_on_the_server_that_format_3_names_may_decide` in `tests/formats/test_upgrades.py`.

@@ -43,7 +43,8 @@ def test_a_stored_index_opens_whole(tmp_path, archive):
         lake.lakepin("index", "create", TABLE, *FRAME_INDEX)
         assert (count("cafe") == 0) == (archive.name == "format-1.tar.gz")
         lake.lakepin("index", "bind", TABLE)
-        lake.lakepin("index", "alter", TABLE, "--text=notes", "--wait")
+        done = lake.lakepin("index", "alter", TABLE, "--text=notes", "--wait")
+        assert ("text column notes" in done.stdout) == (archive.name == "format-1.tar.gz")
         table.refresh().append(frames(6000, 10))
         service.catch_up(table)
         assert count("cafe") == count("café") == count("ca\xadfe") > 0

@@ -72,6 +72,23 @@ def test_no_command_stops_the_planner_of_format_3_at_its_own_address(lake):
     lake.lakepin(*ALTER)
 
 
+def test_no_clone_on_the_server_that_format_3_names_may_decide(lake):
+    table, folder = restored(lake, 3)
+    uri = lake.enter_context(RestCatalog(lake.catalog).serving())
+    lake.environment["LAKEPIN_CATALOG"] = uri
+    probe = lake.create_table("robots.probe", frames(0, 1))
+    lake.lakepin("index", "create", "robots.probe", "--filter=model")
+    (address,) = json.loads(probe.refresh().properties["lakepin.record"])[1]["binding"]["addresses"]
+    stored = json.loads((folder / "state.json").read_text())
+    stored["state"]["owner"]["catalog"] = address.partition("-")[0]
+    (folder / "state.json").write_text(json.dumps(stored))
+    # Even the catalog that upgrades the index may be such a clone.
+    Service(lake, nodes=1).catch_up(table)
+    check_needs_binding(lake, table)
+    lake.lakepin(*BIND)
+    lake.lakepin(*ALTER)
+
+
 def test_a_keep_that_an_old_planner_prevents_sets_no_tag(lake):
     table, folder = restored(lake, 3)
     stored = json.loads((folder / "state.json").read_text())

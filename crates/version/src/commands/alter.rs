@@ -24,7 +24,7 @@ pub async fn alter(
     let (table, serving) = (&index.table, index.definition());
     let wanted = |latest: &Definition| {
         let altered =
-            serving.altered(table, latest, &edit(latest.spec(&table.metadata), table)?)?;
+            serving.altered(table, latest, &edit(latest.spec_to_edit(&table.metadata), table)?)?;
         Result::Ok(Some(altered).filter(|it| !latest.gives_all_of(it, &table.metadata)))
     };
     if wanted(index.latest())?.is_none() {

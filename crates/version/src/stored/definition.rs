@@ -152,14 +152,20 @@ impl Definition {
         move |snapshot| self.since.head == Some(snapshot.snapshot_id()) || is_later(snapshot)
     }
 
+    /// The request that an alter starts from.
+    pub(crate) fn spec_to_edit(&self, table: &TableMetadata) -> IndexSpec {
+        let mut spec = self.spec(table);
+        if self.has_unchosen_words {
+            spec.texts.iter_mut().for_each(|(_, it)| it.words = Analyzer::default().words);
+        }
+        spec
+    }
+
     /// The request that gives this definition again, in the table's current schema.
     pub fn spec(&self, table: &TableMetadata) -> IndexSpec {
         let schema = table.current_schema();
         let name = |field| typed_name(schema, field);
-        let Columns { vectors, mut texts, filters } = self.columns_in(table, schema);
-        if self.has_unchosen_words {
-            texts.iter_mut().for_each(|it| it.analyzer.words = Analyzer::default().words);
-        }
+        let Columns { vectors, texts, filters } = self.columns_in(table, schema);
         let dropped = self.dropped_columns(table);
         let last_names = |field| (field, self.last_names(table, field));
         IndexSpec {
