@@ -23,4 +23,6 @@ this happens, and lets stopped clients hold memory for longer. The answer lacks 
 We also built a node that keeps such a client until a query lacks memory, 32 others are paused too, or an hour has passed. The test below then passed.
 It was not kept, since it gives up the promise that a client which takes no byte for 65 s is disconnected, and lets a stopped batch pin its snapshot for that hour.
 
+**A model tester tried again to refute the proof.** A node could write the rest of the answer to its disk and free the memory, but it would then keep a stopped client too. So the proof stands only as long as the promise to disconnect after 65 s does.
+
 **Test.** `test_a_batch_that_is_read_slowly_arrives_whole` in `tests/test_slow_readers.py`, which must fail.

@@ -29,5 +29,7 @@ An engine that removes our tags and then expires takes the files of whatever is 
 
 **Cost.** A version waits for up to 32 s when the right to commit is withdrawn, and again after each change of planner.
 
+**A model tester tried again to refute the proof.** Nodes could copy the files that a cursor needs, in place of a tag. But any row of the snapshot may be on a later page, so that is a second copy of the table. The proof stands.
+
 **Tests.** `test_a_store_too_slow_for_a_locked_commit_does_not_turn_the_tags_off`, and the scenarios on denials at the end of `crates/version/tests/protocol/scenarios/tagging.rs`. Two of those scenarios and the test that is marked for B2 in `tests/changes/test_limited_catalogs.py` show what is open.
 That test used to wait for the version and then demand its tag, which no fix could have met. It now also accepts a refusal.

@@ -32,6 +32,8 @@ A rule that refused new pins to a snapshot which an expiry had passed over would
 **Cost.** The first query with a cursor on an older snapshot waits about a second, and up to 4 s beside busy writers. A planner makes 2.5 more `GET` requests a second for each table. Expiry spares a searched snapshot for three to ten minutes.
 The state has a new list in format 4.
 
+**A model tester tried again to refute the proof.** A cursor could go on in the next version if a compaction has only moved its rows. That cannot give the rows that were deleted since, whose files the expiry has taken. The proof stands.
+
 **Tests.** `crates/version/tests/protocol/scenarios/reading.rs` counts commits and hours on a virtual clock. Six tests of `tests/changes/test_long_work.py` fail on the code before. Its marked ones show what is open, and a scenario shows the end after six hours.
 The marked test of a batch waited for the pin to go, which no fix could meet, and now waits for two other snapshots' pins to go instead. `tests/catalogs/test_writers.py` has the rule for REST.
 The history checker used to let every named snapshot's expiry pass. It now lets one pass only if no reader's pin went early, and the expiry came within 15 s, or beside a fault, or after a user's tag.

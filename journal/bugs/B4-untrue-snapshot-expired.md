@@ -23,5 +23,7 @@ Recording at `index create` would close nothing. The only snapshot that the inde
 **Cost.** One read for each 100 commits back, on every query that neither log settles. An `at_least` that the served root cannot settle takes a second read of the catalog.
 After a move of `main`, the planner reads an earlier metadata file and writes the state once more. A new planner tries again those that could not be shown. The state and the chunks of the log have a new list.
 
+**A model tester tried again to refute the proof.** The store's time of a manifest that the expired snapshot wrote bounds its commit from below. But that is another clock than the writer's, and the manifest may be gone too. The proof stands.
+
 **Tests.** The tests of `as_of` and `at_least` near the end of `tests/changes/test_history.py`, and the `at_least` test in `tests/faults/test_outages.py`.
 The open part is `test_as_of_finds_a_kept_snapshot_whose_proof_went_while_no_indexer_ran`.

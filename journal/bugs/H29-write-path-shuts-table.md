@@ -19,4 +19,6 @@ Each of these states is also what a thief leaves who puts its table around the o
 
 The operator can end it with a rule that lets the victim's readers search the other table.
 
+**A model tester tried again to refute the proof.** The older claim could win. But a table's times come from its writer, and a node that starts later has seen neither claim arrive. The proof stands.
+
 **Tests.** `test_another_teams_property_does_not_shut_a_table` in `tests/test_confinement.py` passes, and `test_another_teams_files_in_its_folder_do_not_shut_a_table` must fail.

@@ -11,4 +11,7 @@ But the original may have moved to another catalog, and left a backup behind. Th
 
 **The safest behaviour.** By [the registry](../../docs/versions.md#which-index-a-table-has), such a table is served for the snapshots that are indexed, and gets no commit. `index bind` resumes the indexing without a rebuild. The README states that as a limit.
 
+**A model tester tried again to refute the proof.** It falls on paper, since the order of the claims to the lease is lakepin's own choice. Indexers could follow the only stamped table with the last claim, without a commit and without recording a rename, as those of a clone at another address nearly do.
+An original that is registered anew or has moved to another catalog would then take the index back. The price is that a backup whose original is gone goes on being indexed. That was not built.
+
 **Test.** `test_a_table_that_is_restored_and_renamed_is_served_and_bind_resumes_indexing`.

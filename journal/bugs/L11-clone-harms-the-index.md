@@ -28,4 +28,7 @@ The deletion by a plain drop was not forced either. These ways around the rest f
 **A design that was given up.** In 0.4.0 an alter committed a mark, and each process went by the last definition whose mark its table had. That stopped a clone's alter even while the indexers were down.
 But a replace or a restore removes a mark too, so it discarded real, confirmed alters ([L30](L30-replace-undoes-an-alter-or-a-drop.md)). An alter that must be undone is the smaller harm than one that vanishes.
 
+**A model tester tried again to refute the proof.** A delay or a second confirmation before a purge fails, since the clone's operator waits and confirms too. So the proof stands for a silent original.
+It does not cover a running planner where nothing may commit. The random value could be an advisory lock in PostgreSQL or a property of the namespace, and neither writes a metadata file. That was not tried, and would not work on a read-only REST catalog.
+
 **Tests.** `tests/changes/test_clones.py`, and those that name a clone in `test_restores.py` and `test_copies.py`.

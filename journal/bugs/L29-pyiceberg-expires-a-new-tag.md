@@ -25,4 +25,7 @@ So a tag that anyone sets between that load and the commit is removed, however l
 
 The fix belongs in the engines, which could refuse to remove a snapshot that has a ref when the update is applied. An expiry that spares the last minutes' snapshots, as it should anyway, never meets `search --keep` on the newest version.
 
+**A model tester tried again to refute the proof.** A branch goes with its snapshot as a tag does. lakepin could leave an old snapshot of its own as a bait, and remove it in `keep`, so that an expiry which had chosen it fails.
+But an expiry by id never chooses the bait, each successful one uses it up, and lakepin would add snapshots and fail the user's job. The proof stands.
+
 **Test.** `test_a_tag_that_an_earlier_expiry_takes_is_reported_as_lost`.

@@ -33,5 +33,8 @@ The property test excused [W78](W78-restore-to-a-dropped-index-gets-a-later-one.
 **A run that never ended** was the test's fault. Three of 3,000 stories hung in the wait for tags, each after a restore. No tag is set while the catalog may lag, and only a later read of the table ends that doubt.
 An indexer reads the table all the while, beside its planner, but the test's stand-in did not. It does now, and fails a story whose planner is stuck. The first guess, a restore to a dropped index, was wrong: a restore and an append are enough.
 
+**A model tester tried again to refute the proof.** The registry could remember the copy's name, and notice that it vanishes as the bound name changes its metadata. But a user who restores the original and drops the copy leaves the same trace.
+Nor do snapshots that the index has never seen tell, since a restored table gets those too. The proof stands.
+
 **Tests.** `test_a_copy_that_takes_the_originals_name_keeps_its_index_through_a_replace`, `test_a_copy_does_not_get_its_originals_index_by_dropping_its_own`
 and `test_an_unindexed_copy_that_takes_the_name_gets_the_index_as_a_restore_would`.

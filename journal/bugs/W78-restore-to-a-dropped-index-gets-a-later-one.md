@@ -13,4 +13,6 @@ The README states the rule as a limit. `index status` shows the index's id and d
 **The attempt to refute that** was made by a model that wrote none of the registry. It asked what `index create` could have written down about its table. But the copy and the table had the same name, address and metadata file at that moment.
 Asking that the index rest on a commit that the table logs refuses both histories. The proof stands.
 
+**A model tester tried again to refute the proof.** Refusing every table with a dropped index's stamp would be safe for the copy's history. But a late replace brings that stamp back to a table with its own new index, which would then go offline. The proof stands.
+
 **Test.** `test_a_table_that_is_restored_to_a_dropped_index_has_the_later_one_of_its_name`.

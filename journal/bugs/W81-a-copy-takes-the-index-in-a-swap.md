@@ -11,4 +11,6 @@ A catalog's own id or time of creation could show which row was renamed. But mov
 
 **The safest behaviour.** In [the registry](../../docs/versions.md#which-index-a-table-has) the index stays with its name, so that name's clients go on getting right answers. The other table's refusal names `index bind`, which moves the index with its kept snapshots and rebuilds nothing. The README states that as a limit.
 
+**A model tester tried again to refute the proof.** Serving both names would spare the renamed table its 404, but only until either table commits, since one index follows one history. Going by the table that is written to next would let one stray write to a backup take the index. The proof stands.
+
 **Test.** `test_after_a_swap_the_name_has_the_index_and_bind_moves_it`.

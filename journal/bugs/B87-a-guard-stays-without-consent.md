@@ -1,0 +1,10 @@
+# B87: lakepin's tags stay for good once it may no longer commit (open)
+
+**Found by** a model tester, on real processes. Release 0.4.0 moves the guard.
+
+**How it shows.** An indexed table gets `write.metadata.delete-after-commit.enabled`. The guard and the pins of that moment then never move, and PyIceberg ignores their maximum age. So expiry never frees their snapshots, nor the rows that are deleted later.
+A rename, which ends the consent, and the upgrade of such a table lead to the same state. `doctor` warns that there are no commits, but no longer checks the tags.
+
+**Cause.** Without the consent, no commit removes them.
+
+**Test.** `test_a_guard_that_lakepin_may_no_longer_move_goes_or_is_reported`.

@@ -1,0 +1,9 @@
+# H63: an outdated copy under an earlier name stops the indexing after a rename (open)
+
+**Found by** a model tester, on real processes. Release 0.4.0 follows this rename.
+
+**How it shows.** A table is renamed and written to, and an old backup is registered under its first name. After a second rename no indexer follows the table, and its queries get `index_behind` until `index bind`. With any other name for the backup, all is well.
+
+**Cause.** Rule 3 gives an earlier name as much weight as the newest indexed snapshot, so the two tables tie.
+
+**Test.** `test_a_second_rename_is_followed_beside_an_outdated_copy`.

@@ -1,0 +1,56 @@
+"""What a rename, a replace or a restore does to an index that has been bound or renamed before."""
+
+import pytest
+from changes import writer
+from changes.catalogs import NAME, await_a_look, indexed, point_at, replace
+from changes.checks import check, check_exact, index_status, outcome
+from harness import frames, known_bug
+
+
+@known_bug("L43")
+@pytest.mark.parametrize("event", ["replace", "restore"])
+def test_a_bind_and_a_later_alter_outlast_the_stamp_of_the_displaced_index(own_service, event):
+    service = own_service(nodes=1)
+    lake, (table, _) = service.lake, indexed(service)
+    first, kept = index_status(lake, table)["id"], table.metadata.current_snapshot_id
+    lake.lakepin("keep", NAME, "paper")
+    lake.lakepin("index", "drop", NAME, "--force")
+    service.index(table, "--text=notes", "--stem=notes")
+    began_with = lake.catalog.load_table(NAME)
+    lake.lakepin("index", "bind", NAME, f"--index={first}")
+    lake.lakepin("index", "alter", NAME, "--add-filter=video_uri", "--wait")
+    if event == "replace":
+        replace(began_with)
+    else:
+        point_at(table, began_with.metadata_location)
+    assert index_status(lake, table)["id"] == first
+    check(service, table, [{"filter": "video_uri LIKE 's3%'"}])
+    check_exact(service, table, kept, ref="paper")
+
+
+@pytest.mark.parametrize("backup", ["robots.backup", pytest.param(NAME, marks=known_bug("H63"))])
+def test_a_second_rename_is_followed_beside_an_outdated_copy(own_service, backup):
+    service = own_service(nodes=1)
+    lake, (table, _) = service.lake, indexed(service)
+    yesterday = table.metadata_location
+    table = lake.catalog.rename_table(NAME, "robots.second")
+    writer.append(table, frames(300, 100))
+    service.catch_up(table)
+    lake.catalog.register_table(backup, yesterday)
+    table = lake.catalog.rename_table("robots.second", "robots.third")
+    head = {"at_least": str(writer.append(table, frames(400, 100)))}
+    assert outcome(service, table, snapshot=head, deadline_ms=20_000) == "ok"
+
+
+@known_bug("B87")
+def test_a_guard_that_lakepin_may_no_longer_move_goes_or_is_reported(own_service):
+    service = own_service(nodes=1, LAKEPIN_HOLD_SECONDS="1")
+    lake, (table, _) = service.lake, indexed(service)
+    tidy = {"write.metadata.delete-after-commit.enabled": "true"}
+    table.transaction().set_properties(tidy).commit_transaction()
+    table.refresh().delete("frame_id < 100")
+    service.catch_up(table)
+    await_a_look(lake)
+    stale = {name for name in table.refresh().refs() if name.startswith("lakepin-")}
+    findings = lake.lakepin("doctor", NAME, check=False).stdout
+    assert all(name in findings for name in stale)
