@@ -18,6 +18,7 @@ mod entries;
 mod excursions;
 mod floats;
 mod glance;
+mod hadamard;
 mod metric;
 mod moments;
 mod order;
@@ -49,9 +50,9 @@ mod within;
 /// The inner loops, which the directory of cells shares.
 pub mod kernels {
     pub use super::floats::{Quantised, add_bytes, quantise, quantise_to};
+    pub use super::hadamard::hadamard;
     pub use super::metric::dot;
     pub use super::ranking::indexes_between;
-    pub use super::rotation::hadamard;
     pub use super::simd::{Rows, byte_products, masked_sums, prefetch};
 }
 

@@ -5,7 +5,7 @@ use rayon::prelude::*;
 
 use super::codes;
 use super::floats::{add_bytes, quantise};
-use super::simd::{Rows, byte_products, prefetch, vectorised};
+use super::simd::{Rows, byte_product, byte_products, prefetch, vectorised};
 
 /// Points are measured in a typical length, and held this near to it so that squares stay finite.
 const STEP_RANGE: (f32, f32) = (1e-15, 1e12);
@@ -137,11 +137,9 @@ impl Points {
 
     /// The squared distance from one point to one of `others`.
     pub fn distance(&self, point: u32, others: &Self, other: u32) -> f32 {
-        let ((bytes, step), mut product) = (self.get(point), [0]);
-        let rows = Rows { bytes: bytemuck::cast_slice(&others.bytes), stride: self.width };
-        byte_products(bytes, rows, &[other], &mut product);
+        let ((bytes, step), (other_bytes, other_step)) = (self.get(point), others.get(other));
         let norms = self.squared_norm(point) + others.squared_norm(other);
-        (norms - 2.0 * step * others.steps[other as usize] * product[0] as f32).abs()
+        (norms - 2.0 * step * other_step * byte_product(bytes, other_bytes) as f32).abs()
     }
 
     /// The index of the nearest of `others` to one point, and its squared distance.

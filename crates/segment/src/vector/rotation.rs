@@ -7,7 +7,7 @@ use std::sync::OnceLock;
 
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::floats::LANES;
+use super::hadamard::hadamard;
 use super::simd::{WIDTH_STEP, vectorised};
 
 /// Rotated vectors are also multiplied by this, so that no sum or difference of them overflows.
@@ -108,47 +108,6 @@ vectorised! {
             (*low, *high) = ((*low + *high) * scale, (*low - *high) * scale);
         }
     }
-}
-
-vectorised! {
-    /// The Walsh-Hadamard transform of a power of two of `values`, at least 64. It is not scaled.
-    pub fn hadamard(values: &mut [f32]) {
-        for block in values.as_chunks_mut::<WIDTH_STEP>().0 {
-            for chunk in block.as_chunks_mut::<LANES>().0 {
-                // Hiding the address keeps the compiler from vectorising across chunks, with gathers.
-                let chunk = std::hint::black_box(chunk);
-                *chunk = within::<8>(within::<4>(within::<2>(within::<1>(*chunk))));
-            }
-            for lane in 0..LANES {
-                let (a, b) = (block[lane], block[lane + LANES]);
-                let (c, d) = (block[lane + 2 * LANES], block[lane + 3 * LANES]);
-                (block[lane], block[lane + LANES]) = ((a + b) + (c + d), (a - b) + (c - d));
-                block[lane + 2 * LANES] = (a + b) - (c + d);
-                block[lane + 3 * LANES] = (a - b) - (c - d);
-            }
-        }
-        let mut half = WIDTH_STEP;
-        while half < values.len() {
-            for pair in values.chunks_exact_mut(2 * half) {
-                let (low, high) = pair.split_at_mut(half);
-                for (low, high) in low.iter_mut().zip(high) {
-                    (*low, *high) = (*low + *high, *low - *high);
-                }
-            }
-            half *= 2;
-        }
-    }
-}
-
-/// One step of the transform, between the lanes that are `APART`.
-#[inline(always)]
-fn within<const APART: usize>(lanes: [f32; LANES]) -> [f32; LANES] {
-    let mut mixed = [0.0; LANES];
-    for lane in 0..LANES {
-        let flip = u32::from(lane & APART != 0) << 31;
-        mixed[lane] = lanes[lane ^ APART] + f32::from_bits(lanes[lane].to_bits() ^ flip);
-    }
-    mixed
 }
 
 #[cfg(test)]

@@ -83,6 +83,16 @@ fn byte_products_plain(query: &[i8], rows: Rows, picks: &[u32], products: &mut [
     }
 }
 
+/// The inner product of one pair of vectors. No value may be -128.
+pub(super) fn byte_product(a: &[i8], b: &[i8]) -> i32 {
+    #[cfg(target_arch = "x86_64")]
+    if is_x86_feature_detected!("avx2") {
+        // SAFETY: the processor has the feature that the function is compiled for.
+        return unsafe { x86::byte_product_avx2(a, b) };
+    }
+    a.iter().zip(b).map(|(&a, &b)| i32::from(a) * i32::from(b)).sum()
+}
+
 /// Starts to bring `values` into the processor's cache.
 #[inline(always)]
 pub fn prefetch<T>(values: &[T]) {
@@ -257,6 +267,17 @@ mod x86 {
         }
     }
 
+    #[target_feature(enable = "avx2")]
+    pub fn byte_product_avx2(a: &[i8], b: &[i8]) -> i32 {
+        let mut total = _mm256_setzero_si256();
+        for (&a, &b) in a.as_chunks::<32>().0.iter().zip(b.as_chunks::<32>().0) {
+            let (sizes, signed) = (_mm256_abs_epi8(cast(a)), _mm256_sign_epi8(cast(b), cast(a)));
+            let pairs = _mm256_maddubs_epi16(sizes, signed);
+            total = _mm256_add_epi32(total, _mm256_madd_epi16(pairs, _mm256_set1_epi16(1)));
+        }
+        cast::<_, [i32; 8]>(total).into_iter().fold(0, i32::wrapping_add)
+    }
+
     #[inline]
     #[target_feature(enable = "avx2")]
     fn add_lanes_avx2([a, b, c, d]: [__m256i; 4]) -> [i32; 4] {
@@ -325,6 +346,9 @@ mod tests {
             };
             let query: Vec<i8> = (0..width).map(|_| value()).collect();
             let bytes: Vec<u8> = (0..20 * stride).map(|_| value() as u8).collect();
+            let mut first = [0];
+            byte_products_plain(&query, Rows { bytes: &bytes, stride }, &[0], &mut first);
+            assert_eq!([byte_product(&query, bytemuck::cast_slice(&bytes[..width]))], first);
             for (fast, plain) in versions() {
                 let (mut found, mut expected) = (vec![1; picks.len()], vec![2; picks.len()]);
                 fast(&query, Rows { bytes: &bytes, stride }, &picks, &mut found);

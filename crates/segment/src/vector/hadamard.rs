@@ -1,0 +1,86 @@
+//! The Walsh-Hadamard transform. Every version adds in the same order, and so gives the same result.
+
+use super::simd::WIDTH_STEP;
+
+/// Transforms a power of two of `values`, at least 64. It is not scaled.
+pub fn hadamard(values: &mut [f32]) {
+    #[cfg(target_arch = "x86_64")]
+    if is_x86_feature_detected!("avx2") {
+        // SAFETY: the processor has the feature that the function is compiled for.
+        return unsafe { with_avx2(values) };
+    }
+    plain(values);
+}
+
+fn plain(values: &mut [f32]) {
+    for four in values.as_chunks_mut().0 {
+        let [a, b, c, d] = *four;
+        *four = [(a + b) + (c + d), (a - b) + (c - d), (a + b) - (c + d), (a - b) - (c - d)];
+    }
+    steps_from(4, values);
+}
+
+/// The steps between the values that are `half` apart, or further.
+#[inline(always)]
+fn steps_from(mut half: usize, values: &mut [f32]) {
+    while half < values.len() {
+        for pair in values.chunks_exact_mut(2 * half) {
+            let (low, high) = pair.split_at_mut(half);
+            for (low, high) in low.iter_mut().zip(high) {
+                (*low, *high) = (*low + *high, *low - *high);
+            }
+        }
+        half *= 2;
+    }
+}
+
+/// The compiler takes the steps within a register apart into single values, which is five times as slow.
+#[cfg(target_arch = "x86_64")]
+#[target_feature(enable = "avx2")]
+fn with_avx2(values: &mut [f32]) {
+    use std::arch::x86_64::*;
+
+    use bytemuck::cast;
+
+    const MINUS: u32 = 1 << 31;
+    let mix = |own, other, signs: [u32; 8]| _mm256_add_ps(other, _mm256_xor_ps(own, cast(signs)));
+    let within = |eight| {
+        let swapped = _mm256_permute_ps::<0b10_11_00_01>(eight);
+        let eight = mix(eight, swapped, [0, MINUS, 0, MINUS, 0, MINUS, 0, MINUS]);
+        let swapped = _mm256_permute_ps::<0b01_00_11_10>(eight);
+        let eight = mix(eight, swapped, [0, 0, MINUS, MINUS, 0, 0, MINUS, MINUS]);
+        let swapped = _mm256_permute2f128_ps::<1>(eight, eight);
+        mix(eight, swapped, [0, 0, 0, 0, MINUS, MINUS, MINUS, MINUS])
+    };
+    let two = |low, high| (_mm256_add_ps(low, high), _mm256_sub_ps(low, high));
+    let four = |[a, b, c, d]: [__m256; 4]| {
+        let ((a, b), (c, d)) = (two(within(a), within(b)), two(within(c), within(d)));
+        let ((a, c), (b, d)) = (two(a, c), two(b, d));
+        [a, b, c, d]
+    };
+    for block in values.as_chunks_mut::<WIDTH_STEP>().0 {
+        let [low, high] = cast(*block);
+        let ([a, b, c, d], [e, f, g, h]) = (four(low), four(high));
+        let ((a, e), (b, f), (c, g), (d, h)) = (two(a, e), two(b, f), two(c, g), two(d, h));
+        *block = cast([a, b, c, d, e, f, g, h]);
+    }
+    steps_from(WIDTH_STEP, values);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_version_equals_the_textbook_one() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        for length in [64, 128, 256, 2048] {
+            let values: Vec<_> = (0..length).map(|_| rng.f32() - 0.5).collect();
+            let [mut fast, mut portable, mut expected] = [(); 3].map(|()| values.clone());
+            hadamard(&mut fast);
+            plain(&mut portable);
+            steps_from(1, &mut expected);
+            assert_eq!([&fast, &portable], [&expected; 2]);
+        }
+    }
+}
