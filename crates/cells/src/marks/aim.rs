@@ -1,4 +1,4 @@
-//! A direction that is ready to probe with, and the loop that compares marks with it.
+//! A direction that is ready to probe with, and how marks are compared with it.
 //!
 //! Nearly all marks are turned away by a count of bits: how many of their signs differ from the direction's,
 //! on the axes where that is large. Only the rest have their agreement worked out.
@@ -6,20 +6,18 @@
 use std::f32::consts::FRAC_2_PI;
 use std::ops::Range;
 
-use itertools::{Itertools, izip};
-use lakepin_segment::vector::kernels::{Rows, masked_sums, prefetch, quantise};
+use itertools::Itertools;
+use lakepin_segment::vector::kernels::{Rows, masked_sums, quantise};
 
 use super::keys::BestKeys;
-use super::mark::MOST_AXES;
+use super::lines::{Line, Test};
 
 /// The count covers the values beyond this many deviations. On a bell curve, that says most of the agreement.
 const COUNTED_FROM: f32 = 0.6;
 /// A mark that only just agrees enough passes the count unless that errs by so many of its deviations.
 const COUNT_MARGIN: f32 = 2.5;
-/// A list is asked of the memory so many lists before it is read.
-const LISTS_AHEAD: usize = 8;
-/// Of a longer list, only so many marks are asked for. The processor fetches the rest by itself.
-const MARKS_AHEAD: u32 = 48;
+/// The numbers of a list's lines are written so many at a time, which is mostly all at once.
+const LINES_AT_ONCE: usize = 16;
 
 /// A vector at one byte a value, for products with signs.
 pub(super) struct Rounded {
@@ -55,8 +53,10 @@ pub(super) struct Sieve {
     direction: Rounded,
     /// The deviation of its product with a random mark's signs.
     chance: f32,
-    signs: [u64; MOST_AXES / 64],
-    counted: [u64; MOST_AXES / 64],
+    signs: Line,
+    counted: Line,
+    /// How many signs of a mark are counted.
+    count: f32,
     /// The cosine between the direction and its counted signs.
     likeness: f32,
 }
@@ -64,20 +64,23 @@ pub(super) struct Sieve {
 impl Aim {
     /// The aim of a `direction` of length 1, which has these `turned` values. `sample` has random marks' signs.
     pub(super) fn new(direction: &[f32], turned: Vec<f32>, sample: Rows) -> Self {
-        let (mut signs, mut counted) = ([0; MOST_AXES / 64], [0; MOST_AXES / 64]);
+        let (mut signs, mut counted) = ([0; 8], [0; 8]);
         let (least, mut sum) = (COUNTED_FROM / (direction.len() as f32).sqrt(), 0.0);
         for (axis, value) in direction.iter().enumerate() {
             signs[axis / 64] |= u64::from(*value > 0.0) << (axis % 64);
             counted[axis / 64] |= u64::from(value.abs() > least) << (axis % 64);
             sum += if value.abs() > least { value.abs() } else { 0.0 };
         }
-        let likeness = (sum / count_of(&counted).sqrt().max(1.0)).min(1.0);
+        let count = counted.iter().map(|word| word.count_ones()).sum::<u32>() as f32;
+        let likeness = (sum / count.sqrt().max(1.0)).min(1.0);
+        let [signs, counted] = [signs, counted]
+            .map(|words| Line(std::array::from_fn(|word| words[word % (direction.len() / 64)])));
         let direction = Rounded::new(direction);
         let picks = (0..(sample.bytes.len() / sample.stride) as u32).collect_vec();
         // Unlike the mean square, the mean size is hardly moved by the marks that truly agree.
         let sizes: f32 = direction.products(sample, &picks).map(f32::abs).sum();
         let chance = (sizes / picks.len() as f32 / FRAC_2_PI.sqrt()).max(1.0);
-        let sieve = Sieve { direction, chance, signs, counted, likeness };
+        let sieve = Sieve { direction, chance, signs, counted, count, likeness };
         Self { keys: BestKeys::new(turned), sieve }
     }
 
@@ -88,10 +91,6 @@ impl Aim {
     }
 }
 
-fn count_of(bits: &[u64]) -> f32 {
-    bits.iter().map(|word| word.count_ones()).sum::<u32>() as f32
-}
-
 impl Sieve {
     pub fn axes(&self) -> usize {
         self.direction.bytes.len()
@@ -100,16 +99,13 @@ impl Sieve {
     /// Shows `found` the number and the agreement of each mark of some `lists` that has the `least` one.
     pub fn sift(
         &self,
-        signs: Rows,
+        lines: &[Line],
         lists: &[Range<u32>],
         least: f32,
         mut found: impl FnMut(u32, f32),
     ) {
-        let (count, error) = (count_of(&self.counted), (1.0 - self.likeness.powi(2)).sqrt());
-        let least_counted = (self.likeness * least - COUNT_MARGIN * error) * self.chance;
-        let most = ((count - least_counted * count.sqrt()) / 2.0).min(count) as u32;
-        let mut passed = Vec::new();
-        count_differences(self, signs, lists, most, &mut passed);
+        let passed = self.passing(lines, lists, least);
+        let signs = Rows { bytes: bytemuck::cast_slice(lines), stride: self.axes() / 8 };
         for (mark, product) in passed.iter().zip(self.direction.products(signs, &passed)) {
             if product / self.chance >= least {
                 found(*mark, product / self.chance);
@@ -117,46 +113,40 @@ impl Sieve {
         }
     }
 
-    /// Adds the marks that differ in at most so many of the counted signs to those that have `passed`.
-    #[inline(always)]
-    fn count<const WORDS: usize>(
-        &self,
-        signs: &[u8],
-        lists: &[Range<u32>],
-        most: u32,
-        passed: &mut Vec<u32>,
-    ) {
-        let marks = signs.as_chunks::<8>().0.as_chunks::<WORDS>().0;
-        let ask = |list: &Range<u32>| {
-            prefetch(&marks[list.start as usize..list.end.min(list.start + MARKS_AHEAD) as usize]);
-        };
-        lists.iter().take(LISTS_AHEAD).for_each(ask);
-        for (index, list) in lists.iter().enumerate() {
-            lists.get(index + LISTS_AHEAD).map(ask);
-            for (number, mark) in list.clone().zip(&marks[list.start as usize..list.end as usize]) {
-                let mut differences = 0;
-                for (word, own, counted) in izip!(mark, self.signs, self.counted) {
-                    differences += ((u64::from_le_bytes(*word) ^ own) & counted).count_ones();
-                }
-                if differences <= most {
-                    passed.push(number);
-                }
-            }
+    /// The marks of those `lists` that pass the count, or share a line with one that does.
+    fn passing(&self, lines: &[Line], lists: &[Range<u32>], least: f32) -> Vec<u32> {
+        let error = (1.0 - self.likeness.powi(2)).sqrt();
+        let least_counted = (self.likeness * least - COUNT_MARGIN * error) * self.chance;
+        let most = ((self.count - least_counted * self.count.sqrt()) / 2.0).min(self.count) as u32;
+        let test = Test { signs: self.signs, counted: self.counted, most };
+
+        let shift = (8 * size_of::<Line>() / self.axes()).ilog2();
+        let (picks, ends) = lines_of(lists, shift);
+        let mut marks = Vec::new();
+        for place in test.passing(self.axes(), lines, &picks) {
+            let (line, list) = (picks[place], &lists[ends.partition_point(|end| *end <= place)]);
+            marks.extend(list.start.max(line << shift)..list.end.min((line + 1) << shift));
         }
+        marks
     }
 }
 
-#[multiversion::multiversion(targets("x86_64+avx2+popcnt"))]
-fn count_differences(
-    sieve: &Sieve,
-    signs: Rows,
-    lists: &[Range<u32>],
-    most: u32,
-    passed: &mut Vec<u32>,
-) {
-    match signs.stride / 8 {
-        1 => sieve.count::<1>(signs.bytes, lists, most, passed),
-        2 => sieve.count::<2>(signs.bytes, lists, most, passed),
-        _ => sieve.count::<4>(signs.bytes, lists, most, passed),
-    }
+/// The lines of all `lists`, and where those of each end. A mark's number gives its line's by this `shift`.
+fn lines_of(lists: &[Range<u32>], shift: u32) -> (Vec<u32>, Vec<usize>) {
+    let of_list = |list: &Range<u32>| list.start >> shift..(list.end + (1 << shift) - 1) >> shift;
+    let count: usize = lists.iter().map(|list| of_list(list).len()).sum();
+    let (mut lines, mut end) = (vec![0; count + LINES_AT_ONCE], 0);
+    let append = |own: Range<u32>| {
+        let mut done = 0;
+        while done < own.len() {
+            let some = lines[end + done..][..LINES_AT_ONCE].iter_mut();
+            some.zip(own.start + done as u32..).for_each(|(place, line)| *place = line);
+            done += LINES_AT_ONCE;
+        }
+        end += own.len();
+        end
+    };
+    let ends = lists.iter().map(of_list).map(append).collect();
+    lines.truncate(count);
+    (lines, ends)
 }

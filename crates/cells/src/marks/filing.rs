@@ -4,6 +4,7 @@ use itertools::{Itertools, izip};
 use lakepin_blocks::{ObjectId, ObjectWriter, Reads, Result};
 
 use super::keys::{Shape, Winners};
+use super::lines::Line;
 use super::lists::{Lists, StoredLists, contradiction, read};
 use super::mark::{TIERS, Tail, Tier};
 use super::marking::Marking;
@@ -64,7 +65,7 @@ impl Unfiled {
         for (tier, &winners, &tail) in izip!(tiers, winners.as_chunks().0, lists.tails()) {
             records.push(Record { tier, winners, tail });
         }
-        Ok(Self { signs: lists.signs.to_vec(), records })
+        Ok(Self { signs: lists.signs().bytes.to_vec(), records })
     }
 
     /// What a mark takes here and in the store, for vectors of so many `dimensions`.
@@ -110,7 +111,7 @@ pub fn file(
         longest: lists.longest,
         recurrences: Tier::ALL.map(|tier| recurrence(&lists, tier, (marking, stripe), homes)),
         starts: write(&lists.starts.iter().flat_map(|start| start.to_le_bytes()).collect_vec()),
-        signs: write(&lists.signs),
+        signs: write(&lists.signs().bytes[..winners.len() * lists.axes / 8]),
         tails: write(&lists.tails),
         winners: write(winners.as_flattened()),
     }
@@ -133,7 +134,8 @@ fn sorted(axes: usize, marks: Vec<Loose>) -> (Lists, Vec<Winners>) {
     (1..starts.len()).for_each(|list| starts[list] += starts[list - 1]);
 
     let (stride, tail_bytes) = (axes / 8, size_of::<Tail>());
-    let [mut signs, mut tails] = [stride, tail_bytes].map(|each| vec![0; marks.len() * each]);
+    let (mut signs, mut tails) =
+        (Line::zeroed_for(marks.len() * stride), vec![0; marks.len() * tail_bytes]);
     let mut winners = vec![Winners::default(); marks.len()];
     for mark in marks.iter().rev() {
         let (record, signs_from) = (mark.record(), mark.index as usize * stride);
@@ -141,7 +143,7 @@ fn sorted(axes: usize, marks: Vec<Loose>) -> (Lists, Vec<Winners>) {
         *start -= 1;
         let (place, tail) =
             (*start as usize, Tail { entry: mark.entry.to_le_bytes(), ..record.tail });
-        signs[place * stride..][..stride]
+        bytemuck::cast_slice_mut(&mut signs)[place * stride..][..stride]
             .copy_from_slice(&mark.among.signs[signs_from..][..stride]);
         tails[place * tail_bytes..][..tail_bytes].copy_from_slice(bytemuck::bytes_of(&tail));
         winners[place] = record.winners;

@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 
+use bytes::BufMut;
 use itertools::Itertools;
 use lakepin_blocks::{Block, Error, ObjectId, Reads, Result, all};
 use lakepin_segment::vector::kernels::Rows;
@@ -12,12 +13,13 @@ use serde::{Deserialize, Serialize};
 
 use super::aim::Aim;
 use super::keys::Shape;
+use super::lines::Line;
 use super::mark::{Mark, TIERS, Tail, Tier};
 
 /// A probe reads so many lists at a time, whose marks then stay in the processor's cache.
-const LISTS_AT_ONCE: usize = 256;
+const LISTS_AT_ONCE: usize = 512;
 /// The same for the marks of a tier that is read whole.
-const MARKS_AT_ONCE: u32 = 4096;
+const MARKS_AT_ONCE: u32 = 8192;
 
 /// What a shard's header says of its marks.
 #[derive(Debug, Serialize, Deserialize)]
@@ -41,7 +43,7 @@ pub struct Lists {
     pub(super) longest: [f32; TIERS],
     /// The first mark of each list of each tier, and then the end.
     pub(super) starts: Vec<u32>,
-    pub(super) signs: Vec<u8>,
+    pub(super) signs: Vec<Line>,
     pub(super) tails: Vec<u8>,
 }
 
@@ -60,7 +62,11 @@ impl Lists {
         let &StoredLists { axes, shapes, recurrences, longest, .. } = stored;
         let arrays = [&stored.starts, &stored.signs, &stored.tails];
         let arrays = all(arrays.map(|blocks| read(reads, object, blocks)))?;
-        let [starts, signs, tails] = [0, 1, 2].map(|array| arrays[array].concat());
+        let [starts, tails] = [0, 2].map(|array| arrays[array].concat());
+        let sign_bytes: usize = arrays[1].iter().map(|block| block.len()).sum();
+        let mut signs = Line::zeroed_for(sign_bytes);
+        let mut room: &mut [u8] = bytemuck::cast_slice_mut(&mut signs);
+        arrays[1].iter().for_each(|block| room.put_slice(block));
         let starts = starts.as_chunks().0.iter().map(|it| u32::from_le_bytes(*it)).collect_vec();
         let marks = starts.last().map_or(0, |end| *end as usize);
         let is_valid = [64, 128, 256].contains(&axes)
@@ -68,7 +74,7 @@ impl Lists {
             && starts.len() == 1 + shapes.iter().map(|shape| shape.lists()).sum::<usize>()
             && starts[0] == 0
             && starts.is_sorted()
-            && [signs.len(), tails.len()] == [marks * axes / 8, marks * size_of::<Tail>()];
+            && [sign_bytes, tails.len()] == [marks * axes / 8, marks * size_of::<Tail>()];
         let lists = Self { axes, shapes, recurrences, longest, starts, signs, tails };
         is_valid.then_some(lists).ok_or_else(|| contradiction(object))
     }
@@ -95,7 +101,7 @@ impl Lists {
 
     /// The memory that they take.
     pub fn bytes(&self) -> usize {
-        size_of_val(&self.starts[..]) + self.signs.len() + self.tails.len()
+        size_of_val(&self.starts[..]) + size_of_val(&self.signs[..]) + self.tails.len()
     }
 
     /// Ranks a tier's lists for an aim, and reads those between two `shares` of them. The marks that have the
@@ -114,7 +120,7 @@ impl Lists {
         let ranks = rank(shares.start)..rank(shares.end);
         let mut sift = |lists: &[Range<u32>]| {
             read += lists.iter().map(|list| list.len() as u64).sum::<u64>();
-            sieve.sift(self.signs(), lists, least, |mark, agreement| {
+            sieve.sift(&self.signs, lists, least, |mark, agreement| {
                 found.push(self.mark(tier, mark, agreement));
             });
         };
@@ -139,7 +145,7 @@ impl Lists {
     }
 
     pub(super) fn signs(&self) -> Rows<'_> {
-        Rows { bytes: &self.signs, stride: self.axes / 8 }
+        Rows { bytes: bytemuck::cast_slice(&self.signs), stride: self.axes / 8 }
     }
 
     pub(super) fn tails(&self) -> &[Tail] {

@@ -11,6 +11,7 @@ mod aim;
 mod filing;
 mod gains;
 mod keys;
+mod lines;
 mod lists;
 mod mark;
 mod marker;
