@@ -170,6 +170,8 @@ pub struct ObjectWriter {
     /// Where `bytes` start in the object.
     start: u64,
     bytes: Vec<u8>,
+    /// Has been given all that [`ObjectWriter::take_start`] took out.
+    taken: Option<Box<Xxh3>>,
 }
 
 impl Default for ObjectWriter {
@@ -181,7 +183,7 @@ impl Default for ObjectWriter {
 impl ObjectWriter {
     /// A writer for an object whose name is already chosen.
     pub fn named(id: ObjectId) -> Self {
-        Self { id, start: 0, bytes: Vec::new() }
+        Self { id, start: 0, bytes: Vec::new(), taken: None }
     }
 
     /// The object's name.
@@ -220,9 +222,21 @@ impl ObjectWriter {
         (std::mem::replace(&mut self.start, end), std::mem::take(&mut self.bytes).into())
     }
 
+    /// Takes out what has been written, if that is at least so many `bytes`. [`ObjectWriter::finish`] then
+    /// returns only the rest of the object.
+    pub fn take_start(&mut self, bytes: usize) -> Option<Bytes> {
+        if self.bytes.len() < bytes {
+            return None;
+        }
+        self.taken.get_or_insert_default().update(&self.bytes);
+        Some(self.take_written().1)
+    }
+
     /// Ends the object with its format, `header`, and a checksum over all earlier blocks.
     pub fn finish<T: ObjectKind>(mut self, header: &T) -> (ObjectRef, Bytes) {
-        let body_checksum = xxh3_64(&self.bytes).to_le_bytes();
+        let mut body = self.taken.take().unwrap_or_default();
+        body.update(&self.bytes);
+        let body_checksum = body.digest().to_le_bytes();
         let header = self.block(&to_bytes(&(T::FORMAT, header, body_checksum)));
         (ObjectRef { id: self.id, header }, self.bytes.into())
     }

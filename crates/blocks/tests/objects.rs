@@ -32,6 +32,18 @@ fn every_flipped_bit_and_every_cut_is_caught() {
 }
 
 #[test]
+fn an_object_that_was_taken_out_in_pieces_is_whole() {
+    let (mut writer, mut pieces) = (ObjectWriter::default(), Vec::new());
+    for length in 0..100 {
+        writer.block(&vec![length; length.into()]);
+        pieces.extend(writer.take_start(1_000));
+    }
+    let (object, rest) = writer.finish(&());
+    assert_eq!(pieces.len(), 5);
+    assert_eq!(object.verify_whole(&[pieces.concat(), rest.into()].concat().into()), Ok(()));
+}
+
+#[test]
 fn a_right_block_in_a_wrong_place_fails() {
     let mut writer = ObjectWriter::named(ObjectId([1; 16]));
     let (first, second) = (writer.block(b"same"), writer.block(b"same"));

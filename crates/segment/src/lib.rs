@@ -64,3 +64,11 @@ pub enum BuildError {
     /// It is in this machine's temporary folder.
     Scratch(String),
 }
+
+impl BuildError {
+    /// That of a temporary file.
+    pub fn of_scratch(error: std::io::Error) -> Self {
+        let folder = tempfile::env::temp_dir();
+        Self::Scratch(format!("cannot keep vectors in {} (set TMPDIR): {error}", folder.display()))
+    }
+}

@@ -115,7 +115,7 @@ fn part_of<P>(parts: &[(i32, P)], field: i32) -> Option<&P> {
 pub struct BuiltSegment {
     /// Its name and header.
     pub object: ObjectRef,
-    /// The whole object.
+    /// The object, but for what [`SegmentBuilder::take_start`] took out.
     pub bytes: Bytes,
     /// The numbers that its rows were given.
     pub numbering: Numbering,
@@ -125,6 +125,8 @@ pub struct BuiltSegment {
 pub struct SegmentBuilder {
     rows: u32,
     column_count: usize,
+    /// Holds the finished cells of the first vector column.
+    out: ObjectWriter,
     vectors: Vec<(Input, VectorBuilder)>,
     texts: Vec<(Input, TextBuilder)>,
     filters: Vec<(Input, FilterBuilder)>,
@@ -172,7 +174,14 @@ impl SegmentBuilder {
             let (input, field_type) = input(field)?;
             filters.push((input, FilterBuilder::new(&field_type)));
         }
-        Ok(Self { rows: 0, column_count: fields.len(), vectors, texts, filters })
+        Ok(Self {
+            rows: 0,
+            column_count: fields.len(),
+            out: ObjectWriter::default(),
+            vectors,
+            texts,
+            filters,
+        })
     }
 
     /// How many rows it holds so far.
@@ -225,12 +234,20 @@ impl SegmentBuilder {
             })
         };
         let (vectors, others) = rayon::join(vectors, others);
+        if let Some((_, first)) = self.vectors.first_mut() {
+            first.write_finished(&mut self.out);
+        }
         vectors.and(others)
+    }
+
+    /// Takes out the next piece of the object, if at least so many `bytes` of it are ready.
+    pub fn take_start(&mut self, bytes: usize) -> Option<Bytes> {
+        self.out.take_start(bytes)
     }
 
     /// Lays out the segment as a new object.
     pub fn finish(self) -> Result<BuiltSegment, BuildError> {
-        let mut out = ObjectWriter::default();
+        let mut out = self.out;
         let mut header = Header { rows: self.rows, ..Header::default() };
         let mut vectors = self.vectors.into_iter();
         let numbering = match vectors.next() {

@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use super::Context;
 use super::layout::Layout;
 use super::scan::{Piece, open_all};
+use super::spill::Spill;
 use crate::fingerprint::{self, Fingerprint};
 use crate::plan::matching::Place;
 use crate::plan::sizes::text_bytes_of;
@@ -134,6 +135,7 @@ struct Draft {
     lengths: Vec<Option<usize>>,
     fields: Vec<i32>,
     builder: SegmentBuilder,
+    spill: Spill,
     /// In order of arrival, as are the fingerprints.
     places: Vec<Place>,
     fingerprints: Vec<Fingerprint>,
@@ -144,7 +146,14 @@ impl Draft {
         let columns = &context.shape.columns;
         let builder = SegmentBuilder::new(columns, &context.shape.schema)?;
         let (lengths, fields) = (vec![None; columns.vectors.len()], columns.fields());
-        Ok(Self { lengths, fields, builder, places: Vec::new(), fingerprints: Vec::new() })
+        Ok(Self {
+            lengths,
+            fields,
+            builder,
+            spill: Spill::default(),
+            places: Vec::new(),
+            fingerprints: Vec::new(),
+        })
     }
 
     fn fits(&self, lengths: &Lengths, row: usize) -> bool {
@@ -167,6 +176,7 @@ impl Draft {
             || fingerprint::of_rows(&self.fields, columns, positions.len()),
         );
         pushed?;
+        self.spill.relieve(&mut self.builder)?;
         self.places.extend(positions.iter().map(|position| (file, *position)));
         self.fingerprints.extend(fingerprints?);
         Ok(())
@@ -180,9 +190,11 @@ impl Draft {
     ) -> Result<()> {
         let text_bytes = text_bytes_of(&self.builder);
         let segment = context.pool.install(|| self.builder.finish())?;
-        let reads = Reads::of_objects([(segment.object.id, segment.bytes.clone())]);
-        built.vectors.insert(segment.object.id, vectors_of(&reads, segment.object)?);
-        let object = context.put((segment.object, segment.bytes)).await?;
+        let (object, reads) = (segment.object, Reads::of_objects([]));
+        reads.supply(object.id, object.size() - segment.bytes.len() as u64, segment.bytes.clone());
+        built.vectors.insert(object.id, vectors_of(&reads, object)?);
+        drop(reads);
+        self.spill.put(context, object, segment.bytes).await?;
 
         let arrivals = || segment.numbering.arrival_of.iter().map(|arrival| *arrival as usize);
         let places: Vec<_> = arrivals().map(|arrival| Some(self.places[arrival])).collect();

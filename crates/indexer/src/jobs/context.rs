@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
+use std::fs::File;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -47,6 +48,14 @@ impl<'a> Context<'a> {
         let store = self.site.store.clone();
         let upload = tokio::spawn(async move { Ok(store.put(object.id, bytes).await?) });
         self.uploads.borrow_mut().push_back(AbortOnDropHandle::new(upload));
+        self.written.borrow_mut().push(object);
+        Ok(object)
+    }
+
+    /// Stores a large object that lies in a `file`.
+    pub async fn put_file(&self, object: ObjectRef, file: File) -> Result<ObjectRef> {
+        let store = &self.site.store;
+        store.storage().put_file(&store.location_of(object.id), file).await?;
         self.written.borrow_mut().push(object);
         Ok(object)
     }

@@ -10,6 +10,7 @@ mod layout;
 mod remap;
 mod sample;
 mod scan;
+mod spill;
 
 pub use build::{Build, Built, Merge, vectors_of};
 pub use cells::{Enter, MergeShards, Train};

@@ -29,6 +29,8 @@ const LOWEST_TIER_ROWS: u64 = 128;
 pub const SCAN_BYTES: u64 = 128 << 20;
 /// The vector builder holds a copy of at most this many rows, and only codes of the others.
 const COPIED_ROWS: u64 = 1 << 20;
+/// A segment's codes go to a temporary file whenever they take this much.
+pub const SPILLED_FROM_BYTES: u64 = 256 << 20;
 
 /// The memory for a row's text that every build is taken to need. It is enough for a sentence.
 pub const TEXT_BYTES_A_ROW: u64 = 200;

@@ -90,7 +90,7 @@ impl Storage {
             let (revision, expected) = (Revision::of_local(&bytes), expected.cloned());
             let write = move || match expected {
                 Some(expected) => replace_local(&file, &bytes, &expected),
-                None => local::write(&file, &bytes, false),
+                None => local::write(&file, &*bytes, false),
             };
             return match blocking(location, move || Ok(write())).await? {
                 Ok(is_written) => Ok(is_written.then_some(revision)),

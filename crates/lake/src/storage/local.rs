@@ -1,19 +1,19 @@
 //! Local writes that survive a loss of power, which `object_store`'s do not.
 
 use std::fs::{self, File};
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, ErrorKind, Read};
 use std::path::Path;
 
 /// A removal fails if a file is written meanwhile, as an indexer does until it learns of a drop.
 const REMOVAL_TRIES: u32 = 100;
 
 /// Makes `path` appear whole or not at all. Returns false if it exists and `replace` is not set.
-pub(super) fn write(path: &Path, bytes: &[u8], replace: bool) -> io::Result<bool> {
+pub(super) fn write(path: &Path, mut contents: impl Read, replace: bool) -> io::Result<bool> {
     let folder = path.parent().ok_or(ErrorKind::InvalidFilename)?;
     create_folder(folder)?;
     let create = |name: &Path| File::create_new(name);
     let mut staged = tempfile::Builder::new().make_in(folder, create)?;
-    staged.write_all(bytes)?;
+    io::copy(&mut contents, staged.as_file_mut())?;
     staged.as_file().sync_all()?;
     let named = if replace { staged.persist(path) } else { staged.persist_noclobber(path) };
     match named {

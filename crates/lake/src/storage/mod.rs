@@ -23,12 +23,13 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use lakepin_pages::{FileSource, FindStore};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::{GetOptions, ObjectStore, ObjectStoreExt, PutMode};
 use parking_lot::RwLock;
+use tokio::io::AsyncReadExt;
 use tokio::time::Instant;
 
 use self::access::Access;
@@ -228,15 +229,33 @@ impl Storage {
         failed: fn(&str, object_store::Error) -> Error,
     ) -> Result<()> {
         if let Some(file) = self.locate(location)?.local() {
-            return blocking(location, move || local::write(&file, &bytes, true).map(drop)).await;
+            return blocking(location, move || local::write(&file, &*bytes, true).map(drop)).await;
         }
         let (store, path) = self.resolve(location)?;
         let written = if bytes.len() <= Storage::PART_BYTES {
             store.put(&path, bytes.into()).await.map(drop)
         } else {
-            put_in_parts(&*store, &path, bytes).await
+            let parts = bytes.chunks(Storage::PART_BYTES).map(|part| Ok(bytes.slice_ref(part)));
+            put_in_parts(&*store, &path, stream::iter(parts.collect::<Vec<_>>())).await
         };
         written.map_err(|error| failed(location, error))
+    }
+
+    /// Like [`Storage::put`], for the rest of a local file that is too large for the memory.
+    pub async fn put_file(&self, location: &str, contents: std::fs::File) -> Result<()> {
+        if let Some(file) = self.locate(location)?.local() {
+            return blocking(location, move || local::write(&file, contents, true).map(drop)).await;
+        }
+        let (store, path) = self.resolve(location)?;
+        let parts = stream::try_unfold(tokio::fs::File::from(contents), |mut contents| async {
+            let mut part = Vec::with_capacity(Storage::PART_BYTES);
+            (&mut contents).take(Storage::PART_BYTES as u64).read_to_end(&mut part).await?;
+            std::io::Result::Ok((!part.is_empty()).then(|| (part.into(), contents)))
+        });
+        let unread =
+            |cause| object_store::Error::Generic { store: "TMPDIR", source: Box::new(cause) };
+        let written = put_in_parts(&*store, &path, parts.map_err(unread)).await;
+        written.map_err(|error| Error::of_store(location, error))
     }
 
     /// Writes a small file unless one with other contents is there, and says whether it now holds
@@ -258,7 +277,7 @@ impl Storage {
 
     async fn create(&self, location: &str, bytes: Bytes) -> Result<bool> {
         if let Some(file) = self.locate(location)?.local() {
-            return blocking(location, move || local::write(&file, &bytes, false)).await;
+            return blocking(location, move || local::write(&file, &*bytes, false)).await;
         }
         let (store, path) = self.resolve(location)?;
         match store.put_opts(&path, bytes.into(), PutMode::Create.into()).await {
@@ -358,14 +377,11 @@ impl std::fmt::Debug for Storage {
 async fn put_in_parts(
     store: &dyn ObjectStore,
     path: &Path,
-    bytes: Bytes,
+    parts: impl Stream<Item = object_store::Result<Bytes>>,
 ) -> object_store::Result<()> {
     let mut upload = store.put_multipart(path).await?;
-    let parts: Vec<_> = bytes
-        .chunks(Storage::PART_BYTES)
-        .map(|part| upload.put_part(bytes.slice_ref(part).into()))
-        .collect();
-    let sent = stream::iter(parts).buffer_unordered(PARALLEL_PARTS).try_collect::<()>().await;
+    let sends = parts.map_ok(|part| upload.put_part(part.into()));
+    let sent = sends.try_buffer_unordered(PARALLEL_PARTS).try_collect::<()>().await;
     if let Err(error) = sent {
         let _left_to_the_buckets_lifecycle_rule = upload.abort().await;
         return Err(error);

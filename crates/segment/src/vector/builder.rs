@@ -1,7 +1,5 @@
 //! Takes a column's rows, and sorts those that have a score from those that have none.
 
-use std::io;
-
 use arrow::array::Array;
 use lakepin_blocks::ObjectWriter;
 
@@ -69,7 +67,12 @@ impl VectorBuilder {
             let message = format!("a vector has {found} dimensions, and earlier ones {expected}");
             return Err(BuildError::Values(message));
         }
-        encoder.push(vector, scale, self.rows).map_err(spill_error)
+        encoder.push(vector, scale, self.rows).map_err(BuildError::of_scratch)
+    }
+
+    /// Writes the start of the part. No other block may follow until the part is finished.
+    pub(crate) fn write_finished(&mut self, out: &mut ObjectWriter) {
+        self.encoder.iter_mut().for_each(|encoder| encoder.write_finished(out));
     }
 
     /// Writes the part, and numbers the segment's rows in the order of its cells.
@@ -96,18 +99,10 @@ impl VectorBuilder {
     /// Also returns every row's arrival, in the order of the cells. Unrankable rows come last.
     fn write_cells(self, out: &mut ObjectWriter) -> Result<(Header, Vec<u32>), BuildError> {
         let (header, mut arrivals) = match self.encoder {
-            Some(encoder) => encoder.finish(out).map_err(spill_error)?,
+            Some(encoder) => encoder.finish(out).map_err(BuildError::of_scratch)?,
             None => Default::default(),
         };
         arrivals.extend(self.unrankable);
         Ok((header, arrivals))
     }
-}
-
-pub(super) fn spill_error(error: io::Error) -> BuildError {
-    let folder = tempfile::env::temp_dir();
-    BuildError::Scratch(format!(
-        "cannot keep vectors in {} (set TMPDIR): {error}",
-        folder.display()
-    ))
 }

@@ -34,7 +34,9 @@ pub(super) struct Encoder {
     header: Header,
     rotation: Rotation,
     waiting: Waiting,
+    /// Those that are not written yet, and where the first one was.
     batches: Vec<Batch>,
+    offset: Option<u64>,
     entries: EntriesBuilder,
     /// The arrival of each row of the finished batches, by cell.
     arrivals: Vec<u32>,
@@ -62,6 +64,7 @@ impl Encoder {
             rotation: Rotation::new(dimensions),
             waiting: Waiting::new(width_for(dimensions)),
             batches: Vec::new(),
+            offset: None,
             entries: EntriesBuilder::default(),
             arrivals: Vec::new(),
         }
@@ -152,19 +155,12 @@ impl Encoder {
         Ok(Batch { codes, cells })
     }
 
-    /// Writes the cells. Also returns each row's arrival, in their order.
-    pub fn finish(mut self, out: &mut ObjectWriter) -> io::Result<(Header, Vec<u32>)> {
-        if !self.waiting.arrivals.is_empty() {
-            let clustered = self.cluster()?;
-            self.finish_batch(clustered, |_| false)?;
-        }
-        let Self { mut header, waiting: Waiting { width, .. }, batches, arrivals, entries, .. } =
-            self;
-        header.entries = entries.finish(width, out);
-        header.offset = out.position();
-        let (split, stride) = (coarse_bytes(width), code_bytes(width));
+    /// Writes the cells that are finished, and frees their codes. No other block may follow until all are written.
+    pub fn write_finished(&mut self, out: &mut ObjectWriter) {
+        self.header.offset = *self.offset.get_or_insert(out.position());
+        let (split, stride) = (coarse_bytes(self.waiting.width), code_bytes(self.waiting.width));
         let mut block = Vec::new();
-        for Batch { codes, cells } in batches {
+        for Batch { codes, cells } in self.batches.drain(..) {
             let codes = Rows { bytes: &codes, stride };
             for members in &cells {
                 members.iter().for_each(|&row| prefetch(codes.get(row)));
@@ -177,7 +173,17 @@ impl Encoder {
                 }
             }
         }
-        Ok((header, arrivals))
+    }
+
+    /// Writes the other cells. Also returns each row's arrival, in the order of all.
+    pub fn finish(mut self, out: &mut ObjectWriter) -> io::Result<(Header, Vec<u32>)> {
+        if !self.waiting.arrivals.is_empty() {
+            let clustered = self.cluster()?;
+            self.finish_batch(clustered, |_| false)?;
+        }
+        self.write_finished(out);
+        self.header.entries = self.entries.finish(self.waiting.width, out);
+        Ok((self.header, self.arrivals))
     }
 }
 
