@@ -10,12 +10,14 @@
 //! scans the entries of the best until further ones add almost nothing, and lists the best cells.
 //! It only ever says that a cell *may* match, and the segment then decides each row.
 
+mod arrays;
 mod axes;
 mod candidates;
 mod census;
 mod codes;
 mod compass;
 mod entries;
+mod growth;
 mod labels;
 mod lanes;
 mod marks;
@@ -39,6 +41,7 @@ mod wide;
 mod writer;
 
 pub use compass::Compass;
+pub use growth::{Gatherer, Growth};
 pub use marks::Unfiled;
 pub use matching::{CellSearch, Matches};
 pub use meter::{Meter, Stage};

@@ -7,12 +7,11 @@ use std::hash::{Hash, Hasher};
 use std::ops::Range;
 use std::sync::OnceLock;
 
-use lakepin_blocks::{
-    Block, Error, ObjectId, ObjectKind, ObjectRef, Reads, Result, all, from_bytes,
-};
+use lakepin_blocks::{Block, Error, ObjectId, ObjectKind, ObjectRef, Reads, Result, from_bytes};
 use lakepin_segment::Dictionary;
 use serde::{Deserialize, Serialize};
 
+use crate::arrays;
 use crate::codes::{self, Layer, Second, code_bytes, end_of};
 use crate::labels::Labels;
 use crate::marks::{Lists, StoredLists};
@@ -85,7 +84,7 @@ impl Shard {
     /// Reads a shard's header, codes and marks, in two waves.
     pub fn open(reads: &Reads, object: ObjectRef) -> Result<Self> {
         let mut header: Header = reads.header(object)?;
-        let read = |blocks: &Vec<Block>| all(blocks.iter().map(|it| reads.bytes(object.id, *it)));
+        let read = |blocks: &Vec<Block>| arrays::read(reads, object.id, blocks);
         let [first, second] = header.layers.each_ref().map(read);
         let marks = header.marks.as_ref().map(|stored| Lists::open(reads, object.id, stored));
         let (marks, layers) = (marks.transpose()?, [first?.concat(), second?.concat()]);

@@ -13,14 +13,15 @@ use lakepin_segment::vector::{Effort, Metric, Moments, Outline, VectorPart};
 use rayon::prelude::*;
 
 use crate::axes::Axes;
+use crate::growth::Growth;
 use crate::marks::Outlines;
 use crate::space::{Frame, Space, direction};
-use crate::tree::{Groups, Habits, Mean, Points, Tree};
+use crate::tree::{Coded, Groups, Habits, Mean, Points, Tree};
 
-const ENTRIES_A_GROUP: u64 = 96;
-const ROUNDS: usize = 6;
+pub(crate) const ENTRIES_A_GROUP: u64 = 96;
+pub(crate) const ROUNDS: usize = 6;
 /// A round looks at this many points for each group.
-const POINTS_A_GROUP: usize = 12;
+pub(crate) const POINTS_A_GROUP: usize = 12;
 const POINTS_A_REGION: usize = 64;
 /// A mean counts as so many points beside those that it draws, which damps the noise of a few.
 const INERTIA: f32 = 2.0;
@@ -124,28 +125,53 @@ impl Trainer {
         self.effort += Effort::of_all(part);
     }
 
+    /// About how many cells a table of so many `rows` has.
+    fn cells_of(&self, rows: u64) -> u64 {
+        (self.effort.cells as f64 * rows as f64 / self.rows[0]).ceil() as u64
+    }
+
+    /// About how many marks it has.
+    pub fn marks_of(&self, rows: u64) -> u64 {
+        (self.cells_of(rows) as f64 * self.outlines.marks_a_cell()) as u64
+    }
+
+    fn wanted_groups(&self, rows: u64) -> usize {
+        self.cells_of(rows).div_ceil(ENTRIES_A_GROUP) as usize
+    }
+
+    fn most_groups(&self) -> usize {
+        self.cells.len().div_ceil(POINTS_A_GROUP)
+    }
+
+    /// How its tree must grow, if the sample is too small for it. A part's points take about so many `bytes`.
+    pub fn growth(&self, rows: u64, bytes: u64) -> Option<Growth> {
+        let (groups, width) = (self.wanted_groups(rows), self.parts.first()?.0.len());
+        let parts = (groups * POINTS_A_GROUP * width).div_ceil(bytes.max(1) as usize);
+        (groups > self.most_groups())
+            .then(|| Growth { groups, parts: parts.min(self.most_groups()) })
+    }
+
     /// The tree for a table of so many `rows`, unless no part had a vector of the right length. Its
     /// groups are dealt to so many `stripes`.
     pub fn finish(mut self, rows: u64, stripes: u32) -> Option<Tree> {
         let mut space = self.space()?;
-        let cells = (self.effort.cells as f64 * rows as f64 / self.rows[0]).ceil() as u64;
-        let wanted = (cells.div_ceil(ENTRIES_A_GROUP) as usize)
-            .min(self.cells.len().div_ceil(POINTS_A_GROUP))
-            .max(1);
+        let wanted = self.wanted_groups(rows).min(self.most_groups()).max(1);
+        let count = ((2.0 * (self.wanted_groups(rows) as f64).sqrt()) as usize).clamp(1, wanted);
         let mut order = (0..self.cells.len()).collect_vec();
         self.rng.shuffle(&mut order);
         self.move_into(&mut space, &order);
         let point = |index: usize| self.point(order[index % order.len()]);
-        let (regions, means, mut offsets) = cluster(&point, order.len(), wanted, space.head());
+        let (regions, means, mut offsets) =
+            cluster(&point, order.len(), [count, wanted], space.head());
 
-        let homes = homes(&regions, &means);
-        let (groups, _) =
-            Groups::new(regions, &means, &homes, stripes, (space.head(), space.axis()));
+        let coded = Coded::new(&regions, &means, space.head(), space.axis());
+        let (groups, _) = Groups::new(regions, &[coded], stripes);
+        let [usual_offset, outlying_offset] = usual_and_outlying(&mut offsets);
         let habits = Habits {
             residuals: Points::new(&self.residuals),
             cell_rows: (self.rows[1] / self.rows[0]) as f32,
-            usual_offset: quantile(&mut offsets, 0.5).max(0.0),
-            outlying_offset: quantile(&mut offsets, 1.0 - OUTLYING_SHARE),
+            usual_offset,
+            outlying_offset,
             spread: self.moments.spread(),
             effort: self.effort.times((self.effort.cells as f64).recip()),
         };
@@ -212,6 +238,11 @@ impl Trainer {
     }
 }
 
+/// Those two of the squared distances of some points from their groups.
+pub(crate) fn usual_and_outlying(offsets: &mut [f32]) -> [f32; 2] {
+    [0.5, 1.0 - OUTLYING_SHARE].map(|share| quantile(offsets, share))
+}
+
 fn quantile(values: &mut [f32], share: f64) -> f32 {
     let rank = ((values.len() - 1) as f64 * share) as usize;
     *values.select_nth_unstable_by(rank, f32::total_cmp).1
@@ -219,15 +250,14 @@ fn quantile(values: &mut [f32], share: f64) -> f32 {
 
 type Sample<'a> = dyn Fn(usize) -> Vec<f32> + Sync + 'a;
 
-/// Regions and about `wanted` means for a `sample` of so many `points`, which repeats beyond them.
+/// About `count` regions and `wanted` means for a `sample` of so many `points`, which repeats beyond them.
 /// Also returns the squared distances of some points from their groups.
 fn cluster(
     sample: &Sample,
     points: usize,
-    wanted: usize,
+    [count, wanted]: [usize; 2],
     head: usize,
 ) -> (Points, Vec<Mean>, Vec<f32>) {
-    let count = ((2.0 * (wanted as f64).sqrt()) as usize).min(wanted);
     let few = (0..points.min(POINTS_A_REGION * count))
         .map(|index| Mean { point: sample(index), radius: 0.0 });
     let few = few.collect_vec();
@@ -237,7 +267,7 @@ fn cluster(
     }
     let seed = |index| {
         let point = sample(index);
-        let home = regions.get(nearest_region(&regions, &point));
+        let home = regions.get(regions.nearest(&point));
         Mean { point: halfway(point, &home), radius: 0.0 }
     };
     let mut means: Vec<Mean> = (0..wanted).into_par_iter().map(seed).collect();
@@ -257,16 +287,8 @@ fn cluster(
         regions = moved_regions(&regions, &means);
     }
     // A region without a group would be of no use to the points that are nearest to it.
-    let used = homes(&regions, &means).into_iter().sorted_unstable().dedup();
+    let used = regions.homes(&means).into_iter().sorted_unstable().dedup();
     (Points::new(used.map(|region| regions.get(region))), means, offsets)
-}
-
-fn nearest_region(regions: &Points, point: &[f32]) -> usize {
-    regions.distances(point).1.into_iter().position_min_by(f32::total_cmp).unwrap_or(0)
-}
-
-fn homes(regions: &Points, means: &[Mean]) -> Vec<usize> {
-    means.par_iter().map(|mean| nearest_region(regions, &mean.point)).collect()
 }
 
 fn halfway(mut point: Vec<f32>, other: &[f32]) -> Vec<f32> {
@@ -291,7 +313,7 @@ fn members_by(homes: impl Iterator<Item = usize>, count: usize) -> Vec<Vec<usize
 }
 
 fn moved_regions(regions: &Points, means: &[Mean]) -> Points {
-    let members = members_by(homes(regions, means).into_iter(), regions.len());
+    let members = members_by(regions.homes(means).into_iter(), regions.len());
     Points::new(members.iter().enumerate().map(|(region, members)| {
         mean_of(&regions.get(region), members.iter().map(|member| &means[*member].point))
     }))
@@ -307,14 +329,25 @@ fn moved_means(
     (room, usual, head): (usize, f32, usize),
 ) -> (Vec<Mean>, Vec<f32>) {
     let (groups, mean_of_group) =
-        Groups::new(regions.clone(), means, &homes(regions, means), 1, (head, None));
+        Groups::new(regions.clone(), &[Coded::new(regions, means, head, None)], 1);
     let assign = |index| {
         let (distance, group) = groups.nearest(&sample(index), usual);
         (distance.max(0.0), mean_of_group[group as usize])
     };
     let (offsets, homes): (Vec<f32>, Vec<usize>) = (0..points).into_par_iter().map(assign).unzip();
-    let members = members_by(homes.iter().copied(), means.len());
-    let usual = quantile(&mut offsets.clone(), 0.5);
+    (next_means(means, sample, &homes, &offsets, room), offsets)
+}
+
+/// What becomes of `means`, given each point's home among them and its squared offset from that.
+pub(crate) fn next_means(
+    means: &[Mean],
+    sample: &Sample,
+    homes: &[usize],
+    offsets: &[f32],
+    room: usize,
+) -> Vec<Mean> {
+    let (points, members) = (homes.len(), members_by(homes.iter().copied(), means.len()));
+    let usual = quantile(&mut offsets.to_vec(), 0.5);
     let moved = |(old, members): (&Mean, &Vec<usize>)| {
         let squares: f32 = members.iter().map(|member| offsets[*member]).sum();
         let radius = ((squares + INERTIA * usual) / (members.len() as f32 + INERTIA)).sqrt();
@@ -337,5 +370,5 @@ fn moved_means(
         point: halfway(sample(index), &means[homes[index]].point),
         radius: usual.sqrt(),
     }));
-    (next, offsets)
+    next
 }

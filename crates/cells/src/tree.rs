@@ -4,12 +4,16 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use itertools::{Itertools, izip};
-use lakepin_blocks::{Error, ObjectKind, ObjectRef, ObjectWriter, Reads, Result, from_bytes};
+use lakepin_blocks::{
+    Block, Error, ObjectKind, ObjectRef, ObjectWriter, Reads, Result, all, from_bytes,
+};
 use lakepin_segment::Segment;
 use lakepin_segment::vector::kernels::{Rows, add_bytes, byte_products, dot, quantise};
 use lakepin_segment::vector::{Effort, Spread, VectorPart};
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
+use crate::arrays;
 use crate::codes::{Anchor, First, Layer, Second, code_bytes};
 use crate::lanes::{Lanes, with_lanes};
 use crate::marks::Marking;
@@ -35,14 +39,16 @@ pub(crate) struct Points {
 impl Points {
     pub fn new(points: impl IntoIterator<Item = impl AsRef<[f32]>>) -> Self {
         let mut all = Self::default();
-        for point in points {
-            let (point, start) = (point.as_ref(), all.bytes.len());
-            all.bytes.resize(start + point.len(), 0);
-            let rounded = quantise(point, bytemuck::cast_slice_mut(&mut all.bytes[start..]));
-            all.steps.push(rounded.step);
-            all.squared_lengths.push(rounded.sum_of_squares as f32 * rounded.step * rounded.step);
-        }
+        points.into_iter().for_each(|point| all.push(point.as_ref()));
         all
+    }
+
+    pub fn push(&mut self, point: &[f32]) {
+        let start = self.bytes.len();
+        self.bytes.resize(start + point.len(), 0);
+        let rounded = quantise(point, bytemuck::cast_slice_mut(&mut self.bytes[start..]));
+        self.steps.push(rounded.step);
+        self.squared_lengths.push(rounded.sum_of_squares as f32 * rounded.step * rounded.step);
     }
 
     pub fn len(&self) -> usize {
@@ -93,6 +99,16 @@ impl Points {
         }
     }
 
+    /// The index of the one that is nearest to `point`.
+    pub fn nearest(&self, point: &[f32]) -> usize {
+        self.distances(point).1.into_iter().position_min_by(f32::total_cmp).unwrap_or(0)
+    }
+
+    /// The same for each of some `means`.
+    pub fn homes(&self, means: &[Mean]) -> Vec<usize> {
+        means.par_iter().map(|mean| self.nearest(&mean.point)).collect()
+    }
+
     fn has_width(&self, width: usize) -> bool {
         self.bytes.len() == width * self.len() && self.squared_lengths.len() == self.len()
     }
@@ -116,34 +132,66 @@ pub(crate) struct Mean {
     pub radius: f32,
 }
 
-impl Groups {
-    /// Deals the `means` of each of the `regions` to `stripes`. Also returns each group's mean.
-    pub fn new(
-        regions: Points,
-        means: &[Mean],
-        homes: &[usize],
-        stripes: u32,
-        (head, axis): (usize, Option<&[f32]>),
-    ) -> (Self, Vec<usize>) {
-        let by_region = (0..means.len()).sorted_by_key(|mean| homes[*mean]);
-        let slot = |(turn, mean): (usize, usize)| {
-            (turn % stripes as usize * regions.len() + homes[mean], mean)
-        };
-        let (slots, order): (Vec<_>, Vec<_>) = by_region.enumerate().map(slot).sorted().unzip();
-        let starts = (0..=stripes as usize * regions.len())
-            .map(|slot| slots.partition_point(|other| *other < slot) as u32)
-            .collect();
+/// Some groups' codes, in any order.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Coded {
+    /// The region of each.
+    homes: Vec<usize>,
+    /// Both layers for distances, and under dot then those for inner products.
+    layers: Vec<Bytes>,
+}
+
+impl Coded {
+    /// Codes each of some `means` against the nearest of the `regions`.
+    pub fn new(regions: &Points, means: &[Mean], head: usize, axis: Option<&[f32]>) -> Self {
+        let homes = regions.homes(means);
         let encode = |axis| {
             let mut layers = [Vec::new(), Vec::new()];
-            for &mean in &order {
-                let region = Anchor::exact(regions.get(homes[mean]), head, axis);
-                region.encode_first(&means[mean].point, means[mean].radius, &mut layers[0]);
-                region.encode_second(&means[mean].point, [0, 0], &mut layers[1]);
+            for (mean, home) in means.iter().zip(&homes) {
+                let region = Anchor::exact(regions.get(*home), head, axis);
+                region.encode_first(&mean.point, mean.radius, &mut layers[0]);
+                region.encode_second(&mean.point, [0, 0], &mut layers[1]);
             }
             layers.map(Bytes::from)
         };
-        let (by_distance, by_product) = (encode(None), axis.map(|axis| encode(Some(axis))));
-        (Self { regions, starts, by_distance, by_product }, order)
+        let layers = [None].into_iter().chain(axis.map(Some)).flat_map(encode).collect();
+        Self { homes, layers }
+    }
+}
+
+impl Groups {
+    /// Deals the groups that some `lots` have in each of the `regions` to `stripes`. Also returns each
+    /// group's place in its lot.
+    pub fn new(regions: Points, lots: &[Coded], stripes: u32) -> (Self, Vec<usize>) {
+        let all = lots.iter().flat_map(|lot| (0..lot.homes.len()).map(move |place| (lot, place)));
+        let by_region = all.sorted_by_key(|(lot, place)| lot.homes[*place]).enumerate();
+        let slotted = by_region.map(|(turn, (lot, place))| {
+            (turn % stripes as usize * regions.len() + lot.homes[place], (lot, place))
+        });
+        let (slots, order): (Vec<_>, Vec<_>) = slotted.sorted_by_key(|it| it.0).unzip();
+        let starts = (0..=stripes as usize * regions.len())
+            .map(|slot| slots.partition_point(|other| *other < slot) as u32)
+            .collect();
+        let layer = |layer: usize| {
+            let mut codes = Vec::with_capacity(lots.iter().map(|it| it.layers[layer].len()).sum());
+            for (Coded { homes, layers }, place) in &order {
+                let rows =
+                    Rows { bytes: &layers[layer], stride: layers[layer].len() / homes.len() };
+                codes.extend_from_slice(rows.get(*place as u32));
+            }
+            Bytes::from(codes)
+        };
+        let by_distance = [0, 1].map(layer);
+        let by_product = (lots[0].layers.len() > 2).then(|| [2, 3].map(layer));
+        (Self { regions, starts, by_distance, by_product }, order.iter().map(|it| it.1).collect())
+    }
+
+    pub fn len(&self) -> u32 {
+        self.starts[self.starts.len() - 1]
+    }
+
+    fn codes_mut(&mut self) -> impl Iterator<Item = &mut Bytes> {
+        self.by_distance.iter_mut().chain(self.by_product.iter_mut().flatten())
     }
 
     fn stripes(&self) -> usize {
@@ -163,7 +211,7 @@ impl Groups {
     /// The codes that rank groups, under dot if `is_dot`.
     pub fn layers(&self, is_dot: bool) -> [Layer<'_>; 2] {
         let layers = self.by_product.as_ref().filter(|_| is_dot).unwrap_or(&self.by_distance);
-        crate::codes::layers(layers, self.starts[self.starts.len() - 1])
+        crate::codes::layers(layers, self.len())
     }
 
     /// The group that is nearest to `point`, nearly always, after its squared distance. Half of all
@@ -297,26 +345,40 @@ pub struct Tree {
     pub(crate) marking: Option<Marking>,
 }
 
-impl ObjectKind for Tree {
+/// A tree as it is stored.
+#[derive(Serialize, Deserialize)]
+struct Header {
+    tree: Tree,
+    /// The blocks of each layer of its groups' codes, which it lacks.
+    codes: Vec<Vec<Block>>,
+}
+
+impl ObjectKind for Header {
     const NAME: &str = "tree";
     const FORMAT: u32 = 5;
 
-    /// Format 4 ends before the marking.
+    /// Format 4 holds the codes itself, and ends before the marking.
     fn from_earlier(_format: u32, header: &[u8]) -> Result<Self> {
         let (field, dimensions, stripes, space, groups, habits) = from_bytes(header)?;
-        Ok(Self { field, dimensions, stripes, space, groups, habits, marking: None })
+        let tree = Tree { field, dimensions, stripes, space, groups, habits, marking: None };
+        Ok(Self { tree, codes: Vec::new() })
     }
 }
 
 impl Tree {
     /// The tree as a new object.
-    pub fn write(&self) -> (ObjectRef, Bytes) {
-        ObjectWriter::default().finish(self)
+    pub fn write(mut self) -> (ObjectRef, Bytes) {
+        let mut out = ObjectWriter::default();
+        let write = |layer: &mut Bytes| arrays::write(&std::mem::take(layer), &mut out);
+        let codes = self.groups.codes_mut().map(write).collect();
+        out.finish(&Header { tree: self, codes })
     }
 
-    /// Reads a tree, in one wave.
+    /// Reads a tree, in two waves.
     pub fn open(reads: &Reads, object: ObjectRef) -> Result<Self> {
-        let tree: Self = reads.header(object)?;
+        let Header { mut tree, codes } = reads.header(object)?;
+        let codes = all(codes.iter().map(|blocks| arrays::read(reads, object.id, blocks)))?;
+        tree.groups.codes_mut().zip(codes).for_each(|(layer, read)| *layer = read.concat().into());
         let width = tree.space.width();
         let is_valid = tree.space.is_valid()
             && tree.stripes > 0
@@ -325,6 +387,11 @@ impl Tree {
             && tree.groups.is_valid(&tree.space, tree.stripes);
         let contradiction = || Error::Corrupt(format!("the tree {} contradicts itself", object.id));
         is_valid.then_some(tree).ok_or_else(contradiction)
+    }
+
+    /// The field id of its column.
+    pub fn field(&self) -> i32 {
+        self.field
     }
 
     /// Into how many stripes its groups are divided.

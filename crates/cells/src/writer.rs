@@ -11,6 +11,7 @@ use lakepin_segment::DictionaryWriter;
 use lakepin_segment::vector::kernels::Rows;
 use rayon::prelude::*;
 
+use crate::arrays;
 use crate::codes::{First, Second, code_bytes, end_of};
 use crate::labels::{Label, Labels};
 use crate::marks::{self, Home, Loose, Marking, StoredLists};
@@ -21,8 +22,6 @@ use crate::source::{LEFT_OUT, Source};
 use crate::space::Space;
 use crate::tree::Tree;
 
-/// Codes are stored in blocks of this size, which are read side by side.
-const CODE_BLOCK_BYTES: usize = 4 << 20;
 /// So many sets are put into their new order side by side.
 const SETS_AT_ONCE: usize = 32;
 
@@ -228,8 +227,7 @@ impl Writer {
         let labels =
             labels.iter().map(|(field, all)| Labels::write(*field, entries, all, &mut out));
         let labels = labels.collect();
-        let layers =
-            layers.map(|codes| codes.chunks(CODE_BLOCK_BYTES).map(|it| out.block(it)).collect());
+        let layers = layers.map(|codes| arrays::write(&codes, &mut out));
         out.finish(&Header {
             width: tree.space.width(),
             first_group: groups.start,

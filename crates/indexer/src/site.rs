@@ -1,12 +1,13 @@
 //! One indexer's view of one index: what its planner and its worker share.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
 use lakepin_blocks::{ObjectId, ObjectRef, Reads};
+use lakepin_cells::Tree;
 use lakepin_lake::{Catalog, Error as LakeError, Table, TableName};
 use lakepin_version::{
     Error as VersionError, Follower, Index, IndexState, IndexStore, Registration, Timing,
@@ -58,6 +59,8 @@ pub struct Site {
     pub look_now: Notify,
     /// Objects that are known to be lost or corrupt. No new version may name them.
     pub damaged: watch::Sender<HashSet<ObjectId>>,
+    /// The tree that a task read last for each vector column, by field id.
+    pub trees: Mutex<HashMap<i32, (ObjectId, Arc<Tree>)>>,
     /// Whether this indexer holds the lease.
     pub is_planner: AtomicBool,
     /// Whether it does, and its commits to the catalog do not get through.
@@ -100,6 +103,7 @@ impl Site {
             listing: watch::Sender::default(),
             look_now: Notify::new(),
             damaged: watch::Sender::default(),
+            trees: Mutex::default(),
             is_planner: AtomicBool::new(false),
             is_stalled: AtomicBool::new(false),
             heard_catalog_at: Mutex::new(Instant::now()),
@@ -247,8 +251,8 @@ impl Site {
         compute: impl FnMut(&Reads) -> lakepin_blocks::Result<T>,
     ) -> Result<T> {
         let computed = self.store.run(compute).await;
-        if computed.is_err() {
-            // Tells damage from a store that fails.
+        if computed.as_ref().is_err_and(lakepin_version::Error::is_loss) {
+            // Tells damage from a reply that was garbled on its way.
             self.get_verified(object).await?;
         }
         Ok(computed?)

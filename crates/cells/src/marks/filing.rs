@@ -5,13 +5,12 @@ use lakepin_blocks::{ObjectId, ObjectWriter, Reads, Result};
 
 use super::keys::{Shape, Winners};
 use super::lines::Line;
-use super::lists::{Lists, StoredLists, contradiction, read};
+use super::lists::{Lists, StoredLists, contradiction};
 use super::mark::{TIERS, Tail, Tier};
 use super::marking::Marking;
 use super::whitening::axes_of;
+use crate::arrays;
 
-/// Arrays are stored in blocks of this size, which are read side by side.
-const BLOCK_BYTES: usize = 4 << 20;
 /// One mark in so many is tested for an echo, but no fewer and no more than these.
 const MARKS_A_TEST: usize = 256;
 const TESTS: (usize, usize) = (64, 512);
@@ -56,7 +55,7 @@ impl Unfiled {
         lists: &Lists,
         stored: &StoredLists,
     ) -> Result<Self> {
-        let winners = read(reads, object, &stored.winners)?.concat();
+        let winners = arrays::read(reads, object, &stored.winners)?.concat();
         if winners.len() != lists.tails().len() * size_of::<Winners>() {
             return Err(contradiction(object));
         }
@@ -104,7 +103,7 @@ pub fn file(
 ) -> StoredLists {
     let (lists, winners) = sorted(marking.axes(), marks);
     out.reserve(lists.bytes() + size_of_val(&winners[..]) + lists.bytes() / 1024);
-    let mut write = |bytes: &[u8]| bytes.chunks(BLOCK_BYTES).map(|it| out.block(it)).collect();
+    let mut write = |bytes: &[u8]| arrays::write(bytes, out);
     StoredLists {
         axes: lists.axes,
         shapes: lists.shapes,

@@ -15,6 +15,7 @@ use super::aim::Aim;
 use super::keys::Shape;
 use super::lines::Line;
 use super::mark::{Mark, TIERS, Tail, Tier};
+use crate::arrays;
 
 /// A probe reads so many lists at a time, whose marks then stay in the processor's cache.
 const LISTS_AT_ONCE: usize = 512;
@@ -47,11 +48,6 @@ pub struct Lists {
     pub(super) tails: Vec<u8>,
 }
 
-/// The payloads of some `blocks`.
-pub(super) fn read(reads: &Reads, object: ObjectId, blocks: &[Block]) -> Result<Vec<bytes::Bytes>> {
-    all(blocks.iter().map(|block| reads.bytes(object, *block)))
-}
-
 pub(super) fn contradiction(object: ObjectId) -> Error {
     Error::Corrupt(format!("the marks of the shard {object} contradict themselves"))
 }
@@ -61,7 +57,7 @@ impl Lists {
     pub(crate) fn open(reads: &Reads, object: ObjectId, stored: &StoredLists) -> Result<Self> {
         let &StoredLists { axes, shapes, recurrences, longest, .. } = stored;
         let arrays = [&stored.starts, &stored.signs, &stored.tails];
-        let arrays = all(arrays.map(|blocks| read(reads, object, blocks)))?;
+        let arrays = all(arrays.map(|blocks| arrays::read(reads, object, blocks)))?;
         let [starts, tails] = [0, 2].map(|array| arrays[array].concat());
         let sign_bytes: usize = arrays[1].iter().map(|block| block.len()).sum();
         let mut signs = Line::zeroed_for(sign_bytes);

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::aim::Aim;
 use super::keys::TURNED_AXES;
-use super::mark::TIERS;
+use super::mark::{TIERS, Tier};
 use super::whitening::{Whitening, turn};
 use crate::space::direction;
 
@@ -48,6 +48,11 @@ impl Marking {
         let pairs = turned.chunks_mut(self.axes()).zip(signs.chunks(self.axes()));
         pairs.for_each(|(values, signs)| turn(values, signs));
         turned
+    }
+
+    /// Takes in that cells' offsets from their groups have changed by this `factor`.
+    pub(crate) fn scale_offsets(&mut self, factor: f32) {
+        self.floors[Tier::LongOffsets as usize] *= factor;
     }
 
     pub(crate) fn fits(&self, width: usize) -> bool {

@@ -105,6 +105,10 @@ impl Outlines {
         self.centroids.offer(KEPT_CENTROID_VALUES / centroid.len(), &mut self.rng, || centroid);
     }
 
+    pub fn marks_a_cell(&self) -> f64 {
+        1.0 + self.residuals.offered as f64 / self.centroids.offered.max(1) as f64
+    }
+
     /// The marking for a tree of so many `stripes`, unless no cell was added. `group_of` gives the rotated mean of
     /// a centroid's group.
     pub fn finish(

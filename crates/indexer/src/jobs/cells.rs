@@ -1,19 +1,17 @@
-//! Builds the directory of cells: its tree, and its shards from segments or from other shards.
+//! Builds the shards of the directory of cells, from segments or from other shards.
 
-use std::cell::RefCell;
 use std::ops::Range;
 
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use lakepin_blocks::{Block, ObjectId, ObjectRef, Reads};
-use lakepin_cells::{Source, Trainer, Tree, write_shards};
-use lakepin_segment::{Segment, VectorColumn};
+use lakepin_cells::{Source, Tree, write_shards};
 use lakepin_version::SegmentEntry;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
 use super::Context;
-use super::cover::{ahead, open, read_each};
+use super::cover::{ahead, open};
 use crate::Result;
 use crate::plan::levels::{MERGE_MEMORY_FACTOR, entering_memory_bytes, shards_a_stripe};
 use crate::plan::roster::rows_of;
@@ -22,28 +20,9 @@ use crate::plan::roster::rows_of;
 const ENTERED_A_BUILT_ROW: u64 = 6;
 /// Shards are read side by side, up to this many.
 const PARALLEL_SHARDS: usize = 16;
-/// The same for the headers of the segments that are sampled.
-const PARALLEL_HEADERS: usize = 16;
 /// The vectors' codes are read with requests of this size, and this much is held at a time.
 const LOT_BYTES: u32 = 8 << 20;
 const READ_AHEAD_BYTES: usize = 64 << 20;
-
-/// Finds a tree in some of a table's segments.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Train {
-    pub column: VectorColumn,
-    pub dimensions: usize,
-    /// The segments to sample.
-    pub segments: Vec<SegmentEntry>,
-    /// The share of their cells to take.
-    pub share: f64,
-    /// The rows of the whole table.
-    pub rows: u64,
-    /// Into how many stripes the groups are divided.
-    pub stripes: u32,
-    /// An estimate of its peak memory.
-    pub memory_bytes: u64,
-}
 
 /// Makes one level of some segments' cells.
 #[derive(Clone, Serialize, Deserialize)]
@@ -69,24 +48,6 @@ pub struct MergeShards {
     pub number: u32,
 }
 
-impl Train {
-    /// There is no tree if none of the segments has a vector of the right length.
-    pub(super) async fn run(self, context: &Context<'_>) -> Result<Option<ObjectRef>> {
-        let Self { column: VectorColumn { field, metric, .. }, share, .. } = self;
-        let trainer = RefCell::new(Trainer::new(field, metric, self.dimensions));
-        let sample = |reads: &Reads, segment: &Segment| {
-            let Some(part) = segment.vector(field) else { return Ok(()) };
-            trainer.borrow_mut().add(reads, (segment.id(), part), share, self.segments.len())
-        };
-        read_each(context, &self.segments, PARALLEL_HEADERS, sample).try_collect::<()>().await?;
-        let trainer = trainer.into_inner();
-        match context.pool.install(|| trainer.finish(self.rows, self.stripes)) {
-            Some(tree) => context.put(tree.write()).await.map(Some),
-            None => Ok(None),
-        }
-    }
-}
-
 impl Enter {
     /// The rows of a build that takes about as long.
     pub fn cost(&self) -> u64 {
@@ -99,7 +60,7 @@ impl Enter {
     }
 
     pub(super) async fn run(self, context: &Context<'_>) -> Result<Vec<ObjectRef>> {
-        let tree = &context.read(self.tree, |reads| Tree::open(reads, self.tree)).await?;
+        let tree = &*context.tree(self.tree).await?;
         let room = Semaphore::new(READ_AHEAD_BYTES);
         let sources = stream::iter(&self.segments).map(|entry| enter(context, tree, entry, &room));
         let sources: Vec<_> = sources.buffered(ahead(&self.segments)).try_collect().await?;
@@ -142,7 +103,7 @@ impl MergeShards {
     }
 
     pub(super) async fn run(self, context: &Context<'_>) -> Result<Vec<ObjectRef>> {
-        let tree = &context.read(self.tree, |reads| Tree::open(reads, self.tree)).await?;
+        let tree = &*context.tree(self.tree).await?;
         let is_wanted = |segment| self.gone.binary_search(&segment).is_err();
         let read = async |&shard: &ObjectRef| {
             Result::Ok(Source::of_shard(&context.get([shard]).await?, shard, is_wanted)?)

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use lakepin_blocks::{ObjectRef, Reads};
+use lakepin_cells::Tree;
 use lakepin_lake::Table;
 use lakepin_pages::Projection;
 use lakepin_segment::Span;
@@ -75,6 +76,16 @@ impl<'a> Context<'a> {
         compute: impl FnMut(&Reads) -> lakepin_blocks::Result<T>,
     ) -> Result<T> {
         self.site.read(object, compute).await
+    }
+
+    /// A tree of a directory of cells. Each commit's tasks need it, so the last one of each column is kept.
+    pub async fn tree(&self, object: ObjectRef) -> Result<Arc<Tree>> {
+        if let Some((_, tree)) = self.site.trees.lock().values().find(|it| it.0 == object.id) {
+            return Ok(tree.clone());
+        }
+        let tree = Arc::new(self.read(object, |reads| Tree::open(reads, object)).await?);
+        self.site.trees.lock().insert(tree.field(), (object.id, tree.clone()));
+        Ok(tree)
     }
 
     /// The fingerprints of a segment's rows in `spans`, in one wave.

@@ -11,15 +11,17 @@ mod remap;
 mod sample;
 mod scan;
 mod spill;
+mod tree;
 
 pub use build::{Build, Built, Merge, vectors_of};
-pub use cells::{Enter, MergeShards, Train};
+pub use cells::{Enter, MergeShards};
 pub use cover::Cover;
 pub use keys::{BuildKeys, MergeKeys};
 pub use layout::Layout;
 pub use remap::{Kill, Killed, Rebase, Remap, Remapped};
 pub use sample::Recognise;
 pub use scan::{Piece, Surveyed};
+pub use tree::{Grow, Stage, Train, Trained, Written};
 
 use std::sync::Arc;
 
@@ -66,8 +68,10 @@ pub enum Job {
     MergeKeys(MergeKeys),
     /// Builds runs of the directory. Yields their entries.
     Cover(Cover),
-    /// Trains a tree for the directory of cells. Yields its object, if there are vectors.
+    /// Trains a tree for the directory of cells. Yields [`Trained`], if there are vectors.
     Train(Train),
+    /// Gives that tree more groups. Yields [`Written`].
+    Grow(Grow),
     /// Makes a level of that directory. Yields its shards.
     Enter(Enter),
     /// Makes one shard from others. Yields a list of it.
@@ -93,6 +97,7 @@ impl Job {
             Self::MergeKeys(_) => "merge keys",
             Self::Cover(_) => "cover",
             Self::Train(_) => "train",
+            Self::Grow(_) => "grow",
             Self::Enter(_) => "enter",
             Self::MergeShards(_) => "merge shards",
             Self::Sample(_) => "sample",
@@ -139,6 +144,7 @@ impl Task {
             // It takes about as long as a build that needs as much memory.
             Job::Cover(cover) => cover.memory_bytes() / sizes::TEXT_BYTES_A_ROW,
             Job::Train(train) => train.memory_bytes / sizes::TEXT_BYTES_A_ROW,
+            Job::Grow(grow) => grow.memory_bytes() / sizes::TEXT_BYTES_A_ROW,
             Job::MergeShards(merge) => merge.memory_bytes() / sizes::TEXT_BYTES_A_ROW,
             Job::Remap(remap) => {
                 let arriving: u64 = remap.arrivals.iter().map(|file| file.live.len()).sum();
@@ -162,6 +168,7 @@ impl Task {
             }
             Job::Cover(cover) => sizes::SCAN_BYTES + cover.memory_bytes(),
             Job::Train(train) => sizes::SCAN_BYTES + train.memory_bytes,
+            Job::Grow(grow) => sizes::SCAN_BYTES + grow.memory_bytes(),
             Job::Enter(enter) => sizes::SCAN_BYTES + enter.memory_bytes(),
             Job::MergeShards(merge) => merge.memory_bytes(),
             Job::BuildKeys(_) | Job::MergeKeys(_) => sizes::SCAN_BYTES + rows * KEY_BYTES_PER_ROW,
@@ -195,6 +202,7 @@ impl Task {
                     Job::BuildKeys(build) => to_bytes(&build.run(&context).await?),
                     Job::Cover(cover) => to_bytes(&cover.run(&context).await?),
                     Job::Train(train) => to_bytes(&train.run(&context).await?),
+                    Job::Grow(grow) => to_bytes(&grow.run(&context).await?),
                     Job::Enter(enter) => to_bytes(&enter.run(&context).await?),
                     Job::MergeShards(merge) => to_bytes(&merge.run(&context).await?),
                     Job::MergeKeys(merge) => to_bytes(&merge.run(&context).await?),

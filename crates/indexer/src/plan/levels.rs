@@ -7,7 +7,7 @@ use std::collections::HashSet;
 
 use itertools::Itertools;
 use lakepin_blocks::{ObjectId, ObjectRef};
-use lakepin_cells::{Trainer, Unfiled};
+use lakepin_cells::{Growth, Trainer, Unfiled};
 use lakepin_nearest::Size;
 use lakepin_segment::VectorColumn;
 use lakepin_version::{CellDirectory, Level, SegmentEntry};
@@ -24,9 +24,9 @@ const MOST_ENTERED_ROWS: u64 = 16_000_000;
 const MOST_SHARD_BYTES: u64 = 384 << 20;
 /// A merge holds its inputs, their codes once more, and its output while that grows.
 pub const MERGE_MEMORY_FACTOR: u64 = 4;
-/// The stripes are the root of the directory's codes in this unit. Each stripe costs a query a call,
+/// The stripes are the root of the directory's codes and marks in this unit. Each stripe costs a query a call,
 /// and fewer would each take too much of a node's memory and disk.
-const STRIPE_UNIT_BYTES: u64 = 80 << 20;
+const STRIPE_UNIT_BYTES: u64 = 160 << 20;
 
 /// Work on one column's directory.
 #[derive(Debug, PartialEq)]
@@ -64,6 +64,18 @@ pub fn steps(
 /// An estimate of the codes of so many rows' cells.
 fn code_bytes(rows: u64, dimensions: usize) -> u64 {
     rows.div_ceil(CELL_ROWS) * (dimensions as u64 / 4 + 24)
+}
+
+/// The stripes of a directory of so many `rows` and `marks`.
+pub fn stripes(rows: u64, marks: u64, dimensions: usize) -> u32 {
+    let bytes = code_bytes(rows, dimensions) + marks * Unfiled::bytes_a_mark(dimensions);
+    (bytes / STRIPE_UNIT_BYTES).isqrt().max(1) as u32
+}
+
+/// An estimate of the points that one round of a tree's growth takes of so many rows.
+pub fn gathered_bytes(rows: u64, dimensions: usize) -> u64 {
+    rows.div_ceil(CELL_ROWS * Growth::CELLS_A_POINT as u64)
+        * (dimensions.next_multiple_of(64) as u64 + 16)
 }
 
 /// An estimate of what a segment's entries and sets add to a level.
@@ -107,16 +119,21 @@ impl Sizing {
         let wanted = Trainer::wanted_cells(cells).min(self.memory_bytes / cell_bytes).max(1);
         let sampled =
             segments.iter().step_by((cells / wanted / 2).max(1) as usize).copied().collect_vec();
-        let stripes = (code_bytes(rows, dimensions) / STRIPE_UNIT_BYTES).isqrt().max(1) as u32;
         Train {
             column,
             dimensions,
             share: wanted as f64 / rows_of(&sampled).div_ceil(CELL_ROWS) as f64,
             segments: sampled,
             rows,
-            stripes,
+            part_bytes: self.shard_bytes(),
             memory_bytes: wanted * cell_bytes,
         }
+    }
+
+    /// The segments of each task that gathers points for a tree's growth.
+    pub fn gather(self, dimensions: usize, segments: &[SegmentEntry]) -> Vec<Vec<SegmentEntry>> {
+        let bytes = |entry: &SegmentEntry| gathered_bytes(entry.rows.into(), dimensions);
+        groups(segments, bytes, self.shard_bytes()).collect()
     }
 
     /// Their levels are cut as the one that they will merge into.

@@ -21,6 +21,7 @@ mod reuse;
 mod serve;
 mod staged;
 mod tasks;
+mod training;
 mod transition;
 mod upkeep;
 mod version;

@@ -13,13 +13,14 @@ use tokio::time::sleep;
 use super::chores::{Chores, Ended};
 use super::merger::notice;
 use super::tasks::Tasks;
+use super::training::train;
+use crate::Result;
 use crate::jobs::Job;
 use crate::machine::Urgency;
 use crate::plan::contents::Contents;
 use crate::plan::levels::{Sizing, Step, steps};
 use crate::plan::roster::{Roster, rows_of};
 use crate::work::Batch;
-use crate::{Error, Result};
 
 const WHAT: &str = "build the directory of cells";
 
@@ -129,20 +130,7 @@ async fn carry_out(
     let sizing = Sizing { memory_bytes: tasks.planner.site.machine.task_memory_bytes() };
     let directory = match directory.filter(|_| step != Step::Train) {
         Some(directory) => directory,
-        None => {
-            let train = sizing.train(column, dimensions, roster.segments());
-            let (stripes, rows_until_training) = (train.stripes, train.rows);
-            let tree: Option<_> = tasks.run(Job::Train(train)).await?;
-            let tree = tree.ok_or_else(|| Error::Refused("the sample has no vectors".into()))?;
-            CellDirectory {
-                column,
-                dimensions,
-                tree,
-                stripes,
-                rows_until_training,
-                levels: Vec::new(),
-            }
-        }
+        None => train(&tasks, sizing, column, dimensions, roster.segments()).await?,
     };
     let builder = Builder { tasks, sizing, directory: &directory };
     let level = match step {

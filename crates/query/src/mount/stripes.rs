@@ -13,6 +13,8 @@ use lakepin_cells::{Shard, Tree};
 use lakepin_nearest::Size;
 use lakepin_segment::RowSet;
 use lakepin_version::{CellDirectory, Root};
+use tokio::sync::Semaphore;
+use tokio::task::block_in_place;
 
 use super::{Kind, Objects, Part, Version};
 use crate::api::ErrorCode;
@@ -21,6 +23,8 @@ use crate::failure::Result;
 /// A directory has at least so many copies of its stripes together. The directory takes about a third
 /// of a query's work, so their owners can serve some thousands of queries a second.
 const COPIES: u32 = 16;
+/// A stripe's shards are read side by side, up to this size together.
+const MOUNTING_BYTES: u64 = 512 << 20;
 
 /// One copy of a stripe.
 #[derive(Clone)]
@@ -67,12 +71,24 @@ pub struct MountedStripe {
 impl MountedStripe {
     pub(super) async fn mount(objects: &Arc<Objects>, copy: &StripeCopy) -> Result<Arc<Self>> {
         let open = async || {
-            let shards = try_join_all(copy.shards.iter().map(|it| objects.open(*it, Shard::open)));
+            let room = &Semaphore::new(MOUNTING_BYTES as usize);
+            let shards = try_join_all(copy.shards.iter().map(|it| open_shard(objects, *it, room)));
             let (tree, shards) = tokio::try_join!(objects.open(copy.tree, Tree::open), shards)?;
             Ok(Self { tree, number: copy.number, shards })
         };
         objects.mounts.get_or_open(copy.mount_key(), open).await
     }
+}
+
+/// A shard takes twice its memory until it is open. Checking and copying a large one would hold up the
+/// thread's other tasks for a few hundred milliseconds.
+async fn open_shard(
+    objects: &Arc<Objects>,
+    shard: ObjectRef,
+    room: &Semaphore,
+) -> Result<Arc<Shard>> {
+    let _held = room.acquire_many(shard.size().min(MOUNTING_BYTES) as u32).await;
+    objects.open(shard, |reads, shard| block_in_place(|| Shard::open(reads, shard))).await
 }
 
 /// What a version knows of one column's directory.
