@@ -5,9 +5,9 @@ use std::ops::Range;
 use bytes::Bytes;
 use itertools::Itertools;
 use lakepin_blocks::{ObjectId, ObjectRef, Reads, Result, all};
-use lakepin_segment::Segment;
 use lakepin_segment::filter::Key;
 use lakepin_segment::vector::VectorPart;
+use lakepin_segment::{RowSet, Segment};
 use rayon::prelude::*;
 
 use crate::codes::Second;
@@ -48,15 +48,9 @@ impl Source {
 
     /// Adds the cells of `part` that hold each term, and each value of the columns that have few.
     fn add_sets(&mut self, reads: &Reads, segment: &Segment, part: &VectorPart) -> Result<()> {
-        let cell_of = part.cell_finder(reads, segment.id())?;
-        let cells_of = |rows: &mut dyn Iterator<Item = u32>| {
-            let mut cells = rows.filter_map(&cell_of).dedup().collect_vec();
-            cells.sort_unstable();
-            cells.dedup();
-            cells
-        };
+        let cells_of = part.cells_finder(reads, segment.id())?;
         let worded = segment.texts().for_each_term(reads, |field, term, rows| {
-            self.add_term(field, &term, &cells_of(&mut rows.iter()), rows.len().into());
+            self.add_term(field, &term, &cells_of(rows), rows.len().into());
         });
         let few_keys = segment.filters().filter(|(_, column)| column.has_listable_keys());
         let labelled = all(few_keys.map(|(field, column)| {
@@ -64,7 +58,7 @@ impl Source {
                 self.add_label(
                     field,
                     key.into_owned(),
-                    &cells_of(&mut rows.iter().copied()),
+                    &cells_of(&RowSet::from_sorted(rows.iter().copied())),
                     rows.len() as u64,
                 );
             })?;

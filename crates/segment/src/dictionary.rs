@@ -113,7 +113,8 @@ impl Entries {
     fn starting_with(bytes: Bytes, start: &[u8]) -> Result<Vec<(Vec<u8>, Bytes)>> {
         let (mut entries, mut found) = (Self::new(bytes.clone()), Vec::new());
         while let Some((key, payload)) = entries.next()? {
-            if key.starts_with(start) {
+            // The C library takes a hundred nanoseconds to compare with a slice that has no address.
+            if start.is_empty() || key.starts_with(start) {
                 found.push((key.to_vec(), bytes.slice(payload)));
             }
         }

@@ -14,6 +14,8 @@ use lakepin_segment::varint;
 pub const GROUP: usize = BitPacker4x::BLOCK_LEN;
 const PAGE_GROUPS: usize = if cfg!(test) { 3 } else { 32 };
 const PAGE: usize = PAGE_GROUPS * GROUP;
+/// The last number and the width of a group.
+const HEAD_BYTES: usize = 5;
 const MOST_INLINE: usize = 2 * GROUP;
 
 /// Locates the pages of a sequence.
@@ -127,9 +129,10 @@ impl Volume {
         groups.push((before, 0));
         for mut page in pages.iter().copied() {
             let count = PAGE_GROUPS.min(count + 1 - groups.len());
-            let (heads, _) = varint::take_bytes(&mut page, 5 * count as u64)?.as_chunks();
+            let (heads, _) =
+                varint::take_bytes(&mut page, (HEAD_BYTES * count) as u64)?.as_chunks();
             let mut end = packed.len();
-            for &[last @ .., width] in heads as &[[u8; 5]] {
+            for &[last @ .., width] in heads as &[[u8; HEAD_BYTES]] {
                 if u32::from(width) > u32::BITS {
                     return Err(Error::corrupt("a group of postings is wider than its numbers"));
                 }
@@ -188,6 +191,8 @@ pub struct SequenceWriter {
     values: Vec<u32>,
     /// The last number of each page, and its block.
     pages: Vec<(u32, Block)>,
+    /// Room for the next page.
+    page: Vec<u8>,
 }
 
 impl SequenceWriter {
@@ -217,30 +222,40 @@ impl SequenceWriter {
         } else if len > 0 {
             let (_, page) = self.take_page();
             varint::put(head, page.len() as u64);
-            head.extend_from_slice(&page);
+            head.extend_from_slice(page);
         }
     }
 
     fn write_page(&mut self, out: &mut ObjectWriter) {
         let (last, page) = self.take_page();
-        self.pages.push((last, out.block(&page)));
+        let block = out.block(page);
+        self.pages.push((last, block));
     }
 
     /// A short last group is filled with its last number, whose zero bits are then left off.
-    fn take_page(&mut self) -> (u32, Vec<u8>) {
-        let (packer, last) = (BitPacker4x::new(), *self.values.last().expect("no page is empty"));
-        self.values.resize(self.values.len().next_multiple_of(GROUP), last);
-        let (mut page, mut packed) = (Vec::new(), Vec::new());
-        let mut before = self.pages.last().map_or(0, |page| page.0);
-        for group in self.values.chunks(GROUP) {
-            let (width, start) = (packer.num_bits_sorted(before, group), packed.len());
-            packed.resize(start + BitPacker4x::compressed_block_size(width), 0);
-            packer.compress_sorted(before, group, &mut packed[start..], width);
+    fn take_page(&mut self) -> (u32, &[u8]) {
+        let Self { values, pages, page } = self;
+        let (packer, last) = (BitPacker4x::new(), *values.last().expect("no page is empty"));
+        values.resize(values.len().next_multiple_of(GROUP), last);
+        let heads = HEAD_BYTES * values.len() / GROUP;
+        page.clear();
+        page.resize(heads, 0);
+        let mut before = pages.last().map_or(0, |page| page.0);
+        for (head, group) in (0..).step_by(HEAD_BYTES).zip(values.chunks(GROUP)) {
+            let (width, start) = (packer.num_bits_sorted(before, group), page.len());
+            page.resize(start + BitPacker4x::compressed_block_size(width), 0);
+            packer.compress_sorted(before, group, &mut page[start..], width);
             before = group[GROUP - 1];
-            page.extend(before.to_le_bytes().into_iter().chain([width]));
+            page[head..][..4].copy_from_slice(&before.to_le_bytes());
+            page[head + 4] = width;
         }
-        page.extend(&packed[..packed.iter().rposition(|byte| *byte != 0).map_or(0, |at| at + 1)]);
-        self.values.clear();
+        while page[heads..].last_chunk() == Some(&[0; 16]) {
+            page.truncate(page.len() - 16);
+        }
+        page.truncate(
+            heads + page[heads..].iter().rposition(|byte| *byte != 0).map_or(0, |at| at + 1),
+        );
+        values.clear();
         (last, page)
     }
 }

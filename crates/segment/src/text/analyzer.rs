@@ -152,14 +152,13 @@ impl Splitter {
     /// Finds the edges of words 64 bytes at a time, so that no branch depends on a single byte.
     #[inline]
     fn split_ascii(&mut self, text: &str, mut visit: impl FnMut(&str)) {
+        const BLANKS: &str = "                                                                ";
         text.clone_into(&mut self.buffer);
         self.buffer.make_ascii_lowercase();
-        self.buffer.push(' ');
+        self.buffer.push_str(&BLANKS[text.len() % 64..]);
         let mut word_start = None;
-        for (index, chunk) in self.buffer.as_bytes().chunks(64).enumerate() {
-            let in_word = chunk.iter().rev().fold(0u64, |bits, &byte| {
-                bits << 1 | u64::from(byte.is_ascii_lowercase() | byte.is_ascii_digit())
-            });
+        for (index, chunk) in self.buffer.as_bytes().as_chunks().0.iter().enumerate() {
+            let in_word = word_bits(chunk);
             let mut edges = in_word ^ (in_word << 1 | u64::from(word_start.is_some()));
             while edges != 0 {
                 let edge = index * 64 + edges.trailing_zeros() as usize;
@@ -171,6 +170,19 @@ impl Splitter {
             }
         }
     }
+}
+
+/// A bit for each of some `bytes`, which is set for a small letter or a digit.
+#[inline]
+fn word_bits(bytes: &[u8; 64]) -> u64 {
+    let mut flags = [0; 64];
+    for (flag, byte) in flags.iter_mut().zip(bytes) {
+        *flag = u8::from(byte.is_ascii_lowercase() | byte.is_ascii_digit());
+    }
+    // The product has the lowest bit of each of eight bytes in its highest byte.
+    let bits =
+        |eight: &[u8; 8]| u64::from_le_bytes(*eight).wrapping_mul(0x0102_0408_1020_4080) >> 56;
+    flags.as_chunks().0.iter().rev().fold(0, |all, eight| all << 8 | bits(eight))
 }
 
 fn split_plain(text: &str, mut visit: impl FnMut(&str)) {

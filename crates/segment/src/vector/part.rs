@@ -251,6 +251,16 @@ impl VectorPart {
         })
     }
 
+    /// Tells which cells some rows are in, in ascending order.
+    pub fn cells_finder(
+        &self,
+        reads: &Reads,
+        object: ObjectId,
+    ) -> Result<impl Fn(&RowSet) -> Vec<u32>> {
+        let order = self.order(reads, object)?;
+        Ok(move |rows: &RowSet| self.partition.touched_by(&order.places_of(rows)))
+    }
+
     /// Adds some `cells` to the next wave, should there be one. `will_need` hears of their rows.
     pub fn hint_cells(
         &self,
