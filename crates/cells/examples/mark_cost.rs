@@ -77,7 +77,7 @@ fn build(options: &Options, world: &World, number: u64, reads: &Reads) -> Built 
     }
     let (mut builder, mut out) = (VectorBuilder::new(Metric::Cosine), ObjectWriter::default());
     for some in frames.chunks(1024) {
-        let values = Float32Array::from_iter_values(some.iter().flat_map(|id| world.vector(*id)));
+        let values = Float32Array::from(some.iter().map(|id| world.vector(*id)).concat());
         let field = Arc::new(Field::new("element", DataType::Float32, false));
         let lists =
             FixedSizeListArray::new(field, world.dimensions() as i32, Arc::new(values), None);
@@ -107,26 +107,36 @@ fn request(values: Vec<f32>) -> Request {
     }
 }
 
+/// The rotated vector of a frame next to the event that a `frame` shows.
+fn beside(world: &World, frame: u64) -> Vec<f32> {
+    let episode = world.episode_of(frame);
+    let event = episode.event.unwrap().frames;
+    let next = if episode.frames.contains(&event.end) { event.end } else { event.start - 1 };
+    request(world.vector(next)).rotated()
+}
+
 /// Probes with the residuals of frames that show an event.
 fn probe(options: &Options, world: &World, segments: &[Built], tree: &Tree, shards: &[Shard]) {
     let index_of = |id: &ObjectId| Some(segments.iter().position(|it| it.object == *id)? as u32);
     let indexes = shards[0].segments().iter().map(index_of).collect_vec();
     let members = shards.iter().map(|shard| Member { shard, indexes: &indexes }).collect();
-    let (stripe, compass) = (Stripe { tree, number: 0, members }, tree.compass().unwrap());
+    let stripe = Stripe { tree, number: 0, members };
     let all = |shard: &Shard| Matches::new(shard, &RowSet::all(shard.entries()), 1.0);
     let matches = shards.iter().map(all).collect_vec();
     let events = (0..).zip(segments).flat_map(|(segment, built)| {
         built.events.iter().map(move |&(kind, cell, frame)| (kind, CellId { segment, cell }, frame))
     });
     let events = events.collect_vec();
-    for depth in [0.25, 1.0, 4.0, f32::INFINITY] {
-        let mut sums = [0.0; 6];
+    for depth in [0.001, 0.25, 1.0, 4.0, f32::INFINITY] {
+        let mut sums = [0.0; 7];
         let count =
             if depth.is_finite() { options.probes } else { options.probes.div_ceil(shards.len()) };
         for (kind, cell, frame) in (0..count).map(|it| events[it * events.len() / count]) {
             let request = request(world.vector(frame));
-            let background = segments[cell.segment as usize].part.background(cell.cell);
-            let direction = compass.from_background(&request.rotated(), &background);
+            let (_, bearing) = timed(|| stripe.bearings(&request.rotated(), None, &matches));
+            let bearings =
+                stripe.bearings(&request.rotated(), Some(&beside(world, frame)), &matches);
+            let direction = bearings.unwrap().from_cell.direction;
             let shares = stripe.census().first_shares(&Rule::USUAL).map(|share| depth * share);
             let Rule { least_agreement, margin, .. } = Rule::USUAL;
             let probes =
@@ -137,13 +147,17 @@ fn probe(options: &Options, world: &World, segments: &[Built], tree: &Tree, shar
             let found =
                 alike.iter().filter(|it| probed.sightings.iter().any(|mark| mark.cell == it.1));
             let counts = [probed.sightings.len(), found.count(), alike.len()].map(|it| it as f64);
-            let figures = [seconds, probed.marks_read as f64, probed.lists_read as f64];
-            sums.iter_mut().zip([figures, counts].concat()).for_each(|(sum, more)| *sum += more);
+            let figures = [bearing, seconds, probed.marks_read as f64, probed.lists_read as f64];
+            sums.iter_mut()
+                .zip([&figures[..], &counts].concat())
+                .for_each(|(sum, more)| *sum += more);
         }
-        let [seconds, marks, lists, candidates, found, alike] = sums.map(|sum| sum / count as f64);
+        let [bearing, seconds, marks, lists, candidates, found, alike] =
+            sums.map(|sum| sum / count as f64);
         println!(
-            "{:6} {depth:6} {:8.0} {marks:10.0} {lists:8.0} {:10.2} {candidates:11.0} {:13.3}",
+            "{:6} {:12.0} {depth:6} {:8.0} {marks:10.0} {lists:8.0} {:10.2} {candidates:11.0} {:13.3}",
             shards.len(),
+            bearing * 1e6,
             seconds * 1e6,
             seconds * 1e9 / marks,
             found / alike,
@@ -196,7 +210,9 @@ fn main() {
     let mut shards = vec![Shard::open(&reads, object).unwrap()];
     let members = vec![Member { shard: &shards[0], indexes: &[] }];
     print_sizes(&Stripe { tree: &tree, number: 0, members }.census(), object.size(), rows as f64);
-    println!("shards  depth  CPU µs       marks    lists  ns a mark  candidates  events found");
+    println!(
+        "shards  bearings µs  depth probe µs      marks    lists  ns a mark  candidates  events found"
+    );
     for times in &options.times {
         shards.resize_with(*times, || Shard::open(&reads, object).unwrap());
         probe(&options, &world, &segments, &tree, &shards);

@@ -34,9 +34,9 @@ impl Stripe<'_> {
                 let Some(lists) = member.shard.marks().filter(|_| is_asked) else { continue };
                 for (tier, share) in Tier::ALL.into_iter().zip(probe.shares) {
                     let (reach, mut marks) = (self.reach(lists, tier), Vec::new());
-                    let shares = 0.0..share * reach.times;
+                    let share = share * reach.times;
                     let [marks_read, lists_read] =
-                        lists.probe(&mut aim, tier, &shares, probe.least_agreement, &mut marks);
+                        lists.probe(&mut aim, tier, share, probe.least_agreement, &mut marks);
                     probed.marks_read += marks_read;
                     probed.lists_read += lists_read;
                     marks.retain(|it| {

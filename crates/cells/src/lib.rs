@@ -12,10 +12,10 @@
 
 mod arrays;
 mod axes;
+mod bearings;
 mod candidates;
 mod census;
 mod codes;
-mod compass;
 mod entries;
 mod growth;
 mod labels;
@@ -40,7 +40,6 @@ mod tree;
 mod wide;
 mod writer;
 
-pub use compass::Compass;
 pub use growth::{Gatherer, Growth};
 pub use marks::Unfiled;
 pub use matching::{CellSearch, Matches};

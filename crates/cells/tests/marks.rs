@@ -6,7 +6,7 @@ use fastrand::Rng;
 use itertools::Itertools;
 use lakepin_blocks::{ObjectId, ObjectRef, ObjectWriter, Reads};
 use lakepin_cells::{Matches, Member, Shard, Source, Stripe, Trainer, Tree, write_shards};
-use lakepin_nearest::{Census, Direction, Probe, Sighting, Tier};
+use lakepin_nearest::{Bearings, Census, Direction, Probe, Sighting, Tier};
 use lakepin_segment::RowSet;
 use lakepin_segment::vector::{
     Approximate, CellId, Metric, Piece, Request, VectorBuilder, VectorPart,
@@ -117,6 +117,26 @@ impl Fixture {
         }
     }
 
+    /// Those of the stripe that knows the best background.
+    fn bearings(&self, rotated: &[f32], background: Option<&[f32]>) -> Bearings {
+        let all = self.stripes().map(|stripe| stripe.bearings(rotated, background, &[]).unwrap());
+        all.min_by(|a, b| a.residual_length.total_cmp(&b.residual_length)).unwrap()
+    }
+
+    /// The true direction of a cell's stretch or departure.
+    fn direction(&self, CellId { segment, cell }: CellId, piece: Piece) -> Direction {
+        let Built { object, part, .. } = &self.segments[segment as usize];
+        let mut outline = part.outline(&self.reads, *object, cell).unwrap();
+        let (vector, background) = match piece {
+            Piece::Stretch(number) => (
+                outline.stretches.remove(number.into()).residual,
+                vec![0.0; outline.centroid.len()],
+            ),
+            _ => (outline.centroid, outline.host.unwrap()),
+        };
+        self.bearings(&vector, Some(&background)).from_cell.direction
+    }
+
     /// Reads all marks. Only the cells with even numbers match.
     fn probe(&self, request: &Request, direction: &Direction) -> Vec<Sighting> {
         let (direction, shares) = (direction.clone(), [1.0; _]);
@@ -158,39 +178,32 @@ fn a_rows_residual_leads_to_its_thing_in_other_scenes() {
     let rng = &mut Rng::with_seed(1);
     for (metric, dimensions) in [(Metric::Cosine, 100), (Metric::L2, 300), (Metric::Dot, 128)] {
         let fixture = Fixture::new(rng, metric, dimensions);
-        let (compass, own) = (fixture.tree.compass().unwrap(), &fixture.segments[1]);
+        let own = &fixture.segments[1];
         let (mut wanted, mut errors) = (0, Vec::new());
         for thing in 0..THINGS {
             let showing = |segment: u32| {
                 let rows = fixture.segments[segment as usize].rows.iter().enumerate();
                 let rows = rows.filter(|(_, row)| row.1 == Some(thing));
-                rows.map(|(number, row)| (fixture.cell_of(segment, number), number as u32, &row.0))
-                    .collect_vec()
-            };
-            let trace = |cell: CellId, row: u32| {
-                let Built { object, part, .. } = &fixture.segments[cell.segment as usize];
-                let (own, piece, trace) =
-                    part.trace_of_row(&fixture.reads, *object, row).unwrap().unwrap();
-                assert_eq!(own, cell.cell);
-                (piece, compass.of_trace(piece, &trace))
+                rows.map(|(number, row)| (fixture.cell_of(segment, number), &row.0)).collect_vec()
             };
             let briefest = showing(1).into_iter().min_by_key(|it| own.part.cell_rows(it.0.cell));
-            let (cell, _, query) = briefest.unwrap();
+            let (cell, query) = briefest.unwrap();
             let request = fixture.request(query);
+            let background = own.part.background(cell.cell);
             let direction =
-                compass.from_background(&request.rotated(), &own.part.background(cell.cell));
+                fixture.bearings(&request.rotated(), Some(&background)).from_cell.direction;
             let found = fixture.probe(&request, &direction);
             assert!(found.iter().all(|it| [1, 2].contains(&it.cell.segment)));
             assert!(found.iter().all(|it| it.is_match == (it.cell.cell % 2 == 0)));
-            for (cell, row, values) in showing(2).into_iter().unique_by(|it| it.0) {
-                let (piece, truth) = trace(cell, row);
+            for (cell, values) in showing(2).into_iter().unique_by(|it| it.0) {
+                let key = fixture.key(query, values);
+                let own = found.iter().filter(|it| it.cell == cell).map(|mark| {
+                    let cosine = || fixture.direction(cell, mark.piece).cosine_with(&mark.signs);
+                    assert!(mark.piece == Piece::Offset || cosine() > 0.85);
+                    (mark.key - key).abs() / f64::from(mark.error)
+                });
+                errors.extend(own.reduce(f64::min));
                 wanted += 1;
-                if let Some(mark) = found.iter().find(|it| (it.cell, it.piece) == (cell, piece)) {
-                    assert!(truth.cosine_with(&mark.signs) > 0.85);
-                    errors.push(
-                        (mark.key - fixture.key(query, values)).abs() / f64::from(mark.error),
-                    );
-                }
             }
         }
         let close = errors.iter().filter(|error| **error < 4.0).count();
@@ -199,18 +212,15 @@ fn a_rows_residual_leads_to_its_thing_in_other_scenes() {
 }
 
 #[test]
-fn the_nearest_centroid_is_that_of_a_rows_own_cell() {
+fn a_centroid_is_its_own_background() {
     let rng = &mut Rng::with_seed(2);
     for metric in [Metric::L2, Metric::Dot] {
         let fixture = Fixture::new(rng, metric, 64);
         let Built { part, rows, .. } = &fixture.segments[1];
         for row in (0..20).map(|_| rng.usize(..rows.len())) {
-            let rotated = fixture.request(&rows[row].0).rotated();
-            let near = fixture.stripes().flat_map(|stripe| stripe.near_centroids(&rotated, 2));
-            let (_, nearest) = near.min_by(|a, b| a.0.total_cmp(&b.0)).unwrap();
-            let own = part.rotated_centroid(fixture.cell_of(1, row).cell);
-            let group = fixture.tree.compass().unwrap().nearest_group(&rotated);
-            assert!(Metric::L2.distance(&nearest, &own) < 0.5 * Metric::L2.distance(&group, &own));
+            let centroid = part.rotated_centroid(fixture.cell_of(1, row).cell);
+            let Bearings { residual_length, group_length, .. } = fixture.bearings(&centroid, None);
+            assert!(residual_length.powi(2) < 0.5 * group_length.powi(2));
         }
     }
 }
@@ -222,9 +232,8 @@ fn in_few_dimensions_chance_makes_few_candidates() {
     let entries: u32 = fixture.shards.iter().map(Shard::entries).sum();
     assert_eq!(census.marks[Tier::LongOffsets as usize..].iter().sum::<u64>(), u64::from(entries));
     assert!(census.marks[Tier::Bulk as usize] > 1_000);
-    let Built { object, part, rows } = &fixture.segments[1];
-    let trace = part.trace(&fixture.reads, *object, 0, Piece::Stretch(0)).unwrap();
-    let direction = fixture.tree.compass().unwrap().of_trace(Piece::Stretch(0), &trace);
+    let rows = &fixture.segments[1].rows;
+    let direction = fixture.direction(CellId { segment: 1, cell: 0 }, Piece::Stretch(0));
     assert!(direction.cosine(&direction) > 0.99);
     assert!(fixture.probe(&fixture.request(&rows[0].0), &direction).len() < 10);
 }

@@ -72,8 +72,10 @@ pub struct Bearings {
     pub from_cell: Seed,
     /// The length of that residual.
     pub residual_length: f64,
-    /// Its residual from the nearest group.
+    /// Its residual from this stripe's nearest group.
     pub from_group: Seed,
+    /// The length of that residual.
+    pub group_length: f64,
     /// The residual that has the greatest product with it.
     pub of_product: Seed,
     /// Whether it lies far from all rows, as a prompt does.

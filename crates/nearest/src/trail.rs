@@ -96,10 +96,12 @@ impl Trail {
     pub fn new(rule: Rule, limit: usize, stripes: Vec<Bearings>) -> Option<Self> {
         let (count, census) = (stripes.len(), stripes.iter().map(|it| it.census).sum());
         let matching_share = stripes.iter().map(|it| it.matching_share).sum::<f32>() / count as f32;
+        let by_group = stripes.iter().min_by(|a, b| a.group_length.total_cmp(&b.group_length));
+        let from_group = by_group?.from_group.clone();
         let nearest =
             stripes.into_iter().min_by(|a, b| a.residual_length.total_cmp(&b.residual_length))?;
         let own = if nearest.is_remote { &nearest.of_product } else { &nearest.from_cell };
-        let mut seeds = vec![own.clone(), nearest.from_group.clone()];
+        let mut seeds = vec![own.clone(), from_group];
         seeds.dedup_by(|a, b| a.direction.cosine(&b.direction) >= SAME);
         let (bearings, (probes, seen)) =
             (Bearings { census, matching_share, ..nearest }, Default::default());

@@ -40,6 +40,14 @@ impl Rounded {
         let (step, all) = (*step, *sum);
         sums.into_iter().map(move |set| (2 * set - all) as f32 * step)
     }
+
+    /// For a direction of length 1: the deviation of its product with a random mark's signs, given a `sample` of those.
+    pub fn chance(&self, sample: Rows) -> f32 {
+        let picks = (0..(sample.bytes.len() / sample.stride) as u32).collect_vec();
+        // Unlike the mean square, the mean size is hardly moved by the marks that truly agree.
+        let sizes: f32 = self.products(sample, &picks).map(f32::abs).sum();
+        (sizes / picks.len() as f32 / FRAC_2_PI.sqrt()).max(1.0)
+    }
 }
 
 /// A direction that is ready to probe the shards of one stripe.
@@ -76,18 +84,9 @@ impl Aim {
         let [signs, counted] = [signs, counted]
             .map(|words| Line(std::array::from_fn(|word| words[word % (direction.len() / 64)])));
         let direction = Rounded::new(direction);
-        let picks = (0..(sample.bytes.len() / sample.stride) as u32).collect_vec();
-        // Unlike the mean square, the mean size is hardly moved by the marks that truly agree.
-        let sizes: f32 = direction.products(sample, &picks).map(f32::abs).sum();
-        let chance = (sizes / picks.len() as f32 / FRAC_2_PI.sqrt()).max(1.0);
+        let chance = direction.chance(sample);
         let sieve = Sieve { direction, chance, signs, counted, count, likeness };
         Self { keys: BestKeys::new(turned), sieve }
-    }
-
-    /// The agreement of a mark whose residual has just this direction. Any other's is about that times
-    /// its cosine. It is low where residuals span few axes, since chance then goes further.
-    pub fn full_agreement(&self) -> f32 {
-        (FRAC_2_PI * self.sieve.axes() as f32).sqrt() / self.sieve.chance
     }
 }
 

@@ -107,7 +107,6 @@ pub fn file(
     StoredLists {
         axes: lists.axes,
         shapes: lists.shapes,
-        longest: lists.longest,
         recurrences: Tier::ALL.map(|tier| recurrence(&lists, tier, (marking, stripe), homes)),
         starts: write(&lists.starts.iter().flat_map(|start| start.to_le_bytes()).collect_vec()),
         signs: write(&lists.signs().bytes[..winners.len() * lists.axes / 8]),
@@ -118,11 +117,8 @@ pub fn file(
 
 /// A counting sort by tier and key.
 fn sorted(axes: usize, marks: Vec<Loose>) -> (Lists, Vec<Winners>) {
-    let (mut counts, mut longest, mut firsts) = ([0; TIERS], [0f32; TIERS], [0; TIERS + 1]);
-    for &Record { tier, tail, .. } in marks.iter().map(Loose::record) {
-        counts[tier as usize] += 1;
-        longest[tier as usize] = longest[tier as usize].max(tail.length.get());
-    }
+    let (mut counts, mut firsts) = ([0; TIERS], [0; TIERS + 1]);
+    marks.iter().for_each(|mark| counts[mark.record().tier as usize] += 1);
     let shapes = counts.map(Shape::suiting);
     (0..TIERS).for_each(|tier| firsts[tier + 1] = firsts[tier] + shapes[tier].lists());
     let list_of = |&Record { tier, winners, .. }: &Record| {
@@ -147,7 +143,7 @@ fn sorted(axes: usize, marks: Vec<Loose>) -> (Lists, Vec<Winners>) {
         tails[place * tail_bytes..][..tail_bytes].copy_from_slice(bytemuck::bytes_of(&tail));
         winners[place] = record.winners;
     }
-    (Lists { axes, shapes, recurrences: [0.0; TIERS], longest, starts, signs, tails }, winners)
+    (Lists { axes, shapes, recurrences: [0.0; TIERS], starts, signs, tails }, winners)
 }
 
 /// Probes a `tier` with the signs of some of its own marks.
@@ -163,7 +159,7 @@ fn recurrence(
     let recurs = |test: &usize| {
         let own = lists.mark(tier, marks.start + (test * marks.len() / tests) as u32, 0.0);
         let mut aim = marking.aim(stripe, &own.signs.direction());
-        lists.probe(&mut aim, tier, &(0.0..READ_A_TEST / marks.len() as f32), bar, &mut found);
+        lists.probe(&mut aim, tier, READ_A_TEST / marks.len() as f32, bar, &mut found);
         found
             .drain(..)
             .any(|echo| homes[echo.entry as usize].is_far_from(homes[own.entry as usize]))

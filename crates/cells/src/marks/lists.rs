@@ -28,7 +28,6 @@ pub struct StoredLists {
     pub(super) axes: usize,
     pub(super) shapes: [Shape; TIERS],
     pub(super) recurrences: [f32; TIERS],
-    pub(super) longest: [f32; TIERS],
     pub(super) starts: Vec<Block>,
     pub(super) signs: Vec<Block>,
     pub(super) tails: Vec<Block>,
@@ -41,7 +40,6 @@ pub struct Lists {
     pub(super) axes: usize,
     pub(super) shapes: [Shape; TIERS],
     pub(super) recurrences: [f32; TIERS],
-    pub(super) longest: [f32; TIERS],
     /// The first mark of each list of each tier, and then the end.
     pub(super) starts: Vec<u32>,
     pub(super) signs: Vec<Line>,
@@ -55,7 +53,7 @@ pub(super) fn contradiction(object: ObjectId) -> Error {
 impl Lists {
     /// Reads them in one wave.
     pub(crate) fn open(reads: &Reads, object: ObjectId, stored: &StoredLists) -> Result<Self> {
-        let &StoredLists { axes, shapes, recurrences, longest, .. } = stored;
+        let &StoredLists { axes, shapes, recurrences, .. } = stored;
         let arrays = [&stored.starts, &stored.signs, &stored.tails];
         let arrays = all(arrays.map(|blocks| arrays::read(reads, object, blocks)))?;
         let [starts, tails] = [0, 2].map(|array| arrays[array].concat());
@@ -71,7 +69,7 @@ impl Lists {
             && starts[0] == 0
             && starts.is_sorted()
             && [sign_bytes, tails.len()] == [marks * axes / 8, marks * size_of::<Tail>()];
-        let lists = Self { axes, shapes, recurrences, longest, starts, signs, tails };
+        let lists = Self { axes, shapes, recurrences, starts, signs, tails };
         is_valid.then_some(lists).ok_or_else(|| contradiction(object))
     }
 
@@ -100,40 +98,39 @@ impl Lists {
         size_of_val(&self.starts[..]) + size_of_val(&self.signs[..]) + self.tails.len()
     }
 
-    /// Ranks a tier's lists for an aim, and reads those between two `shares` of them. The marks that have the
+    /// Ranks a tier's lists for an aim, and reads the best `share` of them. The marks that have the
     /// `least` agreement are added to `found`, but for about one in 200 of those that only just have it. Returns
     /// how many marks and lists it read.
     pub fn probe(
         &self,
         Aim { keys, sieve }: &mut Aim,
         tier: Tier,
-        shares: &Range<f32>,
+        share: f32,
         least: f32,
         found: &mut Vec<Mark>,
     ) -> [u64; 2] {
         let (shape, starts, mut read) = (self.shapes[tier as usize], self.starts_of(tier), 0);
-        let rank = |share: f32| ((share * shape.lists() as f32).ceil() as usize).min(shape.lists());
-        let ranks = rank(shares.start)..rank(shares.end);
+        let count = ((share * shape.lists() as f32).ceil() as usize).min(shape.lists());
         let mut sift = |lists: &[Range<u32>]| {
             read += lists.iter().map(|list| list.len() as u64).sum::<u64>();
             sieve.sift(&self.signs, lists, least, |mark, agreement| {
                 found.push(self.mark(tier, mark, agreement));
             });
         };
-        if ranks.is_empty() || sieve.axes() != self.axes {
+        if count == 0 || sieve.axes() != self.axes {
             return [0, 0];
-        } else if ranks.len() == shape.lists() {
+        } else if count == shape.lists() {
             let marks = self.marks_of(tier);
             for start in marks.clone().step_by(MARKS_AT_ONCE as usize) {
                 sift(std::slice::from_ref(&(start..marks.end.min(start + MARKS_AT_ONCE))));
             }
         } else {
-            for keys in keys.first(shape, ranks.end)[ranks.start..].chunks(LISTS_AT_ONCE) {
+            for keys in keys.first(shape, count).chunks(LISTS_AT_ONCE) {
                 let list = |key: &u32| starts[*key as usize]..starts[*key as usize + 1];
                 sift(&keys.iter().map(list).collect_vec());
             }
         }
-        [read, ranks.len() as u64]
+        [read, count as u64]
     }
 
     pub(super) fn mark(&self, tier: Tier, number: u32, agreement: f32) -> Mark {

@@ -29,8 +29,6 @@ pub(super) struct Tail {
     pub piece: u8,
     /// What a set bit stands for in the whitened residual.
     pub step: Half,
-    /// The length of the residual itself.
-    pub length: Half,
     /// A stretch's mean is its centroid, this multiple of the centroid, and the residual.
     pub along: Half,
     /// The part of its rows' gain that is the same for all queries.
@@ -71,8 +69,6 @@ pub struct Mark {
     pub tier: Tier,
     /// How far its signs agree with the probe, in deviations of chance.
     pub agreement: f32,
-    /// The length of its residual, in the tree's unit.
-    pub length: f32,
     /// Its signs.
     pub signs: Signs,
     pub(super) tail: Tail,
@@ -80,7 +76,7 @@ pub struct Mark {
 
 impl Mark {
     pub(super) fn new(tier: Tier, agreement: f32, signs: &[u8], tail: Tail) -> Self {
-        let (entry, piece, length) = (tail.entry(), tail.piece(), tail.length.get());
-        Self { entry, piece, tier, agreement, length, signs: Signs::new(signs), tail }
+        let (entry, piece) = (tail.entry(), tail.piece());
+        Self { entry, piece, tier, agreement, signs: Signs::new(signs), tail }
     }
 }

@@ -64,17 +64,11 @@ impl<'a> Marker<'a> {
         };
         // Signs have the cosine √(2/π) with values from a bell curve.
         let step = whitened_length / (std::f32::consts::FRAC_2_PI * whitened.len() as f32).sqrt();
-        let length = self.space.length(dot(residual, residual).sqrt() as f32);
         put_signs(&whitened, &mut self.marks.signs);
         self.marks.records.push(Record {
             tier: Tier::ALL.into_iter().find(suits).expect("each sort has a bulk"),
             winners: winners(&self.marking.turned(stripe, &whitened)),
-            tail: Tail {
-                piece: Tail::code_of(piece),
-                step: Half::of(step),
-                length: Half::of(length),
-                ..tail
-            },
+            tail: Tail { piece: Tail::code_of(piece), step: Half::of(step), ..tail },
         });
     }
 

@@ -1,11 +1,13 @@
 //! What a tree has learnt about residuals, and all its shards share.
 
+use std::f32::consts::FRAC_2_PI;
+
 use bytes::Bytes;
 use itertools::Itertools;
 use lakepin_segment::vector::kernels::Rows;
 use serde::{Deserialize, Serialize};
 
-use super::aim::Aim;
+use super::aim::{Aim, Rounded};
 use super::keys::TURNED_AXES;
 use super::mark::{TIERS, Tier};
 use super::whitening::{Whitening, turn};
@@ -37,8 +39,17 @@ impl Marking {
         let mut towards = direction(towards);
         towards.resize(self.axes(), 0.0);
         let deviations = towards.iter().map(|it| it * (self.axes() as f32).sqrt()).collect_vec();
-        let sample = Rows { bytes: &self.sample, stride: self.axes() / 8 };
-        Aim::new(&towards, self.turned(stripe, &deviations), sample)
+        Aim::new(&towards, self.turned(stripe, &deviations), self.sample())
+    }
+
+    /// The agreement with a `direction` of a mark whose residual has just that. Any other's is about this times
+    /// its cosine. It is low where residuals span few axes, since chance then goes further.
+    pub fn full_agreement(&self, direction: &[f32]) -> f32 {
+        (FRAC_2_PI * self.axes() as f32).sqrt() / Rounded::new(direction).chance(self.sample())
+    }
+
+    fn sample(&self) -> Rows<'_> {
+        Rows { bytes: &self.sample, stride: self.axes() / 8 }
     }
 
     /// The axes among which a `stripe`'s keys choose.

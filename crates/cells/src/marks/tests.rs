@@ -106,18 +106,17 @@ fn a_probe_finds_what_a_naive_pass_over_its_lists_does() {
                 (direction(&whitened(rng.choice(&marks).unwrap())), 2.0 + 2.0 * rng.f32());
             let (mut aim, mut found) = (fixture.marking.aim(1, &towards), Vec::new());
             let end = rng.choice([0.02, 0.3, 1.0]).unwrap();
-            let middle = rng.choice([0.0, 0.01]).unwrap();
-            let read = [0.0..middle, middle..end]
-                .map(|shares| lists.probe(&mut aim, Tier::Bulk, &shares, least, &mut found)[0]);
+            let [read, _] = lists.probe(&mut aim, Tier::Bulk, end, least, &mut found);
 
-            let unit = aim.full_agreement() / std::f32::consts::FRAC_2_PI.sqrt();
+            let unit =
+                fixture.marking.full_agreement(&towards) / std::f32::consts::FRAC_2_PI.sqrt();
             let best = aim.keys.first(shape, (end * shape.lists() as f32).ceil() as usize);
             let listed = marks.iter().zip(&keys).filter(|(_, key)| best.contains(key));
             let agreeing = |(mark, _): (&Mark, _)| {
                 ((mark.entry, mark.piece), unit * dot(&towards, &mark.signs.direction()) as f32)
             };
             let listed: foldhash::HashMap<_, _> = listed.map(agreeing).collect();
-            assert_eq!(read[0] + read[1], listed.len() as u64);
+            assert_eq!(read, listed.len() as u64);
             assert!(found.iter().map(|mark| (mark.entry, mark.piece)).all_unique());
             for mark in &found {
                 let naive = listed[&(mark.entry, mark.piece)];
@@ -139,7 +138,7 @@ fn the_best_lists_hold_most_marks_of_a_thing_and_things_recur() {
             let towards = fixture.whitened(&(fixture.outline)(entry).stretches[0].residual);
             let mut aim = fixture.marking.aim(1, &towards);
             for (found, share) in found.iter_mut().zip([0.02, 1.0]) {
-                fixture.lists.probe(&mut aim, Tier::Bulk, &(0.0..share), 6.0, found);
+                fixture.lists.probe(&mut aim, Tier::Bulk, share, 6.0, found);
             }
         }
         let [best, all] = found.map(|found| found.len());

@@ -4,7 +4,7 @@
 //! codes, so a segment stores nothing for its marks.
 
 use itertools::Itertools;
-use lakepin_blocks::{Error, ObjectId, Reads, Result, all};
+use lakepin_blocks::{ObjectId, Reads, Result, all};
 use serde::{Deserialize, Serialize};
 
 use super::floats::{add_bytes, distance_to_bytes, median, subtract};
@@ -101,65 +101,23 @@ impl VectorPart {
         let (points, unit) = (self.residuals(reads, object, cell)?, self.typical_length);
         let centroid = self.rotated_centroid(cell);
         let squared_length = dot(&centroid, &centroid);
-        let mut stretches = self.each_stretch(&points, |rows| {
+        let rows = tour(&points, (0..points.len() as u32).collect());
+        let ordinary = (self.ordinary_radius / unit).powi(2);
+        let far = (FAR * mean_square(&points, &rows)).max(NEGLIGIBLE * ordinary).min(ordinary);
+        let stretch = |rows: &[u32]| {
             let mut residual = vec![0.0; self.width];
             for (bytes, step) in rows.iter().map(|row| points.get(*row)) {
                 add_bytes(&mut residual, bytes, step / rows.len() as f32 * unit);
             }
             let along = split(&mut residual, &centroid, squared_length);
             Stretch { along, residual, radius: mean_square(&points, rows).sqrt() * unit }
-        });
+        };
         // The mean of a cell's only stretch is the centroid.
-        if stretches.len() == 1 {
-            stretches.clear();
-        }
+        let stretches =
+            cut(&points, &rows, far, ordinary).into_iter().filter(|it| it.len() < rows.len());
+        let stretches = stretches.map(stretch).collect();
         let host = self.host(cell).map(|host| self.rotated_centroid(host));
         Ok(Outline { centroid, radius: self.radii(cell)[0], stretches, host })
-    }
-
-    /// The true residual of a `piece` of a cell, or for its offset the centroid. Takes one wave at most.
-    pub fn trace(
-        &self,
-        reads: &Reads,
-        object: ObjectId,
-        cell: u32,
-        piece: Piece,
-    ) -> Result<Vec<f32>> {
-        if cell as usize >= self.cells() {
-            return Err(Error::corrupt("a mark names a cell that its segment lacks"));
-        }
-        Ok(match piece {
-            Piece::Stretch(number) => {
-                let mut stretches = self.outline(reads, object, cell)?.stretches.into_iter();
-                stretches.nth(number.into()).map_or_else(|| vec![0.0; self.width], |it| it.residual)
-            }
-            Piece::Departure => residual(&self.rotated_centroid(cell), &self.background(cell)),
-            Piece::Offset => self.rotated_centroid(cell),
-        })
-    }
-
-    /// The cell and the piece that hold a `row`, with its trace, unless it has no score. Takes two waves at most.
-    pub fn trace_of_row(
-        &self,
-        reads: &Reads,
-        object: ObjectId,
-        row: u32,
-    ) -> Result<Option<(u32, Piece, Vec<f32>)>> {
-        let place = self.order(reads, object)?.place_of(row);
-        let Some(place) = place.filter(|&place| place < self.rankable_rows()) else {
-            return Ok(None);
-        };
-        let cell = self.partition.part_of(place);
-        let piece = if self.host(cell).is_some() {
-            Piece::Departure
-        } else {
-            let (points, index) =
-                (self.residuals(reads, object, cell)?, place - self.places(cell).start);
-            let holds = self.each_stretch(&points, |rows| rows.contains(&index));
-            let number = holds.iter().position(|holds| *holds).filter(|_| holds.len() > 1);
-            number.map_or(Piece::Offset, |number| Piece::Stretch(number as u8))
-        };
-        Ok(Some((cell, piece, self.trace(reads, object, cell, piece)?)))
     }
 
     /// What a cell's rows would be without the things in them: its centroid, or that of the cell that they left.
@@ -175,14 +133,6 @@ impl VectorPart {
         row: u32,
     ) -> Result<Option<Vec<f32>>> {
         Ok(self.cell_finder(reads, object)?(row).map(|cell| self.background(cell)))
-    }
-
-    /// What `make` makes of the rows of each stretch of a cell, which has these residuals.
-    fn each_stretch<T>(&self, points: &Points, make: impl Fn(&[u32]) -> T) -> Vec<T> {
-        let rows = tour(points, (0..points.len() as u32).collect());
-        let ordinary = (self.ordinary_radius / self.typical_length).powi(2);
-        let far = (FAR * mean_square(points, &rows)).max(NEGLIGIBLE * ordinary).min(ordinary);
-        cut(points, &rows, far, ordinary).into_iter().map(make).collect()
     }
 
     /// The residuals of a cell's rows, in the part's typical length.
