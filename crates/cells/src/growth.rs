@@ -12,7 +12,9 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use crate::codes::{First, end_of};
-use crate::training::{ENTRIES_A_GROUP, POINTS_A_GROUP, ROUNDS, next_means, usual_and_outlying};
+use crate::training::{
+    ENTRIES_A_GROUP, POINTS_A_GROUP, ROUNDS, Trainer, next_means, usual_and_outlying,
+};
 use crate::tree::{Coded, Groups, Mean, Points, Tree};
 
 /// Each part reports about so many of its points' offsets.
@@ -74,6 +76,16 @@ impl Gatherer<'_> {
         let mut out = ObjectWriter::default();
         let blocks = self.by_part.into_iter().map(|part| out.block(&to_bytes(&part))).collect();
         (out.finish(&()), blocks)
+    }
+}
+
+impl Trainer {
+    /// How its tree must grow, if the sample is too small for it. A part's points take about so many `bytes`.
+    pub fn growth(&self, rows: u64, bytes: u64) -> Option<Growth> {
+        let (groups, width) = (self.wanted_groups(rows), self.width()?);
+        let parts = (groups * POINTS_A_GROUP * width).div_ceil(bytes.max(1) as usize);
+        (groups > self.most_groups())
+            .then(|| Growth { groups, parts: parts.min(self.most_groups()) })
     }
 }
 
@@ -152,7 +164,6 @@ mod tests {
     use lakepin_segment::vector::{Metric, VectorBuilder};
 
     use super::*;
-    use crate::Trainer;
 
     const DIMENSIONS: usize = 64;
     const SCENES: u64 = 100;

@@ -13,7 +13,6 @@ use lakepin_segment::vector::{Effort, Metric, Moments, Outline, VectorPart};
 use rayon::prelude::*;
 
 use crate::axes::Axes;
-use crate::growth::Growth;
 use crate::marks::Outlines;
 use crate::space::{Frame, Space, direction};
 use crate::tree::{Coded, Groups, Habits, Mean, Points, Tree};
@@ -135,20 +134,17 @@ impl Trainer {
         (self.cells_of(rows) as f64 * self.outlines.marks_a_cell()) as u64
     }
 
-    fn wanted_groups(&self, rows: u64) -> usize {
+    pub(crate) fn width(&self) -> Option<usize> {
+        Some(self.parts.first()?.0.len())
+    }
+
+    pub(crate) fn wanted_groups(&self, rows: u64) -> usize {
         self.cells_of(rows).div_ceil(ENTRIES_A_GROUP) as usize
     }
 
-    fn most_groups(&self) -> usize {
+    /// How many groups the sample is enough for.
+    pub(crate) fn most_groups(&self) -> usize {
         self.cells.len().div_ceil(POINTS_A_GROUP)
-    }
-
-    /// How its tree must grow, if the sample is too small for it. A part's points take about so many `bytes`.
-    pub fn growth(&self, rows: u64, bytes: u64) -> Option<Growth> {
-        let (groups, width) = (self.wanted_groups(rows), self.parts.first()?.0.len());
-        let parts = (groups * POINTS_A_GROUP * width).div_ceil(bytes.max(1) as usize);
-        (groups > self.most_groups())
-            .then(|| Growth { groups, parts: parts.min(self.most_groups()) })
     }
 
     /// The tree for a table of so many `rows`, unless no part had a vector of the right length. Its

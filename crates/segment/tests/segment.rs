@@ -271,3 +271,32 @@ fn damage_behind_a_right_checksum_never_panics() {
     assert!(panicked.is_empty(), "these seeds panicked: {panicked:?}");
     assert!(noticed > seeds / 4);
 }
+
+#[test]
+fn a_segment_whose_start_was_taken_out_while_it_was_built_is_whole() {
+    let (mut builder, mut pieces) = (SegmentBuilder::new(&columns(), &schema()).unwrap(), vec![]);
+    let frame = |row: i64| {
+        let mut episode = Rng::with_seed(row as u64 / 100).fork();
+        [(); DIMENSIONS].map(|()| episode.f32() + episode.f32() * (row % 100) as f32 / 1e3)
+    };
+    for ids in (0..7).map(|batch| batch * 10_000..(batch + 1) * 10_000) {
+        let lists = ids.clone().map(|row| Some(frame(row).map(Some)));
+        let vectors = Arc::new(ListArray::from_iter_primitive::<Float32Type, _, _>(lists));
+        let texts = Arc::new(StringArray::from_iter_values(ids.clone().map(|_| "cup")));
+        builder
+            .push(&[vectors, texts.clone(), Arc::new(Int64Array::from_iter_values(ids)), texts])
+            .unwrap();
+        pieces.extend(builder.take_start(1));
+    }
+    let built = builder.finish().unwrap();
+    assert_eq!(pieces.len(), 2);
+    let whole = Bytes::from([pieces.concat(), built.bytes.into()].concat());
+    assert_eq!(built.object.verify_whole(&whole), Ok(()));
+    let reads = Reads::of_objects([(built.object.id, whole)]);
+    let segment = Segment::open(&reads, built.object).unwrap();
+    for (row, number) in (0..).zip(built.numbering.number_of).step_by(97) {
+        let found = segment.vector(EMBEDDING).unwrap().approximate(&reads, segment.id(), number);
+        let found = found.unwrap().unwrap();
+        assert!(Metric::L2.distance(&found.values, &frame(row)).sqrt() <= found.error.into());
+    }
+}

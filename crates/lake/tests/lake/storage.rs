@@ -270,3 +270,17 @@ async fn outside_stores_conform() {
         conforms(&Storage::default(), &format!("{folder}/{} a+b%20#c", fastrand::u64(..))).await;
     }
 }
+
+#[tokio::test]
+async fn a_large_local_file_is_stored_whole() {
+    let (folder, length) = (tempfile::tempdir().unwrap(), 2 * Storage::PART_BYTES + 1001);
+    let contents = &Vec::from_iter(0..251).repeat(length / 251 + 1)[..length];
+    let source = folder.path().join("source");
+    std::fs::write(&source, contents).unwrap();
+    let bucket = std::sync::Arc::new(object_store::memory::InMemory::new());
+    let storage = Storage::with_bucket("lake", bucket);
+    for location in ["s3://lake/large".to_owned(), format!("{}/copy", folder.path().display())] {
+        storage.put_file(&location, std::fs::File::open(&source).unwrap()).await.unwrap();
+        assert!(storage.get(&location).await.unwrap() == contents);
+    }
+}
