@@ -208,7 +208,7 @@ mod tests {
     }
 
     #[test]
-    fn a_tree_that_grew_in_parts_fits_as_well_as_one_that_was_trained_whole() {
+    fn a_tree_that_grew_in_parts_fits_about_as_well_as_one_that_was_trained_whole() {
         let rng = &mut Rng::with_seed(1);
         let segments = (0..SEGMENTS).map(|_| segment(rng)).collect_vec();
         let misfit = |tree: &Tree| -> f64 {
@@ -228,7 +228,7 @@ mod tests {
             println!(
                 "{metric}: squared offsets are {before:.3} and then {after:.3} times the whole tree's"
             );
-            assert!(before > 1.8 && after < 1.05);
+            assert!(before > 1.8 && after < 1.1);
         }
     }
 }

@@ -113,8 +113,8 @@ pub struct Task {
     pub shape: Arc<Shape>,
     /// What to do.
     pub job: Job,
-    /// The total length of a row's vectors, as far as it is known.
-    pub dimensions: u64,
+    /// The lengths of a row's vectors, as far as they are known.
+    pub widths: sizes::Widths,
 }
 
 /// What came of a task.
@@ -160,11 +160,11 @@ impl Task {
         };
         let memory_bytes = match &self.job {
             &Job::Build(Build { segment_rows, text_bytes, .. }) => {
-                sizes::build_bytes(rows.min(segment_rows.into()), self.dimensions, text_bytes)
+                sizes::build_bytes(rows.min(segment_rows.into()), self.widths, text_bytes)
             }
             Job::Merge(merge) => {
                 let text_bytes = merge.inputs.iter().map(sizes::live_text_bytes).sum();
-                sizes::build_bytes(rows, self.dimensions, text_bytes)
+                sizes::build_bytes(rows, self.widths, text_bytes)
             }
             Job::Cover(cover) => sizes::SCAN_BYTES + cover.memory_bytes(),
             Job::Train(train) => sizes::SCAN_BYTES + train.memory_bytes,

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::files::{Files, StoredList};
 use super::ledger::{Ledger, Record};
+use super::sizes::Widths;
 use crate::{Error, Result};
 
 /// Assumed of a vector column before any of it has been read.
@@ -22,10 +23,11 @@ const UNKNOWN_DIMENSIONS: usize = 768;
 pub struct Dimensions(pub BTreeMap<i32, usize>);
 
 impl Dimensions {
-    /// The total over the vector `columns`, for estimates of memory.
-    pub fn estimate(&self, columns: &Columns) -> u64 {
+    /// Those of the vector `columns`, for estimates of memory.
+    pub fn estimate(&self, columns: &Columns) -> Widths {
         let of_field = |field| self.0.get(field).copied().unwrap_or(UNKNOWN_DIMENSIONS) as u64;
-        columns.vectors.iter().map(|column| of_field(&column.field)).sum()
+        let mut widths = columns.vectors.iter().map(|column| of_field(&column.field));
+        Widths { first: widths.next().unwrap_or(0), others: widths.sum() }
     }
 }
 

@@ -5,6 +5,7 @@ use std::ops::Range;
 use itertools::Itertools;
 use lakepin_segment::SegmentBuilder;
 use lakepin_version::SegmentEntry;
+use serde::{Deserialize, Serialize};
 
 /// A table that is smaller than this has one segment.
 const SMALLEST_FULL_SEGMENT_ROWS: u64 = 62_500;
@@ -29,8 +30,10 @@ const LOWEST_TIER_ROWS: u64 = 128;
 pub const SCAN_BYTES: u64 = 128 << 20;
 /// The vector builder holds a copy of at most this many rows, and only codes of the others.
 const COPIED_ROWS: u64 = 1 << 20;
-/// A segment's codes go to a temporary file whenever they take this much.
+/// The codes of a segment's first vector column go to a temporary file whenever they take this much.
 pub const SPILLED_FROM_BYTES: u64 = 256 << 20;
+/// The vector builder adds at most this much to them at a time.
+const BATCH_CODE_BYTES: u64 = 384 << 20;
 
 /// The memory for a row's text that every build is taken to need. It is enough for a sentence.
 pub const TEXT_BYTES_A_ROW: u64 = 200;
@@ -56,19 +59,30 @@ pub fn live_text_bytes(entry: &SegmentEntry) -> u64 {
     entry.text_bytes * u64::from(entry.live) / u64::from(entry.rows.max(1))
 }
 
-/// An estimate of the peak memory of building a segment whose rows have `dimensions` in all, and whose
+/// The length of a row's vector in the first vector column, and in all others together.
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Widths {
+    pub first: u64,
+    pub others: u64,
+}
+
+/// An estimate of the peak memory of building a segment whose vectors have these `widths`, and whose
 /// text takes `text_bytes`.
-pub fn build_bytes(rows: u64, dimensions: u64, text_bytes: u64) -> u64 {
+pub fn build_bytes(rows: u64, Widths { first, others }: Widths, text_bytes: u64) -> u64 {
     let long_text_bytes = text_bytes.saturating_sub(rows * TEXT_BYTES_A_ROW);
-    let code_bytes = dimensions * 3 / 4;
-    let held_bytes = rows * (code_bytes + POSTING_BYTES_A_ROW);
+    let part_bytes = |width: u64| rows * width * 3 / 4;
+    // A part's centroids and stretches stay in memory to the end.
+    let unspilled_bytes = SPILLED_FROM_BYTES + BATCH_CODE_BYTES + part_bytes(first) / 24;
+    let vector_bytes = part_bytes(first).min(unspilled_bytes) + part_bytes(others);
+    let held_bytes = vector_bytes + rows * POSTING_BYTES_A_ROW;
+    let copied_bytes = rows.min(COPIED_ROWS) * (first + others);
     // They are copied into objects only once the scans have ended.
-    held_bytes + held_bytes.max(SCAN_BYTES) + rows.min(COPIED_ROWS) * dimensions + long_text_bytes
+    held_bytes + held_bytes.max(SCAN_BYTES) + copied_bytes + long_text_bytes
 }
 
 /// `rows`, halved until a segment of that size can be built in `memory_bytes`.
-pub fn within_memory(mut rows: u64, dimensions: u64, memory_bytes: u64) -> u64 {
-    while rows > FRESH_TASK_ROWS && build_bytes(rows, dimensions, 0) > memory_bytes {
+pub fn within_memory(mut rows: u64, widths: Widths, memory_bytes: u64) -> u64 {
+    while rows > FRESH_TASK_ROWS && build_bytes(rows, widths, 0) > memory_bytes {
         rows /= 2;
     }
     rows
@@ -139,8 +153,8 @@ pub struct Size {
 impl Size {
     /// That of a segment, where a merge has room for `most_rows` rows in `memory_bytes`. Long texts
     /// count as that many more rows, so that a merge which has room for the rows has it for the texts.
-    pub fn of(entry: &SegmentEntry, most_rows: u64, dimensions: u64, memory_bytes: u64) -> Self {
-        let spare_bytes = memory_bytes.saturating_sub(build_bytes(most_rows, dimensions, 0));
+    pub fn of(entry: &SegmentEntry, most_rows: u64, widths: Widths, memory_bytes: u64) -> Self {
+        let spare_bytes = memory_bytes.saturating_sub(build_bytes(most_rows, widths, 0));
         let room_a_row = TEXT_BYTES_A_ROW + spare_bytes / most_rows;
         let rows = u64::from(entry.rows).max(entry.text_bytes / room_a_row);
         Self { rows, live: rows * u64::from(entry.live) / u64::from(entry.rows.max(1)) }
@@ -203,6 +217,13 @@ mod tests {
     fn segments_grow_with_the_table_up_to_a_limit() {
         let sizes = [0, 1_000_000, 10_000_000, 100_000_000, 30_000_000_000].map(segment_rows);
         assert_eq!(sizes, [62_500, 125_000, 1_000_000, 4_000_000, 16_000_000]);
+    }
+
+    #[test]
+    fn the_largest_segment_of_one_long_vector_fits_in_half_of_16_gib() {
+        let rows =
+            |others| within_memory(LARGEST_SEGMENT_ROWS, Widths { first: 768, others }, 8 << 30);
+        assert_eq!([rows(0), rows(768)], [16_000_000, 2_000_000]);
     }
 
     #[test]
@@ -277,6 +298,7 @@ mod tests {
     fn a_merge_of_long_texts_fits_in_memory() {
         let (segment, _) = lakepin_blocks::ObjectWriter::default().finish(&());
         let (most_rows, memory_bytes) = (1_000_000, 1 << 30);
+        let widths = Widths { first: 16, others: 0 };
         for text_bytes in [1 << 20, 100 << 20, 250 << 20] {
             let (row_map, fingerprints, rows) = (segment, segment, 5_000);
             let entry = SegmentEntry {
@@ -288,10 +310,12 @@ mod tests {
                 live: rows,
                 text_bytes,
             };
-            let groups = merges(&[Size::of(&entry, most_rows, 16, memory_bytes); 20], most_rows);
+            let groups =
+                merges(&[Size::of(&entry, most_rows, widths, memory_bytes); 20], most_rows);
             let largest = groups.iter().map(Vec::len).max().unwrap() as u64;
             assert!(
-                build_bytes(largest * u64::from(rows), 16, largest * text_bytes) <= memory_bytes
+                build_bytes(largest * u64::from(rows), widths, largest * text_bytes)
+                    <= memory_bytes
             );
         }
     }

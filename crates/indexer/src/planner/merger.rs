@@ -50,9 +50,9 @@ impl Merger {
         let most_rows = sizing.largest_task_rows().min(sizing.shape.max_segment_rows.into());
         let is_free = |entry: &&SegmentEntry| !self.chores.busy().contains(&entry.segment.id);
         let free = contents.segments.iter().filter(is_free).collect_vec();
-        let dimensions = sizing.dimensions.estimate(&sizing.shape.columns);
+        let widths = sizing.dimensions.estimate(&sizing.shape.columns);
         let memory_bytes = sizing.planner.site.machine.task_memory_bytes();
-        let size = |entry: &&SegmentEntry| Size::of(entry, most_rows, dimensions, memory_bytes);
+        let size = |entry: &&SegmentEntry| Size::of(entry, most_rows, widths, memory_bytes);
         // A segment's vectors have one length.
         let lengths = |index: &usize| {
             let columns = contents.strays.get(&free[*index].segment.id).into_iter().flatten();

@@ -99,15 +99,15 @@ impl Tasks {
 
     /// The most rows of a build or a merge.
     pub fn largest_task_rows(&self) -> u64 {
-        let dimensions = self.dimensions.estimate(&self.shape.columns);
+        let widths = self.dimensions.estimate(&self.shape.columns);
         let memory_bytes = self.planner.site.machine.task_memory_bytes();
-        sizes::within_memory(sizes::segment_rows(self.table_rows), dimensions, memory_bytes)
+        sizes::within_memory(sizes::segment_rows(self.table_rows), widths, memory_bytes)
     }
 
     /// Runs one job.
     pub async fn run<T: DeserializeOwned>(&self, job: Job) -> Result<T> {
-        let dimensions = self.dimensions.estimate(&self.shape.columns);
-        self.batch.run(Task { shape: self.shape.clone(), job, dimensions }).await
+        let widths = self.dimensions.estimate(&self.shape.columns);
+        self.batch.run(Task { shape: self.shape.clone(), job, widths }).await
     }
 
     /// Indexes `pieces`.
