@@ -132,6 +132,7 @@ impl Place<'_> {
     fn create(self, world: &mut World) {
         let new =
             Registration::new(world.new_definition(), self.table.name.full().clone(), self.address);
+        world.truth.foreign.extend((self.address == ELSEWHERE).then_some(new.id));
         self.confirm(world, new);
     }
 

@@ -23,7 +23,8 @@ pub enum Promise {
     ServedWithoutCopies,
     /// One bind ends any refusal.
     BindEndsRefusal,
-    /// A clone at another address changes nothing.
+    /// A clone at another address changes nothing. Only an index that it has declared itself, and that
+    /// a `bind` took from it, is its own again once the registry has lost that `bind`.
     CloneElsewhereChangesNothing,
     /// An index whose record is up to date outlives the registry.
     RecordOutlivesRegistry,
@@ -65,6 +66,7 @@ pub fn broken_by(event: Event, (before, old): Moment, (after, new): Moment) -> V
         match (index, later) {
             (None, None) => {}
             (Some(index), Some(later)) if is_unchanged(index, later) => {}
+            (Some(it), _) if before.truth.has_loss && before.truth.foreign.contains(&it.id) => {}
             _ if before.catalogs[event.at].address == ELSEWHERE => {
                 broken.0.push(CloneElsewhereChangesNothing)
             }

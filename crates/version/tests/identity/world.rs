@@ -80,6 +80,8 @@ pub struct Truth {
     pub confirmed: BTreeMap<ObjectId, ObjectId>,
     /// By its identity, the index on which a table has made the last command.
     pub owned: BTreeMap<u32, ObjectId>,
+    /// The indexes that were declared in a clone at another address.
+    pub foreign: Vec<ObjectId>,
     /// Whether there has been a copy, or a clone at the same address.
     pub has_twins: bool,
     /// Whether the registry has been lost or restored.
