@@ -83,6 +83,7 @@ at which it was written, even where its design is current. [The docs](../README.
 | [publishing-without-a-race](publishing-without-a-race.md) | Publishing by a conditional write | Current, but [tagging-before-serving](tagging-before-serving.md) replaces its timing of tags |
 | [tagging-before-serving](tagging-before-serving.md) | Tagging a snapshot before it is served | Current |
 | [registry](registry.md) | Which index a table has, among copies, clones and restores | Current |
+| [checking-the-registry](checking-the-registry.md) | What a model and a simulation found in the registry | Current |
 | [whose-index](whose-index.md) | Telling copies and clones apart by their traces | Replaced by [registry](registry.md) |
 | [migration](migration.md) | Bringing the indexes of earlier releases to format 5 | Current |
 | [what-may-delete](what-may-delete.md) | Every deletion and overwrite of an index's files, and what authorises it | Current |

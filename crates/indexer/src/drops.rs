@@ -31,18 +31,20 @@ impl Drops {
         Self { catalog, me: ObjectId::random(), tasks: Mutex::default() }
     }
 
-    /// Tends those of the table `name` now, and then in the background.
-    pub async fn look_after(&self, name: &TableName) {
+    /// Tends those of the table `name` now, and then in the background. Says whether the first try
+    /// has worked, so that any objection stands.
+    pub async fn look_after(&self, name: &TableName) -> bool {
         let (catalog, table, me) = (self.catalog.clone(), name.clone(), self.me);
         let mut remains = tend(&catalog, name, me).await;
-        if remains == Remains::Nothing {
+        if remains == Some(Remains::Nothing) {
             self.tasks.lock().remove(name);
-            return;
+            return true;
         }
+        let has_worked = remains.is_some();
         let go_on = async move {
             let mut pause = FIRST_PAUSE;
-            while remains != Remains::Nothing {
-                sleep(if remains == Remains::Disputed { pause } else { WAITING_PAUSE }).await;
+            while remains != Some(Remains::Nothing) {
+                sleep(if remains == Some(Remains::Waiting) { WAITING_PAUSE } else { pause }).await;
                 (remains, pause) =
                     (tend(&catalog, &table, me).await, (pause * 2).min(OBJECTING_PAUSE));
             }
@@ -50,6 +52,7 @@ impl Drops {
         let mut tasks = self.tasks.lock();
         tasks.retain(|_, task| !task.is_finished());
         tasks.insert(name.clone(), AbortOnDropHandle::new(tokio::spawn(go_on.in_current_span())));
+        has_worked
     }
 
     /// Stops looking after them, so that a purge need not wait for this indexer.
@@ -63,13 +66,13 @@ impl Drops {
     }
 }
 
-async fn tend(catalog: &Catalog, name: &TableName, me: ObjectId) -> Remains {
+async fn tend(catalog: &Catalog, name: &TableName, me: ObjectId) -> Option<Remains> {
     match tend_drops(catalog, name, me).await {
-        Ok(remains) => remains,
-        Err(Error::Lake(LakeError::NoSuchTable(_))) => Remains::Nothing,
+        Ok(remains) => Some(remains),
+        Err(Error::Lake(LakeError::NoSuchTable(_))) => Some(Remains::Nothing),
         Err(error) => {
             tracing::warn!(%error, "cannot look after the table's dropped indexes");
-            Remains::Disputed
+            None
         }
     }
 }

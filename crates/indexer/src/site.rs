@@ -17,7 +17,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep};
 
 use crate::machine::Machine;
-use crate::work::{Folder, Lease, Listing};
+use crate::work::{Folder, Listing};
 use crate::{Error, Result};
 
 /// How often the planner reads the catalog. It is the first part of every commit's delay.
@@ -188,9 +188,6 @@ impl Site {
     /// Leaves an index that is gone from the table. If it was purged, removes what was written since.
     /// A write that was given up may still land, so this goes on for longer than one can take.
     pub async fn remove_late_files(&self) {
-        if let Err(error) = Lease(self).release().await {
-            tracing::debug!(%error, "cannot hand the lease over");
-        }
         for pause_s in SWEEP_PAUSES_S {
             sleep(Duration::from_secs(pause_s)).await;
             if let Err(error) = self.store.remove_if_dropped().await {

@@ -103,7 +103,11 @@ async fn follow(
     drop(worker);
     if was_dropped {
         // Until this indexer has objected, only its lease keeps a clone from purging the index.
-        drops.look_after(&name).await;
+        if drops.look_after(&name).await
+            && let Err(error) = Lease(&site).release().await
+        {
+            tracing::debug!(%error, "cannot hand the lease over");
+        }
         // Its own task, since the table may get a new index meanwhile.
         let removal = async move { site.remove_late_files().await };
         tokio::spawn(stop.run_until_cancelled_owned(removal).in_current_span());

@@ -186,7 +186,7 @@ impl Catalog {
                 return Err(Error::Config(format!("a catalog's URI starts with {schemes}")));
             }
         };
-        let catalog = Self { is_command: config.is_command, ..catalog };
+        let catalog = catalog.for_command(config.is_command);
         catalog.with_fingerprint(&config.fingerprint()).with_locations(config)
     }
 
@@ -204,6 +204,11 @@ impl Catalog {
             plain: Storage::default(),
             homes: Arc::default(),
         }
+    }
+
+    /// This catalog, as a [command](CatalogConfig::is_command) uses it, or else as other processes do.
+    pub fn for_command(self, is_command: bool) -> Self {
+        Self { is_command, ..self }
     }
 
     /// This catalog, as reached at the address with this [fingerprint](Self::fingerprint).

@@ -96,6 +96,8 @@ async fn decide_on_drop(catalog: &Catalog, index: &Index) -> Result<()> {
     let is_witnessed = require_decision(catalog, index).await?;
     let life = Life::Dropped { at_ms: wall_clock_ms() };
     let end = |stored: &mut Registration| {
+        // Indexers take a missing stamp for the sign that the drop was made in their own catalog.
+        stored.binding.is_stamped &= stamp == Some(stored.id);
         stored.end(life);
         stored.is_unwitnessed = !is_witnessed;
         Ok(())

@@ -81,6 +81,10 @@ pub(crate) fn record_of_any_format(table: &Table) -> Option<Registration> {
 
 /// The versions that `table` records for the index that it names.
 pub(crate) fn versions(table: &Table) -> Option<IndexState> {
+    versions_with(table, |_| true)
+}
+
+fn versions_with(table: &Table, counts: impl Fn(&VersionEntry) -> bool) -> Option<IndexState> {
     if format_of(table, HEAD) != Some(STATE_FORMAT) {
         return serde_json::from_value(migrate_record(table)?.state).ok();
     }
@@ -91,14 +95,16 @@ pub(crate) fn versions(table: &Table) -> Option<IndexState> {
         current,
         generation,
         error: property(table, ERROR).ok().flatten(),
-        log: LogHead::from_record(log, entries),
+        log: LogHead::from_record(log, entries.filter(counts)),
         ..IndexState::default()
     })
 }
 
-/// The versions that `table` records for this `index`.
+/// The versions that `table` records for this `index`. A late commit may have added those of a dropped one.
 pub(crate) fn versions_of(table: &Table, index: &Registration) -> Option<IndexState> {
-    versions(table).filter(|_| stamp(table) == Some(index.id))
+    let is_its =
+        |entry: &VersionEntry| index.definitions.iter().any(|it| it.id == entry.definition);
+    versions_with(table, is_its).filter(|_| stamp(table) == Some(index.id))
 }
 
 /// Whether `table` names an index, and only releases up to 0.3.0 have recorded it.

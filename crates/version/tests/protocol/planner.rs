@@ -112,12 +112,12 @@ pub async fn renew_lease(store: &IndexStore) -> Result<()> {
     Ok(store.storage().put(&lease_of(store), "".into()).await?)
 }
 
-/// What an indexer does once its index is gone: it lets go of the lease, and objects to a purge if need be.
+/// What an indexer does once its index is gone: it objects to a purge if need be, and lets go of the lease.
 pub async fn mourn(catalog: &Catalog, store: &IndexStore) -> Infallible {
     let (indexer, mut has_lease) = (ObjectId::random(), true);
     loop {
         let remains = tend_drops(catalog, &name(), indexer).await;
-        if std::mem::take(&mut has_lease) {
+        if remains.is_ok() && std::mem::take(&mut has_lease) {
             _ = store.storage().delete(&lease_of(store)).await;
         }
         if remains.is_ok_and(|it| it != Remains::Disputed) {

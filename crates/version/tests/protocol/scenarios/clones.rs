@@ -122,3 +122,59 @@ async fn a_clone_that_takes_no_commits_cannot_purge_the_index_and_a_bind_undoes_
     assert_eq!(real.entry(Exact(version.snapshot_id.unwrap())), Ok(version));
     real.assert_whole(version).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn no_failed_request_of_the_planner_and_no_pause_of_a_clone_lets_that_alter() {
+    for (fault, step) in
+        [Fault::Loss, Fault::Pause].into_iter().flat_map(|it| (0..40).map(move |step| (it, step)))
+    {
+        let (real, version) = unattended(Manner::Willing).await;
+        let (indexer, clone) =
+            (real.fallible(0), Scene::new(&real.world.with_cloned_catalog()).fallible(0));
+        let (publisher, store) = (indexer.planner().await.publisher, real.load().2);
+        let struck = if fault == Fault::Loss { &indexer } else { &clone };
+        struck.strike(step, fault);
+        let hearing = tokio::spawn(async move {
+            loop {
+                renew_lease(&store).await.unwrap();
+                _ = publisher.hear_readers().await;
+                sleep(Duration::from_millis(400)).await;
+            }
+        });
+        alter(&clone.catalog, &name(), |_, _| Ok(spec(&["notes"]))).await.ok();
+        assert_eq!(real.index().latest().id, version.definition, "{fault:?} at step {step}");
+        hearing.abort();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_clone_gives_a_kept_name_no_other_definition_after_a_restore_of_the_registry() {
+    let (mut real, _) = unattended(Manner::Willing).await;
+    let (cloned, (table, _, store)) = (real.world.with_cloned_catalog(), real.load());
+    let mut files =
+        ["state", "record"].map(|it| format!("{}/{it}.json", store.location())).to_vec();
+    files.push(RegistryFile::beside(&table, store.location()).location().to_owned());
+    let backup: Vec<_> = files.iter().map(|file| now(store.storage().get(file)).unwrap()).collect();
+    let altered = real.alter(&["notes"]).await;
+    real.planner.step(false).await.unwrap();
+    let id = keep(&real.planner.catalog, &real.load().0, "paper", None).await.unwrap();
+    for (file, bytes) in files.iter().zip(backup) {
+        store.storage().put(file, bytes).await.unwrap();
+    }
+    let clone = Scene::at(&cloned, "clone");
+    keep(&clone.planner.catalog, &clone.load().0, "paper", Some(id)).await.unwrap();
+    let note = Scene::new(&real.world).index().registration.notes.tag("paper", id);
+    assert_eq!(note.unwrap().definition, Some(altered.id));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_interrupted_bind_lets_no_clone_purge_an_index_that_has_no_stamp() {
+    for step in (0..60).step_by(4) {
+        let (real, version) = unattended(Manner::ReadOnly).await;
+        let (command, store) = (real.fallible(0), real.load().2);
+        command.strike(step, Fault::Loss);
+        bind(&command.catalog, &name(), BindOptions::default()).await.ok();
+        real.attending(Scene::new(&real.world.with_cloned_catalog()).purge()).await.unwrap();
+        assert!(real.has(&store, version), "step {step}");
+    }
+}

@@ -184,3 +184,16 @@ async fn a_slow_command_without_a_guard_spares_the_index_that_was_declared_meanw
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_late_record_of_a_dropped_index_gives_the_next_no_version() {
+    let mut dropped = Scene::indexed(World::new(9)).await;
+    let id = dropped.publish_append().await;
+    dropped.idle(5).await;
+    let key = format!("lakepin.version.{id}");
+    let updates = [(key.clone(), dropped.load().0.metadata.properties()[&key].clone())].into();
+    dropped.purge().await.unwrap();
+    let next = Scene::indexed(dropped.world).await;
+    next.world.apply(&[], vec![TableUpdate::SetProperties { updates }]).unwrap();
+    assert_eq!(next.ask(Exact(id)), Err(NotIndexedYet(id)));
+}

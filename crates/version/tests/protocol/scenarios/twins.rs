@@ -136,8 +136,9 @@ impl Story {
         let (catalog, name, world) = (self.shelf.catalog(), table(at), twin.world.clone());
         match step {
             Create(filters) => {
-                _ = create(&catalog, &name, &spec(FILTERS[filters]), false).await;
-                twin.named = self.index_of(at).await;
+                if create(&catalog, &name, &spec(FILTERS[filters]), false).await.is_ok() {
+                    twin.named = self.index_of(at).await;
+                }
             }
             Alter(filters) => _ = alter(&catalog, &name, |_, _| Ok(spec(FILTERS[filters]))).await,
             DropIndex => {

@@ -144,7 +144,7 @@ impl Operator {
         if sender == Sender::RenamedTwin {
             process.table = table.clone();
         }
-        let catalog = process.catalog().with_fingerprint(address);
+        let catalog = process.catalog().with_fingerprint(address).for_command(true);
         let outcome = tokio::select! {
             biased;
             () = process.crashed.notified() => Err("it died".to_owned()),
@@ -224,7 +224,14 @@ impl Operator {
         match self.index() {
             Some(after) if after.latest().id == before.latest().id => {
                 let consent = |index: &Index| index.registration.binding.allows_commits;
-                require(consent(&after) == consent(before), "a stranger changed the consent")
+                // Any `create` under the listed name and at a bound address can give it.
+                let gives_it = matches!(sender, Sender::Spelling | Sender::Twin)
+                    && command == Command::Create
+                    && consent(&after);
+                require(
+                    consent(&after) == consent(before) || gives_it,
+                    "a stranger changed the consent",
+                )
             }
             _ if !may_pass => Err("a stranger altered or dropped the index".into()),
             Some(_) => {
