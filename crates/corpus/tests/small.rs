@@ -53,6 +53,12 @@ fn small_commits() {
     hold("clips:commits", "^commit.*: (like|unlike ten)$", (52_000, 360, 2.9));
 }
 
+/// W89.
+#[test]
+fn rows_that_lie_closer_than_a_centroid_is_rounded() {
+    hold("switch", "^mean of 20 rows$", (999_000, 99999, 9.0));
+}
+
 /// Whether the `variable` names some outside data. CI must have all of it.
 fn has(variable: &str) -> bool {
     let is_set = |name| std::env::var_os(name).is_some();
@@ -69,7 +75,7 @@ fn real_frames() {
 
 #[test]
 fn prompts_on_real_frames() {
-    if has("LAKEPIN_TEST_DATA") && std::env::var_os("LAKEPIN_TEST_RESNET").is_some() {
+    if has("LAKEPIN_TEST_DATA") && has("LAKEPIN_TEST_RESNET") {
         hold("real", "^class", (29_000, 260, 2.5));
         hold("blends:256", "^class", (158_000, 1700, 5.2));
     }

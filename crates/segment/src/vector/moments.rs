@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::part::BLUR_REACH;
 use super::part::VectorPart;
-use super::ranking::BLUR_REACH;
 
 /// One byte a value moves a centroid by about this share of its distance from its segment's centre.
 const CENTROID_ROUNDING: f64 = 0.007;

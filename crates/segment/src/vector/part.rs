@@ -28,6 +28,8 @@ use crate::{Partition, RowSet};
 /// With more, a sum of products of bytes could overflow.
 pub(super) const MAX_DIMENSIONS: usize = 1 << 16;
 pub(super) const FINE_BLOCK_ROWS: u32 = 16;
+/// A centroid's rounding distorts its key by a few percent at this many times its own length.
+pub(super) const BLUR_REACH: f64 = 4.0;
 const SAMPLED_ROWS: usize = 64;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -68,6 +70,11 @@ impl Cell {
     /// A radius that most of its rows are within.
     fn ordinary_radius(&self) -> f32 {
         self.typical + (self.outer - self.typical) / 8.0
+    }
+
+    /// Within this distance of its centroid, the centroid's rounding is a notable part of any offset.
+    pub fn blur(&self, width: usize) -> f64 {
+        BLUR_REACH * (width as f64 / 12.0).sqrt() * f64::from(self.step)
     }
 
     fn is_valid(&self) -> bool {

@@ -131,6 +131,9 @@ pub(super) struct Visit<'a> {
     pub outer: f64,
     /// Whether its rows' bounds must hold for certain.
     pub is_certain: bool,
+    /// Whether its residuals are largely its centroid's rounding. That follows the rotated axes, so their
+    /// signs do not err at random.
+    pub is_blurred: bool,
     /// How far the query's own error and rounding may move a score.
     pub drift: f64,
     /// The least score that a row may have.
@@ -265,8 +268,21 @@ impl<'a> Query<'a> {
             false => (pivot.base.sqrt() - reach).max(0.0).powi(2),
         };
         let (bound, hope) = (nearest - drift, self.hope(pivot, [stored.inner, stored.outer]));
-        let matches = rows.count();
-        Visit { target, cell, rows, matches, pivot, outer, is_certain, drift, bound, hope }
+        let (matches, is_blurred) =
+            (rows.count(), f64::from(stored.inner) < stored.blur(self.width));
+        Visit {
+            target,
+            cell,
+            rows,
+            matches,
+            pivot,
+            outer,
+            is_certain,
+            is_blurred,
+            drift,
+            bound,
+            hope,
+        }
     }
 
     /// The score of a row that leans to the query, at the best radius from `inner` to `outer`.

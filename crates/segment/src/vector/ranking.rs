@@ -30,8 +30,6 @@ const DOUBT_DEVIATIONS: f64 = 1.5;
 const CHUNK: usize = 256;
 /// Taking up a cell costs as much as scanning this many rows.
 const CELL_OVERHEAD_ROWS: u64 = 96;
-/// A centroid's rounding distorts its key by a few percent at this many times its own length.
-pub(super) const BLUR_REACH: f64 = 4.0;
 const SAMPLED_FLOORS: usize = 2048;
 
 /// What a search of some matches may take.
@@ -212,7 +210,6 @@ fn add_keys(
     let mut first = 0;
     let mut cells = Vec::with_capacity(indexes.len());
     best.ranked.reserve(indexes.len());
-    let blur_a_step = BLUR_REACH * (query.width as f64 / 12.0).sqrt();
     for listed in listed {
         let end = first + listed.len() as u32;
         let own;
@@ -231,7 +228,7 @@ fn add_keys(
     for (index, &(Listed { target, lifts, .. }, at, cell, floor)) in cells.iter().enumerate() {
         cells.get(index + AHEAD).inspect(|(listed, _, cell, _)| listed.target.part.prefetch(*cell));
         let (pivot, stored) = (query.pivot(target, cell), &target.part.header.cells[cell as usize]);
-        if !query.is_dot && pivot.arm_length < blur_a_step * f64::from(stored.step) {
+        if !query.is_dot && pivot.arm_length < stored.blur(query.width) {
             best.blurred.push(target.cell_id(cell));
             continue;
         }

@@ -72,7 +72,7 @@ impl Signs {
         let is_spanning = outer * SQRT_2 > f64::from(target.part.typical_length);
         let is_far = query.is_dot || pivot.arm_length > f64::from(target.part.typical_length);
         // The arm's bytes are each up to half a step off, and a scale is at most the radius.
-        let (deviations, rounded) = match visit.is_certain {
+        let (deviations, rounded) = match visit.is_certain || visit.is_blurred {
             true => (1.0, 0.51 * step * width * outer),
             false if query.has_wide_margin || is_spanning || is_far => {
                 (WIDE_SIGN_DEVIATIONS / width.sqrt(), step * outer)
