@@ -8,6 +8,7 @@ mod operations;
 mod page;
 mod queries;
 mod request;
+mod self_wakes;
 mod server;
 mod tables;
 

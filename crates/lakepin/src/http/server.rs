@@ -28,6 +28,7 @@ use tokio_util::either::Either;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
+use super::self_wakes::SelfWakes;
 use crate::exit;
 use crate::settings::Settings;
 
@@ -148,10 +149,10 @@ async fn serve_connection(
         return Ok(());
     }
     let (from, routes) = (ConnectInfo(stream.peer_addr()?), TowerToHyperService::new(routes));
-    let stop = &stop;
+    let (stop, wakes) = (&stop, &SelfWakes::new());
     let routes = service_fn(move |mut request: Request<_>| {
         request.extensions_mut().insert(from);
-        routes.call(request).map_ok(move |response| close_if_stopping(stop, response))
+        wakes.exempt(routes.call(request)).map_ok(move |response| close_if_stopping(stop, response))
     });
     stream.set_nodelay(true)?;
     // An answer takes room on the node until it is sent, so a client that stops reading is dropped.
@@ -166,11 +167,11 @@ async fn serve_connection(
     let mut options = http1::Builder::new();
     options.timer(TokioTimer::new()).header_read_timeout(IDLE_LIMIT);
     let mut connection = pin!(options.serve_connection(TokioIo::new(stream), routes));
-    if let Some(ended) = drained.run_until_cancelled(connection.as_mut()).await {
+    if let Some(ended) = drained.run_until_cancelled(wakes.absorb(connection.as_mut())).await {
         return Ok(ended?);
     }
     connection.as_mut().graceful_shutdown();
-    Ok(connection.await?)
+    Ok(wakes.absorb(connection).await?)
 }
 
 /// A client that closes the connection itself never sends a request into one that is being closed.
