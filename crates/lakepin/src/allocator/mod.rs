@@ -3,10 +3,11 @@
 /// Each arena keeps its own freed pages for a while, and by default there are four a core. A query
 /// on a large segment takes tens of megabytes, which by default come as new pages every time. Freed
 /// pages stay for a minute, since a virtual machine takes about a millisecond to get a huge one back.
+/// By default a thread's cache is trimmed many times a query, of the very blocks that the next one needs.
 macro_rules! options {
     ($more:literal) => {
         concat!(
-            "narenas:4,dirty_decay_ms:60000,",
+            "narenas:4,dirty_decay_ms:60000,tcache_gc_incr_bytes:4194304,",
             "oversize_threshold:134217728,calloc_madvise_threshold:134217728",
             $more,
             "\0"
