@@ -9,9 +9,10 @@ use lakepin_blocks::{Error, Result, from_bytes, to_bytes};
 use serde::{Deserialize, Serialize};
 
 use super::key::{Key, KeyRef, Keys};
+use super::ranges::KeyRanges;
 use crate::dictionary::shared_prefix_len;
 use crate::rows::{encode_sorted, for_each_encoded};
-use crate::{RowBits, varint};
+use crate::{RowBits, RowSet, varint};
 
 /// A bin is full at any of these, which bound the work of looking up one key.
 const FULL_KEYS: usize = 2_048;
@@ -36,6 +37,13 @@ pub(super) enum Posting<'a> {
 }
 
 impl Posting<'_> {
+    pub fn to_set(self, rows: u32) -> Result<RowSet> {
+        match self {
+            Self::Row(row) => Ok(RowSet::from_sorted([row])),
+            Self::Encoded(bytes) => RowSet::decode(bytes, rows),
+        }
+    }
+
     #[inline]
     pub fn for_each(self, rows: u32, mut visit: impl FnMut(u32)) -> Result<()> {
         match self {
@@ -82,6 +90,21 @@ impl<'a> Entries<'a> {
             return Err(Error::corrupt("a filter's keys and postings differ in number"));
         }
         Ok(Self { keys, postings })
+    }
+
+    /// The postings of its keys that are among `keys`.
+    pub fn within(&self, keys: &KeyRanges) -> Vec<Posting<'a>> {
+        let (held, mut postings, mut start) = (&self.keys, Vec::new(), 0);
+        while start < held.len() {
+            let (inside, change) = keys.at(held.get(start));
+            let end =
+                change.map_or(held.len(), |change| held.first_from(change.as_ref(), start + 1));
+            if inside {
+                postings.extend(&self.postings[start..end]);
+            }
+            start = end;
+        }
+        postings
     }
 
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = (KeyRef<'_>, Posting<'a>)> {

@@ -173,6 +173,19 @@ impl FilterPart {
         keys: &KeyRanges,
         stretches: &[Stretch],
     ) -> Result<RowSet> {
+        if let [stretch] = stretches
+            && let [bin @ Bin { alone: false, .. }] = &self.bins[stretch.bins.clone()]
+        {
+            let payload = self.inlined.bytes(reads, object, bin.block)?;
+            let postings = Entries::parse(&payload, self.rows)?.within(keys);
+            // One key is not worth a bitmap of the whole segment.
+            if postings.len() <= 1 {
+                return postings.first().map_or(Ok(RowSet::empty()), |it| it.to_set(self.rows));
+            }
+            let mut bits = RowBits::new(self.rows);
+            postings.iter().try_for_each(|posting| posting.add_to(&mut bits))?;
+            return Ok(bits.finish());
+        }
         let mut bits = RowBits::new(self.rows);
         all(stretches.iter().map(|stretch| {
             let bands = self.sliced_bands(stretch);
@@ -217,18 +230,8 @@ impl FilterPart {
         let Some(keys) = keys else {
             return for_each_posting(&payload, self.rows, |posting| posting.add_to(bits)).map(drop);
         };
-        let Entries { keys: held, postings } = Entries::parse(&payload, self.rows)?;
-        let mut start = 0;
-        while start < held.len() {
-            let (inside, change) = keys.at(held.get(start));
-            let end =
-                change.map_or(held.len(), |change| held.first_from(change.as_ref(), start + 1));
-            if inside {
-                postings[start..end].iter().try_for_each(|posting| posting.add_to(bits))?;
-            }
-            start = end;
-        }
-        Ok(())
+        let postings = Entries::parse(&payload, self.rows)?.within(keys);
+        postings.iter().try_for_each(|posting| posting.add_to(bits))
     }
 
     pub(super) fn slices(&self, reads: &Reads, object: ObjectId) -> Result<Slices> {
