@@ -7,7 +7,7 @@ use std::str::FromStr;
 
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use xxhash_rust::xxh3::{Xxh3, xxh3_64};
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
 use crate::format::{ObjectKind, parse_header_payload};
 use crate::{Error, Result};
@@ -27,7 +27,7 @@ impl ObjectId {
     /// The name of something computed from immutable `inputs`. For caches only: it may differ
     /// between releases and platforms.
     pub fn derived(inputs: impl Hash) -> Self {
-        let mut hasher = Xxh3::new();
+        let mut hasher = Xxh3Default::new();
         inputs.hash(&mut hasher);
         Self(hasher.digest128().to_le_bytes())
     }
@@ -156,7 +156,41 @@ impl ObjectRef {
 
 /// The one encoding of structured values in objects.
 pub fn to_bytes<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("stored types have lengths known in advance")
+    to_bytes_in(value, 0)
+}
+
+/// The same, with room for so many bytes from the start.
+pub fn to_bytes_in<T: Serialize + ?Sized>(value: &T, room_bytes: usize) -> Vec<u8> {
+    postcard::serialize_with_flavor(value, Output(Vec::with_capacity(room_bytes)))
+        .expect("encoded types have lengths known in advance")
+}
+
+/// postcard's own outputs call `memcpy` for each number.
+struct Output(Vec<u8>);
+
+impl postcard::ser_flavors::Flavor for Output {
+    type Output = Vec<u8>;
+
+    #[inline(always)]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        match *bytes {
+            [a] => self.0.push(a),
+            [a, b] => self.0.extend([a, b]),
+            [a, b, c, d] => self.0.extend([a, b, c, d]),
+            _ => self.0.extend_from_slice(bytes),
+        }
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<Vec<u8>> {
+        Ok(self.0)
+    }
 }
 
 /// The inverse of [`to_bytes`].

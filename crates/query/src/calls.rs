@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
-use lakepin_blocks::Patience;
+use lakepin_blocks::{Patience, to_bytes_in};
 use lakepin_cluster::{Arrival, Batch, Cluster, NodeId};
 use lakepin_serving::admission::Timing;
 use serde::de::DeserializeOwned;
@@ -194,7 +194,7 @@ pub fn reply(value: impl Serialize) -> Bytes {
 
 /// The same for a `value` that is known to take a little over so many `bytes`.
 pub fn reply_of_size(value: impl Serialize, bytes: usize) -> Bytes {
-    encode_in(&Result::Ok(value), bytes + USUAL_MESSAGE_BYTES).into()
+    to_bytes_in(&Result::Ok(value), bytes + USUAL_MESSAGE_BYTES).into()
 }
 
 fn unanswered(cause: impl Display) -> Failure {
@@ -202,12 +202,7 @@ fn unanswered(cause: impl Display) -> Failure {
 }
 
 fn encode(message: &impl Serialize) -> Vec<u8> {
-    encode_in(message, USUAL_MESSAGE_BYTES)
-}
-
-fn encode_in(message: &impl Serialize, room_bytes: usize) -> Vec<u8> {
-    let room = Vec::with_capacity(room_bytes);
-    postcard::to_extend(message, room).expect("messages have lengths known in advance")
+    to_bytes_in(message, USUAL_MESSAGE_BYTES)
 }
 
 fn decode<T: DeserializeOwned>(message: &[u8]) -> Result<T> {

@@ -119,7 +119,7 @@ impl Disk {
         if !location.places.iter().all(|place| self.page_cache.has(place)) {
             return None;
         }
-        let bytes = reading::read_in_turn(&self.shared.file, &location.places).ok()?;
+        let bytes = reading::read_in_turn(&self.shared.file, &location.places)?;
         self.confirmed(object, range, &location, bytes.into())
     }
 

@@ -10,6 +10,7 @@ use foldhash::HashMap;
 use itertools::Itertools;
 use lakepin_blocks::ObjectId;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use super::holes::Holes;
 
@@ -61,7 +62,7 @@ struct Object {
 /// Where a range lay at one moment. Bytes read between two equal answers are that range's.
 #[derive(Default, PartialEq, Eq)]
 pub(super) struct Location {
-    pub places: Vec<Range<u64>>,
+    pub places: SmallVec<[Range<u64>; 2]>,
     newest_serial: u64,
 }
 

@@ -48,11 +48,13 @@ pub(super) fn read_together(
     (bytes, are_done)
 }
 
-/// The bytes at `places`, end to end.
-pub(super) fn read_in_turn(file: &File, places: &[Range<u64>]) -> std::io::Result<Vec<u8>> {
+/// The bytes at `places`, end to end, if one call gets each.
+pub(super) fn read_in_turn(file: &File, places: &[Range<u64>]) -> Option<Vec<u8>> {
     let mut bytes = vec![0; bytes_at(places)];
-    split(&mut bytes, places).try_for_each(|read| file.read_exact_at(read.room, read.place))?;
-    Ok(bytes)
+    // The C library's `pread` takes two atomic steps, so that threads can be cancelled.
+    let read = |it: Read| Ok(it.room.len()) == rustix::io::pread(file, it.room, it.place);
+    let is_whole = split(&mut bytes, places).all(read);
+    is_whole.then_some(bytes)
 }
 
 pub(super) fn bytes_at(places: &[Range<u64>]) -> usize {

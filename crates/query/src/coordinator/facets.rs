@@ -46,7 +46,8 @@ impl Query<'_> {
             return Ok(Counted::default());
         }
         let mut sum = Tally::empty(&counting);
-        let shares = self.shares(self.plan.matching.clone().for_aim(aim), counting).await?;
+        let shares =
+            Box::pin(self.shares(self.plan.matching.clone().for_aim(aim), counting)).await?;
         let encoded_bytes: usize = shares.iter().map(|share| share.bytes()).sum();
         let mut memory = self.node.admission.allowance(Use::Counts);
         let add_up = || {

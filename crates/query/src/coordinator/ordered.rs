@@ -54,7 +54,7 @@ impl Query<'_> {
     ) -> Result<Vec<Ranked>> {
         let session = fastrand::u64(..);
         let Some(order) = order else {
-            return self.first_by_words(session, matching, window).await;
+            return Box::pin(self.first_by_words(session, matching, window)).await;
         };
         let segments = RowSet::all(self.version.root.segments.len() as u32);
         self.first_in_rounds(session, segments, &matching, order, &window).await

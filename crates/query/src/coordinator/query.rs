@@ -141,11 +141,15 @@ impl<'a> Query<'a> {
 
     pub async fn answer(self) -> Result<Answer> {
         let aim = match &self.plan.ranking {
-            Ranking::Nearest(vector) | Ranking::Fusion(vector) => Some(self.aim(vector).await?),
+            Ranking::Nearest(vector) | Ranking::Fusion(vector) => {
+                Some(Box::pin(self.aim(vector)).await?)
+            }
             _ => None,
         };
         let (Page { hits, rows, mut memory, rest }, counted) = match &aim {
-            Some(aim) if self.plan.max_distance.is_some() => self.answer_within(aim).await?,
+            Some(aim) if self.plan.max_distance.is_some() => {
+                Box::pin(self.answer_within(aim)).await?
+            }
             _ => tokio::try_join!(self.page(aim.as_ref()), self.count_and_facets(aim.as_ref()))?,
         };
         memory.extend(counted.memory);
@@ -181,14 +185,15 @@ impl<'a> Query<'a> {
         Ok(Answer { body, rows, memory, for_json: self.node.admission.allowance(Use::Json) })
     }
 
+    /// Each way is boxed, or every query would copy a future that has room for the largest.
     async fn page(&self, aim: Option<&Aim>) -> Result<Page> {
         match (&self.plan.ranking, aim) {
-            (Ranking::Fusion(_), Some(aim)) => self.fused_page(aim).await,
-            (_, Some(aim)) => self.of_readable_rows(|| self.nearest_page(aim)).await,
+            (Ranking::Fusion(_), Some(aim)) => Box::pin(self.fused_page(aim)).await,
+            (_, Some(aim)) => self.of_readable_rows(|| Box::pin(self.nearest_page(aim))).await,
             (Ranking::Sorted(order), _) => {
-                self.of_readable_rows(|| self.ordered_page(Some(order))).await
+                self.of_readable_rows(|| Box::pin(self.ordered_page(Some(order)))).await
             }
-            _ => self.of_readable_rows(|| self.ordered_page(None)).await,
+            _ => self.of_readable_rows(|| Box::pin(self.ordered_page(None))).await,
         }
     }
 
