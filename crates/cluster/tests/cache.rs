@@ -265,3 +265,19 @@ async fn what_the_page_cache_lacks_is_read_only_in_a_wave() {
     }
     assert_eq!(cache.stats().disk_misses, 0);
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn after_many_hits_a_miss_is_still_left_to_a_wave() {
+    let dir = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let (cache, mut rng) =
+        (NodeCache::open(Some(dir.path()), 0, 64 * MIB), fastrand::Rng::with_seed(3));
+    warm(&cache, 1, 0..32 * MIB).await;
+    for range in (0..300).map(|_| random_range(&mut rng, 32 * MIB)) {
+        assert!(cache.stored(id(1), range.clone()) == Some(truth(1, range)));
+    }
+    cache.cool(id(1)).await;
+    // The first try starts a read, which a fast disk may finish within the call.
+    let hits = (1..30).filter_map(|at| cache.stored(id(1), at * MIB..at * MIB + 2000));
+    assert!(hits.count() <= 1);
+}

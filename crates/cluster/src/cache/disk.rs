@@ -116,10 +116,7 @@ impl Disk {
             self.misses.fetch_add(1, Relaxed);
             return None;
         };
-        if !location.places.iter().all(|place| self.page_cache.has(place)) {
-            return None;
-        }
-        let bytes = reading::read_in_turn(&self.shared.file, &location.places)?;
+        let bytes = reading::read_at_once(&self.shared.file, &self.page_cache, &location.places)?;
         self.confirmed(object, range, &location, bytes.into())
     }
 

@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::ops::Range;
+use std::os::unix::fs::FileExt;
 
 use super::reading::Read;
 
@@ -12,8 +13,8 @@ impl PageCache {
         Self
     }
 
-    pub fn has(&self, _: &Range<u64>) -> bool {
-        true
+    pub fn read(&self, file: &File, place: u64, room: &mut [u8]) -> bool {
+        file.read_exact_at(room, place).is_ok()
     }
 
     pub fn ask(_: &File, _: u64, _: usize) {}

@@ -48,12 +48,14 @@ pub(super) fn read_together(
     (bytes, are_done)
 }
 
-/// The bytes at `places`, end to end, if one call gets each.
-pub(super) fn read_in_turn(file: &File, places: &[Range<u64>]) -> Option<Vec<u8>> {
+/// The bytes at `places`, end to end, if the `page_cache` has them all.
+pub(super) fn read_at_once(
+    file: &File,
+    page_cache: &PageCache,
+    places: &[Range<u64>],
+) -> Option<Vec<u8>> {
     let mut bytes = vec![0; bytes_at(places)];
-    // The C library's `pread` takes two atomic steps, so that threads can be cancelled.
-    let read = |it: Read| Ok(it.room.len()) == rustix::io::pread(file, it.room, it.place);
-    let is_whole = split(&mut bytes, places).all(read);
+    let is_whole = split(&mut bytes, places).all(|it| page_cache.read(file, it.place, it.room));
     is_whole.then_some(bytes)
 }
 
