@@ -15,6 +15,8 @@ LINE_BYTES = 64
 SCATTERED_LINE = 4
 # The signs of a typical cell's matches, and its postings.
 CELL_LINES = 13
+# A mark's signs, at 256 dimensions or more.
+MARK_LINES = 0.5
 PEERS, CALL_BYTES, ROUNDS = 8, 1024, 1000
 
 
@@ -26,7 +28,8 @@ class Limits:
     def of_stage(self, stage: Json) -> float:
         """In ms. An entry of the directory is one line, and a store read is one side of a call."""
         moved_bytes = 2 * stage["call_bytes"] + stage["store_bytes"]
-        lines = stage["entries"] + stage["cells"] * CELL_LINES * SCATTERED_LINE
+        streamed = stage["entries"] + stage["marks"] * MARK_LINES
+        lines = streamed + stage["cells"] * CELL_LINES * SCATTERED_LINE
         calls = stage["calls"] + stage["store_requests"] / 2
         return float((lines + moved_bytes / LINE_BYTES) * self.line_us + calls * self.call_us) / 1e3
 

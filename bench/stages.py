@@ -37,6 +37,7 @@ COLUMNS = {
     "store_bytes": ("their KB", 1e3, 0),
     "waves": ("waves", 1, 2),
     "entries": ("entries", 1, 0),
+    "marks": ("marks", 1, 0),
     "cells": ("cells", 1, 0),
     "elapsed_ms": ("took ms", 1, 1),
     "search_ms": ("search", 1, 2),
@@ -82,8 +83,9 @@ def roofline(explains: list[Json], limits: Limits, cpu_ms: float) -> str:
             for name, value in (stage | {"rounds": 1}).items():
                 if name in COLUMNS:
                     stages[stage["name"]][name] += value / len(explains)
-        if explain["entries_scanned"]:
-            stages["cells"]["entries"] += explain["entries_scanned"] / len(explains)
+        for name, records in [("cells", "entries"), ("marks", "marks")]:
+            if count := explain.get(f"{records}_scanned"):
+                stages[name][records] += count / len(explains)
     for stage in stages.values():
         stage["limit_ms"] = limits.of_stage(stage)
     total = {name: sum(stage[name] for stage in stages.values()) for name in COLUMNS}

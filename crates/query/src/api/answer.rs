@@ -153,6 +153,8 @@ pub struct Explain {
     pub segments_visited: usize,
     /// The entries that the directory of cells scanned to rank a vector search's cells.
     pub entries_scanned: u64,
+    /// The marks that its probes read there.
+    pub marks_scanned: u64,
     /// The cells that the search then had scanned.
     pub cells_scanned: u64,
     /// The nodes that worked on it.

@@ -77,7 +77,9 @@ impl Query<'_> {
             let (found, reports) = tokio::try_join!(of_segments, of_stripes)?;
             search.advance(found.into_iter().map(|(_, found)| found), reports);
         }
-        self.trace.lock().entries_scanned += search.work().entries;
+        let mut trace = self.trace.lock();
+        trace.entries_scanned += search.work().entries;
+        trace.marks_scanned += search.work().marks;
         Ok(search.finish())
     }
 

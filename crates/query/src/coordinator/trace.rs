@@ -22,6 +22,7 @@ pub struct Trace {
     /// The segments that were searched.
     visited: RowSet,
     pub entries_scanned: u64,
+    pub marks_scanned: u64,
     /// The coordinator's CPU time when the last round ended, if the query is to be explained.
     coordinated: Option<Duration>,
 }
@@ -46,6 +47,7 @@ impl Trace {
             rounds: Vec::new(),
             visited: RowSet::empty(),
             entries_scanned: 0,
+            marks_scanned: 0,
             coordinated: is_explained.then_some(Duration::ZERO),
         }
     }
@@ -94,6 +96,7 @@ impl Trace {
             plan: plan.describe(),
             segments: version.root.segments.len(),
             entries_scanned: self.entries_scanned,
+            marks_scanned: self.marks_scanned,
             cells_scanned: stages.iter().map(|stage| stage.cells as u64).sum(),
             segments_visited: self.visited.len() as usize,
             nodes: rounds.clone().flat_map(|round| &round.nodes).unique().count(),
