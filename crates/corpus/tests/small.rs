@@ -56,7 +56,7 @@ fn small_commits() {
 /// W89.
 #[test]
 fn rows_that_lie_closer_than_a_centroid_is_rounded() {
-    hold("switch", "^mean of 20 rows$", (999_000, 99999, 9.0));
+    hold("switch", "^mean of 20 rows$", (58_000, 1200, 3.3));
 }
 
 /// Whether the `variable` names some outside data. CI must have all of it.
