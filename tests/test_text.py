@@ -4,7 +4,7 @@ import random
 
 import pyarrow as pa
 import pytest
-from harness import Oracle, Refused
+from harness import Oracle, Refused, known_bug
 
 PIECES = [
     *("slipped", "slips", "slipper", "dropped", "towel", "cup", "glass", "force", "20 degrees"),
@@ -156,3 +156,12 @@ def test_lucenes_operators_are_refused_with_a_hint(lake, service):
         service.search(table, text={"query": query, "mode": "any"})
     for query in "12:30", "error:E42", '"notes:cup" "slipped~1"':
         assert len(service.search(table, text={"query": query})["hits"]) == 1
+
+
+@known_bug("W91")
+def test_lucenes_wildcards_and_ranges_are_refused_too(lake, service):
+    table = lake.create_table("robots.wildcards", pa.table({"notes": ["cup slipped"]}))
+    service.index(table, "--text=notes")
+    for query in "sl?pped", "[cup TO mug]", "{a TO z}":
+        with pytest.raises(Refused, match="bad_request"):
+            service.search(table, text={"query": query})

@@ -1,10 +1,10 @@
 # L43: a replace or a restore undoes a `bind`, and the alters since (open)
 
-**Found by** a model tester, on real processes. No release had it.
+**Found by** a model tester, on real processes.
 
 **How it shows.** A user drops an index, creates another, and brings the first back with `index bind --index`. A replace that began before the bind, or a restore to that time, then gives the table the second index again, without a word.
 An alter that was confirmed after the bind is gone. A kept tag answers by the second index's definition: it counted two rows for `towels` where it had counted one.
-Likewise, a copy with an index of its own that has taken its dropped original's name gets the original's index when it is restored to before its `create`.
+Likewise, a copy with an index of its own that has taken its dropped original's name gets the original's index when it is restored to before its `create`. Release 0.4.0 has that case too.
 
 **Cause.** An index whose name another has taken stays live. By rule 1 its stamp goes before the index that is bound to the name, and an indexer then records a rename that takes the name back.
 
