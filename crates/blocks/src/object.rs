@@ -205,7 +205,7 @@ pub struct ObjectWriter {
     start: u64,
     bytes: Vec<u8>,
     /// Has been given all that [`ObjectWriter::take_start`] took out.
-    taken: Option<Box<Xxh3>>,
+    taken: Option<Box<Xxh3Default>>,
 }
 
 impl Default for ObjectWriter {
