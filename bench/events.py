@@ -58,7 +58,10 @@ class Cluster(Deployment):
         return self.servers[name]
 
     def url(self, number: int) -> str:
-        return f"http://127.0.1.{1 + number}:{self.port}"
+        return f"http://127.0.{1 + number // 250}.{1 + number % 250}:{self.port}"
+
+    def status(self, node: Node) -> Json:
+        return dict(json.loads(call(f"{node.url}/v1/tables/{self.name}")))
 
     def launch_nodes(self, count: int, cache_scale: float, threads: int | None = None) -> float:
         self.share = self.indexed_bytes("parquet_bytes") * cache_scale / count

@@ -12,6 +12,7 @@ from test_metrics import metrics
 DIMENSIONS = 64
 FROM_STORE = "lakepin_index_read_bytes_total"
 FROM_PEERS = "lakepin_peer_read_bytes_total"
+COPIED = "lakepin_planned_bytes"
 MEMBERS = "lakepin_cluster_members"
 
 
@@ -133,3 +134,23 @@ def test_a_node_with_another_key_is_ready_only_if_it_can_serve_as_well_alone(lak
         for node in 0, 1:
             service.wipe(node)
         service.await_ready(2)
+
+
+def test_a_small_table_lies_on_sixteen_nodes_until_its_load_calls_for_replicas(lake, table):
+    def holders():
+        return sum(metrics(service, node)[COPIED] > 0 for node in service.nodes)
+
+    with Zoned(lake, nodes=24, indexers=0, LAKEPIN_THREADS="1") as service:
+        service.await_ready()
+        exact = {"vector": {"values": [1] * DIMENSIONS}, "exact": True, "select": ["frame_id"]}
+        first = service.search(table, explain=True, **exact)
+        assert max(stage["nodes"] for stage in first["explain"]["stages"]) <= 16
+        eventually(lambda: holders() <= 16)
+        with ThreadPoolExecutor(6) as pool:
+
+            def spreads_under_load():
+                answers = pool.map(lambda n: service.search(table, n, **exact), [*range(6)] * 5)
+                assert all(answer["hits"] == first["hits"] for answer in answers)
+                return holders() > 20
+
+            eventually(spreads_under_load)

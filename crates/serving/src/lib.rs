@@ -2,7 +2,8 @@
 //! and decisions come out. The query crate carries them out, and so does a seeded simulation.
 //!
 //! - [`admission`] says which queries run, which wait and which are refused.
-//! - [`placement`] says which nodes own each part of an index.
+//! - [`spread`] says which nodes a table lies on.
+//! - [`placement`] says which of them own each part of an index.
 //! - [`routing`] says which of them to ask, and when to ask another.
 //! - [`residency`] says what a node holds in memory and on its disk.
 
@@ -10,3 +11,4 @@ pub mod admission;
 pub mod placement;
 pub mod residency;
 pub mod routing;
+pub mod spread;

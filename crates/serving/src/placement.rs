@@ -10,9 +10,10 @@ use arrayvec::ArrayVec;
 use foldhash::HashMap;
 use itertools::Itertools;
 use lakepin_blocks::ObjectId;
-use lakepin_cluster::{Members, NodeId, Profile, Stage};
+use lakepin_cluster::{Members, NodeId};
 
 use crate::routing::Routes;
+use crate::spread::Spread;
 
 /// The first owner answers, and the second stands by.
 pub const OWNERS: usize = 2;
@@ -35,8 +36,12 @@ type Nodes<const MOST: usize> = ArrayVec<u32, MOST>;
 
 /// The routes of a list of parts on one set of members.
 pub struct Placement {
+    spread: Arc<Spread>,
+    /// Its home.
     members: Arc<Members>,
     parts: Vec<Placed>,
+    /// The parts on the seats of a group, if there are groups.
+    on_seats: Option<Box<Self>>,
 }
 
 struct Placed {
@@ -55,13 +60,13 @@ impl Placement {
     /// The `previous` placement changes no owner. It names the former owners, which are still warm.
     /// On the same members it also saves ranking its parts again, which takes time for each node.
     /// A node that has none takes the owners from before the present nodes began to join and leave.
-    pub fn new(members: &Arc<Members>, parts: &[(ObjectId, u64)], previous: Option<&Self>) -> Self {
+    pub fn on(spread: Arc<Spread>, parts: &[(ObjectId, u64)], previous: Option<&Self>) -> Self {
         if previous.is_none()
-            && let Some(established) = established(members)
+            && let Some(established) = spread.established()
         {
-            let previous = Self::new(&Arc::new(established), parts, None);
-            return Self::new(members, parts, Some(&previous));
+            return Self::on(spread, parts, Some(&Self::on(established, parts, None)));
         }
+        let members = spread.home();
         let known: HashMap<_, _> =
             previous.iter().flat_map(|it| &it.parts).map(|part| (part.id, part)).collect();
         let before = previous.map_or(members, |previous| &previous.members);
@@ -84,12 +89,49 @@ impl Placement {
             extend(&mut route, ranking.iter().copied().take(STAND_INS), LONGEST_ROUTE);
             Placed { id, ranking, route, ever_owners }
         };
-        Self { members: members.clone(), parts: parts.iter().map(place).collect() }
+        let on_seats = spread.has_groups().then(|| {
+            Box::new(Self::new(
+                spread.seats(),
+                parts,
+                previous.and_then(|it| it.on_seats.as_deref()),
+            ))
+        });
+        Self {
+            members: members.clone(),
+            parts: parts.iter().map(place).collect(),
+            on_seats,
+            spread,
+        }
     }
 
-    /// The members that the parts are placed on.
+    /// The same on all the `members`.
+    pub fn new(members: &Arc<Members>, parts: &[(ObjectId, u64)], previous: Option<&Self>) -> Self {
+        Self::on(Spread::whole(members), parts, previous)
+    }
+
+    /// The members for which it was made.
     pub fn members(&self) -> &Arc<Members> {
-        &self.members
+        self.spread.members()
+    }
+
+    /// How many nodes the parts are placed on.
+    pub fn width(&self) -> usize {
+        self.spread.width()
+    }
+
+    /// The indexes of the parts that `node` answers for when its group is asked.
+    pub fn replicas_of(&self, node: NodeId) -> Vec<u32> {
+        let Some(seat) = self.spread.seat_of(node) else { return Vec::new() };
+        (0..self.parts.len() as u32).filter(|index| self.seat_of(*index) == Some(seat)).collect()
+    }
+
+    /// Whether `node` is in one of the groups.
+    pub fn has_seat(&self, node: NodeId) -> bool {
+        self.spread.seat_of(node).is_some()
+    }
+
+    fn seat_of(&self, index: u32) -> Option<usize> {
+        Some(self.on_seats.as_ref()?.parts[index as usize].route[0] as usize)
     }
 
     /// The owners of the part at `index`, the first owner first.
@@ -128,19 +170,20 @@ impl Routes for Placement {
         agreed.any(|other| self.members.node(*other as usize) == node)
     }
 
+    fn spread(&self) -> Option<&Spread> {
+        self.spread.has_groups().then_some(&self.spread)
+    }
+
+    fn replica(&self, item: u32, group: usize) -> Option<NodeId> {
+        self.spread.seated(self.seat_of(item)?, group)
+    }
+
     fn further_nodes(&self, item: u32) -> Vec<NodeId> {
         let has_had_its_turn =
             |node: &NodeId| self.may_read(item, *node) && self.rank_of(*node, item).is_some();
         let ranked = self.members.ranking(self.id(item), FURTHEST_RANK);
         ranked.map(|node| self.members.nodes()[node]).filter(|it| !has_had_its_turn(it)).collect()
     }
-}
-
-/// The members that have copied their shares, unless those are all or none.
-fn established(members: &Members) -> Option<Members> {
-    let warm = members.iter().filter(|(_, profile)| profile.stage != Stage::Joining);
-    let serving = |(node, profile)| (node, Profile { stage: Stage::Serving, ..profile });
-    Some(Members::from_iter(warm.map(serving))).filter(|it| !it.nodes().is_empty() && it != members)
 }
 
 /// Each node's zone, if it must not own a part together with another node of that zone.
@@ -254,6 +297,8 @@ impl<'a> Loads<'a> {
 
 #[cfg(test)]
 mod tests {
+    use lakepin_cluster::{Profile, Stage};
+
     use super::*;
 
     fn members(count: u16) -> Arc<Members> {

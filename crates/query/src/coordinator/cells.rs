@@ -94,8 +94,11 @@ impl Query<'_> {
         let placement = self.version.placement(Kind::Stripe);
         let (copies, owners): (Vec<u32>, Vec<NodeId>) =
             self.choose_copies(directory, &placement).into_iter().unzip();
+        let group =
+            placement.spread().and_then(|it| self.node.router.lock().group_in(it, Instant::now()));
         let route = |(&copy, owner)| {
-            let nodes = std::iter::once(owner).chain(placement.nodes(copy));
+            let replica = group.and_then(|group| placement.replica(copy, group));
+            let nodes = replica.into_iter().chain([owner]).chain(placement.nodes(copy));
             (placement.id(copy), nodes.unique().collect_vec())
         };
         let routes = copies.iter().zip(owners).map(route).collect_vec();

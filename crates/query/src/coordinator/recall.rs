@@ -26,6 +26,7 @@ use crate::admission::cores;
 use crate::api::{Answer, SearchRequest, VectorSearch};
 use crate::failure::Result;
 use crate::limits;
+use crate::mount::Kind;
 use crate::node::Node;
 use crate::sampler::{Sample, smallest_segments};
 
@@ -166,7 +167,8 @@ impl Rerun {
         let all_rows: u64 = root.segments.iter().map(|entry| u64::from(entry.rows)).sum();
         let rows = matching_rows.saturating_mul(USUAL_CELL_ROWS).min(all_rows);
         let read_bytes = (root.index_bytes / all_rows.max(1)).saturating_mul(rows);
-        let nodes = self.node.cluster.members().nodes().len().min(root.segments.len()) as u64;
+        let nodes =
+            self.sample.version.placement(Kind::Segment).width().min(root.segments.len()) as u64;
         let disk_share =
             nodes * cache.disk_capacity() / 2 / self.node.tables.all().len().max(1) as u64;
         let budgets = [

@@ -6,6 +6,7 @@ use foldhash::HashMap;
 use lakepin_blocks::ObjectId;
 use lakepin_cluster::NodeId;
 use lakepin_serving::routing::{CHECK_EVERY, Round, Router, Routes, Verdict, View, Work};
+use lakepin_serving::spread::Spread;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep_until};
@@ -57,6 +58,14 @@ impl<R: Routes> Routes for Resuming<R> {
         self.routes.further_nodes(item)
     }
 
+    fn spread(&self) -> Option<&Spread> {
+        self.routes.spread()
+    }
+
+    fn replica(&self, item: u32, group: usize) -> Option<NodeId> {
+        self.routes.replica(item, group)
+    }
+
     fn resumed_at(&self, item: u32) -> Option<NodeId> {
         self.readers.get(&item).copied()
     }
@@ -86,6 +95,7 @@ pub async fn scatter<T: DeserializeOwned>(
     let half_time = began + (stage.until - began) / 2;
     let isolate_from = stage.partial.then_some(half_time.into_std());
     let work = Work { light: stage.light, isolate_from, seed: stage.seed };
+    let table = routes.spread().map(Spread::table);
     let mut round = with_view(peers, router, |view| Round::start(routes, items, work, view));
     let mut under_way = peers.calls(Some(stage.until));
     let mut replies: Vec<Option<Result<Reply<T>>>> = Vec::new();
@@ -129,6 +139,9 @@ pub async fn scatter<T: DeserializeOwned>(
                 check.as_mut().reset(stage.until.min(Instant::now() + CHECK_EVERY));
             }
         }
+    }
+    if let Some(table) = table {
+        router.lock().note_work(table, under_way.traffic.worked, Instant::now().into_std());
     }
     let (ended_early, outcomes) = (round.is_done() && !stage.partial, round.outcomes());
     let failure_of = |call: usize| replies.get(call)?.as_ref()?.as_ref().err().cloned();

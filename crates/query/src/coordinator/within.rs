@@ -23,6 +23,7 @@ use crate::admission::{Reservation, Use};
 use crate::api::{ErrorCode, QueryError};
 use crate::failure::Result;
 use crate::limits::{HITS, ROWS_WITHIN};
+use crate::mount::Kind;
 use crate::protocol::{Matching, Nearby, Place, SortKey, Task};
 
 /// A listing is held once more in the replies that it is made of, or in the lists that a page makes.
@@ -137,7 +138,7 @@ impl Query<'_> {
             let task = Task::Within { field: *field, request: request.clone(), most_listed };
             self.ask::<Nearby>(fastrand::u64(..), &segments, matching.clone(), task).await
         };
-        let share = ROWS_WITHIN / self.node.cluster.members().nodes().len().max(1);
+        let share = ROWS_WITHIN / self.version.placement(Kind::Segment).width();
         let replies = ask(self.segments_matching(matching).await, share).await?;
         let rows: usize = replies.iter().map(|(_, nearby)| nearby.rows).sum();
         if rows > ROWS_WITHIN {

@@ -19,11 +19,12 @@ use foldhash::{HashMap, HashSet};
 use futures::future::try_join_all;
 use iceberg::spec::{PrimitiveType, Schema, Type};
 use lakepin_blocks::ObjectId;
-use lakepin_cluster::NodeId;
+use lakepin_cluster::{Members, NodeId};
 use lakepin_directory::{Directory, LiveRows};
 use lakepin_pages::Projection;
 use lakepin_segment::{Columns, RowSet};
 use lakepin_serving::placement::{OWNERS, Placement};
+use lakepin_serving::spread::Spread;
 use lakepin_version::{FileEntry, Root, is_vector};
 use parking_lot::Mutex;
 use strum::{EnumCount, VariantArray};
@@ -185,7 +186,16 @@ impl Version {
     pub fn placement(&self, kind: Kind) -> Arc<Placement> {
         let latest =
             || self.objects.latest_placements.0.lock()[kind.placed_like() as usize].clone();
-        self.parts[kind as usize].placement(&self.objects.peers.cluster.members(), latest)
+        let members = self.objects.peers.cluster.members();
+        self.parts[kind as usize].placement(&members, || self.spread(&members), latest)
+    }
+
+    fn spread(&self, members: &Arc<Members>) -> Arc<Spread> {
+        // The nodes that rank highest for the bare name watch the catalog.
+        let (table, mut known) =
+            (ObjectId::derived(("home", &self.name.table)), self.objects.spread.lock());
+        let spread = Spread::new(members, table, self.root.index_bytes, known.take());
+        known.insert(spread).clone()
     }
 
     /// Notes the owners of the served version, which will still be warm when others replace them.

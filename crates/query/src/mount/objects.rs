@@ -11,6 +11,7 @@ use foldhash::{HashMap, HashSet};
 use lakepin_blocks::{Cache, ObjectId, ObjectRef, Reads, Wave};
 use lakepin_cluster::NodeCache;
 use lakepin_lake::Storage;
+use lakepin_serving::spread::Spread;
 use lakepin_version::IndexStore;
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, watch};
@@ -43,6 +44,8 @@ pub struct Objects {
     pub mounts: Arc<Mounts>,
     pub store_health: StoreHealth,
     pub(super) latest_placements: LatestPlacements,
+    /// That of the version that needed one last.
+    pub(super) spread: Mutex<Option<Arc<Spread>>>,
     /// Those of the version that needed them last.
     pub(super) lowest_addresses: Mutex<Arc<LowestAddresses>>,
     /// The headers that are held elsewhere, and that others may share.
@@ -68,6 +71,7 @@ impl Objects {
             mounts: Arc::default(),
             store_health: StoreHealth::default(),
             latest_placements: LatestPlacements::default(),
+            spread: Mutex::default(),
             lowest_addresses: Mutex::default(),
             opened: Mutex::default(),
             relayed: Mutex::default(),

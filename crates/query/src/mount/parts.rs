@@ -9,6 +9,7 @@ use lakepin_directory::LiveRows;
 use lakepin_segment::filter::Predicate;
 use lakepin_segment::{Mask, RowMap, RowSet, Segment};
 use lakepin_serving::placement::Placement;
+use lakepin_serving::spread::Spread;
 use lakepin_version::{Root, SegmentEntry};
 use parking_lot::Mutex;
 use strum::{EnumCount, VariantArray};
@@ -108,13 +109,14 @@ impl Parts {
     pub fn placement(
         &self,
         members: &Arc<Members>,
+        spread: impl FnOnce() -> Arc<Spread>,
         previous: impl FnOnce() -> Option<Arc<Placement>>,
     ) -> Arc<Placement> {
         let mut placement = self.placement.lock();
         placement.take_if(|placement| !Arc::ptr_eq(placement.members(), members));
         let place = || {
             let weights = self.list.iter().map(|part| (part.id(), part.weight()));
-            Arc::new(Placement::new(members, &weights.collect_vec(), previous().as_deref()))
+            Arc::new(Placement::on(spread(), &weights.collect_vec(), previous().as_deref()))
         };
         placement.get_or_insert_with(place).clone()
     }

@@ -50,6 +50,7 @@ impl HeldParts {
         newest: &Version,
         leaving: Option<&Version>,
         asked: &HashMap<ObjectId, Asked>,
+        replicates: bool,
     ) -> impl Iterator<Item = Want> {
         let (cache, now) = (&self.objects.ranges.cache, Instant::now().into_std());
         let old_keys = leaving.into_iter().flat_map(|old| {
@@ -78,6 +79,10 @@ impl HeldParts {
             let role = Role::of(rank, tense, asked.is_some(), 2 * held > bytes)?;
             Some((part, role, urgency, route))
         });
+        let replicated = [newest].into_iter().chain(leaving).filter(|_| replicates);
+        let replicas = replicated.flat_map(replicas_of);
+        let roles = roles
+            .chain(replicas.map(|(part, route)| (part, Role::Replicates, Urgency::Later, route)));
         // A part that has moved here has a warm former owner meanwhile, and a merged one has none.
         self.parts = roles
             .sorted_by_key(|(_, role, urgency, _)| (*role != Role::WillAnswer, *role, *urgency))
@@ -211,4 +216,19 @@ fn share_of(version: &Version, tense: Tense) -> Vec<(Part, usize, Tense, Route)>
         }
     }
     share
+}
+
+/// The parts that this node answers for when its group is asked.
+fn replicas_of(version: &Version) -> Vec<(Part, Route)> {
+    let mut replicas = Vec::new();
+    for kind in Kind::served() {
+        let placement = version.placement(kind);
+        for index in placement.replicas_of(version.objects.peers.cluster.me()) {
+            let (part, route) =
+                (&version.parts(kind)[index as usize], Route::from_iter(placement.nodes(index)));
+            let parts = version.companions(part).into_iter().chain([part.clone()]);
+            replicas.extend(parts.map(|part| (part, route.clone())));
+        }
+    }
+    replicas
 }

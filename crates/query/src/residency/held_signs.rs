@@ -43,9 +43,10 @@ impl HeldSigns {
     ) {
         let mut known = std::mem::take(&mut self.0);
         let answered = parts.filter_map(|(part, role)| match (part, role) {
-            (Part::Segment(entry), Role::Answers | Role::TakesOver | Role::WillAnswer) => {
-                Some((part, *entry, role))
-            }
+            (
+                Part::Segment(entry),
+                Role::Answers | Role::TakesOver | Role::WillAnswer | Role::Replicates,
+            ) => Some((part, *entry, role)),
             _ => None,
         });
         // What is held goes first among equals, so that a plan does not undo the last one.

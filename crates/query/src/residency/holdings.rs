@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use foldhash::HashSet;
 use lakepin_serving::residency::{Urgency, Want};
+use tokio::time::Instant;
 
 use super::chore::{Chore, Key, Missing};
 use super::held_files::HeldFiles;
@@ -43,7 +44,8 @@ impl Holdings {
         let served = served.as_ref().map(|(_, version)| &**version);
         served.inspect(|version| version.remember_owners());
         let leaving = served.filter(|_| next.is_some());
-        wants.extend(self.parts.wants(newest, leaving, &self.share.lately_asked()));
+        let replicates = self.share.replica.lock().is_needed(Instant::now().into_std());
+        wants.extend(self.parts.wants(newest, leaving, &self.share.lately_asked(), replicates));
         wants.extend(self.files.wants(newest, leaving));
         true
     }

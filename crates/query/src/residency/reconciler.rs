@@ -7,7 +7,9 @@ use foldhash::HashMap;
 use itertools::Itertools;
 use lakepin_cluster::{Cluster, NodeCache, Stage};
 use lakepin_pages::Fetcher;
-use lakepin_serving::residency::{Backlog, Budgets, Lane, PLAN_EVERY, Settling, Urgency, plan};
+use lakepin_serving::residency::{
+    Backlog, Budgets, Holding, Lane, PLAN_EVERY, Role, Settling, Urgency, plan,
+};
 use tokio::sync::{Notify, mpsc};
 use tokio::task::{AbortHandle, Id, JoinError, JoinSet};
 use tokio::time::{Instant, sleep_until};
@@ -111,6 +113,9 @@ impl Reconciler {
         let page_maps = self.cache.memory_capacity().max(LEAST_PAGE_MAP_BYTES);
         let budgets = Budgets { disk: self.cache.disk_capacity(), page_maps };
         let mut grants = plan(&wants, budgets).into_iter();
+        let parts = wants.iter().zip(grants.clone()).filter(|(it, _)| it.holding == Holding::Part);
+        let planned: u64 = parts.filter(|(it, _)| it.role != Role::HasCopy).map(|it| it.1).sum();
+        metrics::gauge!("lakepin_planned_bytes").set(planned as f64);
         let for_signs = self.cache.memory_capacity() / 100 * SIGNS_PERCENT;
         let (mut room, tables) = (for_signs, self.tables.iter_mut());
         let mut for_headers = self.cache.memory_capacity().max(LEAST_HEADER_BYTES);

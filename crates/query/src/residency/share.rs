@@ -8,7 +8,7 @@ use std::time::Duration;
 use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 use lakepin_blocks::{ObjectId, ObjectRef};
-use lakepin_serving::residency::Asked;
+use lakepin_serving::residency::{Asked, Replica};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::Instant;
@@ -26,6 +26,7 @@ pub struct Share {
     pub(super) versions: Mutex<Versions>,
     /// The parts that this node has lately taken calls for. It keeps them even if their owners change.
     asked: Mutex<HashMap<ObjectId, Asked>>,
+    pub(super) replica: Mutex<Replica>,
     /// The newest generation that need not wait for this node any longer.
     pub(super) prepared: watch::Sender<u64>,
     pub(super) is_warm: AtomicBool,
@@ -66,6 +67,7 @@ impl Share {
             objects,
             versions: Mutex::default(),
             asked: Mutex::default(),
+            replica: Mutex::default(),
             prepared: watch::Sender::new(0),
             is_warm: AtomicBool::new(false),
             lacks_memory: AtomicBool::new(false),
@@ -172,6 +174,9 @@ impl Share {
         };
         let parts: Vec<_> =
             recent.unchecked(indexes, at).into_iter().map(check).collect::<Result<_>>()?;
+        if !parts.is_empty() && version.placement(kind).has_seat(self.objects.peers.cluster.me()) {
+            self.note_asked_as_replica(at);
+        }
         if may_decline {
             self.decline(
                 parts.iter().filter_map(|(offset, .., is_cold)| is_cold.then_some(*offset)),
@@ -190,6 +195,12 @@ impl Share {
             }
         }
         Ok(())
+    }
+
+    fn note_asked_as_replica(&self, at: Instant) {
+        if self.replica.lock().note_call(at.into_std()) {
+            self.replan.notify_one();
+        }
     }
 
     /// Like [`Self::take_parts`], for rows. A file is cold while its page map is not mounted.

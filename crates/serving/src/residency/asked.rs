@@ -74,6 +74,30 @@ impl Asked {
     }
 }
 
+/// Whether a node outside a table's home holds its part of a replica.
+#[derive(Default)]
+pub struct Replica {
+    calls: Option<Asked>,
+    /// The last series that lasted.
+    needed: Option<Asked>,
+}
+
+impl Replica {
+    /// Takes in a call about the table, and returns whether the node should now plan again. One
+    /// query is no reason for a replica, since a coordinator only guesses the cluster's load.
+    pub fn note_call(&mut self, now: Instant) -> bool {
+        let (was_needed, calls) = (self.is_needed(now), Asked::again(self.calls, 1, now, false));
+        self.calls = Some(calls);
+        self.needed = self.calls.filter(|calls| calls.lasted() > ASKED_FOR).or(self.needed);
+        self.is_needed(now) && !was_needed
+    }
+
+    /// Whether it does.
+    pub fn is_needed(&self, now: Instant) -> bool {
+        self.needed.is_some_and(|calls| calls.is_in_use(now))
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

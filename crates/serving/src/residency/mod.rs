@@ -10,7 +10,7 @@ mod pace;
 mod plan;
 mod settling;
 
-pub use asked::Asked;
+pub use asked::{Asked, Replica};
 pub use backlog::{Backlog, Job, Lane, Urgency};
 pub use pace::Pace;
 pub use plan::{Budgets, Holding, Role, Tense, Want, plan};

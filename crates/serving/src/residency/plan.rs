@@ -25,6 +25,8 @@ pub enum Role {
     TakesOver,
     /// It will be the first owner of a merge that is announced.
     WillAnswer,
+    /// Its group is being asked, since the owners have too much to do.
+    Replicates,
     /// It is the second owner.
     StandsBy,
     /// It will be the second owner of a merge that is announced.

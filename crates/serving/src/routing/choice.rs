@@ -79,14 +79,16 @@ pub(super) struct Chooser<'a> {
     view: &'a View<'a>,
     limits: &'a Limits,
     margin: Duration,
+    group: Option<usize>,
     delays: HashMap<NodeId, Duration>,
 }
 
 impl<'a> Chooser<'a> {
-    pub fn new(view: &'a View<'a>, limits: &'a Limits, seed: u64) -> Self {
+    pub fn new(view: &'a View<'a>, limits: &'a Limits, routes: &impl Routes, seed: u64) -> Self {
         let margin =
             Duration::from_micros(MARGIN_US.start + seed % (MARGIN_US.end - MARGIN_US.start));
-        Self { view, limits, margin, delays: HashMap::default() }
+        let group = routes.spread().and_then(|spread| view.router.group_in(spread, view.now));
+        Self { view, limits, margin, group, delays: HashMap::default() }
     }
 
     /// A node further along the route has less of the item in memory, so it takes over only if it
@@ -102,7 +104,8 @@ impl<'a> Chooser<'a> {
             return Some(Choice { node, insist: true, stands_in: false });
         }
         let (mut best, mut to_beat) = (None, limits.to_beat);
-        for (rank, node) in routes.nodes(item).enumerate() {
+        let replica = self.group.and_then(|group| Some((0, routes.replica(item, group)?)));
+        for (rank, node) in replica.into_iter().chain(routes.nodes(item).enumerate()) {
             if to_beat.is_some_and(|delay| delay <= margin) {
                 break;
             }

@@ -17,6 +17,8 @@ pub use choice::View;
 pub use round::{CHECK_EVERY, Call, Outcome, Round, Verdict, Work};
 pub use router::Router;
 
+use crate::spread::Spread;
+
 /// Where items can be asked about. An item is a segment, a data file or the like, by its index.
 pub trait Routes {
     /// The item's name, which is the same in every round.
@@ -34,6 +36,16 @@ pub trait Routes {
     /// The nodes to go on with when all of those have failed, in an order that every node agrees on.
     fn further_nodes(&self, _item: u32) -> Vec<NodeId> {
         Vec::new()
+    }
+
+    /// That of the items' table, if it has groups for replicas.
+    fn spread(&self) -> Option<&Spread> {
+        None
+    }
+
+    /// The node of one of those groups that answers for the item, once it is warm.
+    fn replica(&self, _item: u32, _group: usize) -> Option<NodeId> {
+        None
     }
 
     /// The node that read the store for the item in an earlier round, and still holds what it read.
@@ -57,6 +69,14 @@ impl<R: Routes + ?Sized> Routes for &R {
 
     fn further_nodes(&self, item: u32) -> Vec<NodeId> {
         R::further_nodes(self, item)
+    }
+
+    fn spread(&self) -> Option<&Spread> {
+        R::spread(self)
+    }
+
+    fn replica(&self, item: u32, group: usize) -> Option<NodeId> {
+        R::replica(self, item, group)
     }
 
     fn resumed_at(&self, item: u32) -> Option<NodeId> {

@@ -287,7 +287,7 @@ impl<R: Routes> Round<R> {
         extra: bool,
         view: &mut View,
     ) -> Option<Vec<(Choice, Vec<u32>)>> {
-        let mut chooser = Chooser::new(view, &limits, self.work.seed);
+        let mut chooser = Chooser::new(view, &limits, &self.routes, self.work.seed);
         let mut shares = foldhash::HashMap::<_, Vec<_>>::default();
         for item in items {
             let mut choice = chooser.choose(&self.routes, *item)?;
@@ -295,7 +295,8 @@ impl<R: Routes> Round<R> {
                 let (tried, declined) =
                     ([&limits.tried[..], &[choice.node]].concat(), limits.declined.clone());
                 let others = Limits { tried, declined, ..limits };
-                let other = Chooser::new(view, &others, self.work.seed).choose(&self.routes, *item);
+                let other = Chooser::new(view, &others, &self.routes, self.work.seed)
+                    .choose(&self.routes, *item);
                 choice = other.or(limits.to_beat.is_none().then_some(choice))?;
             }
             shares.entry(choice).or_default().push(*item);

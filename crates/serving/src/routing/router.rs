@@ -6,6 +6,8 @@ use foldhash::HashMap;
 use lakepin_blocks::ObjectId;
 use lakepin_cluster::NodeId;
 
+use crate::spread::Spread;
+
 /// The delay that is expected of a node that is silent, refuses connections or cannot read the store.
 pub(super) const ABSENT: Duration = Duration::from_secs(2);
 /// What a reply told is remembered for about this long, so a node that was avoided is tried again.
@@ -22,6 +24,9 @@ const EXTRA_PER_SECOND: f64 = 10.0;
 /// Unspent earnings last for about this long, which pays for the calls that a failure catches.
 const SAVINGS_LAST: Duration = Duration::from_secs(10);
 
+/// A table's load is the mean over about this long.
+const LOAD_LASTS: Duration = Duration::from_secs(20);
+
 /// One node's knowledge for routing, shared by all its queries.
 pub struct Router {
     pub(super) me: NodeId,
@@ -34,6 +39,8 @@ pub struct Router {
     absent: HashMap<NodeId, Instant>,
     /// When each node said that it lacks a copy of an item.
     cold: HashMap<(NodeId, ObjectId), Instant>,
+    /// The cores that this node's queries keep busy, for each table that has groups for replicas.
+    loads: HashMap<ObjectId, Fading>,
     swept_at: Instant,
     /// The extra calls that can be afforded, beyond those that any node can. It may be negative.
     savings: Fading,
@@ -61,9 +68,18 @@ impl Fading {
 impl Router {
     /// The router of the node `me`, which knows nothing yet.
     pub fn new(me: NodeId, now: Instant) -> Self {
-        let (nothing, (delays, absent, cold)) =
+        let (nothing, (delays, absent, cold, loads)) =
             (Fading { value: 0.0, since: now }, Default::default());
-        Self { me, delays, least_delay: nothing, absent, cold, swept_at: now, savings: nothing }
+        Self {
+            me,
+            delays,
+            least_delay: nothing,
+            absent,
+            cold,
+            loads,
+            swept_at: now,
+            savings: nothing,
+        }
     }
 
     /// How long a call to `node` is expected to wait in queues.
@@ -80,6 +96,18 @@ impl Router {
         if node != self.me {
             self.least_delay.move_towards(queued, now, [SLOWLY, QUICKLY]);
         }
+    }
+
+    /// Notes that some calls about a `table` took so much CPU time.
+    pub fn note_work(&mut self, table: ObjectId, worked: Duration, now: Instant) {
+        let before = self.loads.get(&table).map_or(0.0, |load| load.at(now, LOAD_LASTS));
+        let value = before + worked.div_duration_f64(LOAD_LASTS);
+        self.loads.insert(table, Fading { value, since: now });
+    }
+
+    /// The group of replicas to ask first, if the table's load calls for any.
+    pub fn group_in(&self, spread: &Spread, now: Instant) -> Option<usize> {
+        spread.group_for(self.me, self.loads.get(&spread.table())?.at(now, LOAD_LASTS))
     }
 
     pub(super) fn note_absence(&mut self, node: NodeId, now: Instant) {
@@ -108,6 +136,7 @@ impl Router {
             self.swept_at = now;
             self.absent.retain(|_, since| now.duration_since(*since) < ABSENT);
             self.cold.retain(|_, since| now.duration_since(*since) < MEMORY);
+            self.loads.retain(|_, load| now.duration_since(load.since) < 10 * LOAD_LASTS);
             self.delays.retain(|_, delay| now.duration_since(delay.since) < 10 * MEMORY);
         }
     }

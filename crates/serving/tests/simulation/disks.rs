@@ -9,7 +9,7 @@ use lakepin_serving::residency::*;
 use lakepin_serving::routing::Routes;
 
 use crate::schedule::{Bug, MS, Time, Trouble};
-use crate::world::{NodeEvent, World, index};
+use crate::world::{NodeEvent, World, id, index};
 
 /// A node reads this fast for its queries, and as fast again for its copies.
 const LINK_BYTES_PER_US: u64 = 600;
@@ -21,6 +21,7 @@ pub struct Disk {
     held: BTreeMap<u32, u64>,
     protected: BTreeSet<u32>,
     asked: BTreeMap<u32, Asked>,
+    replica: Replica,
     backlog: Backlog<u32>,
     /// Each copy under way, with its number and the bytes of the chunk that it is reading.
     copies: BTreeMap<u32, Copy>,
@@ -83,6 +84,13 @@ impl World {
         }
     }
 
+    pub fn note_asked_as_replica(&mut self, node: usize) {
+        let now = self.instant();
+        if self.nodes[node].disk.replica.note_call(now) {
+            self.after(0, node, NodeEvent::Plan { is_due: false });
+        }
+    }
+
     pub fn note_new_members(&mut self, node: usize) {
         let (now, it) = (self.instant(), &mut self.nodes[node]);
         let settled = it.settling.note_change(it.members.nodes().len(), now);
@@ -123,6 +131,20 @@ impl World {
                 };
                 let has_copy = 2 * it.disk.held(segment) > bytes;
                 wanted.extend(Role::of(rank, tense, asked.is_some(), has_copy).map(want));
+            }
+            let replicas =
+                it.disk.replica.is_needed(now).then(|| layout.placement.replicas_of(id(node)));
+            for segment in replicas.into_iter().flatten().map(|item| layout.segments[item as usize])
+            {
+                let want = Want {
+                    holding: Holding::Part,
+                    role: Role::Replicates,
+                    bytes: self.table.sizes[segment as usize],
+                    is_in_use: it.disk.asked.contains_key(&segment),
+                    calls_per_second: 0.0,
+                    is_held: it.disk.held(segment) > 0,
+                };
+                wanted.push((segment, want, Urgency::Later));
             }
         }
         wanted.sort_by_key(|(_, want, _)| want.role);

@@ -116,3 +116,17 @@ fn after_all_restart_with_empty_disks_queries_fail_for_little_longer_than_one_co
             .all(|it| *it as Time * SECOND < 2 * SECOND + COPY * 3 / 2)
     });
 }
+
+#[test]
+fn groups_of_replicas_bear_twice_the_load_of_the_nodes_that_a_table_needs() {
+    let cluster = |workload| {
+        let cloud = Cloud { zones: 3, ..Cloud::default() };
+        let mut schedule = Schedule { workload, cloud, ..Schedule::with_faults(15, &[]) };
+        operate(&mut schedule, 0, [Start((15..80).collect())]);
+        strike(&mut schedule, Trouble::Crowded, 1, 50 * SECOND..60 * SECOND);
+        schedule.cloud.further_nodes = 65;
+        schedule
+    };
+    let schedules = [Workload::Segments, Workload::Directory].map(cluster);
+    check(&schedules, Some(Bug::NeverReplicates), |record| record.failed() == 0);
+}

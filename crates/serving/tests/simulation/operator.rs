@@ -1,8 +1,9 @@
 //! Starts and stops nodes as a schedule says, and takes each through the stages of its life.
 
-use lakepin_cluster::{NodeId, Profile, Stage};
+use lakepin_cluster::{NodeId, Profile, Size, Stage};
 
 use crate::schedule::{Bug, MS, Operation, SECOND, Schedule, Time, Trouble};
+use crate::table::SHARE_BYTES;
 use crate::world::{Event, World, id};
 
 const CHECK_EVERY: Time = 50 * MS;
@@ -22,7 +23,11 @@ impl Schedule {
         let zone =
             node.checked_rem(self.cloud.zones).filter(|_| self.bug != Some(Bug::IgnoresZones));
         let zone = zone.map(|zone| zone as u32);
-        (id(node), Profile { stage, zone, ..Profile::new(id(node), None, None) })
+        // Without a size, a node cannot do without the others, and so the table lies on all.
+        let disk_mib = (self.disk_shares * (SHARE_BYTES >> 20) as f64) as u32;
+        let size = Size { disk_mib, memory_mib: disk_mib / 5, cores: self.workload.cores() as u16 };
+        let size = if self.cloud.zones > 0 { size } else { Size::default() };
+        (id(node), Profile { stage, zone, size, ..Profile::new(id(node), None, None) })
     }
 }
 

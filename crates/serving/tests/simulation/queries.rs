@@ -10,6 +10,7 @@ use lakepin_cluster::NodeId;
 use lakepin_serving::admission::{Bill, Priority, Timing};
 use lakepin_serving::placement::OWNERS;
 use lakepin_serving::routing::*;
+use lakepin_serving::spread::Spread;
 
 use crate::judge::Outcome;
 use crate::load::{Script, Step};
@@ -98,6 +99,14 @@ impl Routes for QueryRoutes {
 
     fn may_read(&self, item: u32, node: NodeId) -> bool {
         self.stand_in == Some(node) || self.layout.placement.may_read(item, node)
+    }
+
+    fn spread(&self) -> Option<&Spread> {
+        self.layout.placement.spread()
+    }
+
+    fn replica(&self, item: u32, group: usize) -> Option<NodeId> {
+        self.layout.placement.replica(item, group)
     }
 
     fn further_nodes(&self, item: u32) -> Vec<NodeId> {
@@ -400,6 +409,10 @@ impl World {
         }
         let query = self.queries.get_mut(&request.query).expect("it is under way");
         query.bill.add_call(timing);
+        if let Some(table) = query.layout.placement.spread().map(Spread::table) {
+            let now = self.instant();
+            self.nodes[caller].router.note_work(table, timing.worked, now);
+        }
         // A node's calls to itself skip most of the queues that the others pass through.
         let seen = if caller == node { timing.delay() / 4 } else { timing.delay() };
         self.take_reply(request.query, request.call as usize, verdict, Some(seen));
@@ -471,6 +484,11 @@ impl World {
 
     /// Decides what to do with a new call.
     fn take(&mut self, node: usize, request: Request) -> Request {
+        if self.nodes[node].layout.placement.has_seat(id(node))
+            && !self.has_bug(Bug::NeverReplicates)
+        {
+            self.note_asked_as_replica(node);
+        }
         let (query, cold) = (&self.queries[&request.query], self.cold_segments(node, request));
         let call = &query.calls[request.call as usize];
         let would_decline = self.knows_store_is_lost(node)

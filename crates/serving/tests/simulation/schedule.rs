@@ -126,6 +126,8 @@ pub enum Bug {
     NeverHandsOver,
     /// Every copy comes from the store.
     NeverAsksPeers,
+    /// No group copies a replica.
+    NeverReplicates,
 }
 
 impl Display for Schedule {

@@ -10,6 +10,7 @@ use lakepin_blocks::ObjectId;
 use lakepin_cluster::Members;
 use lakepin_serving::placement::Placement;
 use lakepin_serving::routing::Routes;
+use lakepin_serving::spread::Spread;
 
 use crate::queries::DEADLINE;
 use crate::schedule::{Bug, MS, SECOND, Schedule, Time};
@@ -120,7 +121,9 @@ impl Table {
             let part =
                 |segment: &u32| (ObjectId::derived((salt, segment)), self.sizes[*segment as usize]);
             let parts = segments.iter().map(part).collect_vec();
-            let placement = Placement::new(members, &parts, previous.map(|it| &it.placement));
+            let spread =
+                Spread::new(members, ObjectId::derived(0), parts.iter().map(|it| it.1).sum(), None);
+            let placement = Placement::on(spread, &parts, previous.map(|it| &it.placement));
             let mut shares = vec![
                 Vec::new();
                 members.iter().map(|(node, _)| index(node) + 1).max().unwrap_or(0)

@@ -1,0 +1,220 @@
+//! Which nodes a table lies on. Each call has a cost, so a query should ask no more nodes than it must.
+//!
+//! A table's *home* is as many nodes as its bytes need. The other nodes form *groups* of that size,
+//! each of which can hold a replica. A coordinator turns to its group when it expects the cluster's
+//! queries to be too many for the home, and the group copies the table when it is first asked.
+
+use std::net::Ipv4Addr;
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use itertools::Itertools;
+use lakepin_blocks::ObjectId;
+use lakepin_cluster::{Members, NodeId, Profile, Size, Stage};
+
+/// A home has at least so many nodes. They bear a sudden load while the groups are still cold.
+const LEAST_WIDTH: usize = 16;
+/// A home's disks hold this many times the index: two copies, also when a third of them is lost.
+const DISKS_PER_INDEX: u64 = 3;
+/// The index is at most this many times its memory caches, as it is under the reference conditions.
+const INDEX_PER_MEMORY: u64 = 2;
+/// Queries are spread over so many groups that they keep this share of their cores busy.
+const BUSY_SHARE: f64 = 0.25;
+
+/// One table's home and groups, which follow from the members and the table's bytes alone.
+pub struct Spread {
+    table: ObjectId,
+    members: Arc<Members>,
+    /// The members, of which those outside the home count as leaving.
+    home: Arc<Members>,
+    /// Stand for the nodes of any group, in a placement that all groups share.
+    seats: Arc<Members>,
+    /// The node on each seat of each group, by seat. The last group may have empty seats.
+    seated: Vec<Vec<NodeId>>,
+    home_cores: f64,
+}
+
+impl Spread {
+    /// That of a `table` whose index has so many `bytes`. It is the `known` one if that still holds.
+    pub fn new(
+        members: &Arc<Members>,
+        table: ObjectId,
+        bytes: u64,
+        known: Option<Arc<Self>>,
+    ) -> Arc<Self> {
+        let order = in_turns_of_zones(members, table);
+        let (home, others) = order.split_at(width(members, &order, bytes));
+        let holds = |it: &Arc<Self>| Arc::ptr_eq(&it.members, members) && it.width() == home.len();
+        known.filter(holds).unwrap_or_else(|| Arc::new(Self::of(members, table, home, others)))
+    }
+
+    /// A home of all the `members`.
+    pub fn whole(members: &Arc<Members>) -> Arc<Self> {
+        let all = (0..members.nodes().len()).collect_vec();
+        Arc::new(Self::of(members, ObjectId::derived(()), &all, &[]))
+    }
+
+    fn of(members: &Arc<Members>, table: ObjectId, home: &[usize], others: &[usize]) -> Self {
+        let home_cores =
+            home.iter().map(|it| f64::from(members.profile(*it).size.cores.max(1))).sum();
+        let seat = |seat| NodeId((Ipv4Addr::from_bits(seat as u32), 0).into());
+        let seats: Members = (0..home.len()).filter(|_| !others.is_empty()).map(seat).collect();
+        let seated = seat_nodes(members, others, &seats);
+        let mut narrowed = members.iter().collect_vec();
+        others.iter().for_each(|node| narrowed[*node].1.stage = Stage::Leaving);
+        let home = if others.is_empty() {
+            members.clone()
+        } else {
+            Arc::new(Members::from_iter(narrowed))
+        };
+        Self { table, members: members.clone(), home, seats: Arc::new(seats), seated, home_cores }
+    }
+
+    /// Names the table.
+    pub fn table(&self) -> ObjectId {
+        self.table
+    }
+
+    /// All nodes of the cluster.
+    pub fn members(&self) -> &Arc<Members> {
+        &self.members
+    }
+
+    /// How many nodes the home has.
+    pub fn width(&self) -> usize {
+        self.home.nodes().len()
+    }
+
+    pub(crate) fn home(&self) -> &Arc<Members> {
+        &self.home
+    }
+
+    /// The spread from before the present nodes began to join and to leave, if any do and others do not.
+    pub(crate) fn established(&self) -> Option<Arc<Self>> {
+        let warm = self.members.iter().filter(|(_, profile)| profile.stage != Stage::Joining);
+        let serving = |(node, profile)| (node, Profile { stage: Stage::Serving, ..profile });
+        let members = Arc::new(Members::from_iter(warm.map(serving)));
+        let order = in_turns_of_zones(&members, self.table);
+        let width = if self.has_groups() { self.width().min(order.len()) } else { order.len() };
+        let (home, others) = order.split_at(width);
+        (width > 0 && members != self.members)
+            .then(|| Self::of(&members, self.table, home, others).into())
+    }
+
+    pub(crate) fn has_groups(&self) -> bool {
+        !self.seated.is_empty()
+    }
+
+    pub(crate) fn seats(&self) -> &Arc<Members> {
+        &self.seats
+    }
+
+    pub(crate) fn seat_of(&self, node: NodeId) -> Option<usize> {
+        self.seated.iter().position(|nodes| nodes.contains(&node))
+    }
+
+    pub(crate) fn seated(&self, seat: usize, group: usize) -> Option<NodeId> {
+        self.seated[seat].get(group).copied()
+    }
+
+    /// The group that a `coordinator` turns to, if its queries keep so many `cores` busy.
+    ///
+    /// It assumes that all nodes get as many queries as it does, which errs towards more groups. It
+    /// keeps to one group, so that it needs few connections.
+    pub(crate) fn group_for(&self, coordinator: NodeId, cores: f64) -> Option<usize> {
+        let nodes = self.members.nodes().len();
+        let needed = cores * nodes as f64 / (BUSY_SHARE * self.home_cores);
+        // Multiples of the golden ratio lie evenly between 0 and 1, also those of a few nodes.
+        let place = (self.members.index_of(coordinator)? as f64 * 0.618_034).fract();
+        ((place * needed.min(nodes.div_ceil(self.width()) as f64)) as usize).checked_sub(1)
+    }
+}
+
+/// The indexes of the nodes as they rank for `table`, but with a node of each zone in turn.
+fn in_turns_of_zones(members: &Members, table: ObjectId) -> Vec<usize> {
+    let mut turns = HashMap::<_, usize>::default();
+    let with_turn = |node| {
+        (*turns.entry(members.profile(node).zone).and_modify(|it| *it += 1).or_default(), node)
+    };
+    let ranked = members.ranking(table, members.nodes().len()).map(with_turn);
+    ranked.sorted_by_key(|(turn, _)| *turn).map(|(_, node)| node).collect()
+}
+
+/// How many of the nodes, in this `order`, it takes to hold so many `bytes`.
+fn width(members: &Members, order: &[usize], bytes: u64) -> usize {
+    let mut lacking_mib = bytes >> 20;
+    let is_needed = |node: &&usize| {
+        let Size { disk_mib, memory_mib, .. } = members.profile(**node).size;
+        let room_mib =
+            (u64::from(disk_mib) / DISKS_PER_INDEX).min(u64::from(memory_mib) * INDEX_PER_MEMORY);
+        let is_needed = lacking_mib > 0;
+        lacking_mib = lacking_mib.saturating_sub(room_mib);
+        is_needed
+    };
+    order.iter().take_while(is_needed).count().max(LEAST_WIDTH).min(order.len())
+}
+
+/// Gives each of `nodes` the seat that ranks highest for it and is not full. So a node that comes or
+/// goes moves few others, where cutting the list into groups would move them all.
+fn seat_nodes(members: &Members, nodes: &[usize], seats: &Members) -> Vec<Vec<NodeId>> {
+    let mut seated = vec![Vec::new(); seats.nodes().len()];
+    for (number, &node) in nodes.iter().enumerate() {
+        let groups = (nodes.len() / seated.len()).max(number / seated.len() + 1);
+        let free = seated.iter().positions(|nodes| nodes.len() < groups);
+        let seat = seats.best_of(ObjectId::derived(members.profile(node).name), free);
+        seated[seat.expect("there are seats for all")].push(members.node(node));
+    }
+    seated
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const GIB: u64 = 1 << 30;
+
+    /// Nodes in three zones, each with room for 2 GiB of an index.
+    fn spread(nodes: impl Iterator<Item = u16>, bytes: u64) -> Arc<Spread> {
+        let member = |number: u16| {
+            let node = NodeId(([127, 0, 0, 1], number).into());
+            let size = Size { disk_mib: 10 << 10, memory_mib: 1 << 10, cores: 4 };
+            (
+                node,
+                Profile { size, zone: Some((number % 3).into()), ..Profile::new(node, None, None) },
+            )
+        };
+        Spread::new(&Arc::new(nodes.map(member).collect()), ObjectId::derived(1), bytes, None)
+    }
+
+    #[test]
+    fn a_home_grows_with_the_bytes_and_has_as_many_nodes_in_each_zone() {
+        for (nodes, bytes, width) in
+            [(4, 0, 4), (1000, GIB, 16), (1000, 60 * GIB, 30), (100, 900 * GIB, 100)]
+        {
+            let home = spread(0..nodes, bytes).home.clone();
+            let zones = (0..width).counts_by(|node| home.profile(node).zone);
+            assert_eq!(home.nodes().len(), width);
+            assert!(zones.values().all(|count| *count <= width.div_ceil(3)));
+        }
+    }
+
+    #[test]
+    fn coordinators_share_as_many_groups_as_their_load_needs_evenly() {
+        let spread = spread(0..1000, GIB);
+        for (busy_cores, groups) in [(1.0, 1), (15.0, 1), (64.0, 4), (1e6, 63)] {
+            let group = |node: &NodeId| spread.group_for(*node, busy_cores / 1000.0);
+            let counts = spread.members.nodes().iter().counts_by(group);
+            assert_eq!(counts.len(), groups);
+            assert!(counts.values().all(|count| *count <= 1000 / groups + 3));
+        }
+    }
+
+    #[test]
+    fn most_nodes_keep_their_seats_when_a_tenth_are_lost() {
+        let (all, most) = (spread(0..1000, GIB), spread((0..1000).filter(|it| it % 10 > 0), GIB));
+        let moved =
+            most.members.nodes().iter().filter(|it| all.seat_of(**it) != most.seat_of(**it));
+        assert!(moved.count() < 90);
+        assert!(most.seated.iter().all(|nodes| (55..=56).contains(&nodes.len())));
+    }
+}
