@@ -96,13 +96,17 @@ fn configure(seed: &[u8]) -> Result<(ClientConfig, ServerConfig), Box<dyn std::e
     let certificate = rcgen::CertificateParams::new([NAME.to_owned()])?.self_signed(&pair)?;
     let (chain, mut roots) = (vec![certificate.der().clone()], RootCertStore::empty());
     roots.add(certificate.into())?;
+    // All peers run this code, so they need only the cheapest exchange of keys.
+    #[allow(deprecated, reason = "see `crypto_provider`")]
+    let kx_groups = vec![ring::kx_group::X25519];
+    let provider = Arc::new(CryptoProvider { kx_groups, ..(*crypto_provider()).clone() });
     let callers =
-        WebPkiClientVerifier::builder_with_provider(roots.clone().into(), crypto_provider());
-    let server = ServerConfig::builder_with_provider(crypto_provider())
+        WebPkiClientVerifier::builder_with_provider(roots.clone().into(), provider.clone());
+    let server = ServerConfig::builder_with_provider(provider.clone())
         .with_protocol_versions(&[&TLS13])?
         .with_client_cert_verifier(callers.build()?)
         .with_single_cert(chain.clone(), key.clone_key().into())?;
-    let client = ClientConfig::builder_with_provider(crypto_provider())
+    let client = ClientConfig::builder_with_provider(provider)
         .with_protocol_versions(&[&TLS13])?
         .with_root_certificates(roots)
         .with_client_auth_cert(chain, key.into())?;

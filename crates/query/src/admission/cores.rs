@@ -30,8 +30,9 @@ pub const SPARE_WORKERS: usize = 1;
 const SPARE_THREADS: usize = 48;
 
 /// Beside a light query on one core, these get a tenth and a twentieth of it.
-static HEAVY_THREADS: LazyLock<Runtime> = LazyLock::new(|| threads("heavy", 10));
-static BULK_THREADS: LazyLock<Runtime> = LazyLock::new(|| threads("bulk", 13));
+static HEAVY_THREADS: LazyLock<Runtime> = LazyLock::new(|| threads("heavy", 10, lane_threads()));
+static BULK_THREADS: LazyLock<Runtime> = LazyLock::new(|| threads("bulk", 13, lane_threads()));
+static CHORE_THREADS: LazyLock<Runtime> = LazyLock::new(|| threads("chores", 10, 4));
 
 /// A node's cores.
 pub struct Cores {
@@ -116,8 +117,13 @@ pub async fn run<T: Send + 'static>(meter: Arc<Meter>, work: BoxFuture<'static, 
     let Some(threads) = threads_of(meter.priority.lane) else {
         return meter.measure(work).await;
     };
-    let (runtime, patience) = (Handle::current(), meter.patience.clone());
-    let work = Box::pin(meter.measure(work).in_current_span());
+    let patience = meter.patience.clone();
+    scopeguard::defer!(patience.end());
+    run_on(threads, Box::pin(meter.measure(work).in_current_span())).await
+}
+
+async fn run_on<T: Send + 'static>(threads: &'static Handle, work: BoxFuture<'static, T>) -> T {
+    let runtime = Handle::current();
     let poll_on_a_thread = move |poll: Runnable| {
         let runtime = runtime.clone();
         threads.spawn_blocking(move || {
@@ -129,7 +135,6 @@ pub async fn run<T: Send + 'static>(meter: Arc<Meter>, work: BoxFuture<'static, 
     let tasks = async_task::Builder::new().propagate_panic(true);
     let (first_poll, outcome) = tasks.spawn(|()| work, poll_on_a_thread);
     first_poll.schedule();
-    scopeguard::defer!(patience.end());
     outcome.await
 }
 
@@ -137,6 +142,11 @@ pub async fn run<T: Send + 'static>(meter: Arc<Meter>, work: BoxFuture<'static, 
 pub async fn run_aside<T: Send + 'static>(work: BoxFuture<'static, T>) -> T {
     let priority = Priority { lane: Lane::Heavy, ..Priority::default() };
     run(Meter::new(priority, Patience::default()), work).await
+}
+
+/// The same on only a few threads, for work that comes in many short pieces at once.
+pub async fn run_chore<T: Send + 'static>(work: BoxFuture<'static, T>) -> T {
+    run_on(CHORE_THREADS.handle(), work).await
 }
 
 /// The runtime whose blocking threads have the lane's priority. None for the light lane.
@@ -148,11 +158,14 @@ pub fn threads_of(lane: Lane) -> Option<&'static Handle> {
     }
 }
 
-fn threads(name: &str, niceness: i32) -> Runtime {
+fn lane_threads() -> usize {
+    SPARE_THREADS + available_parallelism().map_or(1, usize::from)
+}
+
+fn threads(name: &str, niceness: i32, most_threads: usize) -> Runtime {
     // Other systems give a priority only to a whole process.
     let lower_priority =
         move || _ = cfg!(target_os = "linux").then(|| rustix::process::nice(niceness));
-    let most_threads = SPARE_THREADS + available_parallelism().map_or(1, usize::from);
     let mut threads = Builder::new_current_thread();
     threads.thread_name(name).max_blocking_threads(most_threads).on_thread_start(lower_priority);
     threads.build().expect("a runtime without drivers needs nothing from the system")

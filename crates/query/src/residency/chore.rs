@@ -75,7 +75,7 @@ impl Missing {
         );
         match is_short || self.urgency == Urgency::Missed {
             true => self.fetch(fetcher, sources),
-            false => cores::run_aside(self.fetch(fetcher, sources)).boxed(),
+            false => cores::run_chore(self.fetch(fetcher, sources)).boxed(),
         }
     }
 
