@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
+use arrow::datatypes::{DataType, Field};
 use fastrand::Rng;
 use iceberg::spec::{ListType, MapType, NestedField, PrimitiveType, Schema, StructType, Type};
 use lakepin_pages::{Fetcher, PlannedScan, Projection, Scan, ScanOptions};
@@ -41,9 +42,28 @@ pub fn random_table(rng: &mut Rng, rows: usize) -> (Schema, RecordBatch) {
     let fields: Vec<_> =
         (0..4).map(|i| random_field(rng, &mut next_id, &format!("c{i}"), 0).into()).collect();
     let schema = Schema::builder().with_fields(fields).build().unwrap();
-    let arrow = Arc::new(iceberg::arrow::schema_to_arrow_schema(&schema).unwrap());
+    let unmarked = iceberg::arrow::schema_to_arrow_schema(&schema).unwrap();
+    let fields: Vec<_> = unmarked.fields().iter().map(|field| with_uuids(field, &schema)).collect();
+    let arrow = Arc::new(arrow::datatypes::Schema::new(fields));
     let columns = arrow.fields().iter().map(|field| random_array(rng, field, rows)).collect();
     (schema, RecordBatch::try_new(arrow, columns).unwrap())
+}
+
+/// `field` with Arrow's extension type on each UUID.
+fn with_uuids(field: &Field, schema: &Schema) -> Arc<Field> {
+    let child = |field: &Arc<Field>| with_uuids(field, schema);
+    let mut marked = field.clone().with_data_type(match field.data_type() {
+        DataType::Struct(fields) => DataType::Struct(fields.iter().map(child).collect()),
+        DataType::List(element) => DataType::List(child(element)),
+        DataType::Map(entries, sorted) => DataType::Map(child(entries), *sorted),
+        scalar => scalar.clone(),
+    });
+    let id = field.metadata().get(parquet::arrow::PARQUET_FIELD_ID_META_KEY);
+    let declared = id.and_then(|id| schema.field_by_id(id.parse().unwrap()));
+    if declared.is_some_and(|it| it.field_type.to_string() == "uuid") {
+        marked.metadata_mut().insert("ARROW:extension:name".into(), "arrow.uuid".into());
+    }
+    Arc::new(marked)
 }
 
 pub fn random_properties(rng: &mut Rng, batch: &RecordBatch) -> WriterProperties {
