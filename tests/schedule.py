@@ -2,10 +2,12 @@
 
 Tests of one module that share a fixture form one unit, which runs in order on one worker. Every
 other test is a unit of its own. The longest units start first, by the seconds in `durations.json`,
-which `pytest --record-durations` writes again.
+which `pytest --record-durations` writes again. Modules that keep cores busy run only on those that
+`TEST_BUSY_CORES` lists, which leaves the others to tests that have deadlines.
 """
 
 import json
+import os
 from collections import Counter
 from pathlib import Path
 
@@ -14,6 +16,20 @@ import pytest
 DURATIONS = Path(__file__).with_name("durations.json")
 # A new test may be a long one, so it should not come last.
 UNKNOWN_SECONDS = 60
+ALL_CORES = os.sched_getaffinity(0)
+BUSY_CORES = json.loads(f"[{os.environ.get('TEST_BUSY_CORES', '')}]") or ALL_CORES
+BUSY_MODULES = {
+    "test_crowded_vectors",
+    "test_exports",
+    "test_hard_vectors",
+    "test_main_job",
+    "test_mixed_cells",
+    "test_real_data",
+    "test_real_frames",
+    "test_spark",
+    "test_weak_hits",
+    "test_within",
+}
 
 
 def unit_of(item):
@@ -37,6 +53,10 @@ class Schedule:
             if unit != item.nodeid:
                 item.add_marker(pytest.mark.xdist_group(unit))
         items.sort(key=lambda it: -seconds.get(without_parameters(unit_of(it)), UNKNOWN_SECONDS))
+
+    @pytest.hookimpl(tryfirst=True)
+    def pytest_runtest_setup(self, item):
+        os.sched_setaffinity(0, BUSY_CORES if item.path.stem in BUSY_MODULES else ALL_CORES)
 
 
 class Recorder:
