@@ -81,11 +81,8 @@ impl Gate {
     /// Puts a query in line. This is the only moment at which one is refused, so a refusal takes no time.
     pub fn arrive(&mut self, id: QueryId, priority: Priority) -> Result<(), Refused> {
         let Priority { client, lane } = priority;
-        // Refusing light queries would not free the cores that another client's heavy ones crowd.
-        let mut heavy_line = self.lines[Lane::Heavy as usize].turns.iter();
-        let is_crowded = lane == Lane::Light && heavy_line.any(|turn| turn.client != client);
         let line = &mut self.lines[lane as usize];
-        let is_stuck = lane != Lane::Bulk && !is_crowded && line.window.is_congested();
+        let is_stuck = lane != Lane::Bulk && line.window.is_congested();
         // A line holds one window's worth, so waiting doubles a query's time at most.
         let longest =
             if is_stuck { lane.fewest_waiting().max(line.window.size()) } else { MOST_WAITING };
