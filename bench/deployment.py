@@ -276,6 +276,10 @@ class Deployment(ExitStack):
             self.servers.pop(f"node-{number}").wait()
         self.nodes.clear()
 
+    def urls(self) -> list[str]:
+        """Where the load is sent."""
+        return [node.url for node in self.nodes]
+
     def index_size(self) -> Json:
         status = json.loads(call(f"{self.nodes[0].url}/v1/tables/{self.name}"))
         return {
@@ -293,7 +297,7 @@ class Deployment(ExitStack):
         path.unlink(missing_ok=True)
         command = self.sandbox_command(
             "load",
-            node=[node.url for node in self.nodes],
+            node=self.urls(),
             pid=[node.process.pid for node in self.nodes],
             store=self.store_url,
             store_client="^query$",

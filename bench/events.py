@@ -49,6 +49,9 @@ class Phase:
 class Cluster(Deployment):
     """Node `n` has the `n`th address, and lies in zone `n % 3`."""
 
+    # The load balancer also probes the addresses of so many nodes that may start later.
+    further_nodes = 0
+
     def environment(self, role: str) -> dict[str, str]:
         return super().environment(role) | (self.variables if role == "query" else {})
 
@@ -59,6 +62,9 @@ class Cluster(Deployment):
 
     def url(self, number: int) -> str:
         return f"http://127.0.{1 + number // 250}.{1 + number % 250}:{self.port}"
+
+    def urls(self) -> list[str]:
+        return super().urls() + [self.url(self.count + n) for n in range(self.further_nodes)]
 
     def status(self, node: Node) -> Json:
         return dict(json.loads(call(f"{node.url}/v1/tables/{self.name}")))
@@ -239,6 +245,7 @@ def measure(cluster: Cluster, args: argparse.Namespace, name: str) -> Json:
 def scenario(cluster: Deployment, args: argparse.Namespace) -> Json:
     assert isinstance(cluster, Cluster)
     results: Json = {}
+    cluster.further_nodes = args.nodes
     for name in args.event:
         if results:
             cluster.stop_nodes()

@@ -10,7 +10,7 @@ use arrayvec::ArrayVec;
 use foldhash::HashMap;
 use itertools::Itertools;
 use lakepin_blocks::ObjectId;
-use lakepin_cluster::{Members, NodeId};
+use lakepin_cluster::{Members, NodeId, Stage};
 
 use crate::routing::Routes;
 use crate::spread::Spread;
@@ -84,7 +84,11 @@ impl Placement {
             };
             let mut route = Nodes::from_iter(loads.assign(id, weight.max(1) as f64, &ranking));
             let former = known.map_or(&[][..], |known| &known.route[..known.ever_owners]);
-            extend(&mut route, former.iter().filter_map(still_member), LONGEST_ROUTE - OWNERS);
+            // Nodes that join together own many parts for a moment, and would crowd out the warm ones.
+            let former = former.iter().filter_map(still_member);
+            let former =
+                former.filter(|node| members.profile(*node as usize).stage != Stage::Joining);
+            extend(&mut route, former, LONGEST_ROUTE - OWNERS);
             let ever_owners = route.len();
             extend(&mut route, ranking.iter().copied().take(STAND_INS), LONGEST_ROUTE);
             Placed { id, ranking, route, ever_owners }
@@ -297,7 +301,7 @@ impl<'a> Loads<'a> {
 
 #[cfg(test)]
 mod tests {
-    use lakepin_cluster::{Profile, Stage};
+    use lakepin_cluster::Profile;
 
     use super::*;
 

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use foldhash::HashMap;
+use itertools::Itertools;
 use lakepin_blocks::{ObjectId, ObjectRef, Reads};
-use lakepin_cluster::{Members, NodeId};
+use lakepin_cluster::{Members, NodeId, Stage};
 use lakepin_lake::Confines;
 use lakepin_pages::{FileFacts, FileSource, MappedFile, PageMap};
 use lakepin_serving::placement::OWNERS;
@@ -26,7 +27,8 @@ pub fn file_id(location: &str) -> ObjectId {
 pub fn file_route(members: &Members, location: &str) -> (ObjectId, Vec<NodeId>) {
     let id = file_id(location);
     let mut route = Vec::from_iter(members.ranking(id, ROUTE_LENGTH));
-    let former = members.leaving().filter(|node| members.rank_within(id, *node, 1).is_some());
+    let warm = members.iter().positions(|(_, profile)| profile.stage != Stage::Joining);
+    let former = members.best_of(id, warm).filter(|node| !route.contains(node));
     let after_owners = OWNERS.min(route.len());
     route.splice(after_owners..after_owners, former);
     (id, route.into_iter().map(|node| members.node(node)).collect())

@@ -5,6 +5,8 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use foldhash::HashMap;
@@ -22,6 +24,8 @@ use crate::failure::{Failure, Result};
 const LOADING_KIB: u32 = 128 << 10;
 /// A small read counts for this much, since it still takes a connection.
 const LEAST_LOAD_KIB: u32 = 32;
+/// It leaves queries an eighth of the bytes that copies have under way.
+const WEIGHT_WHILE_ALL_COPY: u64 = 32;
 /// Queries read no more than this at once of the objects that are being copied. Thousands of small
 /// reads of one object leave its copy no bandwidth, and so never end.
 const LOADS_BESIDE_COPIES: usize = 128;
@@ -42,6 +46,8 @@ pub struct Ranges {
     pub cache: Arc<NodeCache>,
     loads: Mutex<HashMap<(ObjectId, Range<u64>), Load>>,
     loading_kib: Semaphore,
+    /// Whether all nodes are making their first copies, which need all that the store can give.
+    pub are_all_copying: AtomicBool,
     turns_beside_copies: Semaphore,
     /// The copies under way. Each channel closes when its copy ends.
     copies: Mutex<HashMap<ObjectId, watch::Receiver<()>>>,
@@ -61,6 +67,7 @@ impl Ranges {
             cache,
             loads: Mutex::default(),
             loading_kib: Semaphore::new(LOADING_KIB as usize),
+            are_all_copying: AtomicBool::new(false),
             turns_beside_copies: Semaphore::new(LOADS_BESIDE_COPIES),
             copies: Mutex::default(),
             copy_turns: Semaphore::new(CHUNKS_AT_ONCE),
@@ -148,6 +155,8 @@ impl Listed {
         let Self(ranges, (object, range)) = &self;
         let kib =
             ((range.end - range.start) >> 10).clamp(LEAST_LOAD_KIB.into(), LOADING_KIB.into());
+        let weight = if ranges.are_all_copying.load(Relaxed) { WEIGHT_WHILE_ALL_COPY } else { 1 };
+        let kib = (weight * kib).min(LOADING_KIB.into());
         let is_being_copied = ranges.copies.lock().contains_key(object);
         let _turn_beside_copy = match is_being_copied {
             true => Some(ranges.turns_beside_copies.acquire().await),

@@ -1,6 +1,7 @@
 //! The parts of one table's index that a node wants and holds.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
@@ -20,8 +21,8 @@ use crate::mount::{Kind, Objects, Part, Pin, Version};
 const HUGE_PAGES_FROM_ROWS: u64 = 250_000;
 /// A version does not wait for the copy of a larger run, since queries can do without.
 const AWAITED_RUN_BYTES: u64 = 64 << 20;
-/// A mounted header takes about this many times its stored bytes.
-const MOUNTED_HEADER_GROWTH: u64 = 2;
+/// A mounted header takes about this much of its stored bytes.
+const MOUNTED_PERCENT: u64 = 150;
 
 type Route = Arc<[NodeId]>;
 
@@ -63,13 +64,16 @@ impl HeldParts {
         let versions =
             [(newest, Tense::Current)].into_iter().chain(leaving.zip(Some(Tense::Leaving)));
         let shares = versions.flat_map(|(version, tense)| share_of(version, tense));
+        // When all nodes start, a copy that began again as a missed one would only take from the others.
+        let is_starting = self.starts_with_all();
         let roles = shares.filter_map(|(part, rank, tense, route)| {
             let (id, is_current) = (part.id(), tense == Tense::Current);
             let is_new = is_current && leaving.is_some() && !old_keys.contains(&part.mount_key());
             let bytes = part.copied().into_iter().map(|object| object.size()).sum();
             let asked =
                 asked.get(&id).filter(|it| it.is_recent(now) && it.is_worth_holding(rank, bytes));
-            let urgency = Urgency::of(asked.is_some_and(|asked| asked.was_cold), is_new);
+            let urgency =
+                Urgency::of(asked.is_some_and(|asked| asked.was_cold) && !is_starting, is_new);
             let tense = match is_current && leaving.is_some() {
                 true if old_ids.contains(&id) => Tense::Staying,
                 true => Tense::New,
@@ -140,6 +144,10 @@ impl HeldParts {
                 }
             }
         }
+        let is_first_copy =
+            |it: &Missing| matches!(it.chore, Chore::Copy(.., role) if role <= Role::TakesOver);
+        let are_all_copying = self.starts_with_all() && missing.iter().any(is_first_copy);
+        self.objects.ranges.are_all_copying.store(are_all_copying, Relaxed);
         self.copied.extend(&protected);
         self.objects.protect(protected);
         self.objects.ranges.cache.forget_objects(evicted);
@@ -164,7 +172,7 @@ impl HeldParts {
         for &(ref part, role, urgency, _) in parts.unique_by(|(part, ..)| part.mount_key()) {
             let headers = part.copied().into_iter().filter(|object| counted.insert(object.id));
             let stored: u64 = headers.map(|object| object.size() - object.header.offset).sum();
-            let Some(left) = room_bytes.checked_sub(MOUNTED_HEADER_GROWTH * stored) else {
+            let Some(left) = room_bytes.checked_sub(stored * MOUNTED_PERCENT / 100) else {
                 fits &= role > Role::TakesOver;
                 continue;
             };
@@ -178,6 +186,11 @@ impl HeldParts {
             self.pins.insert(key, pin);
         }
         fits
+    }
+
+    fn starts_with_all(&self) -> bool {
+        let cluster = &self.objects.peers.cluster;
+        cluster.stage() == Stage::Joining && !cluster.members().is_serving()
     }
 
     /// Frees the memory of what is no longer mounted, and the disk too unless it is still wanted.

@@ -115,6 +115,7 @@ impl Reconciler {
         let mut grants = plan(&wants, budgets).into_iter();
         let parts = wants.iter().zip(grants.clone()).filter(|(it, _)| it.holding == Holding::Part);
         let planned: u64 = parts.filter(|(it, _)| it.role != Role::HasCopy).map(|it| it.1).sum();
+        tracing::trace!(?budgets, plan = ?wants.iter().zip(grants.clone()).collect_vec(), "planned");
         metrics::gauge!("lakepin_planned_bytes").set(planned as f64);
         let for_signs = self.cache.memory_capacity() / 100 * SIGNS_PERCENT;
         let (mut room, tables) = (for_signs, self.tables.iter_mut());
