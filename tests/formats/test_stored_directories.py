@@ -66,6 +66,9 @@ def test_stored_directories_serve_and_are_carried_on(tmp_path, archive):
         lake.lakepin("verify", TABLE)
 
         service.start_indexer(0)
+        if archive.name == "format-4.tar.gz":
+            # Its marks come with a new tree, though no row is new.
+            eventually(lambda: "trained the tree" in (service.folder / "indexer-0.log").read_text())
         table.append(rows(range(SEGMENTS, SEGMENTS + 12)))
         wait_until_covered(service, table)
         check_directories(service, table)

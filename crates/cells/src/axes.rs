@@ -89,10 +89,26 @@ impl Axes {
     }
 }
 
-fn reflect(vector: &mut [f32], mirror: &[f32]) {
-    let done = vector.len() - mirror.len();
-    let along = dot(mirror, &vector[done..]) as f32;
-    add(&mut vector[done..], -2.0 * along, mirror);
+vectorised! {
+    /// Each reflection waits for the one before, so its sum is kept short. It has the same lanes on every processor.
+    fn reflect(vector: &mut [f32], mirror: &[f32]) {
+        let done = vector.len() - mirror.len();
+        let (own_rest, own) = vector[done..].as_rchunks_mut::<32>();
+        let ((rest, mirror), mut sums) = (mirror.as_rchunks::<32>(), [0.0; 32]);
+        for (own, mirror) in own.iter().zip(mirror) {
+            for lane in 0..32 {
+                sums[lane] += own[lane] * mirror[lane];
+            }
+        }
+        // Seeing the lanes added up, the compiler would stop keeping them in registers.
+        let sums = std::hint::black_box(sums);
+        let four = |lane: usize| (sums[lane] + sums[lane + 8]) + (sums[lane + 16] + sums[lane + 24]);
+        let of_rest: f32 = own_rest.iter().zip(rest).map(|(a, b)| a * b).sum();
+        let weight = -2.0 * ((0..8).map(four).sum::<f32>() + of_rest);
+        for (own, mirror) in [(own_rest, rest), (own.as_flattened_mut(), mirror.as_flattened())] {
+            own.iter_mut().zip(mirror).for_each(|(own, mirror)| *own += weight * mirror);
+        }
+    }
 }
 
 fn random(rng: &mut Rng, width: usize) -> Vec<f32> {

@@ -36,6 +36,7 @@ pub async fn train(
         tree = tasks.run::<Written>(job(Stage::Join(blocks(&moved, 0)))).await?.0;
         tracing::info!(round, parts = growth.parts, "the tree of the directory of cells has grown");
     }
+    tracing::info!(field = column.field, stripes, "trained the tree of the directory of cells");
     let (rows_until_training, levels) = (rows_of(segments), Vec::new());
     Ok(CellDirectory { column, dimensions, tree, stripes, rows_until_training, levels })
 }
