@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::Context;
 use super::cover::{ahead, read_each};
 use crate::Result;
-use crate::plan::levels::{MERGE_MEMORY_FACTOR, gathered_bytes, stripes};
+use crate::plan::levels::{MERGE_MEMORY_FACTOR, gathered_bytes, stripes_and_copies};
 use crate::plan::roster::rows_of;
 
 /// Blocks of other tasks' objects are read side by side, up to this many.
@@ -42,6 +42,8 @@ pub struct Trained {
     pub tree: ObjectRef,
     /// Into how many stripes its groups are divided.
     pub stripes: u32,
+    /// How many copies of each the query nodes may hold.
+    pub most_copies: u32,
     pub growth: Option<Growth>,
 }
 
@@ -82,12 +84,13 @@ impl Train {
         let ahead = ahead(&self.segments);
         read_each(context, &self.segments, ahead, sample).try_collect::<()>().await?;
         let trainer = trainer.into_inner();
-        let stripes = stripes(rows, trainer.marks_of(rows), self.dimensions);
+        let [stripes, most_copies] =
+            stripes_and_copies(rows, trainer.marks_of(rows), self.dimensions);
         let growth = trainer.growth(rows, self.part_bytes);
         let Some(tree) = context.pool.install(|| trainer.finish(rows, stripes)) else {
             return Ok(None);
         };
-        Ok(Some(Trained { tree: context.put(tree.write()).await?, stripes, growth }))
+        Ok(Some(Trained { tree: context.put(tree.write()).await?, stripes, most_copies, growth }))
     }
 }
 

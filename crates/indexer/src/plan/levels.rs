@@ -27,6 +27,10 @@ pub const MERGE_MEMORY_FACTOR: u64 = 4;
 /// The stripes are the root of the directory's codes and marks in this unit. Each stripe costs a query a call,
 /// and fewer would each take too much of a node's memory and disk.
 const STRIPE_UNIT_BYTES: u64 = 160 << 20;
+/// All copies together may take so many bytes a row, or this much. That leaves one copy of a large table in which
+/// each row has a mark.
+const COPIED_BYTES_A_ROW: u64 = 24;
+const LEAST_COPIED_BYTES: u64 = 4 << 30;
 
 /// Work on one column's directory.
 #[derive(Debug, PartialEq)]
@@ -66,10 +70,12 @@ fn code_bytes(rows: u64, dimensions: usize) -> u64 {
     rows.div_ceil(CELL_ROWS) * (dimensions as u64 / 4 + 24)
 }
 
-/// The stripes of a directory of so many `rows` and `marks`.
-pub fn stripes(rows: u64, marks: u64, dimensions: usize) -> u32 {
+/// The stripes of a directory of so many `rows` and `marks`, and the most copies of each.
+pub fn stripes_and_copies(rows: u64, marks: u64, dimensions: usize) -> [u32; 2] {
     let bytes = code_bytes(rows, dimensions) + marks * Unfiled::bytes_a_mark(dimensions);
-    (bytes / STRIPE_UNIT_BYTES).isqrt().max(1) as u32
+    let copies = (rows * COPIED_BYTES_A_ROW).max(LEAST_COPIED_BYTES) / bytes.max(1);
+    [(bytes / STRIPE_UNIT_BYTES).isqrt(), copies]
+        .map(|count| count.clamp(1, u32::MAX.into()) as u32)
 }
 
 /// An estimate of the points that one round of a tree's growth takes of so many rows.
@@ -202,6 +208,7 @@ mod tests {
             dimensions: 64,
             tree: object(0),
             stripes: 2,
+            most_copies: 1,
             rows_until_training: 1,
             levels,
         }
@@ -248,6 +255,14 @@ mod tests {
         };
         assert!(plan(2, 1_000_000).is_empty() && plan(300, 100).is_empty());
         assert_eq!([plan(20, 1_000_000), plan(300, 1_000)], [[Step::Train], [Step::Train]]);
+    }
+
+    #[test]
+    fn more_marks_make_more_stripes_and_fewer_copies() {
+        let sizes = [(40, 5), (1_000, 120), (100, 100)];
+        let shapes =
+            sizes.map(|(rows, marks)| stripes_and_copies(rows * 1_000_000, marks * 1_000_000, 256));
+        assert_eq!(shapes, [[1, 14], [6, 3], [5, 1]]);
     }
 
     #[test]

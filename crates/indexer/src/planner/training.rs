@@ -20,7 +20,7 @@ pub async fn train(
 ) -> Result<CellDirectory> {
     let trained: Option<_> =
         tasks.run(Job::Train(sizing.train(column, dimensions, segments))).await?;
-    let Trained { mut tree, stripes, growth } =
+    let Trained { mut tree, stripes, most_copies, growth } =
         trained.ok_or_else(|| Error::Refused("the sample has no vectors".into()))?;
     for (growth, round) in growth.into_iter().cycle().zip(0..Growth::ROUNDS) {
         let job = move |stage| Job::Grow(Grow { tree, dimensions, growth, round, stage });
@@ -38,5 +38,13 @@ pub async fn train(
     }
     tracing::info!(field = column.field, stripes, "trained the tree of the directory of cells");
     let (rows_until_training, levels) = (rows_of(segments), Vec::new());
-    Ok(CellDirectory { column, dimensions, tree, stripes, rows_until_training, levels })
+    Ok(CellDirectory {
+        column,
+        dimensions,
+        tree,
+        stripes,
+        most_copies,
+        rows_until_training,
+        levels,
+    })
 }

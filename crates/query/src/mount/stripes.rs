@@ -20,7 +20,7 @@ use super::{Kind, Objects, Part, Version};
 use crate::api::ErrorCode;
 use crate::failure::Result;
 
-/// A directory has at least so many copies of its stripes together. The directory takes about a third
+/// A directory has at least so many copies of its stripes together, if its size allows. It takes about a third
 /// of a query's work, so their owners can serve some thousands of queries a second.
 const COPIES: u32 = 16;
 /// A stripe's shards are read side by side, up to this size together.
@@ -58,7 +58,7 @@ impl StripeCopy {
 }
 
 fn copies(directory: &CellDirectory) -> u32 {
-    COPIES.next_multiple_of(directory.stripes.max(1))
+    COPIES.div_ceil(directory.stripes.max(1)).min(directory.most_copies.max(1)) * directory.stripes
 }
 
 /// A stripe as its owners hold it.

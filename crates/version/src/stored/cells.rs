@@ -17,6 +17,8 @@ pub struct CellDirectory {
     pub tree: ObjectRef,
     /// Into how many stripes the tree divides its groups.
     pub stripes: u32,
+    /// How many copies of each stripe the query nodes may hold.
+    pub most_copies: u32,
     /// How many more rows may be entered before the tree is trained again.
     pub rows_until_training: u64,
     /// No segment is in two of them.

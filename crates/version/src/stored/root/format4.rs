@@ -141,7 +141,15 @@ impl From<CellDirectory> for crate::CellDirectory {
         let CellDirectory { column, dimensions, tree, stripes, levels, .. } = old;
         let levels = levels.into_iter().map(Into::into).collect();
         // Its levels have no marks, which come with a new tree.
-        Self { column, dimensions, tree, stripes, rows_until_training: 0, levels }
+        Self {
+            column,
+            dimensions,
+            tree,
+            stripes,
+            most_copies: u32::MAX,
+            rows_until_training: 0,
+            levels,
+        }
     }
 }
 
