@@ -26,6 +26,8 @@ pub struct Pass {
     sums: Vec<i32>,
     /// What a sum of its bytes under a code's signs adds to a score, for each unit of the code's factor.
     weight: f32,
+    #[cfg(target_arch = "x86_64")]
+    pub tables: std::cell::OnceCell<Option<crate::lanes::avx2::Tables>>,
 }
 
 impl Pass {
@@ -38,6 +40,8 @@ impl Pass {
             step: rounded.step,
             squared_length: rounded.sum_of_squares as f32 * rounded.step * rounded.step,
             weight: rounded.step * if is_dot { -1.0 } else { -2.0 },
+            #[cfg(target_arch = "x86_64")]
+            tables: Default::default(),
         }
     }
 

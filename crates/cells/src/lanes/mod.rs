@@ -4,6 +4,8 @@
 //! version gives exactly the same results, so nodes of different kinds agree.
 
 #[cfg(target_arch = "x86_64")]
+pub mod avx2;
+#[cfg(target_arch = "x86_64")]
 pub mod avx512;
 
 use bytemuck::Pod;
@@ -11,7 +13,7 @@ use lakepin_segment::vector::kernels::{Rows, masked_sums};
 use lakepin_segment::vectorised;
 
 use crate::codes::{Layer, end_of};
-use crate::probe::{Probe, ones};
+use crate::probe::{Pass, Probe, ones};
 
 pub const LANES: usize = 16;
 
@@ -78,20 +80,30 @@ vectorised! {
     }
 }
 
-/// The version for any processor, on the kernel that segments use.
+/// The sum of the bytes of a `pass` at the set bits of each picked code.
+#[inline(always)]
+fn sums_of(pass: &Pass, codes: Layer, picks: &Sixteen) -> [i32; LANES] {
+    #[cfg(target_arch = "x86_64")]
+    if let Some(tables) = pass.tables.get_or_init(|| avx2::Tables::of(&pass.bytes)) {
+        return tables.masked_sums(codes.signs, codes.rows, picks);
+    }
+    let mut sums = [0; LANES];
+    masked_sums(&pass.bytes[..codes.signs], codes.rows, picks, &mut sums);
+    sums
+}
+
+/// The version for any processor.
 #[derive(Clone, Copy)]
 pub struct Plain<'a>(pub &'a Probe);
 
 impl Lanes for Plain<'_> {
     #[inline(always)]
     fn read(self, codes: Layer, picks: &[Sixteen], later: &[Sixteen], reads: &mut [Read]) {
-        let mut sums = [0; LANES];
         for (index, (picks, read)) in picks.iter().zip(reads).enumerate() {
             later.get(index).into_iter().for_each(|later| fetch(codes.rows, later));
             read.sums = [0.0; LANES];
             for pass in &self.0.passes {
-                masked_sums(&pass.bytes[..codes.signs], codes.rows, picks, &mut sums);
-                pass.add(codes.signs, sums, &mut read.sums);
+                pass.add(codes.signs, sums_of(pass, codes, picks), &mut read.sums);
             }
             for (lane, pick) in picks.iter().enumerate() {
                 let end: [u32; 4] = end_of(codes.rows.get(*pick));

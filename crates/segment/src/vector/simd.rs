@@ -113,7 +113,7 @@ mod x86 {
 
     use super::Rows;
 
-    /// Rows go through the AVX-512 loops together, so that they share the sums across lanes.
+    /// Rows go through the loops together, so that they share the sums across lanes.
     const TOGETHER: usize = 8;
 
     pub fn has_avx512() -> bool {
@@ -213,34 +213,55 @@ mod x86 {
 
     #[target_feature(enable = "avx2")]
     pub fn masked_sums_avx2(query: &[i8], rows: Rows, picks: &[u32], sums: &mut [i32]) {
-        let byte_of_lane: __m256i = cast(std::array::from_fn::<u8, 32, _>(|lane| lane as u8 / 8));
-        let bit_of_lane: __m256i = cast(std::array::from_fn::<u8, 32, _>(|lane| 1 << (lane % 8)));
+        check(rows, picks, query.len() / 8);
+        // Each of a register's eight lanes gets a copy of 32 bits, and tests one bit of their four bytes.
+        let bit_of_lane = cast(std::array::from_fn::<u8, 32, _>(|byte| 1 << (byte / 4)));
         let (query, ones) = (query.as_chunks::<32>().0, _mm256_set1_epi8(1));
-        for (picks, sums) in picks.chunks(4).zip(sums.chunks_mut(4)) {
-            let pick = |index: usize| picks[index.min(picks.len() - 1)];
-            let words = |index| &rows.get(pick(index)).as_chunks::<4>().0[..query.len()];
-            let (words, mut totals) =
-                ([words(0), words(1), words(2), words(3)], [_mm256_setzero_si256(); 4]);
-            // This many steps cannot overflow sums of 16 bits.
-            for first in (0..query.len()).step_by(128) {
-                let mut pairs = [_mm256_setzero_si256(); 4];
-                for (step, &values) in query.iter().enumerate().skip(first).take(128) {
-                    for (pairs, words) in pairs.iter_mut().zip(words) {
-                        let bytes = _mm256_set1_epi32(i32::from_le_bytes(words[step]));
-                        let bits =
-                            _mm256_and_si256(_mm256_shuffle_epi8(bytes, byte_of_lane), bit_of_lane);
-                        let masked =
-                            _mm256_maddubs_epi16(_mm256_min_epu8(bits, ones), cast(values));
+        for (picks, sums) in picks.chunks(TOGETHER).zip(sums.chunks_mut(TOGETHER)) {
+            let (starts, mut totals, mut step) = (group(rows, picks), _mm256_setzero_si256(), 0);
+            // Four sums of this many steps cannot overflow 16 bits.
+            for steps in query.chunks(32) {
+                let mut pairs = [_mm256_setzero_si256(); TOGETHER];
+                for &values in steps {
+                    let values = by_bit(values);
+                    for (pairs, start) in pairs.iter_mut().zip(starts) {
+                        // SAFETY: `check` showed that each picked row has a word for each step.
+                        let word = cast(unsafe { *start.cast::<[u8; 4]>().wrapping_add(step) });
+                        let bits = _mm256_and_si256(_mm256_set1_epi32(word), bit_of_lane);
+                        let masked = _mm256_maddubs_epi16(_mm256_min_epu8(bits, ones), values);
                         *pairs = _mm256_add_epi16(*pairs, masked);
                     }
+                    step += 1;
                 }
-                for (total, pairs) in totals.iter_mut().zip(pairs) {
-                    *total =
-                        _mm256_add_epi32(*total, _mm256_madd_epi16(pairs, _mm256_set1_epi16(1)));
-                }
+                totals = _mm256_add_epi32(totals, add_pairs(pairs));
             }
-            store(add_lanes_avx2(totals), sums);
+            store::<TOGETHER>(cast(totals), sums);
         }
+    }
+
+    /// Puts the values of four bytes' first bits first, then those of their second bits, and so on.
+    #[inline]
+    #[target_feature(enable = "avx2")]
+    fn by_bit(values: [i8; 32]) -> __m256i {
+        let halves = _mm256_permutevar8x32_epi32(cast(values), cast([0, 2, 4, 6, 1, 3, 5, 7]));
+        let places = std::array::from_fn::<u8, 32, _>(|at| (at % 4 * 4 + at / 4 % 4) as u8);
+        _mm256_shuffle_epi8(halves, cast(places))
+    }
+
+    /// The sum of each register's numbers of 16 bits, any four of which add up within those.
+    #[inline]
+    #[target_feature(enable = "avx2")]
+    fn add_pairs([a, b, c, d, e, f, g, h]: [__m256i; TOGETHER]) -> __m256i {
+        let two = |a, b| _mm256_add_epi16(_mm256_unpacklo_epi32(a, b), _mm256_unpackhi_epi32(a, b));
+        let four = |a, b| {
+            let sums = _mm256_add_epi16(_mm256_unpacklo_epi64(a, b), _mm256_unpackhi_epi64(a, b));
+            _mm256_madd_epi16(sums, _mm256_set1_epi16(1))
+        };
+        let (low, high) = (four(two(a, b), two(c, d)), four(two(e, f), two(g, h)));
+        _mm256_add_epi32(
+            _mm256_permute2x128_si256::<0x20>(low, high),
+            _mm256_permute2x128_si256::<0x31>(low, high),
+        )
     }
 
     /// No value may be -128, whose negation wraps.
