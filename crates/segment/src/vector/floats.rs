@@ -107,6 +107,15 @@ vectorised! {
     }
 }
 
+vectorised! {
+    /// The inner product of `a` and `b`, which are not much longer than their `units`.
+    pub(super) fn product(a: &[f32], b: &[f32], units: [f32; 2]) -> f64 {
+        let [of_a, of_b] = [units[0].max(1e-35), units[1].max(1e-35)];
+        let (per_a, per_b) = (1.0 / of_a, 1.0 / of_b);
+        f64::from(sum_pairs(a, b, |a, b| a * per_a * (b * per_b))) * f64::from(of_a) * f64::from(of_b)
+    }
+}
+
 /// The middle of `values`, which are not empty.
 pub(super) fn median(mut values: Vec<f32>) -> f32 {
     let middle = values.len() / 2;

@@ -187,6 +187,7 @@ pub(super) fn best_cells(query: &Query, listed: &[Listed], count: usize) -> Best
             listed,
             &floors,
             &indexes_between(&floors, reached, next, wanted.min(floors.len())),
+            last_key,
             &mut best,
         );
         reached = next;
@@ -199,12 +200,14 @@ pub(super) fn best_cells(query: &Query, listed: &[Listed], count: usize) -> Best
     best
 }
 
-/// Adds those of the cells at `indexes` among the `floors` that hold a match to `best`.
+/// Adds those of the cells at `indexes` among the `floors` that hold a match to `best`, whose ranking ends
+/// at the `last_key` so far.
 fn add_keys(
     query: &Query,
     listed: &[Listed],
     floors: &[f32],
     mut indexes: &[u32],
+    last_key: f64,
     best: &mut Best,
 ) {
     let mut first = 0;
@@ -233,8 +236,8 @@ fn add_keys(
             continue;
         }
         // Entries show where a cell's rows lie, so its key then stands for those that are kin too.
-        let kin_key = query.kin_key(target, cell, pivot);
-        if lifts.is_none() && kin_key < f64::INFINITY {
+        let kin_key = lifts.is_none().then(|| query.kin_key(target, cell, pivot));
+        if let Some(kin_key) = kin_key.filter(|key| *key < f64::INFINITY) {
             best.surrounding.push((kin_key.max(floor.into()), target.cell_id(cell)));
         }
         let hope = match lifts {
@@ -245,8 +248,12 @@ fn add_keys(
                 query.hope(pivot, [0.0, radii[at]]) - f64::from(gains[at]) * unit
             }
         };
+        let key = query.key(hope).max(floor.into());
+        if key > last_key {
+            continue;
+        }
         let plain = query.key(pivot.score(query.is_dot, stored.typical.into(), 0.0));
-        best.ranked.push((query.key(hope).max(floor.into()), target.cell_id(cell), plain as f32));
+        best.ranked.push((key, target.cell_id(cell), plain as f32));
     }
 }
 

@@ -7,8 +7,8 @@ use lakepin_blocks::{Error, Reads, Result, all};
 
 use super::candidate::{Candidate, Estimate, WIDE};
 use super::codes::{self, Coarse};
+use super::floats::product;
 use super::glance::Glimpse;
-use super::metric::dot;
 use super::part::{FINE_BLOCK_ROWS, VectorPart};
 use super::query::{Query, Visit};
 use super::resident::Layer;
@@ -284,8 +284,10 @@ impl<'a> Scan<'a> {
             let coarse = part.coarse_rows(layer).get(index);
             let fine = part.fine_rows(block).get(index % FINE_BLOCK_ROWS);
             let error = codes::decode(coarse, fine, &mut self.residual).into();
-            let radius = Coarse::of(coarse).radius.into();
-            let score = pivot.score(query.is_dot, radius, dot(&self.arm, &self.residual));
+            let radius = Coarse::of(coarse).radius;
+            let likely = product(&self.arm, &self.residual, [pivot.arm_length as f32, radius]);
+            let radius = radius.into();
+            let score = pivot.score(query.is_dot, radius, likely);
             let estimate = Estimate { floor, ..query.estimate(visit, pivot, radius, error, score) };
             if estimate.bounds(WIDE).0 <= self.cuts.for_group(group) {
                 let (scope, row) =
