@@ -19,6 +19,9 @@ pub struct IndexerConfig {
     pub memory_bytes: u64,
     /// The times of publishing and clean-up. Only tests have a reason to change them.
     pub timing: Timing,
+    /// How many data files a planner holds at a time, in place of the usual numbers. It lets tests
+    /// treat a small table as a large one.
+    pub files_in_memory: Option<usize>,
 }
 
 impl IndexerConfig {
@@ -29,6 +32,7 @@ impl IndexerConfig {
             cores,
             memory_bytes: memory_bytes.max(LEAST_DEFAULT_MEMORY_BYTES),
             timing: Timing::default(),
+            files_in_memory: None,
         }
     }
 }

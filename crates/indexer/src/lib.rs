@@ -10,6 +10,7 @@ mod error;
 mod fingerprint;
 mod jobs;
 mod key_run;
+mod ledger_run;
 mod machine;
 mod plan;
 mod planner;

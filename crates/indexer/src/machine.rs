@@ -110,6 +110,7 @@ fn huge_page_mib(memory_bytes: u64) -> u32 {
 
 /// Admits tasks while they fit, and runs them off the async threads.
 pub struct Machine {
+    files_in_memory: Option<usize>,
     /// How many cores its tasks keep busy.
     pub cores: usize,
     /// It is watched while tasks run.
@@ -131,6 +132,7 @@ impl Machine {
                 .map_err(|error| Error::Unavailable(format!("cannot start threads: {error}")))
         };
         Ok(Arc::new(Self {
+            files_in_memory: config.files_in_memory,
             cores,
             scratch: Scratch::default(),
             memory_bytes: config.memory_bytes,
@@ -155,6 +157,18 @@ impl Machine {
     /// The most memory for the filters with which the planner of a table looks up keys.
     pub fn key_filter_bytes(&self) -> u64 {
         self.memory_bytes / 8
+    }
+
+    /// How many records of data files a planner gathers before it stores them as a run.
+    pub fn recent_files(&self) -> usize {
+        self.files_in_memory.unwrap_or(1 << 14)
+    }
+
+    /// How many data files a first indexing takes at a time.
+    pub fn files_at_once(&self) -> usize {
+        const BYTES_A_FILE: u64 = 8 << 10;
+        self.files_in_memory
+            .unwrap_or(self.recent_files().max((self.memory_bytes / BYTES_A_FILE) as usize))
     }
 
     /// The running tasks a core that a new one of this `urgency` would compete with. Any other task

@@ -10,7 +10,8 @@ use lakepin_blocks::{ObjectId, ObjectRef, Reads};
 use lakepin_cells::Tree;
 use lakepin_lake::{Catalog, Error as LakeError, Table, TableName};
 use lakepin_version::{
-    Error as VersionError, Follower, Index, IndexState, IndexStore, Registration, Timing,
+    Error as VersionError, FileEntry, FileList, Follower, Index, IndexState, IndexStore,
+    Registration, SegmentEntry, Timing,
 };
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
@@ -253,6 +254,12 @@ impl Site {
             self.get_verified(object).await?;
         }
         Ok(computed?)
+    }
+
+    /// The data files on a segment's list, in one wave.
+    pub async fn files_of(&self, entry: &SegmentEntry) -> Result<Vec<FileEntry>> {
+        let list = entry.files.ok_or_else(|| Error::Bug("a segment lists no files".into()))?.object;
+        self.read(list, |reads| FileList::open(reads, list)).await
     }
 
     /// Records objects as lost or corrupt.

@@ -9,7 +9,7 @@ use lakepin_blocks::{ObjectKind, ObjectWriter, Reads, from_bytes, to_bytes};
 use lakepin_segment::filter::{Predicate, resolve_column};
 use lakepin_segment::text::{Analyzer, Statistics, TextError, TextQuery};
 use lakepin_segment::{Address, Columns};
-use lakepin_version::{FileEntry, FileList, Root, SegmentEntry};
+use lakepin_version::{FileEntry, FileList, PageMapRef, Root, SegmentEntry};
 
 use crate::api::SearchRequest;
 use crate::protocol::{
@@ -70,7 +70,9 @@ fn fuzz_header<H: ObjectKind, T>(
 #[test]
 fn roots_and_file_lists() {
     let (object, _) = ObjectWriter::default().finish(&());
-    let segment = SegmentEntry {
+    let mut segment = SegmentEntry {
+        files: None,
+        weight: Default::default(),
         segment: object,
         row_map: object,
         mask: Some(object),
@@ -79,6 +81,17 @@ fn roots_and_file_lists() {
         live: 8,
         text_bytes: 700,
     };
+    let file = lakepin_lake::LiveFile {
+        location: "s3://lake/a.parquet".into(),
+        size: 1000,
+        rows: 9,
+        facts: Default::default(),
+        partition: 7,
+        added_by: Some(1),
+        deletes: Vec::new(),
+    };
+    let file = FileEntry { file, page_map: PageMapRef::pack(&[(object.id, "map".into())]).0[0] };
+    let (list, stored) = segment.list_files(vec![(file.clone(), 8); 3]);
     let root = Root {
         definition: object.id,
         snapshot: None,
@@ -90,7 +103,11 @@ fn roots_and_file_lists() {
         columns: Columns { filters: vec![1, 2], ..Columns::default() },
         dimensions: BTreeMap::from([(3, 256)]),
         segments: vec![segment; 2],
-        file_lists: vec![object],
+        shared_lists: vec![object],
+        sums: Default::default(),
+        dead_weight: Default::default(),
+        folders: Default::default(),
+        ledger_runs: vec![lakepin_version::LedgerRun { records: 1, shards: [object].into() }],
         coming: Default::default(),
         index_bytes: 100,
         strays: Default::default(),
@@ -108,17 +125,14 @@ fn roots_and_file_lists() {
         key_runs: vec![vec![object; 2]],
     };
     fuzz_header(&root, Root::open);
-    let file = FileEntry {
-        location: "s3://lake/a.parquet".into(),
-        size: 1000,
-        rows: 9,
-        indexed_rows: 8,
-        page_map: object,
-        facts: Default::default(),
-        partition: 7,
-        added_by: Some(1),
-    };
-    fuzz_header(&FileList(vec![file; 3]), FileList::open);
+    let header: FileList = Reads::of_objects([(list.id, stored)]).header(list).unwrap();
+    fuzz_header(&header, Reads::header::<FileList>);
+    fuzz(&to_bytes(&vec![file; 3]), |entries| {
+        let mut writer = ObjectWriter::default();
+        writer.block(entries);
+        let (list, stored) = writer.finish(&header);
+        FileList::open(&Reads::of_objects([(list.id, stored)]), list).is_ok()
+    });
 }
 
 fn text(query: &str) -> Result<TextQuery, TextError> {

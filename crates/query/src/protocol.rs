@@ -102,6 +102,8 @@ pub struct Selection {
 /// Rows of one data file, by ascending position.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct FileRows {
+    /// A segment that lists the file.
+    pub segment: u32,
     pub file: Arc<str>,
     pub positions: Vec<u64>,
 }

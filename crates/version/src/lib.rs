@@ -51,12 +51,13 @@ pub use stored::cells::{CellDirectory, Level};
 pub use stored::definition::defaults::{Defaults, Kinds};
 pub use stored::definition::{Definition, IndexSpec, is_vector};
 pub use stored::entry::{ColumnsDigest, VersionEntry};
+pub use stored::file_list::{FileEntry, FileList, FileListRef, PageMapRef};
+pub use stored::folders::Folders;
 pub use stored::log::versions::Versions;
 pub use stored::notes::{Notes, TagNote, Takeover};
 pub use stored::registry::{Binding, Life, Registration, Registry};
 pub use stored::root::{
-    Coming, FileEntry, FileList, Root, RunEntry, SegmentEntry, SnapshotInfo, Strays, Vectors,
-    as_json,
+    Coming, LedgerRun, Root, RunEntry, SegmentEntry, SnapshotInfo, Strays, Vectors, as_json,
 };
 pub use stored::state::{IndexState, IndexerError};
 pub use times::Timing;

@@ -5,16 +5,17 @@ use std::sync::Arc;
 
 use arrow::array::ArrayRef;
 use futures::TryStreamExt;
+use futures::future::try_join_all;
 use lakepin_blocks::{ObjectRef, Reads};
-use lakepin_lake::LiveFile;
 use lakepin_segment::vector::VectorBuilder;
 use lakepin_segment::{Columns, RowMap, Segment, SegmentBuilder};
-use lakepin_version::{SegmentEntry, Strays, Vectors};
+use lakepin_version::{FileEntry, PageMapRef, SegmentEntry, Strays, Vectors};
 use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
 
 use super::Context;
 use super::layout::Layout;
+use super::packs::{Packer, repack};
 use super::scan::{Piece, open_all};
 use super::spill::Spill;
 use crate::fingerprint::{self, Fingerprint};
@@ -33,26 +34,31 @@ pub struct Build {
     pub text_bytes: u64,
 }
 
+/// A segment's files, each with the number of its live rows there.
+pub type RowsByFile = Vec<(Arc<str>, u64)>;
+
 /// What a build made.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Built {
-    /// The new segments.
+    /// The new segments, which have no lists of files yet, since other tasks may map their pages.
     pub segments: Vec<SegmentEntry>,
+    /// Where the rows of each lie.
+    pub files: Vec<RowsByFile>,
     /// The vectors of each, by column.
     pub vectors: Strays,
     /// For each piece, its file, how many of its rows are live, and any page map that it asked for.
-    pub pieces: Vec<(Arc<str>, u64, Option<ObjectRef>)>,
+    pub pieces: Vec<(Arc<str>, u64, Option<PageMapRef>)>,
 }
 
 impl Build {
     pub(super) async fn run(self, context: &Context<'_>) -> Result<Built> {
         let files: Vec<Arc<str>> = self.pieces.iter().map(|p| p.file.location.clone()).collect();
         let mut readers = std::pin::pin!(open_all(context, &self.pieces));
-        let mut built = Built::default();
+        let (mut built, mut packer, mut read) = (Built::default(), Packer::default(), Vec::new());
         // One for each length of vectors, of which there is nearly always one.
         let mut drafts: Vec<Draft> = Vec::new();
         while let Some(mut reader) = readers.try_next().await? {
-            let file = built.pieces.len();
+            let file = read.len();
             let in_file = |error| match error {
                 Error::Refused(cause) => {
                     Error::Refused(format!("data file {}: {cause}", files[file]))
@@ -79,11 +85,15 @@ impl Build {
                 }
             }
             let live = reader.live.len();
-            built.pieces.push((files[file].clone(), live, reader.finish(context).await?));
+            read.push((live, reader.finish(context, &mut packer).await?));
         }
         for draft in drafts {
             draft.finish(context, &files, &mut built).await?;
         }
+        let maps = packer.finish(context).await?;
+        let pieces = files.into_iter().zip(read);
+        built.pieces =
+            pieces.map(|(file, (live, map))| (file, live, map.map(|id| maps[&id]))).collect();
         Ok(built)
     }
 }
@@ -199,9 +209,14 @@ impl Draft {
         let arrivals = || segment.numbering.arrival_of.iter().map(|arrival| *arrival as usize);
         let places: Vec<_> = arrivals().map(|arrival| Some(self.places[arrival])).collect();
         let fingerprints: Vec<_> = arrivals().map(|arrival| self.fingerprints[arrival]).collect();
+        let by_file = self.places.chunk_by(|a, b| a.0 == b.0);
+        let count = |rows: &[Place]| (files[rows[0].0 as usize].clone(), rows.len() as u64);
+        built.files.push(by_file.map(count).collect());
         built.segments.push(SegmentEntry {
             segment: object,
             row_map: context.put(RowMap::write(files, &places)).await?,
+            files: None,
+            weight: Default::default(),
             mask: None,
             fingerprints: context.put(fingerprint::write(&fingerprints)).await?,
             rows: places.len() as u32,
@@ -217,14 +232,15 @@ impl Draft {
 pub struct Merge {
     /// The segments.
     pub inputs: Vec<SegmentEntry>,
-    /// The files that hold their live rows, oldest first, without delete files and with their page maps.
-    pub files: Vec<(LiveFile, ObjectRef)>,
 }
 
 impl Merge {
-    pub(super) async fn run(self, context: &Context<'_>) -> Result<Built> {
+    pub(super) async fn run(self, context: &Context<'_>) -> Result<SegmentEntry> {
         let mut positions: BTreeMap<Arc<str>, RoaringTreemap> = BTreeMap::new();
-        let reads = context.get(self.inputs.iter().flat_map(Layout::objects)).await?;
+        let (reads, lists) = tokio::try_join!(
+            context.get(self.inputs.iter().flat_map(Layout::objects)),
+            try_join_all(self.inputs.iter().map(|input| context.site.files_of(input))),
+        )?;
         for input in &self.inputs {
             let layout = Layout::read(&reads, input)?;
             for (file, live) in layout.files.iter().zip(layout.positions_by_file()) {
@@ -232,11 +248,21 @@ impl Merge {
             }
         }
         drop(reads);
-        let piece = |(file, page_map): (LiveFile, ObjectRef)| {
-            let positions = positions.remove(&file.location).filter(|live| !live.is_empty())?;
-            Some(Piece { page_map: Some(page_map), ..Piece::of(file, positions) })
+        let mut listed: Vec<FileEntry> = lists.into_iter().flatten().collect();
+        listed.sort_by_key(|it| (it.file.facts.sequence_number, it.file.location.clone()));
+        let (mut pieces, mut files) = (Vec::new(), Vec::new());
+        for entry in listed {
+            let live = positions.remove(&entry.file.location).filter(|live| !live.is_empty());
+            let Some(live) = live else { continue };
+            files.push((entry.clone(), live.len()));
+            pieces.push(Piece { page_map: Some(entry.page_map), ..Piece::of(entry.file, live) });
+        }
+        let build = Build { pieces, segment_rows: u32::MAX, text_bytes: u64::MAX };
+        let files = repack(context, files).await?;
+        let [mut merged] = build.run(context).await?.segments[..] else {
+            return Err(Error::Bug("a merge lost its rows".into()));
         };
-        let pieces = self.files.into_iter().filter_map(piece).collect();
-        Build { pieces, segment_rows: u32::MAX, text_bytes: u64::MAX }.run(context).await
+        context.put(merged.list_files(files)).await?;
+        Ok(merged)
     }
 }

@@ -1,15 +1,17 @@
 //! Where a segment's live rows lie, in a form that costs what changes rather than what there is.
 
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use lakepin_blocks::{ObjectRef, Reads};
 use lakepin_segment::{Mask, RowMap, RowSet, Span};
-use lakepin_version::SegmentEntry;
+use lakepin_version::{FileEntry, SegmentEntry};
 use roaring::RoaringTreemap;
 
 use super::Context;
-use crate::Result;
+use crate::plan::contents::Holdings;
 use crate::plan::matching::Place;
+use crate::{Error, Result};
 
 /// How many segments' or files' objects are read ahead of their use.
 const READS_AHEAD: usize = 32;
@@ -61,11 +63,22 @@ impl Layout {
         Ok(Self::read(&context.get(Self::objects(entry)).await?, entry)?)
     }
 
-    /// How many live rows each of the files holds.
-    pub fn count(self) -> Vec<(Arc<str>, u64)> {
+    /// Those of the `known` files that hold its live rows. Of two with one location, the later counts.
+    pub fn holdings(&self, known: impl IntoIterator<Item = FileEntry>) -> Result<Holdings> {
         let mut counts = vec![0; self.files.len()];
         self.spans.iter().for_each(|span| counts[span.file as usize] += u64::from(span.len));
-        self.files.into_iter().zip(counts).collect()
+        let mut live = BTreeMap::<_, u64>::new();
+        for (file, rows) in self.files.iter().zip(counts).filter(|(_, rows)| *rows > 0) {
+            *live.entry(file).or_default() += rows;
+        }
+        let mut known: HashMap<_, _> =
+            known.into_iter().map(|it| (it.file.location.clone(), it)).collect();
+        let holding = |(file, rows): (&Arc<str>, u64)| {
+            let unlisted =
+                || Error::Bug(format!("a segment has rows in {file}, but does not list it"));
+            Ok((known.remove(file).ok_or_else(unlisted)?, rows))
+        };
+        live.into_iter().map(holding).collect()
     }
 
     /// The positions of the live rows in each of the files.
@@ -137,6 +150,20 @@ impl Layout {
             entry.row_map = context.put(row_map).await?;
         }
         Ok(SegmentEntry { live, ..entry })
+    }
+
+    /// The same, with a new list of those `known` files that hold its rows.
+    pub(super) async fn write_and_list(
+        &self,
+        context: &Context<'_>,
+        entry: SegmentEntry,
+        known: impl IntoIterator<Item = FileEntry>,
+    ) -> Result<SegmentEntry> {
+        let mut entry = self.write(context, entry).await?;
+        if entry.live > 0 {
+            context.put(entry.list_files(self.holdings(known)?)).await?;
+        }
+        Ok(entry)
     }
 
     fn dead(&self) -> RowSet {

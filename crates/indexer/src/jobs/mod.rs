@@ -7,17 +7,20 @@ mod context;
 mod cover;
 mod keys;
 mod layout;
+mod ledger;
+mod packs;
 mod remap;
 mod sample;
 mod scan;
 mod spill;
 mod tree;
 
-pub use build::{Build, Built, Merge, vectors_of};
+pub use build::{Build, Built, Merge, RowsByFile, vectors_of};
 pub use cells::{Enter, MergeShards};
 pub use cover::Cover;
 pub use keys::{BuildKeys, MergeKeys};
 pub use layout::Layout;
+pub use ledger::MergeLedger;
 pub use remap::{Kill, Killed, Rebase, Remap, Remapped};
 pub use sample::Recognise;
 pub use scan::{Piece, Surveyed};
@@ -28,6 +31,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use lakepin_blocks::{FORMAT_VERSION, ObjectId, ObjectRef, to_bytes};
 use lakepin_lake::LiveFile;
+use lakepin_version::SegmentEntry;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -44,13 +48,15 @@ const QUICK_MATCHED_ROWS: u64 = 2_000_000;
 
 /// An entry of the key index is held up to three times: as it is read, sorted and stored.
 const KEY_BYTES_PER_ROW: u64 = 48;
+/// A record of the ledger takes about the time and the memory of this many matched rows.
+const ROWS_A_RECORD: u64 = 8;
 
 /// What a task does. Each variant names the type of its value.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Job {
     /// Indexes rows. Yields [`Built`].
     Build(Build),
-    /// Indexes the live rows of some segments again, as one. Yields [`Built`].
+    /// Indexes the live rows of some segments again, as one. Yields its entry.
     Merge(Merge),
     /// Reads files that may hold moved rows. Yields a [`Surveyed`] for each.
     Survey(Vec<Piece>),
@@ -80,6 +86,10 @@ pub enum Job {
     Sample(Vec<Piece>),
     /// Looks for those among the indexed rows. Yields whether it found any.
     Recognise(Recognise),
+    /// Packs the page maps that a segment has from format 4. Yields its new entry.
+    Pack(SegmentEntry),
+    /// Merges one range of the records of some runs of the ledger. Yields a shard, and their number.
+    MergeLedger(MergeLedger),
 }
 
 impl Job {
@@ -102,6 +112,8 @@ impl Job {
             Self::MergeShards(_) => "merge shards",
             Self::Sample(_) => "sample",
             Self::Recognise(_) => "recognise",
+            Self::Pack(_) => "pack",
+            Self::MergeLedger(_) => "merge ledger",
         }
     }
 }
@@ -155,6 +167,8 @@ impl Task {
             }
             Job::Kill(kill) => kill.segments.iter().map(Layout::cost).sum(),
             Job::Recognise(one) => one.donors.iter().map(|donor| u64::from(donor.live)).sum(),
+            Job::MergeLedger(merge) => merge.records() * ROWS_A_RECORD,
+            Job::Pack(entry) => Layout::cost(entry),
             // Mostly waiting for the store, whatever the size of the data files.
             Job::Deletes(_) | Job::Sample(_) => 0,
         };
@@ -206,6 +220,8 @@ impl Task {
                     Job::Enter(enter) => to_bytes(&enter.run(&context).await?),
                     Job::MergeShards(merge) => to_bytes(&merge.run(&context).await?),
                     Job::MergeKeys(merge) => to_bytes(&merge.run(&context).await?),
+                    Job::Pack(entry) => to_bytes(&packs::pack(&context, entry).await?),
+                    Job::MergeLedger(merge) => to_bytes(&merge.run(&context).await?),
                     Job::Sample(pieces) => {
                         to_bytes(&sample::fingerprints(&context, &pieces).await?)
                     }

@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
-use futures::future::try_join_all;
+use futures::future::{OptionFuture, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
+use lakepin_lake::Weight;
 use lakepin_segment::Span;
-use lakepin_version::SegmentEntry;
+use lakepin_version::{FileEntry, SegmentEntry};
 use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
 
@@ -20,8 +21,8 @@ use crate::{Error, Result, fingerprint};
 pub struct Kill {
     /// The segments that may hold them.
     pub segments: Vec<SegmentEntry>,
-    /// The positions, by file. Some may be dead already.
-    pub dying: BTreeMap<Arc<str>, RoaringTreemap>,
+    /// By file, the weight of one row and the positions. Some may be dead already.
+    pub dying: BTreeMap<Arc<str>, (Weight, RoaringTreemap)>,
     /// Files whose rows all die.
     pub gone: BTreeSet<Arc<str>>,
 }
@@ -38,20 +39,36 @@ pub struct Killed {
 impl Kill {
     pub(super) async fn run(self, context: &Context<'_>) -> Result<Killed> {
         let ahead = Layout::ahead(self.segments.iter().map(Layout::cost));
-        let layouts = stream::iter(&self.segments).map(|entry| Layout::load(context, entry));
+        let read = async |entry: &SegmentEntry| {
+            let listed =
+                OptionFuture::from((!self.gone.is_empty()).then(|| context.site.files_of(entry)));
+            let (layout, listed) = tokio::join!(Layout::load(context, entry), listed);
+            Ok::<_, Error>((layout?, listed.transpose()?.unwrap_or_default()))
+        };
+        let layouts = stream::iter(&self.segments).map(read);
         let mut layouts = std::pin::pin!(layouts.buffered(ahead));
         let mut killed = Killed::default();
-        while let Some(mut layout) = layouts.try_next().await? {
+        while let Some((mut layout, listed)) = layouts.try_next().await? {
             let dead = layout.take(|file| {
                 let (is_gone, dying) = (self.gone.contains(file), self.dying.get(file));
-                let dies = move |at| is_gone || dying.is_some_and(|dying| dying.contains(at));
+                let dies = move |at| is_gone || dying.is_some_and(|(_, dying)| dying.contains(at));
                 (is_gone || dying.is_some()).then_some(dies)
             });
             let deaths = dead.iter().map(|span| (span.file as usize, u64::from(span.len)));
             let deaths = deaths.into_grouping_map().sum().into_iter();
-            killed.deaths.extend(deaths.map(|(file, rows)| (layout.files[file].clone(), rows)));
-            let entry = self.segments[killed.segments.len()];
-            killed.segments.push(layout.write(context, entry).await?);
+            let mut entry = self.segments[killed.segments.len()];
+            for (file, rows) in deaths.map(|(file, rows)| (layout.files[file].clone(), rows)) {
+                if let Some((each, _)) = self.dying.get(&file) {
+                    entry.weight -= each.0.wrapping_mul(rows.into());
+                }
+                killed.deaths.push((file, rows));
+            }
+            killed.segments.push(
+                match listed.iter().any(|it| self.gone.contains(&it.file.location)) {
+                    true => layout.write_and_list(context, entry, listed).await?,
+                    false => layout.write(context, entry).await?,
+                },
+            );
         }
         Ok(killed)
     }
@@ -77,6 +94,8 @@ pub struct Remap {
 pub struct Remapped {
     /// The donors, with their new row maps and masks.
     pub segments: Vec<SegmentEntry>,
+    /// For each, the added files in which it now has rows, by their indexes.
+    pub taken: Vec<BTreeSet<u32>>,
     /// For each added file, the rows that match nothing and must be indexed.
     pub unmatched: Vec<RoaringTreemap>,
 }
@@ -90,6 +109,7 @@ impl Remapped {
         let taken_apart: u64 = parts.iter().map(taken).sum();
         let joined = parts.into_iter().reduce(|mut joined, part| {
             joined.segments.extend(part.segments);
+            joined.taken.extend(part.taken);
             joined.unmatched.iter_mut().zip(part.unmatched).for_each(|(rows, more)| *rows &= more);
             joined
         })?;
@@ -108,22 +128,29 @@ impl Remap {
 
     pub(super) async fn run(self, context: &Context<'_>) -> Result<Remapped> {
         let read = async |donor: &SegmentEntry| {
-            let mut layout = Layout::load(context, donor).await?;
+            let (mut layout, listed) =
+                tokio::try_join!(Layout::load(context, donor), context.site.files_of(donor))?;
             let moving = layout.take(|file| self.gone.contains(file).then_some(|_| true));
             let fingerprints = context.fingerprints(donor, &moving).await?;
-            Ok::<_, Error>((layout, moving, fingerprints))
+            Ok::<_, Error>((layout, listed, moving, fingerprints))
         };
         let donors = stream::iter(&self.donors).map(read).buffered(Layout::ahead(self.costs()));
         let mut donors = std::pin::pin!(donors.peekable());
         let (unclaimed, _) = tokio::join!(self.read_arrivals(context), donors.as_mut().peek());
-        let (mut unclaimed, mut segments) = (unclaimed?, Vec::new());
-        let new_files: Vec<_> = self.arrivals.iter().map(|file| file.location.clone()).collect();
-        while let Some((mut layout, moving, fingerprints)) = donors.try_next().await? {
+        let (mut unclaimed, mut segments, mut taken) = (unclaimed?, Vec::new(), Vec::new());
+        let new_files: Vec<_> =
+            self.arrivals.iter().map(|it| it.entry.file.location.clone()).collect();
+        while let Some((mut layout, listed, moving, fingerprints)) = donors.try_next().await? {
+            let mut files = BTreeSet::new();
             let found = fingerprints.into_iter().map(|one| unclaimed.claim(one));
+            let found = found.inspect(|place| files.extend(place.map(|(file, _)| file)));
             layout.put_back(&moving, &new_files, found, !self.last);
-            segments.push(layout.write(context, self.donors[segments.len()]).await?);
+            let arrived = files.iter().map(|file| self.arrivals[*file as usize].entry.clone());
+            let (donor, known) = (self.donors[segments.len()], listed.into_iter().chain(arrived));
+            segments.push(layout.write_and_list(context, donor, known).await?);
+            taken.push(files);
         }
-        Ok(Remapped { segments, unmatched: unclaimed.into_rest(new_files.len()) })
+        Ok(Remapped { segments, taken, unmatched: unclaimed.into_rest(new_files.len()) })
     }
 
     async fn read_arrivals(&self, context: &Context<'_>) -> Result<Unclaimed> {
@@ -154,9 +181,7 @@ pub struct Rebase {
     pub merged: SegmentEntry,
     /// Its inputs as they are now.
     pub inputs: Vec<SegmentEntry>,
-    /// The files that were removed or replaced meanwhile.
-    pub gone: BTreeSet<Arc<str>>,
-    /// The live rows that they had.
+    /// At most so many rows lay in files that were removed or replaced meanwhile.
     pub gone_rows: u64,
 }
 
@@ -164,9 +189,13 @@ impl Rebase {
     pub(super) async fn run(self, context: &Context<'_>) -> Result<SegmentEntry> {
         let entries = self.inputs.iter().chain([&self.merged]).collect_vec();
         let layouts = entries.iter().map(|entry| Layout::load(context, entry));
-        let mut layouts = try_join_all(layouts).await?;
+        let lists = entries.iter().map(|entry| context.site.files_of(entry));
+        let (mut layouts, mut lists) =
+            tokio::try_join!(try_join_all(layouts), try_join_all(lists))?;
+        let own = lists.pop().expect("the merged segment comes last");
+        let (known, gone) = carry_over(own, lists.concat());
         let (merged, inputs) = layouts.split_last().expect("the merged segment comes last");
-        let changed = self.changed_places(merged, inputs);
+        let changed = Self::changed_places(merged, inputs, &gone);
         let take = |layout: &mut Layout| {
             layout.take(|file| changed.get(file).map(|places| |at| places.contains(at)))
         };
@@ -185,21 +214,21 @@ impl Rebase {
             files.extend(input.files);
         }
         merged.put_back(moving, &files, wanted.into_iter().map(|one| unclaimed.claim(one)), false);
-        merged.write(context, self.merged).await
+        merged.write_and_list(context, self.merged, known).await
     }
 
     /// The places that do not hold the same row for `merged` as for its `inputs`.
     fn changed_places(
-        &self,
         merged: &Layout,
         inputs: &[Layout],
+        gone: &BTreeSet<Arc<str>>,
     ) -> HashMap<Arc<str>, RoaringTreemap> {
         let mut changed: HashMap<Arc<str>, RoaringTreemap> = HashMap::new();
         // No two inputs share a place, so one that both sides hold comes up twice.
         for layout in inputs.iter().chain([merged]) {
             for (file, positions) in layout.files.iter().zip(layout.positions_by_file()) {
                 let places = changed.entry(file.clone()).or_default();
-                if self.gone.contains(file) { *places |= positions } else { *places ^= positions }
+                if gone.contains(file) { *places |= positions } else { *places ^= positions }
             }
         }
         changed.retain(|_, places| !places.is_empty());
@@ -207,12 +236,33 @@ impl Rebase {
     }
 }
 
+/// The files as the inputs list them `now`, with the page maps that the merge has packed. Also gives
+/// those of its `own` that have gone, or were read anew because another may have taken the name.
+fn carry_over(
+    own: Vec<FileEntry>,
+    mut now: Vec<FileEntry>,
+) -> (Vec<FileEntry>, BTreeSet<Arc<str>>) {
+    let packed: HashMap<_, _> = own.iter().map(|it| (it.page_map.id, it.page_map)).collect();
+    let mut gone: BTreeSet<_> = own.into_iter().map(|it| it.file.location).collect();
+    for entry in &mut now {
+        if let Some(page_map) = packed.get(&entry.page_map.id) {
+            entry.page_map = *page_map;
+            gone.remove(&entry.file.location);
+        }
+    }
+    (now, gone)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
 
     fn leaving(unmatched: &[u64]) -> Remapped {
-        Remapped { segments: Vec::new(), unmatched: vec![unmatched.iter().copied().collect()] }
+        Remapped {
+            segments: Vec::new(),
+            taken: Vec::new(),
+            unmatched: vec![unmatched.iter().copied().collect()],
+        }
     }
 
     #[test]

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, BooleanArray};
 use arrow::compute::filter_record_batch;
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
-use lakepin_blocks::ObjectRef;
+use lakepin_blocks::{ObjectId, ObjectRef};
 use lakepin_lake::{LiveFile, Table};
-use lakepin_pages::{PageMap, PlannedScan, Projection, Scan, ScanOptions};
+use lakepin_pages::{PlannedScan, Projection, Scan, ScanOptions};
+use lakepin_version::{FileEntry, PageMapRef};
 use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -15,6 +16,7 @@ use tokio::task::JoinError;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Context;
+use super::packs::Packer;
 use crate::site::Site;
 use crate::{Error, Result, fingerprint};
 
@@ -43,7 +45,7 @@ pub struct Piece {
     /// Whether to write the file's page map too.
     pub map_pages: bool,
     /// The page map, if the file has one already.
-    pub page_map: Option<ObjectRef>,
+    pub page_map: Option<PageMapRef>,
 }
 
 impl Piece {
@@ -125,7 +127,7 @@ impl Planned {
         let Piece { file, positions, map_pages, page_map } = &piece;
         let rows = positions.min().unwrap_or(0)..positions.max().map_or(0, |last| last + 1);
         let page_map = match page_map.filter(|_| rows.start >= LEAST_SKIPPED_ROWS) {
-            Some(object) => Some(site.read(object, |reads| PageMap::open(reads, object)).await?),
+            Some(map) => Some(site.read(map.pack, |reads| map.open(reads)).await?),
             None => None,
         };
         let options = ScanOptions { rows: Some(rows.clone()), map_pages: *map_pages, page_map };
@@ -183,22 +185,26 @@ impl Reader {
         Ok(Some((positions, batch.columns().to_vec())))
     }
 
-    /// Stores the page map, if the piece asks for it.
-    pub async fn finish(self, context: &Context<'_>) -> Result<Option<ObjectRef>> {
+    /// Hands the page map to `packer` and returns its id, if the piece asks for one.
+    pub async fn finish(
+        self,
+        context: &Context<'_>,
+        packer: &mut Packer,
+    ) -> Result<Option<ObjectId>> {
         if !self.map_pages {
             return Ok(None);
         }
-        Ok(Some(context.put(self.scan.page_map().await?).await?))
+        let (map, bytes) = self.scan.page_map().await?;
+        packer.add(context, map.id, bytes).await?;
+        Ok(Some(map.id))
     }
 }
 
 /// A new file whose rows are known by their fingerprints but are not indexed yet.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Surveyed {
-    /// The file's location.
-    pub location: Arc<str>,
-    /// Its page map.
-    pub page_map: ObjectRef,
+    /// The file and its page map.
+    pub entry: FileEntry,
     /// The positions of its live rows.
     pub live: RoaringTreemap,
     /// The fingerprints of those rows, in order.
@@ -209,20 +215,24 @@ pub struct Surveyed {
 pub async fn survey(context: &Context<'_>, pieces: Vec<Piece>) -> Result<Vec<Surveyed>> {
     let fields = context.shape.columns.fields();
     let mut readers = std::pin::pin!(open_all(context, &pieces));
-    let mut surveyed = Vec::new();
+    let (mut read, mut packer) = (Vec::new(), Packer::default());
     while let Some(mut reader) = readers.try_next().await? {
         let mut fingerprints = Vec::new();
         while let Some((positions, columns)) = reader.next().await? {
             fingerprints.extend(fingerprint::of_rows(&fields, &columns, positions.len())?);
         }
-        surveyed.push(Surveyed {
-            location: pieces[surveyed.len()].file.location.clone(),
-            live: std::mem::take(&mut reader.live),
-            fingerprints: context.put(fingerprint::write(&fingerprints)).await?,
-            page_map: reader.finish(context).await?.expect("a whole piece maps its pages"),
-        });
+        let live = std::mem::take(&mut reader.live);
+        let fingerprints = context.put(fingerprint::write(&fingerprints)).await?;
+        let map = reader.finish(context, &mut packer).await?.expect("a whole piece maps its pages");
+        read.push((live, fingerprints, map));
     }
-    Ok(surveyed)
+    let maps = packer.finish(context).await?;
+    let surveyed = pieces.iter().zip(read).map(|(piece, (live, fingerprints, map))| Surveyed {
+        entry: FileEntry::new(&piece.file, maps[&map]),
+        live,
+        fingerprints,
+    });
+    Ok(surveyed.collect())
 }
 
 /// The positions that the delete files of each of `files` name.

@@ -1,18 +1,26 @@
 //! The segments and files of one index version, as the planner changes them.
+//!
+//! A new segment gets a number, its *lot*, and a merged one holds the lots of all its inputs. A file's
+//! record names lots instead of segments, so that no merge changes it.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use lakepin_blocks::{ObjectId, ObjectRef};
-use lakepin_lake::{Diff, Inventory};
+use lakepin_lake::{Diff, FileSums, Inventory, Item, Weight};
 use lakepin_segment::Columns;
-use lakepin_version::{CellDirectory, Coming, FileEntry, RunEntry, SegmentEntry, Strays};
+use lakepin_version::{
+    CellDirectory, Coming, FileEntry, Folders, LedgerRun, Root, RunEntry, SegmentEntry, Strays,
+};
+use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
 
-use super::files::{Files, StoredList};
+use super::files::{Files, Records};
 use super::ledger::{Ledger, Record};
 use super::sizes::Widths;
+use crate::ledger_run::FileRecord;
+use crate::site::Site;
 use crate::{Error, Result};
 
 /// Assumed of a vector column before any of it has been read.
@@ -46,38 +54,62 @@ pub struct Contents {
     pub strays: Strays,
     /// The files of its snapshot. The segments' masks reflect all the deletes among them.
     pub inventory: Inventory,
+    /// Where those files lie.
+    pub folders: Folders,
+    /// The weight of their deleted rows, by their records.
+    pub dead_weight: Weight,
+    /// The files of the segments of format 4, until a transition gives them lists.
+    pub unlisted: Arc<HashMap<ObjectId, Holdings>>,
+    /// The live rows of all files that have gone since the version was read.
+    pub gone_rows: u64,
+    /// Over the records.
+    sums: FileSums,
     files: Files,
-    /// By location, how many rows have died since a file's entry was made.
-    deaths: imbl::HashMap<Arc<str>, u64>,
-    total_deaths: u64,
+    lots: imbl::HashMap<ObjectId, Arc<RoaringTreemap>>,
+    next_lot: u64,
     ledger: Ledger,
 }
 
+/// Data files, each with the number of a segment's live rows that lie in it.
+pub type Holdings = Vec<(FileEntry, u64)>;
+
+/// A segment, and those of some files in which it may have rows, by location.
+pub type Holder<'a> = (SegmentEntry, Vec<&'a FileRecord>);
+
 impl Contents {
-    /// The contents that these `lists` and this `ledger` hold, as yet without segments. It costs the
-    /// lists that differ from those of `self`, which must be as it was last read or written.
-    pub fn switched_to(&self, lists: Vec<Arc<StoredList>>, ledger: Ledger) -> Self {
-        let (mut items, mut deaths) = (Vec::new(), imbl::HashMap::new());
-        for record in ledger.records().cloned() {
+    /// The files of `root`, whose `ledger` this is, as yet without segments. They share what `self`
+    /// has read.
+    pub fn switched_to(&self, site: &Arc<Site>, root: &Root, ledger: Ledger) -> Self {
+        let (mut recent, mut lots) = (imbl::HashMap::new(), imbl::HashMap::new());
+        for record in ledger.records() {
             match record {
-                Record::Listed(item) => items.push(item),
-                Record::Deaths(location, rows) => _ = deaths.insert(location, rows),
+                Record::File(location, record) => {
+                    _ = recent.insert(location.clone(), record.clone())
+                }
+                Record::Lots(segment, held) => _ = lots.insert(*segment, held.clone()),
+                Record::Listed(_) | Record::Deaths(..) => {}
             }
         }
-        let (mut files, mut inventory) = (self.files.clone(), self.inventory.with_items(items));
-        let [went, came] = files.switch_to(lists);
-        for entry in went.iter().flat_map(|list| &list.entries) {
-            inventory.remove_file(&entry.location);
+        let files = self.files.switched_to(site, recent, root.ledger_runs.clone());
+        let last_lot = lots.values().filter_map(|held| RoaringTreemap::max(held)).max();
+        Self {
+            inventory: Inventory::new(Arc::new(files.clone()), root.sums, ledger.items()),
+            folders: root.folders.clone(),
+            dead_weight: root.dead_weight,
+            sums: root.sums,
+            next_lot: last_lot.map_or(0, |last| last + 1),
+            files,
+            lots,
+            ledger,
+            ..Self::default()
         }
-        for entry in came.iter().flat_map(|list| &list.entries) {
-            inventory.insert_file(Arc::new(entry.listed()));
-        }
-        let unlisted = deaths.keys().filter(|location| files.get(location).is_none());
-        let unlisted: Vec<_> = unlisted.cloned().collect();
-        let total_deaths = deaths.values().sum();
-        let mut next = Self { inventory, files, deaths, total_deaths, ledger, ..Self::default() };
-        unlisted.iter().for_each(|location| next.remove_file(location));
-        next
+    }
+
+    /// Fills an empty ledger with `records` and other `items`.
+    pub fn restore(&mut self, records: Records, items: Vec<Item>) {
+        self.replace_records(Records::new(), records);
+        items.iter().for_each(|item| self.ledger.add(Record::Listed(item.clone())));
+        self.inventory = Inventory::new(Arc::new(self.files.clone()), self.sums, items);
     }
 
     /// The data files.
@@ -90,7 +122,7 @@ impl Contents {
         &self.ledger
     }
 
-    /// Brings the directories, the file lists and the ledger up to date, and returns their new objects.
+    /// Brings the directories and the ledger up to date, and returns their new objects.
     /// The directories keep what they have of the `coming` merges.
     pub fn write(&mut self, coming: &[Coming]) -> Vec<(ObjectRef, Bytes)> {
         let segments = self.segments.iter().chain(coming.iter().map(|coming| &coming.merged));
@@ -100,7 +132,13 @@ impl Contents {
             directory.levels.retain(|level| level.segments.iter().any(|it| segments.contains(it)));
         }
         self.cells.retain(|directory| !directory.levels.is_empty());
-        self.files.write().into_iter().chain(self.ledger.write()).collect()
+        let gone: Vec<_> = self.lots.keys().filter(|id| !segments.contains(id)).copied().collect();
+        for segment in gone {
+            self.lots.remove(&segment);
+            self.ledger.withdraw(&Record::Lots(segment, Arc::default()));
+        }
+        self.files.write(&mut self.ledger);
+        self.ledger.write().into_iter().collect()
     }
 
     /// The rows that queries can find.
@@ -108,51 +146,94 @@ impl Contents {
         self.segments.iter().map(|entry| u64::from(entry.live)).sum()
     }
 
-    /// Those of them that lie in the file at `location`.
-    pub fn live_rows_of(&self, location: &str) -> u64 {
-        let indexed_rows = self.files.get(location).map_or(0, |entry| entry.indexed_rows);
-        indexed_rows.saturating_sub(self.deaths.get(location).copied().unwrap_or(0))
+    /// The lots that any of `segments` holds.
+    pub fn lots_of(&self, segments: &[ObjectId]) -> RoaringTreemap {
+        let held = segments.iter().filter_map(|segment| self.lots.get(segment));
+        held.fold(RoaringTreemap::new(), |all, some| all | &**some)
     }
 
-    /// Those of them that lie in `files`.
-    pub fn live_rows_in(&self, files: &BTreeSet<Arc<str>>) -> u64 {
-        files.iter().map(|location| self.live_rows_of(location)).sum()
-    }
-
-    /// Those of its `files` that `later` lacks, or has read anew because another may have taken the
-    /// name.
-    pub fn files_gone_in(&self, later: &Self, files: &[Arc<str>]) -> BTreeSet<Arc<str>> {
-        let page_map = |contents: &Self, file: &str| Some(contents.files.get(file)?.page_map);
-        let is_gone = |file: &&Arc<str>| page_map(self, file) != page_map(later, file);
-        files.iter().filter(is_gone).cloned().collect()
-    }
-
-    /// Adds a file's entry, in place of any earlier one.
-    pub fn set_file(&mut self, entry: FileEntry) {
-        self.remove_file(&entry.location);
-        self.files.set(entry);
-    }
-
-    fn remove_file(&mut self, location: &Arc<str>) {
-        self.files.remove(location);
-        if let Some(rows) = self.deaths.remove(location) {
-            self.total_deaths -= rows;
-            self.ledger.withdraw(&Record::Deaths(location.clone(), rows));
+    /// The segments that may have rows in the files of `records`.
+    pub fn holders<'a>(
+        &self,
+        records: impl IntoIterator<Item = &'a FileRecord>,
+    ) -> Vec<Holder<'a>> {
+        let mut by_lot = HashMap::<u64, Vec<_>>::new();
+        for record in records {
+            record.lots.iter().for_each(|lot| by_lot.entry(*lot).or_default().push(record));
         }
+        if by_lot.is_empty() {
+            return Vec::new();
+        }
+        let wanted: RoaringTreemap = by_lot.keys().collect();
+        let holder = |entry: &SegmentEntry| {
+            let lots = &**self.lots.get(&entry.segment.id)? & &wanted;
+            let mut files: Vec<_> = lots.iter().flat_map(|lot| &by_lot[&lot]).copied().collect();
+            files.sort_by_key(|record| &record.file.location);
+            files.dedup();
+            (!files.is_empty()).then_some((*entry, files))
+        };
+        self.segments.iter().filter_map(holder).collect()
     }
 
-    /// Notes that so many more `rows` of a file have died.
-    pub fn add_deaths(&mut self, location: Arc<str>, rows: u64) {
-        let deaths = self.deaths.entry(location.clone()).or_default();
-        *deaths += rows;
-        self.total_deaths += rows;
-        self.ledger.add(Record::Deaths(location, *deaths));
+    /// A lot that a segment holds. A new segment gets its own.
+    pub fn lot_for(&mut self, segment: ObjectId) -> u64 {
+        if let Some(lot) = self.lots.get(&segment).and_then(|held| RoaringTreemap::min(held)) {
+            return lot;
+        }
+        let lot = self.next_lot;
+        self.next_lot += 1;
+        self.set_lots(segment, RoaringTreemap::from_iter([lot]));
+        lot
     }
 
-    /// Takes the `target` of a diff for its inventory, and drops the files that the diff removes.
+    fn set_lots(&mut self, segment: ObjectId, lots: RoaringTreemap) {
+        let lots = Arc::new(lots);
+        self.ledger.add(Record::Lots(segment, lots.clone()));
+        self.lots.insert(segment, lots);
+    }
+
+    /// Puts a merged segment in the place of its inputs.
+    pub fn merge(&mut self, coming: &Coming) {
+        let mut lots = self.lots_of(&coming.inputs);
+        lots.optimize();
+        self.set_lots(coming.merged.segment.id, lots);
+        coming.replace_inputs(&mut self.segments);
+    }
+
+    /// Takes away the records that it had `before`, and adds those `after`. It must then have those
+    /// of its inventory.
+    pub fn replace_records(&mut self, before: Records, after: Records) {
+        for (location, record) in &before {
+            self.sums.remove(&record.file);
+            self.dead_weight -= record.dead_weight();
+            if !after.contains_key(location) {
+                self.folders.remove(location);
+                self.files.set(location.clone(), None);
+            }
+        }
+        for (location, record) in after {
+            self.sums.add(&record.file);
+            self.dead_weight += record.dead_weight();
+            if !before.contains_key(&location) {
+                self.folders.add(&location);
+            }
+            if before.get(&location) != Some(&record) {
+                self.files.set(location, Some(record));
+            }
+        }
+        self.inventory.settle(Arc::new(self.files.clone()));
+    }
+
+    /// Takes `files` that have the same records in other stored `runs`.
+    pub fn repage(&mut self, site: &Arc<Site>, files: Files, runs: Vec<LedgerRun>) {
+        self.files = files;
+        self.files.set_runs(site, runs);
+        self.inventory.settle(Arc::new(self.files.clone()));
+    }
+
+    /// Takes the `target` of a diff for its inventory.
     pub fn begin(&mut self, diff: &Diff, target: Inventory) {
         self.inventory = target;
-        diff.removed.iter().for_each(|location| self.remove_file(location));
         let record = |item| Record::Listed(Clone::clone(item));
         diff.gone_items.iter().for_each(|item| self.ledger.withdraw(&record(item)));
         diff.new_items.iter().for_each(|item| self.ledger.add(record(item)));
@@ -170,18 +251,65 @@ impl Contents {
         self.segments.retain(|entry| entry.live > 0);
     }
 
-    /// Checks that it has entries for exactly the files of its inventory, and that the segments map
-    /// as many rows as those files have left.
+    /// Checks that it has records for exactly the files that the manifests list, and that each file's
+    /// rows in the segments and its dead rows add up to all its rows.
     pub fn check_coverage(&self) -> Result<()> {
-        let totals = self.files.totals();
-        if totals.digest != self.inventory.files_digest() {
+        let listed = self.inventory.sums();
+        if self.sums != listed {
             return Err(Error::Bug("a version's files differ from its snapshot's".into()));
         }
-        let (mapped, live) =
-            (self.live_rows(), totals.indexed_rows.wrapping_sub(self.total_deaths));
-        if mapped != live {
-            return Err(Error::Bug(format!("a version maps {mapped} rows of {live}")));
+        let mapped: Weight = self.segments.iter().map(|entry| entry.weight).sum();
+        if mapped + self.dead_weight != listed.weight {
+            return Err(Error::Bug("a version's segments lack or repeat rows of its files".into()));
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lakepin_lake::LiveFile;
+    use lakepin_version::PageMapRef;
+
+    use super::*;
+    use crate::plan::roster::tests::segment;
+
+    fn file(location: char) -> LiveFile {
+        let (facts, partition, added_by, deletes) = Default::default();
+        LiveFile {
+            location: location.to_string().into(),
+            size: 99,
+            rows: 10,
+            facts,
+            partition,
+            added_by,
+            deletes,
+        }
+    }
+
+    /// Whether `segments` cover the files a, b and c, each of which has 8 live rows and 2 dead ones.
+    fn covers(segments: &[&[(char, u64)]]) -> bool {
+        let records =
+            "abc".chars().map(file).map(|it| (it.location.clone(), FileRecord::new(&it, 8)));
+        let mut contents = Contents::default();
+        contents.restore(records.collect(), Vec::new());
+        let (maps, _) = PageMapRef::pack(&[(ObjectId::random(), Bytes::new())]);
+        for files in segments {
+            let mut entry = segment(files.iter().map(|(_, live)| *live as u32).sum());
+            let held =
+                files.iter().map(|&(name, live)| (FileEntry::new(&file(name), maps[0]), live));
+            entry.list_files(held.collect());
+            contents.segments.push(entry);
+        }
+        contents.check_coverage().is_ok()
+    }
+
+    #[test]
+    fn the_proof_of_coverage_catches_files_and_rows_that_are_lost_or_doubled() {
+        assert!(covers(&[&[('a', 8), ('b', 3)], &[('b', 5), ('c', 8)]]));
+        assert!(!covers(&[&[('a', 8), ('b', 8)]]), "a lost file");
+        assert!(!covers(&[&[('a', 8), ('b', 8)], &[('b', 8), ('c', 8)]]), "a doubled file");
+        assert!(!covers(&[&[('a', 8), ('b', 8)], &[('b', 8)]]), "one of each");
+        assert!(!covers(&[&[('a', 7), ('b', 9), ('c', 8)]]), "a lost row and a dead one");
     }
 }

@@ -1,144 +1,149 @@
-//! A version's data files, and the stored lists that hold them.
-//!
-//! Versions share both the map's nodes and the lists, so a change costs what it touches.
+//! The records of a version's data files. The latest are in memory, and the others are looked up.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 use std::sync::Arc;
 
+use async_trait::async_trait;
 use bytes::Bytes;
 use itertools::Itertools;
-use lakepin_blocks::{ObjectId, ObjectRef};
-use lakepin_version::{FileEntry, FileList};
+use lakepin_blocks::ObjectRef;
+use lakepin_lake::{Error as LakeError, LiveFile, StoredFiles};
+use lakepin_version::LedgerRun;
 
-/// The most files in one list, which is written again whenever one of them goes.
-const LIST_FILES: usize = 1024;
+use super::ledger::{Ledger, Record};
+use super::pages::{Pages, merged_shards};
+use crate::Result;
+use crate::ledger_run::{self, FileRecord, Shard, key_of, shard_of, shards_for};
+use crate::site::Site;
 
-/// A stored list of files.
-pub struct StoredList {
-    /// Where it is stored.
-    pub object: ObjectRef,
-    /// What it holds.
-    pub entries: Vec<Arc<FileEntry>>,
-}
+/// Records by the locations of their files.
+pub type Records = HashMap<Arc<str>, FileRecord>;
 
-/// Data files by location. It is cheap to clone.
+/// A version's records. It is cheap to clone.
 #[derive(Clone, Default)]
 pub struct Files {
-    /// Each with the list that holds it, once one does.
-    entries: imbl::HashMap<Arc<str>, (Arc<FileEntry>, Option<ObjectId>)>,
-    lists: Vec<Arc<StoredList>>,
-    /// The lists that hold an entry which has gone since.
-    stale_lists: HashSet<ObjectId>,
-    /// The locations that were set since the lists were written.
-    unlisted: Vec<Arc<str>>,
-    totals: Totals,
-}
-
-/// Sums over the entries.
-#[derive(Clone, Copy, Default)]
-pub struct Totals {
-    /// Of the files' digests.
-    pub digest: u128,
-    /// Of the rows that were live when their files were indexed.
-    pub indexed_rows: u64,
-    /// Of the sizes of the page maps.
-    pub page_map_bytes: u64,
+    /// These override the pages. None stands for a file that has gone.
+    recent: imbl::HashMap<Arc<str>, Option<FileRecord>>,
+    /// The same, as the ledger's chunks have it.
+    written: imbl::HashMap<Arc<str>, Option<FileRecord>>,
+    /// The locations at which those two may differ.
+    changed: imbl::Vector<Arc<str>>,
+    pages: Option<Arc<Pages>>,
 }
 
 impl Files {
-    /// The entry of the file at `location`.
-    pub fn get(&self, location: &str) -> Option<&Arc<FileEntry>> {
-        self.entries.get(location).map(|(entry, _)| entry)
+    /// The files that have these `recent` records and `runs`. They share what `self` has read.
+    pub fn switched_to(
+        &self,
+        site: &Arc<Site>,
+        recent: imbl::HashMap<Arc<str>, Option<FileRecord>>,
+        runs: Vec<LedgerRun>,
+    ) -> Self {
+        let (written, pages) = (recent.clone(), self.pages.clone());
+        let mut files = Self { recent, written, pages, ..Self::default() };
+        files.set_runs(site, runs);
+        files
     }
 
-    /// All entries, in no order.
-    pub fn iter(&self) -> impl Iterator<Item = &Arc<FileEntry>> {
-        self.entries.values().map(|(entry, _)| entry)
+    /// The runs, oldest first.
+    pub fn runs(&self) -> &[LedgerRun] {
+        self.pages.as_ref().map_or(&[], |pages| pages.runs())
     }
 
-    /// Sums over all entries.
-    pub fn totals(&self) -> Totals {
-        self.totals
+    /// Takes other runs, which must be stored already.
+    pub fn set_runs(&mut self, site: &Arc<Site>, runs: Vec<LedgerRun>) {
+        self.pages = Some(Arc::new(Pages::new(site, runs, self.pages.as_deref())));
     }
 
-    /// The lists as they were last read or written.
-    pub fn lists(&self) -> &[Arc<StoredList>] {
-        &self.lists
-    }
-
-    /// Adds an entry, in place of any earlier one.
-    pub fn set(&mut self, entry: FileEntry) {
-        self.unlisted.push(entry.location.clone());
-        self.insert(Arc::new(entry), None);
-    }
-
-    fn insert(&mut self, entry: Arc<FileEntry>, list: Option<ObjectId>) {
-        self.remove(&entry.location);
-        self.totals.digest = self.totals.digest.wrapping_add(entry.listed().digest());
-        self.totals.indexed_rows += entry.indexed_rows;
-        self.totals.page_map_bytes += entry.page_map.size();
-        self.entries.insert(entry.location.clone(), (entry, list));
-    }
-
-    /// Removes the file at `location`, if there is one.
-    pub fn remove(&mut self, location: &str) {
-        let Some((entry, list)) = self.entries.remove(location) else { return };
-        self.stale_lists.extend(list);
-        self.totals.digest = self.totals.digest.wrapping_sub(entry.listed().digest());
-        self.totals.indexed_rows -= entry.indexed_rows;
-        self.totals.page_map_bytes -= entry.page_map.size();
-    }
-
-    /// Becomes the files of `lists`, at the cost of the lists that differ. Nothing may have changed
-    /// since the present lists were read or written. Returns the lists that went and that came.
-    pub fn switch_to(&mut self, lists: Vec<Arc<StoredList>>) -> [Vec<Arc<StoredList>>; 2] {
-        let only_in = |these: &[Arc<StoredList>], others: &[Arc<StoredList>]| {
-            let others: HashSet<_> = others.iter().map(|list| list.object).collect();
-            these.iter().filter(|list| !others.contains(&list.object)).cloned().collect_vec()
-        };
-        let (went, came) = (only_in(&self.lists, &lists), only_in(&lists, &self.lists));
-        went.iter().flat_map(|list| &list.entries).for_each(|entry| self.remove(&entry.location));
-        for list in &came {
-            list.entries.iter().for_each(|entry| self.insert(entry.clone(), Some(list.object.id)));
+    /// The records of the files at any of `locations`.
+    pub async fn find(&self, locations: Vec<Arc<str>>) -> Result<Records> {
+        let (mut found, mut keys) = (Vec::new(), Vec::new());
+        for location in locations {
+            match self.recent.get(&location) {
+                Some(record) => found.extend(record.clone()),
+                None => keys.push(key_of(&location)),
+            }
         }
-        self.stale_lists.clear();
-        self.lists = lists;
-        [went, came]
+        if let Some(pages) = &self.pages {
+            for bytes in pages.find(keys).await?.into_values() {
+                found.extend(ledger_run::record(&bytes)?);
+            }
+        }
+        Ok(found.into_iter().map(|record| (record.file.location.clone(), record)).collect())
     }
 
-    /// Brings the lists up to date, and returns the new ones to be stored. These swallow the last
-    /// lists while those are no larger, so that there are few small ones.
-    pub fn write(&mut self) -> Vec<(ObjectRef, Bytes)> {
-        let stale = std::mem::take(&mut self.stale_lists);
-        let mut loose = std::mem::take(&mut self.unlisted);
-        let locations = |list: Arc<StoredList>| {
-            list.entries.iter().map(|entry| entry.location.clone()).collect_vec()
-        };
-        loose.extend(
-            self.lists.extract_if(.., |list| stale.contains(&list.object.id)).flat_map(locations),
-        );
-        let is_loose = |list: Option<ObjectId>| list.is_none_or(|list| stale.contains(&list));
-        let loose = loose.iter().unique().filter_map(|location| self.entries.get(location));
-        let mut loose =
-            loose.filter(|(_, list)| is_loose(*list)).map(|(entry, _)| entry.clone()).collect_vec();
-        while let Some(last) =
-            self.lists.pop_if(|last| last.entries.len() <= loose.len().min(LIST_FILES / 2))
-        {
-            loose.extend(last.entries.iter().cloned());
+    /// The records that are `wanted`. It reads all runs, a shard at a time.
+    pub async fn scan(&self, wanted: impl Fn(&FileRecord) -> bool) -> Result<Vec<FileRecord>> {
+        let mut found =
+            self.recent.values().flatten().filter(|it| wanted(it)).cloned().collect_vec();
+        let Some(pages) = &self.pages else { return Ok(found) };
+        let shards = merged_shards(pages.runs());
+        for shard in 0..shards {
+            for bytes in pages.part(shard, shards).await?.into_values() {
+                let counts =
+                    |it: &FileRecord| wanted(it) && !self.recent.contains_key(&it.file.location);
+                found.extend(ledger_run::record(&bytes)?.filter(counts));
+            }
         }
-        // Compaction tends to take files of like age, which then share few lists.
-        loose.sort_by(|a, b| {
-            (a.facts.sequence_number, &a.location).cmp(&(b.facts.sequence_number, &b.location))
-        });
-        loose.chunks(LIST_FILES).map(|entries| self.write_list(entries)).collect()
+        Ok(found)
     }
 
-    fn write_list(&mut self, entries: &[Arc<FileEntry>]) -> (ObjectRef, Bytes) {
-        let (object, bytes) = FileList::write(entries.iter().map(|e| (**e).clone()).collect_vec());
-        for entry in entries {
-            self.entries.insert(entry.location.clone(), (entry.clone(), Some(object.id)));
+    /// Gives the file at `location` a new record, or takes it away.
+    pub fn set(&mut self, location: Arc<str>, record: Option<FileRecord>) {
+        self.changed.push_back(location.clone());
+        if record.is_none() && self.runs().is_empty() {
+            self.recent.remove(&location);
+        } else {
+            self.recent.insert(location, record);
         }
-        self.lists.push(Arc::new(StoredList { object, entries: entries.to_vec() }));
-        (object, bytes)
     }
+
+    /// How many records are in memory.
+    pub fn recent(&self) -> usize {
+        self.recent.len()
+    }
+
+    /// Takes those out, as the shards of a run that the caller must store and add.
+    pub fn take_recent(&mut self) -> impl Iterator<Item = (ObjectRef, Bytes)> + use<> {
+        self.changed = self.written.keys().cloned().collect();
+        let shards = shards_for(self.recent.len() as u64);
+        let mut by_shard = vec![Vec::new(); shards];
+        for (location, record) in std::mem::take(&mut self.recent) {
+            by_shard[shard_of(key_of(&location), shards)].push((location, record));
+        }
+        by_shard.into_iter().map(|records| {
+            let entries = records.iter().map(|(at, record)| ledger_run::entry(at, record.as_ref()));
+            Shard::write(&entries.sorted_unstable().collect_vec())
+        })
+    }
+
+    /// Tells the `ledger` how the records in memory have changed.
+    pub fn write(&mut self, ledger: &mut Ledger) {
+        for location in std::mem::take(&mut self.changed) {
+            match self.recent.get(&location) {
+                record if record == self.written.get(&location) => {}
+                Some(record) => ledger.add(Record::File(location, record.clone())),
+                None => ledger.withdraw(&Record::File(location, None)),
+            }
+        }
+        self.written = self.recent.clone();
+    }
+}
+
+#[async_trait]
+impl StoredFiles for Files {
+    async fn at(&self, locations: Vec<Arc<str>>) -> lakepin_lake::Result<Vec<Arc<LiveFile>>> {
+        listed(self.find(locations).await.map(Records::into_values))
+    }
+
+    async fn all(&self) -> lakepin_lake::Result<Vec<Arc<LiveFile>>> {
+        listed(self.scan(|_| true).await)
+    }
+}
+
+fn listed(
+    records: Result<impl IntoIterator<Item = FileRecord>>,
+) -> lakepin_lake::Result<Vec<Arc<LiveFile>>> {
+    let records = records.map_err(|error| LakeError::Store(error.to_string()))?;
+    Ok(records.into_iter().map(|record| record.file).collect())
 }

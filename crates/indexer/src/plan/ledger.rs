@@ -1,5 +1,5 @@
 //! What the planner must know of a version to go on from it, and queries need not: its snapshot's
-//! manifests and delete files, and how many rows of each data file have died.
+//! manifests and delete files, its segments' lots, and the records of its latest data files.
 //!
 //! A ledger is stored as a few chunks of changes. A new chunk swallows those before it that are not
 //! much larger, so there are logarithmically many, and a version seldom writes more than it changes.
@@ -8,18 +8,24 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lakepin_blocks::{ObjectKind, ObjectRef, ObjectWriter};
+use lakepin_blocks::{ObjectId, ObjectKind, ObjectRef, ObjectWriter, from_bytes};
 use lakepin_lake::Item;
+use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_128;
+
+use crate::ledger_run::{FileRecord, key_of};
 
 /// One fact of a ledger.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub enum Record {
     /// The snapshot has this manifest or delete file.
     Listed(Item),
-    /// So many rows of the file at this location have died since it was indexed.
+    /// So many rows of the file at this location have died since it was indexed. Only format 4 has it.
     Deaths(Arc<str>, u64),
+    /// The file at this location has this record, or has gone, whatever the runs say.
+    File(Arc<str>, Option<FileRecord>),
+    /// This segment holds these lots.
+    Lots(ObjectId, Arc<RoaringTreemap>),
 }
 
 impl Record {
@@ -28,7 +34,8 @@ impl Record {
         match self {
             Self::Listed(Item::Manifest(manifest, _)) => manifest.digest(),
             Self::Listed(Item::Delete(delete)) => delete.digest(),
-            Self::Deaths(location, _) => xxh3_128(location.as_bytes()),
+            Self::Deaths(location, _) | Self::File(location, _) => key_of(location),
+            Self::Lots(segment, _) => u128::from_le_bytes(segment.0),
         }
     }
 }
@@ -42,7 +49,12 @@ pub struct StoredChanges(pub Changes);
 
 impl ObjectKind for StoredChanges {
     const NAME: &str = "chunk of the ledger";
-    const FORMAT: u32 = 4;
+    const FORMAT: u32 = 5;
+
+    /// Format 5 has only added kinds of records.
+    fn from_earlier(_format: u32, header: &[u8]) -> lakepin_blocks::Result<Self> {
+        from_bytes(header)
+    }
 }
 
 /// A stored chunk.
@@ -83,6 +95,14 @@ impl Ledger {
     pub fn records(&self) -> impl Iterator<Item = &Record> {
         let changes = self.chunks.iter().flat_map(|chunk| &chunk.changes).chain(&self.unwritten);
         changes.collect::<BTreeMap<_, _>>().into_values().flatten()
+    }
+
+    /// The manifests and delete files among them.
+    pub fn items(&self) -> impl Iterator<Item = Item> {
+        self.records().filter_map(|record| match record {
+            Record::Listed(item) => Some(item.clone()),
+            _ => None,
+        })
     }
 
     /// Adds a record, in place of any earlier one about the same thing.

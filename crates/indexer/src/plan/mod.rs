@@ -7,6 +7,7 @@ pub mod history;
 pub mod ledger;
 pub mod levels;
 pub mod matching;
+pub mod pages;
 pub mod roster;
 pub mod shape;
 pub mod sizes;

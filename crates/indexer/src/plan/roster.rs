@@ -120,7 +120,18 @@ pub(super) mod tests {
     pub fn segment(rows: u32) -> SegmentEntry {
         let (segment, mask) = (object(0), None);
         let (row_map, fingerprints) = (segment, segment);
-        SegmentEntry { segment, row_map, mask, fingerprints, rows, live: rows, text_bytes: 0 }
+        let (files, weight) = Default::default();
+        SegmentEntry {
+            segment,
+            row_map,
+            files,
+            weight,
+            mask,
+            fingerprints,
+            rows,
+            live: rows,
+            text_bytes: 0,
+        }
     }
 
     pub fn roster(segments: &[SegmentEntry]) -> Roster {

@@ -302,6 +302,8 @@ mod tests {
         for text_bytes in [1 << 20, 100 << 20, 250 << 20] {
             let (row_map, fingerprints, rows) = (segment, segment, 5_000);
             let entry = SegmentEntry {
+                files: None,
+                weight: Default::default(),
                 segment,
                 row_map,
                 mask: None,

@@ -1,84 +1,104 @@
 //! Masks the rows that have died, in the segments that hold them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use itertools::{Either, Itertools};
-use lakepin_segment::{Mask, RowFinder, RowSet};
-use lakepin_version::SegmentEntry;
+use itertools::Itertools;
+use lakepin_segment::{Mask, RowSet};
 
 use super::PARALLEL_READS;
 use super::keys::Positions;
 use super::tasks::{KILL_TASK_ROWS, Tasks};
 use crate::Result;
 use crate::jobs::{Job, Kill, Killed, Layout};
+use crate::ledger_run::FileRecord;
+use crate::plan::contents::Holder;
 use crate::plan::sizes::groups;
 
 /// Looking one row up costs about as much as going through this many spans of a row map.
 const SPANS_PER_LOOKUP: u64 = 256;
 
-/// A segment, and which files its row map names.
-type Holder = (SegmentEntry, Arc<RowFinder>);
-
 impl Tasks {
-    /// Masks the `dying` positions and all rows of `gone` files, wherever `segments` hold them.
+    /// Masks the rows that `holders` have in their files: all of those that are `gone`, and the `dying`
+    /// positions of the others.
     pub async fn kill(
         &self,
-        segments: &[SegmentEntry],
+        holders: Vec<Holder<'_>>,
         dying: &Positions,
         gone: &BTreeSet<Arc<str>>,
     ) -> Result<Killed> {
-        let losing = dying.iter().filter(|(_, rows)| !rows.is_empty()).map(|(file, _)| file);
-        let losing: BTreeSet<Arc<str>> = losing.chain(gone).cloned().collect();
-        let loses_few = |(entry, finder): &Holder| {
-            let rows = among(finder.files(), &losing).map(|file| Some(dying.get(file)?.len()));
-            let rows: Option<u64> = rows.sum();
-            finder.can_find()
-                && rows.is_some_and(|rows| rows * SPANS_PER_LOOKUP < Layout::cost(entry))
+        let (cheap, dear): (Vec<_>, Vec<_>) =
+            holders.iter().partition(|holder| may_be_cheap(holder, dying, gone));
+        let without_tasks = async {
+            let tries =
+                cheap.iter().map(|holder| self.kill_cheaply(holder, dying, gone)).collect_vec();
+            let tries: Vec<_> = stream::iter(tries).buffered(PARALLEL_READS).try_collect().await?;
+            let rest = tries.iter().positions(Option::is_none).map(|at| cheap[at]).collect_vec();
+            let mut parts = self.kill_in_tasks(&rest, dying, gone).await?;
+            parts.extend(tries.into_iter().flatten());
+            Ok(parts)
         };
-        let (few, many): (Vec<_>, Vec<_>) =
-            self.holding(segments, &losing).await?.into_iter().partition(loses_few);
-        let job = |holders: Vec<Holder>| {
-            let files = holders.iter().flat_map(|(_, finder)| among(finder.files(), &losing));
-            let files: BTreeSet<_> = files.cloned().collect();
-            Job::Kill(Kill {
-                dying: files
-                    .iter()
-                    .filter_map(|at| Some((at.clone(), dying.get(at)?.clone())))
-                    .collect(),
-                gone: &files & gone,
-                segments: holders.into_iter().map(|(entry, _)| entry).collect(),
-            })
-        };
-        let jobs = groups(&many, |(entry, _)| Layout::cost(entry), KILL_TASK_ROWS).map(job);
-        let lookups = few.into_iter().map(|holder| self.kill_few(holder, &losing, dying));
-        let lookups = stream::iter(lookups.collect_vec()).buffer_unordered(PARALLEL_READS);
-        let (by_jobs, by_lookups) = tokio::try_join!(
-            self.run_all::<Killed>(jobs.collect_vec()),
-            lookups.try_collect::<Vec<_>>()
-        )?;
+        let (some, others) =
+            tokio::try_join!(self.kill_in_tasks(&dear, dying, gone), without_tasks)?;
         let mut killed = Killed::default();
-        for part in by_jobs.into_iter().chain(by_lookups) {
+        for part in some.into_iter().chain(others) {
             killed.segments.extend(part.segments);
             killed.deaths.extend(part.deaths);
         }
         Ok(killed)
     }
 
-    /// Looks the dying rows of one segment up, which reads a block for each.
-    async fn kill_few(
+    async fn kill_in_tasks(
         &self,
-        (mut entry, finder): Holder,
-        losing: &BTreeSet<Arc<str>>,
+        holders: &[&Holder<'_>],
         dying: &Positions,
-    ) -> Result<Killed> {
-        let (site, files) = (&self.planner.site, finder.files());
-        let addresses = among(files, losing).flat_map(|location| {
-            let file = files.partition_point(|other| other < location) as u32;
-            dying[location].iter().map(move |position| (file, position))
-        });
-        let addresses = addresses.collect_vec();
+        gone: &BTreeSet<Arc<str>>,
+    ) -> Result<Vec<Killed>> {
+        let job = |holders: Vec<&Holder<'_>>| {
+            let files = holders.iter().flat_map(|(_, files)| files).map(|record| &record.file);
+            Job::Kill(Kill {
+                gone: files.clone().filter_map(|it| gone.get(&it.location).cloned()).collect(),
+                dying: files
+                    .filter_map(|it| {
+                        Some((
+                            it.location.clone(),
+                            (it.weight(1), dying.get(&it.location)?.clone()),
+                        ))
+                    })
+                    .collect(),
+                segments: holders.iter().map(|(entry, _)| *entry).collect(),
+            })
+        };
+        let jobs = groups(holders, |(entry, _)| Layout::cost(entry), KILL_TASK_ROWS)
+            .map(job)
+            .collect_vec();
+        self.run_all(jobs).await
+    }
+
+    /// Drops a segment whose files have all gone, or else looks its dying rows up, which reads a block
+    /// for each. Gives `None` if its row map allows neither.
+    async fn kill_cheaply(
+        &self,
+        holder: &Holder<'_>,
+        dying: &Positions,
+        gone: &BTreeSet<Arc<str>>,
+    ) -> Result<Option<Killed>> {
+        let (mut entry, site) = (holder.0, &self.planner.site);
+        let finder = self.planner.row_finder(entry.row_map).await?;
+        if finder.files().iter().all(|file| gone.contains(file)) {
+            entry.live = 0;
+            return Ok(Some(Killed { segments: vec![entry], deaths: Vec::new() }));
+        }
+        if !finder.can_find() || holder.1.iter().any(|it| gone.contains(&it.file.location)) {
+            return Ok(None);
+        }
+        let (mut files, mut addresses) = (HashMap::new(), Vec::new());
+        for FileRecord { file, .. } in &holder.1 {
+            let Ok(index) = finder.files().binary_search(&file.location) else { continue };
+            files.insert(index as u32, (&file.location, file.weight(1)));
+            addresses.extend(dying[&file.location].iter().map(|position| (index as u32, position)));
+        }
         let dead = async {
             let Some(mask) = entry.mask else { return Ok(RowSet::empty()) };
             site.read(mask, |reads| Ok(Mask::open(reads, mask)?.dead().clone())).await
@@ -93,32 +113,19 @@ impl Tasks {
             self.batch.put(vec![(mask, bytes)]).await?;
             entry.mask = Some(mask);
         }
-        let deaths = rows.into_iter().map(|(_, file)| (files[file as usize].clone(), 1));
-        Ok(Killed { segments: vec![entry], deaths: deaths.collect() })
-    }
-
-    /// Those of `segments` whose row maps name any of the `wanted` files.
-    pub async fn holding(
-        &self,
-        segments: &[SegmentEntry],
-        wanted: &BTreeSet<Arc<str>>,
-    ) -> Result<Vec<Holder>> {
-        if wanted.is_empty() {
-            return Ok(Vec::new());
+        let mut deaths = Vec::new();
+        for (location, weight) in rows.iter().map(|(_, file)| files[file]) {
+            entry.weight -= weight;
+            deaths.push((location.clone(), 1));
         }
-        let all = segments.iter().copied().zip(self.planner.row_finders(segments).await?);
-        Ok(all.filter(|(_, finder)| among(finder.files(), wanted).next().is_some()).collect())
+        Ok(Some(Killed { segments: vec![entry], deaths }))
     }
 }
 
-/// Those of the sorted `files` that are `wanted`, in order, at the cost of the smaller of the two.
-fn among<'a>(
-    files: &'a [Arc<str>],
-    wanted: &'a BTreeSet<Arc<str>>,
-) -> impl Iterator<Item = &'a Arc<str>> {
-    if files.len() < wanted.len() {
-        Either::Left(files.iter().filter(|file| wanted.contains(*file)))
-    } else {
-        Either::Right(wanted.iter().filter(|file| files.binary_search(file).is_ok()))
-    }
+/// Whether a segment may lose all its rows, or loses only a few.
+fn may_be_cheap((entry, files): &Holder<'_>, dying: &Positions, gone: &BTreeSet<Arc<str>>) -> bool {
+    let lost = files.iter().filter(|it| gone.contains(&it.file.location)).map(|it| it.live);
+    let dying: Option<u64> = files.iter().map(|it| Some(dying.get(&it.file.location)?.len())).sum();
+    lost.sum::<u64>() >= entry.live.into()
+        || dying.is_some_and(|rows| rows * SPANS_PER_LOOKUP < Layout::cost(entry))
 }

@@ -1,7 +1,7 @@
 //! Runs merges beside the fresh work, and puts their results into whatever version is newest by
 //! then.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,7 +12,7 @@ use lakepin_version::{Coming, SegmentEntry};
 
 use super::chores::{Chores, Ended};
 use super::tasks::Tasks;
-use crate::jobs::{Built, Job, Merge, Rebase};
+use crate::jobs::{Job, Merge, Rebase};
 use crate::plan::contents::Contents;
 use crate::plan::sizes::{self, Size};
 use crate::work::Batch;
@@ -37,8 +37,8 @@ pub struct Merger {
 pub struct Plan {
     /// The inputs as they were when their rows were last looked at.
     inputs: Vec<SegmentEntry>,
-    /// The version that they were then part of.
-    seen: Arc<Contents>,
+    /// The [`Contents::gone_rows`] of the version that they were then part of.
+    seen: u64,
     was_rebased: bool,
     tasks: Tasks,
 }
@@ -66,8 +66,9 @@ impl Merger {
         }
         for group in groups.into_iter().take(MOST_MERGES.saturating_sub(self.chores.count())) {
             let inputs = group.into_iter().map(|index| *free[index]).collect_vec();
-            let (seen, tasks) = (contents.clone(), new_tasks());
-            let work = merge(inputs.clone(), seen.clone(), tasks.clone());
+            let (seen, tasks) = (contents.gone_rows, new_tasks());
+            let (job, own_tasks) = (Job::Merge(Merge { inputs: inputs.clone() }), tasks.clone());
+            let work = async move { own_tasks.run(job).await };
             self.spawn(Plan { inputs, seen, was_rebased: false, tasks }, work);
         }
     }
@@ -110,13 +111,11 @@ impl Merger {
         let mut batches = vec![plan.tasks.batch.clone()];
         if inputs != plan.inputs {
             tracing::debug!(again = plan.was_rebased, "rows died or moved during a merge");
-            let finder = plan.tasks.planner.row_finder(merged.row_map).await?;
-            let gone = plan.seen.files_gone_in(contents, finder.files());
-            let gone_rows = plan.seen.live_rows_in(&gone);
-            let job = Job::Rebase(Rebase { merged, inputs: inputs.clone(), gone, gone_rows });
+            let gone_rows = contents.gone_rows - plan.seen;
+            let job = Job::Rebase(Rebase { merged, inputs: inputs.clone(), gone_rows });
             if !plan.was_rebased {
                 self.announced.extend(announcement);
-                let (seen, tasks) = (contents.clone(), plan.tasks.clone());
+                let (seen, tasks) = (contents.gone_rows, plan.tasks.clone());
                 let again = Plan { inputs, seen, was_rebased: true, ..plan };
                 self.spawn(again, async move { tasks.run(job).await });
                 return Ok(None);
@@ -126,7 +125,7 @@ impl Merger {
             batches.push(tasks.batch);
         }
         let mut next = Contents::clone(contents);
-        coming.replace_inputs(&mut next.segments);
+        next.merge(&coming);
         if inputs.iter().any(|entry| contents.strays.contains_key(&entry.segment.id)) {
             let vectors = plan.tasks.vectors_of(&merged).await?;
             plan.tasks.settle_dimensions(&mut next, [(merged.segment.id, vectors)].into()).await?;
@@ -134,6 +133,7 @@ impl Merger {
         if next.live_rows() != contents.live_rows() {
             return Err(Error::Bug("a merged segment has other rows than its inputs".into()));
         }
+        next.check_coverage()?;
         metrics::counter!("lakepin_merges_total").increment(1);
         Ok(Some((next, batches)))
     }
@@ -152,18 +152,4 @@ impl Merger {
 pub fn notice(tasks: &Tasks, bytes: u64) -> Option<Duration> {
     let copying = Duration::from_secs_f64(bytes as f64 / COPY_BYTES_PER_SECOND);
     (bytes > LARGEST_UNANNOUNCED_BYTES).then(|| tasks.planner.site.timing.commit_gap + copying)
-}
-
-async fn merge(
-    inputs: Vec<SegmentEntry>,
-    contents: Arc<Contents>,
-    tasks: Tasks,
-) -> Result<SegmentEntry> {
-    let finders = tasks.planner.row_finders(&inputs).await?;
-    let locations: BTreeSet<&Arc<str>> = finders.iter().flat_map(|finder| finder.files()).collect();
-    let files = locations.into_iter().filter_map(|location| contents.files().get(location));
-    let files = files.map(|entry| (entry.listed(), entry.page_map));
-    let files = files.sorted_by_key(|(file, _)| file.facts.sequence_number).collect();
-    let built: Built = tasks.run(Job::Merge(Merge { inputs, files })).await?;
-    built.segments.into_iter().exactly_one().map_err(|_| Error::Bug("a merge lost its rows".into()))
 }

@@ -10,8 +10,11 @@ mod base;
 mod chores;
 mod course;
 mod coverer;
+mod derive;
 mod dimensions;
 mod keys;
+mod lists;
+mod load;
 mod masks;
 mod merger;
 mod pipeline;
@@ -21,6 +24,7 @@ mod reuse;
 mod serve;
 mod staged;
 mod tasks;
+mod tidier;
 mod training;
 mod transition;
 mod upkeep;
@@ -30,10 +34,9 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt, stream};
 use lakepin_blocks::{ObjectId, ObjectRef};
 use lakepin_segment::{RowFinder, RowMap};
-use lakepin_version::{Progress, Publisher, Root, SegmentEntry, Vectors};
+use lakepin_version::{Progress, Publisher, Root, Vectors};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
@@ -46,13 +49,15 @@ use crate::site::Site;
 use crate::work::Exchange;
 
 const PARALLEL_READS: usize = 64;
+/// The row finders that are kept name about this many files at most.
+const KEPT_FILE_NAMES: usize = 1 << 19;
 
 /// One turn of one indexer as a table's planner.
 pub struct Planner {
     site: Arc<Site>,
     exchange: Arc<Exchange>,
     publisher: Publisher,
-    /// By row map, the files that it names and the way from those to its rows.
+    /// For the row maps that were used lately, the files that each names and the way to its rows.
     row_finders: Mutex<HashMap<ObjectId, Arc<RowFinder>>>,
     /// The vectors, by column, of the few segments whose headers had to be read.
     vectors: Mutex<HashMap<ObjectId, BTreeMap<i32, Vectors>>>,
@@ -116,20 +121,18 @@ impl Planner {
         }
     }
 
-    /// What the row map of each of `segments` says of its files.
-    async fn row_finders(&self, segments: &[SegmentEntry]) -> Result<Vec<Arc<RowFinder>>> {
-        let row_maps: Vec<ObjectRef> = segments.iter().map(|entry| entry.row_map).collect();
-        let finders = stream::iter(row_maps).map(|row_map| self.row_finder(row_map));
-        finders.buffered(PARALLEL_READS).try_collect().await
-    }
-
     async fn row_finder(&self, row_map: ObjectRef) -> Result<Arc<RowFinder>> {
         if let Some(finder) = self.row_finders.lock().get(&row_map.id) {
             return Ok(finder.clone());
         }
         let opened = self.site.read(row_map, |reads| RowMap::open(reads, row_map)).await?;
         let finder = Arc::new(RowFinder::from(opened));
-        self.row_finders.lock().insert(row_map.id, finder.clone());
+        let (mut finders, mut names) = (self.row_finders.lock(), 0);
+        finders.retain(|_, kept| {
+            names += kept.files().len();
+            names <= KEPT_FILE_NAMES
+        });
+        finders.insert(row_map.id, finder.clone());
         Ok(finder)
     }
 

@@ -4,6 +4,7 @@
 //! applies the transitions in order, fits finished merges in between, and hands each version to the
 //! publisher.
 
+use std::collections::HashSet;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
@@ -28,6 +29,7 @@ use super::merger::Merger;
 use super::registrar::Registrar;
 use super::staged::Pick;
 use super::tasks::Tasks;
+use super::tidier::Tidier;
 use super::transition::{Prepared, Transition};
 use super::version::{PlannedVersion, Sealed};
 use crate::Result;
@@ -70,7 +72,7 @@ struct Queued {
     root: Root,
     tasks: Tasks,
     prepared: AbortOnDropHandle<Result<Prepared>>,
-    removes_files: bool,
+    gone_digests: HashSet<u128>,
     was_head: bool,
     _room: Option<OwnedSemaphorePermit>,
 }
@@ -101,13 +103,14 @@ impl Pipeline {
     ) -> Result<End> {
         let room = Arc::new(Semaphore::new(QUEUE_SLOTS as usize));
         let mut tables = self.planner.site.table.subscribe();
-        let mut inventory = latest.borrow().inventory.clone();
+        let (mut inventory, mut applied) = (latest.borrow().inventory.clone(), latest.subscribe());
         loop {
             _ = timeout(LONGEST_WAIT_FOR_ROOM, room.acquire_many(SLOW_TRANSITION_SLOTS)).await;
             let table = tables.borrow_and_update().clone();
             if !self.shape.is_current(&table) {
                 return Ok(End::AfterQueue);
             }
+            inventory.settle_like(&latest.borrow().inventory);
             let is_following = course.is_following();
             let Leg { stops, passed } = match course.next(&table) {
                 ControlFlow::Continue(leg) => leg,
@@ -140,15 +143,20 @@ impl Pipeline {
                 let tasks =
                     self.planner.tasks(&self.shape, Urgency::Fresh, &root, &latest.borrow());
                 let tasks = tasks.for_transition(&transition).await?;
-                let removes_files = !transition.diff.removed.is_empty();
+                let gone_digests = std::mem::take(&mut transition.diff.gone_digests);
                 let (keys, recent, own_tasks) =
                     (keys.clone(), latest.borrow().clone(), tasks.clone());
                 let prepare = async move { transition.prepare(&keys, &recent, &own_tasks).await };
                 let prepared = AbortOnDropHandle::new(tokio::spawn(prepare.in_current_span()));
-                let next = Queued { root, tasks, prepared, removes_files, was_head, _room };
+                let next = Queued { root, tasks, prepared, gone_digests, was_head, _room };
                 queue.unbounded_send(next).ok();
             }
-            tables.changed().await.ok();
+            loop {
+                tokio::select! {
+                    _ = tables.changed() => break,
+                    Ok(()) = applied.changed() => inventory.settle_like(&latest.borrow().inventory),
+                }
+            }
         }
     }
 
@@ -164,6 +172,7 @@ impl Pipeline {
         let (mut merger, mut key_merger) = (Merger::default(), KeyMerger::default());
         let (keys, mut coverer) = (version.keys.clone(), Coverer::default());
         let (mut registrar, mut roster) = (Registrar::default(), Arc::<Roster>::default());
+        let mut tidier = Tidier::default();
         let (mut next_round, mut was_head) = (None, false);
         let tasks = |version: &PlannedVersion, urgency| {
             self.planner.tasks(&self.shape, urgency, &version.root, &version.contents)
@@ -181,11 +190,14 @@ impl Pipeline {
                     let head = Head {
                         inventory: &version.contents.inventory,
                         sequence_number: sequence_number.unwrap_or(0),
-                        lost_files: next.removes_files,
+                        gone_digests: next.gone_digests,
                     };
-                    key_merger.start(&keys, &head, || tasks(&version, Urgency::Background));
+                    key_merger.start(&keys, head, || tasks(&version, Urgency::Background)).await?;
                 }
                 Some(batch) = key_merger.adopt_next(&keys) => batches.push(batch?),
+                Some(finished) = tidier.next() => {
+                    batches.extend(Tidier::adopt(finished?, &mut version.contents));
+                }
                 Some(finished) = coverer.next() => {
                     batches.extend(Coverer::adopt(finished?, &mut version.contents));
                 }
@@ -226,6 +238,7 @@ impl Pipeline {
                     | registrar.start(&roster, &version.contents, tasks);
                 next_round = has_begun.then(|| Instant::now() + ROUND_PAUSE);
             }
+            tidier.start(&version.contents, || tasks(&version, Urgency::Background));
             // A merged segment would lack a dropped column that the version still serves.
             if version.root.columns == self.shape.columns {
                 merger.start(&version.contents, || tasks(&version, Urgency::Background));

@@ -2,15 +2,18 @@
 
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
-use lakepin_blocks::ObjectRef;
-use lakepin_pages::{PageMap, Projection};
+use lakepin_blocks::all;
+use lakepin_pages::Projection;
+use lakepin_version::{PageMapRef, SegmentEntry};
 
-use super::Planner;
 use super::version::PlannedVersion;
+use super::{PARALLEL_READS, Planner};
+use crate::Result;
+use crate::plan::contents::Contents;
 use crate::plan::shape::Shape;
-use crate::{Error, Result};
 
-const PARALLEL_PAGE_MAPS: usize = 512;
+const PARALLEL_SEGMENTS: usize = 8;
+const MAPS_PER_READ: usize = 64;
 
 impl Planner {
     /// Whether the segments of `version` answer for the columns of `shape` as new ones would.
@@ -27,15 +30,30 @@ impl Planner {
             return Ok(true);
         }
         // Only the files can tell whether any has a column by a name that has come or gone.
-        let is_read_alike = async |object: ObjectRef| {
-            let map = self.site.read(object, |reads| PageMap::open(reads, object)).await?;
-            Ok::<_, Error>(old.reads_like(&new, &map))
-        };
-        let damaged = self.site.damaged.borrow().clone();
+        let segments = version.contents.segments.iter();
+        let verdicts = segments
+            .map(|entry| self.is_read_alike(&version.contents, entry, [&old, &new]))
+            .collect_vec();
+        stream::iter(verdicts).buffer_unordered(PARALLEL_SEGMENTS).try_all(std::future::ready).await
+    }
+
+    async fn is_read_alike(
+        &self,
+        contents: &Contents,
+        entry: &SegmentEntry,
+        [old, new]: [&Projection; 2],
+    ) -> Result<bool> {
+        let mut maps: Vec<PageMapRef> =
+            self.files_of(contents, entry).await?.iter().map(|it| it.page_map).collect();
         // A file whose page map is damaged is indexed again anyway.
-        let maps = version.contents.files().iter().map(|file| file.page_map);
-        let maps = maps.filter(|map| !damaged.contains(&map.id)).collect_vec();
-        let verdicts = stream::iter(maps).map(is_read_alike).buffer_unordered(PARALLEL_PAGE_MAPS);
-        verdicts.try_all(std::future::ready).await
+        maps.retain(|map| !self.site.damaged.borrow().contains(&map.pack.id));
+        let mut verdicts = Vec::new();
+        for maps in maps.chunk_by(|a, b| a.pack == b.pack).flat_map(|it| it.chunks(MAPS_PER_READ)) {
+            verdicts.push(self.site.read(maps[0].pack, move |reads| {
+                let opened = all(maps.iter().map(|map| map.open(reads)))?;
+                Ok(opened.iter().all(|map| old.reads_like(new, map)))
+            }));
+        }
+        stream::iter(verdicts).buffer_unordered(PARALLEL_READS).try_all(std::future::ready).await
     }
 }

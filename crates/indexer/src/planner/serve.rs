@@ -146,19 +146,21 @@ impl Planner {
         let base = self.choose_base(head, at_hand, state.current, &versions).await?;
 
         // If a column was dropped after the head was written, `exact` still needs it for the head.
-        let Some(written_with) =
+        if let Some(written_with) =
             snapshot.and_then(|one| table.metadata.schema_by_id(one.schema_id()?))
-        else {
-            return Ok(base);
-        };
-        let as_written = Shape::new(table, definition, written_with)?;
-        let mut wide = head.clone();
-        wide.shape = head.shape.with_dropped(table, &as_written.columns)?;
-        if wide.shape.columns != head.shape.columns
-            && (base.version.root.snapshot.is_none()
-                || self.can_reuse(&wide.shape, &base.version).await?)
         {
-            return self.derive(base, &wide, urgency).await;
+            let as_written = Shape::new(table, definition, written_with)?;
+            let mut wide = head.clone();
+            wide.shape = head.shape.with_dropped(table, &as_written.columns)?;
+            if wide.shape.columns != head.shape.columns
+                && (base.version.root.snapshot.is_none()
+                    || self.can_reuse(&wide.shape, &base.version).await?)
+            {
+                return self.derive(base, &wide, urgency).await;
+            }
+        }
+        if self.takes_steps(&base, head) {
+            return self.derive(base, head, urgency).await;
         }
         Ok(base)
     }

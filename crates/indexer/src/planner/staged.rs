@@ -6,7 +6,6 @@
 //! that merely has the name of a staged one may have been written anew.
 
 use std::collections::{HashMap, HashSet};
-use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use iceberg::spec::SnapshotRef;
@@ -84,14 +83,14 @@ impl Tasks {
         wanted: &HashMap<&str, &LiveFile>,
         has: &Contents,
     ) -> Result<Built> {
-        let damaged = self.planner.site.damaged.borrow().clone();
+        let locations = wanted.values().map(|file| file.location.clone()).collect();
+        let records = staged.files().find(locations).await?;
         let is_whole = |file: &&LiveFile| {
-            let entry = staged.files().get(&file.location);
-            entry.is_some_and(|one| {
+            records.get(&file.location).is_some_and(|one| {
                 let mut as_staged = LiveFile { added_by: Some(source), ..LiveFile::clone(file) };
-                as_staged.facts.sequence_number = one.facts.sequence_number;
-                one.listed().has_rows_of(&as_staged) && !damaged.contains(&one.page_map.id)
-            }) && staged.live_rows_of(&file.location) == file.rows
+                as_staged.facts.sequence_number = one.file.facts.sequence_number;
+                one.file.has_rows_of(&as_staged) && one.live == file.rows
+            }) && !staged.inventory.distrusts(&file.location)
         };
         let mut files: HashSet<&str> =
             wanted.values().copied().filter(is_whole).map(|file| &*file.location).collect();
@@ -99,30 +98,35 @@ impl Tasks {
             return Ok(Built::default());
         }
         let in_main: HashSet<_> = has.segments.iter().map(|entry| entry.segment.id).collect();
-        let finders = self.planner.row_finders(&staged.segments).await?;
-        let mut holders = staged.segments.iter().zip(&finders).collect_vec();
+        let candidates =
+            staged.holders(records.values()).into_iter().map(|(entry, _)| entry).collect_vec();
+        let lists =
+            candidates.iter().map(|entry| self.planner.files_of(staged, entry)).collect_vec();
+        let lists: Vec<_> = stream::iter(lists).buffered(PARALLEL_HEADERS).try_collect().await?;
+        let mut holders = candidates.iter().zip(&lists).collect_vec();
         // A segment that cannot be borrowed rules out its files, and they their other segments.
-        while let Some(index) = holders.iter().position(|(entry, finder)| {
+        while let Some(index) = holders.iter().position(|(entry, listed)| {
             in_main.contains(&entry.segment.id)
-                || !finder.files().iter().all(|at| files.contains(&**at))
+                || !listed.iter().all(|it| files.contains(&*it.file.location))
         }) {
-            holders.remove(index).1.files().iter().for_each(|at| _ = files.remove(&**at));
+            holders.remove(index).1.iter().for_each(|it| _ = files.remove(&*it.file.location));
         }
-        let piece = |location: &&str| {
-            let entry = staged.files().get(location).expect("it is whole");
-            (entry.location.clone(), entry.rows, Some(entry.page_map))
-        };
-        let pieces: Vec<(Arc<str>, _, _)> = files.iter().map(piece).collect();
+        let pieces = files
+            .iter()
+            .map(|at| (wanted[at].location.clone(), wanted[at].rows, None))
+            .collect_vec();
         let segments = holders.into_iter().map(|(entry, _)| *entry).collect_vec();
         let held: u64 = segments.iter().map(|entry| u64::from(entry.live)).sum();
         // They differ if the version has lost a segment.
         if held != pieces.iter().map(|(_, rows, _)| rows).sum::<u64>() {
             return Ok(Built::default());
         }
+        let (segments, files): (Vec<_>, _) =
+            self.restate(staged, segments, wanted).await?.into_iter().unzip();
         let read = async |entry: SegmentEntry| {
             self.vectors_of(&entry).await.map(|v| (entry.segment.id, v))
         };
         let vectors = stream::iter(segments.clone()).map(read).buffered(PARALLEL_HEADERS);
-        Ok(Built { vectors: vectors.try_collect().await?, segments, pieces })
+        Ok(Built { vectors: vectors.try_collect().await?, segments, files, pieces })
     }
 }

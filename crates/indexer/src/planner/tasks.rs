@@ -67,7 +67,7 @@ pub struct Tasks {
 impl Tasks {
     /// These tasks, sized for a `transition`.
     pub async fn for_transition(mut self, transition: &Transition) -> Result<Self> {
-        self.table_rows = transition.target.rows();
+        self.table_rows = transition.target.sums().rows;
         self.prefers_large |= transition.is_first;
         if let Some(file) = transition.diff.added.first()
             && transition.is_first
@@ -125,7 +125,10 @@ impl Tasks {
             _ => self.build_in_tasks(lot, task_rows).await,
         };
         let lots = pieces.chunk_by(|one, next| !is_large(one) && !is_large(next));
-        Ok(try_join_all(lots.map(build).collect_vec()).await?.into_iter().flatten().collect())
+        let mut built =
+            try_join_all(lots.map(build).collect_vec()).await?.into_iter().flatten().collect_vec();
+        self.list_built(&pieces, &mut built).await?;
+        Ok(built)
     }
 
     async fn build_in_tasks(&self, pieces: &[Piece], task_rows: u64) -> Result<Vec<Built>> {
@@ -192,20 +195,25 @@ impl Tasks {
         self.run_all(groups(files, cost, KEY_TASK_ROWS).map(job)).await
     }
 
-    /// Whether a sample of the rows of `pieces` has any that `base` holds in the `gone` files.
+    /// Whether a sample of the rows of `pieces` has any that `base` holds in the `gone` files. It
+    /// says yes if `base` is too old to tell.
     pub async fn recognises_any(
         &self,
         pieces: &[Piece],
         base: &Contents,
         gone: &BTreeSet<Arc<str>>,
     ) -> Result<bool> {
+        let records = base.files().find(gone.iter().cloned().collect()).await?;
+        if records.len() < gone.len() {
+            return Ok(true);
+        }
         let start_of = |piece: &Piece| {
             let positions = piece.positions.iter().take(PROBED_ROWS as usize).collect();
             Piece::of(piece.file.clone(), positions)
         };
         let sampled = pieces.iter().step_by(pieces.len().div_ceil(SAMPLED_FILES)).map(start_of);
         let sample: Vec<_> = self.run(Job::Sample(sampled.collect())).await?;
-        let donors = self.holding(&base.segments, gone).await?;
+        let donors = base.holders(records.values());
         let donors = donors.into_iter().map(|(entry, _)| entry).collect_vec();
         let job = |donors| {
             Job::Recognise(Recognise { donors, gone: gone.clone(), sample: sample.clone() })

@@ -4,20 +4,23 @@
 //! snapshot's files, so many transitions prepare at once. [`Prepared::apply`] needs the version
 //! before, so transitions apply in order.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 
 use itertools::Itertools;
 use lakepin_lake::{Diff, Inventory, LiveFile, Manifest, Table};
-use lakepin_version::{FileEntry, SegmentEntry, Strays};
+use lakepin_version::Strays;
 use roaring::RoaringTreemap;
 
 use super::keys::{Keys, Positions};
+use super::lists::ByLocation;
 use super::staged::Pick;
 use super::tasks::Tasks;
+use crate::Result;
 use crate::jobs::{Built, Piece, Remap, Surveyed};
+use crate::ledger_run::FileRecord;
 use crate::plan::contents::Contents;
-use crate::{Error, Result};
+use crate::plan::files::Records;
 
 /// A rewrite of more rows than this is sampled. If it keeps none of them, as when every vector is
 /// replaced, matching its rows would only put off building them.
@@ -49,7 +52,7 @@ impl Transition {
     /// The transition from `base` to the snapshot of `table` that has these `manifests`.
     pub async fn between(base: &Inventory, table: &Table, manifests: &[Manifest]) -> Result<Self> {
         let (diff, target) = base.diff(table, manifests).await?;
-        Ok(Self { diff, target, is_first: base.files().len() == 0, picks: Vec::new() })
+        Ok(Self { diff, target, is_first: base.sums().rows == 0, picks: Vec::new() })
     }
 
     /// Reads the new data files and delete files. The `recent` version need not be the one that the
@@ -102,8 +105,7 @@ impl Transition {
         let pieces = unread.map(piece).collect_vec();
 
         let rows: u64 = pieces.iter().map(|piece| piece.positions.len()).sum();
-        let is_sampled = rows > LARGEST_UNSAMPLED_ROWS
-            && removed.iter().all(|file| recent.files().get(file).is_some());
+        let is_sampled = rows > LARGEST_UNSAMPLED_ROWS;
         if !removed.is_empty()
             && (!is_sampled || tasks.recognises_any(&pieces, recent, removed).await?)
         {
@@ -119,118 +121,143 @@ impl Prepared {
     pub async fn apply(self, base: &Contents, tasks: &Tasks) -> Result<Contents> {
         let Self { transition: Transition { diff, target, .. }, mut built, mut surveyed, dying } =
             self;
-        let mut contents = base.clone();
-        contents.begin(&diff, target);
-        let (mut gone, lost) = match surveyed[..] {
-            [] => (BTreeSet::new(), diff.removed),
-            _ => (diff.removed, BTreeSet::new()),
-        };
-        mask(&mut contents, &lost, &dying, tasks).await?;
-        let revived = restate(&mut contents, &diff.doubtful, &dying);
+        let doubtful = diff.doubtful.iter().map(|file| &file.location);
+        let touched = diff.removed.iter().chain(dying.keys()).chain(doubtful).cloned().collect();
+        let before = base.files().find(touched).await?;
+        let mut draft = Draft { contents: base.clone(), records: before.clone(), tasks };
+        tasks.list_unlisted(&mut draft.contents).await?;
+        draft.contents.begin(&diff, target);
 
+        let lost = if surveyed.is_empty() { diff.removed.clone() } else { BTreeSet::new() };
+        draft.mask(&lost, &dying).await?;
+        let revived = draft.restate(&diff.doubtful, &dying).await?;
         // A mask never shrinks. A file whose rows have come back is taken as removed and added.
-        gone.extend(revived.iter().map(|file| file.location.clone()));
+        let gone = diff.removed.iter().chain(revived.iter().map(|file| &file.location));
+        let mut gone: Records = gone.filter_map(|at| draft.records.remove_entry(at)).collect();
+        gone.retain(|location, _| !lost.contains(location));
         let piece =
             |file: &&LiveFile| Piece::whole((*file).clone()).without(dying.get(&file.location));
         surveyed.extend(tasks.survey(&revived.iter().map(piece).collect_vec()).await?);
-        let files: HashMap<&str, &LiveFile> =
-            diff.added.iter().chain(revived).map(|file| (&*file.location, file)).collect();
 
-        let pieces = built.iter().flat_map(|built| &built.pieces);
-        for (location, pieces) in pieces.into_group_map_by(|(location, ..)| location) {
-            let page_map = pieces.iter().find_map(|(_, _, page_map)| *page_map);
-            let page_map =
-                page_map.ok_or_else(|| Error::Bug(format!("{location} is not mapped")))?;
-            let live = pieces.iter().map(|(_, live, _)| live).sum();
-            contents.set_file(FileEntry::new(files[&**location], page_map, live));
+        let new = diff.added.iter().chain(revived);
+        draft.records.extend(new.map(|file| (file.location.clone(), FileRecord::new(file, 0))));
+        for (location, live, _) in built.iter().flat_map(|built| &built.pieces) {
+            draft.record(location).live += live;
         }
-        for file in &surveyed {
-            contents.set_file(FileEntry::new(
-                files[&*file.location],
-                file.page_map,
-                file.live.len(),
-            ));
+        for Surveyed { entry, live, .. } in &surveyed {
+            draft.record(&entry.file.location).live = live.len();
         }
-        let gone_rows = base.live_rows_in(&gone);
-        let unmatched = remap(&mut contents, (gone, gone_rows), surveyed, tasks).await?;
-        let piece = |(location, positions): (Arc<str>, RoaringTreemap)| {
-            let file = LiveFile { deletes: Vec::new(), ..files[&*location].clone() };
-            let page_map = contents.files().get(&location).map(|entry| entry.page_map);
-            Piece { page_map, ..Piece::of(file, positions) }
-        };
-        built.extend(tasks.build(unmatched.into_iter().map(piece).collect()).await?);
+        let unmatched = draft.remap(&gone, surveyed).await?;
+        built.extend(tasks.build(unmatched).await?);
+        draft.add_segments(built).await?;
 
-        add_segments(&mut contents, built, tasks).await?;
+        let Draft { mut contents, records, .. } = draft;
+        contents.replace_records(before, records);
         contents.check_coverage()?;
+        tasks.page_out(&mut contents).await?;
         Ok(contents)
     }
 }
 
-/// Masks the `dying` positions, and all rows of the `gone` files.
-async fn mask(
-    contents: &mut Contents,
-    gone: &BTreeSet<Arc<str>>,
-    dying: &Positions,
-    tasks: &Tasks,
-) -> Result<()> {
-    let losers = tasks.holding(&contents.segments, gone).await?;
-    let is_emptied = |files: &[Arc<str>]| files.iter().all(|at| contents.files().get(at).is_none());
-    let emptied = losers.into_iter().filter(|(_, finder)| is_emptied(finder.files()));
-    let emptied = emptied.map(|(entry, _)| SegmentEntry { live: 0, ..entry }).collect_vec();
-    contents.update_segments(emptied);
-
-    let killed = tasks.kill(&contents.segments, dying, gone).await?;
-    contents.update_segments(killed.segments);
-    for (location, rows) in killed.deaths.into_iter().filter(|(file, _)| !gone.contains(file)) {
-        contents.add_deaths(location, rows);
-    }
-    Ok(())
+/// A version in the making.
+struct Draft<'a> {
+    contents: Contents,
+    /// Those of the files that the transition touches.
+    records: Records,
+    tasks: &'a Tasks,
 }
 
-/// Brings the entries of `doubtful` files up to date with their manifests. Returns those that have
-/// rows which were dead before and are not among the `deleted` now.
-fn restate<'a>(
-    contents: &mut Contents,
-    doubtful: &'a [LiveFile],
-    deleted: &Positions,
-) -> Vec<&'a LiveFile> {
-    let mut revived = Vec::new();
-    for file in doubtful {
-        let live = contents.live_rows_of(&file.location);
-        let entry = contents.files().get(&file.location).expect("the inventory had it");
-        if entry.listed().digest() != file.digest() {
-            contents.set_file(FileEntry::new(file, entry.page_map, live));
-        }
-        if live + deleted.get(&file.location).map_or(0, RoaringTreemap::len) != file.rows {
-            revived.push(file);
-        }
+impl Draft<'_> {
+    fn record(&mut self, location: &str) -> &mut FileRecord {
+        self.records.get_mut(location).expect("the inventory has it")
     }
-    revived
-}
 
-/// Moves the rows of `gone` files to their places in `arrivals`, and masks those that have none.
-/// Returns the arrivals' rows that no segment holds.
-async fn remap(
-    contents: &mut Contents,
-    (gone, gone_rows): (BTreeSet<Arc<str>>, u64),
-    arrivals: Vec<Surveyed>,
-    tasks: &Tasks,
-) -> Result<Vec<(Arc<str>, RoaringTreemap)>> {
-    let mut unmatched = Vec::new();
-    for (position, arrivals) in
-        rounds(arrivals, &gone, tasks.match_rows()).into_iter().with_position()
-    {
-        let last = matches!(position, itertools::Position::Last | itertools::Position::Only);
-        let donors = tasks.holding(&contents.segments, &gone).await?;
-        let donors = donors.into_iter().map(|(entry, _)| entry).collect();
-        let locations = arrivals.iter().map(|file| file.location.clone()).collect_vec();
-        let remap = Remap { donors, gone: gone.clone(), gone_rows, arrivals, last };
-        let remapped = tasks.remap(remap).await?;
-        contents.update_segments(remapped.segments);
-        unmatched.extend(locations.into_iter().zip(remapped.unmatched));
+    /// Masks the `dying` positions, and all rows of the `gone` files.
+    async fn mask(&mut self, gone: &BTreeSet<Arc<str>>, dying: &Positions) -> Result<()> {
+        let losing = dying.iter().filter(|(_, rows)| !rows.is_empty()).map(|(file, _)| file);
+        let holders =
+            self.contents.holders(losing.chain(gone).filter_map(|at| self.records.get(at)));
+        let killed = self.tasks.kill(holders, dying, gone).await?;
+        self.contents.update_segments(killed.segments);
+        for (location, rows) in killed.deaths {
+            match gone.contains(&location) {
+                true => self.contents.gone_rows += rows,
+                false => self.record(&location).live -= rows,
+            }
+        }
+        Ok(())
     }
-    unmatched.retain(|(_, positions)| !positions.is_empty());
-    Ok(unmatched)
+
+    /// Brings what it says of `doubtful` files up to date with their manifests. Returns those that have
+    /// rows which were dead before and are not among the `deleted` now.
+    async fn restate<'a>(
+        &mut self,
+        doubtful: &'a [LiveFile],
+        deleted: &Positions,
+    ) -> Result<Vec<&'a LiveFile>> {
+        let (mut revived, mut restated) = (Vec::new(), ByLocation::new());
+        for file in doubtful {
+            let record = self.record(&file.location);
+            if record.file.digest() != file.digest() {
+                record.file = Arc::new(file.without_deletes());
+                restated.insert(&file.location, file);
+            }
+            if record.live + deleted.get(&file.location).map_or(0, RoaringTreemap::len) != file.rows
+            {
+                revived.push(file);
+            }
+        }
+        let holders = self.contents.holders(restated.keys().map(|at| &self.records[*at]));
+        let holders = holders.into_iter().map(|(entry, _)| entry).collect();
+        let relisted = self.tasks.restate(&self.contents, holders, &restated).await?;
+        self.contents.update_segments(relisted.into_iter().map(|(entry, _)| entry));
+        Ok(revived)
+    }
+
+    /// Moves the rows of the files of some `records`, which have gone, to their places in `arrivals`, and
+    /// masks those that have none. Returns the arrivals' rows that no segment holds.
+    async fn remap(&mut self, records: &Records, arrivals: Vec<Surveyed>) -> Result<Vec<Piece>> {
+        let gone: BTreeSet<_> = records.keys().cloned().collect();
+        let gone_rows = records.values().map(|record| record.live).sum();
+        self.contents.gone_rows += gone_rows;
+        let (mut rounds, mut unmatched) =
+            (rounds(arrivals, &gone, self.tasks.match_rows()).into_iter(), Vec::new());
+        while let Some(arrivals) = rounds.next() {
+            let donors = self.contents.holders(records.values());
+            let donors = donors.into_iter().map(|(entry, _)| entry).collect();
+            let files = arrivals.iter().map(|it| it.entry.clone()).collect_vec();
+            let remap =
+                Remap { donors, gone: gone.clone(), gone_rows, arrivals, last: rounds.len() == 0 };
+            let remapped = self.tasks.remap(remap).await?;
+            for (entry, taken) in remapped.segments.iter().zip(remapped.taken) {
+                let lot = self.contents.lot_for(entry.segment.id);
+                for index in taken {
+                    self.record(&files[index as usize].file.location).lots.push(lot);
+                }
+            }
+            self.contents.update_segments(remapped.segments);
+            let rest =
+                files.into_iter().zip(remapped.unmatched).filter(|(_, rows)| !rows.is_empty());
+            unmatched.extend(rest.map(|(it, rows)| Piece {
+                page_map: Some(it.page_map),
+                ..Piece::of(it.file, rows)
+            }));
+        }
+        Ok(unmatched)
+    }
+
+    async fn add_segments(&mut self, built: Vec<Built>) -> Result<()> {
+        let mut new = Strays::new();
+        for Built { segments, files, vectors, .. } in built {
+            for (entry, files) in segments.iter().zip(files) {
+                let lot = self.contents.lot_for(entry.segment.id);
+                files.iter().for_each(|(location, _)| self.record(location).lots.push(lot));
+            }
+            self.contents.segments.extend(segments);
+            new.extend(vectors);
+        }
+        self.tasks.settle_dimensions(&mut self.contents, new).await
+    }
 }
 
 /// Splits `arrivals` so that each round's rows fit in memory. Files that are also `gone` all go in
@@ -242,23 +269,14 @@ fn rounds(
 ) -> Vec<Vec<Surveyed>> {
     let mut rounds: Vec<Vec<Surveyed>> = Vec::new();
     let (mut rows, mut is_last) = (0, false);
-    for file in arrivals.into_iter().sorted_by_key(|file| gone.contains(&file.location)) {
+    for file in arrivals.into_iter().sorted_by_key(|it| gone.contains(&it.entry.file.location)) {
         if rounds.is_empty() || (rows + file.live.len() > most_rows && !is_last) {
             rounds.push(Vec::new());
             rows = 0;
         }
         rows += file.live.len();
-        is_last = gone.contains(&file.location);
+        is_last = gone.contains(&file.entry.file.location);
         rounds.last_mut().expect("a round was begun").push(file);
     }
     rounds
-}
-
-async fn add_segments(contents: &mut Contents, built: Vec<Built>, tasks: &Tasks) -> Result<()> {
-    let mut new = Strays::new();
-    for Built { segments, vectors, .. } in built {
-        contents.segments.extend(segments);
-        new.extend(vectors);
-    }
-    tasks.settle_dimensions(contents, new).await
 }

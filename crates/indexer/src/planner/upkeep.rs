@@ -131,7 +131,7 @@ impl Search<'_> {
         for object in root.objects().collect::<Vec<_>>() {
             is_damaged |= self.is_damaged(object).await?;
         }
-        for list in root.file_lists {
+        for list in root.file_lists().collect::<Vec<_>>() {
             is_damaged |= self.is_list_damaged(list).await?;
         }
         Ok(is_damaged)
@@ -141,10 +141,10 @@ impl Search<'_> {
         if let Some(verdict) = self.verdicts.get(&list.id) {
             return Ok(*verdict);
         }
-        let files = self.planner.read(list).await?.map(|FileList(files)| files);
-        let mut is_damaged = files.is_none();
-        for file in files.unwrap_or_default() {
-            is_damaged |= self.is_damaged(file.page_map).await?;
+        let packs = self.planner.read::<FileList>(list).await?.map(|list| list.packs);
+        let mut is_damaged = packs.is_none();
+        for pack in packs.unwrap_or_default() {
+            is_damaged |= self.is_damaged(pack).await?;
         }
         self.verdicts.insert(list.id, is_damaged);
         Ok(is_damaged)

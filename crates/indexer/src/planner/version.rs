@@ -38,7 +38,7 @@ pub struct Sealed {
     pub repairs: Option<ObjectRef>,
     /// The work that it, and no earlier version, is made of.
     pub batches: Vec<Arc<Batch>>,
-    /// Ends when its new file lists and its ledger are stored.
+    /// Ends when its ledger is stored.
     pub stored: AbortOnDropHandle<Result<()>>,
 }
 
@@ -89,21 +89,25 @@ impl PlannedVersion {
         let objects = Arc::make_mut(&mut self.contents).write(&self.root.coming);
         let batch = batches.last().expect("every version has a batch").clone();
         let stored = AbortOnDropHandle::new(tokio::spawn(async move { batch.put(objects).await }));
-        let (contents, files) = (&self.contents, self.contents.files());
+        let contents = &self.contents;
         let mut root = Root {
             strays: contents.strays.clone(),
             dimensions: contents.dimensions.0.clone(),
             segments: contents.segments.clone(),
             runs: contents.runs.clone(),
             cells: contents.cells.clone(),
-            file_lists: files.lists().iter().map(|list| list.object).collect(),
+            shared_lists: Vec::new(),
+            sums: contents.inventory.sums(),
+            dead_weight: contents.dead_weight,
+            folders: contents.folders.clone(),
+            ledger_runs: Vec::new(),
             key_runs: self.keys.stored(),
             ledger: Vec::new(),
             ..self.root.clone()
         };
-        let objects = root.objects().chain(root.file_lists.iter().copied());
-        root.index_bytes =
-            objects.map(ObjectRef::size).sum::<u64>() + files.totals().page_map_bytes;
+        let page_maps = root.segments.iter().filter_map(|entry| Some(entry.files?.page_map_bytes));
+        root.index_bytes = root.objects().map(ObjectRef::size).chain(page_maps).sum();
+        root.ledger_runs = contents.files().runs().to_vec();
         root.ledger = contents.ledger().chunks().iter().map(|chunk| chunk.object).collect();
         Sealed { root, was_head: false, repairs: None, batches, stored }
     }

@@ -88,9 +88,11 @@ impl Check<'_> {
         if listed.is_some_and(|listed| listed.as_struct() != root.schema.as_struct()) {
             self.problem(format!("the version has other columns than the table's schema {id}"));
         }
-        self.file_lists(root, &files).await?;
-        for object in root.ledger.iter().chain(root.key_runs.iter().flatten()) {
-            self.get(*object).await?;
+        if !self.file_lists(root, &files).await? {
+            return Ok(());
+        }
+        for object in root.indexers_objects().collect_vec() {
+            self.get(object).await?;
         }
         let comparison = Arc::new(Comparison::new(self.table, root)?);
         let Some(mut mapped) = self.segments(root, &comparison).await? else { return Ok(()) };
@@ -133,18 +135,21 @@ impl Check<'_> {
         faults.iter().all(|(rows, _)| *rows == 0)
     }
 
-    async fn file_lists(&self, root: &Root, files: &[LiveFile]) -> Result<()> {
-        let Some(reads) = self.read(root.file_lists.clone()).await? else { return Ok(()) };
+    /// Returns false if a list is damaged.
+    async fn file_lists(&self, root: &Root, files: &[LiveFile]) -> Result<bool> {
+        let Some(reads) = self.read(root.file_lists().collect_vec()).await? else {
+            return Ok(false);
+        };
         let lists =
-            lakepin_blocks::all(root.file_lists.iter().map(|l| FileList::open(&reads, *l)))?;
-        let listed = lists.iter().flatten().map(|file| (&file.location, file.size, file.rows));
-        let live = files.iter().map(|file| (&file.location, file.size, file.rows));
-        if !listed.sorted().eq(live.sorted()) {
+            lakepin_blocks::all(root.file_lists().map(|list| FileList::open(&reads, list)))?;
+        let live: std::collections::HashSet<_> = files.iter().map(LiveFile::digest).collect();
+        if !lists.iter().flatten().all(|it| live.contains(&it.file.digest())) {
             self.problem("the version lists other data files than its snapshot".into());
         }
-        let page_maps = lists.iter().flatten().map(|file| file.page_map).collect_vec();
-        let checks = stream::iter(page_maps).map(|page_map| self.get(page_map));
-        checks.buffer_unordered(PARALLEL_OBJECTS).try_for_each(|_| async { Ok(()) }).await
+        let packs = lists.iter().flatten().map(|it| it.page_map.pack).unique().collect_vec();
+        let checks = stream::iter(packs).map(|pack| self.get(pack));
+        checks.buffer_unordered(PARALLEL_OBJECTS).try_for_each(|_| async { Ok(()) }).await?;
+        Ok(true)
     }
 
     /// For each segment that a sound run covers, that run and the segment's number in it.

@@ -91,6 +91,13 @@ impl Exchange {
         batch
     }
 
+    /// Counts so many `rows` as asked for, until the result is dropped.
+    pub fn foresee(self: &Arc<Self>, urgency: Urgency, rows: u64) -> Arc<Batch> {
+        let batch = self.batch(urgency, 0);
+        batch.ledger.lock().rows_asked = rows;
+        batch
+    }
+
     /// The work for versions that are not published yet.
     pub fn unpublished(&self) -> Unpublished {
         let mut all = Unpublished::default();

@@ -38,7 +38,7 @@ async fn a_key_column_is_read_once_whichever_planner_meets_the_next_delete() {
     let indexer = lake.indexer().await;
     let before = head(&writer).await;
     upsert(&mut writer, &[7, 29_999]).await;
-    assert_eq!(head(&writer).await.file_lists.len(), 1);
+    assert_eq!(head(&writer).await.segments[0].files, before.segments[0].files);
     indexer.stop().await;
 
     let (storage, file) = (writer.table().await.storage, writer.state().0[0].listed.clone());
@@ -82,7 +82,7 @@ async fn a_delete_leaves_the_file_lists_alone() {
     let before = writer.checked_head().await;
     let first = writer.state().live().into_keys().take(1).collect();
     writer.commit(|_| true, vec![Content::Ids(vec![50]), Content::Positions(first)]).await;
-    assert_eq!(writer.checked_head().await.file_lists, before.file_lists);
+    assert!(writer.checked_head().await.file_lists().eq(before.file_lists()));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -89,10 +89,10 @@ async fn is_repaired(writer: &Writer, object: ObjectRef) -> Option<()> {
     for entry in versions.retained(&index.table) {
         let root: Root = index.store.header(entry.root).await.ok()?;
         let mut objects: Vec<_> = root.segments.iter().flat_map(|entry| entry.objects()).collect();
-        objects.extend(&root.ledger);
-        for list in root.file_lists {
-            let FileList(files) = index.store.header(list).await.ok()?;
-            objects.extend(files.iter().map(|file| file.page_map));
+        objects.extend(root.indexers_objects());
+        for list in root.file_lists() {
+            let files: FileList = index.store.header(list).await.ok()?;
+            objects.extend(files.packs);
         }
         (!objects.contains(&object)).then_some(())?;
     }
@@ -101,20 +101,23 @@ async fn is_repaired(writer: &Writer, object: ObjectRef) -> Option<()> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn each_kind_of_corrupt_object_is_rebuilt_in_every_version_once_reported() {
-    let lake = Lake::new().await;
+    let mut lake = Lake::new().await;
+    lake.config.files_in_memory = Some(1);
     let _indexer = lake.indexer().await;
     let case = async |kind: &str| {
         let (writer, before) = tangled(&lake, kind).await;
         let index = Index::of(&lake.catalog, &writer.name).await;
-        let FileList(files) = index.store.header(before.file_lists[0]).await.unwrap();
+        let list = before.segments[0].files.unwrap().object;
+        let files: FileList = index.store.header(list).await.unwrap();
         let object = match kind {
             "segment" => before.segments[0].segment,
             "row_map" => before.segments[0].row_map,
             "mask" => before.segments[0].mask.unwrap(),
             "fingerprints" => before.segments[0].fingerprints,
-            "page_map" => files[0].page_map,
-            "list" => before.file_lists[0],
+            "page_map" => files.packs[0],
+            "list" => list,
             "ledger" => before.ledger[0],
+            "shard" => before.ledger_runs[0].shards[0],
             _ => index.state.current.unwrap().root,
         };
         let mut bytes = index.store.get_whole(object.id).await.unwrap().to_vec();
@@ -126,13 +129,22 @@ async fn each_kind_of_corrupt_object_is_rebuilt_in_every_version_once_reported()
         eventually(kind, async || is_repaired(&writer, object).await).await;
         let after = segment_ids(&writer.checked_head().await);
         assert!(after.contains(&before.segments[1].segment.id), "{kind}");
-        // Without its root, its list of files or its ledger, the parent's version is the cheaper start.
-        let from_parent = ["root", "list", "ledger"].contains(&kind);
+        // Without its root or its ledger, the parent's version is the cheaper start.
+        let from_parent = ["root", "ledger", "shard"].contains(&kind);
         assert!(from_parent || after.contains(&before.segments[2].segment.id), "a false report");
         writer.check_history().await;
     };
-    let kinds =
-        ["segment", "row_map", "mask", "fingerprints", "page_map", "list", "root", "ledger"];
+    let kinds = [
+        "segment",
+        "row_map",
+        "mask",
+        "fingerprints",
+        "page_map",
+        "list",
+        "root",
+        "ledger",
+        "shard",
+    ];
     futures::future::join_all(kinds.map(case)).await;
 }
 

@@ -157,10 +157,37 @@ async fn every_version_equals_its_snapshot() {
     for seeds in seeds().collect::<Vec<_>>().chunks(8) {
         let mut lake = Lake::new().await;
         let roomy = lake.indexer().await;
-        // This one hands most tasks out, and matches moved rows in several rounds.
+        // This one hands most tasks out, matches moved rows in several rounds, and pages its ledger.
         lake.config.memory_bytes = 10_000;
+        lake.config.files_in_memory = Some(2);
         let cramped = lake.indexer().await;
         join_all(seeds.iter().map(|seed| run(&lake, *seed))).await;
         tokio::join!(roomy.stop(), cramped.stop());
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_first_indexing_in_steps_equals_its_snapshot_and_can_be_gone_on_from() {
+    let mut lake = Lake::new().await;
+    lake.config.files_in_memory = Some(1);
+    let begin = async |seed| {
+        let writer = lake.table(&format!("seed_{seed}")).await;
+        let mut history = History { writer, random: Rng::with_seed(seed), next_id: 0 };
+        for _ in 0..CHANGES / 2 {
+            history.change().await;
+        }
+        history
+    };
+    let histories = join_all(seeds().take(4).map(begin)).await;
+    let _indexer = lake.indexer().await;
+    let go_on = async |mut history: History| {
+        let first = history.writer.checked_head().await;
+        for _ in 0..CHANGES / 2 {
+            history.change().await;
+        }
+        history.writer.checked_head().await;
+        history.writer.check_history().await;
+        first.ledger_runs.len()
+    };
+    assert!(join_all(histories.into_iter().map(go_on)).await.iter().any(|runs| *runs > 0));
 }

@@ -18,6 +18,8 @@ pub struct Diff {
     pub added: Vec<LiveFile>,
     /// The files that are no longer there.
     pub removed: BTreeSet<Arc<str>>,
+    /// The digests that no file has any longer.
+    pub gone_digests: HashSet<u128>,
     /// The files that have new position deletes, each with only those.
     pub shrunk: Vec<LiveFile>,
     /// The files in which rows may have come back, each with all its deletes.
@@ -61,12 +63,15 @@ impl Diff {
         let vectors =
             new_deletes().filter(|one| matches!(one.file.kind, DeleteKind::Vector { .. }));
         let unsettling = gone.deletes.values().chain(vectors).collect();
-        let doubtful =
-            if knew_deletes { reached(&unsettling, next) } else { next.files().collect() };
-        let doubtful = by_location(doubtful.into_iter().filter(stays).chain(restated));
+        let doubtful = match knew_deletes {
+            true => reached(table, &unsettling, next).await?,
+            false => next.files_where(table, |_| true).await?,
+        };
+        let doubtful = by_location(doubtful.iter().filter(stays).chain(restated));
 
         let named = table.files_named_by(new_deletes()).await?;
-        let named = named.iter().filter_map(|location| next.file(location)).filter(stays);
+        let named = next.files_at(named.into_iter().collect()).await?;
+        let named = named.values().filter(stays);
         let named = by_location(named.filter(|file| !doubtful.contains_key(&file.location)));
         let new_files: HashSet<_> = new_deletes().map(|delete| &delete.file).collect();
         let mut shrunk = with_positions(named.into_values(), next)?;
@@ -75,7 +80,9 @@ impl Diff {
 
         let mut old_equalities = equalities_since(added.iter().chain(doubtful.values()), next);
         old_equalities.retain(|delete| !new_files.contains(&delete.file));
+        let gone_digests = gone.files.values().filter(|it| new.files.get(&it.location) != Some(it));
         Ok(Self {
+            gone_digests: gone_digests.map(|file| file.digest()).collect(),
             added: with_positions(added, next)?,
             removed,
             shrunk,
@@ -118,17 +125,19 @@ fn by_location<'a>(
 }
 
 /// The files of `inventory` that any of `deletes` reaches.
-fn reached<'a>(deletes: &DeleteIndex, inventory: &'a Inventory) -> Vec<&'a Arc<LiveFile>> {
+async fn reached(
+    table: &Table,
+    deletes: &DeleteIndex,
+    inventory: &Inventory,
+) -> Result<Vec<Arc<LiveFile>>> {
     let target = |delete: &Arc<Delete>| match &delete.scope {
-        Scope::File(location) => Some(inventory.file(location)),
+        Scope::File(location) => Some(location.clone()),
         _ => None,
     };
-    let mut files: Vec<_> = match deletes.iter().map(target).collect::<Option<Vec<_>>>() {
-        Some(targets) => targets.into_iter().flatten().collect(),
-        None => inventory.files().collect(),
-    };
-    files.retain(|file| deletes.reaching(file).next().is_some());
-    files
+    let is_reached = |file: &LiveFile| deletes.reaching(file).next().is_some();
+    let targets: Option<Vec<_>> = deletes.iter().map(target).collect();
+    let Some(targets) = targets else { return inventory.files_where(table, is_reached).await };
+    Ok(inventory.files_at(targets).await?.into_values().filter(|file| is_reached(file)).collect())
 }
 
 /// `files`, each with the deletes of `inventory` that name its positions.

@@ -7,27 +7,75 @@
 //! Every file has a digest, and the digest of a set of files is their sum. An inventory is trusted
 //! only while the digests of its files add up to those of its manifests. Otherwise, and when a
 //! manifest that it had is gone, it is compared with all of the snapshot's files.
+//!
+//! It holds only the data files that have changed lately, and looks the others up where they are stored.
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
+use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
 
 use super::manifests::Entries;
 use super::scope::DeleteIndex;
-use super::{Delete, Diff, LiveFile, Manifest, listed_twice};
+use super::{Delete, Diff, LiveFile, Manifest, Weight, listed_twice};
 use crate::{Error, Result, Table};
+
+/// A pass over all manifests holds this many at a time.
+const MANIFESTS_AT_ONCE: usize = 256;
+
+type ByLocation = HashMap<Arc<str>, Arc<LiveFile>>;
+/// What one diff has made of some locations.
+type Changes = HashMap<Arc<str>, Option<Arc<LiveFile>>>;
+
+/// The data files of some snapshot, without their deletes.
+#[async_trait]
+pub trait StoredFiles: Send + Sync {
+    /// Those at any of `locations`.
+    async fn at(&self, locations: Vec<Arc<str>>) -> Result<Vec<Arc<LiveFile>>>;
+    /// All of them.
+    async fn all(&self) -> Result<Vec<Arc<LiveFile>>>;
+}
+
+/// Sums over some data files.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileSums {
+    /// Of their rows, deleted ones included.
+    pub rows: u64,
+    /// Of their digests.
+    pub digest: u128,
+    /// The weight of those rows.
+    pub weight: Weight,
+}
+
+impl FileSums {
+    /// Counts one more file.
+    pub fn add(&mut self, file: &LiveFile) {
+        self.rows = self.rows.wrapping_add(file.rows);
+        self.digest = self.digest.wrapping_add(file.digest());
+        self.weight += file.weight(file.rows);
+    }
+
+    /// Counts a file no longer.
+    pub fn remove(&mut self, file: &LiveFile) {
+        self.rows = self.rows.wrapping_sub(file.rows);
+        self.digest = self.digest.wrapping_sub(file.digest());
+        self.weight -= file.weight(file.rows);
+    }
+}
 
 /// The data files, delete files and manifests of one snapshot. It is cheap to clone.
 #[derive(Clone, Default)]
 pub struct Inventory {
-    /// By location, and without their deletes.
-    files: imbl::HashMap<Arc<str>, Arc<LiveFile>>,
+    stored: Option<Arc<dyn StoredFiles>>,
+    /// What each diff has changed since, oldest first.
+    changes: Vec<Arc<Changes>>,
+    /// How many diffs have led to it.
+    diffs: usize,
     pub(super) deletes: DeleteIndex,
     /// Each with the digest of its live entries.
     manifests: imbl::HashMap<Manifest, u128>,
-    rows: u64,
-    files_digest: u128,
+    sums: FileSums,
     deletes_digest: u128,
     manifests_digest: u128,
     /// The files that the next diff removes, and adds again if its snapshot has them.
@@ -46,20 +94,79 @@ pub enum Item {
 /// What one inventory has and another lacks.
 #[derive(Default)]
 pub(super) struct Surplus {
-    pub files: HashMap<Arc<str>, Arc<LiveFile>>,
+    pub files: ByLocation,
     pub deletes: HashMap<u128, Arc<Delete>>,
     pub manifests: Vec<(Manifest, u128)>,
 }
 
 impl Inventory {
-    /// The data file at `location`, without its deletes.
-    pub fn file(&self, location: &str) -> Option<&Arc<LiveFile>> {
-        self.files.get(location)
+    /// The inventory of the `stored` data files, which have these `sums`, and of other `items`.
+    pub fn new(
+        stored: Arc<dyn StoredFiles>,
+        sums: FileSums,
+        items: impl IntoIterator<Item = Item>,
+    ) -> Self {
+        let mut new = Self { stored: Some(stored), sums, ..Self::default() };
+        items.into_iter().for_each(|item| new.insert(item));
+        new
     }
 
-    /// The data files, without their deletes, in no order.
-    pub fn files(&self) -> impl ExactSizeIterator<Item = &Arc<LiveFile>> {
-        self.files.values()
+    /// Lets go of its data files, which are now `stored`.
+    pub fn settle(&mut self, stored: Arc<dyn StoredFiles>) {
+        (self.stored, self.changes) = (Some(stored), Vec::new());
+    }
+
+    /// Lets go of what an `earlier` inventory, from which diffs have led to this one, has settled.
+    pub fn settle_like(&mut self, earlier: &Self) {
+        let since = &self.changes[self.changes.len() - (self.diffs - earlier.diffs)..];
+        self.changes = [&earlier.changes, since].concat();
+        self.stored.clone_from(&earlier.stored);
+    }
+
+    /// The data files at any of `locations`, without their deletes.
+    pub async fn files_at(&self, locations: Vec<Arc<str>>) -> Result<ByLocation> {
+        let (mut found, mut unchanged) = (Vec::new(), Vec::new());
+        for location in locations {
+            match self.changes.iter().rev().find_map(|changes| changes.get(&location)) {
+                Some(file) => found.extend(file.clone()),
+                None => unchanged.push(location),
+            }
+        }
+        if let Some(stored) = &self.stored {
+            found.extend(stored.at(unchanged).await?);
+        }
+        Ok(by_location(found))
+    }
+
+    /// The data files that are `wanted`. It reads every manifest of the snapshot.
+    pub async fn files_where(
+        &self,
+        table: &Table,
+        wanted: impl Fn(&LiveFile) -> bool,
+    ) -> Result<Vec<Arc<LiveFile>>> {
+        let (manifests, mut found) = (Vec::from_iter(self.manifests()), Vec::new());
+        for some in manifests.chunks(MANIFESTS_AT_ONCE) {
+            for entries in table.entries(some).await? {
+                found.extend(
+                    entries.files.iter().map(|(file, _)| file).filter(|it| wanted(it)).cloned(),
+                );
+            }
+        }
+        Ok(found)
+    }
+
+    async fn all_files(&self) -> Result<ByLocation> {
+        let mut files = match &self.stored {
+            Some(stored) => by_location(stored.all().await?),
+            None => ByLocation::new(),
+        };
+        for (location, file) in self.changes.iter().flat_map(|changes| changes.iter()) {
+            match file {
+                Some(file) => files.insert(location.clone(), file.clone()),
+                None => files.remove(location),
+            };
+        }
+        Ok(files)
     }
 
     /// The manifests, in no order.
@@ -67,43 +174,9 @@ impl Inventory {
         self.manifests.keys()
     }
 
-    /// The rows of the data files, deleted ones included.
-    pub fn rows(&self) -> u64 {
-        self.rows
-    }
-
-    /// The sum of the data files' digests.
-    pub fn files_digest(&self) -> u128 {
-        self.files_digest
-    }
-
-    /// Adds a data file, in place of any at its location.
-    pub fn insert_file(&mut self, file: Arc<LiveFile>) {
-        self.rows = self.rows.wrapping_add(file.rows);
-        self.files_digest = self.files_digest.wrapping_add(file.digest());
-        let earlier = self.files.insert(file.location.clone(), file);
-        self.discount(earlier);
-    }
-
-    /// Removes the data file at `location`.
-    pub fn remove_file(&mut self, location: &str) {
-        let earlier = self.files.remove(location);
-        self.discount(earlier);
-    }
-
-    fn discount(&mut self, file: Option<Arc<LiveFile>>) {
-        if let Some(file) = file {
-            self.rows = self.rows.wrapping_sub(file.rows);
-            self.files_digest = self.files_digest.wrapping_sub(file.digest());
-        }
-    }
-
-    /// The same data files with other manifests and delete files.
-    pub fn with_items(&self, items: impl IntoIterator<Item = Item>) -> Self {
-        let Self { rows, files_digest, .. } = *self;
-        let mut next = Self { files: self.files.clone(), rows, files_digest, ..Self::default() };
-        items.into_iter().for_each(|item| next.insert(item));
-        next
+    /// Sums over the data files, as their manifests list them.
+    pub fn sums(&self) -> FileSums {
+        self.sums
     }
 
     fn insert(&mut self, item: Item) {
@@ -140,9 +213,14 @@ impl Inventory {
         self.distrusted.insert(location);
     }
 
+    /// Whether the next diff will do so.
+    pub fn distrusts(&self, location: &str) -> bool {
+        self.distrusted.contains(location)
+    }
+
     /// Whether it holds exactly what its manifests list.
     fn is_whole(&self) -> bool {
-        self.files_digest.wrapping_add(self.deletes_digest) == self.manifests_digest
+        self.sums.digest.wrapping_add(self.deletes_digest) == self.manifests_digest
     }
 
     /// What turns this into the snapshot of `table` that has these `manifests`, and the inventory
@@ -181,6 +259,12 @@ impl Inventory {
             entries => Surplus::of(&gone, &entries?)?,
         };
         let (gone, new, next) = self.exchange(gone, Surplus::of(&new, &new_entries?)?);
+        // A file that is known already is also in a manifest that stays.
+        let unknown = new.files.keys().filter(|location| !gone.files.contains_key(*location));
+        let unknown = unknown.cloned().collect();
+        if let Some(location) = self.files_at(unknown).await?.keys().min() {
+            return Err(listed_twice(location));
+        }
         Ok(next.is_whole().then_some((gone, new, next)))
     }
 
@@ -192,7 +276,7 @@ impl Inventory {
         let listed: Vec<_> = listed.iter().collect();
         let new = Surplus::of(&listed, &table.entries(&listed).await?)?;
         let gone = Surplus {
-            files: self.files.clone().into_iter().collect(),
+            files: self.all_files().await?,
             deletes: self.deletes.iter().map(|one| (one.digest(), one.clone())).collect(),
             manifests: self.manifests.clone().into_iter().collect(),
         };
@@ -207,9 +291,13 @@ impl Inventory {
         });
         new.deletes.retain(|digest, _| gone.deletes.remove(digest).is_none());
         let mut next = Self { distrusted: imbl::HashSet::new(), ..self.clone() };
-        gone.files.keys().for_each(|location| next.remove_file(location));
+        let went = gone.files.keys().map(|location| (location.clone(), None));
+        let came = new.files.iter().map(|(location, file)| (location.clone(), Some(file.clone())));
+        next.changes.push(Arc::new(went.chain(came).collect()));
+        next.diffs += 1;
+        gone.files.values().for_each(|file| next.sums.remove(file));
         gone.items().for_each(|item| next.remove(item));
-        new.files.values().for_each(|file| next.insert_file(file.clone()));
+        new.files.values().for_each(|file| next.sums.add(file));
         new.items().for_each(|item| next.insert(item));
         (gone, new, next)
     }
@@ -234,4 +322,8 @@ impl Surplus {
         let manifests = self.manifests.iter().map(|(one, sum)| Item::Manifest(one.clone(), *sum));
         manifests.chain(self.deletes.values().cloned().map(Item::Delete))
     }
+}
+
+fn by_location(files: Vec<Arc<LiveFile>>) -> ByLocation {
+    files.into_iter().map(|file| (file.location.clone(), file)).collect()
 }

@@ -23,6 +23,16 @@ pub struct Manifest {
 }
 
 impl Manifest {
+    /// Sorts manifests, oldest first.
+    pub fn order(&self) -> (i64, &str) {
+        (self.sequence_number, &self.location)
+    }
+
+    /// How many files it lists, if the snapshot says so.
+    pub fn live_files(&self) -> Option<u64> {
+        self.live_files
+    }
+
     /// Tells it from every other manifest.
     pub fn digest(&self) -> u128 {
         let Self { location, spec_id, sequence_number, first_row_id, live_files, added_by } = self;

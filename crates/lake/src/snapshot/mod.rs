@@ -12,6 +12,7 @@ mod scope;
 
 use std::any::Any;
 use std::hash::Hash;
+use std::num::Wrapping;
 use std::sync::{Arc, OnceLock};
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -23,7 +24,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::bounds::Bounds;
 pub use self::diff::Diff;
-pub use self::inventory::{Inventory, Item};
+pub use self::inventory::{FileSums, Inventory, Item, StoredFiles};
 pub use self::list::Manifest;
 pub use self::manifests::Entries;
 use self::scope::DeleteIndex;
@@ -32,6 +33,10 @@ use crate::{Error, Result, Table};
 
 const PARALLEL_READS: usize = 256;
 const CACHE_BYTES: u64 = 512 << 20;
+
+/// A sum over rows, each of which counts as its file's digest. Two sets of rows of equal weight have
+/// equally many rows in each file.
+pub type Weight = Wrapping<u128>;
 
 /// A data file of a snapshot.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,6 +62,16 @@ impl LiveFile {
     pub fn digest(&self) -> u128 {
         let Self { location, size, rows, facts, partition, added_by, deletes: _ } = self;
         stored_digest(&(location, size, rows, facts, partition), *added_by)
+    }
+
+    /// The weight of so many of its `rows`.
+    pub fn weight(&self, rows: u64) -> Weight {
+        Wrapping(self.digest()) * Wrapping(rows.into())
+    }
+
+    /// The file as its manifest lists it.
+    pub fn without_deletes(&self) -> Self {
+        Self { deletes: Vec::new(), ..self.clone() }
     }
 
     /// Whether `later`, which has the same location, is the same file with the same rows. One that

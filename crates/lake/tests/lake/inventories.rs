@@ -126,7 +126,7 @@ async fn apply(diff: &Diff, target: &Inventory, table: &Table, rows: &mut Rows) 
     for file in &diff.shrunk {
         rows.get_mut(&file.location).unwrap().1 |= deleted(file, &[]).await;
     }
-    for file in target.files() {
+    for file in &target.files_where(table, |_| true).await.unwrap() {
         rows.get_mut(&file.location).unwrap().1 |= deleted(file, &diff.new_equalities).await;
     }
 }
@@ -144,7 +144,10 @@ async fn diffs_between_any_two_snapshots_lead_to_what_a_full_scan_finds() {
         let jumps: Vec<_> = (0..COMMITS).map(|_| random.i64(1..=COMMITS)).collect();
         for snapshot in (1..=COMMITS).chain(jumps) {
             match random.u8(..10) {
-                0 => inventory = inventory.with_items([]),
+                0 => {
+                    let files = Stored(inventory.files_where(&table, |_| true).await.unwrap());
+                    inventory = Inventory::new(Arc::new(files), inventory.sums(), []);
+                }
                 1 => rows.keys().take(1).for_each(|file| inventory.distrust(file.clone())),
                 _ => {}
             }
@@ -153,7 +156,7 @@ async fn diffs_between_any_two_snapshots_lead_to_what_a_full_scan_finds() {
             apply(&diff, &target, &table, &mut rows).await;
             assert_eq!(rows, scanned(&table, snapshot).await, "seed {seed}, snapshot {snapshot}");
             let digests = rows.values().map(|(digest, _)| *digest);
-            assert_eq!(target.files_digest(), digests.fold(0, u128::wrapping_add));
+            assert_eq!(target.sums().digest, digests.fold(0, u128::wrapping_add));
             inventory = target;
         }
     };
@@ -180,4 +183,17 @@ async fn a_diff_reads_only_the_manifests_that_differ_unless_one_of_those_is_gone
     assert_eq!((appended.added.len(), appended.touches_old_rows()), (1, false));
     let (removal, _) = diff(&inventory, 4).await.unwrap();
     assert_eq!((removal.added.len(), removal.removed.len(), removal.doubtful.len()), (0, 1, 0));
+}
+
+struct Stored(Vec<Arc<LiveFile>>);
+
+#[async_trait::async_trait]
+impl lakepin_lake::StoredFiles for Stored {
+    async fn at(&self, locations: Vec<Arc<str>>) -> lakepin_lake::Result<Vec<Arc<LiveFile>>> {
+        Ok(self.0.iter().filter(|file| locations.contains(&file.location)).cloned().collect())
+    }
+
+    async fn all(&self) -> lakepin_lake::Result<Vec<Arc<LiveFile>>> {
+        Ok(self.0.clone())
+    }
 }

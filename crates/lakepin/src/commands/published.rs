@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use fastrand::Rng;
-use lakepin_blocks::{NoCache, Reads};
+use itertools::Itertools;
+use lakepin_blocks::{NoCache, Reads, all};
 use lakepin_lake::Table;
 use lakepin_pages::{Fetched, Fetcher, MappedFile, PageMap, Projection};
 use lakepin_segment::{Address, Mask, RowMap};
@@ -13,7 +14,7 @@ use lakepin_version::{FileEntry, FileList, Index, IndexStore, Root, SegmentEntry
 pub struct Published {
     pub table: Table,
     pub root: Root,
-    files: Vec<FileEntry>,
+
     store: IndexStore,
     fetcher: Fetcher,
 }
@@ -24,43 +25,30 @@ impl Published {
         let Some(entry) = index.current() else { return Ok(None) };
         let (table, store) = (&index.table, index.store.clone());
         let root = store.run(|reads| Root::open(reads, entry.root)).await?;
-        let lists = &root.file_lists;
-        let files = store
-            .run(|reads| lakepin_blocks::all(lists.iter().map(|list| FileList::open(reads, *list))))
-            .await?
-            .concat();
         let fetcher = Fetcher::new(Arc::new(NoCache));
-        Ok(Some(Self { table: table.clone(), root, files, store, fetcher }))
+        Ok(Some(Self { table: table.clone(), root, store, fetcher }))
     }
 
-    /// The rows of its data files, deleted ones included.
-    pub fn stored_rows(&self) -> u64 {
-        self.files.iter().map(|file| file.rows).sum()
-    }
-
-    /// Fetches `count` of those rows, drawn from `seed`, each as a query's hit would be, and gives
-    /// its file's page map too.
+    /// Fetches `count` live rows, drawn from `seed`, each as a query's hit would be, and gives its
+    /// file's page map too.
     pub async fn sample(
         &self,
         columns: &Projection,
         count: usize,
         seed: u64,
     ) -> anyhow::Result<Vec<(Fetched, PageMap)>> {
-        let (mut rng, rows) = (Rng::with_seed(seed), self.stored_rows());
-        let draws = (0..count).filter(|_| rows > 0).map(|_| self.fetch(columns, rng.u64(..rows)));
-        futures::future::try_join_all(draws).await
-    }
-
-    async fn fetch(
-        &self,
-        columns: &Projection,
-        mut position: u64,
-    ) -> anyhow::Result<(Fetched, PageMap)> {
-        let holds_it = |file: &&FileEntry| {
-            position.checked_sub(file.rows).map(|later| position = later).is_none()
+        let (mut rng, rows) = (Rng::with_seed(seed), self.root.live_rows());
+        let draw = |_| {
+            let mut row = rng.u64(..rows.max(1));
+            self.root
+                .segments
+                .iter()
+                .find(|it| row.checked_sub(it.live.into()).map(|later| row = later).is_none())
         };
-        let file = self.files.iter().find(holds_it).context("no file holds the row")?;
-        self.fetch_from(file, columns, position).await
+        let counts = (0..count).filter_map(draw).counts().into_iter();
+        let samples =
+            counts.map(|(segment, count)| self.sample_with_maps(segment, columns, count, seed));
+        Ok(futures::future::try_join_all(samples).await?.into_iter().flatten().collect())
     }
 
     /// Fetches `count` live rows of a `segment`, drawn from `seed`, or as many as it has.
@@ -71,6 +59,20 @@ impl Published {
         count: usize,
         seed: u64,
     ) -> anyhow::Result<Vec<Fetched>> {
+        let sample = self.sample_with_maps(segment, columns, count, seed).await?;
+        Ok(sample.into_iter().map(|(row, _)| row).collect())
+    }
+
+    async fn sample_with_maps(
+        &self,
+        segment: &SegmentEntry,
+        columns: &Projection,
+        count: usize,
+        seed: u64,
+    ) -> anyhow::Result<Vec<(Fetched, PageMap)>> {
+        let lists = || segment.files.iter().map(|it| &it.object).chain(&self.root.shared_lists);
+        let read = |reads: &Reads| all(lists().map(|list| FileList::open(reads, *list)));
+        let files = self.store.run(read).await?.concat();
         let draw = |reads: &Reads| {
             let mask = segment.mask.map(|mask| Mask::open(reads, mask)).transpose()?;
             let is_live = |row: &u32| mask.as_ref().is_none_or(|it| !it.dead().contains(*row));
@@ -79,21 +81,21 @@ impl Published {
             RowMap::open(reads, segment.row_map)?.addresses(reads, &rows)
         };
         let fetch = async |address: Address| {
-            let file = self.files.iter().find(|file| *file.location == *address.file);
+            let file = files.iter().find(|it| it.file.location == address.file);
             let file = file.context("no file holds the row")?;
-            anyhow::Ok(self.fetch_from(file, columns, address.position).await?.0)
+            self.fetch_from(file, columns, address.position).await
         };
         futures::future::try_join_all(self.store.run(draw).await?.into_iter().map(fetch)).await
     }
 
     async fn fetch_from(
         &self,
-        file: &FileEntry,
+        FileEntry { file, page_map }: &FileEntry,
         columns: &Projection,
         position: u64,
     ) -> anyhow::Result<(Fetched, PageMap)> {
         let source = self.table.storage.source(&file.location, file.size)?;
-        let map = self.store.run(|reads| PageMap::open(reads, file.page_map)).await?;
+        let map = self.store.run(|reads| page_map.open(reads)).await?;
         let file = MappedFile { source: &source, map: &map, facts: &file.facts };
         Ok((self.fetcher.fetch(file, columns, &[position]).await?, map))
     }

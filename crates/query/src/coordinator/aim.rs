@@ -172,7 +172,7 @@ impl Query<'_> {
         plan: &VectorPlan,
         picked: &[Example],
     ) -> Result<(Vec<f32>, f64)> {
-        let addresses = picked.iter().map(|example| &example.address).collect_vec();
+        let addresses = picked.iter().map(|it| (it.address.clone(), it.row.segment)).collect_vec();
         let rows = self.fetch(addresses, vec![plan.column.field]).await?;
         let vector = |example: &Example| example_vector(&rows, &example.address, plan.column);
         let mut like: Vec<_> = picked.iter().map(vector).try_collect()?;

@@ -57,10 +57,10 @@ impl Query<'_> {
         let candidates = self.contenders(aim, candidates, depth).await?;
         let addresses = candidates
             .iter()
-            .map(|row| &row.address)
-            .chain(by_text.iter().map(|row| &row.place.address));
+            .map(|row| (row.address.clone(), row.cell.segment))
+            .chain(by_text.iter().map(|it| (it.place.address.clone(), it.row.segment)));
         let (vectors, rows) = tokio::try_join!(
-            self.fetch(aim.reads(&candidates).collect_vec(), vec![aim.column.field]),
+            self.fetch(aim.reads(&candidates), vec![aim.column.field]),
             self.fetch(addresses.collect_vec(), self.plan.select.clone())
         )?;
 

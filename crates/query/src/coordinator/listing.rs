@@ -11,6 +11,7 @@ use itertools::Itertools;
 use lakepin_segment::Address;
 
 use super::cursor::{Progress, hit_id};
+use super::rows::Located;
 use crate::protocol::{Near, Nearby, RowId};
 
 /// Rows in the order of their addresses. Its functions name a row by its index.
@@ -39,9 +40,9 @@ impl Listing {
         Self { rows, ceiling }
     }
 
-    pub fn address(&self, index: usize) -> Address {
+    pub fn address(&self, index: usize) -> Located {
         let Listed { file, near, .. } = &self.rows[index];
-        Address { file: file.clone(), position: near.position }
+        (Address { file: file.clone(), position: near.position }, near.row.segment)
     }
 
     pub fn is_scored(&self, index: usize) -> bool {
@@ -95,7 +96,7 @@ impl Listing {
     }
 
     /// The first `depth` hits among `contenders`, which must be scored.
-    pub fn best(&self, contenders: &[usize], depth: usize) -> Vec<(f64, Address)> {
+    pub fn best(&self, contenders: &[usize], depth: usize) -> Vec<(f64, Located)> {
         let scored = contenders.iter().map(|&index| (self.rows[index].near.bounds.1, index));
         let ranked = (scored.filter(|(score, _)| *score <= self.ceiling))
             .sorted_unstable_by(|a, b| a.0.total_cmp(&b.0).then(a.1.cmp(&b.1)));
@@ -152,7 +153,7 @@ mod tests {
             }
             let score = |listing: &mut Listing, rows: &[usize]| {
                 for &index in rows {
-                    listing.set_score(index, truth[listing.address(index).position as usize].0);
+                    listing.set_score(index, truth[listing.address(index).0.position as usize].0);
                 }
             };
             let within = truth.iter().filter(|(score, ..)| *score <= ceiling);
@@ -181,6 +182,7 @@ mod tests {
                 let contenders = listing.contenders(&progress, depth);
                 score(&mut listing, &contenders);
                 let page = listing.best(&contenders, depth);
+                let page = page.into_iter().map(|(score, (at, _))| (score, at)).collect_vec();
                 hits.extend(page.iter().cloned());
                 let Some((score, address)) = page.get(depth - 1).cloned() else { break };
                 progress.last = Some(Place { key: SortKey::Score(score), address });

@@ -11,7 +11,7 @@ use super::aim::Aim;
 use super::cursor::hit_id;
 use super::plan::Ranking;
 use super::query::{Page, Query, Rest, hit};
-use super::rows::Rows;
+use super::rows::{Located, Rows};
 use crate::failure::Result;
 use crate::limits;
 use crate::protocol::Matching;
@@ -28,8 +28,13 @@ impl Aim {
     }
 
     /// The rows whose true vectors are needed to score `candidates`.
-    pub fn reads<'a>(&'a self, candidates: &'a [Candidate]) -> impl Iterator<Item = &'a Address> {
-        candidates.iter().map(|candidate| &candidate.address).chain(&self.lone_example)
+    pub fn reads(&self, candidates: &[Candidate]) -> Vec<Located> {
+        let example = self.lone_example.clone().map(|address| (address, self.examples[0].segment));
+        candidates
+            .iter()
+            .map(|row| (row.address.clone(), row.cell.segment))
+            .chain(example)
+            .collect()
     }
 
     /// The exact distance from `query` to the vector at `address`, if `rows` hold one of its length.
@@ -80,7 +85,7 @@ impl Query<'_> {
         let candidates = self.contenders(aim, candidates, depth).await?;
 
         let fields = plan.select.iter().copied().chain([aim.column.field]).unique().collect();
-        let rows = self.fetch(aim.reads(&candidates).collect_vec(), fields).await?;
+        let rows = self.fetch(aim.reads(&candidates), fields).await?;
         let mut best = aim.rerank(candidates, &rows)?;
         let mut ids = HashSet::default();
         best.retain(|(score, row)| {
@@ -114,7 +119,7 @@ impl Query<'_> {
         let mut best = Vec::new();
         while !candidates.is_empty() {
             let part = candidates.drain(..at_once.min(candidates.len())).collect_vec();
-            let rows = self.fetch(aim.reads(&part).collect_vec(), vec![aim.column.field]).await?;
+            let rows = self.fetch(aim.reads(&part), vec![aim.column.field]).await?;
             let both =
                 best.into_iter().merge_by(aim.rerank(part, &rows)?, |a, b| nearer(a, b).is_le());
             best = both.unique_by(|(_, candidate)| candidate.id()).take(depth).collect();

@@ -36,10 +36,11 @@ impl Query<'_> {
         let more = ranked.len() > limit;
         ranked.truncate(limit);
         let rest = if more { Rest::Next(progress.passing(&ranked)) } else { Rest::None };
+        let addresses =
+            ranked.iter().map(|it| (it.place.address.clone(), it.row.segment)).collect();
         // The keys may be long, and are let go before the rows are awaited.
         let scored = ranked.into_iter().map(|row| (row.place.address, row.place.key.score()));
         let scored = scored.collect_vec();
-        let addresses = scored.iter().map(|(address, _)| address).collect_vec();
         let rows = self.fetch(addresses, self.plan.select.clone()).await?;
         let hits = scored.into_iter().map(|(address, score)| hit(address, score));
         rows.page(hits.collect(), &self.plan.select, rest)

@@ -1,4 +1,4 @@
-//! Fetches rows from the owners of their data files.
+//! Fetches rows from the owners of their segments.
 
 use std::sync::Arc;
 
@@ -10,7 +10,12 @@ use foldhash::HashMap;
 use futures::FutureExt;
 use futures::future::{OptionFuture, select_all};
 use itertools::Itertools;
+use lakepin_blocks::ObjectId;
+use lakepin_cluster::NodeId;
 use lakepin_segment::Address;
+use lakepin_serving::placement::Placement;
+use lakepin_serving::routing::Routes;
+use lakepin_serving::spread::Spread;
 
 use super::query::{Page, Query, Rest};
 use super::scatter::Stage;
@@ -19,7 +24,7 @@ use crate::admission::{Admission, Reservation, Use};
 use crate::api::{ErrorCode, Hit, QueryError, Skipped};
 use crate::failure::{Failure, Result};
 use crate::limits::{ROW_BYTES, ROW_COPIES, SMALL_ROW_BYTES, check_row_bytes};
-use crate::mount::file_route;
+use crate::mount::Kind;
 use crate::packed_rows::PackedRows;
 use crate::protocol::{Call, FileRows, Selection};
 
@@ -27,6 +32,16 @@ use crate::protocol::{Call, FileRows, Selection};
 const ROWS_PER_ROUND: usize = 1024;
 const ROUNDS_AT_ONCE: usize = 10;
 const LIGHT_ROWS: usize = 256;
+
+/// A row's address, and the index of its segment in the root.
+pub type Located = (Address, u32);
+
+/// The routes to some data files, each of which is that of a segment that lists it.
+struct FileRoutes {
+    placement: Arc<Placement>,
+    /// Each file's name among a node's cold items, and that segment.
+    files: Vec<(ObjectId, u32)>,
+}
 
 /// Fetched rows, by address. Only `allow_partial` leaves any out.
 pub struct Rows {
@@ -41,12 +56,9 @@ pub struct Rows {
 }
 
 impl Query<'_> {
-    pub async fn fetch<'a>(
-        &self,
-        addresses: impl IntoIterator<Item = &'a Address>,
-        fields: Vec<i32>,
-    ) -> Result<Rows> {
-        let addresses = addresses.into_iter().cloned().sorted_unstable().dedup().collect_vec();
+    pub async fn fetch(&self, mut addresses: Vec<Located>, fields: Vec<i32>) -> Result<Rows> {
+        addresses.sort_unstable();
+        addresses.dedup();
         if let Some(shared) = self.shared.filter(|_| !self.request.explain)
             && let Some(rows) = shared.rows(&addresses, &fields, self.deadline).await
         {
@@ -65,12 +77,13 @@ impl Query<'_> {
             _whole: None,
         };
         if columns.fields.is_empty() {
-            rows.places.extend(addresses.into_iter().map(|address| (address, (0, 0))));
+            rows.places.extend(addresses.into_iter().map(|(address, _)| (address, (0, 0))));
             return Ok(rows);
         }
         // Rounds that run side by side share the limit. One that needs more runs again, alone.
-        let (examples, others): (Vec<_>, Vec<_>) =
-            addresses.into_iter().partition(|address| self.may_skip() && self.is_example(address));
+        let (examples, others): (Vec<_>, Vec<_>) = addresses
+            .into_iter()
+            .partition(|(address, _)| self.may_skip() && self.is_example(address));
         let rounds = [&examples, &others].map(|rows| rows.chunks(ROWS_PER_ROUND));
         let rounds = rounds.into_iter().flatten().collect_vec();
         let share = ROW_BYTES / rounds.len().clamp(1, ROUNDS_AT_ONCE);
@@ -110,18 +123,24 @@ impl Query<'_> {
     /// Each owner's rows, with their addresses.
     async fn fetch_round(
         &self,
-        addresses: &[Address],
+        addresses: &[Located],
         columns: &Selection,
         most_bytes: usize,
     ) -> Result<Vec<(Vec<Address>, PackedRows)>> {
-        let files = addresses.chunk_by(|a, b| a.file == b.file).collect_vec();
-        let members = self.node.cluster.members();
+        let files = addresses.chunk_by(|a, b| a.0.file == b.0.file).collect_vec();
         let of_file = |file: &u32| files[*file as usize];
-        let rows_of = |rows: &[Address]| FileRows {
-            file: rows[0].file.clone(),
-            positions: rows.iter().map(|row| row.position).collect(),
+        let rows_of = |rows: &[Located]| FileRows {
+            segment: rows[0].1,
+            file: rows[0].0.file.clone(),
+            positions: rows.iter().map(|(row, _)| row.position).collect(),
         };
-        let routes = files.iter().map(|rows| file_route(&members, &rows[0].file)).collect_vec();
+        let routes = FileRoutes {
+            placement: self.version.placement(Kind::Segment),
+            files: files
+                .iter()
+                .map(|rows| (ObjectId::derived(&rows[0].0.file), rows[0].1))
+                .collect(),
+        };
         let call = |files: &[u32], may_decline| Call::Rows {
             version: self.version.name.clone(),
             columns: columns.clone(),
@@ -129,7 +148,7 @@ impl Query<'_> {
             most_bytes,
             may_decline,
         };
-        let partial = self.may_skip() && !self.is_example(&addresses[0]);
+        let partial = self.may_skip() && !self.is_example(&addresses[0].0);
         let stage = Stage {
             name: "rows",
             cells: 0,
@@ -144,15 +163,43 @@ impl Query<'_> {
         };
         let skip = |file, reason| Skipped {
             segment: None,
-            file: Some(of_file(&file)[0].file.to_string()),
+            file: Some(of_file(&file)[0].0.file.to_string()),
             reason,
         };
         let all = (0..files.len() as u32).collect_vec();
-        let replies = self.gather(stage, &routes[..], &all, call, skip).await?;
+        let replies = self.gather(stage, routes, &all, call, skip).await?;
         Ok(replies
             .into_iter()
-            .map(|(files, packed)| (files.iter().flat_map(of_file).cloned().collect(), packed))
+            .map(|(files, packed)| {
+                (files.iter().flat_map(of_file).map(|it| it.0.clone()).collect(), packed)
+            })
             .collect())
+    }
+}
+
+impl Routes for FileRoutes {
+    fn id(&self, file: u32) -> ObjectId {
+        self.files[file as usize].0
+    }
+
+    fn nodes(&self, file: u32) -> impl Iterator<Item = NodeId> {
+        self.placement.nodes(self.files[file as usize].1)
+    }
+
+    fn may_read(&self, file: u32, node: NodeId) -> bool {
+        self.placement.may_read(self.files[file as usize].1, node)
+    }
+
+    fn spread(&self) -> Option<&Spread> {
+        Routes::spread(&*self.placement)
+    }
+
+    fn replica(&self, file: u32, group: usize) -> Option<NodeId> {
+        self.placement.replica(self.files[file as usize].1, group)
+    }
+
+    fn further_nodes(&self, file: u32) -> Vec<NodeId> {
+        self.placement.further_nodes(self.files[file as usize].1)
     }
 }
 
@@ -189,8 +236,8 @@ impl Rows {
     }
 
     /// Those at `addresses`. They share the memory of the whole.
-    pub fn part(self: &Arc<Self>, addresses: Vec<Address>) -> Self {
-        let placed = |address| Some((*self.places.get(&address)?, address));
+    pub fn part(self: &Arc<Self>, addresses: Vec<Located>) -> Self {
+        let placed = |(address, _)| Some((*self.places.get(&address)?, address));
         Self {
             fields: self.fields.clone(),
             schema: self.schema.clone(),

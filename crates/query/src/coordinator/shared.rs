@@ -8,13 +8,13 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use itertools::Itertools;
-use lakepin_segment::Address;
+
 use lakepin_segment::filter::Pick;
 use tokio::sync::{Semaphore, SemaphorePermit, mpsc, oneshot};
 use tokio::time::{Instant, timeout};
 
 use super::query::Query;
-use super::rows::Rows;
+use super::rows::{Located, Rows};
 use crate::failure::Result;
 use crate::protocol::Example;
 
@@ -64,7 +64,7 @@ pub struct Shared {
 pub struct Fetches(mpsc::UnboundedReceiver<Fetch>);
 
 struct Fetch {
-    addresses: Vec<Address>,
+    addresses: Vec<Located>,
     fields: Vec<i32>,
     reply: oneshot::Sender<Rows>,
 }
@@ -84,7 +84,7 @@ impl Shared {
     /// time until `deadline`, the query has to fetch them alone, and so meets only its own faults.
     pub async fn rows(
         &self,
-        addresses: &[Address],
+        addresses: &[Located],
         fields: &[i32],
         deadline: Instant,
     ) -> Option<Rows> {
@@ -143,7 +143,7 @@ async fn together(
     mut fetches: Vec<Fetch>,
 ) -> Option<()> {
     fetches.retain(|fetch| !fetch.reply.is_closed());
-    let addresses = fetches.iter().flat_map(|fetch| &fetch.addresses).collect_vec();
+    let addresses = fetches.iter().flat_map(|fetch| &fetch.addresses).cloned().collect_vec();
     let rows = Arc::new(fetcher?.fetch(addresses, fields).await.ok()?);
     for Fetch { addresses, reply, .. } in fetches {
         _ = reply.send(rows.part(addresses));

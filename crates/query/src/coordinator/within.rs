@@ -121,12 +121,13 @@ impl Query<'_> {
         let mut best = self.node.compute(false, || listing.best(&contenders, limit + 1)).await;
         let has_more = best.len() > limit;
         best.truncate(limit);
-        let place = |(score, address): (f64, _)| Place { key: SortKey::Score(score), address };
+        let place = |(score, (address, _))| Place { key: SortKey::Score(score), address };
         let last = best.last().cloned().map(place).or_else(|| progress.last.clone());
         let next = Progress { hits: progress.hits + best.len(), last, ..progress.clone() };
-        let addresses = best.iter().map(|(_, address)| address).collect_vec();
+        let addresses = best.iter().map(|(_, address)| address.clone()).collect_vec();
         let rows = self.fetch(addresses, self.plan.select.clone()).await?;
-        let hits = best.into_iter().map(|(score, address)| hit(address, Some(score))).collect();
+        let hits =
+            best.into_iter().map(|(score, (address, _))| hit(address, Some(score))).collect();
         rows.page(hits, &self.plan.select, if has_more { Rest::Next(next) } else { Rest::None })
     }
 
@@ -176,9 +177,9 @@ impl Query<'_> {
         let unscored = rows.iter().copied().filter(|&row| !listing.is_scored(row)).collect_vec();
         for part in unscored.chunks(aim.rows_at_once()) {
             let addresses = part.iter().map(|&row| listing.address(row)).collect_vec();
-            let vectors = self.fetch(&addresses, vec![aim.column.field]).await?;
+            let vectors = self.fetch(addresses.clone(), vec![aim.column.field]).await?;
             let score_all = || {
-                for (&row, address) in part.iter().zip(&addresses) {
+                for (&row, (address, _)) in part.iter().zip(&addresses) {
                     let score = aim.score(&aim.query.values, &vectors, address);
                     listing.set_score(row, score.unwrap_or(f64::INFINITY));
                 }

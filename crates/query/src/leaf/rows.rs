@@ -1,7 +1,5 @@
 //! Rows from the data files that a node was asked about.
 
-use std::task::Poll;
-
 use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
 use bytes::Bytes;
@@ -40,11 +38,8 @@ impl Searcher {
             Ok(())
         };
         let fetched = try_join_all(files.iter().map(async |rows| {
-            let mut mounting = std::pin::pin!(version.file(&rows.file));
-            let (file, waves) = match futures::poll!(&mut mounting) {
-                Poll::Ready(file) => (file?, 0),
-                Poll::Pending => (mounting.await?, 1),
-            };
+            let waves = version.waves_to_file(rows.segment, &rows.file);
+            let file = version.file(rows.segment, &rows.file).await?;
             let fetching =
                 fetcher.fetch_metered(file.mapped(), &projection, &rows.positions, &meter);
             fetching.await.map(|mut fetched| {

@@ -1,47 +1,24 @@
-//! A version's data files.
+//! The data files of a version's segments.
 
 use std::sync::Arc;
 
 use foldhash::HashMap;
+use futures::future::try_join_all;
 use itertools::Itertools;
-use lakepin_blocks::{ObjectId, ObjectRef, Reads};
-use lakepin_cluster::{Members, NodeId, Stage};
-use lakepin_lake::Confines;
+use lakepin_blocks::{ObjectId, ObjectRef, Reads, all};
 use lakepin_pages::{FileFacts, FileSource, MappedFile, PageMap};
-use lakepin_serving::placement::OWNERS;
-use lakepin_version::{FileEntry, FileList};
-use parking_lot::Mutex;
+use lakepin_segment::RowMap;
+use lakepin_version::{FileEntry, FileList, SegmentEntry};
 
-use super::Objects;
+use super::{Kind, Objects, Version};
+use crate::api::ErrorCode;
 use crate::failure::Result;
 
-/// A data file's owners, and the nodes that stand in for them.
-const ROUTE_LENGTH: usize = 4;
-
-/// The name by which a data file is placed and looked up.
-pub fn file_id(location: &str) -> ObjectId {
-    ObjectId::derived(location)
-}
-
-/// A data file's name, and the nodes to ask for its rows. The first two own it.
-pub fn file_route(members: &Members, location: &str) -> (ObjectId, Vec<NodeId>) {
-    let id = file_id(location);
-    let mut route = Vec::from_iter(members.ranking(id, ROUTE_LENGTH));
-    let warm = members.iter().positions(|(_, profile)| profile.stage != Stage::Joining);
-    let former = members.best_of(id, warm).filter(|node| !route.contains(node));
-    let after_owners = OWNERS.min(route.len());
-    route.splice(after_owners..after_owners, former);
-    (id, route.into_iter().map(|node| members.node(node)).collect())
-}
-
-/// One of a root's file lists. Versions that share the list share this.
+/// A list of data files. Versions that share the list share this.
 pub struct Files {
-    pub id: ObjectId,
-    /// Oldest first, each with its [`file_id`].
-    pub entries: Vec<(ObjectId, FileEntry)>,
-    indexes: HashMap<ObjectId, u32>,
-    /// The confines by which the files were last judged, and the objection to one of them, if any.
-    verdict: Mutex<Option<(Confines, Option<String>)>>,
+    /// Oldest first.
+    pub entries: Vec<FileEntry>,
+    indexes: HashMap<Arc<str>, u32>,
 }
 
 /// A data file whose page map is mounted.
@@ -52,44 +29,97 @@ pub struct OpenFile {
 }
 
 impl Files {
+    fn new(entries: Vec<FileEntry>) -> Self {
+        let indexes = entries.iter().map(|it| it.file.location.clone()).zip(0..).collect();
+        Self { entries, indexes }
+    }
+
     pub fn open(reads: &Reads, object: ObjectRef) -> lakepin_blocks::Result<Self> {
-        let entries = FileList::open(reads, object)?.into_iter();
-        let entries: Vec<_> = entries.map(|entry| (file_id(&entry.location), entry)).collect();
-        let indexes = entries.iter().map(|(id, _)| *id).zip(0..).collect();
-        Ok(Self { id: object.id, entries, indexes, verdict: Mutex::default() })
+        FileList::open(reads, object).map(Self::new)
     }
 
-    /// Why one of the files does not lie within `confines`.
-    pub fn objection(&self, confines: &Confines) -> Option<String> {
-        let mut verdict = self.verdict.lock();
-        let known = verdict.take().filter(|(judged_by, _)| judged_by == confines);
-        let judge = || self.entries.iter().find_map(|(_, it)| confines.objection_to(&it.location));
-        let objection = known.map_or_else(judge, |(_, objection)| objection);
-        *verdict = Some((confines.clone(), objection.clone()));
-        objection
+    /// The files of a segment. If that is of format 4, they are picked from its version's `shared` lists.
+    pub async fn of(
+        objects: &Arc<Objects>,
+        entry: &SegmentEntry,
+        shared: &[Arc<Self>],
+    ) -> Result<Arc<Self>> {
+        if let Some(list) = entry.files.map(|it| it.object) {
+            return objects.mounts.get_or_open(list.id, || objects.parse(list, Self::open)).await;
+        }
+        let row_map = objects.open(entry.row_map, RowMap::open).await?;
+        let entries = row_map.files().iter().filter_map(|location| find(shared, location));
+        Ok(Arc::new(Self::new(entries.cloned().collect())))
     }
 
-    pub fn get(&self, file: ObjectId) -> Option<&FileEntry> {
-        Some(&self.entries[*self.indexes.get(&file)? as usize].1)
+    fn get(&self, location: &str) -> Option<&FileEntry> {
+        Some(&self.entries[*self.indexes.get(location)? as usize])
     }
+}
+
+fn find<'a>(lists: &'a [Arc<Files>], location: &str) -> Option<&'a FileEntry> {
+    lists.iter().rev().find_map(|list| list.get(location))
 }
 
 impl OpenFile {
     /// The name under which a file is mounted. Its facts may change while its page map stays.
-    pub fn mount_key(entry: &FileEntry) -> ObjectId {
-        ObjectId::derived((entry.page_map, &entry.location, &entry.facts))
+    pub fn mount_key(FileEntry { file, page_map }: &FileEntry) -> ObjectId {
+        ObjectId::derived((page_map.id, &file.facts))
     }
 
     pub async fn mount(objects: &Arc<Objects>, entry: &FileEntry) -> Result<Arc<Self>> {
+        let map = entry.page_map;
         let open = async || {
-            let source = objects.data_files().source(&entry.location, entry.size)?;
-            let map = objects.parse(entry.page_map, PageMap::open).await?;
-            Ok(Self { source, map, facts: entry.facts.clone() })
+            Self::new(objects, entry, objects.parse(map.pack, |reads, _| map.open(reads)).await?)
         };
         objects.mounts.get_or_open(Self::mount_key(entry), open).await
     }
 
+    /// Mounts files whose page maps lie in one pack, in one wave.
+    pub async fn mount_all(objects: &Arc<Objects>, entries: &[&FileEntry]) -> Result<()> {
+        let open = |reads: &Reads, _| all(entries.iter().map(|entry| entry.page_map.open(reads)));
+        let maps = objects.parse(entries[0].page_map.pack, open).await?;
+        let mounts = entries.iter().zip(maps).map(|(entry, map)| {
+            let open = move || std::future::ready(Self::new(objects, entry, map));
+            objects.mounts.get_or_open(Self::mount_key(entry), open)
+        });
+        try_join_all(mounts.collect_vec()).await.map(drop)
+    }
+
+    fn new(objects: &Objects, FileEntry { file, .. }: &FileEntry, map: PageMap) -> Result<Self> {
+        let source = objects.data_files().source(&file.location, file.size)?;
+        Ok(Self { source, map, facts: file.facts.clone() })
+    }
+
     pub fn mapped(&self) -> MappedFile<'_> {
         MappedFile { source: &self.source, map: &self.map, facts: &self.facts }
+    }
+}
+
+impl Version {
+    /// A data file of the segment at this index in the root. No other location can be read.
+    pub async fn file(&self, segment: u32, location: &str) -> Result<Arc<OpenFile>> {
+        self.part(Kind::Segment, segment)?;
+        let (segment, own) = (&self.root.segments[segment as usize], &mut None);
+        let entry = match segment.files {
+            Some(_) => own.insert(Files::of(&self.objects, segment, &[]).await?).get(location),
+            None => find(&self.shared_lists, location),
+        };
+        let unknown =
+            || ErrorCode::BadRequest.because(format!("the segment has no data file {location}"));
+        OpenFile::mount(&self.objects, entry.ok_or_else(unknown)?).await
+    }
+
+    /// How many waves it takes at most to open that file: for its segment's list, and its page map.
+    pub fn waves_to_file(&self, segment: u32, location: &str) -> u32 {
+        let (mounts, own) = (&self.objects.mounts, &mut None);
+        let entry = match self.root.segments.get(segment as usize).and_then(|it| it.files) {
+            Some(list) => match mounts.get::<Files>(list.object.id) {
+                Some(files) => own.insert(files).get(location),
+                None => return 2,
+            },
+            None => find(&self.shared_lists, location),
+        };
+        entry.is_some_and(|it| mounts.get::<OpenFile>(OpenFile::mount_key(it)).is_none()).into()
     }
 }

@@ -1,5 +1,6 @@
 //! An index version on one node: its root, and all that locates the bytes of the parts in use.
 
+mod confines;
 mod files;
 mod lowest;
 mod mounts;
@@ -23,14 +24,14 @@ use lakepin_cluster::{Members, NodeId};
 use lakepin_directory::{Directory, LiveRows};
 use lakepin_pages::Projection;
 use lakepin_segment::{Columns, RowSet};
-use lakepin_serving::placement::{OWNERS, Placement};
+use lakepin_serving::placement::Placement;
 use lakepin_serving::spread::Spread;
-use lakepin_version::{FileEntry, Root, is_vector};
+use lakepin_version::{Root, is_vector};
 use parking_lot::Mutex;
 use strum::{EnumCount, VariantArray};
 use tokio::sync::OnceCell;
 
-pub use files::{Files, OpenFile, file_route};
+pub use files::{Files, OpenFile};
 pub use lowest::LowestAddresses;
 pub use mounts::Pin;
 pub use objects::Objects;
@@ -41,7 +42,7 @@ pub use stripes::CellCoverage;
 use crate::api::{ErrorCode, Reading, SnapshotName};
 use crate::failure::Result;
 use crate::protocol::{Selection, VersionName};
-use files::file_id;
+
 use parts::Parts;
 use recent::Recent;
 
@@ -54,7 +55,8 @@ pub struct Version {
     pub name: VersionName,
     pub root: Arc<Root>,
     pub objects: Arc<Objects>,
-    pub file_lists: Vec<Arc<Files>>,
+    /// Empty, unless it is of format 4.
+    pub shared_lists: Arc<[Arc<Files>]>,
     pub directory: Directory,
     pub cells: stripes::Cells,
     /// The segments that have dead rows.
@@ -74,13 +76,13 @@ pub struct Version {
 impl Version {
     pub async fn open(objects: &Arc<Objects>, name: VersionName) -> Result<Arc<Self>> {
         let root = objects.open_relayed(name.root, Root::open).await?;
-        let lists = root.file_lists.iter().map(|list| objects.open_relayed(*list, Files::open));
-        let (file_lists, directory) =
+        let lists = root.shared_lists.iter().map(|list| objects.open_relayed(*list, Files::open));
+        let (shared_lists, directory) =
             tokio::join!(try_join_all(lists), runs::directory(objects, &root));
         let masked = (0..).zip(&root.segments).filter(|(_, entry)| entry.mask.is_some());
         Ok(Arc::new(Self {
             name,
-            file_lists: file_lists?,
+            shared_lists: shared_lists?.into(),
             directory,
             cells: stripes::Cells::of(&root),
             masked: RowSet::from_sorted(masked.map(|(index, _)| index)),
@@ -94,14 +96,6 @@ impl Version {
             projections: Mutex::default(),
             old_ancestors: Mutex::default(),
         }))
-    }
-
-    /// Refuses a version that holds files which its table may not use. Its segments alone would show
-    /// their values, and may have been built under wider limits.
-    pub fn check_confines(&self) -> Result<()> {
-        let Some(confines) = self.objects.data_files().confines()? else { return Ok(()) };
-        let objection = self.file_lists.iter().find_map(|files| files.objection(&confines));
-        objection.map_or(Ok(()), |cause| Err(ErrorCode::Forbidden.because(cause).into()))
     }
 
     /// The name of the index's folder, which stays from `index create` to `index drop`.
@@ -204,7 +198,7 @@ impl Version {
         *self.objects.latest_placements.0.lock() = placements;
     }
 
-    /// The owners of the parts and the data files that `previous` lacks.
+    /// The owners of the parts that `previous` lacks.
     pub fn owners_of_additions(&self, previous: &Self) -> HashSet<NodeId> {
         let mut owners = HashSet::default();
         for kind in Kind::served() {
@@ -214,15 +208,6 @@ impl Version {
             let new = (0..).zip(self.parts(kind)).filter(|(_, part)| is_new(part));
             owners.extend(new.flat_map(|(index, _)| placement.owners(index)));
         }
-        // A file that is not new has come from a list that is gone.
-        let moved: HashSet<_> = previous.files_in_other_lists_than(self).collect();
-        let members = self.objects.peers.cluster.members();
-        for file in self.files_in_other_lists_than(previous).filter(|file| !moved.contains(file)) {
-            if owners.len() == members.nodes().len() {
-                break;
-            }
-            owners.extend(members.ranking(file, OWNERS).map(|node| members.nodes()[node]));
-        }
         owners
     }
 
@@ -231,14 +216,15 @@ impl Version {
         self.companions(part).into_iter().map(|part| part.mount_key()).chain([part.mount_key()])
     }
 
-    fn files_in_other_lists_than(&self, other: &Self) -> impl Iterator<Item = ObjectId> {
-        let shared: HashSet<_> = other.file_lists.iter().map(|list| list.id).collect();
-        let lists = self.file_lists.iter().filter(move |list| !shared.contains(&list.id));
-        lists.flat_map(|list| list.entries.iter().map(|(file, _)| *file))
-    }
-
     /// The segments at these indexes in the root, with their indexes.
     pub async fn segments(&self, indexes: &[u32]) -> Result<Vec<(u32, Arc<MountedSegment>)>> {
+        let segments = self.mount_segments(indexes).await?;
+        let row_maps = segments.iter().map(|(index, it)| (*index, &it.row_map)).collect();
+        self.check_files_of(row_maps).await?;
+        Ok(segments)
+    }
+
+    async fn mount_segments(&self, indexes: &[u32]) -> Result<Vec<(u32, Arc<MountedSegment>)>> {
         let recent = self.recent(Kind::Segment);
         if let Some(segments) = recent.segments(indexes) {
             return Ok(segments);
@@ -251,18 +237,6 @@ impl Version {
             Ok((*index, segment))
         }))
         .await
-    }
-
-    /// One of the version's data files. No other location can be read.
-    pub fn file_entry(&self, location: &str) -> Result<&FileEntry> {
-        let (id, lists) = (file_id(location), self.file_lists.iter());
-        let unknown =
-            || ErrorCode::BadRequest.because(format!("the version has no data file {location}"));
-        Ok(lists.rev().find_map(|list| list.get(id)).ok_or_else(unknown)?)
-    }
-
-    pub async fn file(&self, location: &str) -> Result<Arc<OpenFile>> {
-        OpenFile::mount(&self.objects, self.file_entry(location)?).await
     }
 
     pub fn projection(&self, columns: &Selection) -> Result<Projection> {

@@ -18,6 +18,7 @@ use tokio::sync::{OnceCell, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
+use super::confines::Cleared;
 use super::mounts::Mounts;
 use super::parts::LatestPlacements;
 use super::ranges::Ranges;
@@ -33,7 +34,8 @@ const RELAYED_KEPT: Duration = Duration::from_secs(30);
 const RELAY_WAIT: Duration = Duration::from_secs(2);
 const LARGEST_RELAYED_BYTES: u64 = 64 << 20;
 
-type Parse<T> = fn(&Reads, ObjectRef) -> lakepin_blocks::Result<T>;
+type Parsed<T> = lakepin_blocks::Result<T>;
+type Parse<T> = fn(&Reads, ObjectRef) -> Parsed<T>;
 type Relayed = (Instant, Arc<OnceCell<Bytes>>);
 
 pub struct Objects {
@@ -43,6 +45,7 @@ pub struct Objects {
     pub peers: Peers,
     pub mounts: Arc<Mounts>,
     pub store_health: StoreHealth,
+    pub(super) cleared: Cleared,
     pub(super) latest_placements: LatestPlacements,
     /// That of the version that needed one last.
     pub(super) spread: Mutex<Option<Arc<Spread>>>,
@@ -70,6 +73,7 @@ impl Objects {
             peers,
             mounts: Arc::default(),
             store_health: StoreHealth::default(),
+            cleared: Cleared::default(),
             latest_placements: LatestPlacements::default(),
             spread: Mutex::default(),
             lowest_addresses: Mutex::default(),
@@ -128,7 +132,11 @@ impl Objects {
     }
 
     /// An object as `parse` makes it.
-    pub async fn parse<T>(self: &Arc<Self>, object: ObjectRef, parse: Parse<T>) -> Result<T> {
+    pub async fn parse<T>(
+        self: &Arc<Self>,
+        object: ObjectRef,
+        parse: impl Fn(&Reads, ObjectRef) -> Parsed<T>,
+    ) -> Result<T> {
         self.parse_from(Reads::new(self.ranges.cache.clone()), object, parse).await
     }
 
@@ -201,6 +209,7 @@ impl Objects {
             .set(headers as f64);
         self.relayed.lock().retain(|_, (since, _)| since.elapsed() < RELAYED_KEPT);
         let mut opened = self.opened.lock();
+        self.cleared.retain(|object| opened.contains_key(object));
         opened.extract_if(|_, opened| opened.strong_count() == 0).map(|(id, _)| id).collect()
     }
 
@@ -254,7 +263,7 @@ impl Objects {
         self: &Arc<Self>,
         reads: Reads,
         object: ObjectRef,
-        parse: Parse<T>,
+        parse: impl Fn(&Reads, ObjectRef) -> Parsed<T>,
     ) -> Result<T> {
         let fetch = |wave| self.store_health.observe(self.fetch_wave(&reads, wave, drop));
         let parsed = reads.run(|| ready(parse(&reads, object)), fetch).await;

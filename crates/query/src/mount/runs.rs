@@ -79,6 +79,13 @@ pub(super) async fn open_live_rows(
 impl Version {
     /// The row maps and masks of the segments at these indexes in the root.
     pub async fn live_rows(&self, indexes: &[u32]) -> Result<Vec<&LiveRows>> {
+        let all = self.mount_live_rows(indexes).await?;
+        let row_maps = indexes.iter().zip(&all).map(|(index, it)| (*index, &it.row_map)).collect();
+        self.check_files_of(row_maps).await?;
+        Ok(all)
+    }
+
+    async fn mount_live_rows(&self, indexes: &[u32]) -> Result<Vec<&LiveRows>> {
         let known = |index: &u32| self.live_rows.get(*index as usize)?.get().map(|it| &**it);
         if let Some(all) = indexes.iter().map(known).collect() {
             return Ok(all);

@@ -30,6 +30,7 @@ pub struct Missing {
     pub delays_readiness: bool,
 }
 
+#[expect(clippy::large_enum_variant, reason = "there are few chores")]
 pub enum Chore {
     Mount(Arc<Objects>, Part),
     Copy(Arc<Objects>, Wanted, Role),

@@ -5,9 +5,8 @@ use std::sync::Arc;
 use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 use lakepin_blocks::ObjectId;
-use lakepin_cluster::Members;
-use lakepin_serving::placement::OWNERS;
 use lakepin_serving::residency::{Holding, Role, Urgency, Want};
+use lakepin_version::SegmentEntry;
 
 use super::chore::{Chore, Copied, Missing};
 use super::owned_files::{Measured, OwnedFiles};
@@ -16,14 +15,14 @@ use crate::protocol::Selection;
 
 /// What a row's narrow columns are taken to need, until some file's have been read.
 const COLUMN_BYTES_PER_ROW: f64 = 50.0;
-/// A starting node is ready without the lists beyond this many of its newest files.
+/// A starting node is ready without the page maps beyond those of about this many files.
 const FILES_BEFORE_READY: usize = 1024;
 
 #[derive(Default)]
 pub struct HeldFiles {
-    by_list: HashMap<ObjectId, [Arc<OwnedFiles>; OWNERS]>,
-    /// The members and the columns that those were found for.
-    found_for: Option<(Arc<Members>, Selection, bool)>,
+    by_list: HashMap<ObjectId, Arc<OwnedFiles>>,
+    /// The columns that those were found for.
+    found_for: Option<(Selection, bool)>,
     copied: Option<Copied>,
     /// Whether the disk has once lacked room for the columns of the files that the node answers for.
     is_short_of_room: bool,
@@ -41,17 +40,17 @@ struct Wanted {
 }
 
 impl HeldFiles {
-    /// What the node has a use for of the `newest` version, and of the one that queries are `leaving`.
-    /// The newest files have the first claim.
-    pub fn wants(
+    /// What the node has a use for of the files of its `segments`, which are of the `newest` version or
+    /// of the one that queries are `leaving`. The newest files have the first claim.
+    pub fn wants<'a>(
         &mut self,
         newest: &Version,
         leaving: Option<&Version>,
+        segments: impl Iterator<Item = (&'a SegmentEntry, Role)>,
     ) -> impl Iterator<Item = Want> {
-        let (objects, members) = (&newest.objects, newest.objects.peers.cluster.members());
         let columns = Selection { fields: newest.default_fields(false), as_written: false };
         let mut known = std::mem::take(&mut self.by_list);
-        let measured = known.values().flatten().map(|files| files.measure()).collect_vec();
+        let measured = known.values().map(|files| files.measure()).collect_vec();
         self.bytes_per_row = bytes_per_row(&measured).unwrap_or(COLUMN_BYTES_PER_ROW);
         self.is_short_of_room |= measured.iter().any(|it| it.has_overflowed);
         let is_short_of_room = self.is_short_of_room;
@@ -59,32 +58,29 @@ impl HeldFiles {
             .projection(&columns)
             .ok()
             .map(|projection| Copied { projection, is_short_of_room });
-        let is_same = |(for_members, for_columns, for_room): &(Arc<Members>, _, _)| {
-            for_members.ranks_like(&members)
-                && (for_columns, *for_room) == (&columns, is_short_of_room)
-        };
-        if !self.found_for.as_ref().is_some_and(is_same) {
-            self.found_for = Some((members.clone(), columns, is_short_of_room));
+        let found_for = Some((columns, is_short_of_room));
+        if self.found_for != found_for {
+            self.found_for = found_for;
             known.clear();
         }
-        let old_lists = leaving.map_or(&[][..], |version| &version.file_lists);
-        let old_ids: HashSet<_> = old_lists.iter().map(|list| list.id).collect();
+        let old_lists: Option<HashSet<_>> =
+            leaving.map(|old| old.root.segments.iter().map(list_id).collect());
+        let shared = leaving.filter(|_| newest.shared_lists.is_empty()).unwrap_or(newest);
         self.wanted.clear();
-        for list in newest.file_lists.iter().rev().chain(old_lists) {
-            if self.by_list.contains_key(&list.id) {
+        for (segment, role) in segments {
+            let id = list_id(segment);
+            if self.by_list.contains_key(&id) {
                 continue;
             }
-            let owned =
-                known.remove(&list.id).unwrap_or_else(|| OwnedFiles::of(objects, list, &members));
-            let urgency = Urgency::of(false, leaving.is_some() && !old_ids.contains(&list.id));
-            for (files, role) in owned.iter().zip([Role::Answers, Role::StandsBy]) {
-                if files.count() == 0 {
-                    continue;
-                }
-                let column_bytes = files.column_bytes(self.bytes_per_row);
-                self.wanted.push(Wanted { files: files.clone(), role, urgency, column_bytes });
-            }
-            self.by_list.insert(list.id, owned);
+            let new = || OwnedFiles::new(&newest.objects, *segment, &shared.shared_lists);
+            let files = known.remove(&id).unwrap_or_else(new);
+            let is_new =
+                !role.is_future() && old_lists.as_ref().is_some_and(|old| !old.contains(&id));
+            let role = if role < Role::StandsBy { Role::Answers } else { Role::StandsBy };
+            let (urgency, column_bytes) =
+                (Urgency::of(false, is_new), files.column_bytes(self.bytes_per_row));
+            self.wanted.push(Wanted { files: files.clone(), role, urgency, column_bytes });
+            self.by_list.insert(id, files);
         }
         self.wanted.sort_by_key(|wanted| wanted.role);
         self.wanted.iter().flat_map(|Wanted { files, role, column_bytes, .. }| {
@@ -96,7 +92,7 @@ impl HeldFiles {
                 calls_per_second: 0.0,
                 is_held: false,
             };
-            [want(Holding::PageMaps, files.page_map_bytes), want(Holding::Columns, *column_bytes)]
+            [want(Holding::PageMaps, files.page_map_bytes()), want(Holding::Columns, *column_bytes)]
         })
     }
 
@@ -122,6 +118,11 @@ impl HeldFiles {
             }
         }
     }
+}
+
+/// Differs whenever a segment's files may.
+fn list_id(segment: &SegmentEntry) -> ObjectId {
+    segment.files.map_or_else(|| ObjectId::derived(segment), |list| list.object.id)
 }
 
 /// What a row's narrow columns take, in the files that have been read.

@@ -9,6 +9,7 @@ use lakepin_blocks::ObjectId;
 use lakepin_cluster::{NodeCache, NodeId, Stage};
 use lakepin_serving::residency::{Asked, Holding, Role, Tense, Urgency, Want};
 use lakepin_serving::routing::Routes;
+use lakepin_version::SegmentEntry;
 use strum::VariantArray;
 use tokio::time::Instant;
 
@@ -120,6 +121,14 @@ impl HeldParts {
                 calls_per_second: rates.get(&object).copied().unwrap_or(0.0),
                 is_held,
             }
+        })
+    }
+
+    /// The segments that it has just wanted, apart from spare copies.
+    pub fn segments(&self) -> impl Iterator<Item = (&SegmentEntry, Role)> {
+        self.parts.iter().filter_map(|(part, role, ..)| match part {
+            Part::Segment(entry) if *role != Role::HasCopy => Some((entry, *role)),
+            _ => None,
         })
     }
 

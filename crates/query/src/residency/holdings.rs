@@ -46,7 +46,7 @@ impl Holdings {
         let leaving = served.filter(|_| next.is_some());
         let replicates = self.share.replica.lock().is_needed(Instant::now().into_std());
         wants.extend(self.parts.wants(newest, leaving, &self.share.lately_asked(), replicates));
-        wants.extend(self.files.wants(newest, leaving));
+        wants.extend(self.files.wants(newest, leaving, self.parts.segments()));
         true
     }
 

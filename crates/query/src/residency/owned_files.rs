@@ -1,5 +1,5 @@
-//! The data files of one list that a node owns. They are planned together, so that a plan takes time
-//! for each list and not for each file.
+//! The data files of one segment that a node holds. They are planned together, so that a plan takes
+//! time for each segment and not for each file.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -8,12 +8,13 @@ use foldhash::HashMap;
 use futures::{StreamExt, stream};
 use itertools::Itertools;
 use lakepin_blocks::{Cache, ObjectId};
-use lakepin_cluster::{Members, NodeCache};
+use lakepin_cluster::NodeCache;
 use lakepin_pages::{Fetcher, Projection};
-use lakepin_serving::placement::OWNERS;
+
 use lakepin_serving::residency::{Lane, Urgency};
-use lakepin_version::FileEntry;
+use lakepin_version::{FileEntry, SegmentEntry};
 use parking_lot::Mutex;
+use tokio::sync::OnceCell;
 
 use super::sources::Sources;
 use crate::failure::Result;
@@ -22,21 +23,36 @@ use crate::mount::{Files, Objects, OpenFile, Pin};
 /// Pages reach the disk a little after they are read.
 const WRITE_WAIT: Duration = Duration::from_secs(1);
 
-/// The files of a list for which this node is the first owner, or those for which it is the second.
+/// The page maps that are read at once take about this much.
+const MAP_BYTES_A_READ: u32 = 1 << 20;
+/// A mounted file takes this much memory, and so many times the stored size of its page map.
+const MOUNTED_FILE_BYTES: u64 = 1024;
+const MOUNTED_MAP_GROWTH: u64 = 6;
+
+/// The files of a segment. They are numbered from the newest, and a part of them is always the first.
 pub struct OwnedFiles {
     /// Differs whenever the files may.
     pub id: ObjectId,
     objects: Arc<Objects>,
-    list: Arc<Files>,
-    /// Newest first. A part of them is always the start of this.
-    indexes: Vec<u32>,
-    pub rows: u64,
-    pub page_map_bytes: u64,
+    segment: SegmentEntry,
+    /// Empty, unless the segment is of format 4.
+    shared_lists: Arc<[Arc<Files>]>,
+    list: OnceCell<Listed>,
+    _list_pin: Option<Pin>,
     held: Mutex<Held>,
+}
+
+struct Listed {
+    files: Arc<Files>,
+    /// Those of other segments included.
+    rows: u64,
+    page_map_bytes: u64,
 }
 
 #[derive(Default)]
 struct Held {
+    /// The memory that the last plan has given to the page maps.
+    room_for_maps: u64,
     pins: Vec<Pin>,
     /// How many of the pins are known to be mounted.
     mounted: usize,
@@ -76,31 +92,48 @@ pub struct Measured {
 }
 
 impl OwnedFiles {
-    /// The files that this node owns first, and those that it owns second.
-    pub fn of(objects: &Arc<Objects>, list: &Arc<Files>, members: &Members) -> [Arc<Self>; OWNERS] {
-        let mut by_rank = <[Vec<u32>; OWNERS]>::default();
-        let me = members.index_of(objects.peers.cluster.me());
-        for (index, (file, _)) in list.entries.iter().enumerate().rev() {
-            if let Some(rank) = me.and_then(|me| members.rank_within(*file, me, OWNERS)) {
-                by_rank[rank].push(index as u32);
-            }
-        }
-        by_rank.map(|indexes| {
-            let entries = indexes.iter().map(|index| &list.entries[*index as usize].1);
-            Arc::new(Self {
-                id: ObjectId::random(),
-                rows: entries.clone().map(|entry| entry.rows).sum(),
-                page_map_bytes: entries.map(page_map_bytes).sum(),
-                objects: objects.clone(),
-                list: list.clone(),
-                indexes,
-                held: Mutex::default(),
-            })
+    pub fn new(
+        objects: &Arc<Objects>,
+        segment: SegmentEntry,
+        shared_lists: &Arc<[Arc<Files>]>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            id: ObjectId::random(),
+            objects: objects.clone(),
+            segment,
+            shared_lists: if segment.files.is_none() {
+                shared_lists.clone()
+            } else {
+                Arc::default()
+            },
+            list: OnceCell::new(),
+            _list_pin: segment.files.map(|list| objects.mounts.pin(list.object.id)),
+            held: Mutex::default(),
         })
     }
 
+    /// How many files there are. For a segment of format 4 it says one, until they have been found.
     pub fn count(&self) -> usize {
-        self.indexes.len()
+        let listed = || self.segment.files.map_or(1, |list| list.count as usize);
+        self.list.get().map_or_else(listed, |list| list.files.entries.len())
+    }
+
+    /// What they all take in memory while they are mounted.
+    pub fn page_map_bytes(&self) -> u64 {
+        let stored = self.segment.files.map_or(0, |list| list.page_map_bytes);
+        self.list.get().map_or(mounted_bytes(self.count() as u64, stored), |it| it.page_map_bytes)
+    }
+
+    async fn open_list(&self, sources: &Sources, urgency: Urgency) -> Result<()> {
+        let open = async || {
+            let object = self.segment.files.map_or(self.segment.row_map, |list| list.object);
+            sources.turn_to_open(&self.objects, object, urgency).await;
+            let files = Files::of(&self.objects, &self.segment, &self.shared_lists).await?;
+            let rows = files.entries.iter().map(|it| it.file.rows).sum();
+            let page_map_bytes = files.entries.iter().map(page_map_bytes).sum();
+            Result::Ok(Listed { files, rows, page_map_bytes })
+        };
+        self.list.get_or_try_init(open).await.map(drop)
     }
 
     /// Looks on the disk for the columns that were read since the last call, and tells what all that
@@ -113,7 +146,7 @@ impl OwnedFiles {
                 .flatten()
                 .map(|page| self.objects.ranges.cache.disk_room_of(*page));
             match sizes.map(|bytes| (bytes > 0).then_some(bytes)).sum::<Option<u64>>() {
-                Some(bytes) => held.note_size(file, self.entry(file).rows, bytes),
+                Some(bytes) => held.note_size(file, self.entry(file).file.rows, bytes),
                 None if read_at.elapsed() < WRITE_WAIT => held.unconfirmed.push((file, read_at)),
                 None => {
                     (held.pages[file], held.copied) = (None, file.min(held.copied));
@@ -127,13 +160,18 @@ impl OwnedFiles {
     /// What all their narrow columns take, if those that were never read take `bytes_per_row`.
     pub fn column_bytes(&self, bytes_per_row: f64) -> u64 {
         let Measured { bytes, rows, .. } = self.held.lock().measured;
-        bytes + (self.rows.saturating_sub(rows) as f64 * bytes_per_row) as u64
+        let all_rows = self.list.get().map_or(self.segment.rows.into(), |list| list.rows);
+        bytes + (all_rows.saturating_sub(rows) as f64 * bytes_per_row) as u64
     }
 
     /// Pins the page maps that fit in `bytes`, and no others. Returns how many may be unmounted.
     pub fn pin_page_maps(&self, bytes: u64) -> usize {
+        self.held.lock().room_for_maps = bytes;
+        if !self.list.initialized() {
+            return self.count();
+        }
         let count =
-            self.fitting(bytes, self.page_map_bytes, |file| page_map_bytes(self.entry(file)));
+            self.fitting(bytes, self.page_map_bytes(), |file| page_map_bytes(self.entry(file)));
         let Held { pins, mounted, .. } = &mut *self.held.lock();
         pins.truncate(count);
         let unpinned = self.entries().take(count).skip(pins.len());
@@ -143,26 +181,44 @@ impl OwnedFiles {
         count - *mounted
     }
 
-    /// Mounts the page maps that are pinned.
+    /// Mounts the list, and the page maps that have room.
     pub async fn mount_page_maps(
         self: Arc<Self>,
         sources: Arc<Sources>,
         urgency: Urgency,
     ) -> Result<()> {
+        self.open_list(&sources, urgency).await?;
+        let room = self.held.lock().room_for_maps;
+        self.pin_page_maps(room);
         let missing = self.held.lock().pins.iter().positions(|pin| !pin.is_mounted()).collect_vec();
-        let mount = async |file: usize| {
-            sources.turn_to_open(&self.objects, self.entry(file).page_map, urgency).await;
-            OpenFile::mount(&self.objects, self.entry(file)).await.map(drop)
+        let missing = missing.into_iter().map(|file| self.entry(file)).collect_vec();
+        let (objects, sources, mut mounts) = (&self.objects, &sources, Vec::new());
+        let place = |it: &FileEntry| {
+            (it.page_map.pack, it.page_map.block.offset / u64::from(MAP_BYTES_A_READ))
         };
-        let mounts = stream::iter(missing).map(mount).buffer_unordered(Lane::Headers.width());
+        for entries in missing.chunk_by(|a, b| place(a) == place(b)) {
+            mounts.push(async move {
+                let map = entries[0].page_map;
+                if !objects.ranges.cache.holds(map.pack.id, map.block.range()) {
+                    sources.turn_at_store(urgency).await;
+                }
+                OpenFile::mount_all(objects, entries).await
+            });
+        }
+        let mounts = stream::iter(mounts).buffer_unordered(Lane::Headers.width());
         mounts.fold(Ok(()), async |all, one| all.and(one)).await
     }
 
     /// Keeps on the disk the narrow columns that fit in the `granted` part of the `wanted` bytes.
     /// Returns the number of files that have room, unless all of them are copied.
     pub fn protect_columns(&self, granted: u64, wanted: u64, bytes_per_row: f64) -> Option<usize> {
+        if !self.list.initialized() {
+            let has_room =
+                granted >= wanted && self.held.lock().room_for_maps >= self.page_map_bytes();
+            return has_room.then(|| self.count());
+        }
         let mut held = self.held.lock();
-        let guess = |file| (self.entry(file).rows as f64 * bytes_per_row) as u64;
+        let guess = |file| (self.entry(file).file.rows as f64 * bytes_per_row) as u64;
         let size = |file| held.sizes.get(file).copied().flatten().unwrap_or_else(|| guess(file));
         let count = self.fitting(granted, wanted, size).min(held.pins.len());
         if held.protected.replace(count) != Some(count) {
@@ -181,6 +237,7 @@ impl OwnedFiles {
         sources: Arc<Sources>,
         urgency: Urgency,
     ) -> Result<()> {
+        self.open_list(&sources, urgency).await?;
         let missing = {
             let Held { pages, sizes, .. } = &mut *self.held.lock();
             sizes.resize(sizes.len().max(count), None);
@@ -212,7 +269,7 @@ impl OwnedFiles {
         };
         let bytes = pages.iter().map(room).sum();
         let held = &mut *self.held.lock();
-        held.note_size(file, self.entry(file).rows, bytes);
+        held.note_size(file, self.entry(file).file.rows, bytes);
         if held.pages[file].replace(pages).is_none() {
             held.unconfirmed.push((file, Instant::now()));
         }
@@ -222,7 +279,8 @@ impl OwnedFiles {
     }
 
     fn entry(&self, file: usize) -> &FileEntry {
-        &self.list.entries[self.indexes[file] as usize].1
+        let list = &self.list.get().expect("files are numbered only once the list is open").files;
+        &list.entries[list.entries.len() - 1 - file]
     }
 
     fn entries(&self) -> impl Iterator<Item = &FileEntry> {
@@ -247,5 +305,9 @@ impl Drop for OwnedFiles {
 
 /// About what a file takes in memory while it is mounted.
 fn page_map_bytes(entry: &FileEntry) -> u64 {
-    1024 + 6 * entry.page_map.size()
+    mounted_bytes(1, entry.page_map.block.len.into())
+}
+
+fn mounted_bytes(files: u64, stored_bytes: u64) -> u64 {
+    MOUNTED_FILE_BYTES * files + MOUNTED_MAP_GROWTH * stored_bytes
 }

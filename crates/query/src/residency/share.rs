@@ -15,7 +15,7 @@ use tokio::time::Instant;
 
 use crate::api::{ErrorCode, QueryError};
 use crate::failure::{Failure, Result};
-use crate::mount::{Kind, Objects, OpenFile, Part, Version};
+use crate::mount::{Kind, Objects, Part, Version};
 use crate::protocol::{FileRows, Stock};
 
 /// In a cluster that starts as a whole, a node is ready after this long, and goes on copying.
@@ -210,10 +210,7 @@ impl Share {
         files: &[FileRows],
         may_decline: bool,
     ) -> Result<()> {
-        let is_cold = |rows: &FileRows| {
-            let key = version.file_entry(&rows.file).map(OpenFile::mount_key);
-            key.is_ok_and(|key| self.objects.mounts.get::<OpenFile>(key).is_none())
-        };
+        let is_cold = |rows: &FileRows| version.waves_to_file(rows.segment, &rows.file) > 0;
         if may_decline { self.decline(files.iter().positions(is_cold)) } else { Ok(()) }
     }
 

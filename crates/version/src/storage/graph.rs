@@ -7,7 +7,8 @@ use lakepin_blocks::{ObjectId, ObjectKind, ObjectRef};
 
 use crate::error::{Result, unless_lost};
 use crate::storage::store::{IndexStore, in_parallel};
-use crate::stored::root::{FileList, Root};
+use crate::stored::file_list::FileList;
+use crate::stored::root::Root;
 
 /// What the roots and lists that were read so far name. They never change, so each is read once.
 #[derive(Default)]
@@ -42,14 +43,13 @@ impl NamedObjects {
     }
 
     fn of_root(root: &Root) -> Self {
-        Self {
-            leaves: root.objects().map(|object| object.id).collect(),
-            file_lists: root.file_lists.clone(),
-        }
+        let lists: HashSet<_> = root.file_lists().map(|list| list.id).collect();
+        let leaves = root.objects().map(|object| object.id).filter(|id| !lists.contains(id));
+        Self { leaves: leaves.collect(), file_lists: root.file_lists().collect() }
     }
 
-    fn of_files(FileList(files): FileList) -> Self {
-        Self { leaves: files.iter().map(|file| file.page_map.id).collect(), ..Self::default() }
+    fn of_files(list: FileList) -> Self {
+        Self { leaves: list.packs.iter().map(|pack| pack.id).collect(), ..Self::default() }
     }
 }
 
@@ -72,7 +72,7 @@ impl Graph {
         let safe_lists: HashSet<_> = self.lists_of(safe.as_slice()).into_iter().collect();
         let lists = roots.iter().flat_map(|root| self.lists_of(&[*root])).counts();
         let new_lists = lists.keys().filter(|list| !safe_lists.contains(list));
-        // The files of a new list that are not new come from a list that some root lacks.
+        // The packs of a new list that are not new mostly come from a list that some root lacks.
         let replaced = safe_lists.iter().filter(|list| lists.get(list) != Some(&roots.len()));
         let differing = new_lists.clone().chain(replaced.clone()).copied().collect_vec();
         self.read(store, &differing, NamedObjects::of_files).await?;

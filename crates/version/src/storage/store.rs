@@ -125,7 +125,7 @@ impl IndexStore {
         Ok(stored)
     }
 
-    /// An object's header, verified. That is all of a root or a file list.
+    /// An object's header, verified. That is all of a root.
     ///
     /// What is lost is no longer protected, so one reply is not enough to believe that.
     pub async fn header<T: ObjectKind>(&self, object: ObjectRef) -> Result<T> {

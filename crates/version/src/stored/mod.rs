@@ -5,6 +5,8 @@ pub(crate) mod cleanup;
 pub(crate) mod definition;
 pub(crate) mod encoding;
 pub(crate) mod entry;
+pub(crate) mod file_list;
+pub(crate) mod folders;
 pub(crate) mod history;
 pub(crate) mod holds;
 pub(crate) mod log;

@@ -1,4 +1,4 @@
-//! A version's root, and the lists of data files that it names.
+//! A version's root.
 
 mod format4;
 
@@ -8,8 +8,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use iceberg::spec::{NameMapping, Schema, SchemaRef, Snapshot};
 use lakepin_blocks::{ObjectId, ObjectKind, ObjectRef, ObjectWriter, Reads, from_bytes};
-use lakepin_lake::{LiveFile, Table};
-use lakepin_pages::{FileFacts, Signature};
+use lakepin_lake::{FileSums, Table, Weight};
+use lakepin_pages::Signature;
 use lakepin_segment::Columns;
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +18,8 @@ use crate::stored::cells::CellDirectory;
 use crate::stored::definition::Definition;
 use crate::stored::definition::defaults::Defaults;
 use crate::stored::entry::{ColumnsDigest, VersionEntry};
+use crate::stored::file_list::{FileEntry, FileList, FileListRef};
+use crate::stored::folders::Folders;
 
 const MAX_ANCESTORS: usize = 128;
 
@@ -47,8 +49,14 @@ pub struct Root {
     pub dimensions: BTreeMap<i32, usize>,
     /// Oldest first.
     pub segments: Vec<SegmentEntry>,
-    /// [`FileList`]s that together hold each data file once. Versions share the unchanged ones.
-    pub file_lists: Vec<ObjectRef>,
+    /// In format 4, whose segments have no lists, [`FileList`]s that together hold each data file.
+    pub shared_lists: Vec<ObjectRef>,
+    /// Sums over the data files that the snapshot's manifests list.
+    pub sums: FileSums,
+    /// The weight of those files' deleted rows.
+    pub dead_weight: Weight,
+    /// Where those files lie.
+    pub folders: Folders,
     /// The size of all objects that the version names, but for its ledger.
     pub index_bytes: u64,
     /// Large merges that a later version will probably have, so that query nodes can copy them
@@ -56,6 +64,8 @@ pub struct Root {
     pub coming: Vec<Coming>,
     /// The chunks of what only the indexers must know to go on from this version, oldest first.
     pub ledger: Vec<ObjectRef>,
+    /// The ledger's records of all but the latest data files, oldest first.
+    pub ledger_runs: Vec<LedgerRun>,
     /// The objects of each run of the indexers' index of the keys that equality deletes name.
     pub key_runs: Vec<Vec<ObjectRef>>,
     /// The runs of the directory. No segment is in two of them, and some segments may be in none.
@@ -129,6 +139,10 @@ pub struct SegmentEntry {
     pub segment: ObjectRef,
     /// Where its rows lie.
     pub row_map: ObjectRef,
+    /// The data files that hold its live rows, all of which the snapshot has. None in format 4.
+    pub files: Option<FileListRef>,
+    /// The weight of its live rows, if it has that list.
+    pub weight: Weight,
     /// Which of its rows are dead, if any is.
     pub mask: Option<ObjectRef>,
     /// What the indexer recognises its rows by after a compaction.
@@ -181,41 +195,13 @@ impl RunEntry {
     }
 }
 
-/// A data file of a version's snapshot.
+/// Records of data files, by the hashes of their locations.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct FileEntry {
-    /// Where it lies, as its manifest spells it.
-    pub location: Arc<str>,
-    /// Its length in bytes.
-    pub size: u64,
-    /// Its rows, deleted ones included.
-    pub rows: u64,
-    /// Its rows that were live when this entry was made. The ledger counts those that died since.
-    pub indexed_rows: u64,
-    /// Where its rows' pages lie.
-    pub page_map: ObjectRef,
-    /// What its manifest says of its rows.
-    pub facts: FileFacts,
-    /// A hash of its partition.
-    pub partition: u64,
-    /// The snapshot that added it.
-    pub added_by: Option<i64>,
-}
-
-impl FileEntry {
-    /// The entry of a `file` of which so many rows are indexed.
-    pub fn new(file: &LiveFile, page_map: ObjectRef, indexed_rows: u64) -> Self {
-        let LiveFile { size, rows, partition, added_by, .. } = *file;
-        let (location, facts) = (file.location.clone(), file.facts.clone());
-        Self { location, size, rows, indexed_rows, page_map, facts, partition, added_by }
-    }
-
-    /// The file as its manifest lists it.
-    pub fn listed(&self) -> LiveFile {
-        let Self { size, rows, partition, added_by, .. } = *self;
-        let (location, facts) = (self.location.clone(), self.facts.clone());
-        LiveFile { location, size, rows, facts, partition, added_by, deletes: Vec::new() }
-    }
+pub struct LedgerRun {
+    /// How many it has.
+    pub records: u64,
+    /// Each holds an equal range of the hashes.
+    pub shards: Arc<[ObjectRef]>,
 }
 
 impl Root {
@@ -245,7 +231,11 @@ impl Root {
             columns: definition.columns.clone(),
             dimensions: BTreeMap::new(),
             segments: Vec::new(),
-            file_lists: Vec::new(),
+            shared_lists: Vec::new(),
+            sums: FileSums::default(),
+            dead_weight: Weight::default(),
+            folders: Folders::default(),
+            ledger_runs: Vec::new(),
             index_bytes: 0,
             coming: Vec::new(),
             ledger: Vec::new(),
@@ -324,10 +314,20 @@ impl Root {
         self.segments.iter().map(|entry| u64::from(entry.live)).sum()
     }
 
-    /// Every object that it names, but for its file lists and their page maps. Clean-up keeps no
-    /// others.
+    /// Every list of data files that it names.
+    pub fn file_lists(&self) -> impl Iterator<Item = ObjectRef> {
+        let own = self.segments.iter().filter_map(|entry| Some(entry.files?.object));
+        own.chain(self.shared_lists.iter().copied())
+    }
+
+    /// The objects that only the indexers read.
+    pub fn indexers_objects(&self) -> impl Iterator<Item = ObjectRef> {
+        let shards = self.ledger_runs.iter().flat_map(|run| run.shards.iter());
+        self.ledger.iter().chain(shards).chain(self.key_runs.iter().flatten()).copied()
+    }
+
+    /// Every object that it names. Clean-up keeps only these, and the packs that its file lists name.
     pub fn objects(&self) -> impl Iterator<Item = ObjectRef> {
-        let for_indexers = self.ledger.iter().chain(self.key_runs.iter().flatten()).copied();
         let runs = self.runs.iter().flat_map(RunEntry::objects);
         let cells = self.cells.iter().flat_map(CellDirectory::objects);
         self.segments
@@ -335,7 +335,8 @@ impl Root {
             .flat_map(SegmentEntry::objects)
             .chain(runs)
             .chain(cells)
-            .chain(for_indexers)
+            .chain(self.shared_lists.iter().copied())
+            .chain(self.indexers_objects())
     }
 
     /// The entry for this root, once it is stored as `root`.
@@ -354,29 +355,27 @@ impl SegmentEntry {
 
     /// Every object that it names. Clean-up keeps only these.
     pub fn objects(&self) -> impl Iterator<Item = ObjectRef> + use<> {
-        let Self { segment, row_map, mask, fingerprints, rows: _, live: _, text_bytes: _ } = *self;
-        [segment, row_map, fingerprints].into_iter().chain(mask)
-    }
-}
-
-/// An object that lists data files.
-#[derive(Serialize, Deserialize)]
-pub struct FileList(pub Vec<FileEntry>);
-
-impl ObjectKind for FileList {
-    const NAME: &str = "file list";
-    const FORMAT: u32 = 4;
-}
-
-impl FileList {
-    /// `files` as a new object.
-    pub fn write(files: Vec<FileEntry>) -> (ObjectRef, Bytes) {
-        ObjectWriter::default().finish(&Self(files))
+        let Self {
+            segment,
+            row_map,
+            files,
+            mask,
+            fingerprints,
+            weight: _,
+            rows: _,
+            live: _,
+            text_bytes: _,
+        } = *self;
+        [segment, row_map, fingerprints].into_iter().chain(mask).chain(files.map(|it| it.object))
     }
 
-    /// Reads a list, in one wave.
-    pub fn open(reads: &Reads, object: ObjectRef) -> lakepin_blocks::Result<Vec<FileEntry>> {
-        reads.header(object).map(|Self(files)| files)
+    /// Takes a new list of `files`, in each of which it has so many live rows. Returns that object.
+    pub fn list_files(&mut self, mut files: Vec<(FileEntry, u64)>) -> (ObjectRef, Bytes) {
+        files.sort_by_key(|(entry, _)| entry.file.facts.sequence_number);
+        self.weight = files.iter().map(|(entry, live)| entry.file.weight(*live)).sum();
+        let (list, bytes) = FileList::write(files);
+        self.files = Some(list);
+        (list.object, bytes)
     }
 }
 

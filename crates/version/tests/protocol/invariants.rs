@@ -279,9 +279,9 @@ impl Invariants {
             let read: Root = now(store.header(root)).map_err(gone)?;
             let mut objects = vec![root];
             objects.extend(read.segments.iter().map(|entry| entry.segment));
-            for list in read.file_lists {
-                let FileList(files) = now(store.header(list)).map_err(gone)?;
-                objects.extend(files.iter().map(|file| file.page_map).chain([list]));
+            for list in read.file_lists() {
+                let files: FileList = now(store.header(list)).map_err(gone)?;
+                objects.extend(files.packs.into_iter().chain([list]));
             }
             let paths = objects.iter().map(|object| path_of(&store.location_of(object.id)));
             unknown.insert(paths.collect());

@@ -4,7 +4,7 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
-use lakepin_blocks::{ObjectId, ObjectRef, ObjectWriter};
+use lakepin_blocks::{ObjectId, ObjectWriter};
 use lakepin_lake::{Catalog, Table, TableName};
 use lakepin_pages::FileFacts;
 use lakepin_version::*;
@@ -21,7 +21,7 @@ pub struct Planner {
     /// Whether it builds on the oldest version. A restore can bring back one whose files are gone.
     pub trusts_old_versions: bool,
     /// The last finished task that is not known to be published, and the folder that it is in.
-    unpublished: Option<(String, SegmentEntry, ObjectRef)>,
+    unpublished: Option<(String, SegmentEntry)>,
 }
 
 impl Planner {
@@ -90,16 +90,15 @@ impl Planner {
         if let Some(base) = base {
             let base: Root = store.header(base.root).await?;
             let kept = base.segments.len().saturating_sub(MAX_SEGMENTS - 1);
-            (root.segments, root.file_lists) =
-                (base.segments[kept..].to_vec(), base.file_lists[kept..].to_vec());
+            root.segments = base.segments[kept..].to_vec();
         }
-        let (segment, files) = match self.unpublished.clone() {
-            Some((location, segment, files)) if location == store.location() => (segment, files),
+        let segment = match self.unpublished.clone() {
+            Some((location, segment)) if location == store.location() => segment,
             _ => run_task(store).await?,
         };
-        self.unpublished = Some((store.location().to_owned(), segment, files));
+        self.unpublished = Some((store.location().to_owned(), segment));
         root.segments.push(segment);
-        root.file_lists.push(files);
+
         Ok(root)
     }
 }
@@ -127,20 +126,22 @@ pub async fn mourn(catalog: &Catalog, store: &IndexStore) -> Infallible {
     }
 }
 
-async fn run_task(store: &IndexStore) -> Result<(SegmentEntry, ObjectRef)> {
-    let empty = || store.keep(ObjectWriter::default().finish(&()));
-    let (segment, page_map) = (empty().await?, empty().await?);
-    let file = FileEntry {
+async fn run_task(store: &IndexStore) -> Result<SegmentEntry> {
+    let segment = store.keep(ObjectWriter::default().finish(&())).await?;
+    let (maps, pack) = PageMapRef::pack(&[(segment.id, "".into())]);
+    store.keep(pack).await?;
+    let file = lakepin_lake::LiveFile {
         location: "s3://lake/robots/frames/data/a.parquet".into(),
         size: 1,
         rows: 1,
-        indexed_rows: 1,
-        page_map,
+        deletes: Vec::new(),
         facts: FileFacts::default(),
         partition: 0,
         added_by: None,
     };
-    let entry = SegmentEntry {
+    let mut entry = SegmentEntry {
+        files: None,
+        weight: Default::default(),
         segment,
         row_map: segment,
         mask: None,
@@ -149,5 +150,6 @@ async fn run_task(store: &IndexStore) -> Result<(SegmentEntry, ObjectRef)> {
         live: 1,
         text_bytes: 0,
     };
-    Ok((entry, store.keep(FileList::write(vec![file])).await?))
+    store.keep(entry.list_files(vec![(FileEntry::new(&file, maps[0]), 1)])).await?;
+    Ok(entry)
 }

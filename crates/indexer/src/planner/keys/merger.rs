@@ -1,10 +1,11 @@
 //! Merges the runs of the key index in the background, so that a key is looked up in few of them.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use futures::future::try_join_all;
 use itertools::Itertools;
-use lakepin_blocks::{ObjectRef, ObjectWriter};
+use lakepin_blocks::{ObjectId, ObjectRef, ObjectWriter};
 use lakepin_lake::Inventory;
 
 use super::Keys;
@@ -25,7 +26,13 @@ const SHARD_ROWS: u64 = 4_000_000;
 
 /// The merges under way.
 #[derive(Default)]
-pub struct KeyMerger(Chores<Plan, Arc<Run>>);
+pub struct KeyMerger {
+    chores: Chores<Plan, Arc<Run>>,
+    /// The runs whose files have been looked up.
+    checked: HashSet<ObjectId>,
+    /// The digests of those files that the table no longer has.
+    gone: HashSet<u128>,
+}
 
 struct Plan {
     inputs: Vec<Arc<Run>>,
@@ -38,30 +45,63 @@ pub struct Head<'a> {
     pub inventory: &'a Inventory,
     /// Its snapshot's sequence number.
     pub sequence_number: i64,
-    /// Whether it lacks files of the version before.
-    pub lost_files: bool,
+    /// The digests of the files that only the version before had.
+    pub gone_digests: HashSet<u128>,
 }
 
 impl Head<'_> {
-    fn keeps(&self, file: &KeyedFile) -> bool {
-        file.sequence_number > self.sequence_number
-            || self.inventory.file(&file.location).is_some_and(|now| now.digest() == file.digest)
-    }
-
-    fn is_mostly_gone(&self, run: &Run) -> bool {
-        let kept = run.header.files.iter().filter(|file| self.keeps(file)).map(|file| file.rows);
-        self.lost_files && 2 * kept.sum::<u64>() < run.rows()
+    /// The digests of the files of `run` that it has lost.
+    async fn gone_of(&self, run: &Run) -> Result<Vec<u128>> {
+        let earlier =
+            run.header.files.iter().filter(|it| it.sequence_number <= self.sequence_number);
+        let earlier = earlier.collect_vec();
+        let locations = earlier.iter().map(|file| file.location.clone()).collect();
+        let now = self.inventory.files_at(locations).await?;
+        let is_gone =
+            |file: &&KeyedFile| now.get(&file.location).is_none_or(|it| it.digest() != file.digest);
+        Ok(earlier.into_iter().filter(is_gone).map(|file| file.digest).collect())
     }
 }
 
 impl KeyMerger {
     /// Starts the merges that `keys` call for, each with `new_tasks`.
-    pub fn start(&mut self, keys: &Keys, head: &Head<'_>, new_tasks: impl Fn() -> Tasks) {
-        let mut free = keys.0.lock().runs.clone();
-        free.retain(|run| !self.0.busy().contains(&run.objects[0].id));
-        let is_gone = |run: &mut Arc<Run>| {
-            head.lost_files && !run.header.files.iter().any(|file| head.keeps(file))
-        };
+    pub async fn start(
+        &mut self,
+        keys: &Keys,
+        head: Head<'_>,
+        new_tasks: impl Fn() -> Tasks,
+    ) -> Result<()> {
+        let (runs, known) = (keys.0.lock().runs.clone(), self.gone.len());
+        for run in &runs {
+            if !self.checked.contains(&run.objects[0].id) {
+                self.gone.extend(head.gone_of(run).await?);
+            }
+        }
+        self.checked = runs.iter().map(|run| run.objects[0].id).collect();
+        self.gone.extend(head.gone_digests);
+        let lost_files = self.gone.len() > known;
+        if lost_files {
+            self.gone.retain(|digest| runs.iter().any(|run| run.holds(digest)));
+        }
+        self.choose(keys, runs, lost_files, new_tasks);
+        Ok(())
+    }
+
+    /// The rows of the files of `run` that a merge would keep.
+    fn kept_rows(&self, run: &Run) -> u64 {
+        let kept = run.header.files.iter().filter(|file| !self.gone.contains(&file.digest));
+        kept.map(|file| file.rows).sum()
+    }
+
+    fn choose(
+        &mut self,
+        keys: &Keys,
+        mut free: Vec<Arc<Run>>,
+        lost_files: bool,
+        new_tasks: impl Fn() -> Tasks,
+    ) {
+        free.retain(|run| !self.chores.busy().contains(&run.objects[0].id));
+        let is_gone = |run: &mut Arc<Run>| lost_files && self.kept_rows(run) == 0;
         keys.0.lock().replace(&free.extract_if(.., is_gone).collect_vec(), None);
         let tier = |run: &Arc<Run>| {
             (run.header.kind.clone(), (run.rows() / LOWEST_TIER_ROWS).checked_ilog(FAN_IN as u64))
@@ -73,10 +113,11 @@ impl KeyMerger {
             });
             let fitting = ends.take_while(|end| *end <= key_run::MOST_ROWS).count();
             if fitting >= FAN_IN {
-                self.spawn(peers.drain(..fitting).collect(), head, new_tasks());
+                self.spawn(peers.drain(..fitting).collect(), new_tasks());
             }
-            for run in peers.into_iter().filter(|run| head.is_mostly_gone(run)) {
-                self.spawn(vec![run], head, new_tasks());
+            peers.retain(|run| lost_files && 2 * self.kept_rows(run) < run.rows());
+            for run in peers {
+                self.spawn(vec![run], new_tasks());
             }
         }
     }
@@ -85,9 +126,10 @@ impl KeyMerger {
     /// with. Returns `None` if no merge is under way.
     pub async fn adopt_next(&mut self, keys: &Keys) -> Option<Result<Arc<Batch>>> {
         loop {
-            match self.0.next().await? {
+            match self.chores.next().await? {
                 Ok(Ended { made: None, .. }) => {}
                 Ok(Ended { plan, made, .. }) => {
+                    self.checked.extend(made.as_ref().map(|run| run.objects[0].id));
                     keys.0.lock().replace(&plan.inputs, made);
                     return Some(Ok(plan.batch));
                 }
@@ -96,11 +138,11 @@ impl KeyMerger {
         }
     }
 
-    fn spawn(&mut self, inputs: Vec<Arc<Run>>, head: &Head<'_>, tasks: Tasks) {
+    fn spawn(&mut self, inputs: Vec<Arc<Run>>, tasks: Tasks) {
         let mut header = RunHeader { kind: inputs[0].header.kind.clone(), files: Vec::new() };
         let mut rows = 0;
         let mut keep = |file: &KeyedFile| {
-            head.keeps(file).then(|| {
+            (!self.gone.contains(&file.digest)).then(|| {
                 header.files.push(file.clone());
                 rows += file.rows;
                 (rows - file.rows) as u32
@@ -118,7 +160,7 @@ impl KeyMerger {
         };
         let ids = inputs.iter().map(|run| run.objects[0].id).collect();
         let plan = Plan { inputs, batch: tasks.batch.clone() };
-        self.0.start("merge keys", ids, plan, async move { merge(header, job, &tasks).await });
+        self.chores.start("merge keys", ids, plan, async move { merge(header, job, &tasks).await });
     }
 }
 

@@ -100,8 +100,10 @@ impl Keys {
                 let (kind, shape) = tasks.shape.of_keys(&tasks.planner.site.table(), fields)?;
                 // A compaction may leave a delete listed for longer than the table knows its key.
                 let is_known = kind.fields.iter().all(|it| shape.schema.field_by_id(*it).is_some());
-                let is_reached = |file: &Arc<LiveFile>| deletes.iter().any(|one| one.reaches(file));
-                if !is_known && !target.files().any(is_reached) {
+                let is_reached = |file: &LiveFile| deletes.iter().any(|one| one.reaches(file));
+                if !is_known
+                    && target.files_where(&tasks.planner.site.table(), is_reached).await?.is_empty()
+                {
                     continue;
                 }
                 let tasks = Tasks { shape, ..tasks.clone() };
@@ -128,23 +130,22 @@ impl Keys {
             tokio::try_join!(search.keys(&table, &projection), self.runs_for(&search))?;
         let ranges =
             keys.iter().map(|(key, _)| *key).dedup().map(key_run::entries_of).collect_vec();
-        let mut deleted = Positions::new();
         let is_wanted = |digest: &u128| search.among.is_none_or(|among| among.contains(digest));
-        let mut found = run::find(site, &runs, &ranges);
+        let (mut found, mut rows) = (run::find(site, &runs, &ranges), Vec::new());
         while let Some((run, entries)) = found.try_next().await? {
-            for entry in entries {
-                let (keyed, position) = run.locate(entry);
-                let file = search.inventory.file(&keyed.location);
-                let Some(file) =
-                    file.filter(|file| is_wanted(&keyed.digest) && file.digest() == keyed.digest)
-                else {
-                    continue;
-                };
-                let key = key_run::entry(entry, 0);
-                let of_key = keys[keys.partition_point(|(other, _)| *other < key)..].iter();
-                if of_key.take_while(|(other, _)| *other == key).any(|(_, by)| by.reaches(file)) {
-                    deleted.entry(keyed.location.clone()).or_default().insert(position.into());
-                }
+            let located =
+                entries.into_iter().map(|entry| (key_run::entry(entry, 0), run.locate(entry)));
+            rows.extend(located.filter(|(_, (keyed, _))| is_wanted(&keyed.digest)));
+        }
+        let locations =
+            rows.iter().map(|(_, (keyed, _))| &keyed.location).unique().cloned().collect();
+        let (files, mut deleted) = (search.inventory.files_at(locations).await?, Positions::new());
+        let files: HashMap<_, _> = files.into_values().map(|file| (file.digest(), file)).collect();
+        for (key, (keyed, position)) in rows {
+            let Some(file) = files.get(&keyed.digest) else { continue };
+            let of_key = keys[keys.partition_point(|(other, _)| *other < key)..].iter();
+            if of_key.take_while(|(other, _)| *other == key).any(|(_, by)| by.reaches(file)) {
+                deleted.entry(keyed.location.clone()).or_default().insert(position.into());
             }
         }
         Ok(deleted)

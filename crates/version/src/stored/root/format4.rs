@@ -98,7 +98,11 @@ impl TryFrom<Root> for super::Root {
             columns: old.columns,
             dimensions: old.dimensions,
             segments: each(old.segments),
-            file_lists: old.file_lists,
+            shared_lists: old.file_lists,
+            sums: Default::default(),
+            dead_weight: Default::default(),
+            folders: Default::default(),
+            ledger_runs: Vec::new(),
             index_bytes: old.index_bytes,
             coming: each(old.coming),
             ledger: old.ledger,
@@ -120,7 +124,8 @@ fn each<Old, New: From<Old>>(old: Vec<Old>) -> Vec<New> {
 impl From<SegmentEntry> for super::SegmentEntry {
     fn from(old: SegmentEntry) -> Self {
         let SegmentEntry { segment, row_map, mask, fingerprints, rows, live, text_bytes, .. } = old;
-        Self { segment, row_map, mask, fingerprints, rows, live, text_bytes }
+        let (files, weight) = Default::default();
+        Self { segment, row_map, files, weight, mask, fingerprints, rows, live, text_bytes }
     }
 }
 

@@ -58,7 +58,7 @@ async fn a_paused_planner_cannot_publish_what_was_condemned_or_deleted() {
         let publication = Publication { current: Some(&root), replaces, ..Publication::default() };
         let refusal = paused.planner.publisher.publish(publication).await.unwrap_err();
         assert!(
-            matches!(&refusal, Error::Collected(gone) if gone.contains(&root.file_lists[0].id) && gone.contains(&segment))
+            matches!(&refusal, Error::Collected(gone) if gone.contains(&root.file_lists().next().unwrap().id) && gone.contains(&segment))
         );
     }
 }
@@ -75,9 +75,9 @@ async fn clean_up_bounds_the_size_and_spares_what_is_kept() {
     }
     assert!(sizes[100..].iter().max() <= sizes[..100].iter().max().map(|most| most + 10).as_ref());
     let (root, replaces, store) = scene.next_root().await;
-    let FileList(files) = store.header(root.file_lists[0]).await.unwrap();
-    let keep =
-        [root.segments[0].segment, root.file_lists[0], files[0].page_map].map(|object| object.id);
+    let files: FileList = store.header(root.file_lists().next().unwrap()).await.unwrap();
+    let keep = [root.segments[0].segment, root.file_lists().next().unwrap(), files.packs[0]]
+        .map(|object| object.id);
     for _ in 0..5 {
         sleep(Duration::from_secs(131)).await;
         scene

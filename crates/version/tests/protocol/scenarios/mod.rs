@@ -199,7 +199,7 @@ impl Scene {
     async fn assert_whole(&self, entry: VersionEntry) {
         let store = self.load().2;
         let root: Root = store.header(entry.root).await.unwrap();
-        for object in root.segments.iter().map(|it| it.segment).chain(root.file_lists) {
+        for object in root.segments.iter().map(|it| it.segment).chain(root.file_lists()) {
             assert!(self.world.exists(&path_of(&store.location_of(object.id))));
         }
     }
