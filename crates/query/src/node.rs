@@ -125,9 +125,9 @@ impl Node {
                 let table = self.tables.table_for_peer(&table).await?;
                 Ok(reply(Box::pin(table.resolve_here(&self.tables, &wanted, generation)).await?))
             }
-            Call::Relay { table, object } => {
-                Ok(reply(self.tables.table_for_peer(&table).await?.objects().whole(object).await?))
-            }
+            Call::Relay { table, object, base } => Ok(reply(
+                self.tables.table_for_peer(&table).await?.objects().relay(object, base).await?,
+            )),
             Call::Holds { table, object } => {
                 let table = self.tables.all().into_iter().find(|it| it.name == table);
                 Ok(reply(table.map_or(Stock::Coming, |table| table.share.stock_of(object))))

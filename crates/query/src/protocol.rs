@@ -7,6 +7,7 @@ use std::ops::AddAssign;
 use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use itertools::Itertools;
 use lakepin_blocks::{Block, ObjectId, ObjectRef};
 use lakepin_cells::CellSearch;
@@ -32,8 +33,8 @@ pub enum Call {
     Resolve { table: Arc<str>, wanted: Wanted, generation: u64 },
     /// Nothing, once the node serves a version of at least this generation.
     Served { table: Arc<str>, generation: u64 },
-    /// The bytes of a small object that every node needs.
-    Relay { table: Arc<str>, object: ObjectRef },
+    /// A small object that every node needs, [`Relayed`]. For a root, the caller names one that it has.
+    Relay { table: Arc<str>, object: ObjectRef, base: Option<ObjectRef> },
     /// What the node has of an object, as a [`Stock`].
     Holds { table: Arc<str>, object: ObjectRef },
     /// The bytes in a `range` of an object, if the node's disk has them.
@@ -73,6 +74,14 @@ pub enum Call {
     Activity,
     /// How many queries with this `id` the node had, which are now cancelled.
     Cancel { id: String },
+}
+
+/// The stored bytes of an object.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Relayed {
+    Whole(Bytes),
+    /// From the caller's base.
+    Difference(Bytes),
 }
 
 /// What a node's disk has of an object.

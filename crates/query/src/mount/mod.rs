@@ -1,6 +1,7 @@
 //! An index version on one node: its root, and all that locates the bytes of the parts in use.
 
 mod confines;
+mod differences;
 mod files;
 mod lowest;
 mod mounts;
@@ -75,7 +76,7 @@ pub struct Version {
 
 impl Version {
     pub async fn open(objects: &Arc<Objects>, name: VersionName) -> Result<Arc<Self>> {
-        let root = objects.open_relayed(name.root, Root::open).await?;
+        let root = objects.open_root(name.root).await?;
         let lists = root.shared_lists.iter().map(|list| objects.open_relayed(*list, Files::open));
         let (shared_lists, directory) =
             tokio::join!(try_join_all(lists), runs::directory(objects, &root));

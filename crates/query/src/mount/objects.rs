@@ -12,13 +12,14 @@ use lakepin_blocks::{Cache, ObjectId, ObjectRef, Reads, Wave};
 use lakepin_cluster::NodeCache;
 use lakepin_lake::Storage;
 use lakepin_serving::spread::Spread;
-use lakepin_version::IndexStore;
+use lakepin_version::{IndexStore, Root};
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
 use super::confines::Cleared;
+use super::differences::RecentRoots;
 use super::mounts::Mounts;
 use super::parts::LatestPlacements;
 use super::ranges::Ranges;
@@ -27,7 +28,7 @@ use super::{LowestAddresses, MountedSegment, OpenFile};
 use crate::api::ErrorCode;
 use crate::calls::Peers;
 use crate::failure::{Failure, Result};
-use crate::protocol::Call;
+use crate::protocol::{Call, Relayed};
 
 /// An object that was relayed is kept this long, for the nodes that ask later.
 const RELAYED_KEPT: Duration = Duration::from_secs(30);
@@ -36,7 +37,7 @@ const LARGEST_RELAYED_BYTES: u64 = 64 << 20;
 
 type Parsed<T> = lakepin_blocks::Result<T>;
 type Parse<T> = fn(&Reads, ObjectRef) -> Parsed<T>;
-type Relayed = (Instant, Arc<OnceCell<Bytes>>);
+type Kept = (Instant, Arc<OnceCell<Bytes>>);
 
 pub struct Objects {
     pub table: Arc<str>,
@@ -53,7 +54,8 @@ pub struct Objects {
     pub(super) lowest_addresses: Mutex<Arc<LowestAddresses>>,
     /// The headers that are held elsewhere, and that others may share.
     opened: Mutex<HashMap<ObjectId, Weak<dyn Any + Send + Sync>>>,
-    relayed: Mutex<HashMap<ObjectRef, Relayed>>,
+    relayed: Mutex<HashMap<ObjectRef, Kept>>,
+    roots: RecentRoots,
     /// The objects that were found lost or corrupt, and that the indexers have yet to be told of.
     pub damaged: watch::Sender<HashSet<ObjectId>>,
 }
@@ -79,6 +81,7 @@ impl Objects {
             lowest_addresses: Mutex::default(),
             opened: Mutex::default(),
             relayed: Mutex::default(),
+            roots: RecentRoots::default(),
             damaged: watch::Sender::default(),
         })
     }
@@ -148,14 +151,31 @@ impl Objects {
     ) -> Result<Arc<T>> {
         match self.opened(object.id) {
             Some(opened) => Ok(opened),
-            None => self.shared(object, Box::pin(self.parse_relayed(object, parse))).await,
+            None => self.shared(object, Box::pin(self.parse_relayed(object, parse, None))).await,
         }
     }
 
-    async fn parse_relayed<T>(self: &Arc<Self>, object: ObjectRef, parse: Parse<T>) -> Result<T> {
+    /// The same for a root, which comes as its difference from the last one.
+    pub async fn open_root(self: &Arc<Self>, object: ObjectRef) -> Result<Arc<Root>> {
+        self.shared(object, Box::pin(self.parse_relayed(object, Root::open, Some(&self.roots))))
+            .await
+    }
+
+    async fn parse_relayed<T>(
+        self: &Arc<Self>,
+        object: ObjectRef,
+        parse: Parse<T>,
+        roots: Option<&RecentRoots>,
+    ) -> Result<T> {
+        let (base, base_bytes) = roots.and_then(RecentRoots::latest).unzip();
         let (cluster, call) =
-            (&self.peers.cluster, Call::Relay { table: self.table.clone(), object });
-        let parse = |bytes| self.parse_from(Reads::of_objects([(object.id, bytes)]), object, parse);
+            (&self.peers.cluster, Call::Relay { table: self.table.clone(), object, base });
+        let parse = |bytes: Bytes| async move {
+            let reads = Reads::of_objects([(object.id, bytes.clone())]);
+            let parsed = self.parse_from(reads, object, parse).await?;
+            roots.inspect(|roots| roots.keep(object, bytes));
+            Ok(parsed)
+        };
         let watchers = match self.store_health.is_cut_off() {
             true => self.peers.other_watchers(&self.table),
             false => self.peers.watchers(&self.table),
@@ -167,7 +187,9 @@ impl Objects {
                 () = cluster.suspected(watcher), if watchers.last() != Some(&watcher) => continue,
                 relayed = timeout(RELAY_WAIT, self.peers.call(watcher, &call)) => relayed,
             };
-            if let Ok(Ok(bytes)) = relayed
+            if let Ok(Ok(relayed)) = relayed
+                && let Some(bytes) =
+                    Relayed::restore(relayed, object, base_bytes.as_deref().unwrap_or_default())
                 && let Ok(parsed) = parse(bytes).await
             {
                 return Ok(parsed);
@@ -176,8 +198,20 @@ impl Objects {
         parse(self.whole(object).await?).await
     }
 
-    /// All of a small object.
-    pub async fn whole(self: &Arc<Self>, object: ObjectRef) -> Result<Bytes> {
+    /// A small object for a peer. If it is a root, the peer may have another as its `base`.
+    pub async fn relay(
+        self: &Arc<Self>,
+        object: ObjectRef,
+        base: Option<ObjectRef>,
+    ) -> Result<Relayed> {
+        let bytes = self.whole(object).await?;
+        Ok(match base {
+            Some(base) => self.roots.send(object, bytes, base),
+            None => Relayed::Whole(bytes),
+        })
+    }
+
+    async fn whole(self: &Arc<Self>, object: ObjectRef) -> Result<Bytes> {
         if object.size() > LARGEST_RELAYED_BYTES {
             return Err(ErrorCode::BadRequest
                 .because(format!("{} is too large for a root or a file list", object.id))
