@@ -23,5 +23,5 @@ mod work;
 
 pub use config::IndexerConfig;
 pub use error::{Error, Result};
-pub use verify::{Report, verify};
+pub use verify::{Report, verify, verify_with_progress};
 pub use watch::run;

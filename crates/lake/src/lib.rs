@@ -23,8 +23,8 @@ pub use catalog::{
 pub use error::{Error, Result};
 pub use name::TableName;
 pub use snapshot::{
-    Bounds, Delete, DeleteFile, DeleteKind, Diff, Entries, FileSums, Inventory, Item, LiveFile,
-    Manifest, Scope, StoredFiles, Weight,
+    Bounds, Delete, DeleteFile, DeleteKind, Deletes, Diff, Entries, FileSums, Inventory, Item,
+    LiveFile, Manifest, Scope, StoredFiles, Weight,
 };
 pub use storage::{
     Confines, Found, Properties, Readers, ReadingPolicy, Revision, Storage, StoredFile,

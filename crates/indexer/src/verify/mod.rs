@@ -1,8 +1,11 @@
 //! Checks the served version against the table itself, trusting none of the planner's bookkeeping.
+//!
+//! It goes from segment to segment, and scans each data file once it has read all that list it.
 
+mod checklist;
 mod rows;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -12,20 +15,25 @@ use itertools::Itertools;
 use lakepin_blocks::{ObjectId, ObjectRef, Reads};
 use lakepin_cells::Shard;
 use lakepin_directory::Run;
-use lakepin_lake::{LiveFile, Table};
+use lakepin_lake::{Deletes, LiveFile, Table, Weight};
 use lakepin_segment::Segment;
 use lakepin_version::{
-    CellDirectory, FileList, Index, IndexState, IndexStore, Root, SegmentEntry, Versions,
-    report_damage,
+    CellDirectory, FileEntry, FileList, Index, IndexState, IndexStore, Root, SegmentEntry,
+    Versions, report_damage,
 };
 use parking_lot::Mutex;
 use serde::Serialize;
 
+use self::checklist::Checklist;
 use self::rows::{Comparison, Rows};
 use crate::jobs::Layout;
+use crate::plan::contents::Holdings;
 use crate::{Error, Result};
 
+/// More are scanned at once where they are small.
 const PARALLEL_FILES: usize = 8;
+/// Files are scanned once this many are ready.
+const FILES_A_ROUND: usize = 1024;
 const PARALLEL_OBJECTS: usize = 64;
 
 /// What [`verify`] found.
@@ -53,11 +61,20 @@ pub struct Report {
 /// exactly once, and that the row at each place has the values that were indexed for it. A damaged
 /// object is also reported to the indexers, which build it again.
 pub async fn verify(index: &Index) -> Result<Report> {
+    verify_with_progress(index, &|_, _| {}).await
+}
+
+/// The same. It tells `progress` how many data files it has scanned, and how many there are.
+pub async fn verify_with_progress(
+    index: &Index,
+    progress: &(dyn Fn(usize, usize) + Sync),
+) -> Result<Report> {
     let Index { table, state, store, .. } = index;
     let current =
         state.current.ok_or_else(|| Error::Refused("no version is published yet".into()))?;
     let report = Mutex::new(Report { snapshot_id: current.snapshot_id, ..Report::default() });
-    let check = Check { table, state, store: store.clone(), report };
+    let check =
+        Check { table, state, store: store.clone(), report, progress, scanned: Mutex::new(0) };
     match Versions::load(state, store).await {
         Err(error) if error.is_loss() => check.problem(error.to_string()),
         loaded => drop(loaded?),
@@ -73,29 +90,63 @@ struct Check<'a> {
     state: &'a IndexState,
     store: IndexStore,
     report: Mutex<Report>,
+    progress: &'a (dyn Fn(usize, usize) + Sync),
+    scanned: Mutex<usize>,
+}
+
+/// The comparison of a version's segments with its data files, while it is under way.
+struct Pass {
+    comparison: Arc<Comparison>,
+    deletes: Deletes,
+    checklist: Checklist,
+    /// What the segments so far hold of the files that have yet to be scanned.
+    mapped: BTreeMap<Arc<str>, Rows>,
+    /// Those of which no later segment holds any rows.
+    ready: Vec<LiveFile>,
 }
 
 impl Check<'_> {
     async fn version(&self, root: &Root) -> Result<()> {
-        let files = match root.snapshot_id() {
-            Some(id) => self.table.live_files(id).await?,
-            None => Vec::new(),
-        };
-        self.report.lock().files = files.len();
+        let mut digests = Vec::new();
+        let deletes =
+            self.table.for_each_file(root.snapshot_id(), |it| digests.push(it.digest())).await?;
+        self.report.lock().files = digests.len();
         self.report.lock().segments = root.segments.len();
         let id = root.schema.schema_id();
         let listed = self.table.metadata.schema_by_id(id);
         if listed.is_some_and(|listed| listed.as_struct() != root.schema.as_struct()) {
             self.problem(format!("the version has other columns than the table's schema {id}"));
         }
-        if !self.file_lists(root, &files).await? {
+        let mut checklist = Checklist::new(digests);
+        if !self.file_lists(root, &mut checklist).await? {
             return Ok(());
         }
         for object in root.indexers_objects().collect_vec() {
             self.get(object).await?;
         }
         let comparison = Arc::new(Comparison::new(self.table, root)?);
-        let Some(mut mapped) = self.segments(root, &comparison).await? else { return Ok(()) };
+        let mut pass =
+            Pass { comparison, deletes, checklist, mapped: BTreeMap::new(), ready: Vec::new() };
+        if !self.segments(root, &mut pass).await? {
+            return Ok(());
+        }
+        let unlisted = |file: &LiveFile| {
+            pass.ready.extend((!pass.checklist.is_done(file)).then(|| file.clone()))
+        };
+        self.table.for_each_file(root.snapshot_id(), unlisted).await?;
+        self.scan_ready(&mut pass).await?;
+        for (file, rows) in pass.mapped {
+            self.is_covered(&file, &rows, &Rows::default());
+        }
+        Ok(())
+    }
+
+    async fn scan_ready(
+        &self,
+        Pass { comparison, deletes, mapped, ready, .. }: &mut Pass,
+    ) -> Result<()> {
+        let files: Vec<_> = ready.drain(..).map(|file| deletes.attach(file)).try_collect()?;
+        let at_once = Layout::ahead(files.iter().map(|file| file.size)).max(PARALLEL_FILES);
 
         let scan = |file: LiveFile| {
             let (table, comparison) = (self.table.clone(), comparison.clone());
@@ -105,19 +156,17 @@ impl Check<'_> {
                 scanned.map(|(live, differing)| (file.location, indexed, live, differing))
             })
         };
-        let mut scans = stream::iter(files).map(scan).buffered(PARALLEL_FILES);
+        let mut scans = stream::iter(files).map(scan).buffered(at_once);
         while let Some(scanned) = scans.next().await {
             let (file, indexed, live, differing) = scanned??;
             self.report.lock().rows += live.count;
+            *self.scanned.lock() += 1;
+            (self.progress)(*self.scanned.lock(), self.report.lock().files);
             if self.is_covered(&file, &indexed, &live) {
                 for values in differing {
                     self.problem(format!("{file}: {values} differ from those that were indexed"));
                 }
             }
-        }
-        drop(scans);
-        for (file, rows) in mapped {
-            self.is_covered(&file, &rows, &Rows::default());
         }
         Ok(())
     }
@@ -136,20 +185,31 @@ impl Check<'_> {
     }
 
     /// Returns false if a list is damaged.
-    async fn file_lists(&self, root: &Root, files: &[LiveFile]) -> Result<bool> {
-        let Some(reads) = self.read(root.file_lists().collect_vec()).await? else {
-            return Ok(false);
-        };
-        let lists =
-            lakepin_blocks::all(root.file_lists().map(|list| FileList::open(&reads, list)))?;
-        let live: std::collections::HashSet<_> = files.iter().map(LiveFile::digest).collect();
-        if !lists.iter().flatten().all(|it| live.contains(&it.file.digest())) {
+    async fn file_lists(&self, root: &Root, checklist: &mut Checklist) -> Result<bool> {
+        let read =
+            |list: ObjectRef| async move { self.read([list]).await.map(|reads| (list, reads)) };
+        let mut lists =
+            stream::iter(root.file_lists().map(read).collect_vec()).buffered(PARALLEL_FILES);
+        let (mut packs, mut is_whole, mut has_others) = (HashSet::new(), true, false);
+        while let Some((list, reads)) = lists.try_next().await? {
+            let Some(reads) = reads else {
+                is_whole = false;
+                continue;
+            };
+            for FileEntry { file, page_map } in FileList::open(&reads, list)? {
+                has_others |= !checklist.has(&file);
+                packs.insert(page_map.pack);
+                if root.shared_lists.is_empty() {
+                    checklist.expect(&file);
+                }
+            }
+        }
+        if has_others {
             self.problem("the version lists other data files than its snapshot".into());
         }
-        let packs = lists.iter().flatten().map(|it| it.page_map.pack).unique().collect_vec();
         let checks = stream::iter(packs).map(|pack| self.get(pack));
         checks.buffer_unordered(PARALLEL_OBJECTS).try_for_each(|_| async { Ok(()) }).await?;
-        Ok(true)
+        Ok(is_whole)
     }
 
     /// For each segment that a sound run covers, that run and the segment's number in it.
@@ -194,20 +254,26 @@ impl Check<'_> {
         Ok(entries)
     }
 
-    /// What the segments hold of each file, unless one of them is damaged.
-    async fn segments(
-        &self,
-        root: &Root,
-        comparison: &Comparison,
-    ) -> Result<Option<BTreeMap<Arc<str>, Rows>>> {
+    /// Returns false if a segment is damaged.
+    async fn segments(&self, root: &Root, pass: &mut Pass) -> Result<bool> {
         let read = |entry: SegmentEntry| async move {
             self.read(entry.objects()).await.map(|r| (entry, r))
         };
         let (runs, entries) = (self.runs(root).await?, self.entries(root).await?);
         let ahead = Layout::ahead(root.segments.iter().map(|entry| entry.rows.into()));
-        let mut segments =
-            std::pin::pin!(stream::iter(root.segments.clone()).map(read).buffered(ahead));
-        let (mut mapped, mut is_whole) = (BTreeMap::<Arc<str>, Rows>::new(), true);
+        // No read is under way while files are scanned, since it would time out.
+        let lots = root
+            .segments
+            .chunks(ahead)
+            .map(|lot| try_join_all(lot.iter().copied().map(read)))
+            .collect_vec();
+        let mut segments = std::pin::pin!(
+            stream::iter(lots)
+                .buffered(1)
+                .map_ok(|lot| stream::iter(lot).map(Ok::<_, Error>))
+                .try_flatten()
+        );
+        let mut is_whole = true;
         while let Some((entry, reads)) = segments.try_next().await? {
             let Some(reads) = reads else {
                 is_whole = false;
@@ -233,9 +299,23 @@ impl Check<'_> {
             if runs.get(&segment.id()).is_some_and(|(run, at)| !run.agrees_with(*at, &segment)) {
                 self.problem(format!("the directory misstates segment {}", segment.id()));
             }
-            comparison.add_segment(&reads, (&entry, &segment, &layout), &mut mapped)?;
+            pass.comparison.add_segment(&reads, (&entry, &segment, &layout), &mut pass.mapped)?;
+            if let Some(list) = entry.files {
+                let listed = FileList::open(&reads, list.object)?;
+                let files = listed.iter().map(|it| &it.file);
+                pass.ready.extend(files.filter(|file| pass.checklist.tick(file)).cloned());
+                let weigh = |files: Holdings| {
+                    files.iter().map(|(it, live)| it.file.weight(*live)).sum::<Weight>()
+                };
+                if layout.holdings(listed).map(weigh).ok() != Some(entry.weight) {
+                    self.problem(format!("segment {} has other files than it lists", segment.id()));
+                }
+            }
+            if is_whole && pass.ready.len() >= FILES_A_ROUND {
+                self.scan_ready(pass).await?;
+            }
         }
-        Ok(is_whole.then_some(mapped))
+        Ok(is_whole)
     }
 
     /// Whole objects, unless one is damaged.

@@ -21,9 +21,6 @@ use super::scope::DeleteIndex;
 use super::{Delete, Diff, LiveFile, Manifest, Weight, listed_twice};
 use crate::{Error, Result, Table};
 
-/// A pass over all manifests holds this many at a time.
-const MANIFESTS_AT_ONCE: usize = 256;
-
 type ByLocation = HashMap<Arc<str>, Arc<LiveFile>>;
 /// What one diff has made of some locations.
 type Changes = HashMap<Arc<str>, Option<Arc<LiveFile>>>;
@@ -145,13 +142,12 @@ impl Inventory {
         wanted: impl Fn(&LiveFile) -> bool,
     ) -> Result<Vec<Arc<LiveFile>>> {
         let (manifests, mut found) = (Vec::from_iter(self.manifests()), Vec::new());
-        for some in manifests.chunks(MANIFESTS_AT_ONCE) {
-            for entries in table.entries(some).await? {
-                found.extend(
-                    entries.files.iter().map(|(file, _)| file).filter(|it| wanted(it)).cloned(),
-                );
-            }
-        }
+        let visit = |entries: &Entries| {
+            found.extend(
+                entries.files.iter().map(|(file, _)| file).filter(|it| wanted(it)).cloned(),
+            );
+        };
+        table.for_each_manifest(&manifests, visit).await?;
         Ok(found)
     }
 

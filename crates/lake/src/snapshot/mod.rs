@@ -32,6 +32,8 @@ pub use self::scope::{Delete, Scope};
 use crate::{Error, Result, Table};
 
 const PARALLEL_READS: usize = 256;
+/// A pass over all manifests holds this many at a time.
+const MANIFESTS_AT_ONCE: usize = 64;
 const CACHE_BYTES: u64 = 512 << 20;
 
 /// A sum over rows, each of which counts as its file's digest. Two sets of rows of equal weight have
@@ -143,6 +145,36 @@ impl Table {
         Ok(files)
     }
 
+    /// Visits the data files of a retained snapshot, without their deletes, which it returns.
+    pub async fn for_each_file(
+        &self,
+        snapshot_id: Option<i64>,
+        mut visit: impl FnMut(&LiveFile),
+    ) -> Result<Deletes> {
+        let list = match snapshot_id {
+            Some(id) => self.manifests(id).await?,
+            None => Vec::new(),
+        };
+        let mut deletes = DeleteIndex::default();
+        let visit = |entries: &Entries| {
+            entries.deletes.iter().for_each(|delete| _ = deletes.insert(delete));
+            entries.files.iter().for_each(|(file, _)| visit(file));
+        };
+        self.for_each_manifest(&Vec::from_iter(&list), visit).await?;
+        Ok(Deletes(deletes))
+    }
+
+    async fn for_each_manifest(
+        &self,
+        manifests: &[&Manifest],
+        mut visit: impl FnMut(&Entries),
+    ) -> Result<()> {
+        for some in manifests.chunks(MANIFESTS_AT_ONCE) {
+            self.entries(some).await?.iter().for_each(|entries| visit(entries));
+        }
+        Ok(())
+    }
+
     /// The positions that `file.deletes` remove. With only some of a file's deletes there, such as
     /// the new ones, it gives what those remove.
     pub async fn deleted_positions(&self, file: &LiveFile) -> Result<RoaringTreemap> {
@@ -154,6 +186,16 @@ impl Table {
         let mut deleted = by_position | by_value;
         deleted.remove_range(file.rows..);
         Ok(deleted)
+    }
+}
+
+/// The delete files of a snapshot.
+pub struct Deletes(DeleteIndex);
+
+impl Deletes {
+    /// Gives a data `file` its deletes, as [`Table::live_files`] does.
+    pub fn attach(&self, file: LiveFile) -> Result<LiveFile> {
+        Ok(LiveFile { deletes: self.0.applying_to(&file, |_| true)?, ..file })
     }
 }
 

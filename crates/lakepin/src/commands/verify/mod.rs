@@ -68,8 +68,10 @@ pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
         bytes,
         mut problems,
         ..
-    } = outlasting_expiry(&catalog, &args.table, async |index| check(&catalog, index).await)
-        .await?;
+    } = outlasting_expiry(&catalog, &args.table, async |index| {
+        check(&catalog, index, &progress).await
+    })
+    .await?;
     let mut recall = Vec::new();
     if problems.is_empty() && args.queries > 0 {
         progress.set_message("comparing searches with a full scan");
@@ -116,10 +118,18 @@ async fn outlasting_expiry<T>(
 
 /// Nothing keeps a version while it is checked. So a missing file counts as lost only if the index
 /// still has the version, or if the next one names that file too.
-async fn check(catalog: &Catalog, mut index: Index) -> anyhow::Result<lakepin_indexer::Report> {
+async fn check(
+    catalog: &Catalog,
+    mut index: Index,
+    progress: &indicatif::ProgressBar,
+) -> anyhow::Result<lakepin_indexer::Report> {
+    let show = |done, all| {
+        progress.set_message(format!("checking coverage and checksums: {done} of {all} files"))
+    };
     let mut lost_before = Vec::new();
     for _ in 0..MOST_PASSES {
-        let (checked, report) = (index.state.current, lakepin_indexer::verify(&index).await?);
+        let (checked, report) =
+            (index.state.current, lakepin_indexer::verify_with_progress(&index, &show).await?);
         if report.lost.is_empty() || report.lost.iter().any(|it| lost_before.contains(it)) {
             return Ok(report);
         }
