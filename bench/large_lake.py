@@ -149,8 +149,11 @@ class Lake(Deployment):
         for name in ("indexer", "node"):
             used_ms = self.usage()[f"{name}_cpu_ms"] - before[f"{name}_cpu_ms"]
             report[f"{name}_cpu_ms"] = round(used_ms / report["commits"])
-            report[f"{name}_peak_mb"] = peak_memory_bytes(self.servers[f"{name}-0"].pid) >> 20
-        return report
+        return report | self.peaks()
+
+    def peaks(self) -> Json:
+        pids = {name: self.servers[f"{name}-0"].pid for name in ("indexer", "node")}
+        return {f"{name}_peak_mb": peak_memory_bytes(pid) >> 20 for name, pid in pids.items()}
 
     def restarts(self, commit: Callable[[], Commit]) -> Json:
         """The seconds until a new planner has a commit served, and until an empty node answers."""
@@ -164,7 +167,8 @@ class Lake(Deployment):
         started = self.launch_nodes(1, 1, self.args.threads)
         self.wait_for(is_ready)
         self.await_commit(waiting)
-        return {"planner_s": round(planner_s, 1), "node_s": round(time.monotonic() - started, 1)}
+        node_s = time.monotonic() - started
+        return {"planner_s": round(planner_s, 1), "node_s": round(node_s, 1)} | self.peaks()
 
 
 @contextmanager
@@ -196,6 +200,7 @@ def many_files(lake: Lake, args: argparse.Namespace) -> Results:
     writer.add_history(args.snapshots)
     lake.start_service()
     appends = len(writer.lists["main"])
+    yield "a first indexing", lake.peaks()
     yield "an append", lake.cost_of(lake.append)
     yield f"{args.rate} appends a second", lake.under_load(lake.append, args.rate)
     yield "restarts", lake.restarts(lake.append)
