@@ -1,0 +1,35 @@
+"""Recall under `l2` where the vectors' lengths differ from frame to frame."""
+
+import numpy as np
+import pyarrow as pa
+from harness import eventually, known_bug, vectors
+
+EPISODES, FRAMES, DIMENSIONS = 8000, 100, 128
+
+
+@known_bug("W93")
+def test_several_examples_find_the_short_rows_near_their_mean(lake, service):
+    rng = np.random.default_rng(1)
+
+    def directions(*shape):
+        return rng.standard_normal((*shape, DIMENSIONS), dtype=np.float32) / DIMENSIONS**0.5
+
+    rows = directions(200)[rng.integers(200, size=EPISODES), None] + 0.4 * directions(EPISODES, 1)
+    rows = rows + 0.08 * directions(EPISODES, FRAMES)
+    rows = (rows + 0.02 * directions(EPISODES, FRAMES).cumsum(1)).reshape(-1, DIMENSIONS)
+    rows *= rng.lognormal(0, 0.3, (len(rows), 1))
+    table = pa.table({"id": np.arange(len(rows)), "embedding": vectors(rows)})
+    table = lake.create_table("robots.uneven", table)
+    flags = "--vector=embedding", "--metric=l2", "--filter=id", "--max-segment-rows=25000"
+    service.index(table, *flags)
+    eventually(lambda: service.status(table)["uncovered_segments"] == 0)
+
+    squares, found = (rows**2).sum(1), []
+    for examples in rng.integers(len(rows), size=(60, 5)):
+        like = [f"id = {example}" for example in examples]
+        hits = service.search(table, vector={"like": like}, select=["id"])["hits"]
+        distances = squares - 2 * (rows @ rows[examples].mean(0))
+        distances[examples] = np.inf
+        tenth = np.partition(distances, 9)[9]
+        found += [distances[hit["row"]["id"]] <= tenth + 2e-6 for hit in hits]
+    assert np.mean(found) >= 0.95
