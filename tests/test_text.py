@@ -4,7 +4,7 @@ import random
 
 import pyarrow as pa
 import pytest
-from harness import Oracle, Refused, known_bug
+from harness import Oracle, Refused
 
 PIECES = [
     *("slipped", "slips", "slipper", "dropped", "towel", "cup", "glass", "force", "20 degrees"),
@@ -158,10 +158,9 @@ def test_lucenes_operators_are_refused_with_a_hint(lake, service):
         assert len(service.search(table, text={"query": query})["hits"]) == 1
 
 
-@known_bug("W91")
 def test_lucenes_wildcards_and_ranges_are_refused_too(lake, service):
     table = lake.create_table("robots.wildcards", pa.table({"notes": ["cup slipped"]}))
     service.index(table, "--text=notes")
-    for query in "sl?pped", "[cup TO mug]", "{a TO z}":
+    for query in "sl?pped", "[cup TO mug]", "{a TO z}", "/sl.pped/", "+cup OR mug", r"cu\*":
         with pytest.raises(Refused, match="bad_request"):
             service.search(table, text={"query": query})

@@ -65,6 +65,7 @@ fn items<L>(
     mut bind: impl FnMut(Typed) -> Result<Option<L>, &'static str>,
 ) -> Result<Vec<(usize, Item<L>)>, TextError> {
     let (mut items, mut rest) = (Vec::new(), query.trim_start_matches(is_blank));
+    let mut plus_at = None;
     while !rest.is_empty() {
         let at = query.len() - rest.len();
         let refuse = |cause| refusal(query, at, cause);
@@ -73,7 +74,7 @@ fn items<L>(
             (Some(Item::Open), after)
         } else if let Some(after) = rest.strip_prefix(CLOSING) {
             (Some(Item::Close), after)
-        } else if is_minus(&query[..at], rest) {
+        } else if is_sign('-', &query[..at], rest) {
             (Some(Item::Not), &rest[1..])
         } else if let Some(quoted) = rest.strip_prefix(QUOTES) {
             let unclosed = || refuse("this quote is never closed");
@@ -85,6 +86,8 @@ fn items<L>(
             let (word, after) = rest.split_at(rest.find(ends_word).unwrap_or(rest.len()));
             let shown = word.trim_end_matches(is_ignorable);
             check_names_no_column(rest, column_names).map_err(refuse)?;
+            check_starts_no_lucene_form(word, rest).map_err(refuse)?;
+            plus_at = plus_at.or(is_sign('+', &query[..at], rest).then_some(at));
             check_has_no_lucene_operator(&query[..at], shown, after).map_err(refuse)?;
             let (word, text) = shown.strip_suffix(STARS).map_or((word, word), |text| (shown, text));
             let item = match shown {
@@ -99,7 +102,11 @@ fn items<L>(
         items.extend(item.map(|item| (at, item)));
         rest = after.trim_start_matches(is_blank);
     }
-    Ok(items)
+    // Without an OR every word is required, with or without Lucene's +.
+    match plus_at.filter(|_| items.iter().any(|(_, item)| matches!(item, Item::Or))) {
+        Some(at) => Err(refusal(query, at, "a + requires nothing: write a (b OR c) to require a")),
+        None => Ok(items),
+    }
 }
 
 /// Fails if `rest` starts with Lucene's `column:`. Any other colon is punctuation, as in `error:E42`.
@@ -138,6 +145,41 @@ fn check_has_no_lucene_operator(before: &str, word: &str, after: &str) -> Result
         )
     } else if argument_of('^').is_some_and(is_number) {
         Err("words cannot be boosted; in quotes a ^ is punctuation")
+    } else if has_wildcard(word) {
+        Err("a ? stands for no letter: try a prefix, as in slip*; in quotes it is punctuation")
+    } else if word.ends_with('\\') && after.starts_with(|c: char| !c.is_whitespace())
+        || word.ends_with("\\*")
+    {
+        Err("a \\ escapes nothing: put the text in quotes, where signs are punctuation")
+    } else {
+        Ok(())
+    }
+}
+
+/// A `?` that ends a word ends a question. So does one in a script that has no spaces, and no cases.
+fn has_wildcard(word: &str) -> bool {
+    let goes_on = |c: char| c.is_lowercase() || c.is_uppercase() || c.is_numeric() || c == '*';
+    word.split('?').skip(1).any(|after| after.starts_with(goes_on))
+}
+
+/// The same for the forms that may span several words. `rest` starts with `word`.
+fn check_starts_no_lucene_form(word: &str, rest: &str) -> Result<(), &'static str> {
+    let is_range = word.find(['[', '{']).is_some_and(|at| {
+        let inner = rest[at + 1..].split(['[', '{', ']', '}']).next().unwrap_or_default();
+        inner.split_whitespace().any(|it| it == "TO")
+    });
+    let is_comparison = (word.split(':').skip(1))
+        .filter_map(|it| it.strip_prefix(['<', '>']))
+        .any(|bound| bound.starts_with(|c: char| c.is_ascii_digit() || c == '=' || c == '-'));
+    let between_slashes = rest.strip_prefix('/').and_then(|it| it.split_once('/'));
+    let is_pattern = between_slashes.is_some_and(|(inner, after)| {
+        inner.starts_with(|c: char| !c.is_whitespace())
+            && after.chars().next().is_none_or(ends_word)
+    });
+    if is_range || is_comparison {
+        Err("a text query has no ranges: use a filter, or put this in quotes")
+    } else if is_pattern {
+        Err("there are no regular expressions: try a prefix, as in slip*, or put a path in quotes")
     } else {
         Ok(())
     }
@@ -167,8 +209,8 @@ fn ends_word(character: char) -> bool {
     character.is_whitespace() || [&QUOTES[..], &OPENING, &CLOSING].concat().contains(&character)
 }
 
-/// Whether `rest` starts with a `-` that means `NOT`.
-fn is_minus(before: &str, rest: &str) -> bool {
+/// Whether `rest` starts with a `sign` that applies to a word, a phrase or a group.
+fn is_sign(sign: char, before: &str, rest: &str) -> bool {
     let starts_item = before
         .trim_end_matches(is_ignorable)
         .chars()
@@ -177,7 +219,7 @@ fn is_minus(before: &str, rest: &str) -> bool {
     let can_be_excluded =
         |c: char| c.is_alphabetic() || QUOTES.contains(&c) || OPENING.contains(&c);
     starts_item
-        && rest.strip_prefix('-').is_some_and(|after| {
+        && rest.strip_prefix(sign).is_some_and(|after| {
             after.trim_start_matches(is_ignorable).starts_with(can_be_excluded)
         })
 }
