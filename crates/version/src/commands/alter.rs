@@ -25,6 +25,7 @@ pub async fn alter(
     let wanted = |latest: &Definition| {
         let altered =
             serving.altered(table, latest, &edit(latest.spec_to_edit(&table.metadata), table)?)?;
+        let altered = altered.regaining_defaults(&index.registration.definitions, &table.metadata);
         Result::Ok(Some(altered).filter(|it| !latest.gives_all_of(it, &table.metadata)))
     };
     if wanted(index.latest())?.is_none() {

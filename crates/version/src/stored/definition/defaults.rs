@@ -1,6 +1,8 @@
 //! The columns of a query that names none. Each is the first of its kind in the definition, and no
 //! other takes its place unless the operator names it.
 
+use std::sync::Arc;
+
 use iceberg::spec::{Schema, TableMetadata};
 use lakepin_segment::Columns;
 use serde::{Deserialize, Serialize};
@@ -82,6 +84,27 @@ impl Definition {
             text: !has_text && !named.text && (lacked.text || is_removed(old_text, text)),
         };
         new
+    }
+
+    /// Gives a kind that lacks a default the last one that it had among the `earlier` definitions, if
+    /// that column is indexed again. So adding a column undoes its removal.
+    pub(crate) fn regaining_defaults(
+        mut self,
+        earlier: &[Arc<Self>],
+        table: &TableMetadata,
+    ) -> Self {
+        let last_with = |has_one: fn(&Columns) -> bool| {
+            let mut former = earlier.iter().rev().map(|it| it.of_defaults_alone());
+            let last = former.find(|it| has_one(&it.columns));
+            last.map(|it| it.columns_in(table, table.current_schema())).unwrap_or_default()
+        };
+        let (Columns { vectors, texts, .. }, lacks) =
+            (&mut self.columns, &mut self.without_default);
+        let vector = last_with(|it| !it.vectors.is_empty()).vectors;
+        let text = last_with(|it| !it.texts.is_empty()).texts;
+        lacks.vector = lacks.vector && !put_first(vectors, vector.iter(), |it| it.field);
+        lacks.text = lacks.text && !put_first(texts, text.iter(), |it| it.field);
+        self
     }
 }
 
