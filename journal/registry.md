@@ -41,6 +41,8 @@ Those are the prototype's numbers. It found two flaws in the first draft:
 | No planner answers, or nothing may commit | The decision holds and can be undone. A drop keeps its files for seven days, and an alter keeps the last version before it | Waiting for the lease to lapse, which takes 45 s after each crash of the only indexer. Keeping that version after every alter, which doubles the index's size for a week |
 | Such a clone could still purge | Indexers whose own table may want the index renew an objection, and nothing is purged while one or a lease is live | No purge at all. A drop is how users remove their words and vectors |
 | Without commits, a table has no record that could heal a lost registry | A copy of the registration in the index's folder | |
+| A restore brought back the stamp of an index that `bind` had displaced | The registry notes the successor, as [L43](bugs/L43-a-replace-undoes-a-bind.md) describes | Dropping the displaced index |
+| Without tags, a copy that was renamed into production and replaced unseen got the original's definition | Where several indexes are live, the stamp is read from the metadata log. Once the log has forgotten it, the name decides | A refusal whenever another index's name is vacant. One forgotten trial would then stop production after every replace |
 | A replica has its original's UUID, name and stamp | The registry notes the table's folders, and a table that shares none has no candidate | |
 
 ## Wrong guesses

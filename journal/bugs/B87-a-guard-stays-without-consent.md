@@ -1,4 +1,4 @@
-# B87: lakepin's tags stay for good once it may no longer commit (open)
+# B87: lakepin's tags stay for good once it may no longer commit
 
 **Found by** a model tester, on real processes. Release 0.4.0 moves the guard.
 
@@ -6,5 +6,7 @@
 A rename, which ends the consent, and the upgrade of such a table lead to the same state. `doctor` warns that there are no commits, but no longer checks the tags.
 
 **Cause.** Without the consent, no commit removes them.
+
+**The safest behaviour.** Only a commit removes a tag, and that very commit could delete another table's metadata file, as in L4. So `doctor` names the tags and both remedies, and the README states it as a limit.
 
 **Test.** `test_a_guard_that_lakepin_may_no_longer_move_goes_or_is_reported`.

@@ -1,4 +1,4 @@
-# W90: an engine's tag gets the definition of a released one (open)
+# W90: an engine's tag gets the definition of a released one
 
 **Found by** a model tester, in random histories on real processes. Release 0.4.0 gives the right answer.
 
@@ -7,4 +7,8 @@ The same happens if only a clone of the catalog at another address has ever kept
 
 **Cause.** A note outlives its tag, so that a restore can bring both back. Only `keep` replaces it.
 
-**Test.** `test_an_engines_tag_after_an_alter_has_the_new_definition`.
+**Fix.** A release, or a planner that misses the tag, notes a metadata file that lacks it. If a table that descends from that file has the tag, it is a new one. A restored table does not descend from it, and keeps the note.
+
+**Rejected.** Deleting the note would give a restored tag today's definition wherever the table has no record. Going by the state file alone takes a restore for a new tag if no planner wrote between the release and the restore.
+
+**Tests.** `test_an_engines_tag_after_an_alter_has_the_new_definition` and `test_only_a_restore_brings_back_a_released_tags_definition`.

@@ -102,3 +102,12 @@ def test_two_spellings_are_not_taken_for_one_while_neither_is_listed(own_lake, t
         monkeypatch.setattr(own_lake.catalog, "list_tables", lambda _: [])
         done = own_lake.lakepin("index", "alter", "robots.Frames", "--add-text=notes", check=False)
     assert done.returncode != 0 and "lakepin index bind" in done.stderr
+
+
+def test_a_second_index_without_a_stamp_is_found_under_another_spelling(own_lake, table, rest):
+    tidy = {"write.metadata.delete-after-commit.enabled": "true"}
+    table.transaction().set_properties(tidy).commit_transaction()
+    own_lake.catalog.register_table("robots.trial", table.refresh().metadata_location)
+    for name, column in ("robots.trial", "frame_id"), ("robots.frames", "model"):
+        own_lake.lakepin("index", "create", name, f"--filter={column}")
+    assert "model" in own_lake.lakepin("index", "status", "Robots.Frames").stdout

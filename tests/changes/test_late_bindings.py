@@ -4,10 +4,9 @@ import pytest
 from changes import writer
 from changes.catalogs import NAME, await_a_look, indexed, point_at, replace
 from changes.checks import check, check_exact, index_status, outcome
-from harness import frames, known_bug
+from harness import FRAME_INDEX, frames
 
 
-@known_bug("L43")
 @pytest.mark.parametrize("event", ["replace", "restore"])
 def test_a_bind_and_a_later_alter_outlast_the_stamp_of_the_displaced_index(own_service, event):
     service = own_service(nodes=1)
@@ -28,7 +27,7 @@ def test_a_bind_and_a_later_alter_outlast_the_stamp_of_the_displaced_index(own_s
     check_exact(service, table, kept, ref="paper")
 
 
-@pytest.mark.parametrize("backup", ["robots.backup", pytest.param(NAME, marks=known_bug("H63"))])
+@pytest.mark.parametrize("backup", ["robots.backup", NAME])
 def test_a_second_rename_is_followed_beside_an_outdated_copy(own_service, backup):
     service = own_service(nodes=1)
     lake, (table, _) = service.lake, indexed(service)
@@ -42,7 +41,6 @@ def test_a_second_rename_is_followed_beside_an_outdated_copy(own_service, backup
     assert outcome(service, table, snapshot=head, deadline_ms=20_000) == "ok"
 
 
-@known_bug("B87")
 def test_a_guard_that_lakepin_may_no_longer_move_goes_or_is_reported(own_service):
     service = own_service(nodes=1, LAKEPIN_HOLD_SECONDS="1")
     lake, (table, _) = service.lake, indexed(service)
@@ -53,4 +51,16 @@ def test_a_guard_that_lakepin_may_no_longer_move_goes_or_is_reported(own_service
     await_a_look(lake)
     stale = {name for name in table.refresh().refs() if name.startswith("lakepin-")}
     findings = lake.lakepin("doctor", NAME, check=False).stdout
-    assert all(name in findings for name in stale)
+    assert stale and all(name in findings for name in stale)
+
+
+def test_an_index_without_a_stamp_follows_a_rename_although_the_table_had_another(own_service):
+    service = own_service(nodes=1)
+    lake, tidy = service.lake, {"write.metadata.delete-after-commit.enabled": "true"}
+    table = lake.create_table(NAME, frames(0, 300), properties=tidy)
+    service.index(table, "--text=notes")
+    lake.lakepin("index", "drop", NAME)
+    service.index(table, *FRAME_INDEX)
+    table = lake.catalog.rename_table(NAME, "robots.second")
+    writer.append(table, frames(300, 100))
+    check(service, table)

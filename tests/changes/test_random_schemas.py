@@ -111,6 +111,13 @@ class History:
         self.service.lake.lakepin(
             "index", "alter", name_of(self.table), f"--add-filter={twin}", "--wait"
         )
+        # A node serves the earlier definition, under the same schema, until it has mounted this.
+        nodes, request = range(len(self.service.urls)), {"filter": f"{twin} IS NULL"}
+        eventually(
+            lambda: (
+                {outcome(self.service, self.table, node=it, **request) for it in nodes} == {"ok"}
+            )
+        )
 
     def replace(self) -> None:
         kinds = dict.fromkeys(self._twins(), self.rng.choice(list(VALUES)))

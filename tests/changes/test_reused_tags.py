@@ -2,15 +2,12 @@
 
 import pyarrow as pa
 import pytest
-from changes.catalogs import NAME, await_a_look, copy_catalog
+from changes.catalogs import NAME, await_a_look, copy_catalog, point_at, stop
 from formats.histories import towels
-from harness import eventually, known_bug
+from harness import eventually
 
 
-@pytest.mark.parametrize(
-    "past",
-    ["none", *(pytest.param(it, marks=known_bug("W90")) for it in ("released", "a clone's"))],
-)
+@pytest.mark.parametrize("past", ["none", "released", "a clone's"])
 def test_an_engines_tag_after_an_alter_has_the_new_definition(own_service, past):
     service = own_service(nodes=1)
     lake = service.lake
@@ -27,3 +24,24 @@ def test_an_engines_tag_after_an_alter_has_the_new_definition(own_service, past)
     head = table.refresh().metadata.current_snapshot_id
     table.manage_snapshots().create_tag(head, "paper").commit()
     assert towels(service, ref="paper") == 2
+
+
+@pytest.mark.parametrize(("event", "count"), [("set anew", 2), ("restored", 1)])
+def test_only_a_restore_brings_back_a_released_tags_definition(own_service, event, count):
+    service = own_service(nodes=1)
+    lake = service.lake
+    table = lake.create_table(NAME, pa.table({"notes": ["towel", "towels"]}))
+    service.index(table, "--text=notes")
+    lake.lakepin("keep", NAME, "paper")
+    lake.lakepin("index", "alter", NAME, "--stem=notes", "--wait")
+    eventually(lambda: towels(service) == 2)
+    stop(service.indexers[0])
+    backup, head = table.refresh().metadata_location, table.metadata.current_snapshot_id
+    lake.lakepin("keep", NAME, "paper", "--release")
+    if event == "restored":
+        point_at(table, backup)
+    else:
+        table.refresh().manage_snapshots().create_tag(head, "paper").commit()
+    stop(service.nodes[0])
+    service.start_node(0)
+    assert towels(service, ref="paper") == count

@@ -8,8 +8,11 @@ use lakepin_lake::{Catalog, Table, TableName};
 
 use crate::commands::stamping::{attach, prepare};
 use crate::error::{Error, Result};
+use crate::index::Index;
+use crate::index::find::Standing;
+use crate::index::last_stamp::last_stamp;
 use crate::metadata::locations::homes_of;
-use crate::rules::lookup::is_at_home;
+use crate::rules::lookup::{Right, is_at_home};
 use crate::rules::properties;
 use crate::storage::registries::{indexes_of, restore_registries};
 use crate::storage::registry_file::RegistryFile;
@@ -53,6 +56,13 @@ pub async fn bind(
     let mut planned = Registration::clone(&chosen);
     planned.bind(name.clone(), address, options.adds);
     prepare(catalog, &table, &mut planned, allows_commits).await?;
+    let former = former_index(catalog, &table, chosen.id).await?;
+    let (former, former_elsewhere) = match former {
+        Some(it) if RegistryFile::beside(&table, &it.location).location() != file.location() => {
+            (None, Some(it).filter(|it| it.binding.has_address(address)))
+        }
+        former => (former, None),
+    };
     let decide = |registry: &mut Registry| {
         let stored = registry.with_record(&chosen).get(chosen.id).cloned();
         let mut index = stored
@@ -64,10 +74,21 @@ pub async fn bind(
         index.binding.is_stamped = planned.binding.is_stamped;
         index.binding.waived_generation = generation;
         index.notes.homes.extend(planned.notes.homes.iter().cloned());
+        if let Some(former) = &former {
+            registry.supersede(former, index.id, address);
+        }
         registry.put(index.clone());
         Ok(index)
     };
-    if !attach(catalog, &table, &file.update(decide).await?).await? {
+    let bound = file.update(decide).await?;
+    if let Some(former) = &former_elsewhere {
+        let supersede = |registry: &mut Registry| {
+            registry.supersede(former, bound.id, address);
+            Ok(())
+        };
+        RegistryFile::beside(&table, &former.location).update(supersede).await?;
+    }
+    if !attach(catalog, &table, &bound).await? {
         return Err(Error::Invalid(format!(
             "{name} names another index, and no commit has changed that: run `lakepin index bind \
              {name} --index {}` again with the right to commit",
@@ -75,6 +96,22 @@ pub async fn bind(
         )));
     }
     Ok(chosen)
+}
+
+/// The index that indexers follow `table` for, unless that is the `chosen` one.
+async fn former_index(
+    catalog: &Catalog,
+    table: &Table,
+    chosen: ObjectId,
+) -> Result<Option<Arc<Registration>>> {
+    if properties::stamp(table) == Some(chosen) {
+        return Ok(None);
+    }
+    let Standing::Owns(index) = Index::find(catalog, table.clone()).await? else { return Ok(None) };
+    let is_former = index.registration.id != chosen
+        && Some(index.registration.id) == last_stamp(table).await?
+        && index.right(catalog).await? != Right::Search;
+    Ok(is_former.then_some(index.registration))
 }
 
 async fn generation_of(table: &Table, index: &Registration) -> Result<u64> {

@@ -12,6 +12,7 @@ use crate::index::Index;
 use crate::index::find::Standing;
 use crate::index::resolution::{Resolution, Wanted};
 use crate::index::resolve::resolve;
+use crate::metadata::milestone::Milestone;
 use crate::metadata::tags::{is_our_name, kept, may_tag};
 use crate::rules::lookup::Right;
 use crate::rules::properties;
@@ -74,7 +75,8 @@ async fn note(catalog: &Catalog, index: &Index, name: &str, id: i64) -> Result<A
     }
     let note = index.note_for(id, &Versions::load(state, store).await?);
     let outdated = registration.notes.tag(name, id).filter(|old| {
-        old.definition.is_none() || (index.is_bound() && !table.refs.contains_key(name))
+        let has_its_tag = table.refs.contains_key(name) && index.note_of(name, id).is_some();
+        old.definition.is_none() || (index.is_bound() && !has_its_tag)
     });
     let write = |stored: &mut Registration| {
         let present = stored.notes.tag(name, id).map(|it| (it.definition, it.is_kept));
@@ -93,7 +95,11 @@ async fn note(catalog: &Catalog, index: &Index, name: &str, id: i64) -> Result<A
 /// Notes which snapshot `name` is owed to the user on, if any.
 fn mark(index: &mut Registration, name: &str, id: Option<i64>) {
     let notes = index.notes.tags.get_mut(name).into_iter().flatten();
-    notes.for_each(|note| note.is_kept = Some(note.snapshot_id) == id);
+    for note in notes {
+        note.is_kept = Some(note.snapshot_id) == id;
+        // A planner may have looked between the note and the tag.
+        note.absent_from.take_if(|_| note.is_kept);
+    }
 }
 
 async fn store_mark(catalog: &Catalog, index: &Index, name: &str, id: Option<i64>) -> Result<()> {
@@ -178,13 +184,33 @@ pub async fn release(catalog: &Catalog, table: &Table, name: &str) -> Result<i64
     if tagged.is_some() {
         require_consent(catalog, table, index.as_ref()).await?;
     }
-    if let Some(index) = index.filter(|_| noted.is_some()) {
-        store_mark(catalog, &index, name, None).await?;
+    if let Some(index) = index.as_ref().filter(|_| noted.is_some()) {
+        store_mark(catalog, index, name, None).await?;
     }
     if tagged.is_some() {
         remove_tag(catalog, table, name).await?;
+        let has_note = |it: &Index| it.registration.notes.tag(name, snapshot_id).is_some();
+        if let Some(index) = index.filter(|index| index.is_bound() && has_note(index))
+            && let Err(error) = note_absence(catalog, &index, name).await
+        {
+            tracing::warn!(%error, "the tag is gone, but only an indexer will note that");
+        }
     }
     Ok(snapshot_id)
+}
+
+/// An engine may set the tag anew before a planner has missed it.
+async fn note_absence(catalog: &Catalog, index: &Index, name: &str) -> Result<()> {
+    let table = reloaded(catalog, &index.table).await?;
+    if table.refs.contains_key(name) {
+        return Ok(());
+    }
+    let change = |stored: &mut Registration| {
+        let notes = stored.notes.tags.get_mut(name).into_iter().flatten();
+        notes.for_each(|note| note.absent_from = Some(Milestone::of(&table)));
+        Ok(())
+    };
+    index.amend(catalog, change).await.map(drop)
 }
 
 async fn remove_tag(catalog: &Catalog, table: &Table, name: &str) -> Result<()> {

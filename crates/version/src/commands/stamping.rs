@@ -60,7 +60,11 @@ pub(crate) async fn prepare(
     index.binding.is_stamped = has_consent(catalog, table, [&*index]) || stamp == Some(index.id);
     let Some(stamp) = stamp.filter(|_| !index.binding.is_stamped) else { return Ok(()) };
     let registries = registries_of(catalog, table).await?;
-    if registries.iter().any(|(_, registry)| registry.get(stamp).is_some_and(|it| it.is_live())) {
+    let counts_in = |registry: &Registry| {
+        let meant = registry.get(registry.meant_by(stamp, catalog.fingerprint()));
+        meant.is_some_and(|meant| meant.is_live() && meant.id != index.id)
+    };
+    if registries.iter().any(|(_, registry)| counts_in(registry)) {
         let remedy = "it names another index, which only a commit can change. Turn that property \
                       off, or give --allow-commits if no table shares them";
         return Err(no_consent(table, remedy));

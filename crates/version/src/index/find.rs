@@ -10,6 +10,7 @@ use lakepin_lake::{Catalog, Error as LakeError, Table, TableName};
 use tokio::time::Instant;
 
 use crate::error::{Error, Result, Unindexed, unless_closed};
+use crate::index::last_stamp::last_stamp;
 use crate::index::{Index, StateFile};
 use crate::metadata::lag::SeenTable;
 use crate::metadata::locations::homes_of;
@@ -117,28 +118,38 @@ impl Index {
 
     /// What else its table may do with it. Under another name than the bound one, this loads every table.
     pub async fn right(&self, catalog: &Catalog) -> Result<Right> {
-        let Self { registration, state, address, .. } = self;
+        let Self { registration, address, .. } = self;
         let registry = self.source.registry.with_record(registration);
-        let traces = |table: &Table| {
-            let is_waived = state.generation <= registration.binding.waived_generation;
-            let lags = (!is_waived && !state.has_its_newest_in(table)).then_some(registration.id);
-            Result::Ok(Traces {
-                lags: lags.into_iter().collect(),
-                ..traces_of(catalog, table, &registry)?
-            })
-        };
         let right = |ours: &Traces, twins: &[Traces]| match look_up(&registry, address, ours, twins)
         {
             Verdict::Served(index, right) if index.id == registration.id => right,
             _ => Right::Search,
         };
-        let ours = traces(&self.table)?;
+        let ours = self.traces_with_lag(catalog, &self.table, &registry).await?;
         let alone = right(&ours, &[]);
         if alone == Right::Search || registration.binding.has_name(&ours.name) {
             return Ok(alone);
         }
-        let twins: Vec<_> = self.twins(catalog).await?.iter().map(traces).try_collect()?;
+        let mut twins = Vec::new();
+        for twin in self.twins(catalog).await? {
+            twins.push(self.traces_with_lag(catalog, &twin, &registry).await?);
+        }
         Ok(right(&ours, &twins))
+    }
+
+    async fn traces_with_lag(
+        &self,
+        catalog: &Catalog,
+        table: &Table,
+        registry: &Registry,
+    ) -> Result<Traces> {
+        let Self { registration, state, .. } = self;
+        let is_waived = state.generation <= registration.binding.waived_generation;
+        let lags = (!is_waived && !state.has_its_newest_in(table)).then_some(registration.id);
+        Ok(Traces {
+            lags: lags.into_iter().collect(),
+            ..traces_of(catalog, table, registry).await?
+        })
     }
 
     /// The other tables with its table's UUID. An indexer goes by those that can be read, so that no
@@ -176,7 +187,7 @@ pub(super) async fn judge(
     table: &Table,
     registry: &Registry,
 ) -> Result<Verdict> {
-    let (address, traces) = (catalog.fingerprint(), traces_of(catalog, table, registry)?);
+    let (address, traces) = (catalog.fingerprint(), traces_of(catalog, table, registry).await?);
     let (mut asked, mut holders) = (BTreeSet::from([table.name.clone()]), Vec::new());
     loop {
         let verdict = look_up(registry, address, &traces, &holders);
@@ -190,7 +201,7 @@ pub(super) async fn judge(
                 holders.push(Traces {
                     name: bound,
                     is_spelling,
-                    ..traces_of(catalog, &holder, registry)?
+                    ..traces_of(catalog, &holder, registry).await?
                 });
             }
             Ok(_) | Err(LakeError::NoSuchTable(_)) => {}
@@ -211,12 +222,21 @@ async fn is_spelling(catalog: &Catalog, table: &Table, other: &Table) -> Result<
             && other_file.is_logged_by(&catalog.load(&table.name).await?)))
 }
 
-fn traces_of(catalog: &Catalog, table: &Table, registry: &Registry) -> Result<Traces> {
+async fn traces_of(catalog: &Catalog, table: &Table, registry: &Registry) -> Result<Traces> {
     let is_bound =
         registry.indexes().iter().any(|it| it.binding.has_address(catalog.fingerprint()));
+    // A table that has lost its stamp must not get another table's index in place of its own.
+    let stamped = || registry.indexes().iter().filter(|it| it.is_live() && it.binding.is_stamped);
+    let mut stamp = properties::stamp(table);
+    if stamp.is_none()
+        && stamped().count() > 1
+        && stamped().any(|index| index.binding.has_name(&table.name))
+    {
+        stamp = last_stamp(table).await?;
+    }
     Ok(Traces {
         name: table.name.clone(),
-        stamp: properties::stamp(table),
+        stamp,
         record: properties::record(table)?.map(Arc::new),
         // A replica in another catalog may go on reading its original's manifests.
         homes: homes_of(table, is_bound),

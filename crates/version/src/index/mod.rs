@@ -4,6 +4,7 @@ pub(crate) mod ages;
 mod as_of;
 pub(crate) mod find;
 pub(crate) mod follower;
+pub(crate) mod last_stamp;
 pub(crate) mod protection;
 mod registering;
 pub(crate) mod resolution;

@@ -76,7 +76,7 @@ fn by_ref(index: &Index, lineage: Lineage<'_>, name: &str) -> Resolution {
     let may_be_missed = |it: VersionEntry| {
         notes.takeovers.last().is_some_and(|last| last.definition != it.definition)
     };
-    match (notes.tag(name, id), exact(index, lineage, id)) {
+    match (index.note_of(name, id), exact(index, lineage, id)) {
         (_, refusal @ (Resolution::Expired | Resolution::Unknown)) => refusal,
         (Some(TagNote { definition: None, .. }), _) => Resolution::UnknownDefinition,
         (Some(note), _) => (lineage.log.version_for(&note, &table.metadata))

@@ -1,5 +1,6 @@
 //! Which version serves a tag, and what has to be noted or built for that to last.
 
+use std::cell::LazyCell;
 use std::collections::HashSet;
 use std::sync::Arc;
 
@@ -8,6 +9,7 @@ use itertools::Itertools;
 
 use crate::error::Result;
 use crate::index::Index;
+use crate::metadata::milestone::Milestone;
 use crate::metadata::since::Since;
 use crate::metadata::snapshots::oldest_first;
 use crate::metadata::tags::{KeptTag, kept, tagged_snapshot};
@@ -34,6 +36,18 @@ pub struct Lacking<'a> {
 }
 
 impl Index {
+    /// The note of a tag that the table has. A note outlasts its tag, so that a restore brings both
+    /// back, but says nothing of a tag that is set anew.
+    pub(crate) fn note_of(&self, name: &str, snapshot_id: i64) -> Option<TagNote> {
+        let Self { registration, table, .. } = self;
+        let is_set_anew = |note: &TagNote| {
+            note.absent_from.is_some_and(|state| state.leads_to(table))
+                && self.is_bound()
+                && self.state.is_continued_by(table)
+        };
+        registration.notes.tag(name, snapshot_id).filter(|note| !is_set_anew(note))
+    }
+
     /// What a new tag on a snapshot stands for, unless that gets no version.
     pub fn note_for(&self, snapshot_id: i64, log: &Versions) -> Option<TagNote> {
         let metadata = &self.table.metadata;
@@ -68,7 +82,7 @@ impl Index {
     /// The versions that retained snapshots and their tags lack. A snapshot gets its own first.
     pub fn lacking(&self, log: &Versions) -> Vec<Lacking<'_>> {
         let unserved = |tag: KeptTag| {
-            let note = self.registration.notes.tag(&tag.name, tag.snapshot_id)?;
+            let note = self.note_of(&tag.name, tag.snapshot_id)?;
             let TagNote { snapshot_id, schema_id, .. } = note;
             let lacking =
                 Lacking { snapshot_id, definition: self.known(note.definition?)?, schema_id };
@@ -148,7 +162,7 @@ impl Index {
             let first = || {
                 self.restored_note(&name, snapshot_id).or_else(|| self.note_for(snapshot_id, log))
             };
-            let Some(mut note) = notes.tag(&name, snapshot_id).or_else(first) else { continue };
+            let Some(mut note) = self.note_of(&name, snapshot_id).or_else(first) else { continue };
             if let Some(version) = log.version_for(&note, metadata) {
                 let is_changing = changing.is_some_and(|it| it.snapshot_id() == Some(snapshot_id));
                 let lasting =
@@ -171,11 +185,25 @@ impl Index {
             .or(is_covered.then(|| TagNote::new(snapshot_id, served)))
     }
 
+    /// Whether the table lacks the tag of `note` for good. After the restore of a wrong backup it does
+    /// not, since the right one may follow, and descends from that.
+    fn is_given_up(&self, note: &TagNote, recorded: impl Fn() -> Option<u64>) -> bool {
+        let may_return = !self.shows_expiry() || (note.is_kept && self.state.log.has_set_aside());
+        let is_altered_away = note.definition != Some(self.latest().id);
+        (note.gone_at_ms.is_none() && !may_return)
+            || (is_altered_away && recorded() == Some(self.registration.revision))
+    }
+
     /// Forgets the notes whose tags and snapshots have gone for longer than a backup is likely to be old.
     fn age_notes(&self, notes: &mut Notes) {
         let (table, now_ms) = (&self.table, wall_clock_ms());
+        let recorded = LazyCell::new(|| Some(properties::record(table).ok()??.revision));
         notes.retain_tags(|name, note| {
             let is_gone = tagged_snapshot(table, name) != Some(note.snapshot_id);
+            let now =
+                || (is_gone && self.is_given_up(note, || *recorded)).then(|| Milestone::of(table));
+            note.absent_from =
+                note.absent_from.filter(|it| is_gone && it.leads_to(table)).or_else(now);
             note.gone_at_ms = is_gone.then(|| note.gone_at_ms.unwrap_or(now_ms));
             note.gone_at_ms.is_none_or(|at_ms| now_ms - at_ms < LAPSE_MS)
                 || table.metadata.snapshot_by_id(note.snapshot_id).is_some()

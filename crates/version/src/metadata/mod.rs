@@ -3,6 +3,7 @@
 pub(crate) mod heads;
 pub(crate) mod lag;
 pub(crate) mod locations;
+pub(crate) mod milestone;
 pub(crate) mod parts;
 pub(crate) mod since;
 pub(crate) mod snapshots;

@@ -91,7 +91,8 @@ struct Kin<'a> {
 type Choice = Result<Arc<Registration>, Verdict>;
 
 impl Kin<'_> {
-    /// Rule 1: the live index that the stamp names, or else the one with the table's name and address.
+    /// Rule 1: the live index that the stamp stands for, or else the one with the table's name and address.
+    /// Where those are two, and the first has lost its name, only `bind` can choose.
     fn candidate<'r>(
         &self,
         registry: &'r Registry,
@@ -105,12 +106,18 @@ impl Kin<'_> {
                 && (binding.has_address(self.address) || !binding.is_stamped)
         };
         let may_be_renamed = |index: &Registration| {
-            registry.indexes().len() == 1
+            let is_forerunner = |other: &Registration| {
+                !other.is_live() && other.binding.name.iter().any(|it| index.binding.has_had(it))
+            };
+            registry.indexes().iter().all(|other| other.id == index.id || is_forerunner(other))
                 || index.binding.name.as_ref().is_some_and(|it| it.resembles(&table.name))
         };
-        (live().find(|index| Some(index.id) == table.stamp))
-            .or_else(|| live().find(is_named))
-            .or_else(|| live().find(|index| !index.binding.is_stamped && may_be_renamed(index)))
+        let meant = table.stamp.map(|stamp| registry.meant_by(stamp, self.address));
+        match (live().find(|index| Some(index.id) == meant), live().find(is_named)) {
+            (Some(stamped), Some(_)) if stamped.binding.name.is_none() => None,
+            (None, None) => live().find(|index| !index.binding.is_stamped && may_be_renamed(index)),
+            (stamped, named) => stamped.or(named),
+        }
     }
 
     /// Rule 2: the candidate serves unless another table has its bound name.
@@ -123,16 +130,17 @@ impl Kin<'_> {
     }
 
     /// Rule 3: while the bound name is vacant, indexers follow the one table that has the newest
-    /// indexed snapshot or an earlier name of the index.
+    /// indexed snapshot. If none has, they follow the one with an earlier name of the index.
     fn is_followed(&self, index: &Registration) -> bool {
-        let is_heir = |table: &Traces| {
-            (!table.lags.contains(&index.id) || index.binding.earlier_names.contains(&table.name))
-                && self.index_of(table).is_ok_and(|its| its.id == index.id)
-        };
-        match self.holder(index) {
-            Some(holder) => holder.name == self.table.name,
-            None => is_heir(self.table) && !self.twins.iter().any(is_heir),
+        if let Some(holder) = self.holder(index) {
+            return holder.name == self.table.name;
         }
+        let is_served = |table: &&Traces| self.index_of(table).is_ok_and(|its| its.id == index.id);
+        let served = [self.table].into_iter().chain(self.twins).filter(is_served);
+        let (mut outdated, fresh): (Vec<_>, _) = served.partition(|it| it.lags.contains(&index.id));
+        outdated.retain(|table| index.binding.has_had(&table.name));
+        let heirs = if fresh.is_empty() { outdated } else { fresh };
+        matches!(heirs[..], [heir] if heir.name == self.table.name)
     }
 
     /// Rule 5: a record stands in for what the registry has lost, if it then selects its own table.

@@ -168,6 +168,7 @@ fn abridged(index: &Registration, table: &Table) -> Registration {
     let mut record = index.clone();
     record.notes.planners.clear();
     record.notes.retain_tags(|name, note| {
+        note.absent_from = None;
         let is_coming = note.gone_at_ms.take().is_none() && note.is_kept;
         (is_coming || tagged_snapshot(table, name) == Some(note.snapshot_id)) && !is_implied(note)
     });

@@ -1,5 +1,5 @@
 //! What `keep` and the planners write into the registry, so that every version can be built again as it
-//! was. A note is no decision: it comes from any address, and the first one holds.
+//! was. A note is no decision: it comes from any address, and the first one holds while its tag does.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -8,6 +8,7 @@ use iceberg::spec::{Snapshot, TableMetadata};
 use lakepin_blocks::ObjectId;
 use serde::{Deserialize, Serialize};
 
+use crate::metadata::milestone::Milestone;
 use crate::metadata::since::Since;
 use crate::stored::definition::Definition;
 
@@ -49,6 +50,9 @@ pub struct TagNote {
     /// Since when a planner has missed the tag in the table.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub gone_at_ms: Option<i64>,
+    /// A state of the table that lacked the tag. If a later one has that name here, it is a new tag.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub absent_from: Option<Milestone>,
 }
 
 /// The moment from which a definition served.
@@ -66,7 +70,14 @@ impl TagNote {
     /// The note of a tag that has just been seen.
     pub fn new(snapshot_id: i64, definition: ObjectId) -> Self {
         let definition = Some(definition);
-        Self { snapshot_id, definition, schema_id: None, is_kept: false, gone_at_ms: None }
+        Self {
+            snapshot_id,
+            definition,
+            schema_id: None,
+            is_kept: false,
+            gone_at_ms: None,
+            absent_from: None,
+        }
     }
 }
 

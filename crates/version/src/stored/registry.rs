@@ -4,6 +4,7 @@
 //! raises its revision. Only commands decide, but for the rename that an indexer records.
 
 use std::collections::BTreeSet;
+use std::iter::successors;
 use std::sync::Arc;
 
 use lakepin_blocks::ObjectId;
@@ -83,6 +84,9 @@ pub struct Binding {
     /// The generation of the index's state at the last `bind`. The table need not have what that had seen.
     #[serde(default)]
     pub waived_generation: u64,
+    /// The index that a `bind` has put in its place, in a table that bore its stamp.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub successor: Option<ObjectId>,
 }
 
 impl Registry {
@@ -110,6 +114,29 @@ impl Registry {
             Some(index) => *index = Arc::new(new),
             None => self.indexes.push(Arc::new(new)),
         }
+    }
+
+    /// Decides that the index `new` succeeds the `old` one in its table at `address`. An address that is
+    /// not bound may be a clone's, so it leaves the old one its name.
+    pub fn supersede(&mut self, old: &Registration, new: ObjectId, address: &str) {
+        let stored = self.get(old.id).filter(|stored| stored.revision >= old.revision);
+        let mut old = stored.map_or(old, |stored| stored).clone();
+        match old.binding.has_address(address) {
+            true => old.rename(None),
+            false => old.revision += 1,
+        }
+        old.binding.successor = Some(new);
+        self.put(old);
+    }
+
+    /// The index that `stamp` stands for at `address`. A restore or a late replace can bring back the
+    /// stamp of one that was superseded.
+    pub fn meant_by(&self, stamp: ObjectId, address: &str) -> ObjectId {
+        let successor = |id: &ObjectId| {
+            let binding = &self.get(*id)?.binding;
+            binding.successor.filter(|_| binding.name.is_none() || !binding.has_address(address))
+        };
+        successors(Some(stamp), successor).take(self.indexes.len() + 1).last().unwrap_or(stamp)
     }
 
     /// Adds an index of an earlier format. That is no decision, so it takes the name from no other.
@@ -219,6 +246,7 @@ impl Registration {
 
     /// Decides on another name. That may be a copy's, so the consent to commits ends.
     pub fn rename(&mut self, name: Option<TableName>) {
+        self.binding.successor.take_if(|_| name.is_some());
         let earlier = std::mem::replace(&mut self.binding.name, name);
         self.binding.earlier_names.extend(earlier);
         self.binding.allows_commits = false;
@@ -271,6 +299,11 @@ impl Binding {
     /// Whether `name` is the bound one.
     pub fn has_name(&self, name: &TableName) -> bool {
         self.name.as_ref() == Some(name)
+    }
+
+    /// Whether `name` is the bound one, or an earlier one.
+    pub fn has_had(&self, name: &TableName) -> bool {
+        self.has_name(name) || self.earlier_names.contains(name)
     }
 
     /// Whether `address` is bound.

@@ -114,13 +114,18 @@ impl Place<'_> {
                     self.decide(world, index, |index| index.alter(definition));
                 });
                 let end = |index: &mut Registration| index.end(Life::Dropped { at_ms: 0 });
-                return offer(Kind::DropIndex, &|world| self.decide(world, index, end));
+                offer(Kind::DropIndex, &|world| self.decide(world, index, end));
             }
         } else if self.may_create(&known) {
             offer(Kind::Create, &|world| self.create(world));
         }
         for index in known.indexes().iter().filter(|_| self.at == 0) {
-            offer(Kind::Bind(index.id), &|world| self.bind(world, index));
+            let former = match &verdict {
+                Verdict::Served(its, right) if its.id == index.id && right.may_decide() => continue,
+                Verdict::Served(its, Right::Follow { .. }) if its.id != index.id => Some(&**its),
+                _ => None,
+            };
+            offer(Kind::Bind(index.id), &|world| self.bind(world, index, former));
         }
     }
 
@@ -136,7 +141,12 @@ impl Place<'_> {
         self.confirm(world, new);
     }
 
-    fn bind(self, world: &mut World, index: &Registration) {
+    fn bind(self, world: &mut World, index: &Registration, former: Option<&Registration>) {
+        if let Some(former) = former.filter(|it| self.table.stamp == Some(it.id)) {
+            world.store.registry.supersede(former, index.id, self.address);
+            world.truth.superseded.push(former.id);
+        }
+        world.truth.superseded.retain(|id| *id != index.id);
         let mut index = index.clone();
         index.bind(self.table.name.full().clone(), self.address, false);
         world.store.newest.remove(&index.id);

@@ -15,7 +15,7 @@ pub enum Promise {
     StrangerGetsNothing,
     /// A copy does not have the index while its original stands.
     OriginalGoesFirst,
-    /// While the registry lasts, nothing undoes an alter or a drop.
+    /// While the registry lasts, nothing undoes an alter, a drop, or a bind of one index in place of another.
     DecisionsLast,
     /// A table that bears its own index's stamp is never served by another.
     OwnStampHolds,
@@ -100,9 +100,12 @@ impl Broken {
         let (real, truth) = (&world.catalogs[0], &world.truth);
         if let Some(index) = index {
             let has_name = |table: &Table| index.binding.has_name(table.name.full());
-            self.require(StrangerGetsNothing, has_name(table) || table.stamp == Some(index.id));
+            let has_stamp =
+                table.stamp.is_some_and(|it| it == index.id || truth.superseded.contains(&it));
+            self.require(StrangerGetsNothing, has_name(table) || has_stamp);
             self.require(OriginalGoesFirst, has_name(table) || !real.tables().any(has_name));
-            let is_confirmed = truth.confirmed.get(&index.id) == Some(&index.latest().id);
+            let is_confirmed = truth.confirmed.get(&index.id) == Some(&index.latest().id)
+                && !truth.superseded.contains(&index.id);
             self.require(DecisionsLast, is_confirmed || truth.has_loss);
         }
         if !truth.has_loss

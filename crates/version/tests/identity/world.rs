@@ -82,6 +82,8 @@ pub struct Truth {
     pub owned: BTreeMap<u32, ObjectId>,
     /// The indexes that were declared in a clone at another address.
     pub foreign: Vec<ObjectId>,
+    /// The indexes in whose place a `bind` has put another.
+    pub superseded: Vec<ObjectId>,
     /// Whether there has been a copy, or a clone at the same address.
     pub has_twins: bool,
     /// Whether the registry has been lost or restored.

@@ -54,8 +54,15 @@ fn snapshots(table: &Table) -> Finding {
 
 fn tags(catalog: &Catalog, index: &Index) -> Option<Finding> {
     let table = &index.table;
-    index.current()?.snapshot_id.filter(|_| may_tag(table) && index.may_commit())?;
     let (check, tags) = (Check("tags"), lakepin_version::tags(table));
+    if !index.may_commit() {
+        let names: Vec<_> = tags.iter().map(|tag| &*tag.name).collect();
+        let finding =
+            format!("without commits these stay, and hold expiry back: {}", names.join(", "));
+        let remedy = "allow lakepin's commits, or remove these tags with an engine";
+        return (!names.is_empty()).then(|| check.warning(finding, remedy));
+    }
+    index.current()?.snapshot_id.filter(|_| may_tag(table))?;
     // Where the catalog stamps commits, an indexer leaves a pin until the writers' next snapshot.
     let is_due = |tag: &&OwnTag| tag.is_stale() && (tag.is_guard || !catalog.stamps_commits());
     let stale: Vec<_> = tags.iter().filter(is_due).map(|tag| &*tag.name).collect();

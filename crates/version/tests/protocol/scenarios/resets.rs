@@ -279,6 +279,23 @@ async fn an_alter_that_no_planner_has_seen_outlives_a_replace_unless_it_is_a_clo
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_clones_alter_while_no_planner_runs_outlives_a_replace_until_a_second_undoes_it() {
+    let (scene, version) = with_a_kept_snapshot().await;
+    let before = scene.definition();
+    let altered = Scene::new(&scene.world.with_cloned_catalog()).alter(&["notes"]).await;
+    scene.world.replace_table_from(None);
+    let mut scene = Scene::new(&scene.world);
+    scene.idle(40).await;
+    let head = scene.publish_append().await;
+    assert_eq!(scene.entry(AtLeast(head)).unwrap().definition, altered.id);
+    let undo = |_, table: &Table| Ok(before.spec(&table.metadata));
+    alter(&scene.planner.catalog, &name(), undo).await.unwrap();
+    scene.publish_append().await;
+    assert_eq!(scene.definition().columns, before.columns);
+    assert_eq!(scene.entry(paper()), Ok(version));
+}
+
+#[tokio::test(start_paused = true)]
 async fn it_also_outlives_a_replace_that_began_before_it() {
     assert!(outlives_a_replace(true, false).await);
 }

@@ -323,13 +323,14 @@ async fn a_copy_that_takes_the_originals_name_keeps_its_index_and_so_does_the_or
     story.take(0, RunIndexer).await;
     assert_eq!(story.indexes().await.len(), 2);
 
-    // Without a guard, the copy loses its stamp together with its name, unless an indexer looks in between.
+    // Without a guard, only the metadata log has the copy's stamp, unless an indexer looks in between.
     for leaves in [DropTable, RenameTo(2)] {
         assert_all_keep_theirs(&[(0, leaves), (1, RenameTo(0)), (0, RunIndexer), (0, Replace)])
             .await;
         let mut unseen = Story::of(Manner::RefusesTags, &swap(leaves)).await;
-        unseen.take_unchecked(0, Replace).await;
-        unseen.bind_its_own(0).await;
+        unseen.take(0, Replace).await;
+        assert_eq!(unseen.index_of(0).await, unseen.twins[&0].named);
+        unseen.take(0, RunIndexer).await;
         for (&at, twin) in &unseen.twins {
             assert_eq!(unseen.index_of(at).await, twin.named);
         }
@@ -445,4 +446,14 @@ async fn a_copy_that_takes_the_name_at_once_has_the_index_until_the_original_is_
     assert_refused(Index::load(&story.shelf.catalog(), &table(2)).await, "index bind robots.old");
     story.bind_its_own(2).await;
     assert_eq!(story.index_of(0).await, None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_bind_chooses_between_a_restored_copy_and_the_original_whose_name_it_took() {
+    let copied = [(0, Create(0)), (0, RunIndexer), (0, CopyTo(1)), (1, BackUp), (1, Create(1))];
+    let promoted =
+        [(0, DropTable), (1, RenameTo(0)), (0, RunIndexer), (0, Restore), (0, RunIndexer)];
+    let story = Story::of(Manner::Willing, &[copied, promoted].concat()).await;
+    assert_refused(Index::load(&story.shelf.catalog(), &table(0)).await, "index bind");
+    story.bind_its_own(0).await;
 }

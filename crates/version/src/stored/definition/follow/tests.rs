@@ -184,6 +184,12 @@ fn no_rename_voids_an_id_although_a_restore_undoes_it_or_its_schema_expires() {
     for table in [grown(&[added]), grown(&[added, &[(7, "y")]]), again, cleaned] {
         assert_eq!(indexed(&definition, &table), [7]);
     }
+
+    // With only the first schema and the last, a restore and two new columns leave the same table.
+    let again = grown(&[added, renamed, &[(7, "e"), (11, "d")]]);
+    let bare = expired(&again, again.schema_by_id(0).unwrap());
+    assert_eq!(indexed(&definition, &bare), [0; 0]);
+    assert_eq!(definition.missing_columns(&bare), ["d"]);
 }
 
 #[test]
