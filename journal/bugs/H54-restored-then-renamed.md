@@ -6,12 +6,11 @@
 
 **Cause.** An index passes to a new name only if that table has every commit that the index has seen. This one looks exactly like an outdated copy whose original is gone.
 
-**The attempt to refute that** was made by a model that wrote none of the registry. Indexers could follow the only stamped table without binding the index to it, so that an original which is registered anew gets it back.
-But the original may have moved to another catalog, and left a backup behind. The old catalog's indexers have the better claim to the lease. They would follow the backup for good, commit to it, and stop the indexing of the real table. So the proof stands.
+**The proof that fell.** It was first held that following such a table would give a backup the index whenever its original is registered anew, or has moved to another catalog. A model tester pointed out that the order of the claims to the lease is lakepin's own choice.
 
-**The safest behaviour.** By [the registry](../../docs/versions.md#which-index-a-table-has), such a table is served for the snapshots that are indexed, and gets no commit. `index bind` resumes the indexing without a rebuild. The README states that as a limit.
+**Fix.** The only table that an index serves borrows it. Its indexers plan under an address of their own, which is never bound and has the last claim. All that protects an index from a clone then applies: no rename is recorded, and the original's versions are set aside. They also make no commit.
+What they index does not count as the newest snapshot, or the borrower would become the heir at the next look.
 
-**A model tester tried again to refute the proof.** It falls on paper, since the order of the claims to the lease is lakepin's own choice. Indexers could follow the only stamped table with the last claim, without a commit and without recording a rename, as those of a clone at another address nearly do.
-An original that is registered anew or has moved to another catalog would then take the index back. The price is that a backup whose original is gone goes on being indexed. That was not built.
+**Cost.** A backup whose original is gone goes on being indexed.
 
-**Test.** `test_a_table_that_is_restored_and_renamed_is_served_and_bind_resumes_indexing`.
+**Tests.** `test_a_restored_and_renamed_table_is_indexed_until_the_original_returns` and `an_outdated_table_that_is_alone_is_indexed_until_the_original_returns`.

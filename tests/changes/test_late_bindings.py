@@ -2,9 +2,9 @@
 
 import pytest
 from changes import writer
-from changes.catalogs import NAME, await_a_look, indexed, point_at, replace
+from changes.catalogs import NAME, await_a_look, indexed, point_at, replace, stop
 from changes.checks import check, check_exact, index_status, outcome
-from harness import FRAME_INDEX, frames
+from harness import FRAME_INDEX, eventually, frames
 
 
 @pytest.mark.parametrize("event", ["replace", "restore"])
@@ -64,3 +64,28 @@ def test_an_index_without_a_stamp_follows_a_rename_although_the_table_had_anothe
     table = lake.catalog.rename_table(NAME, "robots.second")
     writer.append(table, frames(300, 100))
     check(service, table)
+
+
+def test_a_restored_and_renamed_table_is_indexed_until_the_original_returns(own_service):
+    service = own_service(nodes=1)
+    lake, (table, _) = service.lake, indexed(service)
+    backup, kept = table.metadata_location, writer.append(table, frames(300, 100))
+    service.catch_up(table)
+    lake.lakepin("keep", NAME, "paper")
+    stop(service.indexers[0])
+    newest = table.refresh().metadata_location
+    point_at(table, backup)
+    renamed = lake.catalog.rename_table(NAME, "robots.renamed")
+    service.start_indexer(0)
+    for first in 400, 500:
+        writer.append(renamed, frames(first, 100))
+    written = renamed.refresh().metadata_location
+    check(service, renamed)
+    assert renamed.refresh().metadata_location == written
+
+    original = lake.catalog.register_table(NAME, newest)
+    check_exact(service, original, kept, ref="paper")
+    for first in 600, 700:
+        writer.append(original, frames(first, 100))
+    check(service, original)
+    eventually(lambda: outcome(service, renamed) == "not_found")

@@ -213,7 +213,8 @@ impl Site {
 
     /// Whether indexers at another catalog address have ever planned.
     pub fn has_rivals(&self) -> bool {
-        self.index().registration.notes.planners.iter().any(|it| it != self.catalog.fingerprint())
+        let index = self.index();
+        index.registration.notes.planners.iter().any(|it| it != index.address())
     }
 
     /// The latest listing, once there is one.

@@ -116,7 +116,8 @@ impl Lease<'_> {
         if !self.0.has_rivals() {
             return Ok(Ordering::Equal);
         }
-        let (index, ours) = (self.0.index().registration, self.0.catalog.fingerprint());
+        let latest = self.0.index();
+        let (index, ours) = (&latest.registration, latest.address());
         let held = self.0.folder.get::<Record>(File::Planner).await?;
         let is_bound = |address| index.binding.has_address(address);
         // Bound addresses lead to one catalog, so their indexers stand in for each other.
@@ -206,7 +207,7 @@ impl Lease<'_> {
     }
 
     fn record(&self) -> Record {
-        let address = self.0.catalog.fingerprint().to_owned();
+        let address = self.0.index().address().to_owned();
         Record { holder: self.0.me, address, beat: ObjectId::random() }
     }
 }

@@ -12,7 +12,7 @@ use crate::index::Index;
 use crate::index::find::Standing;
 use crate::index::last_stamp::last_stamp;
 use crate::metadata::locations::homes_of;
-use crate::rules::lookup::{Right, is_at_home};
+use crate::rules::lookup::is_at_home;
 use crate::rules::properties;
 use crate::storage::registries::{indexes_of, restore_registries};
 use crate::storage::registry_file::RegistryFile;
@@ -110,7 +110,7 @@ async fn former_index(
     let Standing::Owns(index) = Index::find(catalog, table.clone()).await? else { return Ok(None) };
     let is_former = index.registration.id != chosen
         && Some(index.registration.id) == last_stamp(table).await?
-        && index.right(catalog).await? != Right::Search;
+        && index.right(catalog).await?.is_followed();
     Ok(is_former.then_some(index.registration))
 }
 

@@ -11,7 +11,6 @@ use crate::error::{Error, Result};
 use crate::index::Index;
 use crate::index::find::Standing;
 use crate::metadata::locations::parent_of;
-use crate::rules::lookup::Right;
 use crate::rules::properties;
 use crate::storage::registries::restore_registries;
 use crate::storage::registry_file::RegistryFile;
@@ -65,7 +64,7 @@ async fn may_part_with(catalog: &Catalog, index: &Index, wanted: &Definition) ->
     let bound_name = index.registration.binding.name.as_ref();
     let has_its_name = bound_name.is_some_and(|name| name.resembles(&index.table.name));
     Ok((!index.is_bound() && !lies_as_wanted(index.latest(), wanted))
-        || (!has_its_name && index.right(catalog).await? == Right::Search))
+        || (!has_its_name && !index.right(catalog).await?.is_followed()))
 }
 
 /// The definition of the existing `index`, if it is as `wanted`.

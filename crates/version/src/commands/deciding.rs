@@ -18,7 +18,7 @@ pub(crate) async fn require_decision(catalog: &Catalog, index: &Index) -> Result
             index.store_upgrade(catalog).await?;
             return require_witness(catalog, &index.table, &index.store).await;
         }
-        Right::Search => format!(
+        Right::Search | Right::Borrow => format!(
             "{name} may be a copy, since its index is bound to {}: if the index is its own, run {bind}",
             bound.map_or("no table".into(), ToString::to_string)
         ),

@@ -14,7 +14,6 @@ use crate::index::resolution::{Resolution, Wanted};
 use crate::index::resolve::resolve;
 use crate::metadata::milestone::Milestone;
 use crate::metadata::tags::{is_our_name, kept, may_tag};
-use crate::rules::lookup::Right;
 use crate::rules::properties;
 use crate::storage::registries::indexes_of;
 use crate::stored::log::versions::Versions;
@@ -66,7 +65,7 @@ async fn note(catalog: &Catalog, index: &Index, name: &str, id: i64) -> Result<A
     let Index { table, registration, state, store, .. } = index;
     let is_spelling =
         registration.binding.name.as_ref().is_some_and(|it| it.resembles(&table.name));
-    if !is_spelling && index.right(catalog).await? == Right::Search {
+    if !is_spelling && !index.right(catalog).await?.is_followed() {
         return Err(Error::Invalid(format!(
             "indexers do not follow {0}, which may be a copy: if the index is its own, run `lakepin \
              index bind {0}`",

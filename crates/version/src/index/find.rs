@@ -118,7 +118,7 @@ impl Index {
 
     /// What else its table may do with it. Under another name than the bound one, this loads every table.
     pub async fn right(&self, catalog: &Catalog) -> Result<Right> {
-        let Self { registration, address, .. } = self;
+        let (registration, address) = (&self.registration, catalog.fingerprint());
         let registry = self.source.registry.with_record(registration);
         let right = |ours: &Traces, twins: &[Traces]| match look_up(&registry, address, ours, twins)
         {

@@ -21,6 +21,7 @@ use crate::metadata::lag::precedes;
 use crate::rules::properties;
 use crate::storage::registries::RegistryView;
 use crate::storage::store::IndexStore;
+use crate::stored::borrowing::is_borrowing;
 use crate::stored::definition::Definition;
 use crate::stored::entry::VersionEntry;
 use crate::stored::holds::HeldSnapshot;
@@ -39,7 +40,7 @@ pub struct Index {
     pub state: IndexState,
     /// Its objects.
     pub store: IndexStore,
-    /// The catalog's fingerprint.
+    /// The catalog's fingerprint, or an indexer's [borrowing](crate::stored::borrowing) address.
     address: Arc<str>,
     /// The registry in which `registration` was looked up.
     source: Arc<RegistryView>,
@@ -125,6 +126,7 @@ impl Index {
     pub fn may_commit(&self) -> bool {
         let (binding, table) = (&self.registration.binding, &self.table);
         binding.is_stamped
+            && !is_borrowing(&self.address)
             && (!table.deletes_metadata_files() || binding.has_consent(&table.name, &self.address))
     }
 

@@ -79,7 +79,10 @@ impl Books {
     fn need(&mut self, index: &Index) -> Option<Need> {
         let table = &index.table;
         self.observe(table);
-        if !index.may_commit() && index.registration.binding.is_stamped {
+        if !index.may_commit()
+            && index.registration.binding.is_stamped
+            && table.deletes_metadata_files()
+        {
             self.complain(format!(
                 "commits need `lakepin index bind {} --allow-commits`",
                 table.name

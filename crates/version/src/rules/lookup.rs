@@ -45,6 +45,9 @@ pub enum Verdict {
 pub enum Right {
     /// Nothing: it has another name than the bound one, and may be a copy or a mere spelling.
     Search,
+    /// Indexers keep it up to date as they would a clone, but make no commit. It alone is served, but
+    /// lacks the newest indexed snapshot, so it may be a backup whose original will return.
+    Borrow,
     /// Indexers follow it, and it may keep snapshots.
     Follow {
         /// Whether its address is bound. Indexers then record a rename, and heal the registry.
@@ -55,6 +58,11 @@ pub enum Right {
 }
 
 impl Right {
+    /// Rule 3: whether the table counts as the index's own.
+    pub fn is_followed(self) -> bool {
+        matches!(self, Self::Follow { .. })
+    }
+
     /// Rule 4: whether a command may alter or drop the index.
     pub fn may_decide(self) -> bool {
         self == Self::Follow { is_bound: true, has_newest: true }
@@ -72,11 +80,7 @@ pub fn look_up(registry: &Registry, address: &str, table: &Traces, twins: &[Trac
         Ok(index) => index,
         Err(refusal) => return refusal,
     };
-    let follow = Right::Follow {
-        is_bound: index.binding.has_address(address),
-        has_newest: !table.lags.contains(&index.id),
-    };
-    let right = if catalog.is_followed(&index) { follow } else { Right::Search };
+    let right = catalog.right_to(&index);
     Verdict::Served(index, right)
 }
 
@@ -131,16 +135,24 @@ impl Kin<'_> {
 
     /// Rule 3: while the bound name is vacant, indexers follow the one table that has the newest
     /// indexed snapshot. If none has, they follow the one with an earlier name of the index.
-    fn is_followed(&self, index: &Registration) -> bool {
+    fn right_to(&self, index: &Registration) -> Right {
+        let follow = Right::Follow {
+            is_bound: index.binding.has_address(self.address),
+            has_newest: !self.table.lags.contains(&index.id),
+        };
         if let Some(holder) = self.holder(index) {
-            return holder.name == self.table.name;
+            return if holder.name == self.table.name { follow } else { Right::Search };
         }
         let is_served = |table: &&Traces| self.index_of(table).is_ok_and(|its| its.id == index.id);
         let served = [self.table].into_iter().chain(self.twins).filter(is_served);
-        let (mut outdated, fresh): (Vec<_>, _) = served.partition(|it| it.lags.contains(&index.id));
-        outdated.retain(|table| index.binding.has_had(&table.name));
-        let heirs = if fresh.is_empty() { outdated } else { fresh };
-        matches!(heirs[..], [heir] if heir.name == self.table.name)
+        let (outdated, fresh): (Vec<_>, _) = served.partition(|it| it.lags.contains(&index.id));
+        let (known, others): (Vec<_>, _) =
+            outdated.into_iter().partition(|it| index.binding.has_had(&it.name));
+        let claims = [(fresh, follow), (known, follow), (others, Right::Borrow)];
+        match claims.iter().find(|(tables, _)| !tables.is_empty()) {
+            Some((tables, right)) if tables.iter().all(|it| it.name == self.table.name) => *right,
+            _ => Right::Search,
+        }
     }
 
     /// Rule 5: a record stands in for what the registry has lost, if it then selects its own table.

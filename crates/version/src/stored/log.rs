@@ -12,6 +12,7 @@ use lakepin_blocks::{ObjectKind, ObjectRef, from_bytes};
 use lakepin_migrate::migrate_log_chunk;
 use serde::{Deserialize, Deserializer, Serialize};
 
+use crate::stored::borrowing::is_borrowing;
 use crate::stored::entry::VersionEntry;
 use crate::stored::history::{Link, Reign};
 use crate::times::{LAPSE_MS, wall_clock_ms};
@@ -156,6 +157,11 @@ impl LogHead {
     /// For each address that may be another catalog's, the current version when it last had the planner.
     pub fn displaced(&self) -> impl Iterator<Item = VersionEntry> {
         self.displaced.values().copied()
+    }
+
+    /// The same, without those of tables that only borrowed the index.
+    pub fn lent(&self) -> impl Iterator<Item = VersionEntry> {
+        self.displaced.iter().filter(|(address, _)| !is_borrowing(address)).map(|(_, it)| *it)
     }
 
     /// Notes that the planning passes `from` an address, whose current version that was, `to` another.

@@ -11,6 +11,7 @@ use lakepin_blocks::ObjectId;
 use lakepin_lake::TableName;
 use serde::{Deserialize, Serialize};
 
+use crate::stored::borrowing::is_borrowing;
 use crate::stored::definition::Definition;
 use crate::stored::notes::Notes;
 use crate::times::{GRACE_MS, wall_clock_ms};
@@ -229,7 +230,10 @@ impl Registration {
     /// The claim of the indexers at `address` to the lease. The lowest is the best.
     pub fn rank_of(&self, address: &str) -> usize {
         let mut ranked = self.binding.addresses.iter().chain(&self.notes.planners);
-        ranked.position(|known| known == address).unwrap_or(usize::MAX)
+        match ranked.position(|known| known == address) {
+            _ if is_borrowing(address) => usize::MAX,
+            rank => rank.unwrap_or(usize::MAX - 1),
+        }
     }
 
     /// Decides on a definition. One that it has had before calls off the changes since.

@@ -5,6 +5,7 @@ use lakepin_lake::Table;
 use serde::{Deserialize, Serialize};
 
 use crate::metadata::lag::{SeenTable, is_older};
+use crate::stored::borrowing::is_borrowing;
 use crate::stored::cleanup::Cleanup;
 use crate::stored::entry::VersionEntry;
 use crate::stored::holds::Holds;
@@ -70,12 +71,17 @@ impl IndexState {
     }
 
     /// Whether `table` has had the newest indexed snapshot. If that has expired without a trace, it is
-    /// enough that the table has gone on from the one for which the state was written.
+    /// enough that the table has gone on from the one for which the state was written. What was indexed
+    /// for a borrower does not count.
     pub(crate) fn has_its_newest_in(&self, table: &Table) -> bool {
         let has_had = |id| {
             let mut snapshots = table.metadata.snapshots();
             snapshots.any(|it| it.snapshot_id() == id || it.parent_snapshot_id() == Some(id))
         };
+        if self.planner.as_deref().is_some_and(is_borrowing) {
+            let mut lent = self.log.lent().filter_map(|entry| entry.snapshot_id).peekable();
+            return lent.peek().is_some() && lent.all(has_had);
+        }
         self.current.and_then(|entry| entry.snapshot_id).is_some_and(has_had)
             || self.is_continued_by(table)
     }

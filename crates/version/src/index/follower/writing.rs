@@ -3,6 +3,7 @@
 //! The state changes only by a conditional write of its file, so of two changes that overlap in time
 //! one fails. A change is thus a loop: decide, write, and if that fails read and decide again.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use lakepin_lake::Error as LakeError;
@@ -12,6 +13,7 @@ use crate::index::Index;
 use crate::index::follower::Follower;
 use crate::rules::lookup::Right;
 use crate::storage::state_file::{StateContents, file_in};
+use crate::stored::borrowing::{borrowing_address, is_borrowing};
 use crate::stored::log::versions::Versions;
 use crate::stored::registry::Registration;
 use crate::stored::state::IndexState;
@@ -32,14 +34,16 @@ impl Follower {
     ///
     /// An indexer calls it before it works and now and then after. It makes no request while none is due.
     pub async fn claim(&self) -> Result<()> {
-        let index = self.latest();
-        let Index { registration, table, .. } = &index;
-        if self.claimed.load(Relaxed) != registration.revision
-            && index.right(&self.catalog).await? == Right::Search
+        let mut index = self.latest();
+        if self.claimed.load(Relaxed) != index.registration.revision
+            || (is_borrowing(&index.address) && index.state.has_its_newest_in(&index.table))
         {
-            self.catalog.pass_over(table);
-            return Err(index.gone());
+            index.address = self.address_to_plan_at(&index).await?;
+            self.latest.send_if_modified(|latest| {
+                std::mem::replace(&mut latest.address, index.address.clone()) != index.address
+            });
         }
+        let Index { registration, table, .. } = &index;
         let is_renamed = !registration.binding.has_name(&table.name);
         if index.is_bound() && (is_renamed || index.source.registry.lacks(registration)) {
             index.decide(&self.catalog, |_| Ok(())).await?;
@@ -50,6 +54,17 @@ impl Follower {
         }
         self.claimed.store(registration.revision, Relaxed);
         Ok(())
+    }
+
+    async fn address_to_plan_at(&self, index: &Index) -> Result<Arc<str>> {
+        match index.right(&self.catalog).await? {
+            Right::Follow { .. } => Ok(self.catalog.fingerprint().into()),
+            Right::Borrow => Ok(borrowing_address(self.catalog.fingerprint()).into()),
+            Right::Search => {
+                self.catalog.pass_over(&index.table);
+                Err(index.gone())
+            }
+        }
     }
 
     /// Replaces the registration of `base` with one that has other notes, unless it has changed. Either way,

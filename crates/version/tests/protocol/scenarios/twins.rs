@@ -457,3 +457,28 @@ async fn only_bind_chooses_between_a_restored_copy_and_the_original_whose_name_i
     assert_refused(Index::load(&story.shelf.catalog(), &table(0)).await, "index bind");
     story.bind_its_own(0).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_outdated_table_that_is_alone_is_indexed_until_the_original_returns() {
+    let steps = [(0, Create(0)), (0, RunIndexer), (0, CopyTo(1)), (0, Append), (0, RunIndexer)];
+    for returns_as in [0, 2] {
+        let mut story = Story::of(Manner::Willing, &steps).await;
+        let original = story.twins[&0].clone();
+        story.take(0, DropTable).await;
+        for _ in 0..2 {
+            story.take(1, Append).await;
+            let written = story.shelf.catalog().load(&table(1)).await.unwrap();
+            story.take(1, RunIndexer).await;
+            let index = Index::load(&story.shelf.catalog(), &table(1)).await.unwrap();
+            assert!(index.state.is_caught_up(&written));
+            assert_eq!(index.table.metadata_location, written.metadata_location);
+            assert!(index.registration.binding.has_name(&table(0)));
+        }
+        story.twins.insert(returns_as, original);
+        story.shelve();
+        story.take(returns_as, RunIndexer).await;
+        assert_eq!(Vec::from_iter(story.indexes().await.into_keys()), [returns_as]);
+        let index = Index::load(&story.shelf.catalog(), &table(returns_as)).await.unwrap();
+        assert!(index.state.is_caught_up(&index.table));
+    }
+}
