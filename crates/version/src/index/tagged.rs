@@ -41,11 +41,27 @@ impl Index {
     pub(crate) fn note_of(&self, name: &str, snapshot_id: i64) -> Option<TagNote> {
         let Self { registration, table, .. } = self;
         let is_set_anew = |note: &TagNote| {
-            note.absent_from.is_some_and(|state| state.leads_to(table))
+            let is_past = |state: Milestone| {
+                state.is_logged_by(table)
+                    || (state.leads_to(table) && self.is_recorded_without(name, note))
+            };
+            note.absent_from.is_some_and(is_past)
                 && self.is_bound()
                 && self.state.is_continued_by(table)
         };
         registration.notes.tag(name, snapshot_id).filter(|note| !is_set_anew(note))
+    }
+
+    /// Whether the table's record has the alter that outdated `note`, and lacks the note. That rules out
+    /// a restore which the metadata log has forgotten.
+    fn is_recorded_without(&self, name: &str, note: &TagNote) -> bool {
+        let (id, metadata) = (note.snapshot_id, &self.table.metadata);
+        let Ok(Some(record)) = properties::record(&self.table) else { return false };
+        let served = |notes: &Notes| notes.definition_at(metadata, metadata.snapshot_by_id(id)?);
+        let recorded = served(&record.notes);
+        record.notes.tag(name, id).is_none()
+            && recorded == served(&self.registration.notes)
+            && recorded != note.definition
     }
 
     /// What a new tag on a snapshot stands for, unless that gets no version.

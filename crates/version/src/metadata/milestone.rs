@@ -17,12 +17,19 @@ impl Milestone {
         Self { name_digest: name_digest(&table.metadata_location), updated_ms }
     }
 
-    /// Whether `table` is this state or has come from it, so that it logs the file, or only later ones.
+    /// Whether `table` is this state, or logs it as an earlier one.
+    pub(crate) fn is_logged_by(self, table: &Table) -> bool {
+        let logged = table.metadata.metadata_log().iter().map(|entry| &*entry.metadata_file);
+        logged
+            .chain([&*table.metadata_location])
+            .rev()
+            .any(|it| name_digest(it) == self.name_digest)
+    }
+
+    /// Whether `table` has come from this state as far as shows: it logs that, or only later ones.
     pub(crate) fn leads_to(self, table: &Table) -> bool {
-        let log = table.metadata.metadata_log();
-        name_digest(&table.metadata_location) == self.name_digest
-            || log.first().is_some_and(|oldest| oldest.timestamp_ms > self.updated_ms)
-            || log.iter().rev().any(|entry| name_digest(&entry.metadata_file) == self.name_digest)
+        let oldest = table.metadata.metadata_log().first();
+        oldest.is_some_and(|it| it.timestamp_ms > self.updated_ms) || self.is_logged_by(table)
     }
 }
 
