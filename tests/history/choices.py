@@ -54,12 +54,14 @@ class Choices:
         if "at_least" in wanted:
             descends = wanted["at_least"] in timeline.lineage(named["id"])
             require(descends, FRESH, "not a descendant of `at_least`")
-        replaced_at = done
-        for state in reversed(timeline.between(sent - FRESH_SECONDS, done)):
+        seconds = exchange["request"].get("max_staleness_ms", 1000 * FRESH_SECONDS) / 1000
+        admitted = exchange["answer"].get("staleness_ms", 1000 * FRESH_SECONDS) / 1000
+        replaced_at, seconds = done, min(seconds, admitted)
+        for state in reversed(timeline.between(sent - seconds, done)):
             if (state["head"], state["schema_id"]) == (named["id"], named["schema_id"]):
                 return max(sent - replaced_at, 0)
             replaced_at = state["at"]
-        raise Violation(FRESH, f"not the head in the last {FRESH_SECONDS} s")
+        raise Violation(FRESH, f"not the head in the last {seconds:g} s")
 
     def named_by(self, exchange):
         """The snapshots that may answer, newest first."""

@@ -44,3 +44,7 @@ pub(crate) fn check_row_bytes(
 }
 /// The most columns that one text query may search.
 pub const TEXT_COLUMNS: usize = 32;
+/// The largest `max_staleness_ms`.
+pub const STALENESS: std::time::Duration = std::time::Duration::from_secs(24 * 3600);
+/// That of a request which names none, and so the promise.
+pub const DEFAULT_STALENESS_MS: u64 = 60_000;

@@ -64,13 +64,13 @@ class Sender:
     def __init__(
         self,
         path: str,
-        choice: dict[str, Any] | None,
+        shared: dict[str, Any],
         skips_errors: bool,
         complete: Callable[[int, Result], Result],
     ) -> None:
         """`complete` makes a query's result of its first page."""
         self._path, self._skips_errors, self._complete = path, skips_errors, complete
-        self._shared: dict[str, Any] = {"snapshot": choice}
+        self._shared = dict(shared)
         self._pending: dict[int, str] = {}
         # The last error of each pending query that has had one.
         self._setbacks: dict[int, Error] = {}

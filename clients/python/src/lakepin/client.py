@@ -173,22 +173,27 @@ class Table:
         path of a `.npy` or `.csv` file that holds one.
 
         Otherwise each is a dictionary of `search`'s arguments, which go before the `shared` ones,
-        except that both filters hold. Only the shared ones may name the snapshot.
+        except that both filters hold. Only the shared ones may name the snapshot or its staleness.
         A query that fails raises its error, unless `skip_errors` is set. By
         default a terminal or a notebook shows the `progress`. With `all_pages`, each result holds
         all its query's hits, and `limit` is the size of the first page.
         """
         choice, newest = request_for(shared).get("snapshot"), None
+        bound = shared.get("max_staleness_ms")
         if not choice or "at_least" in choice:
-            newest = self.search(limit=0, select=[], at_least=shared.get("at_least"))
+            newest = self.search(
+                limit=0, select=[], at_least=shared.get("at_least"), max_staleness_ms=bound
+            )
             choice = _at_least(newest.snapshot).get("snapshot")
         unnamed: Any = {name: part for name, part in shared.items() if name not in SNAPSHOT_NAMES}
+        unnamed.pop("max_staleness_ms", None)
         whole = [within(unnamed, query) for query in queries_in(queries)]
 
         def complete(index: int, first: Result) -> Result:
             return self._completed(whole[index], first) if all_pages else first
 
-        sender = Sender(f"{self._path}/batch", choice, skip_errors, complete)
+        of_all = {"snapshot": choice} | _staleness(request_for(shared))
+        sender = Sender(f"{self._path}/batch", of_all, skip_errors, complete)
         batch = sender.run(whole, self._nodes, progress)
         if newest is not None:
             self._seen.add(batch.snapshot, newest.index_id, after=newest.snapshot)
@@ -257,10 +262,11 @@ class Table:
         # A request holds one lower bound. The caller's is most often the later one.
         seen, result = self._seen.newest(), self._post(attempt, request)
         if _may_be_older(result, seen):
-            seen = self._not_going_back(attempt, PROBE).snapshot
+            probe = PROBE | _staleness(request)
+            seen = self._not_going_back(attempt, probe).snapshot
             if _may_be_older(result, seen):
                 # Look for a snapshot that is known to meet both bounds.
-                later = self._post(attempt, PROBE | {"snapshot": choice})
+                later = self._post(attempt, probe | {"snapshot": choice})
                 if _may_be_older(later, seen):
                     raise IndexBehind(f"{attempt.node.url} may be behind an earlier answer")
                 result = self._post(attempt, request | _at_least(later.snapshot))
@@ -317,6 +323,10 @@ class Table:
         if not answer.endswith(END_OF_STREAM):
             raise Unreachable(f"{attempt.node.url}: {ENDED_EARLY}")
         return Result(hits)
+
+
+def _staleness(request: dict[str, Any]) -> dict[str, Any]:
+    return {name: ms for name, ms in request.items() if name == "max_staleness_ms"}
 
 
 def _at_least(snapshot: Snapshot | None) -> dict[str, Any]:

@@ -25,7 +25,15 @@ CUT_OFF = (
     "filter, or ask for the best `limit=10_000`"
 )
 # The fields of a request that have no say in which rows are written.
-_UNRECORDED = ("allow_partial", "count", "deadline_ms", "explain", "facets", "priority")
+_UNRECORDED = (
+    "allow_partial",
+    "count",
+    "deadline_ms",
+    "explain",
+    "facets",
+    "max_staleness_ms",
+    "priority",
+)
 # By how much of itself a score may differ on another machine.
 _ROUNDING = 1e-6
 

@@ -57,6 +57,7 @@ class Query(TypedDict, total=False):
     explain: bool | None
     allow_partial: bool | None
     deadline_ms: int | None
+    max_staleness_ms: int | None
     """How long a node may take before the next is tried."""
     priority: Literal["normal", "bulk"] | None
     """Bulk queries yield to others. Exports and batches are bulk."""

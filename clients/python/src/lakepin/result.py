@@ -21,6 +21,8 @@ class Result:
         about = {key.decode(): json.loads(text) for key, text in self._hits.schema.metadata.items()}
         self.snapshot: Snapshot | None = snapshots.parse(about["snapshot"])
         """None for a table that has no snapshot."""
+        self.staleness_ms: int | None = about.get("staleness_ms")
+        """How long ago the snapshot was last known to be the head, if that may be over 60 s."""
         self.index_id: str | None = about.get("index_id")
         """Differs after every `index create`."""
         self.skipped: list[dict[str, str]] = about["skipped"]

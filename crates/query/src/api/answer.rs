@@ -39,6 +39,10 @@ pub struct AnswerBody {
     pub index: Option<usize>,
     /// The snapshot that everything in this answer reflects. Null for a table that has none.
     pub snapshot: Option<SnapshotName>,
+    /// The snapshot was the head at most this long ago. Present if that may be over 60 s, which only
+    /// `max_staleness_ms` allows.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub staleness_ms: Option<u64>,
     /// Differs after every `index create`, so it tells when another table has taken the name.
     #[serde(default)]
     pub index_id: String,

@@ -27,6 +27,9 @@ pub struct BatchRequest {
         skip_serializing_if = "Option::is_none"
     )]
     pub snapshot: Option<SnapshotChoice>,
+    /// The snapshot was the head of `main` within this time. Default 60,000, at most a day.
+    #[serde(default, deserialize_with = "fields::whole", skip_serializing_if = "Option::is_none")]
+    pub max_staleness_ms: Option<u64>,
     /// What `now()` stands for in the queries that do not say. Default: the time of the request.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>, format = DateTime)]

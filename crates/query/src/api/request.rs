@@ -43,6 +43,9 @@ pub struct SearchRequest {
         skip_serializing_if = "Option::is_none"
     )]
     pub snapshot: Option<SnapshotChoice>,
+    /// The snapshot was the head of `main` within this time. Default 60,000, at most a day.
+    #[serde(default, deserialize_with = "fields::whole", skip_serializing_if = "Option::is_none")]
+    pub max_staleness_ms: Option<u64>,
     /// An earlier answer's `reading`. The query then means what it meant there, or is refused.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub reading: Option<Reading>,

@@ -32,7 +32,9 @@ use super::query::{Query, is_short};
 use super::resume::Resume;
 use super::shared::{Examples, Shared};
 use super::within::with_remedy;
-use super::{Arrival, BRIEF_HITS, DEFAULT_DEADLINE_MS, deadline_of, names_one_snapshot};
+use super::{
+    Arrival, BRIEF_HITS, DEFAULT_DEADLINE_MS, deadline_of, freshness_of, names_one_snapshot,
+};
 use crate::activity::{Asks, Record};
 use crate::admission::Reservation;
 use crate::api::{
@@ -40,7 +42,7 @@ use crate::api::{
     without_panic,
 };
 use crate::failure::{Failure, Result};
-use crate::follow::{ASK_EVERY, Table};
+use crate::follow::{ASK_EVERY, Staleness, Table};
 use crate::limits::{self, DEFAULT_HITS};
 use crate::mount::Version;
 use crate::node::Node;
@@ -88,6 +90,7 @@ struct Batch {
     table: Arc<Table>,
     /// The first version, on which the queries share their work.
     version: Arc<Version>,
+    staleness: Staleness,
     as_written: bool,
     /// That one, or the one that has taken its place.
     latest: Mutex<(Arc<Version>, Origin)>,
@@ -106,25 +109,34 @@ impl Node {
     pub async fn batch(
         self: &Arc<Self>,
         table: &str,
-        BatchRequest { queries, snapshot, now, resume }: BatchRequest,
+        BatchRequest { queries, snapshot, max_staleness_ms, now, resume }: BatchRequest,
         Arrival { record, at }: Arrival,
         encoding: Encoding,
     ) -> std::result::Result<(impl Stream<Item = Bytes> + use<>, String), QueryError> {
         let done = queries.len();
         record.describe(Asks::Batch(done));
         let deadline = at + Duration::from_millis(DEFAULT_DEADLINE_MS);
+        let freshness = freshness_of(max_staleness_ms, at)?;
         let resume = resume.as_deref().map(Resume::decode).transpose()?;
         let is_named = resume.is_some() || names_one_snapshot(&snapshot);
         let late = |_| ErrorCode::DeadlineExceeded.because("the table was not found in time");
         let table = timeout_at(deadline, self.tables.table_named(table)).await.map_err(late)??;
         let pinned = async {
-            let (version, as_written) = match &resume {
-                Some(resume) => resume.pin(self, &table, deadline).await?,
-                None => (self.pin(&table, snapshot.as_ref(), deadline).await?, is_named),
+            let ((version, staleness), as_written) = match &resume {
+                Some(resume) => {
+                    let (version, as_written) = resume.pin(self, &table, deadline).await?;
+                    ((version, Staleness::default()), as_written)
+                }
+                None => {
+                    let pinned =
+                        self.pin_after(&table, snapshot.as_ref(), freshness, None, deadline);
+                    (pinned.await?, is_named)
+                }
             };
-            version.check_confines().map(|()| (version, as_written))
+            version.check_confines().map(|()| (version, staleness, as_written))
         };
-        let (version, as_written) = pinned.await.map_err(|failure| failure.for_client(is_named))?;
+        let (version, staleness, as_written) =
+            pinned.await.map_err(|failure| failure.for_client(is_named))?;
         if resume.is_some() {
             table.note_page(&version);
         } else if is_named {
@@ -137,8 +149,19 @@ impl Node {
         let latest =
             (version.clone(), Origin::new(&version, as_written, resume.tag.clone())).into();
         let (turns, ahead) = (RwLock::default(), Arc::new(Semaphore::new(AHEAD_BYTES)));
-        let batch =
-            Batch { node, table, version, as_written, latest, now, record, encoding, turns, ahead };
+        let batch = Batch {
+            node,
+            table,
+            version,
+            staleness,
+            as_written,
+            latest,
+            now,
+            record,
+            encoding,
+            turns,
+            ahead,
+        };
         let batch = Arc::new(batch);
         tokio::spawn(Batch::keep_snapshot(Arc::downgrade(&batch)));
         let lines = stream::iter(queries.into_iter().enumerate())
@@ -181,6 +204,9 @@ impl Batch {
         if request.snapshot.is_some() || request.cursor.is_some() {
             let cause = "a batch runs on one snapshot, so its queries have none and no `cursor`";
             return Err(bad("snapshot", cause));
+        }
+        if request.max_staleness_ms.is_some() {
+            return Err(bad("max_staleness_ms", "it belongs to the batch, beside `queries`"));
         }
         request.now.get_or_insert(self.now);
         request.deadline_ms.get_or_insert(QUERY_DEADLINE_MS);
@@ -346,7 +372,7 @@ impl Batch {
         if shared.is_some() && !answer.body.skipped.is_empty() {
             return Err(ErrorCode::Overloaded.because("it may be whole without company"));
         }
-        answer.body.index = Some(index);
+        (answer.body.index, answer.body.staleness_ms) = (Some(index), self.staleness.ms());
         let is_brief = answer.body.hits.len() <= BRIEF_HITS;
         self.node.compute(is_brief, || self.encoding.answer(answer)).await
     }

@@ -7,6 +7,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::{Arrival, Attempt, deadline_of};
 use crate::api::{Answer, ErrorCode, QueryError, SearchRequest, SnapshotChoice, SnapshotId};
+use crate::follow::Staleness;
 use crate::limits;
 use crate::mount::Version;
 use crate::node::Node;
@@ -44,6 +45,7 @@ impl Held {
         self.version.check_confines().map_err(|failure| failure.for_client(true))?;
         let ticket = self.node.admit(&arrival.record, &self.table, &request, deadline).await?;
         let attempt = Attempt {
+            staleness: Staleness::default(),
             node: self.node.clone(),
             version: self.version.clone(),
             request: Arc::new(request),

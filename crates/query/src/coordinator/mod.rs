@@ -47,6 +47,7 @@ use crate::activity::{Asks, Record};
 use crate::admission::Ticket;
 use crate::api::{Answer, ErrorCode, QueryError, SearchRequest, SnapshotChoice};
 use crate::failure::Failure;
+use crate::follow::{Freshness, Staleness};
 use crate::limits;
 use crate::mount::Version;
 use crate::node::Node;
@@ -109,6 +110,7 @@ impl Node {
         encode: impl FnOnce(Answer) -> Result<T, QueryError> + Clone + Send + 'static,
     ) -> Result<T, QueryError> {
         let deadline = deadline_of(&request, arrived)?;
+        let freshness = freshness_of(request.max_staleness_ms, arrived)?;
         let deadline_ms = (deadline - arrived).as_millis();
         let late =
             || ErrorCode::DeadlineExceeded.because(format!("no answer within {deadline_ms} ms"));
@@ -120,12 +122,13 @@ impl Node {
         let (mut origin, progress) = cursor.map(|it| (it.origin, it.progress)).unzip();
         let for_client = |failure: Failure| failure.for_client(names_snapshot);
         let (request, progress) = (&request, &progress);
-        let run = |version: Arc<Version>, origin: Option<Origin>, encode| async move {
+        let run = |version: Arc<Version>, staleness, origin: Option<Origin>, encode| async move {
             version.check_confines()?;
             let ticket = self.admit(record, name, request, deadline).await?;
             let attempt = Attempt {
                 node: self.clone(),
                 version,
+                staleness,
                 request: request.clone(),
                 as_written: origin.as_ref().map_or(names_snapshot, |it| it.as_written),
                 tag: origin.map_or_else(|| tag_of(&request.snapshot), |it| it.tag),
@@ -139,7 +142,13 @@ impl Node {
         while let Some(last) = origin {
             let outcome = match timeout_at(deadline, table.version(last.root)).await {
                 Ok(Ok(version)) => {
-                    let page = run(version.clone(), Some(last.clone()), encode.clone()).await;
+                    let page = run(
+                        version.clone(),
+                        Staleness::default(),
+                        Some(last.clone()),
+                        encode.clone(),
+                    )
+                    .await;
                     page.map(|(encoded, has_cursor)| {
                         has_cursor.then(|| table.note_page(&version));
                         encoded
@@ -154,16 +163,19 @@ impl Node {
         }
         let mut lost = None;
         loop {
-            let pinned = self.pin_after(&table, request.snapshot.as_ref(), lost, deadline).await;
-            let version = pinned.map_err(for_client)?;
-            match run(version.clone(), None, encode.clone()).await {
+            let pinned =
+                self.pin_after(&table, request.snapshot.as_ref(), freshness, lost, deadline).await;
+            let (version, staleness) = pinned.map_err(for_client)?;
+            match run(version.clone(), staleness, None, encode.clone()).await {
                 Err(Failure::Vanished(_) | Failure::IndexLost(_) | Failure::Corrupt(_))
                     if !names_snapshot && table.moves_on_from(&version, deadline).await => {}
                 Err(Failure::IndexLost(_)) if names_snapshot && lost != Some(version.name.root) => {
                     lost = Some(version.name.root);
                 }
                 outcome => {
-                    let (encoded, has_cursor) = outcome.map_err(for_client)?;
+                    // No pin keeps the files of a stale snapshot.
+                    let may_expire = names_snapshot || staleness.ms().is_some();
+                    let (encoded, has_cursor) = outcome.map_err(|it| it.for_client(may_expire))?;
                     if names_snapshot && has_cursor {
                         Box::pin(table.await_pin(&self.tables, &version, deadline)).await?;
                     }
@@ -201,6 +213,17 @@ fn deadline_of(request: &SearchRequest, arrived: Instant) -> Result<Instant, Que
     Ok(arrived + Duration::from_millis(deadline_ms))
 }
 
+fn freshness_of(max_staleness_ms: Option<u64>, arrived: Instant) -> Result<Freshness, QueryError> {
+    match max_staleness_ms.map(Duration::from_millis) {
+        None => Ok(Freshness::default()),
+        Some(bound) if bound <= limits::STALENESS => Ok(Freshness::within(bound, arrived)),
+        Some(bound) => Err(plan::bad(
+            "max_staleness_ms",
+            format!("at most {}, not {}", limits::STALENESS.as_millis(), bound.as_millis()),
+        )),
+    }
+}
+
 /// A counter that first appears with an incident would show no increase for it.
 pub(crate) fn start_counts() {
     for outcome in ErrorCode::VARIANTS.iter().map(<&str>::from).chain(["ok"]) {
@@ -217,6 +240,7 @@ fn count_outcome<T>(outcome: &Result<T, QueryError>) {
 struct Attempt {
     node: Arc<Node>,
     version: Arc<Version>,
+    staleness: Staleness,
     request: Arc<SearchRequest>,
     as_written: bool,
     tag: Option<String>,
@@ -230,13 +254,14 @@ impl Attempt {
         self,
         encode: impl FnOnce(Answer) -> Result<T, QueryError>,
     ) -> Result<(T, bool), Failure> {
-        let Self { node, version, request, as_written, tag, progress, time } = self;
+        let Self { node, version, staleness, request, as_written, tag, progress, time } = self;
         let memory = node.admission.reserve_to_plan(&request).await;
         let plan = || Query::new(&node, &version, &request, as_written, &progress, time);
         let mut query = node.compute(is_short(&request), plan).await?;
         query.tag = tag;
         let _memory = memory.map(|memory| memory.keep_share(PLAN_SHARE));
-        let answer = query.answer().await?;
+        let mut answer = query.answer().await?;
+        answer.body.staleness_ms = staleness.ms();
         node.recall.offer(&version, &request, as_written, &answer.body);
         let has_cursor = answer.body.next_cursor.is_some() && !answer.body.hits.is_empty();
         let encoded = node.compute(answer.body.hits.len() <= BRIEF_HITS, || encode(answer)).await?;

@@ -11,7 +11,7 @@ use tokio::time::Instant;
 
 use crate::api::{ErrorCode, SnapshotChoice, SnapshotId};
 use crate::failure::{Failure, Result};
-use crate::follow::Table;
+use crate::follow::{Freshness, Table};
 use crate::mount::Version;
 use crate::node::Node;
 
@@ -48,7 +48,10 @@ impl Origin {
         let mut cause = "the table's columns or its index have changed".to_owned();
         let mut passing = None;
         for choice in self.tag.clone().map(SnapshotChoice::Ref).into_iter().chain(exact) {
-            let pinned = node.pin_after(table, Some(&choice), Some(self.root), deadline).await;
+            let pinned = node
+                .pin_after(table, Some(&choice), Freshness::default(), Some(self.root), deadline)
+                .await
+                .map(|(version, _)| version);
             let version = match pinned {
                 Ok(version) => version,
                 Err(failure) if failure.is_absence() => {

@@ -1,9 +1,11 @@
 //! Chooses the index version that answers a query.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use chrono::{DateTime, SubsecRound, Utc};
+use iceberg::spec::MAIN_BRANCH;
 use lakepin_blocks::ObjectRef;
 use lakepin_version::Resolution::{Aside, NotIndexedYet, Unknown, Untraced};
 use lakepin_version::{Resolution, VersionEntry, Wanted};
@@ -11,7 +13,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::api::{ErrorCode, SnapshotChoice};
 use crate::failure::{Failure, Result};
-use crate::follow::{State, Table};
+use crate::follow::{Freshness, Pinned, Staleness, State, Table};
 use crate::mount::Version;
 use crate::node::Node;
 
@@ -30,22 +32,30 @@ impl Node {
         choice: Option<&SnapshotChoice>,
         deadline: Instant,
     ) -> Result<Arc<Version>> {
-        self.pin_after(table, choice, None, deadline).await
+        Ok(self.pin_after(table, choice, Freshness::default(), None, deadline).await?.0)
     }
 
-    /// The same once a file of the version with the root `lost` is gone. That version comes again only if
-    /// the latest state still names it, so that the indexers will repair it.
+    /// The same for a request's `freshness`, or once a file of the version with the root `lost` is gone.
+    /// That version comes again only if the latest state still names it, so that the indexers will repair it.
     pub(super) async fn pin_after(
         &self,
         table: &Arc<Table>,
         choice: Option<&SnapshotChoice>,
+        freshness: Freshness,
         mut lost: Option<ObjectRef>,
         deadline: Instant,
-    ) -> Result<Arc<Version>> {
+    ) -> Result<Pinned> {
         let wanted = match choice {
-            None => return fresh(table, deadline).await,
+            None if freshness.is_strict() => {
+                return tokio::select! {
+                    biased;
+                    pinned = fresh(table, freshness, deadline) => pinned,
+                    never = Box::pin(self.keep_reading(table)) => match never {},
+                };
+            }
+            None => return fresh(table, freshness, deadline).await,
             Some(SnapshotChoice::AtLeast(id)) => {
-                return Box::pin(self.at_least(table, id.0, deadline)).await;
+                return Box::pin(self.at_least(table, id.0, freshness, deadline)).await;
             }
             Some(SnapshotChoice::Exact(id)) => Wanted::Exact(id.0),
             Some(SnapshotChoice::Ref(name)) => Wanted::Ref(name.clone()),
@@ -55,8 +65,12 @@ impl Node {
             && version.snapshot_id() == Some(*id)
             && lost.is_none()
         {
-            return Ok(version.clone());
+            return Ok((version.clone(), Staleness::default()));
         }
+        let mounted = match wanted {
+            Wanted::Exact(id) if lost.is_none() => table.chosen_for(id),
+            _ => None,
+        };
         let named = async {
             loop {
                 let resolution = match lost {
@@ -72,6 +86,10 @@ impl Node {
                 };
                 match table.version(root).await {
                     Err(Failure::IndexLost(_)) if lost != Some(root) => lost = Some(root),
+                    Ok(version) if !matches!(wanted, Wanted::Ref(_)) => {
+                        table.note_chosen(root);
+                        return Ok(version);
+                    }
                     version => return version,
                 }
             }
@@ -79,7 +97,16 @@ impl Node {
         let late = |_| {
             ErrorCode::DeadlineExceeded.because("the snapshot was not found within the deadline")
         };
-        timeout_at(deadline, Box::pin(named)).await.map_err(late)?
+        let found = Box::pin(or_mounted(table, named, mounted, deadline));
+        Ok((timeout_at(deadline, found).await.map_err(late)??, Staleness::default()))
+    }
+
+    /// Has the catalog read again and again, which renews the proof of the served version.
+    async fn keep_reading(&self, table: &Table) -> Infallible {
+        loop {
+            _ = table.resolve(&self.tables, &Wanted::Ref(MAIN_BRANCH.to_owned())).await;
+            sleep(RESOLVE_EVERY).await;
+        }
     }
 
     /// Waits for a fresh version of snapshot `id` or a descendant.
@@ -87,15 +114,15 @@ impl Node {
         &self,
         table: &Arc<Table>,
         id: i64,
+        freshness: Freshness,
         deadline: Instant,
-    ) -> Result<Arc<Version>> {
+    ) -> Result<Pinned> {
         let wanted = Wanted::AtLeast(id);
         let mut state = table.subscribe();
         let descendant = |state: &State| {
             state
-                .fresh()
-                .filter(|version| version.descends_from(id) && state.is_on_main(version))
-                .cloned()
+                .within(freshness)
+                .filter(|(version, _)| version.descends_from(id) && state.is_on_main(version))
         };
         let served = async {
             state
@@ -113,10 +140,10 @@ impl Node {
                 (cause, asked_at) = (None, None);
                 match resolution {
                     Ok(Resolution::Root(newest)) => {
-                        let served = self.served_descendant(table, id, newest).await;
-                        if let Some(version) = served {
+                        let served = self.served_descendant(table, id, newest, freshness).await;
+                        if let Some((version, staleness)) = served {
                             version.note_ancestor(id);
-                            return Ok(version);
+                            return Ok((version, staleness));
                         }
                         continue;
                     }
@@ -132,7 +159,7 @@ impl Node {
         let pinned = async {
             tokio::select! {
                 biased;
-                Some(version) = served => Ok(version),
+                Some(pinned) = served => Ok(pinned),
                 resolved = resolved => resolved,
             }
         };
@@ -146,7 +173,7 @@ impl Node {
                 return Err(ErrorCode::CatalogUnavailable.because(message).into());
             }
             Err(cause.unwrap_or_else(|| match &*state.borrow() {
-                state if state.fresh().is_none() => state.staleness().into(),
+                state if state.within(freshness).is_none() => state.staleness(freshness).into(),
                 state => state.behind(format!("this node does not serve snapshot {id} yet")).into(),
             }))
         })
@@ -159,21 +186,48 @@ impl Node {
         table: &Arc<Table>,
         id: i64,
         newest: VersionEntry,
-    ) -> Option<Arc<Version>> {
+        freshness: Freshness,
+    ) -> Option<Pinned> {
         let mut state = table.subscribe();
-        let served = state.borrow().fresh().cloned();
-        if let Some(served) = served.filter(|it| it.snapshot_id() != newest.snapshot_id)
+        let served = state.borrow().within(freshness);
+        if let Some((served, staleness)) =
+            served.filter(|(it, _)| it.snapshot_id() != newest.snapshot_id)
             && let Some(to) = served.snapshot_id()
             && let Ok(Resolution::Root(_)) =
                 table.resolve(&self.tables, &Wanted::Line { from: id, to }).await
-            && state.borrow().fresh().is_some_and(|it| it.name.root == served.name.root)
+            && state
+                .borrow()
+                .within(freshness)
+                .is_some_and(|(it, _)| it.name.root == served.name.root)
         {
-            return Some(served);
+            return Some((served, staleness));
         }
-        let is_newest =
-            |state: &State| state.fresh().is_some_and(|it| it.snapshot_id() == newest.snapshot_id);
-        timeout(RESOLVE_EVERY, state.wait_for(is_newest)).await.ok()?.ok()?.fresh().cloned()
+        let is_newest = |state: &State| {
+            state.within(freshness).is_some_and(|(it, _)| it.snapshot_id() == newest.snapshot_id)
+        };
+        timeout(RESOLVE_EVERY, state.wait_for(is_newest)).await.ok()?.ok()?.within(freshness)
     }
+}
+
+/// The version that the catalog has `named`, or the `mounted` one if the catalog gives no answer.
+/// A snapshot's rows never change, so only its expiry or a new definition can go unnoticed.
+async fn or_mounted(
+    table: &Table,
+    named: impl Future<Output = Result<Arc<Version>>>,
+    mounted: Option<ObjectRef>,
+    deadline: Instant,
+) -> Result<Arc<Version>> {
+    let Some(root) = mounted else { return named.await };
+    let is_outage =
+        |failure: &Failure| failure.clone().for_client(true).code == ErrorCode::CatalogUnavailable;
+    tokio::select! {
+        biased;
+        _ = timeout((deadline - Instant::now()) / 2, table.catalog_silence()) => {}
+        named = named => if !named.as_ref().is_err_and(is_outage) {
+            return named;
+        },
+    }
+    table.version(root).await
 }
 
 /// Nobody knows yet which snapshot will be the head at a later time. The table's `last_commit` shows
@@ -189,18 +243,18 @@ fn check_past(time: DateTime<Utc>, last_commit: Option<DateTime<Utc>>) -> Result
 
 /// The served version, once it is proved fresh. This waits only while
 /// that is about to happen.
-async fn fresh(table: &Table, deadline: Instant) -> Result<Arc<Version>> {
+async fn fresh(table: &Table, freshness: Freshness, deadline: Instant) -> Result<Pinned> {
     let mut state = table.subscribe();
     let asked_at = Instant::now();
     loop {
         let until = match &*state.borrow_and_update() {
-            state if let Some(version) = state.fresh() => return Ok(version.clone()),
-            state if state.has_fresh_observation() => deadline,
+            state if let Some(pinned) = state.within(freshness) => return Ok(pinned),
+            state if state.has_fresh_observation(freshness) || state.fresh().is_some() => deadline,
             state if state.is_starting() => deadline.min(asked_at + STARTING_WAIT),
-            state => return Err(state.staleness().into()),
+            state => return Err(state.staleness(freshness).into()),
         };
         if timeout_at(until, state.changed()).await.is_err() {
-            return Err(state.borrow().staleness().into());
+            return Err(state.borrow().staleness(freshness).into());
         }
     }
 }

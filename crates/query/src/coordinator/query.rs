@@ -164,6 +164,7 @@ impl<'a> Query<'a> {
         };
         let skipped = self.skipped.into_inner().into_iter();
         let body = AnswerBody {
+            staleness_ms: None,
             index: None,
             snapshot: version.snapshot_name(as_written),
             index_id: version.index_id(),

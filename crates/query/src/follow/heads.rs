@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::observation::FRESH_FOR;
+use crate::limits::STALENESS;
 
 /// What a table's head was. A change of the schema or the name mapping moves it as a commit does.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,7 +53,14 @@ impl Heads {
     pub fn note(&mut self, sighting: Sighting, at: Instant) {
         self.0.pop_back_if(|(last, _)| *last == sighting);
         self.0.push_back((sighting, at));
-        while self.0.pop_front_if(|(_, first_at)| at - *first_at > FRESH_FOR).is_some() {}
+        while self.0.pop_front_if(|(_, first_at)| at - *first_at > STALENESS).is_some() {}
+    }
+
+    /// Forgets the stale reads before the one that proves the newest version. Those after it will
+    /// prove the versions of a backlog.
+    pub fn forget_before(&mut self, proved_at: Instant) {
+        let is_useless = |(_, at): &mut Proof| *at < proved_at && at.elapsed() > FRESH_FOR;
+        while self.0.pop_front_if(is_useless).is_some() {}
     }
 
     /// The latest read at or after which `indexed` was the head.

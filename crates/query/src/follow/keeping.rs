@@ -53,7 +53,7 @@ impl Keeping {
 
 impl Table {
     /// Waits for a pin that keeps `version`'s files for as long as a cursor lasts. Named snapshots are
-    /// served without indexers too, so it gives up in good time for the `deadline`.
+    /// served without indexers or the catalog too, so it gives up in good time for the `deadline`.
     pub async fn await_pin(
         self: &Arc<Self>,
         tables: &Arc<Tables>,
@@ -74,7 +74,12 @@ impl Table {
             looks.retain(|_, look| look.get().is_none_or(holds));
             looks.entry(id).or_insert_with(begin).clone()
         };
-        match timeout_at(deadline - (deadline - Instant::now()) / 4, look.wait()).await {
+        let outlook = tokio::select! {
+            biased;
+            seen = timeout_at(deadline - (deadline - Instant::now()) / 4, look.wait()) => seen,
+            () = self.catalog_silence() => return Ok(()),
+        };
+        match outlook {
             Ok(Outlook::Expired) => {
                 Err(ErrorCode::SnapshotExpired.because(format!("snapshot {id} has expired")))
             }

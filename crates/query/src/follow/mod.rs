@@ -5,6 +5,7 @@
 
 mod damage;
 mod discover;
+mod freshness;
 mod heads;
 mod keeping;
 mod observation;
@@ -22,8 +23,9 @@ mod store;
 mod table;
 mod watch;
 
+pub use freshness::{Freshness, Staleness};
 pub use keeping::ASK_EVERY;
-pub use table::{State, Table};
+pub use table::{Pinned, State, Table};
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -34,12 +34,22 @@ pub struct Facts {
     pub up_to_date: bool,
     /// The newest snapshots of `main`.
     pub snapshots: Vec<SnapshotName>,
+    /// Those of the latest versions' snapshots that a rollback has abandoned.
+    pub abandoned: Vec<i64>,
     /// The users' newest tags and branches.
     pub tags: Vec<TagStatus>,
     /// Why the indexer cannot go on.
     pub indexer_error: Option<String>,
     /// How far the indexers have come, while the newest version is well behind the head.
     pub progress: Option<Progress>,
+}
+
+impl Facts {
+    /// Whether a rollback has abandoned the newest version's snapshot.
+    pub fn is_rolled_back(&self) -> bool {
+        let id = self.indexed.and_then(|indexed| indexed.head.snapshot_id);
+        id.is_some_and(|id| self.abandoned.contains(&id))
+    }
 }
 
 /// Facts, and when they held, on this node's clock.
@@ -139,6 +149,7 @@ mod tests {
             indexed: Some(Indexed { head, sequence_number: Some(sequence_number) }),
             up_to_date: true,
             snapshots: Vec::new(),
+            abandoned: Vec::new(),
             tags: Vec::new(),
             indexer_error: None,
             progress: None,

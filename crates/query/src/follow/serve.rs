@@ -64,6 +64,7 @@ impl Table {
             _ = timeout(WARM_UP_WAIT, warm).await;
         }
         tracing::debug!(table = %self.name, snapshot = ?version.root.snapshot, "serving a new version");
+        self.note_chosen(root);
         self.share.serve(generation, version.clone());
         self.state.send_modify(|state| {
             let observation = if state.observation.facts.root == Some(root) {

@@ -9,10 +9,11 @@ use lakepin_lake::TableName;
 use lakepin_version::Progress;
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, watch};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
+use super::freshness::{Freshness, Staleness};
 use super::keeping::Keeping;
-use super::observation::{FRESH_FOR, Observation};
+use super::observation::Observation;
 use super::sleep::slept_since;
 use super::source::Source;
 use super::stand_in::StandIn;
@@ -71,8 +72,13 @@ pub(super) struct Served {
     pub heard_at: Instant,
 }
 
+/// The version that answers a query, and how old it is.
+pub type Pinned = (Arc<Version>, Staleness);
+
 struct Mounting {
     used_at: Instant,
+    /// When it was last found to be the one that answers for its snapshot's id. A tag's may be another.
+    chosen_at: Option<Instant>,
     version: Arc<OnceCell<Arc<Version>>>,
 }
 
@@ -142,13 +148,39 @@ impl Table {
     pub async fn version(&self, root: ObjectRef) -> Result<Arc<Version>> {
         let version = {
             let mut versions = self.versions.lock();
-            let new = || Mounting { used_at: Instant::now(), version: Arc::default() };
+            let new =
+                || Mounting { used_at: Instant::now(), chosen_at: None, version: Arc::default() };
             let mounting = versions.entry(root).or_insert_with(new);
             mounting.used_at = Instant::now();
             mounting.version.clone()
         };
         let name = || VersionName { table: self.name.clone(), root };
         version.get_or_try_init(|| Box::pin(Version::open(&self.objects, name()))).await.cloned()
+    }
+
+    /// Notes that the version with this root is the one that answers for its snapshot's id.
+    pub fn note_chosen(&self, root: ObjectRef) {
+        if let Some(mounting) = self.versions.lock().get_mut(&root) {
+            mounting.chosen_at = Some(Instant::now());
+        }
+    }
+
+    /// The root of the mounted version that last answered for this snapshot's id.
+    pub fn chosen_for(&self, snapshot_id: i64) -> Option<ObjectRef> {
+        let versions = self.versions.lock();
+        let chosen = versions.iter().filter_map(|(root, mounting)| {
+            let is_of_it = mounting.version.get()?.snapshot_id() == Some(snapshot_id);
+            is_of_it.then_some((mounting.chosen_at?, *root))
+        });
+        chosen.max_by_key(|(at, _)| *at).map(|(_, root)| root)
+    }
+
+    /// Returns once this node has heard nothing from the catalog for a while.
+    pub async fn catalog_silence(&self) {
+        let silent_at = || self.state.borrow().observation.read_at + AWAY_AFTER;
+        while Instant::now() < silent_at() {
+            sleep_until(silent_at()).await;
+        }
     }
 
     /// Whether this node is new to the table or has heard nothing of it for a while, and has not mounted `root`.
@@ -158,16 +190,17 @@ impl Table {
             && !self.versions.lock().get(&root).is_some_and(|it| it.version.initialized())
     }
 
-    /// Closes the versions that nobody has used lately.
+    /// Closes the versions that nobody has used lately. Without the catalog, none would be found again.
     pub(super) fn retire_versions(&self) {
         let served = self.state.borrow().served.as_ref().map(|served| served.version.name.root);
+        let heard_at = self.state.borrow().observation.read_at;
         let mut versions = self.versions.lock();
         let mut uses: Vec<Instant> = versions.values().map(|mounting| mounting.used_at).collect();
         uses.sort_unstable();
         let oldest_kept = uses.get(uses.len().saturating_sub(MOST_VERSIONS)).copied();
         versions.retain(|root, Mounting { used_at, .. }| {
             Some(*root) == served
-                || (used_at.elapsed() < UNUSED_VERSION_KEPT && Some(*used_at) >= oldest_kept)
+                || (heard_at - *used_at < UNUSED_VERSION_KEPT && Some(*used_at) >= oldest_kept)
         });
     }
 
@@ -203,6 +236,20 @@ impl State {
         is_fresh(served.proved_at).then_some(&served.version)
     }
 
+    /// The served version, if it is as fresh as a request asks.
+    pub fn within(&self, freshness: Freshness) -> Option<Pinned> {
+        let Served { version, proved_at, .. } = self.served.as_ref().filter(|_| !self.gone)?;
+        let proved_at = proved_at.filter(|at| freshness.allows(*at))?;
+        let is_named = freshness.is_named();
+        (!is_named || !self.is_rolled_back())
+            .then(|| (version.clone(), Staleness(is_named.then_some(proved_at))))
+    }
+
+    fn is_rolled_back(&self) -> bool {
+        let id = self.served.as_ref().and_then(|served| served.version.snapshot_id());
+        id.is_some_and(|id| self.observation.facts.abandoned.contains(&id))
+    }
+
     /// Whether the latest observation shows that no rollback has abandoned `version`.
     pub fn is_on_main(&self, version: &Version) -> bool {
         self.observation
@@ -218,8 +265,11 @@ impl State {
     }
 
     /// Whether the newest version, once mounted, can be served.
-    pub fn has_fresh_observation(&self) -> bool {
-        is_fresh(self.observation.proved_at()) && self.mount_error.is_none() && !self.gone
+    pub fn has_fresh_observation(&self, freshness: Freshness) -> bool {
+        self.observation.proved_at().is_some_and(|at| freshness.allows(at))
+            && !(freshness.is_named() && self.observation.facts.is_rolled_back())
+            && self.mount_error.is_none()
+            && !self.gone
     }
 
     /// Whether this node has yet to see the table's index up to date.
@@ -228,7 +278,7 @@ impl State {
     }
 
     /// Why no version is fresh.
-    pub fn staleness(&self) -> QueryError {
+    pub fn staleness(&self, freshness: Freshness) -> QueryError {
         let silent_for = self.observation.read_at.elapsed();
         if self.gone {
             return ErrorCode::IndexBehind
@@ -241,9 +291,15 @@ impl State {
             return ErrorCode::CatalogUnavailable.because(message);
         }
         self.mount_error.clone().unwrap_or_else(|| match self.observation.facts.root {
-            Some(_) if self.has_fresh_observation() => {
+            Some(_) if self.has_fresh_observation(freshness) => {
                 ErrorCode::IndexBehind.because("the newest version is still being mounted")
             }
+            Some(_) if freshness.is_named() && self.is_rolled_back() => {
+                self.behind("a rollback has abandoned the newest indexed snapshot")
+            }
+            Some(_) if freshness.is_named() => self.behind(
+                "no indexed snapshot is known to have been the head within `max_staleness_ms`",
+            ),
             Some(_) => {
                 self.behind("no indexed snapshot is known to have been the head in the last 60 s")
             }
@@ -266,5 +322,5 @@ impl State {
 }
 
 fn is_fresh(proved_at: Option<Instant>) -> bool {
-    proved_at.is_some_and(|at| at.elapsed() < FRESH_FOR && !slept_since(at))
+    proved_at.is_some_and(|at| Freshness::default().allows(at))
 }

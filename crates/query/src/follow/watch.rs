@@ -1,6 +1,7 @@
 //! Keeps observing a table: from the catalog, or from a node that reads it.
 
 mod reader;
+mod rollbacks;
 
 use std::time::Duration;
 

@@ -12,6 +12,7 @@ use lakepin_query::api::{
     SnapshotName,
 };
 use lakepin_query::limits::BATCH_QUERIES;
+use lakepin_query::limits::DEFAULT_STALENESS_MS;
 use serde::Deserialize;
 use serde_json::value::{RawValue, to_raw_value};
 use tokio::runtime::Handle;
@@ -49,9 +50,17 @@ pub async fn run(
     output: Output,
 ) -> anyhow::Result<()> {
     let snapshot = snapshot_of(&queries, all)?;
+    // All run on one snapshot, so the strictest bound holds.
+    let bounds = queries.values().map(|query| query.max_staleness_ms);
+    let max_staleness_ms = bounds.min_by_key(|ms| ms.unwrap_or(DEFAULT_STALENESS_MS)).flatten();
     let encode = |query: &SearchRequest| {
         let limit = query.limit.or(all.then_some(FIRST_PAGE_HITS));
-        to_raw_value(&SearchRequest { snapshot: None, limit, ..query.clone() })
+        to_raw_value(&SearchRequest {
+            snapshot: None,
+            max_staleness_ms: None,
+            limit,
+            ..query.clone()
+        })
     };
     let pending = queries.iter().map(|(index, query)| Ok((*index, encode(query)?)));
     let pending: BTreeMap<_, _> = pending.collect::<serde_json::Result<_>>()?;
@@ -62,7 +71,8 @@ pub async fn run(
         }
     };
     progress.set_length(pending.len() as u64);
-    let request = BatchRequest { queries: Vec::new(), snapshot, now: None, resume: None };
+    let request =
+        BatchRequest { queries: Vec::new(), snapshot, max_staleness_ms, now: None, resume: None };
     let mut batch =
         Batch { queries, pending, request, all, output, progress, outcome: Outcome::default() };
 

@@ -61,6 +61,9 @@ pub struct Query {
     /// Answer from the snapshot that was the head at this ISO 8601 time, by default in UTC
     #[arg(long, value_name = "TIME", group = "when", value_parser = parse_time)]
     as_of: Option<chrono::DateTime<chrono::Utc>>,
+    /// Accept a snapshot that was the head this long ago, as in an outage [default: 60,000]
+    #[arg(long, value_name = "MS")]
+    max_staleness_ms: Option<u64>,
     /// How long a page may take [default: 5,000, or 60,000 with --all]
     #[arg(long, value_name = "MS")]
     deadline_ms: Option<u64>,
@@ -171,6 +174,7 @@ impl Query {
             select: names(&self.select).or(base.select),
             limit: self.limit.or(base.limit),
             snapshot: snapshot.or(base.snapshot),
+            max_staleness_ms: self.max_staleness_ms.or(base.max_staleness_ms),
             reading: base.reading,
             deadline_ms: self.deadline_ms.or(base.deadline_ms),
             allow_partial: self.allow_partial || base.allow_partial,

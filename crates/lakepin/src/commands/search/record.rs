@@ -28,6 +28,7 @@ impl Record {
             now: first.now,
             reading: first.reading.clone(),
             deadline_ms: None,
+            max_staleness_ms: None,
             priority: None,
             count: false,
             facets: None,

@@ -60,7 +60,9 @@ pub async fn repeated(
     }
     let (select, deadline_ms) = (request.select.clone(), request.deadline_ms);
     let (count, facets, explain) = (request.count, request.facets.clone(), request.explain);
-    let is_same = request == SearchRequest { select, deadline_ms, count, facets, explain, ..query };
+    let max_staleness_ms = request.max_staleness_ms;
+    let is_same = request
+        == SearchRequest { select, deadline_ms, max_staleness_ms, count, facets, explain, ..query };
     let is_fused = request.rank.is_some();
     let rows = is_same.then(|| Digest::of_file(file, is_fused));
     let rows = rows.transpose().with_context(unreadable)?;

@@ -8,6 +8,7 @@ pub const MORE_REMAIN: &str = "raise --limit, or use --all";
 pub fn followed_by(earlier: AnswerBody, page: AnswerBody) -> AnswerBody {
     AnswerBody {
         skipped: [earlier.skipped, page.skipped].concat(),
+        staleness_ms: earlier.staleness_ms.or(page.staleness_ms),
         count: earlier.count.or(page.count),
         groups: earlier.groups.or(page.groups),
         facets: earlier.facets.or(page.facets),
@@ -25,6 +26,9 @@ pub fn describe(hit_count: u64, answer: &AnswerBody) -> anyhow::Result<String> {
         ),
         None => "hits: 0, since the table has no snapshot".to_owned(),
     }];
+    if let Some(ms) = answer.staleness_ms {
+        lines.push(format!("stale: it was last known to be the head {} s ago", ms / 1000));
+    }
     lines.extend(facets_and_plan(answer)?);
     for skipped in &answer.skipped {
         let name = skipped.segment.as_deref().or(skipped.file.as_deref()).unwrap_or_default();

@@ -10,6 +10,7 @@ use lakepin_lake::{Catalog, TableName};
 use lakepin_version::{ColumnsDigest, Follower, Index, IndexStore, Progress};
 use tokio::time::{Instant, sleep_until};
 
+use super::rollbacks::Rollbacks;
 use crate::api::{ErrorCode, SnapshotName, TagStatus};
 use crate::failure::{Failure, Result};
 use crate::follow::Tables;
@@ -45,6 +46,7 @@ pub struct Reader {
     failure: Option<Failure>,
     changed_at: Instant,
     heads: Heads,
+    rollbacks: Rollbacks,
     /// The skipped snapshots that the indexers were lately asked for, and when.
     asked_for: Vec<(i64, Instant)>,
 }
@@ -67,6 +69,7 @@ impl Reader {
             failure: None,
             changed_at: began,
             heads: Heads::default(),
+            rollbacks: Rollbacks::default(),
             asked_for: Vec::new(),
         };
         let observation = reader.observation();
@@ -143,6 +146,9 @@ impl Reader {
             }
         });
         let proof = indexed.and_then(|indexed| self.heads.proof(indexed));
+        proof.into_iter().for_each(|(_, at)| self.heads.forget_before(at));
+        let has_changed = table.metadata_location != self.table.metadata_location;
+        self.rollbacks.note(metadata, has_changed, current.and_then(|entry| entry.snapshot_id));
         let parent =
             |snapshot: &&SnapshotRef| metadata.snapshot_by_id(snapshot.parent_snapshot_id()?);
         let name_of = |snapshot: &SnapshotRef| {
@@ -169,6 +175,7 @@ impl Reader {
             indexed,
             up_to_date: indexed.is_some_and(|indexed| indexed.head == head),
             snapshots: snapshots.collect(),
+            abandoned: self.rollbacks.abandoned(),
             tags: tags.collect(),
             indexer_error: state.error.map(|error| error.message),
             progress: self.progress,

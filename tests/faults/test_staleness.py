@@ -1,0 +1,70 @@
+"""Requests that accept staleness outlast the catalog and the indexers, and no others do."""
+
+from contextlib import ExitStack
+
+import requests
+from harness import eventually
+from history import faults
+from history.catalog import TABLE
+
+import lakepin
+
+HOUR = {"max_staleness_ms": 3_600_000}
+
+
+def codes(rig, **request):
+    return {rig.error_code(node, **request) for node in range(len(rig.nodes))}
+
+
+def assert_stale_answers(rig, indexed, earlier):
+    for node in range(len(rig.nodes)):
+        for snapshot in [{}, {"snapshot": {"at_least": earlier}}]:
+            answer = rig.ask(node, count=True, **snapshot, **HOUR)
+            assert answer["snapshot"]["id"] == indexed and answer["staleness_ms"] >= 55_000
+    assert codes(rig, snapshot={"exact": earlier}) == {None}
+    assert codes(rig, snapshot={"exact": indexed}) == {None}
+    assert None not in codes(rig, snapshot={"at_least": rig.writer.head}, deadline_ms=300, **HOUR)
+    assert None not in codes(rig, max_staleness_ms=60_000) | codes(rig)
+
+
+def assert_clients_get_them(rig):
+    with lakepin.Client(rig.urls[0]) as client:
+        table = client.table(TABLE)
+        results = [table.search(**HOUR), *table.batch([{}, {"limit": 1}], **HOUR).results.values()]
+        assert [result.staleness_ms >= 55_000 for result in results] == [True] * 3
+        assert table.export(rig.folder / "all.parquet", page_rows=500, **HOUR).rows > 500
+    search = ["search", TABLE, f"--url={rig.urls[0]}", "--max-staleness-ms=3600000"]
+    assert "stale: " in rig.lake.lakepin(*search).stderr
+    (batch := rig.folder / "batch.jsonl").write_text('{"limit": 1}\n{"limit": 2}\n')
+    hits = rig.lake.lakepin(*search, f"--batch={batch}", "--format=jsonl").stdout
+    assert len(hits.splitlines()) == 3
+
+
+def test_staleness_is_given_only_to_those_who_ask(rig):
+    rig.launch(nodes=4)
+    earlier = rig.writer.head
+    rig.writer.append()
+    indexed = rig.writer.head
+    for node in range(4):
+        assert rig.ask(node, max_staleness_ms=0)["snapshot"]["id"] == indexed
+        assert "staleness_ms" not in rig.ask(node, **HOUR)
+    too_long = requests.post(rig.search_urls[0], json={"max_staleness_ms": 86_400_001})
+    assert too_long.status_code == 400 and "max_staleness_ms" in too_long.text
+
+    with ExitStack() as outage:
+        for name in rig.indexers:
+            outage.enter_context(faults.killed(rig, name))
+        rig.writer.append()
+        assert codes(rig, snapshot={"exact": earlier}, limit=0) == {None}
+        with rig.failing("catalog", fault="reset"):
+            eventually(lambda: codes(rig) == {"catalog_unavailable"}, every=1)
+            assert_stale_answers(rig, indexed, earlier)
+            assert_clients_get_them(rig)
+        eventually(lambda: codes(rig) == {"index_behind"})
+        assert_stale_answers(rig, indexed, earlier)
+
+        rig.writer.table.manage_snapshots().set_current_snapshot(int(earlier)).commit()
+        rig.writer.publish()
+        eventually(lambda: codes(rig, **HOUR) == {"index_behind"})
+        assert "rollback" in rig.ask(0, **HOUR)["error"]["message"]
+    rig.catch_up()
