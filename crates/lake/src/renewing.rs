@@ -45,6 +45,8 @@ struct State<T> {
     value: Result<Arc<T>>,
     renew_at: Instant,
     expires_at: Option<Instant>,
+    /// Since when renewals have failed.
+    failing_since: Option<Instant>,
 }
 
 impl<T> State<T> {
@@ -56,12 +58,22 @@ impl<T> State<T> {
             value: Ok(Arc::new(lease.value)),
             renew_at: Instant::now() + renew_in,
             expires_at: life.and_then(|life| Instant::now().checked_add(life)),
+            failing_since: None,
         }
+    }
+
+    /// Every node renews by itself, so the pauses grow, at random, while the old value still holds.
+    fn put_off(&mut self) {
+        let now = Instant::now();
+        let failing_for = now - *self.failing_since.get_or_insert(now);
+        let left = self.expires_at.map_or(Duration::ZERO, |end| end - now);
+        let pause = failing_for.min(left.min(LONGEST_LIFE) / 2).mul_f64(fastrand::f64());
+        self.renew_at = now + pause.max(SHORTEST_RENEWAL);
     }
 
     fn empty() -> Self {
         let (now, none) = (Instant::now(), Error::Store("there are no credentials yet".into()));
-        Self { value: Err(none), renew_at: now, expires_at: Some(now) }
+        Self { value: Err(none), renew_at: now, expires_at: Some(now), failing_since: None }
     }
 }
 
@@ -106,7 +118,7 @@ impl<T> Shared<T> {
         }
         let fetched = (self.fetch)().await;
         let mut state = self.state.lock();
-        state.renew_at = Instant::now() + SHORTEST_RENEWAL;
+        state.put_off();
         match fetched {
             Ok(lease) => *state = State::of(lease),
             Err(error) if state.value.is_ok() => tracing::warn!(%error, "cannot renew credentials"),

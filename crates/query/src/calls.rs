@@ -115,7 +115,11 @@ impl Calls<'_> {
             self.traffic.calls += 1;
             self.traffic.bytes += request.len();
         }
-        self.batch.send(peer, request, matches!(call, Call::Observe { .. } | Call::Served { .. }));
+        self.batch.send(
+            peer,
+            request,
+            matches!(call, Call::Observe { .. } | Call::Served { .. } | Call::BeginTurn { .. }),
+        );
     }
 
     /// Lets the small successes of the calls so far wait for the last of them, unless more are sent.

@@ -114,6 +114,14 @@ impl Node {
             Call::Activity => Ok(reply(self.books.activity(self.cluster.me()))),
             Call::Cancel { id } => Ok(reply(self.books.cancel(&id))),
             Call::Tables => Ok(reply(self.tables.listed_tables()?)),
+            Call::BeginTurn { node } => {
+                self.tables.begin_turn(node).await;
+                Ok(reply(()))
+            }
+            Call::EndTurn { node } => {
+                self.tables.end_turn(node);
+                Ok(reply(()))
+            }
             Call::Observe { table, known, stand_in } => Ok(reply(
                 self.tables.table_for_peer(&table).await?.report_to_peer(known, stand_in).await,
             )),

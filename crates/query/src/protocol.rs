@@ -25,6 +25,10 @@ use crate::limits::{FACET_VALUES, GROUPS};
 pub enum Call {
     /// The names of the indexed tables.
     Tables,
+    /// Nothing, once it is this node's turn to open tables.
+    BeginTurn { node: NodeId },
+    /// Nothing. Another node may have its turn.
+    EndTurn { node: NodeId },
     /// A table's `Report`, once its newest root is not the `known` one or some time has passed, and
     /// the last node that has offered to be the watchers' `stand_in`.
     Observe { table: Arc<str>, known: Option<ObjectRef>, stand_in: Option<NodeId> },

@@ -4,7 +4,7 @@ use lakepin_cluster::NodeId;
 
 use crate::calls::Peers;
 
-const WATCHERS: usize = 3;
+pub const WATCHERS: usize = 3;
 
 impl Peers {
     /// The peers to ask about `subject`, each node starting with another. None if this node watches.

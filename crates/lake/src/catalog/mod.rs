@@ -97,6 +97,9 @@ pub trait Backend: Send + Sync {
     /// See [`Catalog::free_abandoned_locks`].
     fn free_abandoned_locks(&self, _: &Table) {}
 
+    /// See [`Catalog::hang_up`].
+    async fn hang_up(&self) {}
+
     /// See [`Catalog::close`].
     async fn close(&self) {}
 
@@ -308,6 +311,11 @@ impl Catalog {
     /// Those that have no lock yet give up.
     pub async fn close(&self) {
         self.backend.close().await;
+    }
+
+    /// Closes an idle connection to a database, which has room for few. The next call opens another.
+    pub async fn hang_up(&self) {
+        self.backend.hang_up().await;
     }
 
     /// Whether its requests are scarce, so that an idle table should be loaded seldom.

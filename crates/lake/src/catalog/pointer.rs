@@ -82,6 +82,9 @@ pub(super) trait Pointers: Send + Sync + 'static {
     /// Takes no more locks that would outlast the process, and waits a while until it has none.
     async fn close(&self) {}
 
+    /// As [`Backend::hang_up`].
+    async fn hang_up(&self) {}
+
     /// As [`Backend::folds_names`].
     fn folds_names(&self) -> bool {
         false
@@ -292,6 +295,10 @@ impl<P: Pointers> Backend for PointerCatalog<P> {
 
     async fn close(&self) {
         self.pointers.close().await;
+    }
+
+    async fn hang_up(&self) {
+        self.pointers.hang_up().await;
     }
 
     async fn list(&self) -> Result<Vec<Listed>> {

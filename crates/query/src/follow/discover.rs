@@ -17,13 +17,15 @@ use crate::mount::Version;
 use crate::protocol::{Call, VersionName};
 
 const LIST_EVERY: Duration = Duration::from_secs(2);
+/// How often a starting node looks whether the watchers have a list yet.
+const FIRST_LIST_EVERY: Duration = Duration::from_millis(250);
 /// The time between the requests with which a catalog that has a quota is searched for new tables.
 /// A query finds its own table at once.
 const SURVEY_SPACING: Duration = Duration::from_secs(15);
 /// How long a peer's call waits for this node to open its table. The look-up goes on after that.
 const PEER_WAIT: Duration = Duration::from_millis(500);
 /// What the watchers of the list of tables are chosen by. No table has this name.
-const LISTING: &str = "";
+pub(super) const LISTING: &str = "";
 
 struct Listing {
     names: Vec<Arc<str>>,
@@ -36,10 +38,16 @@ impl Tables {
         self.members_settled().await;
         loop {
             match self.list_tables().await {
-                Ok(Listing { names, is_from_peer }) => {
-                    let found = join_all(names.iter().map(|name| self.table_named(name))).await;
-                    let mut is_behind_peer = false;
-                    let errors = found.iter().filter_map(|table| table.as_ref().err());
+                Ok(None) => {
+                    sleep(FIRST_LIST_EVERY).await;
+                    continue;
+                }
+                Ok(Some(Listing { names, is_from_peer })) => {
+                    let open = join_all(names.iter().map(|name| self.table_named(name)));
+                    let has_new = names.iter().any(|name| !self.by_name.read().contains_key(name));
+                    let found = if has_new { self.in_turn(open).await } else { Ok(Vec::new()) };
+                    let mut is_behind_peer = found.is_err();
+                    let errors = found.iter().flatten().filter_map(|table| table.as_ref().err());
                     // A copy, or a table whose index was dropped, only seems to have one.
                     for error in errors.filter(|error| error.code != ErrorCode::NotFound) {
                         tracing::warn!(%error, "cannot follow a table");
@@ -65,18 +73,25 @@ impl Tables {
         _ = timeout(Settling::LONGEST, settled).await;
     }
 
-    async fn list_tables(&self) -> Result<Listing> {
+    /// None while the watchers have no list, and this node may not ask the catalog.
+    async fn list_tables(&self) -> Result<Option<Listing>> {
         for watcher in self.peers.watchers_to_ask(LISTING) {
             if let Ok(names) = self.peers.call(watcher, &Call::Tables).await {
-                return Ok(Listing { names, is_from_peer: true });
+                return Ok(Some(Listing { names, is_from_peer: true }));
             }
         }
         if self.listed.load(Relaxed) && !self.peers.watchers(LISTING).is_empty() {
-            return Ok(Listing { names: self.listed_tables()?, is_from_peer: false });
+            return Ok(Some(Listing { names: self.listed_tables()?, is_from_peer: false }));
+        }
+        if !self.may_try(LISTING) {
+            return Ok(None);
         }
         let names = lakepin_version::indexed_tables(&self.catalog, SURVEY_SPACING).await?;
+        if !self.peers.watchers(LISTING).is_empty() {
+            self.catalog.hang_up().await;
+        }
         let names = names.iter().map(|name| name.to_string().into()).collect();
-        Ok(Listing { names, is_from_peer: false })
+        Ok(Some(Listing { names, is_from_peer: false }))
     }
 
     pub fn listed_tables(&self) -> Result<Vec<Arc<str>>> {

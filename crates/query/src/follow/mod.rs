@@ -1,7 +1,7 @@
 //! Follows the catalog: which tables are indexed, each one's newest version, and how fresh that is.
 //!
 //! For each table a few nodes, its watchers, read the catalog. The others ask a watcher, so the
-//! catalog's load does not grow with the cluster. A node that no watcher answers reads it too.
+//! catalog's load does not grow with the cluster. A node that no watcher answers reads it too, in turn.
 
 mod damage;
 mod discover;
@@ -21,6 +21,7 @@ mod status;
 mod storage_settings;
 mod store;
 mod table;
+mod turns;
 mod watch;
 
 pub use freshness::{Freshness, Staleness};
@@ -39,6 +40,7 @@ use self::opening::Openings;
 use self::source::Addresses;
 use self::spellings::Spellings;
 use self::stages::Hindrance;
+use self::turns::Turns;
 use crate::calls::Peers;
 use crate::residency::Residency;
 
@@ -52,6 +54,7 @@ pub struct Tables {
     by_name: RwLock<BTreeMap<Arc<str>, Arc<Table>>>,
     spellings: Spellings,
     openings: Openings,
+    turns: Turns,
     /// Whether `by_name` has been filled from a listing of the catalog.
     listed: AtomicBool,
     hindrance: Mutex<Hindrance>,
@@ -74,6 +77,7 @@ impl Tables {
             by_name,
             spellings,
             openings,
+            turns: Turns::default(),
             listed,
             hindrance,
         });

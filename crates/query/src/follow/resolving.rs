@@ -35,7 +35,8 @@ impl Table {
         self.resolve_by(tables, wanted, u64::MAX).await
     }
 
-    /// The watchers are asked first, then this node's own catalog, and then any other node that reads it.
+    /// The watchers are asked first, then this node's own catalog if it may read that, and then any
+    /// other node that reads it.
     async fn resolve_by(
         &self,
         tables: &Tables,
@@ -45,7 +46,8 @@ impl Table {
         let (peers, me) = (&tables.peers, tables.peers.cluster.me());
         let others = self.other_readers(peers).into_iter();
         let others = others.filter(|node| !peers.cluster.is_suspect(*node));
-        let nodes = peers.watchers_to_ask(&self.name).into_iter().chain([me]).chain(others);
+        let myself = self.may_read(tables).then_some(me);
+        let nodes = peers.watchers_to_ask(&self.name).into_iter().chain(myself).chain(others);
         let mut unasked = nodes.unique().collect_vec().into_iter();
         let own =
             async { Ok(self.resolve_here(tables, wanted, generation).await?.0) }.boxed().shared();

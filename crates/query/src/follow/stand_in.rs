@@ -1,6 +1,6 @@
 //! How a node hears of a table when its usual source has failed.
 //!
-//! A node whose watchers are behind reads the catalog itself. If it can, it offers to stand in for
+//! A node whose watchers are behind tries the catalog in its turn. If it can, it offers to stand in for
 //! them. They then ask it, and it goes on reading for as long as it is asked. So one node that has the
 //! catalog keeps all others fresh.
 
@@ -11,9 +11,9 @@ use lakepin_blocks::ObjectRef;
 use lakepin_cluster::NodeId;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::Table;
 use super::observation::Report;
 use super::watch::{OBSERVATION_HELD, WATCHER_BEHIND};
+use super::{Table, Tables};
 use crate::calls::Peers;
 use crate::protocol::Call;
 
@@ -27,6 +27,8 @@ pub struct StandIn {
     node: Option<NodeId>,
     /// When a peer last asked this node.
     asked_at: Option<Instant>,
+    /// Whether the last peer to answer may read another catalog than this node.
+    is_on_its_own: bool,
 }
 
 /// What came of asking a peer for its observation.
@@ -44,6 +46,11 @@ impl Table {
     /// Whether peers rely on this node, which then has to read the catalog.
     pub(super) fn is_asked(&self) -> bool {
         self.stand_in.lock().asked_at.is_some_and(|at| at.elapsed() < WATCHER_BEHIND)
+    }
+
+    /// Whether this node may now read the catalog when the watchers give no answer.
+    pub(super) fn may_read(&self, tables: &Tables) -> bool {
+        self.is_asked() || self.stand_in.lock().is_on_its_own || tables.may_try(&self.name)
     }
 
     /// The other nodes that read the catalog.
@@ -76,7 +83,9 @@ impl Table {
         if stand_in.is_some() && !self.is_asked() {
             self.stand_in.lock().node = stand_in;
         }
-        let Some(observation) = self.believed(report, sent_at) else {
+        let believed = self.believed(report, sent_at);
+        self.stand_in.lock().is_on_its_own = believed.is_none();
+        let Some(observation) = believed else {
             return if is_news { Heard::Rumour } else { Heard::Echo };
         };
         let read_at = observation.read_at;
@@ -91,7 +100,7 @@ impl Table {
     ) -> (Report, Option<NodeId>) {
         let node = {
             let stand_in = &mut *self.stand_in.lock();
-            *stand_in = StandIn { node: offered.or(stand_in.node), asked_at: Some(Instant::now()) };
+            (stand_in.node, stand_in.asked_at) = (offered.or(stand_in.node), Some(Instant::now()));
             stand_in.node
         };
         (self.report_observation(known).await, node)

@@ -6,9 +6,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use lakepin_lake::TableName;
 use tokio::time::sleep;
 
+use super::discover::LISTING;
 use crate::follow::Tables;
 
 const SHORTEST_PAUSE: Duration = Duration::from_secs(5);
@@ -24,11 +26,17 @@ impl Tables {
             sleep(PAUSE_PER_NODE.mul_f64(2.0 * nodes * fastrand::f64())).await;
             let names: Vec<_> = self.by_name.read().keys().cloned().collect();
             let unwatched = names.iter().filter(|name| !self.peers.watchers(name).is_empty());
-            for name in unwatched.filter_map(|name| name.parse::<TableName>().ok()) {
+            let load = async |name: TableName| {
                 metrics::counter!("lakepin_catalog_reads_total").increment(1);
                 if let Err(error) = self.catalog.load(&name).await {
                     tracing::debug!(table = %name, %error, "cannot look for new storage settings");
                 }
+            };
+            let loads = unwatched.filter_map(|name| name.parse().ok()).map(load);
+            if join_all(loads).await.len() == names.len()
+                && !self.peers.watchers(LISTING).is_empty()
+            {
+                self.catalog.hang_up().await;
             }
         }
     }

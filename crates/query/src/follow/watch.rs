@@ -133,7 +133,8 @@ impl Table {
         }
         // Silent watchers may only be busy, and every node would turn to the catalog at once.
         let can_wait = !has_rumour
-            && self.state.borrow().observation.read_at.elapsed() < WATCHER_BEHIND
+            && (self.state.borrow().observation.read_at.elapsed() < WATCHER_BEHIND
+                || !(has_read || self.may_read(tables)))
             && !tables.peers.watchers(&self.name).is_empty();
         if can_wait {
             sleep(READ_EVERY).await;

@@ -10,6 +10,7 @@ mod uri;
 mod verifier;
 
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -63,6 +64,7 @@ pub(super) struct Sql<D: Dialect> {
     for_reads: Connections<D>,
     for_changes: Connections<D>,
     name: String,
+    is_name_unchecked: AtomicBool,
     /// The program that holds our locks, and the URI to give it, if no server can end them.
     lock_holder: Option<(PathBuf, String)>,
 }
@@ -73,6 +75,7 @@ impl<D: Dialect> Sql<D> {
             for_reads: Connections::new(config, READING_CONNECTIONS)?,
             for_changes: Connections::new(config, CHANGING_CONNECTIONS)?,
             name: if config.name.is_empty() { "default" } else { &config.name }.to_owned(),
+            is_name_unchecked: config.is_service.into(),
             lock_holder: lock_holder::<D>(config),
         };
         for statement in CREATE_TABLES.into_iter().filter(|_| config.create) {
@@ -81,7 +84,8 @@ impl<D: Dialect> Sql<D> {
                 catalog.change(statement.to_owned()).await?;
             }
         }
-        if !config.create {
+        // A service waits for its first listing, since many start at once and few list.
+        if !config.create && !config.is_service {
             catalog.warn_of_other_names().await;
         }
         Ok(catalog)
@@ -132,12 +136,24 @@ impl<D: Dialect> Pointers for Sql<D> {
     async fn list(&self) -> Result<Vec<Listed>> {
         let select = format!("{SELECT} WHERE catalog_name = {}", D::literal(&self.name));
         let rows = self.read(select).await?;
+        if self.is_name_unchecked.swap(false, Ordering::Relaxed) && rows.is_empty() {
+            self.warn_of_other_names().await;
+        }
         Ok(rows.into_iter().filter_map(|row| row.table).collect())
     }
 
     async fn get(&self, name: &TableName) -> Result<Option<String>> {
         let select = format!("{SELECT} {}", self.row_of(name)?);
         Ok(pointer_in(self.read(select).await?))
+    }
+
+    async fn hang_up(&self) {
+        let pool = &self.for_reads.pool;
+        if pool.size() > 0 {
+            // It may still be on its way back to the pool.
+            let close = async { D::acquire(pool).await?.close().await };
+            _ = tokio::time::timeout(PING_LIMIT, close).await;
+        }
     }
 
     async fn rehearse(&self, _: &TableName) -> Result<()> {

@@ -1,0 +1,115 @@
+//! Keeps the nodes that are no watchers from turning to the catalog all at once.
+//!
+//! Each has to open every table itself, and queues for that at a watcher. While the watchers have
+//! lost the catalog, the others try it by the clock, since the watchers may be out of reach too.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use foldhash::HashMap;
+use lakepin_cluster::NodeId;
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::Tables;
+use super::discover::LISTING;
+use crate::failure::{Failure, Result};
+use crate::protocol::Call;
+use crate::watchers::WATCHERS;
+
+/// So many nodes may open tables at once by one watcher's leave.
+const OPENERS: usize = 4;
+/// The turn of a node that never ends it.
+const LONGEST_TURN: Duration = Duration::from_secs(30);
+/// About so many nodes may try the catalog in the watchers' place in each [`SHIFT`].
+const TRIERS: usize = 3;
+const SHIFT: Duration = Duration::from_secs(2);
+
+pub(super) struct Turns {
+    places: Arc<Semaphore>,
+    /// Each task holds one of the places.
+    given: Mutex<HashMap<NodeId, AbortOnDropHandle<()>>>,
+    /// When this node began to count shifts, and from which, at random.
+    first_shift: (Instant, u32),
+}
+
+impl Default for Turns {
+    fn default() -> Self {
+        Self {
+            places: Semaphore::new(OPENERS).into(),
+            given: Mutex::default(),
+            first_shift: (Instant::now(), fastrand::u32(..)),
+        }
+    }
+}
+
+impl Turns {
+    fn is_on_shift(&self, nodes: usize) -> bool {
+        let (began, first) = self.first_shift;
+        let shift = u64::from(first) + began.elapsed().as_secs() / SHIFT.as_secs();
+        shift.is_multiple_of(nodes.saturating_sub(WATCHERS).div_ceil(TRIERS).max(1) as u64)
+    }
+}
+
+impl Tables {
+    /// Whether this node may now ask the catalog about `subject`, without queueing.
+    pub(super) fn may_try(&self, subject: &str) -> bool {
+        self.turns.is_on_shift(self.peers.cluster.members().nodes().len())
+            || self.peers.watchers(subject).is_empty()
+    }
+
+    /// Runs `open` in this node's turn.
+    pub(super) async fn in_turn<T>(&self, open: impl Future<Output = T>) -> Result<T> {
+        let (peers, node) = (&self.peers, self.peers.cluster.me());
+        let Some(&watcher) = peers.watchers_to_ask(LISTING).first() else { return Ok(open.await) };
+        let call = Call::BeginTurn { node };
+        tokio::select! {
+            begun = peers.call::<()>(watcher, &call) => begun?,
+            () = peers.cluster.suspected(watcher) => {
+                return Err(Failure::Unanswered(format!("node {watcher} is silent")));
+            }
+        }
+        let opened = open.await;
+        self.catalog.hang_up().await;
+        let peers = peers.clone();
+        tokio::spawn(async move { peers.call::<()>(watcher, &Call::EndTurn { node }).await });
+        Ok(opened)
+    }
+
+    /// Returns when it is the turn of `node`.
+    pub async fn begin_turn(&self, node: NodeId) {
+        self.end_turn(node);
+        let place = self.turns.places.clone().acquire_owned().await;
+        let hold = tokio::spawn(async move {
+            sleep(LONGEST_TURN).await;
+            drop(place);
+        });
+        self.turns.given.lock().insert(node, AbortOnDropHandle::new(hold));
+    }
+
+    pub fn end_turn(&self, node: NodeId) {
+        self.turns.given.lock().retain(|holder, hold| *holder != node && !hold.is_finished());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn every_node_has_shifts_and_few_have_one_at_a_time() {
+        fastrand::seed(1);
+        for nodes in [6, 39, 999] {
+            let others = Vec::from_iter((WATCHERS..nodes).map(|_| Turns::default()));
+            let mut shifts = vec![0; others.len()];
+            for _ in 0..others.len() / TRIERS {
+                let on_shift = (0..others.len()).filter(|at| others[*at].is_on_shift(nodes));
+                assert!(on_shift.inspect(|at| shifts[*at] += 1).count() <= 4 * TRIERS);
+                tokio::time::advance(SHIFT).await;
+            }
+            assert!(shifts.iter().all(|count| *count == 1));
+        }
+    }
+}
