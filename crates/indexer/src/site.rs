@@ -15,7 +15,7 @@ use lakepin_version::{
 };
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::machine::Machine;
 use crate::work::{Folder, Listing};
@@ -23,8 +23,13 @@ use crate::{Error, Result};
 
 /// How often the planner reads the catalog. It is the first part of every commit's delay.
 const PLANNER_POLL_PAUSE: Duration = Duration::from_millis(150);
-/// How often the other indexers do, to learn when tasks are likely.
-const WORKER_POLL_PAUSE: Duration = Duration::from_millis(400);
+/// How often the other indexers do, to learn when tasks are likely. As a multiple, it lets the reads
+/// of all tables fall together.
+const WORKER_POLL_PAUSE: Duration = PLANNER_POLL_PAUSE.saturating_mul(3);
+/// An index with nothing to do rests after this time. A commit, a task or the bell ends that.
+const REST_AFTER: Duration = Duration::from_secs(10);
+/// How often its state and its registry are read meanwhile. It is less than a lease lasts.
+const RESTING_STATE_PAUSE: Duration = Duration::from_secs(30);
 /// On a catalog with a quota, both pauses are longer once nothing has changed for this long.
 const IDLE_AFTER: Duration = Duration::from_secs(3);
 const IDLE_PLANNER_POLL_PAUSE: Duration = Duration::from_secs(1);
@@ -67,6 +72,7 @@ pub struct Site {
     /// Whether it does, and its commits to the catalog do not get through.
     pub is_stalled: AtomicBool,
     heard_catalog_at: Mutex<Instant>,
+    stirred_at: Mutex<Instant>,
     /// The state's generation and the registration when `table` was last sent, and when that was.
     announced: Mutex<((u64, Arc<Registration>), Instant)>,
 }
@@ -108,6 +114,7 @@ impl Site {
             is_planner: AtomicBool::new(false),
             is_stalled: AtomicBool::new(false),
             heard_catalog_at: Mutex::new(Instant::now()),
+            stirred_at: Mutex::new(Instant::now()),
             announced: Mutex::new(((state.generation, registration), Instant::now())),
             follower,
         })))
@@ -163,6 +170,8 @@ impl Site {
             let has_changed = self.follower.refresh_state().await?;
             self.follower.claim().await.map(|()| has_changed)
         };
+        let state_pause =
+            || if self.is_resting() { RESTING_STATE_PAUSE } else { WORKER_POLL_PAUSE };
         let announce = async {
             let mut changes = self.follower.subscribe();
             while changes.changed().await.is_ok() {
@@ -170,10 +179,32 @@ impl Site {
             }
         };
         tokio::select! {
-            () = poll("table", read_table, || self.table_pause()) => {}
-            () = poll("index's state", read_state, || WORKER_POLL_PAUSE) => {}
+            () = poll("table", read_table, |at| self.catalog.next_poll(at, self.table_pause())) => {}
+            () = poll("index's state", read_state, |at| at + state_pause()) => {}
             () = announce => {}
         }
+    }
+
+    /// Whether the index has had nothing to do for a while, so that the store is read seldom.
+    pub fn is_resting(&self) -> bool {
+        let stirred_at = *self.stirred_at.lock();
+        let changed_at = self.announced.lock().1.max(stirred_at);
+        changed_at.elapsed() > REST_AFTER && !self.needs_planner()
+    }
+
+    /// Ends a rest.
+    pub fn stir(&self) {
+        *self.stirred_at.lock() = Instant::now();
+    }
+
+    /// Whether anything waits for a planner.
+    pub fn needs_planner(&self) -> bool {
+        let has_work = |listing: &Listing| {
+            !listing.damaged.is_empty()
+                || !listing.wanted.is_empty()
+                || listing.tasks.values().any(|task| task.offer.is_some())
+        };
+        self.is_behind() || self.listing.borrow().as_deref().is_some_and(has_work)
     }
 
     fn table_pause(&self) -> Duration {
@@ -275,8 +306,8 @@ impl Site {
     }
 }
 
-/// Repeats `read` until the index is gone. A pause ends early if `pause` gets shorter meanwhile.
-async fn poll<F>(what: &str, read: impl Fn() -> F, pause: impl Fn() -> Duration)
+/// Repeats `read` until the index is gone. When the `next` is due after one may change meanwhile.
+async fn poll<F>(what: &str, read: impl Fn() -> F, next: impl Fn(Instant) -> Instant)
 where
     F: Future<Output = lakepin_version::Result<bool>>,
 {
@@ -284,8 +315,9 @@ where
     loop {
         let ended_at = Instant::now();
         let least = if was_failing { IDLE_PLANNER_POLL_PAUSE } else { Duration::ZERO };
-        while let Some(left) = pause().max(least).checked_sub(ended_at.elapsed()) {
-            sleep(left.min(PLANNER_POLL_PAUSE)).await;
+        let due_at = || next(ended_at).max(ended_at + least);
+        while Instant::now() < due_at() {
+            sleep_until(due_at().min(Instant::now() + PLANNER_POLL_PAUSE)).await;
         }
         let result = read().await.map_err(unless_gone);
         match &result {

@@ -128,6 +128,7 @@ async fn plan_in_turn(site: &Arc<Site>) -> Infallible {
         }
         tracing::info!("this indexer is now the planner");
         site.is_planner.store(true, Ordering::Relaxed);
+        site.stir();
         let planner = Planner::new(site.clone());
         let planning =
             AbortOnDropHandle::new(tokio::spawn(planner.clone().run().in_current_span()));

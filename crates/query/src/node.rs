@@ -75,7 +75,9 @@ impl Node {
         self: &Arc<Self>,
         name: &str,
     ) -> std::result::Result<TableStatus, QueryError> {
-        Ok(self.tables.table_named(name).await?.status())
+        let table = self.tables.table_named(name).await?;
+        table.uses.note();
+        Ok(table.status())
     }
 
     /// Whether a query for the newest snapshot of this indexed table would be refused now.
@@ -122,9 +124,11 @@ impl Node {
                 self.tables.end_turn(node);
                 Ok(reply(()))
             }
-            Call::Observe { table, known, stand_in } => Ok(reply(
-                self.tables.table_for_peer(&table).await?.report_to_peer(known, stand_in).await,
-            )),
+            Call::Observe { table, known, stand_in, is_used } => {
+                let table = self.tables.table_for_peer(&table).await?;
+                is_used.then(|| table.uses.note_peers());
+                Ok(reply(table.report_to_peer(known, stand_in).await))
+            }
             Call::Served { table, generation } => {
                 self.tables.table_for_peer(&table).await?.serves(generation).await;
                 Ok(reply(()))

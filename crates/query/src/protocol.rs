@@ -30,8 +30,9 @@ pub enum Call {
     /// Nothing. Another node may have its turn.
     EndTurn { node: NodeId },
     /// A table's `Report`, once its newest root is not the `known` one or some time has passed, and
-    /// the last node that has offered to be the watchers' `stand_in`.
-    Observe { table: Arc<str>, known: Option<ObjectRef>, stand_in: Option<NodeId> },
+    /// the last node that has offered to be the watchers' `stand_in`. The caller says whether its
+    /// clients have lately used the table.
+    Observe { table: Arc<str>, known: Option<ObjectRef>, stand_in: Option<NodeId>, is_used: bool },
     /// A `Resolution` and the table's `Report`, from a catalog read that starts after this call.
     /// The index's state is read too, unless the node has one of at least this generation.
     Resolve { table: Arc<str>, wanted: Wanted, generation: u64 },

@@ -17,6 +17,10 @@ const PAUSE: Duration = Duration::from_secs(1);
 /// A first page may wait for its pin, so this is part of its latency.
 const READERS_PAUSE: Duration = Duration::from_millis(400);
 
+/// A resting index lets so many of those pass between two looks. That leaves time for the pin
+/// within a query's default deadline.
+const RESTING_PAUSES: u32 = 5;
+
 impl Planner {
     /// Does each chore whenever it is due. None waits for another.
     pub(super) async fn upkeep(&self) -> Infallible {
@@ -31,8 +35,14 @@ impl Planner {
         };
         let hear = async {
             loop {
-                sleep(READERS_PAUSE).await;
+                for _ in 0..RESTING_PAUSES {
+                    sleep(READERS_PAUSE).await;
+                    if !self.site.is_resting() {
+                        break;
+                    }
+                }
                 let heard = self.publisher.hear_readers().await;
+                let heard = heard.map(|has_rung| _ = has_rung.then(|| self.site.stir()));
                 complain("keep snapshots for their readers", heard.map_err(Into::into));
             }
         };

@@ -87,7 +87,7 @@ impl Lease<'_> {
             let Some(listing) = listings.borrow_and_update().clone() else { continue };
             let is_dead = listing.planner.map(|lease| {
                 let heard_at = lease.since.max(listing.pulse.unwrap_or(lease).since);
-                vigil.is_dead(listing.at, heard_at, self.is_needed())
+                vigil.is_dead(listing.at, heard_at, self.0.needs_planner())
             });
             knocked_at.take_if(|_| is_dead != Some(true));
             if !self.0.is_fit_to_plan() {
@@ -138,7 +138,7 @@ impl Lease<'_> {
 
     /// Renews the lease, and returns when another indexer has taken it.
     pub async fn keep(&self, progress: impl Fn() -> Progress + Sync) {
-        let is_at_work = || progress() != Progress::default() || self.is_needed();
+        let is_at_work = || progress() != Progress::default() || self.0.needs_planner();
         let (pace, held_at) = (self.0.folder.quick_pace(), Mutex::new(Instant::now()));
         let renew = async {
             // The first look is early, since all who saw the same silence have written the lease.
@@ -190,16 +190,6 @@ impl Lease<'_> {
             }
         }
         Ok(true)
-    }
-
-    /// Whether anything waits for a planner.
-    fn is_needed(&self) -> bool {
-        let has_work = |listing: &Listing| {
-            !listing.damaged.is_empty()
-                || !listing.wanted.is_empty()
-                || listing.tasks.values().any(|task| task.offer.is_some())
-        };
-        self.0.is_behind() || self.0.listing.borrow().as_deref().is_some_and(has_work)
     }
 
     async fn holder(&self) -> Result<Option<ObjectId>> {

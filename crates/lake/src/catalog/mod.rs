@@ -19,7 +19,7 @@ mod tries;
 mod vacancies;
 
 use std::collections::HashMap;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -27,6 +27,7 @@ use bytes::Bytes;
 use iceberg::{TableCreation, TableRequirement, TableUpdate};
 use parking_lot::Mutex;
 use sqlx::{Postgres, Sqlite};
+use tokio::time::Instant;
 
 pub use self::config::CatalogConfig;
 use self::discovery::{Discovery, Search};
@@ -321,6 +322,14 @@ impl Catalog {
     /// Whether its requests are scarce, so that an idle table should be loaded seldom.
     pub fn has_quota(&self) -> bool {
         self.backend.namespaces().is_some()
+    }
+
+    /// When to load a table that is polled with this `pause`, and was last loaded `at`. On a SQL
+    /// catalog the polls of all tables fall together, and so share one statement.
+    pub fn next_poll(&self, at: Instant, pause: Duration) -> Instant {
+        static FIRST: LazyLock<Instant> = LazyLock::new(Instant::now);
+        let late = if self.has_quota() { 0 } else { (at - *FIRST).as_nanos() % pause.as_nanos() };
+        at + pause - Duration::from_nanos(late as u64)
     }
 
     /// Every table, sorted by name.

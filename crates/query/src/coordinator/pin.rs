@@ -45,6 +45,7 @@ impl Node {
         mut lost: Option<ObjectRef>,
         deadline: Instant,
     ) -> Result<Pinned> {
+        table.uses.note();
         let wanted = match choice {
             None if freshness.is_strict() => {
                 return tokio::select! {

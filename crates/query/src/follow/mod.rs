@@ -22,6 +22,7 @@ mod storage_settings;
 mod store;
 mod table;
 mod turns;
+mod uses;
 mod watch;
 
 pub use freshness::{Freshness, Staleness};

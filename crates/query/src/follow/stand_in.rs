@@ -74,7 +74,12 @@ impl Table {
         has_read: bool,
     ) -> Heard {
         let (sent_at, stand_in) = (Instant::now(), has_read.then(|| peers.cluster.me()));
-        let call = Call::Observe { table: self.name.clone(), known, stand_in };
+        let call = Call::Observe {
+            table: self.name.clone(),
+            known,
+            stand_in,
+            is_used: self.uses.are_own(),
+        };
         let reply = timeout(OBSERVATION_HELD * 2, peers.call(peer, &call)).await;
         let Ok(Ok::<(Report, Option<NodeId>), _>((report, stand_in))) = reply else {
             return Heard::Nothing;

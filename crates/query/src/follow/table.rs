@@ -17,6 +17,7 @@ use super::observation::Observation;
 use super::sleep::slept_since;
 use super::source::Source;
 use super::stand_in::StandIn;
+use super::uses::Uses;
 use super::watch::Reader;
 use crate::api::{ErrorCode, QueryError};
 use crate::failure::Result;
@@ -45,6 +46,7 @@ pub struct Table {
     pub(super) source: Arc<Source>,
     pub(super) keeping: Keeping,
     objects: Arc<Objects>,
+    pub uses: Uses,
     pub share: Arc<Share>,
     versions: Mutex<HashMap<ObjectRef, Mounting>>,
 }
@@ -115,6 +117,7 @@ impl Table {
             source,
             keeping,
             objects,
+            uses: Uses::default(),
             share,
             versions,
         }))

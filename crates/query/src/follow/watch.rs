@@ -20,6 +20,8 @@ use crate::failure::{Failure, Result};
 use crate::follow::Tables;
 
 const READ_EVERY: Duration = Duration::from_millis(200);
+/// That of an idle table. It is a multiple, so that the reads of all tables fall together.
+const READ_IDLE_EVERY: Duration = READ_EVERY.saturating_mul(3);
 /// A drop or a bind that the table does not show is noticed within so many reads of the state.
 const TURNS_PER_REGISTRY_READ: u32 = 8;
 const RETRY_AFTER: Duration = Duration::from_secs(1);
@@ -40,12 +42,21 @@ impl Table {
         // The store is read beside the catalog, so that neither can hold the other up.
         let state_is_due = Notify::new();
         let read_state = async {
-            for turn in (0..TURNS_PER_REGISTRY_READ).cycle() {
+            let mut turn = 0;
+            loop {
                 state_is_due.notified().await;
+                if !self.uses.are_any()
+                    && let Some(observation) = self.reader.lock().await.waive_state_read()
+                {
+                    self.accept(observation);
+                    turn = 0;
+                    continue;
+                }
                 // The first turn makes two requests, so the second makes none.
                 if turn != 1 && self.read_store(tables, turn == 0).await.is_err() {
                     sleep(RETRY_AFTER).await;
                 }
+                turn = (turn + 1) % TURNS_PER_REGISTRY_READ;
             }
         };
         let observe = self.observe(tables, &state_is_due);
@@ -110,7 +121,10 @@ impl Table {
     async fn hear_from_catalog(&self, tables: &Tables) -> bool {
         let is_resting = self.reader.lock().await.is_resting();
         let is_read = is_resting || self.read_since(tables, Instant::now()).await.is_ok();
-        sleep(if is_read { READ_EVERY } else { RETRY_AFTER }).await;
+        let is_idle = !self.uses.are_any() && self.reader.lock().await.is_settled();
+        let (now, pause) = (Instant::now(), if is_idle { READ_IDLE_EVERY } else { READ_EVERY });
+        sleep_until(if is_read { tables.catalog.next_poll(now, pause) } else { now + RETRY_AFTER })
+            .await;
         is_read
     }
 
@@ -153,7 +167,7 @@ impl Table {
         }
         let read = reader.read_table().await;
         // The store's trouble is still to be told, if it is what keeps the observation old.
-        let has_state = reader.state_read_at.elapsed() < WATCHER_BEHIND;
+        let has_state = reader.state_known_at.elapsed() < WATCHER_BEHIND;
         self.take_read(tables, read, has_state)
     }
 

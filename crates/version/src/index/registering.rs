@@ -32,7 +32,12 @@ impl Index {
             }
             change(index)
         };
-        self.write_registry(catalog, decide).await
+        let decided = self.write_registry(catalog, decide).await?;
+        if catalog.is_command() {
+            // The planner of an idle table would otherwise notice it only at its next read.
+            _ = self.store.ring().await;
+        }
+        Ok(decided)
     }
 
     /// Changes its notes. `change` runs again if another write gets in between.

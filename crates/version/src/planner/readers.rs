@@ -27,12 +27,12 @@ use crate::witness;
 
 impl Publisher {
     /// Takes in the nodes' requests, if there are new ones. [`Self::tend`] then sets the pins. It also
-    /// answers the commands that ask for a witness.
-    pub async fn hear_readers(&self) -> Result<()> {
+    /// answers the commands that ask for a witness, and says whether anyone has rung.
+    pub async fn hear_readers(&self) -> Result<bool> {
         let store = self.follower.latest().store;
         let (storage, folder) = (store.storage(), store.work_location());
         if !store.has_rung().await? {
-            return Ok(());
+            return Ok(false);
         }
         let names = storage.list(&folder).await?.into_iter().map(|file| file.name);
         let proofs = names.clone().filter_map(|name| witness::asked_in(&name)).collect_vec();
@@ -69,7 +69,8 @@ impl Publisher {
             wanted.extend(heirs.into_iter().map(|heir| (heir, root)));
         }
         self.open_readings(&wanted).await?;
-        Ok(storage.delete_in(&folder, requests.into_iter().map(|(_, name)| name)).await?)
+        storage.delete_in(&folder, requests.into_iter().map(|(_, name)| name)).await?;
+        Ok(true)
     }
 
     async fn open_readings(&self, wanted: &[(i64, Option<ObjectRef>)]) -> Result<()> {

@@ -6,10 +6,12 @@ mod deputy;
 mod dialects;
 mod holder;
 mod relay;
+mod rounds;
 mod uri;
 mod verifier;
 
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
@@ -22,6 +24,7 @@ pub use self::deputy::{RUN_STATEMENTS, run_statements};
 use self::dialects::{Dialect, Row};
 use self::holder::HeldRow;
 pub use self::holder::{HOLD_LOCK, hold_lock};
+use self::rounds::Rounds;
 pub(super) use self::uri::Uri;
 use super::pointer::{Pointers, Swap, Turn};
 use super::{CatalogConfig, Listed};
@@ -61,7 +64,8 @@ const SELECT_NAMES: &str = "SELECT DISTINCT catalog_name FROM iceberg_tables ORD
 const TOUCH: &str = "UPDATE iceberg_tables SET metadata_location = metadata_location";
 
 pub(super) struct Sql<D: Dialect> {
-    for_reads: Connections<D>,
+    for_reads: Arc<Connections<D>>,
+    rounds: Rounds,
     for_changes: Connections<D>,
     name: String,
     is_name_unchecked: AtomicBool,
@@ -72,7 +76,8 @@ pub(super) struct Sql<D: Dialect> {
 impl<D: Dialect> Sql<D> {
     pub async fn open(config: &CatalogConfig) -> Result<Self> {
         let catalog = Self {
-            for_reads: Connections::new(config, READING_CONNECTIONS)?,
+            for_reads: Connections::new(config, READING_CONNECTIONS)?.into(),
+            rounds: Rounds::default(),
             for_changes: Connections::new(config, CHANGING_CONNECTIONS)?,
             name: if config.name.is_empty() { "default" } else { &config.name }.to_owned(),
             is_name_unchecked: config.is_service.into(),
@@ -143,8 +148,11 @@ impl<D: Dialect> Pointers for Sql<D> {
     }
 
     async fn get(&self, name: &TableName) -> Result<Option<String>> {
-        let select = format!("{SELECT} {}", self.row_of(name)?);
-        Ok(pointer_in(self.read(select).await?))
+        match self.rounds.pointer(&self.for_reads, name, self.key(name)?).await? {
+            // The database may match a row that spells the name otherwise.
+            None => Ok(pointer_in(self.read(format!("{SELECT} {}", self.row_of(name)?)).await?)),
+            found => Ok(found),
+        }
     }
 
     async fn hang_up(&self) {

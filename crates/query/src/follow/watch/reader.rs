@@ -26,6 +26,10 @@ const RETRY_SPACING: Duration = Duration::from_millis(200);
 /// [`IDLE_READ_EVERY`]. A new version shows in the index's state all the same.
 const IDLE_AFTER: Duration = Duration::from_secs(3);
 const IDLE_READ_EVERY: Duration = Duration::from_secs(10);
+/// An index that has been up to date and unchanged for this long gets no version before the next
+/// commit, but for upkeep. While nobody uses it, its state is read only every [`IDLE_STATE_EVERY`].
+const SETTLED_AFTER: Duration = Duration::from_secs(10);
+const IDLE_STATE_EVERY: Duration = Duration::from_secs(40);
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(10);
 const LISTED_TAGS: usize = 100;
 const LISTED_SNAPSHOTS: usize = 20;
@@ -41,6 +45,9 @@ pub struct Reader {
     /// When the last good reads of the table and of the state began.
     pub table_read_at: Instant,
     pub state_read_at: Instant,
+    /// When the state was last read, or its read waived.
+    pub state_known_at: Instant,
+    is_caught_up: bool,
     /// When the last read of the table began, and why it failed.
     tried_at: Instant,
     failure: Option<Failure>,
@@ -65,6 +72,8 @@ impl Reader {
             has_quota: catalog.has_quota(),
             table_read_at: began,
             state_read_at: began,
+            state_known_at: began,
+            is_caught_up: false,
             tried_at: began,
             failure: None,
             changed_at: began,
@@ -81,6 +90,19 @@ impl Reader {
         self.has_quota
             && self.table_read_at - self.changed_at > IDLE_AFTER
             && self.table_read_at.elapsed() < IDLE_READ_EVERY
+    }
+
+    /// Whether the indexers have had nothing to publish for a while.
+    pub fn is_settled(&self) -> bool {
+        self.is_caught_up && self.changed_at.elapsed() > SETTLED_AFTER
+    }
+
+    /// Lets the state of a settled index count as read, unless its read is due.
+    pub fn waive_state_read(&mut self) -> Option<Observation> {
+        (self.is_settled() && self.state_read_at.elapsed() < IDLE_STATE_EVERY).then(|| {
+            self.state_known_at = Instant::now();
+            self.observation()
+        })
     }
 
     /// Why the last read failed, if it began after `since`.
@@ -105,6 +127,7 @@ impl Reader {
     /// Notes a read of the state that `began` then. One that finds a change also reads the table.
     pub fn note_state_read(&mut self, began: Instant, has_changed: bool) -> Observation {
         self.state_read_at = self.state_read_at.max(began);
+        self.state_known_at = self.state_known_at.max(began);
         if has_changed {
             (self.table_read_at, self.changed_at) = (self.table_read_at.max(began), began);
         }
@@ -122,6 +145,7 @@ impl Reader {
 
     fn observation(&mut self) -> Observation {
         let index = self.follower.latest();
+        self.is_caught_up = index.state.is_caught_up(&index.table) && index.pending().is_none();
         let (current, Index { table, registration, state, .. }) = (index.current(), index);
         let metadata = &table.metadata;
         let earlier = metadata.metadata_log().iter().rev().map(|it| it.metadata_file.as_str());
@@ -182,8 +206,8 @@ impl Reader {
         };
         self.table = table;
         let read_at = match self.is_resting() {
-            true => self.state_read_at,
-            false => self.state_read_at.min(self.table_read_at),
+            true => self.state_known_at,
+            false => self.state_known_at.min(self.table_read_at),
         };
         Observation { facts, read_at, proof }
     }
