@@ -71,6 +71,13 @@ impl<T> State<T> {
         self.renew_at = now + pause.max(SHORTEST_RENEWAL);
     }
 
+    /// A value without a stated expiry may have one all the same. It is given the benefit of the
+    /// doubt only once its source has failed.
+    fn may_have_expired(&self, now: Instant) -> bool {
+        let is_old = now >= self.renew_at + LONGEST_LIFE / 2 && self.failing_since.is_none();
+        self.expires_at.map_or(is_old, |at| now >= at)
+    }
+
     fn empty() -> Self {
         let (now, none) = (Instant::now(), Error::Store("there are no credentials yet".into()));
         Self { value: Err(none), renew_at: now, expires_at: Some(now), failing_since: None }
@@ -98,7 +105,7 @@ impl<T: Send + Sync + 'static> Renewing<T> {
         let now = Instant::now();
         let (due, expired) = {
             let state = self.0.state.lock();
-            (now >= state.renew_at, state.expires_at.is_some_and(|at| now >= at))
+            (now >= state.renew_at, state.may_have_expired(now))
         };
         // A task of its own renews, so that a caller who gives up does not undo the work.
         if due && let Ok(alone) = self.0.renewing.clone().try_lock_owned() {
@@ -153,6 +160,32 @@ impl<T> fmt::Debug for Renewing<T> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_value_without_an_expiry_is_not_used_after_an_idle_spell() {
+        let fetch = || async { Ok(Lease::until_ms("new", None)) };
+        let renewing = Renewing::new(Some(Lease::until_ms("old", None)), fetch);
+        assert_eq!(*renewing.get().await.unwrap(), "old");
+        tokio::time::advance(LONGEST_LIFE).await;
+        assert_eq!(*renewing.get().await.unwrap(), "new");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_failing_source_is_asked_seldom_while_the_value_holds() {
+        let tries = Arc::new(Mutex::new(0));
+        let counted = tries.clone();
+        let fetch = move || {
+            *counted.lock() += 1;
+            async { Err(Error::Catalog("down".into())) }
+        };
+        let first = Lease { value: "old", expires_at: Some(SystemTime::now() + 6 * LONGEST_LIFE) };
+        let renewing = Renewing::new(Some(first), fetch);
+        for _ in 0..1800 {
+            assert_eq!(*renewing.get().await.unwrap(), "old");
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+        assert!((5..100).contains(&*tries.lock()));
+    }
 
     #[tokio::test]
     async fn a_first_value_that_has_expired_is_never_used() {

@@ -24,6 +24,7 @@ const REQUEST_LIMIT: Duration = Duration::from_secs(10);
 const DEFAULT_SCOPE: &str = "catalog";
 /// Polaris refuses the specification's scope. This one gives all the roles of our principal.
 const POLARIS_SCOPE: &str = "PRINCIPAL_ROLE:ALL";
+const DELEGATION: &str = "x-iceberg-access-delegation";
 const MAX_REDIRECTS: usize = 10;
 pub(super) const REDIRECTED: &str =
     "this redirect would turn a change into a read: give lakepin the address that it leads to";
@@ -86,7 +87,7 @@ impl Reply {
 impl Session {
     pub fn new(config: &CatalogConfig) -> Result<Self> {
         let mut headers = headers_in(&config.properties())?;
-        let delegation = headers.entry("x-iceberg-access-delegation");
+        let delegation = headers.entry(DELEGATION);
         delegation.or_insert(HeaderValue::from_static("vended-credentials"));
         let lasting = |secret| Token { secret, renew_at: None, expires_at: None };
         let token = config.token.clone().map(lasting);
@@ -138,8 +139,24 @@ impl Session {
             .headers(headers.clone()))
     }
 
-    /// Sends `request`, and once more with a new token if ours is refused.
+    /// Sends `request`. Polaris refuses a read that asks for credentials which it cannot vend, so
+    /// that is repeated without asking.
     pub async fn send(&self, request: RequestBuilder) -> Result<Reply> {
+        let again = request.try_clone();
+        let reply = self.send_signed_in(request).await?;
+        if reply.status == StatusCode::BAD_REQUEST
+            && reply.complaint.to_lowercase().contains("credential")
+            && let Some((http, Ok(mut again))) = again.map(RequestBuilder::build_split)
+            && again.method() == Method::GET
+        {
+            again.headers_mut().insert(DELEGATION, HeaderValue::from_static(""));
+            return self.send_signed_in(RequestBuilder::from_parts(http, again)).await;
+        }
+        Ok(reply)
+    }
+
+    /// Sends `request`, and once more with a new token if ours is refused.
+    async fn send_signed_in(&self, request: RequestBuilder) -> Result<Reply> {
         let again = request.try_clone().filter(|_| self.config.credential.is_some());
         let token = self.token(None).await?;
         let reply = self.exchange(request, token.as_deref()).await?;

@@ -47,6 +47,10 @@ pub async fn writes(catalog: &Catalog, table: &Table, index: Option<&Index>) -> 
     storage.delete_empty_folder(&probe);
     match outcome {
         Ok(Conditions::Kept) => check.ok("the index's folder takes conditional writes"),
+        Ok(Conditions::KeptWithVersions) => check.warning(
+            "the index's bucket keeps versions, so deleted files stay billed, and the indexers' heartbeats make millions of versions within days, for which S3 throttles the bucket",
+            "give an --index-location in a bucket without versioning, or let a lifecycle rule expire the folder's noncurrent versions after a day",
+        ),
         Ok(Conditions::AlwaysFail) => check.fault(
             "the store refuses a write whose If-None-Match or If-Match holds, so no version can be published",
             "give an --index-location in a store with conditional writes",
@@ -69,6 +73,7 @@ pub async fn writes(catalog: &Catalog, table: &Table, index: Option<&Index>) -> 
 /// What a store does with the conditions of writes.
 enum Conditions {
     Kept,
+    KeptWithVersions,
     Ignored,
     AlwaysFail,
 }
@@ -84,7 +89,11 @@ async fn try_every_call(
         storage.put(&file, "last".into()).await.map_err(failed("write"))?;
         storage.get(&file).await.map_err(failed("read"))?;
         storage.list(folder).await.map_err(failed("list"))?;
-        Ok(conditions)
+        let keeps_versions = storage.keeps_versions(&file).await.map_err(failed("read"))?;
+        Ok(match conditions {
+            Conditions::Kept if keeps_versions => Conditions::KeptWithVersions,
+            conditions => conditions,
+        })
     };
     let outcome = calls.await;
     let deleted = storage.delete(&file).await.map_err(failed("delete"));
