@@ -180,7 +180,7 @@ impl Table {
 
     /// Returns once this node has heard nothing from the catalog for a while.
     pub async fn catalog_silence(&self) {
-        let silent_at = || self.state.borrow().observation.read_at + AWAY_AFTER;
+        let silent_at = || self.state.borrow().observation.read_at + CATALOG_SILENT_AFTER;
         while Instant::now() < silent_at() {
             sleep_until(silent_at()).await;
         }
