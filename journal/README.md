@@ -58,6 +58,7 @@ at which it was written, even where its design is current. [The docs](../README.
 |---|---|---|
 | [reading-the-lake](reading-the-lake.md) | Following an Iceberg table's metadata | Current |
 | [finding-tables](finding-tables.md) | Finding indexed tables without flooding the catalog | Current |
+| [outages-and-idle-tables](outages-and-idle-tables.md) | Stale answers on request, turns at the catalog, and tables that rest | Current |
 | [clouds-and-access](clouds-and-access.md) | More catalogs and stores, and which settings to trust | Current |
 | [store-reads](store-reads.md) | The store's client, stalls and throttling | Current |
 | [page-decoding](page-decoding.md) | Decoding Parquet pages, and caching narrow columns | Current |
