@@ -11,4 +11,7 @@ their residuals consist mostly of it, and all their signs err the same way.
 
 **Cost.** Nearly all rows of such a cell are scored by both layers, unless its radius rules it out. Those queries took 133 CPU ms in place of 33, in a development build.
 
-**Test.** `rows_that_lie_closer_than_a_centroid_is_rounded` in `crates/corpus/tests/small.rs`.
+**A second cause.** Without the directory of cells, three kinds of remote queries had 0.72, 0.80 and 0.91 on the same table. The closer look ruled out cells by their centroids' signs with a margin of 1.5 usual deviations,
+and a tight cell's radius added nothing to that. Each centroid's own error gave 0.71, 0.96 and 0.95. With the wide margin too, they have 0.955, 1.0 and 1.0, in 20 queries each.
+
+**Tests.** `rows_that_lie_closer_than_a_centroid_is_rounded` and `a_closer_look_keeps_tight_cells` in `crates/corpus/tests/small.rs`.

@@ -15,9 +15,6 @@ const LEVEL_DEVIATIONS: f32 = 0.188;
 const MIDDLE_LEVEL: f32 = 15.5;
 const FACTOR_BYTES: usize = 8;
 
-/// The variance of a cosine that was estimated from signs, times the width: π/2 - 1.
-pub(super) const SIGN_NOISE: f64 = std::f64::consts::FRAC_PI_2 - 1.0;
-
 /// The bytes of a row in the first layer.
 pub(super) fn coarse_bytes(width: usize) -> usize {
     width / 8 + FACTOR_BYTES

@@ -13,7 +13,7 @@ use lakepin_blocks::{Reads, Result};
 use serde::{Deserialize, Serialize};
 
 use super::VectorPart;
-use super::codes::{SIGN_NOISE, coarse_bytes};
+use super::codes::coarse_bytes;
 use super::entries::{self, Lifts};
 use super::floats::quantise;
 use super::query::{Query, Target};
@@ -104,7 +104,7 @@ impl<'a> Listed<'a> {
     /// straight at the query would not reach the request's ceiling.
     pub fn keep_possible(&mut self, query: &Query, scanned: &[CellId]) {
         let mut floors = Vec::with_capacity(self.len() as usize);
-        let mut scorer = Scorer { hoped_cosine: 1.0, ..Scorer::new(query) };
+        let mut scorer = Scorer { is_far: true, hoped_cosine: 1.0, ..Scorer::new(query) };
         scorer.score(query, self, &mut floors);
         let ceiling = query.key(query.request.ceiling / query.published(1.0)) + query.key_error();
         let mut scanned = scanned.iter().map(|id| id.cell).peekable();
@@ -283,6 +283,8 @@ vectorised! {
 /// Computes floors.
 struct Scorer {
     is_dot: bool,
+    /// Whether all of the signs' error acts.
+    is_far: bool,
     hoped_cosine: f32,
     bytes: Vec<i8>,
     picks: [u32; CHUNK],
@@ -295,6 +297,7 @@ struct Scorer {
 struct Terms {
     is_dot: bool,
     hoped_cosine: f32,
+    width: f32,
     doubt: f32,
     unit: f32,
     base: f32,
@@ -309,11 +312,19 @@ impl Scorer {
     fn new(query: &Query) -> Self {
         let (is_dot, bytes) = (query.is_dot, vec![0; query.width]);
         let hoped_cosine = query.hoped_cosine as f32;
-        Self { is_dot, hoped_cosine, bytes, picks: [0; _], sums: [0; _], gathered: [[0.0; _]; _] }
+        Self {
+            is_dot,
+            is_far: is_dot,
+            hoped_cosine,
+            bytes,
+            picks: [0; _],
+            sums: [0; _],
+            gathered: [[0.0; _]; _],
+        }
     }
 
     fn terms(&mut self, query: &Query, Listed { target, lifts, .. }: &Listed) -> Terms {
-        let is_far = self.is_dot || lifts.is_some();
+        let is_far = self.is_far || lifts.is_some();
         let deviations = if is_far { WIDE_SIGN_DEVIATIONS } else { DOUBT_DEVIATIONS };
         let (arm, typical) = (quantise(&target.arm, &mut self.bytes), target.part.typical_length);
         let unit =
@@ -322,7 +333,8 @@ impl Scorer {
         Terms {
             is_dot: self.is_dot,
             hoped_cosine: self.hoped_cosine,
-            doubt: (deviations * (SIGN_NOISE / self.bytes.len() as f64).sqrt()) as f32,
+            width: query.width as f32,
+            doubt: (deviations / (query.width as f64).sqrt()) as f32,
             unit,
             base: (target.base / arm_unit / f64::from(unit)) as f32,
             arm_length: (target.arm_length / arm_unit) as f32,
@@ -370,13 +382,16 @@ impl Scorer {
 
 vectorised! {
     fn write_floors(terms: Terms, sums: &[i32], columns: [&[f32]; 6], floors: &mut [f32]) {
-        let Terms { is_dot, hoped_cosine, doubt, unit, base, arm_length, arm_step, arm_sum, of_gain, moved } = terms;
+        let Terms { is_dot, hoped_cosine, width, doubt, unit, base, arm_length, arm_step, arm_sum, of_gain, moved } = terms;
         let ([lengths, scales, radii, gains, norms, overlaps], per_unit) = (columns, 1.0 / unit);
         for (floor, &sum, length, scale, radius, gain, norm, &overlap) in itertools::izip!(floors, sums, lengths, scales, radii, gains, norms, overlaps) {
             let moved = moved.and(overlap);
             let (length, radius) = (length * per_unit, radius * per_unit);
             let signed_sum = sum.wrapping_mul(2).wrapping_sub(arm_sum) as f32;
-            let product = signed_sum * arm_step * (scale * per_unit) + doubt * arm_length * length;
+            // A centroid that lies at the centre on many axes has signs that err far more than usual.
+            let scale = scale * per_unit;
+            let error = (width * scale * scale - length * length).abs().sqrt();
+            let product = signed_sum * arm_step * scale + doubt * arm_length * error;
             let (key, kin) = if is_dot {
                 let along = product - base + base.abs() * 1e-6;
                 (-along - hoped_cosine * radius - gain, moved.kin_key_of_direction(along, norm * per_unit, radius))
