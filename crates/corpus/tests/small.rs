@@ -7,7 +7,11 @@ use lakepin_corpus::{Measured, PROMISED_RECALL, Settings, Work, measure};
 
 /// The limits are on the means of the records that a query scores, of its cells, and of its rounds.
 fn hold(case: &str, kinds: &str, limits: (u32, u32, f64)) {
-    let flags = ["corpus", "--rows=150000", "--seed=9", "--queries=30", "--kinds", kinds];
+    hold_with("--rows=150000 --seed=9 --queries=30", case, kinds, limits);
+}
+
+fn hold_with(flags: &str, case: &str, kinds: &str, limits: (u32, u32, f64)) {
+    let flags = ["corpus", "--kinds", kinds].into_iter().chain(flags.split(' '));
     let report = measure(&case.parse().unwrap(), &Settings::parse_from(flags)).unwrap();
     let kinds = &report.ways[0].1;
     for Measured { kind, recall, .. } in kinds {
@@ -59,6 +63,13 @@ fn rows_that_lie_closer_than_a_centroid_is_rounded() {
     hold("switch", "^mean of 20 rows$", (58_000, 1200, 3.3));
 }
 
+/// W89.
+#[test]
+fn a_closer_look_keeps_tight_cells() {
+    let flags = "--rows=100000 --queries=10 --ranker=segments";
+    hold_with(flags, "switch", "^opposite of a row$", (58_000, 2700, 4.7));
+}
+
 /// Whether the `variable` names some outside data. CI must have all of it.
 fn has(variable: &str) -> bool {
     let is_set = |name| std::env::var_os(name).is_some();
@@ -69,14 +80,14 @@ fn has(variable: &str) -> bool {
 #[test]
 fn real_frames() {
     if has("LAKEPIN_TEST_DATA") {
-        hold("real", "^(new|like, elsewhere|row minus another)$", (40_000, 390, 3.0));
+        hold("real", "^(new|like, elsewhere|row minus another)$", (29_000, 260, 2.5));
     }
 }
 
 #[test]
 fn prompts_on_real_frames() {
     if has("LAKEPIN_TEST_DATA") && has("LAKEPIN_TEST_RESNET") {
-        hold("real", "^class", (29_000, 260, 2.5));
+        hold("real", "^class", (40_000, 390, 3.0));
         hold("blends:256", "^class", (158_000, 1700, 5.2));
     }
 }
