@@ -100,6 +100,7 @@ at which it was written, even where its design is current. [The docs](../README.
 | [stampede](stampede.md) | Bringing a new version to a thousand nodes | Its second design is current |
 | [peer-calls](peer-calls.md) | The protocol between nodes | Current |
 | [call-cost](call-cost.md) | The CPU time of a call | Current |
+| [cpu-a-query](cpu-a-query.md) | Where a query's CPU time goes, once no pass is left | Current |
 | [overload](overload.md) | Lanes and fair shares | Current, but [admission-on-many-nodes](admission-on-many-nodes.md) replaces its signal of overload |
 | [admission-on-many-nodes](admission-on-many-nodes.md) | Admission when every query visits every node | Current |
 | [node-cache](node-cache.md) | A node's memory and disk caches | Current, but [disk-waves](disk-waves.md) replaces its blocking reads |
