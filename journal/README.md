@@ -74,6 +74,7 @@ at which it was written, even where its design is current. [The docs](../README.
 | [freshness](freshness.md) | The time from a commit to its version | Current |
 | [merges](merges.md) | When and how segments are merged | Current, as amended by [keeping-up-with-ingest](keeping-up-with-ingest.md) |
 | [row-map](row-map.md) | How row maps are stored | Current |
+| [many-files](many-files.md) | Lists of files, packs and the paged ledger, for very many data files | Current |
 | [row-matching](row-matching.md) | Recognising a row after a compaction | Current |
 | [column-signatures](column-signatures.md) | When a schema change makes a segment unusable | Current |
 

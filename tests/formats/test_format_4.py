@@ -75,6 +75,31 @@ def test_it_serves_before_and_after_the_first_indexer_and_nothing_is_rebuilt(lak
     assert head_and_paper(service) == [2, 1]
 
 
+def test_its_page_maps_are_packed_in_the_background_without_a_read_of_the_table(lake):
+    resume(lake, "kept")
+    service, objects = one_node(lake), index_folder(lake, TABLE) / "objects"
+    old = {path: path.read_bytes() for path in objects.iterdir()}
+    files = json.loads(lake.lakepin("verify", TABLE, "--json").stdout)["files"]
+
+    def packed():
+        new = b"".join(path.read_bytes() for path in objects.glob("?" * 32) if path not in old)
+        return [path for path, contents in old.items() if contents in new]
+
+    with nothing_rebuilt(lake):
+        start_indexer(service)
+        eventually(lambda: len(packed()) == files)
+        maps = "|".join(path.name for path in packed())
+
+        def needs_no_old_map():
+            before = lake.store_stats(key=maps)["requests"]
+            lake.lakepin("verify", TABLE)
+            return lake.store_stats(key=maps)["requests"] == before
+
+        eventually(needs_no_old_map)
+    service.restart_node(0)
+    assert head_and_paper(service) == [2, 1]
+
+
 def test_every_snapshot_and_tag_keeps_its_definition_and_its_columns(lake):
     resume(lake, "kept")
     service, table = one_node(lake, LAKEPIN_HOLD_SECONDS="2"), lake.catalog.load_table(TABLE)
