@@ -30,6 +30,8 @@ at which it was written, even where its design is current. [The docs](../README.
 | [directory-runs](directory-runs.md) | Runs, which rule out segments | Current, except that runs no longer hold cells |
 | [directory-of-cells](directory-of-cells.md) | One directory of cells for the whole table | Current |
 | [directory-speed](directory-speed.md) | That directory's speed and stopping rule | Current |
+| [marks](marks.md) | The index over residuals: its memory, its probe and its cost to build | Current |
+| [building-in-parts](building-in-parts.md) | The largest tree and segment within an indexer's memory | Current |
 | [keeping-up-with-ingest](keeping-up-with-ingest.md) | Covering new segments within seconds | Current |
 | [overview](overview.md) | An index of cells within each run | Replaced by [directory-of-cells](directory-of-cells.md) |
 | [cell-directory](cell-directory.md) | Why release 0.1.0 had no directory of cells | Replaced by [directory-of-cells](directory-of-cells.md) |
