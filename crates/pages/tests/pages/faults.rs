@@ -160,7 +160,8 @@ async fn nothing_outlasts_a_damaged_read_of_a_column_that_the_indexer_left_alone
         let fetcher = Fetcher::new(Arc::<UnboundedCache>::default());
         fetcher.warm(damaged.mapped(&map), &all).await.unwrap();
         fetcher.fetch(damaged.mapped(&map), &all, &[5]).await.unwrap();
-        tokio::time::advance(Duration::from_secs(60)).await;
+        // Unlike `advance`, this lets the reads that are under way end first.
+        tokio::time::sleep(Duration::from_secs(60)).await;
         let fetch = async || sound.check_fetch(&fetcher, &map, (&all, batch.columns()), &[5]).await;
         assert!(fetch().await.requests > 0);
         assert_eq!(fetch().await.requests, 0);
