@@ -76,6 +76,9 @@ The greedy client's own process also took from the same cores.
 That is within the noise, so nothing was built. It was also guessed that reading and parsing bodies at the light lane's priority was the cause. But beside the lists a node's async threads took 0.41 of a core, which is about what the mix takes alone,
 and no such function stood out in a profile. Its heavy threads took 0.26, and the greedy client's process 0.39. A next try should put that client on other cores, and look for stalls of the async threads and not for their work.
 
+**A third try.** The light line was made to refuse nothing while another client had a line in the heavy lane, which passes both tests. On two busy cores at 250 q/s, the mix's refusals beside `exact` went from 1,898 and 826 to 1,775 and 788,
+and beside `IN` lists from 1,133 and 403 to 819 and 1,233. Beside `exact` they then came after 2.7 s instead of 0.2 s, so it was undone. The mix alone may have been too much for those cores.
+
 **Tests.** In `crates/serving/src/admission/tests.rs`, `long_heavy_queries_are_not_replaced_while_light_ones_find_the_cores_full` and the next two, which are expected to panic.
 
 ## A fault of the fix for memory

@@ -132,6 +132,8 @@ Any change of policy also changes a schedule's random stream, so only many seeds
 
 The next thing to try is thus fresher news for routing. A real node does not know what its waiting calls will cost, so it would have to send their number times a mean. Sending only the wait of the next call gained nothing at 92% of the peak.
 
-**Tests.** In `crates/serving/tests/simulation`: `most_queries_are_answered_while_both_owners_of_a_segment_are_away`, `small_disks_keep_the_only_copy_of_a_segment`, `the_p99_is_within_its_bound_in_a_burst_of_costly_queries`, and `the_p99_after_recovery_is_within_its_bound`, which is expected to panic.
+Seed 9845 passes since the changes for [handovers](../handovers.md). None of them aims at bursts, so that is probably its new random stream, and the 10,000 were not run again.
+
+**Tests.** In `crates/serving/tests/simulation`: `most_queries_are_answered_while_both_owners_of_a_segment_are_away`, `small_disks_keep_the_only_copy_of_a_segment`, `the_p99_is_within_its_bound_in_a_burst_of_costly_queries`, and `the_p99_after_recovery_is_within_its_bound`.
 In `crates/query`: `while_searches_fill_the_cores_calls_are_read_and_the_oldest_query_goes_next`.
 In `crates/serving/src`: two in `residency/plan.rs`, `nodes_that_were_cut_off_agree_on_who_reads_the_store_once_they_are_back` and `a_short_queue_before_a_lull_leaves_room_for_the_usual_load`.

@@ -1,0 +1,41 @@
+# A table on only some of a thousand nodes
+
+## The problem
+
+Every node owned some of every table. On 2,000 segments, a model tester measured 25 CPU ms a query on four nodes of 0.4.0, 121 on 300, and 540 if all 300 coordinated.
+
+## Options
+
+Only the last was built.
+
+| Option | Verdict |
+|---|---|
+| Widen a table as its load grows | All nodes must agree on the load, and a query's cost grows with it |
+| Cut the ranking of the nodes into groups | One lost node shifts every later group, and a lost tenth replaces them |
+| Divide the nodes evenly into whole groups | Losing one of 32 nodes would turn two groups into one, and move half of the table |
+| Give each node of the home its own followers | A last group that is not full relieves only some nodes |
+| A home by the bytes, and groups whose seats share one placement | Chosen. A group of any size relieves the whole home, and a lost tenth moves under a tenth of the others |
+
+No node knows the cluster's load. A coordinator multiplies its own by the number of nodes, and keeps to one group so that it needs few connections. A wrong guess costs a declined call.
+
+## Figures
+
+`bench/many_nodes.py` at 2cd8640c, on a quiet 32-core AMD EPYC, with 2,000 segments and 20 queries a second. Each column is one run. Data files still lay on all nodes.
+
+| | 4 nodes | 1,000 nodes |
+|---|---|---|
+| CPU ms a query, beyond idling | 8.1 | 33.0 |
+| p99, ms | 128 | 167 |
+| The same while a tenth are killed, with no failure | | 384 |
+| Until all serve a commit, s | 1.6 | 2.7 |
+| Times that its bytes left the store | 1.7 | 2.6 |
+| A node's threads and MB | 45 and 88 | 9 and 18 |
+| Idle cores | 0 | 1.7 |
+
+That is 4.1 times the CPU time, and the target is three. Each coordinator gets a query in 50 s, so most queries probably open all their connections. A thousand nodes that must all hold segments were not run.
+
+Two findings came from forty nodes. The TLS library's first choice of key exchange was P-384, which took about a fifth of the CPU time, so peers now use X25519. And over half of a starting node's 44 threads were for its copies, which now share four.
+
+## What is left
+
+A sudden load falls on the home until a group has copied its replica, which takes minutes for a large table. One heavy query or batch uses the cores of one group only.
