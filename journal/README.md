@@ -12,8 +12,9 @@ at which it was written, even where its design is current. [The docs](../README.
 |---|---|---|
 | [vector-codes](vector-codes.md) | The two layers of a vector's code, and their error bounds | Current |
 | [vector-clustering](vector-clustering.md) | How rows are clustered into cells, and how streams are found | Current |
-| [recall-by-construction](recall-by-construction.md) | Cells for outliers, stretches and today's stopping rule | Current |
-| [closer-look](closer-look.md) | Which queries take the closer look | Current |
+| [searching-by-marks](searching-by-marks.md) | Probes in place of the closer look, and today's stopping rule | Current |
+| [recall-by-construction](recall-by-construction.md) | Cells for outliers, stretches and the stopping rule by gaps | Current |
+| [closer-look](closer-look.md) | Which queries took the closer look | Replaced by [searching-by-marks](searching-by-marks.md) |
 | [crowded-vectors](crowded-vectors.md) | Rows that their codes cannot tell apart | Current |
 | [second-layer](second-layer.md) | Which rows are worth their second layer on a large table | Current |
 | [cost-of-a-cell](cost-of-a-cell.md) | Testing filters and words on the scanned cells alone | Current |

@@ -2,12 +2,11 @@
 
 import numpy as np
 import pyarrow as pa
-from harness import eventually, known_bug, vectors
+from harness import eventually, vectors
 
 EPISODES, FRAMES, DIMENSIONS = 6000, 100, 128
 
 
-@known_bug("W92")
 def test_a_prompt_that_is_added_to_the_mean_finds_its_rows(lake, service):
     rng = np.random.default_rng(1)
 

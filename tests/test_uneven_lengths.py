@@ -2,12 +2,11 @@
 
 import numpy as np
 import pyarrow as pa
-from harness import eventually, known_bug, vectors
+from harness import eventually, vectors
 
 EPISODES, FRAMES, DIMENSIONS = 8000, 100, 128
 
 
-@known_bug("W93")
 def test_several_examples_find_the_short_rows_near_their_mean(lake, service):
     rng = np.random.default_rng(1)
 

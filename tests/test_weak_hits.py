@@ -1,4 +1,4 @@
-"""Weak hits get their closer look, also through the directory, with a filter or beside far rows."""
+"""Weak hits are found through the directory, with a filter or beside far rows."""
 
 import numpy as np
 import pyarrow as pa
@@ -77,3 +77,13 @@ def test_a_second_camera_that_is_not_very_far(lake, service):
     values = frames(rng, episodes=3000, scenes=200, size=1.2, run=10, seen=12, cameras=2, apart=1.5)
     table = indexed(lake, service, "cameras", values, 60_000)
     assert recall_in_other_episodes(rng, service, table, values) >= 0.95
+
+
+def test_one_camera_of_a_hundred_is_searched_by_its_marks(lake, service):
+    rng = np.random.default_rng(1)
+    values = frames(rng, 3000, scenes=200, size=1.2, run=10, seen=6, cameras=100, apart=1.5)
+    table = indexed(lake, service, "hundred", values, 15_000)
+    wait_for_the_directory(service, table)
+    assert recall_in_other_episodes(rng, service, table, values) >= 0.95
+    answer = service.search(table, vector={"like": "id = 0"}, select=[], explain=True)
+    assert answer["explain"]["marks_scanned"] > 0

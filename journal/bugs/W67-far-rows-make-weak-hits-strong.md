@@ -15,13 +15,13 @@
 
 Another model tester got past both of its steps. A second camera at 1.7 times the squared distance gave 0.83, and 13 cameras gave 0.915 with `distinct_by`.
 
-**Fix.** Each ranked segment gives the distances of 32 rows from the query, and the directory those of about a hundred groups. Hits are measured against a mean of these, in which a row's weight falls with the sixth power of its squared distance
+**The second fix.** Each ranked segment gives the distances of 32 rows from the query, and the directory those of about a hundred groups. Hits are measured against a mean of these, in which a row's weight falls with the sixth power of its squared distance
 (`Spread::without_far_rows`). So no distance is a step. The nearest fiftieth all count as the last of them, or a single sample from the example's own episode would decide. Those two tables now have 0.998 or more.
 
-**Still open.** A part of the table with under about a fiftieth of the rows is still measured against rows beyond it. No table was built to show that: the smallest part that has missed had 146,000 rows, so it would need over 7M.
-By the same arithmetic, a dozen cameras at 1.5 times the squared distance still raise the spread by a quarter. `nor_do_a_hundred_cameras` in `crates/segment/src/vector/moments.rs` is expected to fail.
-A fixed number of rows in place of the share would close the gap. But on a large table that number lies within the query's own scene, and nearly every query would take the closer look.
+A part of the table with under about a fiftieth of the rows was still measured against rows beyond it. A fixed number of rows in place of that share would have sent nearly every query through the table.
 
-**Cost.** On tables of a few scenes or cones, more queries take the closer look. The queries above scan up to 1.8 times the cells. [W74](W74-a-filter-turned-off-the-closer-look.md) has the cost on the reference table. A ranking compares 32 more centroids a segment, and its reply has a new field.
+**Fix.** No search asks whether its hits are weak. Each one [probes the marks](../searching-by-marks.md), or takes the closer look where there are none. Neither depends on the distance between random rows.
+On a hundred cameras at 10M rows, twelve kinds of 40 queries had 0.997 or more (`corpus cameras-100 --rows 10000000`).
 
-**Test.** `test_frames_of_a_far_camera_do_not_make_weak_hits_strong` in `tests/test_hard_vectors.py` had 0.90 without the fix. `test_a_second_camera_that_is_not_very_far` in `tests/test_weak_hits.py` had 0.947 with the first fix.
+**Tests.** `test_frames_of_a_far_camera_do_not_make_weak_hits_strong` in `tests/test_hard_vectors.py` had 0.90 without any fix. `test_a_second_camera_that_is_not_very_far` in `tests/test_weak_hits.py` had 0.947 with the first.
+`test_one_camera_of_a_hundred_is_searched_by_its_marks` there, and `hits_that_share_only_an_object` in `crates/corpus`, hold a hundred cameras.

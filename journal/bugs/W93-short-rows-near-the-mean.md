@@ -1,4 +1,4 @@
-# W93: the marks miss short rows near the mean of several examples (open)
+# W93: the marks miss short rows near the mean of several examples
 
 **Found by** a model tester, on real processes. No release had it.
 
@@ -11,6 +11,6 @@
 | 2,400,000 | 0.74 |
 | 1,200,000, with release 0.4.0 | 0.98 |
 
-**Cause.** Not known. As in [W92](W92-a-flickering-dimension.md), the hits' residuals point at the table's centre, which is another direction in each cell.
+**Cause and fix.** They are those of [W92](W92-a-flickering-dimension.md).
 
 **Test.** `test_several_examples_find_the_short_rows_near_their_mean`.

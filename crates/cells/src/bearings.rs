@@ -33,7 +33,12 @@ impl Stripe<'_> {
         let near = groups.nearest_of_stripe(&point, self.number, NEAR_GROUPS);
         let near = near.into_iter().map(|group| (group, groups.anchor(group, space))).collect_vec();
         let group = near.first().map_or_else(|| vec![0.0; point.len()], |it| it.1.point.clone());
+        let length = |values: &Vec<f32>| dot(values, values).sqrt();
+        let from_centre = residual(rotated, &space.centre);
+        let reach_of_cells = length(&from_centre).min(space.unit);
         let from_group = residual(rotated, &space.rotated(group.clone()));
+        let from_group =
+            std::cmp::min_by(from_group, from_centre, |a, b| length(a).total_cmp(&length(b)));
         let from_cell = match background.filter(|it| it.len() == rotated.len()) {
             Some(background) => residual(rotated, background),
             None => residual(rotated, &space.rotated(self.background(&point, &near, group))),
@@ -45,15 +50,14 @@ impl Stripe<'_> {
         };
         let largest = self.lists().max_by_key(|lists| lists.count(Tier::Bulk));
         let entries: u64 = self.members.iter().map(|it| u64::from(it.shard.entries())).sum();
-        let [residual_length, group_length] =
-            [&from_cell, &from_group].map(|it| dot(it, it).sqrt());
+        let [residual_length, group_length] = [&from_cell, &from_group].map(length);
         Some(Bearings {
             census: self.census(),
             reach: largest.map(|lists| self.reach(lists, Tier::Bulk)).unwrap_or_default(),
             matching_share: matches.iter().map(|it| it.count as f32).sum::<f32>()
                 / entries.max(1) as f32,
-            is_remote: residual_length > space.unit,
-            of_product: seed(whitening.colour(&direction(&from_cell), 1.0)),
+            is_remote: residual_length > reach_of_cells,
+            of_product: seed(whitening.colour(&direction(&from_group), 1.0)),
             from_cell: seed(whitening.whiten(&from_cell, space.unit)),
             from_group: seed(whitening.whiten(&from_group, space.unit)),
             residual_length,

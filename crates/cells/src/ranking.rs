@@ -72,6 +72,15 @@ impl Ranking {
         Self { probe, regions, origin, lean, doubt, scores, hopes, least_score, sample, reached }
     }
 
+    /// Whether the query lies further from every group than from the table's centre, or than rows do from that.
+    /// Its nearest group is mostly in another stripe.
+    pub fn is_remote(&self, tree: &Tree) -> bool {
+        let reach = self.probe.squared_length.min(1.0);
+        !self.probe.terms.is_dot
+            && self.least_score > reach
+            && tree.groups.near(&self.probe, &self.regions, reach).0 > reach
+    }
+
     /// Hands out those of the best `share` of the groups that are left, in the order of their numbers.
     pub fn up_to(&mut self, share: f32) -> Vec<u32> {
         let rank = (share * self.sample.len() as f32) as usize;

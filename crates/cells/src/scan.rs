@@ -15,6 +15,8 @@ use crate::stripe::{Member, Stripe};
 const LOT_OF_SECONDS: usize = 256;
 /// The variance of a cosine that was estimated from both layers, times the length of the head.
 const CODE_NOISE: f32 = 0.133;
+/// All of a first layer's error acts on a remote query, which gets so much more [doubt](crate::space::Space::doubt).
+const REMOTE_DOUBT: f32 = 3.0;
 
 pub struct Scan<'a> {
     pub stripe: &'a Stripe<'a>,
@@ -44,6 +46,7 @@ impl<'a> Scan<'a> {
         let outlook = Outlook {
             limit: search.request.limit,
             is_distinct: search.is_distinct,
+            is_remote: ranking.is_remote(tree),
             stripes: tree.stripes,
             groups: ranking.scores.len(),
             entries,
@@ -53,7 +56,8 @@ impl<'a> Scan<'a> {
             noise: CODE_NOISE * tree.habits.usual_offset / tree.space.head() as f32,
         };
         let goal = Goal::new(&search.inquiry, &outlook);
-        let sieve = Sieve::new(hoped_cosine(tree.dimensions) as f32, ranking.doubt);
+        let doubt = ranking.doubt + if outlook.is_remote { REMOTE_DOUBT } else { 0.0 };
+        let sieve = Sieve::new(hoped_cosine(tree.dimensions) as f32, doubt);
         Self { stripe, search, matches, meter, ranking, sieve, goal }
     }
 

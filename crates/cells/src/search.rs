@@ -8,7 +8,6 @@ use lakepin_nearest::Listing;
 
 use crate::meter::Stage;
 use crate::scan::Scan;
-use crate::tree::Tree;
 
 /// Codes cannot rank cells that lie nearer to the query than this share of their way to their groups. Where
 /// the tree fits, the best cells lie at least twice as far.
@@ -32,25 +31,11 @@ impl Scan<'_> {
             self.groups_up_to(share);
             self.count();
             if self.goal.is_met(share) {
-                // The groups say too little of the cells that are nearest to a query that none of them holds.
-                if self.is_odd() {
-                    break;
-                }
                 return;
             }
             self.goal.end_step();
         }
         self.rest();
-    }
-
-    /// Whether the query lies further from every group than an outlier does from its own. Its nearest
-    /// group is mostly in another stripe.
-    fn is_odd(&self) -> bool {
-        let (Tree { groups, habits, .. }, ranking) = (self.stripe.tree, &self.ranking);
-        let odd = habits.outlying_offset + self.goal.radius.powi(2);
-        !ranking.probe.terms.is_dot
-            && ranking.least_score > odd
-            && groups.near(&ranking.probe, &ranking.regions, odd).0 > odd
     }
 
     /// The key of the row that is likely to be the last hit.

@@ -77,6 +77,8 @@ struct Fixture {
     /// Each with its stripe.
     shards: Vec<(u32, Shard)>,
     objects: Vec<(ObjectId, Bytes)>,
+    /// How many of its searches took the closer look.
+    looks: std::cell::Cell<u32>,
 }
 
 /// Some segments have nulls, and some have too many sites to list.
@@ -151,7 +153,7 @@ impl Fixture {
         });
         let shards =
             shards.map(|(stripe, object)| (stripe, Shard::open(&reads, object).unwrap())).collect();
-        Self { metric, reads, segments, tree, shards, objects }
+        Self { metric, reads, segments, tree, shards, objects, looks: 0.into() }
     }
 
     fn request(&self, query: &[f32]) -> Request {
@@ -245,6 +247,7 @@ impl Fixture {
             };
             search.advance(found, inquiry.map(list).unwrap_or_default());
         }
+        self.looks.set(self.looks.get() + u32::from(search.work().has_looked));
         let (query, cells) = (&cell_search.request.query.values, search.work().cells);
         let score = |segment: usize, row: u32| {
             self.metric.distance(query, &self.segments[segment].1[row as usize])
@@ -365,7 +368,11 @@ fn rare_rows_that_their_groups_hide_are_found() {
         let fixture = Fixture::new(rng, metric, &rows);
         let search = |query: &Vec<f32>| fixture.unfiltered_recall(query);
         let recall = events.iter().map(search).sum::<f64>() / events.len() as f64;
-        assert!(recall >= 0.95, "{metric}: {recall}");
+        assert!(
+            recall >= 0.95 && fixture.looks.get() == 0,
+            "{metric}: {recall}, {:?}",
+            fixture.looks
+        );
     }
 }
 

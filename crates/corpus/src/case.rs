@@ -20,6 +20,7 @@ pub const CASES: &[&str] = &[
     "clutter", "concepts", "concepts:dot:shuffled", "conveyor", "pans",
     "two-models", "activations", "activations:dot", "sensors", "sensors:l2", "switch", "switch:l2",
     "gauge", "gauge:l2:512", "long-noise", "long-noise:dot", "heavy-tails",
+    "exposure:l2", "flicker",
     "noise", "mixture", "documents", "snapshots",
     "clips:commits", "clips:l2:relabels", "clips:dot:commits", "fleet:streams:moved",
     "fleet:dot:streams:moved", "common-mean:commits", "common-mean:l2:commits",

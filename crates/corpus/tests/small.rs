@@ -26,41 +26,41 @@ fn hold_with(flags: &str, case: &str, kinds: &str, limits: (u32, u32, f64)) {
 
 #[test]
 fn the_reference_mix() {
-    hold("reference", "^mix", (29_000, 200, 2.5));
+    hold("reference", "^mix", (36_000, 300, 2.8));
 }
 
 #[test]
 fn hits_that_share_only_an_object() {
-    hold("scenes", "^(new|like, (elsewhere|top 100|one an episode))$", (104_000, 600, 3.4));
-    hold("cameras-100", "^(new|like, (elsewhere|four models))$", (38_000, 150, 2.7));
+    hold("scenes", "^(new|like, (elsewhere|top 100|one an episode))$", (100_000, 630, 3.7));
+    hold("cameras-100", "^(new|like, (elsewhere|four models))$", (31_000, 170, 2.8));
 }
 
 #[test]
 fn other_metrics() {
-    hold("scenes:l2", "^(new|like, elsewhere)$", (81_000, 420, 3.8));
-    hold("events:128:dot:lengths", "^6 frames.*(prompt|like)$", (53_000, 70, 2.4));
+    hold("scenes:l2", "^(new|like, elsewhere)$", (75_000, 430, 4.0));
+    hold("events:128:dot:lengths", "^6 frames.*(prompt|like)$", (39_000, 110, 3.2));
 }
 
 #[test]
 fn long_vectors() {
-    hold("scenes:768", "^(new|like, elsewhere)$", (71_000, 360, 3.5));
+    hold("scenes:768", "^(new|like, elsewhere)$", (77_000, 450, 3.9));
 }
 
 #[test]
 fn other_orders_of_rows() {
-    hold("scenes:streams", "^(new|like, elsewhere)$", (177_000, 1160, 4.7));
-    hold("scenes:shuffled:deletes", "^(new|like, elsewhere)$", (204_000, 1180, 6.1));
+    hold("scenes:streams", "^(new|like, elsewhere)$", (168_000, 1190, 4.9));
+    hold("scenes:shuffled:deletes", "^(new|like, elsewhere)$", (174_000, 1210, 6.1));
 }
 
 #[test]
 fn small_commits() {
-    hold("clips:commits", "^commit.*: (like|unlike ten)$", (52_000, 360, 2.9));
+    hold("clips:commits", "^commit.*: (like|unlike ten)$", (46_000, 360, 3.0));
 }
 
 /// W89.
 #[test]
 fn rows_that_lie_closer_than_a_centroid_is_rounded() {
-    hold("switch", "^mean of 20 rows$", (58_000, 1200, 3.3));
+    hold("switch", "^mean of 20 rows$", (53_000, 1210, 3.4));
 }
 
 /// W89.
@@ -80,14 +80,14 @@ fn has(variable: &str) -> bool {
 #[test]
 fn real_frames() {
     if has("LAKEPIN_TEST_DATA") {
-        hold("real", "^(new|like, elsewhere|row minus another)$", (29_000, 260, 2.5));
+        hold("real", "^(new|like, elsewhere|row minus another)$", (25_000, 290, 2.7));
     }
 }
 
 #[test]
 fn prompts_on_real_frames() {
     if has("LAKEPIN_TEST_DATA") && has("LAKEPIN_TEST_RESNET") {
-        hold("real", "^class", (40_000, 390, 3.0));
-        hold("blends:256", "^class", (158_000, 1700, 5.2));
+        hold("real", "^class", (53_000, 690, 3.4));
+        hold("blends:256", "^class", (155_000, 1910, 5.1));
     }
 }

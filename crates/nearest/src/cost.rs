@@ -17,12 +17,14 @@ const NAMED_CELL: f64 = 1.5;
 const LOOKED_BYTE: f64 = 8e-4;
 /// A segment that ranks its own cells takes so long, and so much longer for each of its rows.
 const SEGMENT: (f64, f64) = (20.0, 1e-4);
+/// The segments take so much longer for each cell beyond those of a first ranking.
+const RANKED_CELL: f64 = 1.0;
 /// The directory takes so long, so much longer for the root of its rows, and so much for each listed cell.
 const DIRECTORY: (f64, f64, f64) = (100.0, 0.1, 0.2);
 /// A stripe takes so long for a call, and so much longer for each probe.
-const STRIPE: (f64, f64) = (100.0, 40.0);
+const STRIPE: (f64, f64) = (150.0, 40.0);
 /// A probe takes so long for each mark that it reads, and so much longer for one that it scores.
-const MARK: (f64, f64) = (0.003, 0.2);
+const MARK: (f64, f64) = (0.005, 0.2);
 
 /// How large some segments are together.
 #[derive(Debug, Clone, Copy, Default)]
@@ -41,13 +43,13 @@ impl Size {
 
     /// Whether an ordinary search of them should begin in a directory that has so many rows.
     pub fn favours_directory(self, directory_rows: u64) -> bool {
-        self.favours_list(directory_rows, GROWTH * Rule::USUAL.first_cells)
+        self.favours_list(directory_rows, GROWTH * Rule::USUAL.first_cells, 0.0)
     }
 
-    fn favours_list(self, directory_rows: u64, cells: usize) -> bool {
+    fn favours_list(self, directory_rows: u64, cells: usize, ranked: f64) -> bool {
         let (fixed, of_root, of_cell) = DIRECTORY;
         let time = fixed + of_root * (directory_rows as f64).sqrt() + of_cell * cells as f64;
-        self.rows > QUICK_ROWS && time < self.ranking()
+        self.rows > QUICK_ROWS && time < self.ranking() + RANKED_CELL * ranked
     }
 
     /// Whether a table of this size gains by having a directory.
@@ -90,9 +92,11 @@ impl Coverage {
         self.size().favours_directory(self.directory_rows)
     }
 
-    /// Whether the directory ranks so many `cells` in less time than the segments would.
-    pub(crate) fn favours_list(&self, cells: usize) -> bool {
-        self.size().favours_list(self.directory_rows, cells)
+    /// Whether the directory lists so many `cells` in less time than the segments would rank that `share` of
+    /// them which has a match.
+    pub(crate) fn favours_list(&self, cells: usize, share: f64) -> bool {
+        let further = share * cells as f64 - (GROWTH * Rule::USUAL.first_cells) as f64;
+        self.size().favours_list(self.directory_rows, cells, further.max(0.0))
     }
 
     /// About what the first probes take, with the call for their bearings.

@@ -6,11 +6,11 @@
 
 use lakepin_segment::vector::{CellId, Glimpse};
 
+use crate::Rule;
+
 /// The best estimates are the lucky ones. So the last hit is taken to be worse than the last of them,
 /// by this share of the way from an estimate to its floor.
 const LUCK: f64 = 0.4;
-/// A bar may lie this share of that way below the last hit, since so few hits are beyond it.
-const SLACK: f64 = 0.4;
 
 /// What a glance has shown of the whole table.
 pub(crate) struct Glance {
@@ -23,12 +23,12 @@ pub(crate) struct Glance {
 
 impl Glance {
     /// From each holder's best `glimpses`.
-    pub fn of(mut glimpses: Vec<Glimpse>, limit: usize) -> Self {
+    pub fn of(mut glimpses: Vec<Glimpse>, limit: usize, rule: &Rule) -> Self {
         let last = Glimpse::keep_best(&mut glimpses, limit);
         let bar = glimpses.iter().map(|row| row.score + LUCK * row.margin).fold(last, f64::max);
         let margin = glimpses.iter().map(|row| row.margin).reduce(f64::min).unwrap_or(0.0);
         let cells = glimpses.iter().map(|row| row.cell).collect();
-        Self { cells, bar, slack: SLACK * margin }
+        Self { cells, bar, slack: rule.bar_slack * margin }
     }
 
     /// Whether `bar` is high enough, given that the last hit is no worse than `ceiling`.

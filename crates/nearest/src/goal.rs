@@ -6,8 +6,6 @@ use crate::Inquiry;
 use crate::odds::{AGES, Odds, Tally};
 use crate::rule::{GROWTH, Rule};
 
-/// No list is made longer than this for being thin.
-const LONGEST_THIN_LIST: f32 = 5120.0;
 /// A cell that may match is taken to have at least so many matching rows, since words go together.
 const LEAST_ROWS: f32 = 0.1;
 /// The hits that one cell is trusted with, and the same if only one row of a group counts.
@@ -38,6 +36,8 @@ pub struct Outlook {
     pub limit: usize,
     /// Whether only the best row of each group counts.
     pub is_distinct: bool,
+    /// Whether the query is [remote](crate::Bearings::is_remote).
+    pub is_remote: bool,
     /// How many stripes the directory has.
     pub stripes: u32,
     /// This one's groups.
@@ -81,12 +81,13 @@ impl Goal {
     /// The goal of a stripe that has this `outlook`.
     pub fn new(&Inquiry { cells, rule, .. }: &Inquiry, outlook: &Outlook) -> Self {
         let Outlook { limit, stripes, groups, entries, cell_rows, lean, noise, .. } = *outlook;
+        let rule = if outlook.is_remote { rule.for_remote() } else { rule };
         let portion = (STRIPE_MARGIN / stripes as f32).min(1.0);
         let rows = (cell_rows * outlook.row_share).max(LEAST_ROWS);
         let most = if outlook.is_distinct { MOST_HITS_A_CELL.1 } else { MOST_HITS_A_CELL.0 };
         let thinness = (cell_rows / rows).clamp(1.0, rule.most_thinness);
         let asked_cells = (cells as f32 * portion).ceil().max(1.0);
-        let thin = (cells as f32 * thinness).min(LONGEST_THIN_LIST);
+        let thin = (cells as f32 * thinness).min(rule.longest_thin_list);
         Self {
             rule,
             least_share: (rule.least_groups / (groups as f32 * stripes as f32).sqrt())

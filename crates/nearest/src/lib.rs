@@ -12,7 +12,6 @@ mod cost;
 mod glance;
 mod goal;
 mod leads;
-mod lean;
 mod marks;
 mod odds;
 mod probes;

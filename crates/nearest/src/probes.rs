@@ -72,13 +72,14 @@ pub struct Bearings {
     pub from_cell: Seed,
     /// The length of that residual.
     pub residual_length: f64,
-    /// Its residual from this stripe's nearest group.
+    /// Its residual from this stripe's nearest group, or from the table's centre if that is nearer.
     pub from_group: Seed,
     /// The length of that residual.
     pub group_length: f64,
     /// The residual that has the greatest product with it.
     pub of_product: Seed,
-    /// Whether it lies far from all rows, as a prompt does.
+    /// Whether it belongs to no cell, as a prompt does. It then lies further from all than from the table's
+    /// centre, or than rows do from that.
     pub is_remote: bool,
 }
 

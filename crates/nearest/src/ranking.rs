@@ -6,7 +6,6 @@ use lakepin_segment::RowSet;
 use lakepin_segment::vector::{CellId, Effort, Found, Ranked, by_key};
 
 use crate::leads::Leads;
-use crate::lean::Lean;
 use crate::rule::{GROWTH, Rule};
 use crate::scans::Scans;
 use crate::stopping::{Evidence, Verdict, judge};
@@ -34,9 +33,9 @@ pub(crate) struct Ranking {
     pub open: RowSet,
     pub effort: Effort,
     pub is_complete: bool,
-    lean: Lean,
-    /// Its cells that were handed out to be scanned.
-    scanned: HashMap<CellId, Ranked>,
+    /// The keys of its cells that were handed out to be scanned, by cell and in ascending order.
+    keys: HashMap<CellId, f64>,
+    scanned: Vec<f64>,
     /// The others, best first.
     rest: Vec<Ranked>,
     /// Those that were scanned as leads before their turn.
@@ -102,7 +101,9 @@ impl Ranking {
     }
 
     fn note(&mut self, cells: &[Ranked]) {
-        self.scanned.extend(cells.iter().map(|it| (it.1, *it)));
+        self.keys.extend(cells.iter().map(|(key, cell, _)| (*cell, *key)));
+        let scanned = std::mem::take(&mut self.scanned).into_iter();
+        self.scanned = scanned.merge(cells.iter().map(|(key, ..)| *key)).collect();
     }
 
     /// How many cells it has.
@@ -122,7 +123,7 @@ impl Ranking {
 
     /// The key of a `cell` that was scanned for its place here.
     pub fn key(&self, cell: &CellId) -> Option<f64> {
-        self.scanned.get(cell).map(|it| self.lean.key(it))
+        self.keys.get(cell).copied()
     }
 
     /// Hands out its next `count` cells, and a sample of the others.
@@ -147,7 +148,7 @@ impl Ranking {
 
     /// Whether it would have led to a scanned `cell`.
     pub fn has(&self, cell: &CellId) -> bool {
-        self.scanned.contains_key(cell) || self.dropped.contains(cell)
+        self.keys.contains_key(cell) || self.dropped.contains(cell)
     }
 
     /// The key of an ordinary row of its best unscanned cell.
@@ -156,26 +157,12 @@ impl Ranking {
         plains.fold(f32::INFINITY, f32::min).into()
     }
 
-    /// Moves its wide cells forward, as far as the rows of the scanned ones have shown to lean.
-    pub fn learn_lean(&mut self, scans: &Scans, rule: &Rule) {
-        if matches!(self.way, Way::Look(_)) {
-            return;
-        }
-        let known =
-            scans.bests().filter_map(|(cell, best)| Some((*self.scanned.get(&cell)?, best)));
-        let lean = Lean::fit(&known.collect_vec(), rule);
-        self.rest.sort_by(|a, b| lean.key(a).total_cmp(&lean.key(b)));
-        self.lean = lean;
-    }
-
     /// What is left to do. Whatever the gaps say, which may come from cells of another kind, no cell may
     /// remain whose plain key beats the cut.
     pub fn judge(&self, evidence: &Evidence, rule: &Rule) -> Verdict {
-        let rest = self.rest.iter().map(|it| self.lean.key(it)).collect_vec();
-        let mut scanned = self.scanned.values().map(|it| self.lean.key(it)).collect_vec();
-        scanned.sort_unstable_by(f64::total_cmp);
+        let rest = self.rest.iter().map(|(key, ..)| *key).collect_vec();
         let beats = |plain: f32| f64::from(plain) < evidence.cut;
-        match judge(&scanned, &rest, self.is_complete, evidence, rule) {
+        match judge(&self.scanned, &rest, self.is_complete, evidence, rule) {
             Verdict::Stop if self.last_plain.is_some_and(beats) => Verdict::RankMore,
             Verdict::Stop => match self.rest.iter().rposition(|it| beats(it.2)) {
                 Some(last) => Verdict::Scan(last + 1),

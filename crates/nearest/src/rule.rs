@@ -12,9 +12,16 @@ pub struct Rule {
     pub missed_in_cells: f64,
     /// A search that must go on aims at this much of that, so that the next step is the last.
     pub aim: f64,
+    /// The signs flatter a cell's best row. So the scanned cells may promise so many times the hits that they held.
+    pub promised_hits: f64,
+    /// Gaps that vary so many times more than by chance show rows that spread along few axes. Their tail is then
+    /// taken to be longer than a bell curve's, in proportion.
+    pub even_gaps: f64,
+    /// It is at most so many times as long.
+    pub longest_tail: f64,
     /// The first scan takes at least so many cells.
     pub first_cells: usize,
-    /// The same after a closer look.
+    /// The same after a closer look at all segments.
     pub looked_cells: usize,
     /// Each scan also takes so many cells from all over the rest of the ranking. Its first cells may be of
     /// a kind whose keys promise too much or too little, and would then mislead about the others.
@@ -24,8 +31,8 @@ pub struct Rule {
     /// Gaps may depend on keys, as under a filter that passes only distant rows. So a search goes on
     /// while its later half has found more than so many of the winning cells, and a tenth of them.
     pub late_winners: f64,
-    /// A wide cell is hoped to lean further than this share of the scanned ones.
-    pub far_lean: f64,
+    /// The bar of a scan may lie below the last hit by this share of the way from an estimate to its floor.
+    pub bar_slack: f64,
     /// A stripe opens at least so many groups, in units of the root of their number.
     pub least_groups: f32,
     /// It scans at least so many matching entries for each cell that it must list.
@@ -41,6 +48,8 @@ pub struct Rule {
     /// A cell of which few rows match costs as little as one part in so many of a whole one. Its list and
     /// head are more generous by as much, which saves the query a step.
     pub most_thinness: f32,
+    /// No list is made longer than this for that.
+    pub longest_thin_list: f32,
     /// The share of the hits that the unread marks may be expected to hold.
     pub missed_in_marks: f32,
     /// If even a probe of all marks would leave more than this share, the search takes the closer look.
@@ -57,8 +66,6 @@ pub struct Rule {
     pub margin: f32,
     /// Two marks show the same thing if their signs agree by so many deviations of chance.
     pub alike: f32,
-    /// A witness that agrees with the others of its thing by so much less than an echo still counts.
-    pub doubt: f32,
     /// Ordinary residuals are more than noise if this share of them recur.
     pub recurring: f32,
     /// Two long residuals that show the same thing are taken to have this cosine.
@@ -69,39 +76,62 @@ pub struct Rule {
     pub good_chance: f32,
     /// A remote query must have this one to find each residual that it may be made of.
     pub remote_chance: f32,
+    /// Remote queries, such as prompts, have much in common, so a cell that one misses is lost to most. They may
+    /// leave unread only this part of what others may.
+    pub remote_part: f32,
 }
 
 impl Rule {
     /// The rule of every query.
     pub const USUAL: Self = Self {
-        missed_in_cells: 0.04,
+        missed_in_cells: 0.03,
         aim: 0.3,
+        even_gaps: 1.3,
+        longest_tail: 1.8,
+        promised_hits: 3.0,
         first_cells: 256,
         looked_cells: 1024,
         sampled_cells: 64,
         plainest_cells: 16,
         late_winners: 3.0,
-        far_lean: 0.98,
+        bar_slack: 0.4,
         least_groups: 8.0,
         least_entries: 16.0,
-        late_hits: 0.03,
-        late_cells: 0.035,
+        late_hits: 0.05,
+        late_cells: 0.06,
         list_loss: 0.0002,
         head_loss: 0.01,
         most_thinness: 5.0,
+        longest_thin_list: 5120.0,
         missed_in_marks: 0.01,
         most_left: 0.03,
-        probed_marks: 32.0,
+        probed_marks: 16.0,
         bulk_depth: 4.0,
         least_agreement: 3.5,
         first_sightings: 64,
         margin: 3.0,
         alike: 3.5,
-        doubt: 0.0,
         recurring: 0.02,
         clearness: 0.6,
         fair_chance: 0.5,
         good_chance: 0.95,
         remote_chance: 0.8,
+        remote_part: 0.15,
     };
+
+    /// The rule for a [remote](crate::Bearings::is_remote) query.
+    pub(crate) fn for_remote(self) -> Self {
+        let part = self.remote_part;
+        Self {
+            missed_in_cells: f64::from(part) * self.missed_in_cells,
+            late_hits: part.sqrt() * self.late_hits,
+            late_cells: part.sqrt() * self.late_cells,
+            longest_tail: self.longest_tail.powf(f64::from(part).sqrt()),
+            bar_slack: f64::from(part) * self.bar_slack,
+            least_groups: self.least_groups / part,
+            list_loss: part * self.list_loss,
+            head_loss: part * self.head_loss,
+            ..self
+        }
+    }
 }

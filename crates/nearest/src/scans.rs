@@ -5,6 +5,7 @@ use itertools::Itertools;
 use lakepin_segment::RowSet;
 use lakepin_segment::vector::{Candidate, CellId, Found, Request, Round, Yield};
 
+use crate::Rule;
 use crate::glance::Glance;
 use crate::stopping::Evidence;
 
@@ -47,7 +48,12 @@ impl Scans {
     }
 
     /// Takes in the rows of the `replies` to a `round`, and returns the rest of those together.
-    pub fn add(&mut self, round: &Round, replies: impl IntoIterator<Item = Found>) -> Found {
+    pub fn add(
+        &mut self,
+        round: &Round,
+        replies: impl IntoIterator<Item = Found>,
+        rule: &Rule,
+    ) -> Found {
         let name = |row: &Candidate| (row.cell.segment, row.row);
         let known: HashSet<_> = self.candidates.iter().map(name).collect();
         let mut found =
@@ -61,7 +67,7 @@ impl Scans {
         if round.is_glance() {
             // Whether a row above the ceiling was glimpsed depends on its holder's passes.
             let glimpses = found.glimpses.drain(..).filter(|row| row.score <= self.request.ceiling);
-            self.glance = Some(Glance::of(glimpses.collect(), self.request.limit));
+            self.glance = Some(Glance::of(glimpses.collect(), self.request.limit, rule));
         }
         found
     }
@@ -97,31 +103,22 @@ impl Scans {
     /// What the cells that have a `key` have shown. Whether a cell that its radius rules out was scanned
     /// depends on its holder, so none counts.
     pub fn evidence(&self, key: impl Fn(&CellId) -> Option<f64>) -> Evidence {
-        let best = match self.guessed_too_low() {
-            Some(glance) => glance.cells.clone(),
-            None => self.candidates.iter().map(|it| it.cell).collect(),
+        let (cut, best) = match self.guessed_too_low() {
+            Some(glance) => (self.request.ceiling.min(glance.bar), glance.cells.clone()),
+            None => (self.request.ceiling, self.candidates.iter().map(|it| it.cell).collect()),
         };
         let key_of = self.request.keys();
         let cells = |rows| best.iter().copied().take(rows).unique();
+        let possible = self.yields.iter().filter(|it| it.bound <= cut);
+        let radii = possible.clone().filter_map(|it| Some(key(&it.cell)? - key_of(it.bound)));
+        let (count, sum) = radii.fold((0.0, 0.0), |(count, sum), it| (count + 1.0, sum + it));
         Evidence {
-            cut: key_of(self.cut()),
+            by_chance: sum / count / (self.request.query.values.len() as f64).sqrt(),
+            cut: key_of(cut),
             hit_cells: cells(self.request.limit).count(),
             winners: cells(usize::MAX).map(|it| key(&it).unwrap_or(f64::NEG_INFINITY)).collect(),
-            bests: self.bests().filter_map(|(cell, best)| Some((key(&cell)?, best))).collect(),
+            bests: possible.filter_map(|it| Some((key(&it.cell)?, key_of(it.best)))).collect(),
         }
-    }
-
-    /// The scanned cells that had a row to score, each with the key of its best.
-    pub fn bests(&self) -> impl Iterator<Item = (CellId, f64)> {
-        let (key_of, cut) = (self.request.keys(), self.cut());
-        self.yields
-            .iter()
-            .filter(move |it| it.bound <= cut)
-            .map(move |it| (it.cell, key_of(it.best)))
-    }
-
-    fn cut(&self) -> f64 {
-        self.guessed_too_low().map_or(f64::INFINITY, |it| it.bar).min(self.request.ceiling)
     }
 
     /// The cell of each of the best rows so far.

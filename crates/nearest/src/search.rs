@@ -31,7 +31,7 @@ use crate::{Coverage, Inquiry, Listing, OfMarks, Report, Step};
 pub(crate) struct Budget {
     /// Up to so many bytes of signs, all matches are scanned.
     pub quick: u64,
-    /// So many rows probably have enough holders that a glance saves more than its round costs.
+    /// So many rows probably have enough holders that even a glance without a guess saves more than its round costs.
     pub glanced_rows: u64,
     /// Whether there is a closer look. Tests turn it off, to see what the centroids find alone.
     pub looks: bool,
@@ -108,7 +108,7 @@ impl Search {
     ) -> Self {
         let Request { limit, ceiling, exhaustive, .. } = request;
         let cells = GROWTH * rule.first_cells.max(if ceiling.is_finite() { 0 } else { limit });
-        let is_listed = !exhaustive && coverage.favours_list(cells);
+        let is_listed = !exhaustive && coverage.favours_list(cells, 1.0);
         let has_marks = !exhaustive && !coverage.covered.is_empty();
         let marks = if has_marks { Marks::Unasked(background) } else { Marks::Unused };
         let (segments, scans) = (coverage.segments.clone(), Scans::new(request));
@@ -143,7 +143,10 @@ impl Search {
     pub fn advance(&mut self, found: impl IntoIterator<Item = Found>, reports: Vec<Report>) {
         let Some(Step { round, inquiry }) = self.step.take() else { return };
         let round = round.map(|(round, _)| round);
-        let found = round.as_ref().map(|round| self.scans.add(round, found)).unwrap_or_default();
+        let found = round
+            .as_ref()
+            .map(|round| self.scans.add(round, found, &self.rule))
+            .unwrap_or_default();
         self.work.steps += 1;
         self.work.cells += found.scanned;
         self.work.rows += found.scored.rows;
@@ -189,6 +192,9 @@ impl Search {
             _ => {
                 let bearings: Option<_> = reports.iter_mut().map(|it| it.bearings.take()).collect();
                 let trail = bearings.and_then(|it| Trail::new(self.rule, self.request().limit, it));
+                if trail.as_ref().is_some_and(Trail::is_remote) {
+                    self.rule = self.rule.for_remote();
+                }
                 self.marks = trail.map_or(Marks::Unused, |trail| Marks::Probed(trail.into()));
             }
         }
@@ -246,7 +252,6 @@ impl Search {
         } else if self.request().exhaustive {
             return Some(self.scan_all());
         }
-        self.ranking.learn_lean(&self.scans, &self.rule);
         let evidence = self.scans.evidence(|cell| self.ranking.key(cell));
         if !matches!(&self.marks, Marks::Probed(trail) if trail.has_probed())
             && let Some(step) = self.seek_residuals(evidence.cut)
@@ -268,11 +273,12 @@ impl Search {
         let first = GROWTH * self.rule.first_cells.max(self.request().limit);
         let more = GROWTH * self.ranking.len().max(*wanted);
         // The directory cannot judge every filter, such as a window of time, and then lists cells in vain.
-        let listed_for_first = (first as f64 / self.scans.matching_share()) as usize;
-        let leaves_directory = |cells| *way == Way::Directory && !self.coverage.favours_list(cells);
+        let share = self.scans.matching_share();
+        let leaves_directory =
+            |cells| *way == Way::Directory && !self.coverage.favours_list(cells, share);
         match verdict {
             Verdict::Stop => self.seek_residuals(evidence.cut),
-            _ if leaves_directory(listed_for_first) => {
+            _ if leaves_directory((first as f64 / share) as usize) => {
                 Some(self.rank(Way::Segments, first, open.clone()))
             }
             Verdict::Scan(cells) if self.look_beats(cost::scan(*effort, cells)) => {
@@ -335,7 +341,10 @@ impl Search {
 
     fn look(&mut self, segments: RowSet) -> Step {
         (self.work.has_looked, self.marks) = (true, Marks::Unused);
-        let cells = GROWTH * self.rule.looked_cells.max(GROWTH * self.request().limit);
+        let Rule { looked_cells, first_cells, .. } = self.rule;
+        let head =
+            if segments.len() < self.ranking.open.len() { first_cells } else { looked_cells };
+        let cells = GROWTH * head.max(GROWTH * self.request().limit);
         self.rank(Way::Look(self.scans.cells_of(&segments)), cells, segments)
     }
 
@@ -359,11 +368,12 @@ impl Search {
         Step { round: (!segments.is_empty()).then_some((round, segments)), inquiry }
     }
 
-    /// Scans the next `count` cells of the ranking. The first scan of a large table has a guessed bar.
+    /// Scans the next `count` cells of the ranking. The first scan is a glance if the directory has guessed its
+    /// bar, or if the table is large.
     fn scan(&mut self, count: usize) -> Option<Step> {
-        let is_large = self.coverage.covered_rows >= self.budget.glanced_rows;
-        let glances = is_large && self.scans.is_empty() && !self.request().exhaustive;
         let guess = self.ranking.likely_cut.map(|key| self.request().score_at(key));
+        let is_worth = guess.is_some() || self.coverage.covered_rows >= self.budget.glanced_rows;
+        let glances = is_worth && self.scans.is_empty() && !self.request().exhaustive;
         let mut cells = self.ranking.take(count, &self.rule);
         let Ranking { surrounding, .. } = &mut self.ranking;
         cells.extend(surrounding.take(self.rule.first_cells));

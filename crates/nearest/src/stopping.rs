@@ -16,6 +16,8 @@ const FEWEST_GAPS: usize = 24;
 const TAILS: [(f64, f64); 3] = [(0.25, 1.271), (0.1, 1.755), (0.02, 2.421)];
 /// A tail is judged by at least so many gaps.
 const FEWEST_IN_TAIL: usize = 5;
+/// Before any cell is scanned, the slope of the line is taken to be 1, with this deviation.
+const SLOPE_DEVIATION: f64 = 0.15;
 /// The chances of a ranking are added up from about so many of its cells.
 const SAMPLED_CELLS: usize = 512;
 
@@ -32,6 +34,8 @@ pub fn chance_below(value: f32) -> f32 {
 pub(crate) struct Evidence {
     /// The score that a row must beat.
     pub cut: f64,
+    /// How far a row would usually lie from its key, if rows spread evenly along all axes.
+    pub by_chance: f64,
     /// The keys of the cells whose rows may be among the best.
     pub winners: Vec<f64>,
     /// How many of those cells hold the very best.
@@ -66,33 +70,51 @@ pub(crate) fn judge(
     let later = scanned.len() - scanned.partition_point(|key| *key < early);
     let late = evidence.winners.iter().filter(|key| Some(*key) >= scanned.get(scanned.len() / 2));
     let is_calm = late.count() as f64 <= rule.late_winners + evidence.winners.len() as f64 / 10.0;
-    let Some(gaps) = Gaps::fit(evidence, early, later).filter(|_| evidence.cut.is_finite()) else {
+    let Some(gaps) = Gaps::fit(evidence, early, later, rule).filter(|_| evidence.cut.is_finite())
+    else {
         let are_early = !scanned.is_empty() && evidence.winners.iter().all(|key| *key < early);
         // Cells may have had no row to score for lack of matches, which says nothing of later ones.
         let is_hopeless = rest.first().or(scanned.last()).is_some_and(|key| evidence.cut < *key);
-        return if are_early && is_hopeless { Verdict::Stop } else { grow(scanned, rest) };
+        // A few wide cells are too few for a fit, but others like them may follow.
+        let middle = scanned.get(scanned.len() / 2);
+        let are_ruled_out = evidence.bests.iter().all(|(key, _)| Some(key) < middle);
+        return if are_early && is_hopeless && are_ruled_out {
+            Verdict::Stop
+        } else {
+            grow(scanned, rest)
+        };
     };
     let stride = (scanned.len() + rest.len()).div_ceil(SAMPLED_CELLS);
-    let chances = |keys: &[f64]| -> Vec<f64> {
-        let of_some =
-            |some: &[f64]| some.len() as f64 * gaps.chance(evidence.cut, some[some.len() / 2]);
+    let chances = |keys: &[f64], cut: f64| -> Vec<f64> {
+        let of_some = |some: &[f64]| some.len() as f64 * gaps.chance(cut, some[some.len() / 2]);
         keys.chunks(stride).map(of_some).collect()
     };
-    let (seen, unseen) = (chances(scanned), chances(rest));
+    // The cut moves by up to two deviations, while the scanned cells promise far more hits than they held.
+    let held = rule.promised_hits * (evidence.hit_cells + 1) as f64;
+    let cuts = (0..8).map(|quarters| evidence.cut - gaps.deviation * f64::from(quarters) / 4.0);
+    let fits = |cut: &f64| chances(scanned, *cut).iter().sum::<f64>() >= held;
+    let cut = cuts.take_while(fits).last().unwrap_or(evidence.cut);
+    let (seen, unseen) = (chances(scanned, cut), chances(rest, cut));
     let hits = seen.iter().sum::<f64>().max(evidence.hit_cells as f64).max(1.0);
     let allowed = hits * rule.missed_in_cells;
     let mut missed = if is_complete { 0.0 } else { beyond(&[seen, unseen.clone()].concat()) };
     if missed + unseen.iter().sum::<f64>() <= allowed {
         return if is_calm { Verdict::Stop } else { grow(scanned, rest) };
     }
+    // A fit to few cells may be far off, so it is tested on more before it leads to a long scan or list.
+    let most = GROWTH * scanned.len();
     if missed > allowed {
-        return Verdict::RankMore;
+        return if rest.len() < scanned.len() / 2 {
+            Verdict::RankMore
+        } else {
+            Verdict::Scan(rest.len().min(most))
+        };
     }
     let last = unseen.iter().rposition(|chance| {
         missed += chance;
         missed > rule.aim * allowed
     });
-    Verdict::Scan(rest.len().min(stride * last.map_or(1, |last| last + 1)))
+    Verdict::Scan(rest.len().min(most).min(stride * last.map_or(1, |last| last + 1)))
 }
 
 fn grow(scanned: &[f64], rest: &[f64]) -> Verdict {
@@ -118,12 +140,14 @@ struct Gaps {
     slope: f64,
     median: f64,
     deviation: f64,
+    /// Beyond two deviations, the curve is stretched so many times.
+    tail: f64,
 }
 
 impl Gaps {
     /// From the `cells` whose keys are not below `early`. A tail that is heavier than a bell curve's
     /// gives the greater deviation.
-    fn fit(evidence: &Evidence, early: f64, cells: usize) -> Option<Self> {
+    fn fit(evidence: &Evidence, early: f64, cells: usize, rule: &Rule) -> Option<Self> {
         let is_later = |(key, best): &(f64, f64)| *key >= early && (best - key).is_finite();
         let mut later: Vec<_> = evidence.bests.iter().copied().filter(is_later).collect();
         let count = Some(later.len()).filter(|count| *count >= FEWEST_GAPS)?;
@@ -136,28 +160,37 @@ impl Gaps {
         let deviations = tails
             .filter(|(tail, _)| tail.len() >= FEWEST_IN_TAIL)
             .map(|(tail, depth)| (median - tail.iter().sum::<f64>() / tail.len() as f64) / depth);
-        let deviation = deviations.fold(f64::MIN_POSITIVE, f64::max);
-        Some(Self { share: count as f64 / cells.max(count) as f64, slope, median, deviation })
+        let for_fewness = 1.0 + FEWEST_GAPS as f64 / 2.0 / count as f64;
+        let deviation = for_fewness * deviations.fold(f64::MIN_POSITIVE, f64::max);
+        let tail =
+            (deviation / evidence.by_chance / rule.even_gaps).max(1.0).min(rule.longest_tail);
+        Some(Self { share: count as f64 / cells.max(count) as f64, slope, median, deviation, tail })
     }
 
     /// The chance that a cell of this `key` has a row that beats the `cut`.
     fn chance(&self, cut: f64, key: f64) -> f64 {
         let gap = cut - self.slope * key;
         let deviations = ((gap - self.median) / self.deviation).clamp(-12.0, 12.0);
+        let deviations = deviations.max((deviations + 2.0) / self.tail - 2.0);
         self.share * f64::from(chance_below(deviations as f32))
     }
 }
 
 /// How much of a difference between the keys of some `cells` shows in their best scores, from none to all.
-/// It is that of the line through the medians of the outer thirds.
+/// It is that of the line through the medians of the outer thirds, as far as those lie apart enough to tell.
 fn slope(cells: &mut [(f64, f64)]) -> f64 {
     cells.sort_unstable_by(|a, b| a.0.total_cmp(&b.0).then(a.1.total_cmp(&b.1)));
     let third = cells.len() / 3;
     let [first, last] = [&cells[..third], &cells[cells.len() - third..]].map(|cells| {
         let mut bests: Vec<f64> = cells.iter().map(|(_, best)| *best).collect();
-        (cells[third / 2].0, *bests.select_nth_unstable_by(third / 2, f64::total_cmp).1)
+        let [low, median, high] =
+            [1, 2, 3].map(|it| *bests.select_nth_unstable_by(it * third / 4, f64::total_cmp).1);
+        // On a bell curve, that is about the deviation of the median.
+        (cells[third / 2].0, median, (high - low) / (third as f64).sqrt())
     });
-    if last.0 > first.0 { ((last.1 - first.1) / (last.0 - first.0)).clamp(0.0, 1.0) } else { 1.0 }
+    let (rise, run, error) = (last.1 - first.1, last.0 - first.0, first.2.hypot(last.2));
+    let trust = (1.0 + (error / run / SLOPE_DEVIATION).powi(2)).recip();
+    if run > 0.0 { (1.0 + trust * (rise / run - 1.0)).clamp(0.0, 1.0) } else { 1.0 }
 }
 
 #[cfg(test)]
@@ -183,7 +216,7 @@ mod tests {
             let bests = keys[..1024].iter().map(|key| (*key, 0.01 * bell())).collect_vec();
             let best = bests.iter().k_smallest_by(10, |a, b| a.1.total_cmp(&b.1)).collect_vec();
             let (cut, winners) = (best[9].1, best.iter().map(|it| it.0).collect());
-            let evidence = Evidence { cut, winners, hit_cells: 10, bests };
+            let evidence = Evidence { cut, winners, hit_cells: 10, by_chance: 1.0, bests };
             assert_eq!(
                 judge(&keys[..1024], &[], false, &evidence, &Rule::USUAL),
                 Verdict::RankMore
@@ -218,6 +251,7 @@ mod tests {
                         cut,
                         winners: winners.iter().map(|it| it.0).collect(),
                         hit_cells: winners.len(),
+                        by_chance: noise,
                         bests,
                     };
                     match judge(

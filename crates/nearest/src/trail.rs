@@ -168,12 +168,13 @@ impl Trail {
     }
 
     /// Hands out the best unscanned cells whose marks may hold a hit. A mark of a whole cell says nothing of
-    /// how its rows differ, so that is due if the ranking has come to cells like it.
+    /// how its rows differ, so that is due if the ranking has long passed cells like it.
     pub fn leads(&mut self, at: &Standing) -> Vec<CellId> {
         let (margin, led) = (self.rule.margin, self.seen.values().filter(|it| it.has_led).count());
         let due = self.seen.values().map(|it| &it.sighting).filter(|it| {
             let is_whole = !matches!(it.piece, Piece::Stretch(_));
-            let is_due = it.floor(margin) <= at.cut || is_whole && it.key <= at.frontier;
+            let is_due =
+                it.floor(margin) <= at.cut || is_whole && it.key <= at.cut.midpoint(at.frontier);
             it.is_match
                 && is_due
                 && !at.scans.has(&it.cell)
@@ -186,6 +187,10 @@ impl Trail {
             seen.has_led |= cells.binary_search(&seen.sighting.cell).is_ok();
         }
         cells
+    }
+
+    pub fn is_remote(&self) -> bool {
+        self.bearings.is_remote
     }
 
     /// The time that some `probes` take.
@@ -282,10 +287,7 @@ impl Trail {
 
         // Any other witness may be a hit by chance, and the ranking's own estimate covers those.
         let mut probe = self.probe(sum_without(None));
-        let sure = own
-            .iter()
-            .filter(|it| it.1 * seed.full_agreement >= probe.echo - rule.doubt)
-            .collect_vec();
+        let sure = own.iter().filter(|it| it.1 * seed.full_agreement >= probe.echo).collect_vec();
         let view = View::of(seed, sure.iter().map(|it| it.1).fold(1.0, f32::min), &rule);
         for (tier, share) in Tier::ALL.into_iter().zip(&mut probe.shares) {
             let missed = |share: f32| {

@@ -2,6 +2,7 @@
 
 mod events;
 mod fleets;
+mod flickers;
 mod objects;
 mod readings;
 mod real;
@@ -53,6 +54,8 @@ pub fn table(name: &str, rows: usize, dimensions: Option<usize>, seed: Seed) -> 
         "gauge" => readings::gauge(size),
         "long-noise" => readings::long_noise(size),
         "heavy-tails" => readings::heavy_tails(size),
+        "exposure" => flickers::exposure(short),
+        "flicker" => flickers::flicker(short),
         "noise" => unordered::noise(size),
         "mixture" => unordered::mixture(size),
         "documents" => unordered::documents(size),

@@ -115,7 +115,11 @@ impl Query<'_> {
         let stripes = (0..copies.len() as u32).collect_vec();
         let never_skipped = |_, reason| Skipped { segment: None, file: None, reason };
         match self.gather::<Vec<Report>>(stage, &routes[..], &stripes, call, never_skipped).await {
-            Ok(replies) => Ok(replies.into_iter().flat_map(|(_, reports)| reports).collect()),
+            // In any other order, the hits could depend on who was asked.
+            Ok(replies) => {
+                let reports = replies.into_iter().flat_map(|(asked, it)| asked.into_iter().zip(it));
+                Ok(reports.sorted_by_key(|(stripe, _)| *stripe).map(|(_, report)| report).collect())
+            }
             Err(failure) if failure.is_overload() => Err(failure),
             Err(failure) => {
                 super::directory::note_failure(&failure);
