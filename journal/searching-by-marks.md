@@ -83,8 +83,37 @@ These stayed, since recall fell without them.
 | Sampled cells from all over the ranking | 0.945 in place of 0.975 under L2 with varied lengths |
 | Going on while late cells hold winners | 0.970 in place of 0.995 on `clutter` |
 
+## On seeds that were not used for tuning
+
+| Run | Lowest recall of a kind |
+|---|---|
+| 65 cases of the corpus at 500,000 rows, with 30 queries a kind. `switch`, `gauge`, `noise`, some variants and the kind "one a model" were left out | 0.950, for random directions at 768 dimensions. Those had 0.996 in 100 queries on another seed. Next came 0.960 |
+| A hundred cameras at 10M rows, in two stripes | 0.997 |
+| The reference table at 16M rows, in three stripes. No query took the closer look | 0.988. Differences of rows had 0.992 |
+| At 5M rows, that table under dot with deletes, and `scenes` under L2 | 0.997 |
+| `bench/recall.py` on nodes, at 500,000 rows with 20 queries a kind. It was stopped in its 18th case | 0.965 |
+
+The untuned version was also timed on quiet nodes at 64 dimensions, once. From 10M to 100M rows, the mix went from 23.9 to 56.4 CPU ms, the typical queries grew 2.05 and 2.40 times, and a prompt went from 71 to 211.
+With 0.4.0 the mix went from 21.8 to 93.6, and a prompt from 73 to 938. About half of a typical query's time lay outside its stages.
+
+## What it costs small tables
+
+At 150,000 rows, a probe reads much of all marks, and the look was cheap. These are the limits on records in `crates/corpus/tests/small.rs`, each about a tenth above its count.
+
+| Case | Always looking | With marks |
+|---|---|---|
+| The reference mix | 72,000 | 36,000 |
+| `scenes` | 172,000 | 100,000 |
+| Events under dot | 14,000 | 39,000 |
+| Shuffled `scenes` | 116,000 | 174,000 |
+| Small commits | 41,000 | 46,000 |
+| Prompts on blended real frames | 120,000 | 155,000 |
+
+`vector-own` took 3.2 rounds in the run with three stripes, and 2.05 before tuning in one with a single stripe. The cause is not known.
+
 ## What stays linear
 
-- Remote queries without clear hits take the closer look where residuals recur. On a hundred cameras at 10M rows, 65 to 97% of the differences of rows did, and up to 28% of the other kinds.
+- Remote queries without clear hits take the closer look where residuals recur. Before tuning, on a hundred cameras at 10M rows, 65 to 97% of the differences of rows did, and up to 28% of ten other kinds. Over all kinds, half of which are remote, it is now 43%.
+- Near the centre of a table with varied lengths, a search asks for ever longer lists, and takes up to ten times as long as the look would.
 - Rows without near-duplicates are mostly scanned whole.
 - At 64 dimensions, groups tell little. A new row scans half of the entries at 30M rows.
