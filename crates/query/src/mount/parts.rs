@@ -141,7 +141,10 @@ impl Part {
             Self::Run { body, .. } | Self::LiveRows { run: body, .. } => {
                 objects.ranges.has_copy(*body)
             }
-            Self::Stripe(copy) => objects.mounts.get::<MountedStripe>(copy.mount_key()).is_some(),
+            Self::Stripe(copy) => {
+                objects.mounts.get::<MountedStripe>(copy.mount_key()).is_some()
+                    && self.copied().into_iter().all(|it| objects.ranges.has_copy(it))
+            }
         }
     }
 

@@ -98,6 +98,9 @@ impl HeldParts {
             let urgency =
                 if is_slow && urgency == Urgency::Awaited { Urgency::Later } else { urgency };
             let urgency = urgency.of_copy(role, is_joining);
+            // Many nodes hold a stripe, so its copy may give way to one that is asked for more.
+            let is_one_of_many = matches!(part, Part::Stripe(_)) && urgency.yields();
+            let role = if is_one_of_many { role.max(Role::StandsIn) } else { role };
             let wanted = move |object| (Wanted { object, urgency, route: route.clone() }, role);
             part.copied().into_iter().map(wanted)
         });
@@ -199,7 +202,9 @@ impl HeldParts {
 
     fn starts_with_all(&self) -> bool {
         let cluster = &self.objects.peers.cluster;
-        cluster.stage() == Stage::Joining && !cluster.members().is_serving()
+        cluster.stage() == Stage::Joining
+            && !cluster.members().is_serving()
+            && !self.objects.ranges.cache.is_disk_late()
     }
 
     /// Frees the memory of what is no longer mounted, and the disk too unless it is still wanted.

@@ -15,7 +15,7 @@ use tokio::time::Instant;
 
 use crate::api::{ErrorCode, QueryError};
 use crate::failure::{Failure, Result};
-use crate::mount::{Kind, Objects, Part, Version};
+use crate::mount::{Kind, Objects, Version};
 use crate::protocol::{FileRows, Stock};
 
 /// In a cluster that starts as a whole, a node is ready after this long, and goes on copying.
@@ -116,13 +116,6 @@ impl Share {
         }
     }
 
-    /// A stripe can do without the disk, but is better asked where it has it.
-    fn is_cold(&self, part: &Part) -> bool {
-        let is_coming = |object: &ObjectRef| self.stock_of(*object) == Stock::Coming;
-        !part.is_warm(&self.objects)
-            || matches!(part, Part::Stripe(_)) && part.copied().iter().any(is_coming)
-    }
-
     /// Queries have moved to `version`.
     pub fn serve(self: &Arc<Self>, generation: u64, version: Arc<Version>) {
         self.change(|versions| {
@@ -170,7 +163,7 @@ impl Share {
         let (recent, at) = (version.recent(kind), Instant::now());
         let check = |(offset, calls): (usize, u32)| {
             let part = version.part(kind, indexes[offset])?;
-            Ok((offset, part.id(), calls, self.is_cold(part)))
+            Ok((offset, part.id(), calls, !part.is_warm(&self.objects)))
         };
         let parts: Vec<_> =
             recent.unchecked(indexes, at).into_iter().map(check).collect::<Result<_>>()?;

@@ -99,6 +99,12 @@ pub struct Want {
     pub is_held: bool,
 }
 
+impl Want {
+    fn is_part_in_use(&self) -> bool {
+        self.holding == Holding::Part && self.role <= Role::StandsIn
+    }
+}
+
 /// What a node has room for, in bytes.
 #[derive(Debug, Clone, Copy)]
 pub struct Budgets {
@@ -114,30 +120,38 @@ pub struct Budgets {
 /// A node that stands in cannot see who else has a copy. But a spare copy gets few calls, and the only
 /// one gets all. So there the most asked for go first, and what is held counts double.
 pub fn plan(wants: &[Want], budgets: Budgets) -> Vec<u64> {
+    // Columns save a query one read, so they give way to the parts in use if most of those fit.
+    let in_use: u64 = wants.iter().filter(|it| it.is_part_in_use()).map(|it| it.bytes).sum();
+    let parts_first = in_use <= budgets.disk + budgets.disk / 2;
     let mut order: Vec<usize> = (0..wants.len()).collect();
-    order.sort_by_key(|index| claim(&wants[*index]));
+    order.sort_by_key(|index| {
+        let want = &wants[*index];
+        (!(parts_first && want.is_part_in_use()), claim(want))
+    });
     let (mut grants, mut on_disk, mut in_memory) = (vec![0; wants.len()], 0, 0);
-    let disk = |percent| budgets.disk / 100 * percent;
-    // Columns save a query one read, so they give way if all the parts in use then fit.
-    let in_use = wants.iter().filter(|it| it.holding == Holding::Part && it.role <= Role::StandsIn);
-    let beside_parts = disk(PARTS_PERCENT).checked_sub(in_use.map(|want| want.bytes).sum());
-    let columns_first = disk(COLUMNS_FIRST_PERCENT).min(beside_parts.unwrap_or(u64::MAX));
+    let (disk, mut of_columns) = (|percent| budgets.disk / 100 * percent, 0);
     for index in order {
         let Want { holding, role, bytes, .. } = wants[index];
         let (taken, limit) = match (holding, role) {
             (Holding::PageMaps, _) => (&mut in_memory, budgets.page_maps),
-            (Holding::Columns, Role::Answers) => (&mut on_disk, columns_first),
+            (Holding::Columns, Role::Answers) => {
+                let limit: u64 = on_disk + disk(COLUMNS_FIRST_PERCENT) - of_columns;
+                (&mut on_disk, limit.min(disk(PARTS_PERCENT)))
+            }
             (Holding::Columns, _) | (_, Role::HasCopy) => (&mut on_disk, disk(OTHERS_PERCENT)),
             (Holding::Part, _) => (&mut on_disk, disk(PARTS_PERCENT)),
         };
         let room = limit.saturating_sub(*taken);
         grants[index] = if holding == Holding::Part && bytes > room { 0 } else { bytes.min(room) };
         *taken += grants[index];
+        if (holding, role) == (Holding::Columns, Role::Answers) {
+            of_columns += grants[index];
+        }
     }
     grants
 }
 
-/// The narrow columns that a node answers for come before all parts, and the others after them.
+/// The narrow columns that a node answers for come before parts, and the others after them.
 fn claim(want: &Want) -> impl Ord + use<> {
     let tier = match (want.holding, want.role) {
         (Holding::Columns, Role::Answers) => 0,
