@@ -165,7 +165,13 @@ impl Tables {
             && !self.listed.load(Relaxed)
             && !self.by_name.read().contains_key(&name.table)
         {
-            return Err(Failure::Cold(Vec::new()));
+            // A node that is only cold may be made to answer, and this one could not.
+            return Err(match self.peers.cluster.members().is_serving() {
+                true => {
+                    Failure::Unanswered(format!("node {} is starting", self.peers.cluster.me()))
+                }
+                false => Failure::Cold(Vec::new()),
+            });
         }
         let table = self.table_for_peer(&name.table).await?;
         if may_decline && table.has_missed(name.root) {

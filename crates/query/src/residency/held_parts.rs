@@ -232,8 +232,9 @@ fn share_of(version: &Version, tense: Tense) -> Vec<(Part, usize, Tense, Route)>
     for &kind in Kind::VARIANTS {
         let placement = version.placement(kind);
         for (index, rank) in placement.share_of(version.objects.peers.cluster.me()).rev() {
-            let route: Route = placement.nodes(index).collect();
             let part = version.parts(kind)[index as usize].clone();
+            let source = placement.owners(first_copy(version.parts(kind), index)).take(1);
+            let route: Route = source.chain(placement.nodes(index)).unique().collect();
             if Kind::served().contains(&kind) {
                 let parts = version.companions(&part).into_iter().chain([part]);
                 share.extend(parts.map(|part| (part, rank, tense, route.clone())));
@@ -243,6 +244,13 @@ fn share_of(version: &Version, tense: Tense) -> Vec<(Part, usize, Tense, Route)>
         }
     }
     share
+}
+
+/// The copies of a stripe are the same objects, so the first one's owner reads the store for all.
+fn first_copy(parts: &[Part], index: u32) -> u32 {
+    let Part::Stripe(copy) = &parts[index as usize] else { return index };
+    let is_same = |part: &Part| matches!(part, Part::Stripe(other) if other.shards == copy.shards);
+    parts.iter().position(is_same).map_or(index, |first| first as u32)
 }
 
 /// The parts that this node answers for when its group is asked.
