@@ -52,13 +52,13 @@ The changes were not measured one by one on real nodes. In the simulation, the s
 The guess had been that eight disks hold one copy with room to spare. A log of each node's plan showed otherwise. A disk has 165 MB, and every node kept the whole directory of cells, which takes 42. That leaves four segments of 25 MB a node,
 or 32 places for 32 segments and the new rows. So some segment was always cold, and copies displaced each other. Narrow columns also took their quarter back as soon as the segments in use did not all fit.
 
-The branch of commit 75454eda lets a copy of a stripe compete with the stand-ins' copies by how often it is asked for, and puts the columns after them. With a development build on a busy machine, at 60 queries a second,
+Commit d9105fe1 lets a copy of a stripe compete with the stand-ins' copies by how often it is asked for, and puts the columns after them. With a development build on a busy machine, at 60 queries a second,
 the slow seconds fell from 16 of 18 to 4, the last of them the sixth, and the reads of the index from 1,075 MB to 396. The first seconds remain slow, since those disks hold only about one and a half copies.
 
 ## Why the restart stayed slow
 
 Nodes read 2.2 GB for an index of 0.97. Cold queries had more bytes under way than the copies did, and each copy began again once a query missed it. Without those two, a busy machine read 1.6 GB and failed queries for 14 s.
-Of the rest, about 0.5 GB should be the directory, which each of its twelve owners read from the store. Commit 56fcf2af has one read it for all, and was not measured.
+Of the rest, about 0.5 GB should be the directory, which each of its twelve owners read from the store. Commit 4cd2a38a has one read it for all, and was not measured.
 The last failures were `index_behind`: a new node needs a proof that its version is fresh, and the indexer shares the slow store.
 
 ## What is left
