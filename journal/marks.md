@@ -3,7 +3,7 @@
 ## The problem
 
 A frame that shares an object with the query, but not its scene, is a weak hit by centroids. Release 0.4.0 found such frames by a pass over all matching stretches, which took a typical query
-from 10 to 25 CPU ms at 40M rows, and grew with the table. This entry is about the index that replaces the pass. Another entry, on searching by marks, has the rule that uses it.
+from 10 to 25 CPU ms at 40M rows, and grew with the table. This entry is about the index that replaces the pass. [Another](searching-by-marks.md) has the rule that uses it.
 
 All times are CPU times on an Intel Xeon (Sapphire Rapids) of 32 cores at a load of 40 to 220, of an optimised build without link-time optimisation. They vary by a fifth, so trust the counts.
 
@@ -92,5 +92,6 @@ At first, marks made indexing 40M rows 10% dearer on a quiet machine. These chan
 | A first indexing of 3M rows | 16.4, 16.9, 17.1, 15.1, 14.7, 13.5 | 15.4, 15.8, 15.4, 13.6, 14.3, 13.4 |
 | Then 12 commits of 200,000 rows | 16.2, 14.8, 15.6 | 13.6, 13.5, 13.2 |
 
+On a quiet AMD EPYC with AVX2, at 64 dimensions, the two were level: 87,700 and 101,500 rows a CPU second at 10M and 100M rows, against 88,600 and 99,400 for 0.4.0.
 That misses the aim of a fifth less. The profile is now flat, apart from Zstandard's 17%. Two pairs of runs of `bench/indexing.py` had the new build 13% dearer for each commit, but their writers made between 8 and 12 commits, so the work differed.
 On six shared cores, neither build kept up with 200,000 rows a second: commit to searchable had a median of 29 to 30 s in both.
