@@ -105,11 +105,17 @@ impl Planner {
         let ahead = Layout::ahead(segments.iter().map(Layout::cost));
         let read = |entry: SegmentEntry| async move {
             let layout = self.layout_of(entry).await?;
-            let known = match entry.files {
+            let known: Vec<FileEntry> = match entry.files {
                 Some(_) => self.site.files_of(&entry).await?,
                 None => layout.files.iter().filter_map(|file| shared.get(file).cloned()).collect(),
             };
-            Ok::<_, Error>((entry, layout.holdings(known)))
+            // A list also names files in which all its rows have died, and must lose them when they go.
+            let listed = known
+                .iter()
+                .filter(|_| entry.files.is_some())
+                .map(|it| (it.clone(), 0))
+                .collect_vec();
+            Ok::<_, Error>((entry, layout.holdings(known).map(|held| [held, listed].concat())))
         };
         let mut segments =
             stream::iter(segments.into_iter().map(read).collect_vec()).buffered(ahead);
@@ -130,6 +136,7 @@ impl Planner {
                     .or_insert_with(|| FileRecord::new(file, 0));
                 record.live += live;
                 record.lots.push(lot);
+                record.lots.dedup();
             }
             contents.segments.push(entry);
             unlisted.extend(entry.files.is_none().then_some((entry.segment.id, holdings)));

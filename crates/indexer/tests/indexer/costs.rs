@@ -117,6 +117,32 @@ async fn a_lost_ledger_or_run_of_keys_is_made_again() {
     futures::future::join_all(["ledger", "header", "shard"].map(case)).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_file_without_live_rows_leaves_its_list_even_after_the_ledger_was_lost() {
+    let lake = Lake::new().await;
+    let (mut writer, _indexer) = (lake.table("t").await, lake.indexer().await);
+    let data = |ids: std::ops::Range<i64>| Content::Data(ids.map(Row::new).collect());
+    let parent = writer.commit(|_| true, vec![data(0..1), data(1..100)]).await;
+    writer.checked_head().await;
+    writer.commit(|_| true, vec![Content::Ids(vec![0])]).await;
+    let before = writer.checked_head().await;
+    assert_eq!(before.segments[0].files.unwrap().count, 2);
+    writer.expire(parent).await;
+    let (Index { store, state, .. }, lost) =
+        (Index::of(&lake.catalog, &writer.name).await, before.ledger[0]);
+    store.storage().delete(&store.location_of(lost.id)).await.unwrap();
+    report_damage(&store, &state, lost.id).await.unwrap();
+    eventually("a new ledger", async || {
+        (!head(&writer).await.ledger.contains(&lost)).then_some(())
+    })
+    .await;
+
+    writer
+        .commit(|file| !matches!(&file.content, Content::Data(rows) if rows.len() == 1), Vec::new())
+        .await;
+    assert_eq!(verified_head(&writer).await.segments[0].files.unwrap().count, 1);
+}
+
 /// Commits a large append to the branch `staged` alone. Returns its snapshot.
 async fn stage(lake: &Lake, writer: &mut Writer) -> i64 {
     let base = writer.append(0..10).await;
