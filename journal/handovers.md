@@ -58,8 +58,20 @@ the slow seconds fell from 16 of 18 to 4, the last of them the sixth, and the re
 ## Why the restart stayed slow
 
 Nodes read 2.2 GB for an index of 0.97. Cold queries had more bytes under way than the copies did, and each copy began again once a query missed it. Without those two, a busy machine read 1.6 GB and failed queries for 14 s.
-Of the rest, about 0.5 GB should be the directory, which each of its twelve owners read from the store. Commit 4cd2a38a has one read it for all, and was not measured.
+Of the rest, about 0.5 GB should be the directory, which each of its twelve owners read from the store. Commit 4cd2a38a has one read it for all.
 The last failures were `index_behind`: a new node needs a proof that its version is fresh, and the indexer shares the slow store.
+
+## With all of those changes
+
+This is one run of a development build like 4cd2a38a, at only 60 queries a second, on a shared machine with cores to spare. The later nodes got queries too.
+
+| Event | Failures | Slow seconds | Worst p99, ms |
+|---|---|---|---|
+| A zone is paused | One in the first second, perhaps sent again to another paused node | The first 7 | |
+| Each node is replaced. The load ended first, after 54 s | None | 1 | 470 |
+| Doubled | None | None | 395 |
+| Halved | None | 5, which were not traced | 686 |
+| All restart, and read 1.4 GB | For 11 s | The first 14 | |
 
 ## What is left
 
