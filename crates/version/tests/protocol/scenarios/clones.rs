@@ -178,3 +178,17 @@ async fn an_interrupted_bind_lets_no_clone_purge_an_index_that_has_no_stamp() {
         assert!(real.has(&store, version), "step {step}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_clone_at_an_earlier_address_purges_nothing_while_the_real_planner_runs() {
+    let (old, version) = unattended(Manner::Willing).await;
+    let mut moved = Scene::claiming(&old.world, "new").await;
+    moved.publish_append().await;
+    let store = moved.load().2;
+    let clone = Scene::new(&moved.world.with_cloned_catalog());
+    assert_eq!(moved.attending(clone.purge()).await.unwrap().staying.len(), 1);
+    assert!(moved.has(&store, version));
+    moved.bind(false).await;
+    assert_eq!(moved.entry(Exact(version.snapshot_id.unwrap())), Ok(version));
+    moved.assert_whole(version).await;
+}
