@@ -61,8 +61,8 @@ pub(crate) async fn prepare(
     let Some(stamp) = stamp.filter(|_| !index.binding.is_stamped) else { return Ok(()) };
     let registries = registries_of(catalog, table).await?;
     let counts_in = |registry: &Registry| {
-        let meant = registry.get(registry.meant_by(stamp, catalog.fingerprint()));
-        meant.is_some_and(|meant| meant.is_live() && meant.id != index.id)
+        let stamped = registry.get(stamp).filter(|it| it.is_live());
+        stamped.is_some_and(|it| it.binding.has_valid_stamp_at(catalog.fingerprint()))
     };
     if registries.iter().any(|(_, registry)| counts_in(registry)) {
         let remedy = "it names another index, which only a commit can change. Turn that property \

@@ -95,7 +95,7 @@ struct Kin<'a> {
 type Choice = Result<Arc<Registration>, Verdict>;
 
 impl Kin<'_> {
-    /// Rule 1: the live index that the stamp stands for, or else the one with the table's name and address.
+    /// Rule 1: the live index that the stamp names, or else the one with the table's name and address.
     /// Where those are two, and the first has lost its name, only `bind` can choose.
     fn candidate<'r>(
         &self,
@@ -116,8 +116,10 @@ impl Kin<'_> {
             registry.indexes().iter().all(|other| other.id == index.id || is_forerunner(other))
                 || index.binding.name.as_ref().is_some_and(|it| it.resembles(&table.name))
         };
-        let meant = table.stamp.map(|stamp| registry.meant_by(stamp, self.address));
-        match (live().find(|index| Some(index.id) == meant), live().find(is_named)) {
+        let is_stamped = |index: &&Arc<Registration>| {
+            Some(index.id) == table.stamp && index.binding.has_valid_stamp_at(self.address)
+        };
+        match (live().find(is_stamped), live().find(is_named)) {
             (Some(stamped), Some(_)) if stamped.binding.name.is_none() => None,
             (None, None) => live().find(|index| !index.binding.is_stamped && may_be_renamed(index)),
             (stamped, named) => stamped.or(named),

@@ -4,7 +4,6 @@
 //! raises its revision. Only commands decide, but for the rename that an indexer records.
 
 use std::collections::BTreeSet;
-use std::iter::successors;
 use std::sync::Arc;
 
 use lakepin_blocks::ObjectId;
@@ -128,16 +127,6 @@ impl Registry {
         }
         old.binding.successor = Some(new);
         self.put(old);
-    }
-
-    /// The index that `stamp` stands for at `address`. A restore or a late replace can bring back the
-    /// stamp of one that was superseded.
-    pub fn meant_by(&self, stamp: ObjectId, address: &str) -> ObjectId {
-        let successor = |id: &ObjectId| {
-            let binding = &self.get(*id)?.binding;
-            binding.successor.filter(|_| binding.name.is_none() || !binding.has_address(address))
-        };
-        successors(Some(stamp), successor).take(self.indexes.len() + 1).last().unwrap_or(stamp)
     }
 
     /// Adds an index of an earlier format. That is no decision, so it takes the name from no other.
@@ -303,6 +292,12 @@ impl Binding {
     /// Whether `name` is the bound one.
     pub fn has_name(&self, name: &TableName) -> bool {
         self.name.as_ref() == Some(name)
+    }
+
+    /// Whether the index's stamp counts at `address`. A restore or a late replace can bring back that of
+    /// one which has a successor.
+    pub fn has_valid_stamp_at(&self, address: &str) -> bool {
+        self.successor.is_none() || (self.name.is_some() && self.has_address(address))
     }
 
     /// Whether `name` is the bound one, or an earlier one.

@@ -100,9 +100,7 @@ impl Broken {
         let (real, truth) = (&world.catalogs[0], &world.truth);
         if let Some(index) = index {
             let has_name = |table: &Table| index.binding.has_name(table.name.full());
-            let has_stamp =
-                table.stamp.is_some_and(|it| it == index.id || truth.superseded.contains(&it));
-            self.require(StrangerGetsNothing, has_name(table) || has_stamp);
+            self.require(StrangerGetsNothing, has_name(table) || table.stamp == Some(index.id));
             self.require(OriginalGoesFirst, has_name(table) || !real.tables().any(has_name));
             let is_confirmed = truth.confirmed.get(&index.id) == Some(&index.latest().id)
                 && !truth.superseded.contains(&index.id);
