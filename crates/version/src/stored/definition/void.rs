@@ -80,7 +80,7 @@ impl Definition {
     }
 
     /// Whether `table` has `field`, but under none of the names that it is known to have had. No
-    /// restore takes a field that the table began with.
+    /// restore takes a field that the table began with. A definition from format 1 may know no name.
     pub(super) fn is_in_doubt(&self, table: &TableMetadata, field: i32) -> bool {
         let birth = self.births.get(&field);
         let steps = self.followed.get(&field).into_iter().flatten();
@@ -88,6 +88,7 @@ impl Definition {
         let known = noted.chain(self.names.get(&field)).chain(birth.map(|birth| &birth.name));
         let mut names = names_of(table, field).peekable();
         birth.is_none_or(|birth| birth.schema_id > 0)
+            && known.clone().next().is_some()
             && names.peek().is_some()
             && names.all(|name| known.clone().all(|known| known != name))
     }

@@ -318,3 +318,11 @@ fn a_void_id_may_be_indexed_beside_the_column_that_had_it() {
     let twice_restored = grown(&[&[(7, "d"), (11, "other")]]);
     assert_eq!(indexed(&altered, &twice_restored), [11, 7]);
 }
+
+#[test]
+fn a_column_whose_declared_name_is_unknown_is_followed_by_its_id() {
+    let table = grown(&[&[(7, "d")]]);
+    let mut definition = declared_in(&table, &[(1, "a"), (7, "d")]);
+    (definition.names, definition.births) = Default::default();
+    assert_eq!(indexed(&definition, &table), [1, 7]);
+}
