@@ -51,15 +51,25 @@ but it had also taken cache misses that the read now takes.
 | Tried | Result |
 |---|---|
 | Refining only likely hits during a scan, and the possible ones at its end | 170 blocks a query, against 173. I had guessed a third fewer, but the first cells already give a tight cut |
-| [A guessed bar](second-layer.md) on tables of any size | 2 to 6% off the mix and 13 to 16% off prompts. But remote queries lose recall: the worst kind of `documents` fell from 0.999 to 0.944, and that of `clutter` from 0.968 to 0.956. So it stays for 200M rows or more |
+| [A guessed bar](second-layer.md) on tables of any size | 2 to 6% off the mix and 13 to 16% off prompts. But remote queries lose recall: the worst kind of `documents` fell from 0.999 to 0.944, and that of `clutter` from 0.968 to 0.956. [Its slack](#the-bars-slack) is gone since |
 | One worker thread a node, or 26 | 8.9 ms for a typical query either way, against 9.2 with six |
 | The heap in huge pages; the code too | 0.90 to 1.09 times the CPU; 0.99 to 1.24 times. Perhaps that is because nodes then no longer share their code's cache lines |
 | Copying blocks from a mapping of the cache file | 0.9 to 1.0 µs, and 2.6 at first on tmpfs. A failing disk would end the process |
 | Sorting ranked cells by one number of 128 bits | 51 ns a cell, against 38 |
 
+## The bar's slack
+
+A guessed bar stood if the last hit lay above it by under 0.4 of the best rows' margin. Once every table had such a bar, long scattered rows among tight ones had a recall of 0.945 to 0.963 under dot
+(`test_recall_holds_whatever_the_scales`), and 0.997 without the bar or without the slack. The likely cause is that the wide rows' margin spans many tight rows' scores.
+
+Now a bar stands only if the last hit lies within it. On four nodes at 10M rows, that leaves it no gain: the mix took 5.94 and 6.95 ms with it and 5.96 and 6.85 without, and a prompt 19.6 and 18.5,
+under a load average of 15. More nodes were not timed.
+
 ## What is left
 
-- **The second layer.** Each holder refines its own best rows, so four nodes read several times the 30 to 40 blocks that one holder needs for a typical query at 1M rows. A bar that cannot lose recall would save most of that.
+- **The second layer.** Each holder refines its own best rows, so four nodes read several times the 30 to 40 blocks that one holder needs for a typical query at 1M rows. A better guess at the bar would save most of that.
+- **Narrow columns at 64 dimensions.** A typical query there reads 1.3 MB from the store, and spends 17 of its 24 ms outside its stages at 10M rows. The reference disk is probably too small for those columns.
+  With too small a disk at 256 dimensions, a key took 14 ms, nearly half of it to decompress missed pages and compress them for the cache.
 - **A key** takes 1.4 to 1.9 ms, of which its search and its row take 0.2. At 100 queries a second, about five of its nine wake-ups are timers, and idle nodes alone account for 0.2 ms.
 - **Cold code.** [A profiled build](call-cost.md#cold-code) gained more than all of this together.
 - **The closer look** keeps its layout, since the reference mix no longer takes it. Unfiltered, its pass takes about 12 ns a stretch, and the exact keys of the cells take as long again.

@@ -67,7 +67,7 @@ fn rows_that_lie_closer_than_a_centroid_is_rounded() {
 #[test]
 fn a_closer_look_keeps_tight_cells() {
     let flags = "--rows=100000 --queries=10 --ranker=segments";
-    hold_with(flags, "switch", "^opposite of a row$", (58_000, 2700, 4.7));
+    hold_with(flags, "switch", "^opposite of a row$", (58_000, 2700, 5.5));
 }
 
 /// Whether the `variable` names some outside data. CI must have all of it.

@@ -31,8 +31,6 @@ pub struct Rule {
     /// Gaps may depend on keys, as under a filter that passes only distant rows. So a search goes on
     /// while its later half has found more than so many of the winning cells, and a tenth of them.
     pub late_winners: f64,
-    /// The bar of a scan may lie below the last hit by this share of the way from an estimate to its floor.
-    pub bar_slack: f64,
     /// A stripe opens at least so many groups, in units of the root of their number.
     pub least_groups: f32,
     /// It scans at least so many matching entries for each cell that it must list.
@@ -94,7 +92,6 @@ impl Rule {
         sampled_cells: 64,
         plainest_cells: 16,
         late_winners: 3.0,
-        bar_slack: 0.4,
         least_groups: 8.0,
         least_entries: 16.0,
         late_hits: 0.05,
@@ -127,7 +124,6 @@ impl Rule {
             late_hits: part.sqrt() * self.late_hits,
             late_cells: part.sqrt() * self.late_cells,
             longest_tail: self.longest_tail.powf(f64::from(part).sqrt()),
-            bar_slack: f64::from(part) * self.bar_slack,
             least_groups: self.least_groups / part,
             list_loss: part * self.list_loss,
             head_loss: part * self.head_loss,

@@ -5,7 +5,6 @@ use itertools::Itertools;
 use lakepin_segment::RowSet;
 use lakepin_segment::vector::{Candidate, CellId, Found, Request, Round, Yield};
 
-use crate::Rule;
 use crate::glance::Glance;
 use crate::stopping::Evidence;
 
@@ -48,12 +47,7 @@ impl Scans {
     }
 
     /// Takes in the rows of the `replies` to a `round`, and returns the rest of those together.
-    pub fn add(
-        &mut self,
-        round: &Round,
-        replies: impl IntoIterator<Item = Found>,
-        rule: &Rule,
-    ) -> Found {
+    pub fn add(&mut self, round: &Round, replies: impl IntoIterator<Item = Found>) -> Found {
         let name = |row: &Candidate| (row.cell.segment, row.row);
         let known: HashSet<_> = self.candidates.iter().map(name).collect();
         let mut found =
@@ -67,7 +61,7 @@ impl Scans {
         if round.is_glance() {
             // Whether a row above the ceiling was glimpsed depends on its holder's passes.
             let glimpses = found.glimpses.drain(..).filter(|row| row.score <= self.request.ceiling);
-            self.glance = Some(Glance::of(glimpses.collect(), self.request.limit, rule));
+            self.glance = Some(Glance::of(glimpses.collect(), self.request.limit));
         }
         found
     }
@@ -85,7 +79,7 @@ impl Scans {
     fn take_unrefined(&mut self) -> Vec<CellId> {
         let ceiling = self.request.ceiling;
         self.bar = match &self.glance {
-            Some(glance) if glance.lets_stand(self.bar, ceiling) => return Vec::new(),
+            Some(_) if ceiling <= self.bar => return Vec::new(),
             Some(glance) if self.bar < glance.bar => glance.bar,
             Some(_) => f64::INFINITY,
             None => return Vec::new(),
@@ -97,7 +91,7 @@ impl Scans {
     /// The glance, while it knows more of the best rows than the candidates do.
     fn guessed_too_low(&self) -> Option<&Glance> {
         let ceiling = self.request.ceiling;
-        self.glance.as_ref().filter(|it| self.bar < it.bar && !it.lets_stand(self.bar, ceiling))
+        self.glance.as_ref().filter(|it| self.bar < it.bar.min(ceiling))
     }
 
     /// What the cells that have a `key` have shown. Whether a cell that its radius rules out was scanned

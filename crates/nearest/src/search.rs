@@ -143,10 +143,7 @@ impl Search {
     pub fn advance(&mut self, found: impl IntoIterator<Item = Found>, reports: Vec<Report>) {
         let Some(Step { round, inquiry }) = self.step.take() else { return };
         let round = round.map(|(round, _)| round);
-        let found = round
-            .as_ref()
-            .map(|round| self.scans.add(round, found, &self.rule))
-            .unwrap_or_default();
+        let found = round.as_ref().map(|round| self.scans.add(round, found)).unwrap_or_default();
         self.work.steps += 1;
         self.work.cells += found.scanned;
         self.work.rows += found.scored.rows;
