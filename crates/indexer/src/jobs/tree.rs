@@ -18,6 +18,8 @@ use crate::plan::roster::rows_of;
 
 /// Blocks of other tasks' objects are read side by side, up to this many.
 const PARALLEL_BLOCKS: usize = 16;
+/// The same for the headers of the segments that are sampled.
+const PARALLEL_HEADERS: usize = 16;
 
 /// Finds a tree in some of a table's segments.
 #[derive(Clone, Serialize, Deserialize)]
@@ -81,8 +83,7 @@ impl Train {
             let Some(part) = segment.vector(field) else { return Ok(()) };
             trainer.borrow_mut().add(reads, (segment.id(), part), share, self.segments.len())
         };
-        let ahead = ahead(&self.segments);
-        read_each(context, &self.segments, ahead, sample).try_collect::<()>().await?;
+        read_each(context, &self.segments, PARALLEL_HEADERS, sample).try_collect::<()>().await?;
         let trainer = trainer.into_inner();
         let [stripes, most_copies] =
             stripes_and_copies(rows, trainer.marks_of(rows), self.dimensions);
