@@ -122,6 +122,7 @@ at which it was written, even where its design is current. [The docs](../README.
 | Entry | Subject | Status |
 |---|---|---|
 | [reference-workload](reference-workload.md) | The generated table, and how answers are checked | Current |
+| [time-of-the-checks](time-of-the-checks.md) | Running all checks side by side | Current |
 | [fault-testing](fault-testing.md) | Testing the promises while processes fail | Current |
 | [finding-missed-rows](finding-missed-rows.md) | Data and queries that show lost recall | Current |
 | [real-writers](real-writers.md) | What PyIceberg, Spark, Sail and Trino showed | A record of findings |

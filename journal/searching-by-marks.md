@@ -96,6 +96,12 @@ These stayed, since recall fell without them.
 The untuned version was also timed on quiet nodes at 64 dimensions, once. From 10M to 100M rows, the mix went from 23.9 to 56.4 CPU ms, the typical queries grew 2.05 and 2.40 times, and a prompt went from 71 to 211.
 With 0.4.0 the mix went from 21.8 to 93.6, and a prompt from 73 to 938. About half of a typical query's time lay outside its stages.
 
+## On a quiet machine
+
+At 40M rows the first search by marks (bb193d87) took 13.0, 13.4 and 15.1 CPU ms for the mix, against 23.1, 27.0 and 25.0 for 0.4.0. Its lowest kind had a recall of 0.981, of 287 checked answers in all.
+With the fitted rule and the cheaper calls and scans together (4cd2a38a), it took 9.7 and 10.7, against 24.8, 24.3 and 24.4. A third run, the only one that checked answers, was cut off by the 270 s that it was given.
+The slack of a scan's bar was removed after those runs, since it lost rows under `dot`. That adds rounds, and has not been timed at this size.
+
 ## What it costs small tables
 
 At 150,000 rows, a probe reads much of all marks, and the look was cheap. These are the limits on records in `crates/corpus/tests/small.rs`, each about a tenth above its count.
