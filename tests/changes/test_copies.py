@@ -45,6 +45,7 @@ def replicate(lake, table, folder):
 def test_a_copy_is_unindexed_until_it_gets_an_index_of_its_own(lake, service, name, kind):
     table, yesterday = indexed(lake, service, name)
     head = writer.append(table, frames(300, 150))
+    service.catch_up(table)
     await_record(lake, table)
     replica = replicate(lake, table, f"s3://lake/staging/{name}")
     source = {"yesterday's": yesterday, "the latest": table.metadata_location, "replica": replica}
@@ -136,6 +137,7 @@ def test_a_rename_keeps_the_index_from_a_copy_and_from_whatever_takes_the_name(o
     lake = service.lake
     table, yesterday = indexed(lake, service, "robots.frames")
     writer.append(table, frames(300, 150))
+    service.catch_up(table)
     await_record(lake, table)
     folder = index_folder(lake, table)
     objects = index_objects(folder)

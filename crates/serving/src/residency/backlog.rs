@@ -131,7 +131,11 @@ impl<K> Default for Backlog<K> {
 impl<K: Copy + Eq + Hash> Backlog<K> {
     /// Replaces the backlog with `jobs`, which start in their order. Returns the jobs to cancel: those
     /// that are no longer wanted, and those that start again since they have become more urgent.
-    pub fn replace(&mut self, jobs: Vec<Job<K>>, now: Instant) -> Vec<K> {
+    pub fn replace(&mut self, mut jobs: Vec<Job<K>>, now: Instant) -> Vec<K> {
+        // Tables that share an index want the same jobs. The most urgent stands for all.
+        jobs.sort_by_key(|job| job.urgency);
+        let mut seen = HashSet::default();
+        jobs.retain(|job| seen.insert(job.key));
         self.rests_until.retain(|_, until| now < *until);
         self.queues.values_mut().for_each(|queue| queue.waiting.clear());
         let mut continued = HashSet::default();
@@ -195,6 +199,14 @@ mod tests {
 
     fn started(backlog: &mut Backlog<u32>) -> Vec<u32> {
         std::iter::from_fn(|| Some(backlog.start(Urgency::Later)?.key)).collect()
+    }
+
+    #[test]
+    fn a_job_that_is_wanted_twice_starts_once_at_its_greater_urgency() {
+        let mut backlog = Backlog::default();
+        backlog.replace(vec![copy(0, Urgency::Later), copy(0, Urgency::Missed)], Instant::now());
+        assert!(backlog.start(Urgency::Missed).is_some());
+        assert!(started(&mut backlog).is_empty());
     }
 
     #[test]
