@@ -73,6 +73,10 @@ def test_new_keys_in_a_tables_properties_reach_every_running_process(tmp_path):
         service.index(table, *FRAME_INDEX)
         assert keys_in_use() == ({"old"}, {"old"})
         use_key("new")
+        # Only a segment's owner reads rows, so the searches say nothing of the other nodes.
+        logs = list(tmp_path.glob("service-*/node-*.log"))
+        assert len(logs) == 5
+        eventually(lambda: all("storage settings have changed" in it.read_text() for it in logs))
         eventually(lambda: keys_in_use() == ({"new"}, {"new"}))
         lake.store("reset")
         go_on_writing(service, table)
