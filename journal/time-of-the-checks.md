@@ -24,3 +24,4 @@ The Rust test programs still run one after another, and are now the longest step
 
 - With 25 workers on cores that other work had loaded sevenfold, several tests with deadlines failed, by `overloaded` or a late reply. A third of the cores are therefore kept free of the busy modules. None of those tests failed on the quiet machine, which was not tried without that.
 - Each DuckDB oracle started 128 threads. A checker that kept one oracle a snapshot used up the machine's process ids, and other programs could not start. Oracles now have no pool.
+- Two of three runs with 40 workers had failures by races. There is now one worker a core, which has not been timed.
