@@ -1,6 +1,6 @@
-# H65: no catching up after a start without the catalog
+# H65: no catching up when one node alone reaches the catalog
 
-**Found by** `test_a_node_that_starts_without_the_catalog_holds_no_query_up`, in one of three runs. It is open.
+**Found by** `test_one_node_that_has_the_catalog_keeps_all_others_fresh`, in one of three runs. It is open.
 
 **How it showed.** The test's wait for all nodes to catch up ended after 300 s.
 
