@@ -7,4 +7,4 @@ An answer for that tag either named another metric than it was kept with, or ano
 
 **Cause.** It is not known, and a fault of the checker has not been ruled out. The head may have been the snapshot that an earlier tag had kept before the first alter.
 
-**Tests.** `test_the_main_job_goes_on_through_upheavals` ends as an expected failure when this one check fails. Remove that exception with the fix.
+**Tests.** `test_the_main_job_goes_on_through_upheavals` fails when it happens. No test shows it every time.

@@ -31,14 +31,8 @@ def test_the_main_job_goes_on_through_upheavals(tmp_path, catalog, report_figure
         with run.service:
             run.go(ROUNDS)
         checker = Checker(run)
-        redefined = set()
         for exchange in run.exchanges:
-            try:
-                checker.check(exchange)
-            except AssertionError as error:
-                if "has another definition" not in str(error):
-                    raise
-                redefined.add(str(error))
+            checker.check(exchange)
         assert mean(checker.recalls) >= 0.95
         answered = [it for it in run.exchanges if not isinstance(it.answer, Refused)]
         check_that_planted_bugs_are_caught(checker, answered)
@@ -48,8 +42,6 @@ def test_the_main_job_goes_on_through_upheavals(tmp_path, catalog, report_figure
             f"{run.kills} indexers killed, answers {dict(outcomes.most_common())}"
         )
         check_that_sail_finds_every_commit(run)
-        if redefined:
-            pytest.xfail(f"W95, which shows only in some runs: {redefined}")
 
 
 def check_that_planted_bugs_are_caught(checker, answered):
