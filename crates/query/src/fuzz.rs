@@ -70,16 +70,14 @@ fn fuzz_header<H: ObjectKind, T>(
 #[test]
 fn roots_and_file_lists() {
     let (object, _) = ObjectWriter::default().finish(&());
+    let columns = Columns { filters: vec![1, 2], ..Columns::default() };
     let mut segment = SegmentEntry {
-        files: None,
-        weight: Default::default(),
-        segment: object,
-        row_map: object,
+        supplements: vec![lakepin_version::Supplement { columns: columns.clone(), stored: object }],
         mask: Some(object),
-        fingerprints: object,
-        rows: 9,
+        added_fingerprints: [(2, object)].into(),
         live: 8,
         text_bytes: 700,
+        ..SegmentEntry::new(object, object, object, 9)
     };
     let file = lakepin_lake::LiveFile {
         location: "s3://lake/a.parquet".into(),
@@ -100,7 +98,7 @@ fn roots_and_file_lists() {
         snapshot_schema: schema().into(),
         last_column_id: 2,
         name_mapping: serde_json::from_str(r#"[{"field-id": 1, "names": ["id"]}]"#).unwrap(),
-        columns: Columns { filters: vec![1, 2], ..Columns::default() },
+        columns,
         dimensions: BTreeMap::from([(3, 256)]),
         segments: vec![segment; 2],
         shared_lists: vec![object],
@@ -116,6 +114,7 @@ fn roots_and_file_lists() {
             posting_bytes: 0,
             outline: object,
             body: object,
+            supplements: vec![object],
             segments: [object.id].into(),
         }],
         cells: Vec::new(),

@@ -48,6 +48,32 @@ impl Columns {
         }
     }
 
+    /// Those that `other` indexes in the same way.
+    pub fn shared_with(&self, other: &Self) -> Self {
+        self.sifted(other, true)
+    }
+
+    /// Those that `other` lacks, or indexes in another way.
+    pub fn without(&self, other: &Self) -> Self {
+        self.sifted(other, false)
+    }
+
+    fn sifted(&self, other: &Self, is_shared: bool) -> Self {
+        fn sift<T: Copy + PartialEq>(own: &[T], other: &[T], is_shared: bool) -> Vec<T> {
+            own.iter().copied().filter(|column| other.contains(column) == is_shared).collect()
+        }
+        Self {
+            vectors: sift(&self.vectors, &other.vectors, is_shared),
+            texts: sift(&self.texts, &other.texts, is_shared),
+            filters: sift(&self.filters, &other.filters, is_shared),
+        }
+    }
+
+    /// Whether there is none.
+    pub fn is_empty(&self) -> bool {
+        self.vectors.is_empty() && self.texts.is_empty() && self.filters.is_empty()
+    }
+
     /// These, with those of `earlier` whose fields `schema` lacks. Both keep their order, since a query
     /// that names no column searches the first that its schema has.
     pub fn with_dropped(&self, earlier: &Self, schema: &Schema) -> Self {

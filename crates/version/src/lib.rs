@@ -60,4 +60,5 @@ pub use stored::root::{
     Coming, LedgerRun, Root, RunEntry, SegmentEntry, SnapshotInfo, Strays, Vectors, as_json,
 };
 pub use stored::state::{IndexState, IndexerError};
+pub use stored::supplement::Supplement;
 pub use times::Timing;

@@ -212,17 +212,10 @@ impl Draft {
         let by_file = self.places.chunk_by(|a, b| a.0 == b.0);
         let count = |rows: &[Place]| (files[rows[0].0 as usize].clone(), rows.len() as u64);
         built.files.push(by_file.map(count).collect());
-        built.segments.push(SegmentEntry {
-            segment: object,
-            row_map: context.put(RowMap::write(files, &places)).await?,
-            files: None,
-            weight: Default::default(),
-            mask: None,
-            fingerprints: context.put(fingerprint::write(&fingerprints)).await?,
-            rows: places.len() as u32,
-            live: places.len() as u32,
-            text_bytes,
-        });
+        let row_map = context.put(RowMap::write(files, &places)).await?;
+        let fingerprints = context.put(fingerprint::write(&fingerprints)).await?;
+        let entry = SegmentEntry::new(object, row_map, fingerprints, places.len() as u32);
+        built.segments.push(SegmentEntry { text_bytes, ..entry });
         Ok(())
     }
 }
@@ -259,7 +252,7 @@ impl Merge {
         }
         let build = Build { pieces, segment_rows: u32::MAX, text_bytes: u64::MAX };
         let files = repack(context, files).await?;
-        let [mut merged] = build.run(context).await?.segments[..] else {
+        let Ok([mut merged]) = <[_; 1]>::try_from(build.run(context).await?.segments) else {
             return Err(Error::Bug("a merge lost its rows".into()));
         };
         context.put(merged.list_files(files)).await?;

@@ -101,7 +101,7 @@ async fn store(context: &Context<'_>, builder: RunBuilder) -> Result<RunEntry> {
     let built = context.pool.install(|| builder.finish())?;
     let (body, outline) = (context.put(built.body).await?, context.put(built.outline).await?);
     let (segments, posting_bytes) = (built.segments.into(), built.posting_bytes);
-    Ok(RunEntry { outline, body, segments, posting_bytes })
+    Ok(RunEntry { outline, body, supplements: Vec::new(), segments, posting_bytes })
 }
 
 pub(super) async fn open(

@@ -56,7 +56,7 @@ impl Kill {
             });
             let deaths = dead.iter().map(|span| (span.file as usize, u64::from(span.len)));
             let deaths = deaths.into_grouping_map().sum().into_iter();
-            let mut entry = self.segments[killed.segments.len()];
+            let mut entry = self.segments[killed.segments.len()].clone();
             for (file, rows) in deaths.map(|(file, rows)| (layout.files[file].clone(), rows)) {
                 if let Some((each, _)) = self.dying.get(&file) {
                     entry.weight -= each.0.wrapping_mul(rows.into());
@@ -146,7 +146,8 @@ impl Remap {
             let found = found.inspect(|place| files.extend(place.map(|(file, _)| file)));
             layout.put_back(&moving, &new_files, found, !self.last);
             let arrived = files.iter().map(|file| self.arrivals[*file as usize].entry.clone());
-            let (donor, known) = (self.donors[segments.len()], listed.into_iter().chain(arrived));
+            let donor = self.donors[segments.len()].clone();
+            let known = listed.into_iter().chain(arrived);
             segments.push(layout.write_and_list(context, donor, known).await?);
             taken.push(files);
         }

@@ -170,7 +170,7 @@ impl Contents {
             let mut files: Vec<_> = lots.iter().flat_map(|lot| &by_lot[&lot]).copied().collect();
             files.sort_by_key(|record| &record.file.location);
             files.dedup();
-            (!files.is_empty()).then_some((*entry, files))
+            (!files.is_empty()).then(|| (entry.clone(), files))
         };
         self.segments.iter().filter_map(holder).collect()
     }

@@ -176,6 +176,7 @@ mod tests {
             runs.push(RunEntry {
                 outline: object(0),
                 body,
+                supplements: Vec::new(),
                 segments: ids.into(),
                 posting_bytes: 0,
             });

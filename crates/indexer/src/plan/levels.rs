@@ -124,7 +124,7 @@ impl Sizing {
         let cells = rows.div_ceil(CELL_ROWS);
         let wanted = Trainer::wanted_cells(cells).min(self.memory_bytes / cell_bytes).max(1);
         let sampled =
-            segments.iter().step_by((cells / wanted / 2).max(1) as usize).copied().collect_vec();
+            segments.iter().step_by((cells / wanted / 2).max(1) as usize).cloned().collect_vec();
         Train {
             column,
             dimensions,
@@ -195,10 +195,8 @@ mod tests {
     use crate::plan::roster::tests::{object, roster, segment};
 
     fn level(segments: Vec<ObjectId>, shards: usize) -> Level {
-        Level {
-            shards: (0..shards).map(|_| object(1_000 * segments.len() as u64)).collect(),
-            segments: segments.into(),
-        }
+        let shards = (0..shards).map(|_| object(1_000 * segments.len() as u64)).collect();
+        Level::new(segments.into(), shards)
     }
 
     fn directory(levels: Vec<Level>) -> CellDirectory {

@@ -44,7 +44,7 @@ impl Roster {
     /// Those that are not `covered`, in up to two lots, so that the small need not wait for the large.
     pub fn lots_without(&self, covered: impl Iterator<Item = ObjectId>) -> Vec<Vec<SegmentEntry>> {
         let covered: HashSet<_> = covered.collect();
-        let new = self.segments.iter().filter(|it| !covered.contains(&it.segment.id));
+        let new = self.segments.iter().filter(|it| !covered.contains(&it.segment.id)).cloned();
         let lots: (Vec<_>, Vec<_>) = new.partition(|it| u64::from(it.rows) <= FRESH_TASK_ROWS);
         [lots.0, lots.1].into_iter().filter(|lot| !lot.is_empty()).collect()
     }
@@ -118,20 +118,8 @@ pub(super) mod tests {
     }
 
     pub fn segment(rows: u32) -> SegmentEntry {
-        let (segment, mask) = (object(0), None);
-        let (row_map, fingerprints) = (segment, segment);
-        let (files, weight) = Default::default();
-        SegmentEntry {
-            segment,
-            row_map,
-            files,
-            weight,
-            mask,
-            fingerprints,
-            rows,
-            live: rows,
-            text_bytes: 0,
-        }
+        let segment = object(0);
+        SegmentEntry::new(segment, segment, segment, rows)
     }
 
     pub fn roster(segments: &[SegmentEntry]) -> Roster {

@@ -300,18 +300,9 @@ mod tests {
         let (most_rows, memory_bytes) = (1_000_000, 1 << 30);
         let widths = Widths { first: 16, others: 0 };
         for text_bytes in [1 << 20, 100 << 20, 250 << 20] {
-            let (row_map, fingerprints, rows) = (segment, segment, 5_000);
-            let entry = SegmentEntry {
-                files: None,
-                weight: Default::default(),
-                segment,
-                row_map,
-                mask: None,
-                fingerprints,
-                rows,
-                live: rows,
-                text_bytes,
-            };
+            let rows = 5_000;
+            let entry =
+                SegmentEntry { text_bytes, ..SegmentEntry::new(segment, segment, segment, rows) };
             let groups =
                 merges(&[Size::of(&entry, most_rows, widths, memory_bytes); 20], most_rows);
             let largest = groups.iter().map(Vec::len).max().unwrap() as u64;

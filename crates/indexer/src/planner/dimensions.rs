@@ -19,8 +19,8 @@ impl Tasks {
         // Any segment that is not among these has the present lengths, or no vectors.
         let mut known = std::mem::take(&mut contents.strays);
         known.extend(new);
-        let segments: HashMap<ObjectId, SegmentEntry> =
-            contents.segments.iter().map(|entry| (entry.segment.id, *entry)).collect();
+        let segments: HashMap<ObjectId, &SegmentEntry> =
+            contents.segments.iter().map(|entry| (entry.segment.id, entry)).collect();
         known.retain(|id, _| segments.contains_key(id));
         if segments.is_empty() {
             contents.dimensions.0.clear();
@@ -28,7 +28,7 @@ impl Tasks {
         for field in self.shape.columns.vectors.iter().map(|column| column.field) {
             let counts = known.iter().filter_map(|(id, columns)| {
                 let vectors = columns.get(&field)?;
-                Some((vectors.dimensions, vectors.live_in(&segments[id])))
+                Some((vectors.dimensions, vectors.live_in(segments[id])))
             });
             let mut counts = counts.into_grouping_map().sum();
             let present = contents.dimensions.0.get(&field).copied();

@@ -31,8 +31,8 @@ impl Planner {
     }
 
     /// Where a segment's live rows lie.
-    pub(super) async fn layout_of(&self, entry: SegmentEntry) -> Result<Layout> {
-        let mut objects = Vec::new();
+    pub(super) async fn layout_of(&self, entry: &SegmentEntry) -> Result<Layout> {
+        let (entry, mut objects) = (entry.clone(), Vec::new());
         for object in Layout::objects(&entry) {
             objects.push((object.id, self.site.get_verified(object).await?));
         }
@@ -90,7 +90,7 @@ impl Tasks {
         let ahead = Layout::ahead(segments.iter().map(Layout::cost));
         let restate = |mut entry: SegmentEntry| async move {
             let (layout, mut listed) = tokio::try_join!(
-                self.planner.layout_of(entry),
+                self.planner.layout_of(&entry),
                 self.planner.files_of(contents, &entry)
             )?;
             for FileEntry { file, .. } in &mut listed {

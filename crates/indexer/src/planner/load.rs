@@ -43,7 +43,7 @@ impl Planner {
         let is_sound = |object: ObjectRef| !damaged.contains(&object.id);
         let has_runs = root.ledger_runs.iter().all(|run| run.shards.iter().copied().all(is_sound));
         let (segments, lost): (Vec<_>, Vec<_>) =
-            root.segments.iter().copied().partition(|entry| entry.objects().all(is_sound));
+            root.segments.iter().cloned().partition(|entry| entry.objects().all(is_sound));
 
         let mut contents = match chunks.filter(|_| has_runs).map(Ledger::of) {
             Some(ledger) if root.shared_lists.is_empty() => {
@@ -68,7 +68,7 @@ impl Planner {
             root.runs.iter().filter(|run| run.objects().all(is_sound)).cloned().collect();
         contents.cells = root.cells.iter().filter(|it| is_sound(it.tree)).cloned().collect();
         for directory in &mut contents.cells {
-            directory.levels.retain(|level| level.shards.iter().copied().all(is_sound));
+            directory.levels.retain(|level| level.objects().all(is_sound));
         }
         contents.strays = root.strays.clone();
         contents.dimensions = Dimensions(root.dimensions.clone());
@@ -104,7 +104,7 @@ impl Planner {
         let shared: &HashMap<_, _> = &shared.map(|it| (it.file.location.clone(), it)).collect();
         let ahead = Layout::ahead(segments.iter().map(Layout::cost));
         let read = |entry: SegmentEntry| async move {
-            let layout = self.layout_of(entry).await?;
+            let layout = self.layout_of(&entry).await?;
             let known: Vec<FileEntry> = match entry.files {
                 Some(_) => self.site.files_of(&entry).await?,
                 None => layout.files.iter().filter_map(|file| shared.get(file).cloned()).collect(),
@@ -138,8 +138,8 @@ impl Planner {
                 record.lots.push(lot);
                 record.lots.dedup();
             }
-            contents.segments.push(entry);
             unlisted.extend(entry.files.is_none().then_some((entry.segment.id, holdings)));
+            contents.segments.push(entry);
         }
         contents.unlisted = Arc::new(unlisted);
         contents.restore(records, ledger.iter().flat_map(Ledger::items).collect());

@@ -67,7 +67,7 @@ impl Tasks {
                         ))
                     })
                     .collect(),
-                segments: holders.iter().map(|(entry, _)| *entry).collect(),
+                segments: holders.iter().map(|(entry, _)| entry.clone()).collect(),
             })
         };
         let jobs = groups(holders, |(entry, _)| Layout::cost(entry), KILL_TASK_ROWS)
@@ -84,7 +84,7 @@ impl Tasks {
         dying: &Positions,
         gone: &BTreeSet<Arc<str>>,
     ) -> Result<Option<Killed>> {
-        let (mut entry, site) = (holder.0, &self.planner.site);
+        let (mut entry, site) = (holder.0.clone(), &self.planner.site);
         let finder = self.planner.row_finder(entry.row_map).await?;
         if finder.files().iter().all(|file| gone.contains(file)) {
             entry.live = 0;

@@ -65,7 +65,7 @@ impl Merger {
             groups.extend(merges.map(|group| group.into_iter().map(|at| alike[at]).collect_vec()));
         }
         for group in groups.into_iter().take(MOST_MERGES.saturating_sub(self.chores.count())) {
-            let inputs = group.into_iter().map(|index| *free[index]).collect_vec();
+            let inputs = group.into_iter().map(|index| free[index].clone()).collect_vec();
             let (seen, tasks) = (contents.gone_rows, new_tasks());
             let (job, own_tasks) = (Job::Merge(Merge { inputs: inputs.clone() }), tasks.clone());
             let work = async move { own_tasks.run(job).await };
@@ -94,13 +94,13 @@ impl Merger {
         let ids: HashSet<ObjectId> = plan.inputs.iter().map(|entry| entry.segment.id).collect();
         let is_input = |entry: &SegmentEntry| ids.contains(&entry.segment.id);
         let inputs =
-            contents.segments.iter().filter(|entry| is_input(entry)).copied().collect_vec();
+            contents.segments.iter().filter(|entry| is_input(entry)).cloned().collect_vec();
         let announcement = self.announced.extract_if(.., |one| ids.contains(&one.inputs[0])).last();
         let Some(merged) = made.filter(|_| !inputs.is_empty()) else {
             return Ok(None);
         };
         let input_ids = plan.inputs.iter().map(|entry| entry.segment.id).collect();
-        let mut coming = Coming { merged, inputs: input_ids };
+        let mut coming = Coming { merged: merged.clone(), inputs: input_ids };
         if announcement.is_none()
             && let Some(notice) = notice(&plan.tasks, merged.segment.size())
         {
@@ -112,7 +112,8 @@ impl Merger {
         if inputs != plan.inputs {
             tracing::debug!(again = plan.was_rebased, "rows died or moved during a merge");
             let gone_rows = contents.gone_rows - plan.seen;
-            let job = Job::Rebase(Rebase { merged, inputs: inputs.clone(), gone_rows });
+            let job =
+                Job::Rebase(Rebase { merged: merged.clone(), inputs: inputs.clone(), gone_rows });
             if !plan.was_rebased {
                 self.announced.extend(announcement);
                 let (seen, tasks) = (contents.gone_rows, plan.tasks.clone());

@@ -152,9 +152,8 @@ impl Builder<'_> {
         let jobs = self.sizing.enter(self.directory, segments);
         let shards: Vec<Vec<ObjectRef>> =
             self.tasks.run_all(jobs.iter().cloned().map(Job::Enter)).await?;
-        let levels = jobs.iter().zip(shards).map(|(job, shards)| Level {
-            segments: job.segments.iter().map(|entry| entry.segment.id).collect(),
-            shards: shards.into(),
+        let levels = jobs.iter().zip(shards).map(|(job, shards)| {
+            Level::new(job.segments.iter().map(|entry| entry.segment.id).collect(), shards.into())
         });
         match <[Level; 1]>::try_from(levels.collect_vec()) {
             Ok([level]) => Ok(level),
@@ -169,6 +168,6 @@ impl Builder<'_> {
         let jobs =
             self.sizing.merge(self.directory, levels, &gone).into_iter().map(Job::MergeShards);
         let shards: Vec<Vec<ObjectRef>> = self.tasks.run_all(jobs).await?;
-        Ok(Level { segments: kept.into(), shards: shards.concat().into() })
+        Ok(Level::new(kept.into(), shards.concat().into()))
     }
 }

@@ -115,7 +115,7 @@ impl Tasks {
             .iter()
             .map(|at| (wanted[at].location.clone(), wanted[at].rows, None))
             .collect_vec();
-        let segments = holders.into_iter().map(|(entry, _)| *entry).collect_vec();
+        let segments = holders.into_iter().map(|(entry, _)| entry.clone()).collect_vec();
         let held: u64 = segments.iter().map(|entry| u64::from(entry.live)).sum();
         // They differ if the version has lost a segment.
         if held != pieces.iter().map(|(_, rows, _)| rows).sum::<u64>() {

@@ -227,7 +227,7 @@ impl Tasks {
     pub async fn remap(&self, whole: Remap) -> Result<Remapped> {
         let arriving: u64 = whole.arrivals.iter().map(|file| file.live.len()).sum();
         let most_rows = KILL_TASK_ROWS.max(2 * arriving);
-        let donors = whole.donors.iter().copied().zip(whole.costs()).collect_vec();
+        let donors = whole.donors.iter().cloned().zip(whole.costs()).collect_vec();
         let part = |donors: Vec<(SegmentEntry, u64)>| {
             let donors = donors.into_iter().map(|(donor, _)| donor).collect();
             Job::Remap(Remap { donors, ..whole.clone() })

@@ -50,18 +50,19 @@ impl Tidier {
                 Ok(Tidied::Ledger(tasks.merge_runs(inputs, is_oldest).await?))
             });
         }
-        for &entry in &contents.segments {
+        for entry in &contents.segments {
             if entry.files.is_some_and(|it| it.has_loose_maps)
                 && self.chores.count() < MOST_CHORES
                 && !self.chores.busy().contains(&entry.segment.id)
             {
-                let tasks = new_tasks();
+                let (tasks, entry) = (new_tasks(), entry.clone());
                 self.chores.start(
                     "pack page maps",
                     vec![entry.segment.id],
                     tasks.clone(),
                     async move {
-                        Ok(Tidied::Packed(Box::new([entry, tasks.run(Job::Pack(entry)).await?])))
+                        let packed = tasks.run(Job::Pack(entry.clone())).await?;
+                        Ok(Tidied::Packed(Box::new([entry, packed])))
                     },
                 );
             }

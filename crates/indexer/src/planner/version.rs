@@ -78,10 +78,10 @@ impl PlannedVersion {
     /// Its roster, which follows `last`. Announced merges are on it, so that they arrive covered.
     pub fn roster(&self, last: &Roster) -> Roster {
         let Contents { segments, runs, cells, .. } = &*self.contents;
-        let coming = self.root.coming.iter().map(|coming| coming.merged);
+        let coming = self.root.coming.iter().map(|coming| &coming.merged);
         let in_runs = runs.iter().flat_map(|run| run.segments.iter().copied());
         let named = in_runs.chain(cells.iter().flat_map(CellDirectory::segments));
-        last.next(segments.iter().copied().chain(coming).collect(), named)
+        last.next(segments.iter().chain(coming).cloned().collect(), named)
     }
 
     /// Lays out the root, and starts to store what is new in it as part of the last of `batches`.

@@ -265,7 +265,7 @@ impl Check<'_> {
         let lots = root
             .segments
             .chunks(ahead)
-            .map(|lot| try_join_all(lot.iter().copied().map(read)))
+            .map(|lot| try_join_all(lot.iter().cloned().map(read)))
             .collect_vec();
         let mut segments = std::pin::pin!(
             stream::iter(lots)

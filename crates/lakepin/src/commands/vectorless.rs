@@ -36,7 +36,7 @@ impl Vectorless {
             bytes += REQUEST_BYTES + u64::from(entry.segment.header.len);
             has_room
         });
-        let (newest, fields): (Vec<_>, _) = (newest.copied().collect(), &fields);
+        let (newest, fields): (Vec<_>, _) = (newest.cloned().collect(), &fields);
         let of_rows = newest.iter().map(|entry| u64::from(entry.live)).sum();
         let counts: Vec<Vec<u32>> = stream::iter(newest)
             .map(|entry| store.run(move |reads| in_segment(reads, &entry, fields)))

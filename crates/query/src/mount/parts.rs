@@ -88,7 +88,7 @@ impl Kind {
 impl Parts {
     pub fn of(root: &Root, kind: Kind) -> Self {
         let list: Vec<_> = match kind {
-            Kind::Segment => root.segments.iter().copied().map(Part::Segment).collect(),
+            Kind::Segment => root.segments.iter().cloned().map(Part::Segment).collect(),
             Kind::Run => root
                 .runs
                 .iter()
@@ -203,7 +203,7 @@ impl MountedSegment {
             )?;
             Ok(Self { segment, row_map, mask })
         };
-        objects.mounts.get_or_open(Part::Segment(*entry).mount_key(), open).await
+        objects.mounts.get_or_open(Part::Segment(entry.clone()).mount_key(), open).await
     }
 
     pub fn id(&self) -> ObjectId {

@@ -103,8 +103,10 @@ impl Version {
     pub fn companions(&self, part: &Part) -> Vec<Part> {
         let Part::Run { body, .. } = part else { return Vec::new() };
         let segments = self.directory.segments_posted_in(body.id);
-        let rows =
-            |index: u32| Part::LiveRows { run: *body, of: self.root.segments[index as usize] };
+        let rows = |index: u32| Part::LiveRows {
+            run: *body,
+            of: self.root.segments[index as usize].clone(),
+        };
         segments.filter(|_| !self.root.columns.texts.is_empty()).map(rows).collect()
     }
 

@@ -72,7 +72,7 @@ impl HeldFiles {
             if self.by_list.contains_key(&id) {
                 continue;
             }
-            let new = || OwnedFiles::new(&newest.objects, *segment, &shared.shared_lists);
+            let new = || OwnedFiles::new(&newest.objects, segment.clone(), &shared.shared_lists);
             let files = known.remove(&id).unwrap_or_else(new);
             let is_new =
                 !role.is_future() && old_lists.as_ref().is_some_and(|old| !old.contains(&id));

@@ -46,7 +46,7 @@ impl HeldSigns {
             (
                 Part::Segment(entry),
                 Role::Answers | Role::TakesOver | Role::WillAnswer | Role::Replicates,
-            ) => Some((part, *entry, role)),
+            ) => Some((part, entry, role)),
             _ => None,
         });
         // What is held goes first among equals, so that a plan does not undo the last one.
@@ -58,7 +58,7 @@ impl HeldSigns {
                     objects.mounts.get::<MountedSegment>(part.mount_key())?.segment.clone();
                 Some(Arc::new(Signs {
                     objects: objects.clone(),
-                    entry,
+                    entry: entry.clone(),
                     segment,
                     layers: OnceLock::new(),
                 }))
@@ -87,7 +87,7 @@ impl Signs {
     /// Reads the segment's copy from end to end. That is the fastest way to its signs, and leaves
     /// the rest in the page cache, if that has room.
     pub async fn load(self: Arc<Self>) -> Result<()> {
-        let (objects, SegmentEntry { segment, row_map, .. }) = (&self.objects, self.entry);
+        let (objects, &SegmentEntry { segment, row_map, .. }) = (&self.objects, &self.entry);
         let layers = Mutex::new(self.parts().map(FirstLayer::new).collect_vec());
         for end in step_ends(segment) {
             self.read_step(segment, end).await;

@@ -100,7 +100,6 @@ impl OwnedFiles {
         Arc::new(Self {
             id: ObjectId::random(),
             objects: objects.clone(),
-            segment,
             shared_lists: if segment.files.is_none() {
                 shared_lists.clone()
             } else {
@@ -109,6 +108,7 @@ impl OwnedFiles {
             list: OnceCell::new(),
             _list_pin: segment.files.map(|list| objects.mounts.pin(list.object.id)),
             held: Mutex::default(),
+            segment,
         })
     }
 

@@ -3,8 +3,10 @@
 use std::sync::Arc;
 
 use lakepin_blocks::{ObjectId, ObjectRef};
-use lakepin_segment::VectorColumn;
+use lakepin_segment::{Columns, VectorColumn};
 use serde::{Deserialize, Serialize};
+
+use crate::stored::supplement::{self, Supplement};
 
 /// The directory of one column's cells. Some segments may be in none of its levels.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,13 +34,14 @@ pub struct Level {
     pub segments: Arc<[ObjectId]>,
     /// Equally many for each stripe, in the order of their groups.
     pub shards: Arc<[ObjectRef]>,
+    /// The sets of the columns that it has gained since, oldest first. Each has an object for each shard.
+    pub supplements: Vec<Supplement<Arc<[ObjectRef]>>>,
 }
 
 impl CellDirectory {
     /// Every object that it names.
     pub fn objects(&self) -> impl Iterator<Item = ObjectRef> {
-        let shards = self.levels.iter().flat_map(|level| level.shards.iter().copied());
-        [self.tree].into_iter().chain(shards)
+        [self.tree].into_iter().chain(self.levels.iter().flat_map(Level::objects))
     }
 
     /// The segments that its levels cover.
@@ -56,13 +59,28 @@ impl CellDirectory {
 }
 
 impl Level {
+    /// One that has just been written.
+    pub fn new(segments: Arc<[ObjectId]>, shards: Arc<[ObjectRef]>) -> Self {
+        Self { segments, shards, supplements: Vec::new() }
+    }
+
+    /// Every object that it names.
+    pub fn objects(&self) -> impl Iterator<Item = ObjectRef> {
+        self.shards.iter().chain(self.supplements.iter().flat_map(|it| it.stored.iter())).copied()
+    }
+
+    /// Lets go of what it has gained for other columns than these.
+    pub fn keep_only(&mut self, columns: &Columns) {
+        supplement::keep_only(&mut self.supplements, columns);
+    }
+
     /// Names it among all levels.
     pub fn id(&self) -> ObjectId {
         self.shards[0].id
     }
 
-    /// The size of its shards.
+    /// The size of its objects.
     pub fn bytes(&self) -> u64 {
-        self.shards.iter().map(|shard| shard.size()).sum()
+        self.objects().map(ObjectRef::size).sum()
     }
 }

@@ -15,3 +15,4 @@ pub(crate) mod notes;
 pub(crate) mod registry;
 pub(crate) mod root;
 pub(crate) mod state;
+pub(crate) mod supplement;

@@ -20,6 +20,7 @@ use crate::stored::definition::defaults::Defaults;
 use crate::stored::entry::{ColumnsDigest, VersionEntry};
 use crate::stored::file_list::{FileEntry, FileList, FileListRef};
 use crate::stored::folders::Folders;
+use crate::stored::supplement::{self, Supplement};
 
 const MAX_ANCESTORS: usize = 128;
 
@@ -108,7 +109,7 @@ impl Coming {
         let is_input = |entry: &SegmentEntry| self.inputs.contains(&entry.segment.id);
         if let Some(first) = segments.iter().position(is_input) {
             segments.retain(|entry| !is_input(entry));
-            segments.insert(first, self.merged);
+            segments.insert(first, self.merged.clone());
         }
     }
 }
@@ -133,10 +134,12 @@ impl SnapshotInfo {
 }
 
 /// A segment, with what one version knows of its rows.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct SegmentEntry {
     /// The segment.
     pub segment: ObjectRef,
+    /// The columns that it has gained since, oldest first.
+    pub supplements: Vec<Supplement<ObjectRef>>,
     /// Where its rows lie.
     pub row_map: ObjectRef,
     /// The data files that hold its live rows, all of which the snapshot has. None in format 4.
@@ -147,6 +150,8 @@ pub struct SegmentEntry {
     pub mask: Option<ObjectRef>,
     /// What the indexer recognises its rows by after a compaction.
     pub fingerprints: ObjectRef,
+    /// What each field that only supplements index adds to those.
+    pub added_fingerprints: BTreeMap<i32, ObjectRef>,
     /// Its rows, dead ones included.
     pub rows: u32,
     /// Its live rows.
@@ -182,6 +187,8 @@ pub struct RunEntry {
     pub outline: ObjectRef,
     /// The object that holds its blocks.
     pub body: ObjectRef,
+    /// Those that hold the blocks of the columns that it has gained since.
+    pub supplements: Vec<ObjectRef>,
     /// The segments that it covers. The version may no longer have all of them.
     pub segments: Arc<[ObjectId]>,
     /// How much of the body holds the postings of rows.
@@ -191,7 +198,12 @@ pub struct RunEntry {
 impl RunEntry {
     /// Every object that it names.
     pub fn objects(&self) -> impl Iterator<Item = ObjectRef> + use<> {
-        [self.outline, self.body].into_iter()
+        [self.outline].into_iter().chain(self.bodies())
+    }
+
+    /// Its body, and then its supplements.
+    pub fn bodies(&self) -> impl Iterator<Item = ObjectRef> + use<> {
+        [self.body].into_iter().chain(self.supplements.clone())
     }
 }
 
@@ -348,25 +360,58 @@ impl Root {
 }
 
 impl SegmentEntry {
-    /// Names its live rows. It stays the same while rows only move, and changes when one dies.
+    /// That of a new `segment`, whose `rows` are all live. It has yet to list its files.
+    pub fn new(segment: ObjectRef, row_map: ObjectRef, fingerprints: ObjectRef, rows: u32) -> Self {
+        Self {
+            segment,
+            supplements: Vec::new(),
+            row_map,
+            files: None,
+            weight: Weight::default(),
+            mask: None,
+            fingerprints,
+            added_fingerprints: BTreeMap::new(),
+            rows,
+            live: rows,
+            text_bytes: 0,
+        }
+    }
+
+    /// Names its live rows with their index. It stays the same while rows only move, and changes when
+    /// one dies or a column is indexed anew.
     pub fn live_rows_id(&self) -> ObjectId {
-        self.mask.unwrap_or(self.segment).id
+        let rows = self.mask.unwrap_or(self.segment).id;
+        self.supplements.iter().fold(rows, |id, it| ObjectId::derived((id, it.stored.id)))
+    }
+
+    /// The objects that hold its columns: the segment, and then its supplements.
+    pub fn column_objects(&self) -> impl Iterator<Item = ObjectRef> {
+        [self.segment].into_iter().chain(self.supplements.iter().map(|it| it.stored))
     }
 
     /// Every object that it names. Clean-up keeps only these.
-    pub fn objects(&self) -> impl Iterator<Item = ObjectRef> + use<> {
+    pub fn objects(&self) -> impl Iterator<Item = ObjectRef> {
         let Self {
-            segment,
+            segment: _,
+            supplements: _,
             row_map,
             files,
             mask,
             fingerprints,
+            added_fingerprints,
             weight: _,
             rows: _,
             live: _,
             text_bytes: _,
-        } = *self;
-        [segment, row_map, fingerprints].into_iter().chain(mask).chain(files.map(|it| it.object))
+        } = self;
+        let others = [row_map, fingerprints].into_iter().chain(added_fingerprints.values());
+        self.column_objects().chain(others.chain(mask).copied()).chain(files.map(|it| it.object))
+    }
+
+    /// Lets go of what it has gained for other columns than these.
+    pub fn keep_only(&mut self, columns: &Columns) {
+        supplement::keep_only(&mut self.supplements, columns);
+        self.added_fingerprints.retain(|field, _| columns.fields().contains(field));
     }
 
     /// Takes a new list of `files`, in each of which it has so many live rows. Returns that object.

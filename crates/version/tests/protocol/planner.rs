@@ -96,7 +96,7 @@ impl Planner {
             Some((location, segment)) if location == store.location() => segment,
             _ => run_task(store).await?,
         };
-        self.unpublished = Some((store.location().to_owned(), segment));
+        self.unpublished = Some((store.location().to_owned(), segment.clone()));
         root.segments.push(segment);
 
         Ok(root)
@@ -139,17 +139,7 @@ async fn run_task(store: &IndexStore) -> Result<SegmentEntry> {
         partition: 0,
         added_by: None,
     };
-    let mut entry = SegmentEntry {
-        files: None,
-        weight: Default::default(),
-        segment,
-        row_map: segment,
-        mask: None,
-        fingerprints: segment,
-        rows: 1,
-        live: 1,
-        text_bytes: 0,
-    };
+    let mut entry = SegmentEntry::new(segment, segment, segment, 1);
     store.keep(entry.list_files(vec![(FileEntry::new(&file, maps[0]), 1)])).await?;
     Ok(entry)
 }

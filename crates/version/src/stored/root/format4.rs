@@ -124,8 +124,7 @@ fn each<Old, New: From<Old>>(old: Vec<Old>) -> Vec<New> {
 impl From<SegmentEntry> for super::SegmentEntry {
     fn from(old: SegmentEntry) -> Self {
         let SegmentEntry { segment, row_map, mask, fingerprints, rows, live, text_bytes, .. } = old;
-        let (files, weight) = Default::default();
-        Self { segment, row_map, files, weight, mask, fingerprints, rows, live, text_bytes }
+        Self { mask, live, text_bytes, ..Self::new(segment, row_map, fingerprints, rows) }
     }
 }
 
@@ -137,7 +136,8 @@ impl From<Coming> for super::Coming {
 
 impl From<RunEntry> for super::RunEntry {
     fn from(RunEntry { outline, body, segments, posting_bytes }: RunEntry) -> Self {
-        Self { outline, body, segments, posting_bytes: posting_bytes.unwrap_or_default() }
+        let posting_bytes = posting_bytes.unwrap_or_default();
+        Self { outline, body, supplements: Vec::new(), segments, posting_bytes }
     }
 }
 
@@ -160,6 +160,6 @@ impl From<CellDirectory> for crate::CellDirectory {
 
 impl From<Level> for crate::Level {
     fn from(Level { segments, shards }: Level) -> Self {
-        Self { segments, shards }
+        Self::new(segments, shards)
     }
 }
