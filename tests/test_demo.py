@@ -36,6 +36,8 @@ def test_the_demo_answers_keeps_ingesting_and_leaves_nothing(tmp_path):
         assert all("slipped" in hit["row"]["notes"] for hit in answer["hits"])
         assert "hits: 10, from snapshot" in printed
 
+        assert printed.partition("--prompt")[2].count(" the red cup ") == 3
+
         url = re.search(r"The web page: +(\S+)", printed)[1]
 
         def status():

@@ -8,6 +8,7 @@
 //! - `follow` learns of each table's new versions, and proves them fresh.
 //! - `residency` keeps the node's share of those versions mounted and on its disk.
 //! - `mount` opens a version and reads its parts.
+//! - `encoder` calls the servers that turn prompts and pictures into vectors.
 //! - `activity` lists and logs the queries under way.
 //! - `calls` carries calls between nodes, and `admission` shares the node among its clients.
 //!
@@ -18,6 +19,7 @@ mod admission;
 pub mod api;
 mod calls;
 mod coordinator;
+mod encoder;
 mod failure;
 mod follow;
 #[cfg(test)]
@@ -36,5 +38,6 @@ pub use activity::{Entry, Record};
 pub use admission::cores::SPARE_WORKERS;
 pub use admission::{ClientId, Lane, Memory, Priority, Reservation, SMALL_REQUEST_BYTES, Use};
 pub use coordinator::{Arrival, Held};
+pub use encoder::{EncoderSettings, Encoders};
 pub use node::Node;
 pub use sampler::smallest_segments;

@@ -12,6 +12,8 @@ pub const BATCH_QUERIES: usize = 100_000;
 pub const DEADLINE_MS: u64 = 60_000;
 /// Filters in `like`, and in `unlike`.
 pub const EXAMPLES: usize = 100;
+/// The text of `vector.prompt`.
+pub const PROMPT_BYTES: usize = 32 << 10;
 /// Names in `select`.
 pub const SELECTED: usize = 10_000;
 /// Facets in one request.

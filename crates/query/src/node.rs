@@ -18,8 +18,9 @@ use crate::admission::Admission;
 use crate::api::{QueryError, TableStatus};
 use crate::calls::{self, Peers, reply};
 use crate::coordinator::{self, Listings};
+use crate::encoder::Encoders;
 use crate::failure::{Failure, Result};
-use crate::follow::Tables;
+use crate::follow::{Table, Tables};
 use crate::leaf::Searcher;
 use crate::mount::Kind;
 use crate::protocol::{Call, Stock};
@@ -38,12 +39,18 @@ pub struct Node {
     searcher: Searcher,
     pub(crate) recall: RecallSampler,
     pub(crate) listings: Listings,
+    pub(crate) encoders: Encoders,
 }
 
 impl Node {
     /// Starts to follow the catalog's indexed tables and to answer peers. It needs a multi-threaded
     /// runtime, and lasts as long as that does.
-    pub fn start(catalog: Catalog, cluster: Arc<Cluster>, cache: Arc<NodeCache>) -> Arc<Self> {
+    pub fn start(
+        catalog: Catalog,
+        cluster: Arc<Cluster>,
+        cache: Arc<NodeCache>,
+        encoders: Encoders,
+    ) -> Arc<Self> {
         let fetcher = Fetcher::new(cache.clone());
         let admission = Admission::start();
         let peers = Peers::new(cluster.clone());
@@ -59,6 +66,7 @@ impl Node {
             cache,
             recall: RecallSampler::default(),
             listings: Listings::default(),
+            encoders,
         });
         coordinator::start_counts();
         node.cluster.serve(Arc::new(Answers(node.clone())));
@@ -67,7 +75,7 @@ impl Node {
 
     /// The indexed tables.
     pub fn tables(&self) -> Vec<TableStatus> {
-        self.tables.all().iter().map(|table| table.status()).collect()
+        self.tables.all().iter().map(|table| self.status_of(table)).collect()
     }
 
     /// One indexed table.
@@ -77,7 +85,15 @@ impl Node {
     ) -> std::result::Result<TableStatus, QueryError> {
         let table = self.tables.table_named(name).await?;
         table.uses.note();
-        Ok(table.status())
+        Ok(self.status_of(&table))
+    }
+
+    fn status_of(&self, table: &Table) -> TableStatus {
+        let mut status = table.status();
+        if let Ok(version) = table.served_version() {
+            self.encoders.mark(&table.name, version.schema(false), &mut status.index);
+        }
+        status
     }
 
     /// Whether a query for the newest snapshot of this indexed table would be refused now.

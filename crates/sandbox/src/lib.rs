@@ -5,6 +5,7 @@
 
 mod check;
 mod describe;
+pub mod encoder;
 mod load;
 pub mod mix;
 mod queries;

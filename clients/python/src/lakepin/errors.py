@@ -68,7 +68,7 @@ class DeadlineExceeded(TemporaryError):
 
 
 class Unreachable(TemporaryError):
-    """The node, a peer or the identity provider gave no answer, or a proxy answered instead."""
+    """The node, a peer, the encoder or the identity provider gave no answer, or a proxy did."""
 
 
 _BY_CODE: dict[str, type[Error]] = {
@@ -86,6 +86,7 @@ _BY_CODE: dict[str, type[Error]] = {
     "store_unavailable": StoreUnavailable,
     "node_unavailable": Unreachable,
     "identity_unavailable": Unreachable,
+    "encoder_unavailable": Unreachable,
     "deadline_exceeded": DeadlineExceeded,
 }
 _TEMPORARY_STATUSES = {429, 502, 503, 504}

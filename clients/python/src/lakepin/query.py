@@ -1,5 +1,6 @@
 """The arguments of a search, and the request that they make."""
 
+import base64
 import json
 import re
 from collections.abc import Sequence
@@ -7,6 +8,7 @@ from datetime import UTC, datetime
 from typing import Any, Literal, Protocol, TypedDict, cast
 
 from .errors import BadRequest
+from .pictures import Picture, in_base64
 from .snapshots import SnapshotLike, id_of
 
 
@@ -21,6 +23,10 @@ class Query(TypedDict, total=False):
 
     vector: Sequence[float] | Array | None
     """Ranks by distance to these numbers."""
+    prompt: str | None
+    """Ranks by distance to this text, which the column's encoder turns into a vector."""
+    image: Picture | None
+    """The same for a picture: its file's path or bytes, or a Pillow image."""
     like: str | Sequence[str] | None
     """Ranks by distance to the one row that a filter picks, or to the mean of several such rows.
     `lakepin.example` writes the filter for a hit."""
@@ -75,6 +81,8 @@ class Query(TypedDict, total=False):
 # The arguments that make up one field of the request, and their names there.
 _PARTS = {
     "vector": ("vector", "values"),
+    "prompt": ("vector", "prompt"),
+    "image": ("vector", "image"),
     "like": ("vector", "like"),
     "unlike": ("vector", "unlike"),
     "max_distance": ("vector", "max_distance"),
@@ -109,6 +117,8 @@ def request_for(query: Query) -> dict[str, Any]:
             value = value.replace(tzinfo=value.tzinfo or UTC).isoformat()
         if name == "vector":
             value = _one_vector(value)
+        if name == "image":
+            value = in_base64(value)
         if name in _PARTS:
             field, part = _PARTS[name]
             request.setdefault(field, {})[part] = value
@@ -154,6 +164,8 @@ def query_for(request: dict[str, Any]) -> Query:
     for name, (field, part) in _PARTS.items():
         if part in request.get(field, {}):
             query[name] = request[field][part]
+    if not query.get("image", "data:").startswith("data:"):
+        query["image"] = base64.b64decode(query["image"])
     return cast(Query, query)
 
 

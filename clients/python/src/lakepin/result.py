@@ -30,6 +30,8 @@ class Result:
         self.count: int | None = about.get("count")
         self.groups: int | None = about.get("groups")
         """With `count` and `distinct_by`, the number of that column's values."""
+        self.model: str | None = about.get("model")
+        """The model that made the vector of `prompt` or `image`."""
         self.now: str | None = about.get("now")
         """What `now()` stood for, if a filter used it."""
         self.reading: dict[str, Any] | None = about.get("reading")

@@ -8,6 +8,7 @@ use anyhow::{Context, ensure};
 use tempfile::NamedTempFile;
 
 use super::children::{self, Child};
+use super::encoders::EncoderFlags;
 use super::serve::CacheSizes;
 use super::{DEFAULT_ADDRESS, announce, local_address, url_of};
 use crate::settings::{COMPLETE_VARIABLE, Settings, parse_address, setting_variables};
@@ -34,6 +35,8 @@ pub struct Args {
     dir: PathBuf,
     #[command(flatten)]
     cache: CacheSizes,
+    #[command(flatten)]
+    encoders: EncoderFlags,
 }
 
 /// An entry of `processes.json`.
@@ -51,12 +54,13 @@ pub async fn run(mut args: Args, settings: &Settings) -> anyhow::Result<()> {
     let has_ports = args.listen.port() > 0
         && args.listen.port().checked_add(args.nodes.saturating_sub(1)).is_some();
     ensure!(has_ports, exit::usage("--listen needs a port that leaves room for every node"));
+    args.encoders.encoders()?;
     settings.connect().await?;
 
     args.dir = std::path::absolute(&args.dir)?;
     let _lock =
         claim_directory(&args.dir).with_context(|| format!("cannot use {}", args.dir.display()))?;
-    let env_file = write_env_file(&args.dir, settings)?;
+    let env_file = write_env_file(&args, settings)?;
     let mut children = Vec::new();
     let supervise = async {
         start(&args, settings, env_file.path(), &mut children).await?;
@@ -147,10 +151,13 @@ fn claim_directory(dir: &Path) -> anyhow::Result<File> {
 
 /// The shared settings and the store's variables may be secret, so commands name this file instead.
 /// Only its owner can read it, and it is removed when dropped.
-fn write_env_file(dir: &Path, settings: &Settings) -> anyhow::Result<NamedTempFile> {
+fn write_env_file(args: &Args, settings: &Settings) -> anyhow::Result<NamedTempFile> {
+    let Args { dir, encoders, .. } = args;
     let mut file = tempfile::Builder::new().prefix("settings-").suffix(".env").tempfile_in(dir)?;
     let complete = vec![(COMPLETE_VARIABLE.to_owned(), "true".to_owned())];
-    for (name, value) in [complete, setting_variables(), settings.variables()?].concat() {
+    for (name, value) in
+        [complete, setting_variables(), settings.variables()?, encoders.variables()].concat()
+    {
         crate::env_file::write(&mut file, &name, &value)?;
     }
     Ok(file)

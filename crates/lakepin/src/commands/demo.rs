@@ -1,19 +1,23 @@
 //! `lakepin demo`: a whole lake and its search service, in a temporary folder.
 
+use std::net::SocketAddr;
 use std::path::PathBuf;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use lakepin_query::api::SearchRequest;
+use lakepin_sandbox::world::{Vectors, World};
 use serde_json::json;
 
 use super::children::{self, Child};
 use super::search::{self, Client};
 use super::{DEFAULT_ADDRESS, announce};
 use crate::process;
-use crate::settings::Settings;
+use crate::settings::{Settings, parse_address};
 
 const TABLE: &str = "robots.frames";
 const SEED: u64 = 1;
+const DIMENSIONS: usize = 256;
+const PROMPT: &str = "the red cup";
 const QUERY_NODES: usize = 3;
 const ANY_PORT: &str = "127.0.0.1:0";
 const COLUMNS: &str = "--vector embedding --metric cosine --text notes \
@@ -31,16 +35,24 @@ pub struct Args {
     /// The rows that the table starts with
     #[arg(long, value_name = "N", default_value_t = 100_000, value_parser = clap::value_parser!(u64).range(1..))]
     rows: u64,
+    /// The address of the first query node and the web page [default: 127.0.0.1:7470, if it is free]
+    #[arg(long, value_name = "ADDR", value_parser = parse_address)]
+    listen: Option<SocketAddr>,
 }
 
 pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
     let stop = process::stop_request()?;
+    // The demo's nodes ask for no token, so they are for this machine alone.
+    let is_local = args.listen.is_none_or(|address| address.ip().is_loopback());
+    let needs_loopback = "the demo has no token, so --listen must be a loopback address";
+    ensure!(is_local, crate::exit::usage(needs_loopback));
     let folder = tempfile::Builder::new().prefix("lakepin-demo-").tempdir();
     let folder = folder.context("cannot make a temporary folder: set TMPDIR")?;
     let mut demo = Demo { folder: std::path::absolute(folder.path())?, children: Vec::new() };
     let show = async {
-        let url = demo.start(args.rows).await?;
+        let url = demo.start(&args).await?;
         show_typical_query(&url, settings).await?;
+        show_prompt(&url, settings).await?;
         let env_file = demo.env_file();
         announce(format_args!(
             "\nOther commands:  lakepin doctor {TABLE} --env-file {}\nThe web page:    {url}/\n\n\
@@ -63,7 +75,7 @@ struct Demo {
 
 impl Demo {
     /// Starts every process, and returns the first query node's URL.
-    async fn start(&mut self, rows: u64) -> anyhow::Result<String> {
+    async fn start(&mut self, &Args { rows, listen }: &Args) -> anyhow::Result<String> {
         announce(format_args!("Starting an object store that takes 30 to 120 ms a read"));
         std::fs::write(self.env_file(), "")?;
         let store = format!("sandbox store --dir store --bucket lake --listen {ANY_PORT}");
@@ -83,23 +95,38 @@ impl Demo {
         let videos = format!("--seed {SEED} --videos http://{}", listener.local_addr()?);
         tokio::spawn(lakepin_sandbox::videos::serve(listener, SEED));
         let write = format!("sandbox write {TABLE} --location s3://lake/robots/frames {videos}");
+        let write = format!("{write} --dimensions {DIMENSIONS}");
         self.child("writer", &format!("{write} --rows {rows}"))?.announcement().await?;
 
         announce(format_args!("Indexing them, and starting {QUERY_NODES} query nodes"));
         self.child("index", &format!("index create {TABLE} {COLUMNS}"))?.announcement().await?;
         self.keep("indexer", "indexer")?.announcement().await?;
-        let url = self.start_nodes().await?;
+        let listener = tokio::net::TcpListener::bind(ANY_PORT).await?;
+        let encoder = format!("{TABLE}:embedding=http://{}", listener.local_addr()?);
+        let world = World::new(SEED, DIMENSIONS, Vectors::Gaussian);
+        tokio::spawn(lakepin_sandbox::encoder::serve(listener, world, rows));
+        let url = self.start_nodes(listen, &encoder).await?;
         self.add_variables(&[("LAKEPIN_URL", &url)])?;
         self.keep("writer", &format!("{write} {CHANGES}"))?.ignore_output();
         Ok(url)
     }
 
-    /// The first node takes the default address if it can, where `lakepin search` looks.
-    async fn start_nodes(&mut self) -> anyhow::Result<String> {
-        let serve = |node: usize| format!("serve {NODE_FLAGS} --cache-dir cache-{node} --listen");
-        let url = match self.listen("query-0", &format!("{} {DEFAULT_ADDRESS}", serve(0))).await {
-            Ok(url) => url,
-            Err(_) => self.listen("query-0", &format!("{} {ANY_PORT}", serve(0))).await?,
+    /// Unless one is `chosen`, the first node takes the default address if it can, where `lakepin
+    /// search` looks.
+    async fn start_nodes(
+        &mut self,
+        chosen: Option<SocketAddr>,
+        encoder: &str,
+    ) -> anyhow::Result<String> {
+        let serve = |node: usize| {
+            format!("serve {NODE_FLAGS} --encoder {encoder} --cache-dir cache-{node} --listen")
+        };
+        let address = chosen.map_or(DEFAULT_ADDRESS.to_owned(), |address| address.to_string());
+        let url = match self.listen("query-0", &format!("{} {address}", serve(0))).await {
+            Err(_) if chosen.is_none() => {
+                self.listen("query-0", &format!("{} {ANY_PORT}", serve(0))).await?
+            }
+            started => started?,
         };
         for node in 1..QUERY_NODES {
             let first = url.trim_start_matches("http://");
@@ -161,6 +188,21 @@ async fn show_typical_query(url: &str, settings: &Settings) -> anyhow::Result<()
         body.replace('\'', r"'\''")
     ));
     search::print_table(serde_json::from_str(&body)?, client).await
+}
+
+async fn show_prompt(url: &str, settings: &Settings) -> anyhow::Result<()> {
+    announce(format_args!(
+        "\nFrames that a sentence describes. A stand-in for a model knows this table's colours and \
+         objects:\n\nlakepin search {TABLE} --url {url} --prompt \"{PROMPT}\" --distinct-by episode_id\n"
+    ));
+    let request = json!({
+        "vector": {"prompt": PROMPT},
+        "distinct_by": "episode_id",
+        "select": ["frame_id", "episode_id", "notes"],
+        "limit": 3,
+    });
+    let client = Client::new(&[url.to_owned()], &TABLE.parse()?, RETRIES, settings)?;
+    search::print_table(serde_json::from_str(&request.to_string())?, client).await
 }
 
 /// The id of a frame to search by, once the table is served. A tiny table may have no failed grasp.

@@ -5,6 +5,7 @@ mod cluster;
 mod column_list;
 mod demo;
 mod doctor;
+mod encoders;
 mod index;
 mod indexer;
 mod keep;

@@ -10,6 +10,7 @@ use lakepin_cluster::{Cluster, ClusterConfig, NodeCache, Size};
 use lakepin_query::Node;
 use tokio::time::{sleep, timeout};
 
+use super::encoders::EncoderFlags;
 use super::{DEFAULT_ADDRESS, announce, url_of};
 use crate::http::{self, Access, App, Server};
 use crate::settings::{Settings, parse_address};
@@ -37,6 +38,8 @@ pub struct Args {
     cache_dir: Option<PathBuf>,
     #[command(flatten)]
     cache: CacheSizes,
+    #[command(flatten)]
+    encoders: EncoderFlags,
     /// How long to go on answering after SIGTERM, while /readyz fails
     #[arg(long, value_name = "MS", default_value_t = 1000)]
     drain_ms: u64,
@@ -60,7 +63,7 @@ pub struct CacheSizes {
 
 pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
     let stop = process::stop_request()?;
-    let access = Access::new(settings)?;
+    let (access, encoders) = (Access::new(settings)?, args.encoders.encoders()?);
     let mut server = Server::bind(args.listen, settings)?;
     let url = url_of(server.address, settings);
     let metrics = telemetry::start_metrics(settings)?;
@@ -88,7 +91,7 @@ pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
             "no node of --join has answered yet: is it up, on UDP too, with the same key and release?"
         );
     }
-    let node = Node::start(catalog, cluster.clone(), cache.clone());
+    let node = Node::start(catalog, cluster.clone(), cache.clone(), encoders);
     if args.recall_every_ms > 0 {
         tokio::spawn(node.clone().sample_recall(Duration::from_millis(args.recall_every_ms)));
     }

@@ -141,6 +141,8 @@ fn shape_of(request: &SearchRequest) -> String {
         ("values", vector.and_then(|it| it.values.as_ref()).map(Vec::len)),
         ("like", vector.map(|it| it.like.len()).filter(|count| *count > 0)),
         ("unlike", vector.map(|it| it.unlike.len()).filter(|count| *count > 0)),
+        ("prompt_bytes", vector.and_then(|it| it.prompt.as_ref()).map(String::len)),
+        ("image_bytes", vector.and_then(|it| it.image.as_deref()).map(str::len)),
         ("text_bytes", request.text.as_ref().map(|text| text.query.len())),
         ("filter_bytes", request.filter.as_ref().map(String::len)),
         ("limit", request.limit.map(|limit| limit as usize)),

@@ -59,6 +59,9 @@ pub struct AnswerBody {
     /// For each column asked for, its values among the matching rows, most frequent first.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub facets: Option<BTreeMap<String, Vec<Facet>>>,
+    /// The model that made the vector of `prompt` or `image`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub model: Option<String>,
     /// What `now()` stood for, if a filter used it. Send it as `now` to repeat the query.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>, format = DateTime)]

@@ -59,6 +59,10 @@ pub enum ErrorCode {
     TypeMismatch,
     /// A data file is damaged, or is not the one that was indexed.
     CorruptFile,
+    /// The encoder of a prompt or picture is down, busy or too slow. Retry.
+    EncoderUnavailable,
+    /// That encoder refuses the node, or its vectors do not fit the column.
+    EncoderMisconfigured,
 }
 
 impl ErrorCode {
@@ -90,10 +94,12 @@ impl QueryError {
             ErrorCode::SnapshotExpired => 410,
             ErrorCode::TooLarge => 413,
             ErrorCode::TypeMismatch | ErrorCode::CorruptFile => 422,
+            ErrorCode::EncoderMisconfigured => 424,
             ErrorCode::Overloaded => 429,
             ErrorCode::IndexBehind
             | ErrorCode::CatalogUnavailable
             | ErrorCode::IdentityUnavailable
+            | ErrorCode::EncoderUnavailable
             | ErrorCode::StoreUnavailable
             | ErrorCode::NodeUnavailable => 503,
             ErrorCode::DeadlineExceeded => 504,

@@ -46,6 +46,8 @@ pub enum Note {
     NameMapping,
     /// Under fusion, how many ranks of each ranking were summed.
     Window,
+    /// The vector of a prompt or picture, as an [`Encoded`](super::Encoded).
+    Encoded,
 }
 
 impl Note {
@@ -54,6 +56,7 @@ impl Note {
             Self::Columns => "columns ",
             Self::NameMapping => "name_mapping ",
             Self::Window => "window ",
+            Self::Encoded => "encoded ",
         }
     }
 }

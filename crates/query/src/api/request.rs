@@ -1,12 +1,13 @@
 //! The body of a search.
 
 use std::fmt;
+use std::sync::Arc;
 
 use chrono::{DateTime, Utc};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use utoipa::ToSchema;
 
-use super::{Reading, fields};
+use super::{Encoded, Reading, fields};
 
 /// One query. Any of `vector`, `text` and `filter` may be absent.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -98,6 +99,11 @@ impl SearchRequest {
         self.vector.as_ref().is_some_and(|vector| vector.max_distance.is_some())
     }
 
+    /// What an encoder has made of its prompt or picture.
+    pub(crate) fn encoded(&self) -> Option<&Encoded> {
+        self.vector.as_ref()?.encoded.as_ref()
+    }
+
     /// Whether it yields to other queries. Counts and later pages within a distance always do.
     pub fn is_bulk(&self) -> bool {
         let has_facets = self.facets.as_ref().is_some_and(|facets| !facets.is_empty());
@@ -106,7 +112,7 @@ impl SearchRequest {
     }
 }
 
-/// The vector to rank by: either `values` or `like`.
+/// The vector to rank by: one of `values`, `like`, `prompt` and `image`.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct VectorSearch {
@@ -116,6 +122,16 @@ pub struct VectorSearch {
     /// The vector itself.
     #[serde(default, deserialize_with = "fields::floats", skip_serializing_if = "Option::is_none")]
     pub values: Option<Vec<f32>>,
+    /// Text, which the column's encoder turns into the vector.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub prompt: Option<String>,
+    /// A picture in Base64, which the column's encoder turns into the vector.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>, format = Byte)]
+    pub image: Option<Arc<str>>,
+    /// What the encoder made of either. The coordinator fills it in.
+    #[serde(skip)]
+    pub encoded: Option<Encoded>,
     /// A filter that picks exactly one row, or a list of up to 100 such filters. The mean of those
     /// rows' vectors is used, and the rows are left out of the hits. Any hit is picked by
     /// `_file = '…' AND _position = 17`, also in a table without a key.

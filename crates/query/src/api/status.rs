@@ -86,6 +86,7 @@ impl IndexStatus {
                 column: name(column.field)?,
                 metric: column.metric.to_string(),
                 dimensions: root.and_then(|root| root.dimensions.get(&column.field).copied()),
+                encoder: false,
             })
         });
         let text = columns.texts.iter().filter_map(|column| {
@@ -106,6 +107,9 @@ pub struct VectorColumnStatus {
     pub metric: String,
     /// Unknown until the table holds a vector.
     pub dimensions: Option<usize>,
+    /// Present and true if this node has an encoder for it, so that it takes `prompt` or `image`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub encoder: bool,
 }
 
 /// An indexed text column.

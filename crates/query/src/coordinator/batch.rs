@@ -28,6 +28,7 @@ use tracing::Instrument;
 use super::cursor::Progress;
 use super::origin::Origin;
 use super::plan::{Plan, Ranking, bad};
+use super::prompt::{BatchPrompts, Prompts};
 use super::query::{Query, is_short};
 use super::resume::Resume;
 use super::shared::{Examples, Shared};
@@ -101,6 +102,7 @@ struct Batch {
     turns: RwLock<()>,
     /// What is left of [`AHEAD_BYTES`].
     ahead: Arc<Semaphore>,
+    prompts: BatchPrompts,
 }
 
 impl Node {
@@ -161,6 +163,7 @@ impl Node {
             encoding,
             turns,
             ahead,
+            prompts: BatchPrompts::default(),
         };
         let batch = Arc::new(batch);
         tokio::spawn(Batch::keep_snapshot(Arc::downgrade(&batch)));
@@ -240,6 +243,15 @@ impl Batch {
         Ok((examples, addresses))
     }
 
+    /// Encodes the prompts and pictures of a `group`.
+    async fn with_vectors(self: Arc<Self>, mut group: Vec<Member>) -> Vec<Member> {
+        let Self { node, table, version, as_written, .. } = &*self;
+        let prompts = Prompts { node, table, version, as_written: *as_written };
+        let requests = group.iter_mut().map(|(_, request)| request).collect();
+        self.prompts.add_vectors(&prompts, requests).await;
+        group
+    }
+
     /// Gives each line as soon as it is ready, since a group of costly queries takes long.
     fn answer_group(
         self: Arc<Self>,
@@ -248,6 +260,7 @@ impl Batch {
     ) -> impl Stream<Item = Bytes> {
         let (mut reader, lines) = mpsc::channel(0);
         let work = async move {
+            let group = unattended(self.clone().with_vectors(group)).await;
             let (mut waiting, mut at_once) =
                 (group.into_iter().map(Arc::new).collect_vec(), usize::MAX);
             while !waiting.is_empty() {

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::origin::Origin;
-use crate::api::{ErrorCode, QueryError, SearchRequest};
+use crate::api::{Encoded, ErrorCode, QueryError, SearchRequest};
 use crate::limits;
 use crate::protocol::{Place, Ranked};
 
@@ -28,6 +28,8 @@ pub struct Cursor {
     /// The last request's `snapshot`, encoded. The next may leave it out, but not ask for another.
     pub snapshot: Vec<u8>,
     pub progress: Progress,
+    /// The vector of the first page's prompt or picture.
+    pub encoded: Option<Encoded>,
 }
 
 /// What the pages so far have returned.
@@ -165,6 +167,7 @@ mod tests {
             },
             snapshot: to_bytes(&Some(SnapshotChoice::Exact(SnapshotId(1)))),
             progress: Progress::default().seeing([u64::MAX, 7, 1 << 40]),
+            encoded: Some(Encoded { input: 7, values: vec![0.5], model: "a".into() }),
         }
     }
 

@@ -20,6 +20,7 @@ mod origin;
 mod partial;
 mod pin;
 mod plan;
+mod prompt;
 mod query;
 mod reading;
 mod recall;
@@ -54,6 +55,7 @@ use crate::node::Node;
 use cursor::{Cursor, Progress};
 pub use held::Held;
 use origin::{Origin, tag_of};
+use prompt::Prompts;
 use query::{Query, is_short};
 pub(crate) use recall::start_recall_counts;
 pub use within::Listings;
@@ -119,18 +121,22 @@ impl Node {
         let decode = |text| Cursor::decode(text, self.cluster.key(), &table.name, &request);
         let cursor = request.cursor.as_deref().map(decode).transpose()?;
         let names_snapshot = cursor.is_some() || names_one_snapshot(&request.snapshot);
+        let encoded = &cursor.as_ref().and_then(|it| it.encoded.clone());
         let (mut origin, progress) = cursor.map(|it| (it.origin, it.progress)).unzip();
         let for_client = |failure: Failure| failure.for_client(names_snapshot);
-        let (request, progress) = (&request, &progress);
+        let (table, request, progress) = (&table, &request, &progress);
         let run = |version: Arc<Version>, staleness, origin: Option<Origin>, encode| async move {
             version.check_confines()?;
+            let as_written = origin.as_ref().map_or(names_snapshot, |it| it.as_written);
+            let prompts = Prompts { node: self, table, version: &version, as_written };
+            let request = &prompts.encode(request, encoded.as_ref(), deadline).await?;
             let ticket = self.admit(record, name, request, deadline).await?;
             let attempt = Attempt {
                 node: self.clone(),
                 version,
                 staleness,
                 request: request.clone(),
-                as_written: origin.as_ref().map_or(names_snapshot, |it| it.as_written),
+                as_written,
                 tag: origin.map_or_else(|| tag_of(&request.snapshot), |it| it.tag),
                 progress: progress.clone().unwrap_or_default(),
                 time: arrived..deadline,
@@ -158,13 +164,13 @@ impl Node {
                 Err(_) => return Err(late()),
             };
             let Err(Failure::IndexLost(lost)) = outcome else { return outcome.map_err(for_client) };
-            let successor = Box::pin(last.successor(self, &table, &lost, deadline)).await;
+            let successor = Box::pin(last.successor(self, table, &lost, deadline)).await;
             origin = Some(successor.map_err(for_client)?.1);
         }
         let mut lost = None;
         loop {
             let pinned =
-                self.pin_after(&table, request.snapshot.as_ref(), freshness, lost, deadline).await;
+                self.pin_after(table, request.snapshot.as_ref(), freshness, lost, deadline).await;
             let (version, staleness) = pinned.map_err(for_client)?;
             match run(version.clone(), staleness, None, encode.clone()).await {
                 Err(Failure::Vanished(_) | Failure::IndexLost(_) | Failure::Corrupt(_))

@@ -63,15 +63,7 @@ impl Plan {
         fixed_now: Option<DateTime<Utc>>,
     ) -> Result<Self> {
         let now = Now::new(fixed_now.or(request.now).unwrap_or_else(Utc::now));
-        let (schema, columns) = (version.schema(as_written), version.columns(as_written));
-        let declared =
-            version.root.declared_as_written.as_ref().filter(|_| as_written).unwrap_or(columns);
-        let defaults = match &version.root.defaults {
-            Some(defaults) if as_written => &defaults.as_written,
-            Some(defaults) => &defaults.as_served,
-            None => declared,
-        };
-        let names = Names { root: &version.root, schema, columns, declared, defaults, now };
+        let names = Names::new(version, as_written, now);
         let vector = request.vector.as_ref().map(|vector| names.vector(vector)).transpose()?;
         let filter = request.filter.as_deref().filter(|filter| !filter.trim().is_empty());
         let matching = Matching {
@@ -165,14 +157,43 @@ struct Names<'a> {
     now: Now,
 }
 
-impl Names<'_> {
-    fn vector(&self, search: &VectorSearch) -> Result<VectorPlan> {
+impl<'a> Names<'a> {
+    fn new(version: &'a Version, as_written: bool, now: Now) -> Self {
+        let (schema, columns) = (version.schema(as_written), version.columns(as_written));
+        let declared =
+            version.root.declared_as_written.as_ref().filter(|_| as_written).unwrap_or(columns);
+        let defaults = match &version.root.defaults {
+            Some(defaults) if as_written => &defaults.as_written,
+            Some(defaults) => &defaults.as_served,
+            None => declared,
+        };
+        Self { root: &version.root, schema, columns, declared, defaults, now }
+    }
+
+    fn vector_column(&self, search: &VectorSearch) -> Result<VectorColumn> {
         let name = search.column.as_deref();
         let column = self.one_of("vector", name, |it| &it.vectors, |it| it.field)?;
-        if search.values.is_some() != search.like.is_empty() {
-            return Err(bad("vector", "give either `values` or `like`"));
+        let VectorSearch { values, like, prompt, image, .. } = search;
+        let sources = [values.is_some(), !like.is_empty(), prompt.is_some(), image.is_some()];
+        if sources.into_iter().filter(|is_given| *is_given).count() != 1 {
+            return Err(bad(
+                "vector",
+                "give either `values` or `like`, or else one `prompt` or `image`",
+            ));
         }
-        let values = search.values.as_ref().map(|values| self.checked(values, column));
+        Ok(column)
+    }
+
+    fn vector(&self, search: &VectorSearch) -> Result<VectorPlan> {
+        let column = self.vector_column(search)?;
+        let values = search.values.as_ref().or(search.encoded.as_ref().map(|it| &it.values));
+        if values.is_none() && search.like.is_empty() {
+            return Err(bad("vector", "this kind of request takes no `prompt` or `image`"));
+        }
+        let values = values.map(|values| {
+            self.check_values(values, column).map_err(|cause| bad("vector.values", cause))?;
+            Ok(values.clone())
+        });
         Ok(VectorPlan {
             column,
             values: values.transpose()?,
@@ -189,7 +210,11 @@ impl Names<'_> {
         filters.iter().enumerate().map(pick).collect()
     }
 
-    fn checked(&self, values: &[f32], column: VectorColumn) -> Result<Vec<f32>> {
+    fn check_values(
+        &self,
+        values: &[f32],
+        column: VectorColumn,
+    ) -> std::result::Result<(), String> {
         if let Some(&dimensions) = self.root.dimensions.get(&column.field)
             && dimensions != values.len()
         {
@@ -198,18 +223,15 @@ impl Names<'_> {
                 "{} values were given, but `{name}` has {dimensions} dimensions",
                 values.len()
             );
-            return Err(bad("vector.values", cause));
+            return Err(cause);
         }
         if !column.metric.can_rank(values) {
-            return Err(bad(
-                "vector.values",
-                "they must be finite and, under cosine, not all zero",
-            ));
+            return Err("they must be finite and, under cosine, not all zero".into());
         }
         if column.metric == Metric::Dot && values.iter().all(|value| *value == 0.0) {
-            return Err(bad("vector.values", "they are all zero, so every row would tie"));
+            return Err("they are all zero, so every row would tie".into());
         }
-        Ok(values.to_vec())
+        Ok(())
     }
 
     fn text(&self, search: &TextSearch) -> Result<TextQuery> {
@@ -339,6 +361,25 @@ impl Names<'_> {
     fn name(&self, field: i32) -> &str {
         self.schema.name_by_field_id(field).unwrap_or_default()
     }
+}
+
+/// The column that `search` ranks by.
+pub fn vector_column(
+    search: &VectorSearch,
+    version: &Version,
+    as_written: bool,
+) -> Result<VectorColumn> {
+    Names::new(version, as_written, Now::new(Utc::now())).vector_column(search)
+}
+
+/// Says why `column` cannot be searched by `values`, if it cannot.
+pub fn check_values(
+    values: &[f32],
+    column: VectorColumn,
+    version: &Version,
+    as_written: bool,
+) -> std::result::Result<(), String> {
+    Names::new(version, as_written, Now::new(Utc::now())).check_values(values, column)
 }
 
 pub fn bad(part: &str, cause: impl std::fmt::Display) -> QueryError {

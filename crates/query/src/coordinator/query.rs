@@ -159,7 +159,7 @@ impl<'a> Query<'a> {
             let snapshot = lakepin_blocks::to_bytes(&request.snapshot);
             let progress = Progress { now: self.plan.now, ..progress };
             let origin = Origin::new(version, as_written, self.tag.clone());
-            let cursor = Cursor { origin, snapshot, progress };
+            let cursor = Cursor { origin, snapshot, progress, encoded: request.encoded().cloned() };
             cursor.encode(self.node.cluster.key(), &version.name.table, request)
         };
         let skipped = self.skipped.into_inner().into_iter();
@@ -173,8 +173,13 @@ impl<'a> Query<'a> {
             count: counted.rows,
             groups: counted.groups,
             facets: counted.facets,
+            model: request.encoded().map(|it| it.model.clone()),
             now: self.plan.now,
-            reading: Some(self.reading.with_note(Note::Window, window)),
+            reading: Some(
+                self.reading
+                    .with_note(Note::Window, window)
+                    .with_note(Note::Encoded, request.encoded()),
+            ),
             truncated: matches!(rest, Rest::Truncated),
             next_cursor: if let Rest::Next(progress) = rest {
                 Some(cursor(progress))

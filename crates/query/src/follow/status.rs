@@ -1,11 +1,14 @@
 //! What a node reports about a table that it follows.
 
+use std::sync::Arc;
+
 use iceberg::spec::Type;
 use itertools::Itertools;
 use lakepin_segment::filter::{column_path, column_type};
 
 use super::Table;
 use crate::api::{ColumnStatus, ErrorCode, IndexStatus, QueryError, TableStatus};
+use crate::mount::Version;
 
 impl Table {
     /// Whether the node holds its share, or there is none to hold.
@@ -44,6 +47,13 @@ impl Table {
             let cause = "the node lost its peers and the catalog, and has not caught up";
             ErrorCode::IndexBehind.because(cause)
         })
+    }
+
+    /// The newest version that this node serves, however old that is.
+    pub fn served_version(&self) -> Result<Arc<Version>, QueryError> {
+        let state = self.state.borrow();
+        let version = state.served.as_ref().map(|served| served.version.clone());
+        version.ok_or_else(|| state.behind("this node serves no version yet"))
     }
 
     pub fn status(&self) -> TableStatus {

@@ -121,6 +121,11 @@ impl Episode {
         }
     }
 
+    /// The object's colour, as the notes name it.
+    pub fn colour_name(&self) -> &'static str {
+        COLOURS[self.colour].0
+    }
+
     /// Whether a frame is reviewed. Relabelling gives a frame a new `revision`.
     pub fn is_reviewed(&self, frame_id: u64, revision: u64) -> bool {
         Stream::Frame.rng(self.seed, [frame_id, revision]).f32() < self.reviewed_share

@@ -99,7 +99,7 @@ pub(super) fn check_indexed(
     };
     Err(FilterError(format!(
         "`{name}` is not a filter column ({others}); \
-         run `lakepin index alter` with --filter, naming it and all that should stay"
+         run `lakepin index alter` with --add-filter to add it"
     )))
 }
 

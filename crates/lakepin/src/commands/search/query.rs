@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
+use base64::prelude::{BASE64_STANDARD, Engine};
 use chrono::{DateTime, Utc};
 use lakepin_query::api::{Rank, SearchRequest, SnapshotChoice, SnapshotId, TextMode, parse_time};
 
@@ -22,6 +23,12 @@ pub struct Query {
     /// Rank by distance to this vector: a JSON array, a .json or .npy file, or - for standard input
     #[arg(long, value_name = "VECTOR", group = "ranking")]
     vector: Option<String>,
+    /// Rank by distance to this text, which the column's encoder turns into a vector
+    #[arg(long, value_name = "TEXT", group = "ranking", allow_hyphen_values = true)]
+    prompt: Option<String>,
+    /// Rank by distance to this picture, in the same way. - is standard input
+    #[arg(long, value_name = "FILE", group = "ranking")]
+    image: Option<PathBuf>,
     /// Only rows whose score is at most this match. Such a ranking does not end at 10,000 hits
     #[arg(long, value_name = "SCORE", allow_negative_numbers = true)]
     max_distance: Option<f64>,
@@ -126,9 +133,13 @@ impl Query {
         let values = self.vector.as_deref().map(vector_file::read).transpose();
         let values = values.context(exit::usage("cannot read --vector"))?;
         let (mut vector, mut text) = (base.vector, base.text);
-        if values.is_some() || !self.like.is_empty() {
+        let image = self.image.as_deref().map(super::read_input).transpose();
+        let image = image.context(exit::usage("cannot read --image"))?;
+        let image = image.map(|bytes| BASE64_STANDARD.encode(bytes).into());
+        if values.is_some() || !self.like.is_empty() || self.prompt.is_some() || image.is_some() {
             let vector = vector.get_or_insert_default();
             (vector.values, vector.like) = (values, self.like);
+            (vector.prompt, vector.image) = (self.prompt, image);
         }
         if !self.unlike.is_empty() {
             let needs = exit::usage("--unlike needs --vector or --like");

@@ -29,6 +29,7 @@ pub fn describe(hit_count: u64, answer: &AnswerBody) -> anyhow::Result<String> {
     if let Some(ms) = answer.staleness_ms {
         lines.push(format!("stale: it was last known to be the head {} s ago", ms / 1000));
     }
+    lines.extend(answer.model.as_ref().map(|model| format!("model: {model}")));
     lines.extend(facets_and_plan(answer)?);
     for skipped in &answer.skipped {
         let name = skipped.segment.as_deref().or(skipped.file.as_deref()).unwrap_or_default();

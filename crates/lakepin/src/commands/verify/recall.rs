@@ -125,7 +125,7 @@ async fn lone_node(catalog: Catalog) -> anyhow::Result<Arc<Node>> {
     let key = Some(ObjectId::random().to_string());
     let config = ClusterConfig { key, ..ClusterConfig::new((Ipv4Addr::LOCALHOST, 0).into()) };
     let cache = Arc::new(NodeCache::open(None, CACHE_BYTES, 0));
-    Ok(Node::start(catalog, Cluster::start(config).await?, cache))
+    Ok(Node::start(catalog, Cluster::start(config).await?, cache, Default::default()))
 }
 
 fn request(probe: &Probe, column: &str) -> SearchRequest {

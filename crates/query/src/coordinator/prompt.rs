@@ -1,0 +1,140 @@
+//! Gives a request with a prompt or a picture its vector.
+//!
+//! This happens before the query is admitted, so one that waits for an encoder holds no other back.
+
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use futures::{StreamExt, stream};
+use itertools::Itertools;
+use lakepin_segment::VectorColumn;
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use super::deadline_of;
+use super::plan::{bad, check_values, vector_column};
+use super::reading::is_as_written;
+use crate::api::{Encoded, ErrorCode, Note, QueryError, SearchRequest};
+use crate::encoder::{Encoder, Input};
+use crate::follow::Table;
+use crate::mount::Version;
+use crate::node::Node;
+
+/// A batch's groups together leave half of an encoder's calls to other queries.
+const PROMPTS_AT_ONCE: usize = 2;
+
+/// What the prompts of a query or a batch are encoded for.
+pub struct Prompts<'a> {
+    pub node: &'a Node,
+    pub table: &'a Table,
+    pub version: &'a Version,
+    pub as_written: bool,
+}
+
+impl Prompts<'_> {
+    /// `request`, ready to be planned. `earlier` is the vector of the page before.
+    pub async fn encode(
+        &self,
+        request: &Arc<SearchRequest>,
+        earlier: Option<&Encoded>,
+        deadline: Instant,
+    ) -> Result<Arc<SearchRequest>, QueryError> {
+        if request.vector.as_ref().and_then(Input::of).is_none() {
+            return Ok(request.clone());
+        }
+        let mut request = SearchRequest::clone(request);
+        Box::pin(self.add_vector(&mut request, earlier, deadline)).await?;
+        Ok(Arc::new(request))
+    }
+
+    /// The same, in place.
+    async fn add_vector(
+        &self,
+        request: &mut SearchRequest,
+        earlier: Option<&Encoded>,
+        deadline: Instant,
+    ) -> Result<(), QueryError> {
+        let as_written = is_as_written(request, self.version, self.as_written)?;
+        let Some(search) = &mut request.vector else { return Ok(()) };
+        let Some(input) = Input::of(search) else { return Ok(()) };
+        let column = vector_column(search, self.version, as_written)?;
+        let digest = input.digest(column.field);
+        let noted = request.reading.as_ref().and_then(|it| Encoded::parse(it.note(Note::Encoded)?));
+        let encoded = match earlier.cloned().or(noted).filter(|it| it.input == digest) {
+            Some(encoded) => encoded,
+            None => {
+                let encoder = self.encoder(input, column, as_written)?;
+                let text = self.node.compute(input.is_small(), || input.for_encoder()).await?;
+                let (values, model) = encoder.encode(input, text, deadline).await?;
+                check_values(&values, column, self.version, as_written).map_err(|cause| {
+                    encoder.misconfigured(format!("gave a vector that does not fit ({cause})"))
+                })?;
+                Encoded { input: digest, values, model }
+            }
+        };
+        search.encoded = Some(encoded);
+        Ok(())
+    }
+
+    /// An encoder is named by today's name of its column, which an older snapshot may use for another.
+    fn encoder(
+        &self,
+        input: Input<'_>,
+        column: VectorColumn,
+        as_written: bool,
+    ) -> Result<&Encoder, QueryError> {
+        let (table, current) = (&self.table.name, self.table.served_version()?);
+        let encoders = self.node.encoders.of(table, current.schema(false)).collect_vec();
+        if let Some((_, encoder)) = encoders.iter().find(|(field, _)| *field == column.field) {
+            return Ok(encoder);
+        }
+        let name =
+            self.version.schema(as_written).name_by_field_id(column.field).unwrap_or_default();
+        let others = encoders.iter().map(|(_, it)| format!("`{}`", it.column())).join(", ");
+        let cause = match current.schema(false).name_by_field_id(column.field) {
+            None => format!("this snapshot's `{name}` has been dropped since, and has no encoder"),
+            Some(now) if others.is_empty() => format!(
+                "`{name}` has no encoder: start the nodes with `--encoder {table}:{now}=URL`"
+            ),
+            Some(_) => format!("`{name}` has no encoder: give one of {others} as `vector.column`"),
+        };
+        Err(bad(input.part(), cause))
+    }
+}
+
+/// The encoders that have failed a batch, by the column that its query named. Its other prompts get
+/// the same error at once, where each would wait for a whole deadline.
+#[derive(Default)]
+pub struct BatchPrompts(Mutex<HashMap<Option<String>, QueryError>>);
+
+impl BatchPrompts {
+    /// Gives each of `requests` its vector, or replaces it by its error.
+    pub async fn add_vectors(
+        &self,
+        prompts: &Prompts<'_>,
+        requests: Vec<&mut Result<SearchRequest, QueryError>>,
+    ) {
+        let work = requests.into_iter().map(|slot| self.add_vector(prompts, slot)).collect_vec();
+        stream::iter(work).buffer_unordered(PROMPTS_AT_ONCE).count().await;
+    }
+
+    async fn add_vector(
+        &self,
+        prompts: &Prompts<'_>,
+        slot: &mut Result<SearchRequest, QueryError>,
+    ) {
+        let Ok(request) = slot else { return };
+        let search = request.vector.as_ref().filter(|it| Input::of(it).is_some());
+        let Some(column) = search.map(|it| it.column.clone()) else { return };
+        let earlier = self.0.lock().get(&column).cloned();
+        let outcome = match earlier.map_or_else(|| deadline_of(request, Instant::now()), Err) {
+            Ok(deadline) => Box::pin(prompts.add_vector(request, None, deadline)).await,
+            Err(error) => Err(error),
+        };
+        let Err(error) = outcome else { return };
+        if error.code == ErrorCode::EncoderUnavailable {
+            self.0.lock().insert(column, error.clone());
+        }
+        *slot = Err(error);
+    }
+}

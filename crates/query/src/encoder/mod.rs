@@ -1,0 +1,186 @@
+//! The servers that turn prompts and pictures into vectors.
+//!
+//! Text follows OpenAI's interface for embeddings, and pictures Infinity's addition to it. Only the
+//! operator names a server, never a table or a request.
+
+mod input;
+
+use iceberg::spec::Schema;
+use lakepin_segment::filter::{column_path, resolve_column};
+use reqwest::{Client, Response, StatusCode, Url};
+use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, timeout_at};
+
+use crate::api::{ErrorCode, IndexStatus, QueryError};
+pub(crate) use input::Input;
+
+/// Further prompts wait on the node, where their deadlines end them, and not in the encoder's queue.
+const CALLS_AT_ONCE: usize = 16;
+const REPLY_BYTES: usize = 4 << 20;
+/// How much of an encoder's own words a client sees.
+const QUOTED_CHARS: usize = 300;
+
+/// The encoder of one vector column, as the operator names it.
+pub struct EncoderSettings {
+    /// `namespace.table`.
+    pub table: String,
+    /// The column's name in the table's current schema.
+    pub column: String,
+    /// Where to post, with or without the final `/embeddings`.
+    pub url: Url,
+    /// The model to ask for, if the server has several.
+    pub model: Option<String>,
+    /// A bearer token.
+    pub key: Option<String>,
+}
+
+/// All encoders that a node knows.
+#[derive(Default)]
+pub struct Encoders(Vec<Encoder>);
+
+impl Encoders {
+    /// It calls none of them yet, so a node starts while its encoders are down.
+    pub fn new(all: Vec<EncoderSettings>) -> reqwest::Result<Self> {
+        all.into_iter().map(Encoder::new).collect::<Result<_, _>>().map(Self)
+    }
+
+    /// Those of `table`, each with the field that has its column's name in the `current` schema.
+    pub(crate) fn of<'a>(
+        &'a self,
+        table: &str,
+        current: &Schema,
+    ) -> impl Iterator<Item = (i32, &'a Encoder)> {
+        let own = self.0.iter().filter(move |it| it.settings.table == table);
+        own.filter_map(|it| Some((resolve_column(&it.settings.column, current).ok()?, it)))
+    }
+
+    /// Notes which of the vector columns of `table` have one.
+    pub(crate) fn mark(&self, table: &str, current: &Schema, index: &mut IndexStatus) {
+        for (field, _) in self.of(table, current) {
+            let name = column_path(current, field).map(|path| path.join("."));
+            let own = index.vector.iter_mut().filter(|it| Some(&it.column) == name.as_ref());
+            own.for_each(|column| column.encoder = true);
+        }
+    }
+}
+
+pub(crate) struct Encoder {
+    settings: EncoderSettings,
+    http: Client,
+    turns: Semaphore,
+}
+
+#[derive(Serialize)]
+struct Call<'a> {
+    input: [String; 1],
+    #[serde(skip_serializing_if = "Option::is_none")]
+    model: Option<&'a str>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    modality: Option<&'a str>,
+}
+
+#[derive(Deserialize)]
+struct Reply {
+    data: [Embedding; 1],
+    model: Option<String>,
+}
+
+#[derive(Deserialize)]
+struct Embedding {
+    embedding: Vec<f32>,
+}
+
+impl Encoder {
+    fn new(mut settings: EncoderSettings) -> reqwest::Result<Self> {
+        let base = settings.url.path().trim_end_matches('/').trim_end_matches("/embeddings");
+        settings.url.set_path(&format!("{base}/embeddings"));
+        let http = Client::builder().redirect(reqwest::redirect::Policy::none()).build()?;
+        Ok(Self { settings, http, turns: Semaphore::new(CALLS_AT_ONCE) })
+    }
+
+    pub fn column(&self) -> &str {
+        &self.settings.column
+    }
+
+    /// The vector of `input`, whose [`Input::for_encoder`] is `text`, and the name of the model.
+    pub async fn encode(
+        &self,
+        input: Input<'_>,
+        text: String,
+        deadline: Instant,
+    ) -> Result<(Vec<f32>, String), QueryError> {
+        let started = Instant::now();
+        let late =
+            |_| self.fault(ErrorCode::EncoderUnavailable, "did not answer before the deadline");
+        let outcome = timeout_at(deadline, self.call(input, text)).await.map_err(late).flatten();
+        metrics::histogram!("lakepin_encoder_seconds").record(started.elapsed());
+        outcome
+    }
+
+    async fn call(&self, input: Input<'_>, text: String) -> Result<(Vec<f32>, String), QueryError> {
+        let EncoderSettings { url, model, key, .. } = &self.settings;
+        let _turn = self.turns.acquire().await;
+        let modality = matches!(input, Input::Image(_)).then_some("image");
+        let call = Call { input: [text], model: model.as_deref(), modality };
+        let mut request = self.http.post(url.clone()).json(&call);
+        drop(call);
+        if let Some(key) = key {
+            request = request.bearer_auth(key);
+        }
+        let response = request.send().await.map_err(|cause| self.unreachable(cause))?;
+        let (status, body) = (response.status(), self.body_of(response).await?);
+        if !status.is_success() {
+            return Err(self.refusal(input, status, &body));
+        }
+        let Reply { data: [Embedding { embedding }], model: named } = serde_json::from_slice(&body)
+            .map_err(|_| self.misconfigured("did not answer with one embedding"))?;
+        let name = named.as_ref().or(model.as_ref()).map_or("unnamed", String::as_str);
+        Ok((embedding, name.chars().take(QUOTED_CHARS).collect()))
+    }
+
+    async fn body_of(&self, mut response: Response) -> Result<Vec<u8>, QueryError> {
+        let mut body = Vec::new();
+        while let Some(chunk) = response.chunk().await.map_err(|cause| self.unreachable(cause))? {
+            body.extend_from_slice(&chunk);
+            if body.len() > REPLY_BYTES {
+                return Err(self.misconfigured(format!("answered with over {REPLY_BYTES} bytes")));
+            }
+        }
+        Ok(body)
+    }
+
+    /// Only what it says of the input is quoted, since a refusal of the key may hold the key.
+    fn refusal(&self, input: Input<'_>, status: StatusCode, body: &[u8]) -> QueryError {
+        match status.as_u16() {
+            400 | 413 | 415 | 422 => {
+                let words: String =
+                    String::from_utf8_lossy(body).chars().take(QUOTED_CHARS).collect();
+                let cause = format!("{}: the encoder refused it: {}", input.part(), words.trim());
+                ErrorCode::BadRequest.because(cause)
+            }
+            408 | 429 | 500.. => {
+                self.fault(ErrorCode::EncoderUnavailable, format!("answered {status}"))
+            }
+            _ => self.misconfigured(format!("answered {status}")),
+        }
+    }
+
+    /// The address may hold a secret.
+    fn unreachable(&self, cause: reqwest::Error) -> QueryError {
+        let cause = cause.without_url();
+        let causes =
+            std::iter::successors(Some(&cause as &dyn std::error::Error), |it| it.source());
+        let root = causes.last().map(ToString::to_string).unwrap_or_default();
+        self.fault(ErrorCode::EncoderUnavailable, format!("cannot be reached: {root}"))
+    }
+
+    pub fn misconfigured(&self, what: impl std::fmt::Display) -> QueryError {
+        let advice = "check the node's --encoder, --encoder-model and --encoder-key";
+        self.fault(ErrorCode::EncoderMisconfigured, format!("{what}: {advice}"))
+    }
+
+    fn fault(&self, code: ErrorCode, what: impl std::fmt::Display) -> QueryError {
+        code.because(format!("the encoder of `{}` {what}", self.column()))
+    }
+}
