@@ -193,11 +193,10 @@ async fn show_typical_query(url: &str, settings: &Settings) -> anyhow::Result<()
 async fn show_prompt(url: &str, settings: &Settings) -> anyhow::Result<()> {
     announce(format_args!(
         "\nFrames that a sentence describes. A stand-in for a model knows this table's colours and \
-         objects:\n\nlakepin search {TABLE} --url {url} --prompt \"{PROMPT}\" --distinct-by episode_id\n"
+         objects:\n\nlakepin search {TABLE} --url {url} --prompt \"{PROMPT}\"\n"
     ));
     let request = json!({
         "vector": {"prompt": PROMPT},
-        "distinct_by": "episode_id",
         "select": ["frame_id", "episode_id", "notes"],
         "limit": 3,
     });
