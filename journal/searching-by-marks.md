@@ -120,6 +120,6 @@ At 150,000 rows, a probe reads much of all marks, and the look was cheap. These 
 ## What stays linear
 
 - Remote queries without clear hits take the closer look where residuals recur. Before tuning, on a hundred cameras at 10M rows, 65 to 97% of the differences of rows did, and up to 28% of ten other kinds. Over all kinds, half of which are remote, it is now 43%.
-- Near the centre of a table with varied lengths, a search asks for ever longer lists, and takes up to ten times as long as the look would.
+- Near the centre of a table with varied lengths, a search [takes the look](bugs/W94-a-prompt-near-the-mean.md).
 - Rows without near-duplicates are mostly scanned whole.
 - At 64 dimensions, groups tell little. A new row scans half of the entries at 30M rows.

@@ -2,7 +2,7 @@
 
 import numpy as np
 import pyarrow as pa
-from harness import eventually, known_bug, vectors
+from harness import eventually, vectors
 
 EPISODES, FRAMES, DIMENSIONS = 8000, 100, 128
 
@@ -34,7 +34,6 @@ def test_several_examples_find_the_short_rows_near_their_mean(lake, service):
     assert np.mean(found) >= 0.95
 
 
-@known_bug("W94")
 def test_a_prompt_that_is_added_to_the_mean_finds_short_rows_with_its_object(lake, service):
     rng, episodes = np.random.default_rng(2), 12_000
 

@@ -62,6 +62,7 @@ impl Stripe<'_> {
             from_group: seed(whitening.whiten(&from_group, space.unit)),
             residual_length,
             group_length,
+            from_centre: dot(&point, &point).sqrt() * space.unit,
         })
     }
 

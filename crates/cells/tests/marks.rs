@@ -123,6 +123,25 @@ impl Fixture {
         all.min_by(|a, b| a.residual_length.total_cmp(&b.residual_length)).unwrap()
     }
 
+    /// The mark that stands for a `row` of a cell.
+    fn piece_of(&self, CellId { segment, cell }: CellId, row: &[f32]) -> Piece {
+        let Built { object, part, .. } = &self.segments[segment as usize];
+        let (outline, row) =
+            (part.outline(&self.reads, *object, cell).unwrap(), self.request(row).rotated());
+        let distances = outline.stretches.iter().map(|it| {
+            let values = outline.centroid.iter().zip(&it.residual);
+            Metric::L2.distance(
+                &row,
+                &values.map(|(own, more)| (1.0 + it.along) * own + more).collect_vec(),
+            )
+        });
+        match (distances.position_min_by(f64::total_cmp), &outline.host) {
+            (Some(number), _) => Piece::Stretch(number as u8),
+            (None, Some(_)) => Piece::Departure,
+            (None, None) => Piece::Offset,
+        }
+    }
+
     /// The true direction of a cell's stretch or departure.
     fn direction(&self, CellId { segment, cell }: CellId, piece: Piece) -> Direction {
         let Built { object, part, .. } = &self.segments[segment as usize];
@@ -196,14 +215,14 @@ fn a_rows_residual_leads_to_its_thing_in_other_scenes() {
             assert!(found.iter().all(|it| [1, 2].contains(&it.cell.segment)));
             assert!(found.iter().all(|it| it.is_match == (it.cell.cell % 2 == 0)));
             for (cell, values) in showing(2).into_iter().unique_by(|it| it.0) {
-                let key = fixture.key(query, values);
-                let own = found.iter().filter(|it| it.cell == cell).map(|mark| {
-                    let cosine = || fixture.direction(cell, mark.piece).cosine_with(&mark.signs);
-                    assert!(mark.piece == Piece::Offset || cosine() > 0.85);
-                    (mark.key - key).abs() / f64::from(mark.error)
-                });
-                errors.extend(own.reduce(f64::min));
+                let piece = fixture.piece_of(cell, values);
                 wanted += 1;
+                if let Some(mark) = found.iter().find(|it| (it.cell, it.piece) == (cell, piece)) {
+                    let cosine = || fixture.direction(cell, piece).cosine_with(&mark.signs);
+                    assert!(piece == Piece::Offset || cosine() > 0.85);
+                    let key = fixture.key(query, values);
+                    errors.push((mark.key - key).abs() / f64::from(mark.error));
+                }
             }
         }
         let close = errors.iter().filter(|error| **error < 4.0).count();
@@ -212,7 +231,7 @@ fn a_rows_residual_leads_to_its_thing_in_other_scenes() {
 }
 
 #[test]
-fn a_centroid_is_its_own_background() {
+fn a_rows_background_is_its_own_cell() {
     let rng = &mut Rng::with_seed(2);
     for metric in [Metric::L2, Metric::Dot] {
         let fixture = Fixture::new(rng, metric, 64);
@@ -221,6 +240,10 @@ fn a_centroid_is_its_own_background() {
             let centroid = part.rotated_centroid(fixture.cell_of(1, row).cell);
             let Bearings { residual_length, group_length, .. } = fixture.bearings(&centroid, None);
             assert!(residual_length.powi(2) < 0.5 * group_length.powi(2));
+            let rotated = fixture.request(&rows[row].0).rotated();
+            let least = fixture.bearings(&rotated, Some(&centroid)).residual_length.powi(2);
+            let Bearings { residual_length, group_length, .. } = fixture.bearings(&rotated, None);
+            assert!(residual_length.powi(2) - least < 0.5 * (group_length.powi(2) - least));
         }
     }
 }

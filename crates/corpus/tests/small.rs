@@ -70,6 +70,18 @@ fn a_closer_look_keeps_tight_cells() {
     hold_with(flags, "switch", "^opposite of a row$", (58_000, 2700, 5.5));
 }
 
+/// W94. Without the closer look, these go through long lists and miss hits from a million rows on.
+#[test]
+fn rows_that_lean_towards_the_centre() {
+    hold("short-exposure:l2", "^table's mean", (107_000, 920, 4.4));
+    hold("short-flicker", "^table's mean", (70_000, 600, 4.4));
+}
+
+#[test]
+fn near_hits_among_stills_take_one_scan() {
+    hold("noisy-stills", "^like$", (19_000, 5, 2.2));
+}
+
 /// Whether the `variable` names some outside data. CI must have all of it.
 fn has(variable: &str) -> bool {
     let is_set = |name| std::env::var_os(name).is_some();

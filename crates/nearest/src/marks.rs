@@ -89,6 +89,8 @@ pub struct Census {
     pub marks: [u64; TIERS],
     /// How many of those are like another beyond all chance, in another group and episode.
     pub recurring: [f32; TIERS],
+    /// How many are *inward*: most of the way from their centroids to their rows leads towards the table's centre.
+    pub inward: u64,
     /// The memory that they take.
     pub bytes: u64,
     /// The length that one stretch's residual in 50 exceeds.
@@ -99,6 +101,11 @@ impl Census {
     /// The share of a tier's marks that recur.
     pub fn recurrence(&self, tier: Tier) -> f32 {
         self.recurring[tier as usize] / self.marks[tier as usize].max(1) as f32
+    }
+
+    /// The share of all marks that are inward.
+    pub fn inward_share(&self) -> f32 {
+        self.inward as f32 / self.total()
     }
 
     fn total(&self) -> f32 {
@@ -130,6 +137,7 @@ impl Sum for Census {
         all.fold(Self::default(), |sum, more| Self {
             marks: std::array::from_fn(|tier| sum.marks[tier] + more.marks[tier]),
             recurring: std::array::from_fn(|tier| sum.recurring[tier] + more.recurring[tier]),
+            inward: sum.inward + more.inward,
             bytes: sum.bytes + more.bytes,
             long: sum.long.max(more.long),
         })

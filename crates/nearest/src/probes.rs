@@ -76,6 +76,8 @@ pub struct Bearings {
     pub from_group: Seed,
     /// The length of that residual.
     pub group_length: f64,
+    /// Its distance from the table's centre.
+    pub from_centre: f64,
     /// The residual that has the greatest product with it.
     pub of_product: Seed,
     /// Whether it belongs to no cell, as a prompt does. It then lies further from all than from the table's

@@ -66,6 +66,10 @@ pub struct Rule {
     pub alike: f32,
     /// Ordinary residuals are more than noise if this share of them recur.
     pub recurring: f32,
+    /// Rows lean towards the table's centre, and not only by chance, if this share of the marks are inward.
+    pub inward_marks: f32,
+    /// Such a row may lie at this share of the centre's distance from the query.
+    pub inward_reach: f64,
     /// Two long residuals that show the same thing are taken to have this cosine.
     pub clearness: f32,
     /// The seeds must have this chance to find each echo of a thing that the query may hold.
@@ -109,6 +113,8 @@ impl Rule {
         margin: 3.0,
         alike: 3.5,
         recurring: 0.02,
+        inward_marks: 0.001,
+        inward_reach: 0.85,
         clearness: 0.6,
         fair_chance: 0.5,
         good_chance: 0.95,

@@ -250,6 +250,11 @@ impl Search {
             return Some(self.scan_all());
         }
         let evidence = self.scans.evidence(|cell| self.ranking.key(cell));
+        if matches!(&self.marks, Marks::Probed(trail) if trail.misses_inward_rows(evidence.cut))
+            && self.may_look()
+        {
+            return Some(self.look(self.ranking.open.clone()));
+        }
         if !matches!(&self.marks, Marks::Probed(trail) if trail.has_probed())
             && let Some(step) = self.seek_residuals(evidence.cut)
         {

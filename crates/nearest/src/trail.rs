@@ -193,6 +193,14 @@ impl Trail {
         self.bearings.is_remote
     }
 
+    /// Whether inward rows may beat the `cut`, as short ones among long ones do for a query near the table's centre.
+    /// Their keys do not hope for so much, and no probe finds them, since each cell has its own way to the centre.
+    pub fn misses_inward_rows(&self, cut: f64) -> bool {
+        let Bearings { census, from_centre, .. } = &self.bearings;
+        census.inward_share() >= self.rule.inward_marks
+            && cut >= self.rule.inward_reach * from_centre
+    }
+
     /// The time that some `probes` take.
     pub fn time_of(&self, probes: &[Probe]) -> f64 {
         let Bearings { census, matching_share, .. } = &self.bearings;

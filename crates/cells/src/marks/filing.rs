@@ -108,6 +108,7 @@ pub fn file(
         axes: lists.axes,
         shapes: lists.shapes,
         recurrences: Tier::ALL.map(|tier| recurrence(&lists, tier, (marking, stripe), homes)),
+        inward: lists.inward,
         starts: write(&lists.starts.iter().flat_map(|start| start.to_le_bytes()).collect_vec()),
         signs: write(&lists.signs().bytes[..winners.len() * lists.axes / 8]),
         tails: write(&lists.tails),
@@ -143,7 +144,8 @@ fn sorted(axes: usize, marks: Vec<Loose>) -> (Lists, Vec<Winners>) {
         tails[place * tail_bytes..][..tail_bytes].copy_from_slice(bytemuck::bytes_of(&tail));
         winners[place] = record.winners;
     }
-    (Lists { axes, shapes, recurrences: [0.0; TIERS], starts, signs, tails }, winners)
+    let inward = marks.iter().filter(|mark| mark.record().tail.is_inward()).count() as u32;
+    (Lists { axes, shapes, recurrences: [0.0; TIERS], inward, starts, signs, tails }, winners)
 }
 
 /// Probes a `tier` with the signs of some of its own marks.

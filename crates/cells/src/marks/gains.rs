@@ -76,5 +76,5 @@ impl Gains {
 
 /// The residual of a whole cell is already in its centroid's score.
 fn step_of(mark: &Mark) -> f32 {
-    if matches!(mark.piece, Piece::Stretch(_)) { mark.tail.step.get() } else { 0.0 }
+    if matches!(mark.piece, Piece::Stretch(_)) { mark.tail.step.get().abs() } else { 0.0 }
 }

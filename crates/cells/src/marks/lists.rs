@@ -28,6 +28,7 @@ pub struct StoredLists {
     pub(super) axes: usize,
     pub(super) shapes: [Shape; TIERS],
     pub(super) recurrences: [f32; TIERS],
+    pub(super) inward: u32,
     pub(super) starts: Vec<Block>,
     pub(super) signs: Vec<Block>,
     pub(super) tails: Vec<Block>,
@@ -40,6 +41,8 @@ pub struct Lists {
     pub(super) axes: usize,
     pub(super) shapes: [Shape; TIERS],
     pub(super) recurrences: [f32; TIERS],
+    /// How many [are inward](Tail::is_inward).
+    pub(crate) inward: u32,
     /// The first mark of each list of each tier, and then the end.
     pub(super) starts: Vec<u32>,
     pub(super) signs: Vec<Line>,
@@ -53,7 +56,7 @@ pub(super) fn contradiction(object: ObjectId) -> Error {
 impl Lists {
     /// Reads them in one wave.
     pub(crate) fn open(reads: &Reads, object: ObjectId, stored: &StoredLists) -> Result<Self> {
-        let &StoredLists { axes, shapes, recurrences, .. } = stored;
+        let &StoredLists { axes, shapes, recurrences, inward, .. } = stored;
         let arrays = [&stored.starts, &stored.signs, &stored.tails];
         let arrays = all(arrays.map(|blocks| arrays::read(reads, object, blocks)))?;
         let [starts, tails] = [0, 2].map(|array| arrays[array].concat());
@@ -69,7 +72,7 @@ impl Lists {
             && starts[0] == 0
             && starts.is_sorted()
             && [sign_bytes, tails.len()] == [marks * axes / 8, marks * size_of::<Tail>()];
-        let lists = Self { axes, shapes, recurrences, starts, signs, tails };
+        let lists = Self { axes, shapes, recurrences, inward, starts, signs, tails };
         is_valid.then_some(lists).ok_or_else(|| contradiction(object))
     }
 

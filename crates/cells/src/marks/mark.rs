@@ -27,7 +27,7 @@ impl Half {
 pub(super) struct Tail {
     pub entry: [u8; 4],
     pub piece: u8,
-    /// What a set bit stands for in the whitened residual.
+    /// What a set bit stands for in the whitened residual. It is negative if the mark [is inward](Tail::is_inward).
     pub step: Half,
     /// A stretch's mean is its centroid, this multiple of the centroid, and the residual.
     pub along: Half,
@@ -38,6 +38,11 @@ pub(super) struct Tail {
 impl Tail {
     pub fn entry(&self) -> u32 {
         u32::from_le_bytes(self.entry)
+    }
+
+    /// Whether most of the way from its centroid to its rows leads towards the table's centre.
+    pub fn is_inward(&self) -> bool {
+        self.step.get().is_sign_negative()
     }
 
     /// The last few stretches of a cell in which every row is one share a number.

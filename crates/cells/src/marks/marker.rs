@@ -1,5 +1,7 @@
 //! Makes the marks of cells.
 
+use std::f64::consts::FRAC_1_SQRT_2;
+
 use lakepin_segment::vector::kernels::dot;
 use lakepin_segment::vector::{Outline, Piece, residual};
 
@@ -32,6 +34,7 @@ impl<'a> Marker<'a> {
         let mut arm = centroid.clone();
         add(&mut arm, -1.0, &space.centre);
         let beyond_centre = dot(&arm, &arm) + 2.0 * dot(&arm, &space.centre);
+        let (arm_length, along_arm) = (dot(&arm, &arm).sqrt(), dot(&arm, &centroid));
         let tail = |along: f32, bias: f64| {
             let bias = Half::of(bias.clamp(-GREATEST_BIAS, GREATEST_BIAS) as f32);
             Tail { entry: entry.to_le_bytes(), along: Half::of(along), bias, ..Tail::default() }
@@ -46,7 +49,16 @@ impl<'a> Marker<'a> {
                     of_centroid / space.unit.powi(2) + squared(stretch.radius)
                 }
             };
-            self.push(stripe, Piece::Stretch(number), &residual, tail(along, bias));
+            let outwards = f64::from(along) * along_arm + dot(&arm, &residual);
+            let is_inward = space.axis().is_none()
+                && -outwards > FRAC_1_SQRT_2 * f64::from(stretch.radius) * arm_length;
+            let step = Half::of(if is_inward { -1.0 } else { 1.0 });
+            self.push(
+                stripe,
+                Piece::Stretch(number),
+                &residual,
+                Tail { step, ..tail(along, bias) },
+            );
         }
         let whole = tail(0.0, if space.axis().is_some() { 0.0 } else { squared(radius) });
         if let Some(host) = host {
@@ -68,7 +80,11 @@ impl<'a> Marker<'a> {
         self.marks.records.push(Record {
             tier: Tier::ALL.into_iter().find(suits).expect("each sort has a bulk"),
             winners: winners(&self.marking.turned(stripe, &whitened)),
-            tail: Tail { piece: Tail::code_of(piece), step: Half::of(step), ..tail },
+            tail: Tail {
+                piece: Tail::code_of(piece),
+                step: Half::of(step.copysign(tail.step.get())),
+                ..tail
+            },
         });
     }
 

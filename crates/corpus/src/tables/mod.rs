@@ -14,7 +14,7 @@ use anyhow::{Result, bail};
 use lakepin_sandbox::world::Vectors;
 
 use crate::random::Seed;
-use crate::table::{Size, Table};
+use crate::table::{FRAMES, Size, Table};
 
 /// The table of this `name`. It has its usual `dimensions` unless others are given.
 pub fn table(name: &str, rows: usize, dimensions: Option<usize>, seed: Seed) -> Result<Table> {
@@ -54,8 +54,11 @@ pub fn table(name: &str, rows: usize, dimensions: Option<usize>, seed: Seed) -> 
         "gauge" => readings::gauge(size),
         "long-noise" => readings::long_noise(size),
         "heavy-tails" => readings::heavy_tails(size),
-        "exposure" => flickers::exposure(short),
-        "flicker" => flickers::flicker(short),
+        "exposure" => flickers::exposure(short, FRAMES, 1),
+        "short-exposure" => flickers::exposure(short, 100, 1),
+        "rare-exposure" => flickers::exposure(short, 100, 200),
+        "flicker" => flickers::flicker(short, FRAMES),
+        "short-flicker" => flickers::flicker(short, 100),
         "noise" => unordered::noise(size),
         "mixture" => unordered::mixture(size),
         "documents" => unordered::documents(size),

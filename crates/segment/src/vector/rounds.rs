@@ -147,6 +147,8 @@ pub struct Scored {
     pub rows: u64,
     /// In a closer look.
     pub stretches: u64,
+    /// The blocks of the second layer that were read for the best rows.
+    pub blocks: u64,
 }
 
 /// Segments that have matches which were not scanned.
@@ -189,6 +191,7 @@ impl Found {
         self.scanned += other.scanned;
         self.scored.rows += other.scored.rows;
         self.scored.stretches += other.scored.stretches;
+        self.scored.blocks += other.scored.blocks;
         if !other.candidates.is_empty() {
             self.candidates.extend(other.candidates);
             let cut = Candidate::keep_best(&mut self.candidates, request.limit);

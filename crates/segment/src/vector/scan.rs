@@ -249,6 +249,7 @@ impl<'a> Scan<'a> {
             }
             count = count.saturating_mul(2);
         }
+        self.scored.blocks += blocks.len() as u64;
         Ok(())
     }
 
