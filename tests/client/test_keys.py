@@ -6,6 +6,7 @@ from datetime import UTC, date, datetime, timedelta, timezone
 from decimal import Decimal
 
 import numpy as np
+import pandas as pd
 import pyarrow as pa
 import pytest
 from harness import known_bug, vectors
@@ -198,6 +199,17 @@ def test_a_key_with_a_zone_picks_no_other_instant(lake, service):
     for key in elsewhere, np.datetime64("2026-06-01T01:00:00.000000001"):
         with pytest.raises(lakepin.BadRequest, match="not an exact id"):
             handle.search(like=lakepin.example({"key": key}))
+
+
+@pytest.mark.parametrize("dtype", ["str", "string", "category"])
+def test_a_null_of_pandas_picks_the_row_without_a_key(lake, service, dtype):
+    keys = ["nan", "<NA>", "NaT", None, "None", "a"]
+    handle, _ = keyed_by(lake, service, f"robots.nulls_{dtype}", keys)
+    frame = pd.DataFrame({"key": pd.Series(keys, dtype=dtype)})
+    for rows in frame.to_dict("records"), [row for _, row in frame.iterrows()]:
+        assert picked(handle, [{"like": lakepin.example(row)} for row in rows]) == [*range(6)]
+    nulls = [pd.NaT, np.datetime64("NaT"), np.float32("nan")]
+    assert picked(handle, [{"like": lakepin.example({"key": it})} for it in nulls]) == [3] * 3
 
 
 def test_the_client_cuts_no_nanoseconds_from_a_key(lake, service):

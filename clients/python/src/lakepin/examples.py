@@ -15,6 +15,7 @@ from .query import Array, Query, plain
 
 # In CSV, lakepin writes an apostrophe before text that starts with one of these.
 FORMULA_STARTS = tuple("=+-@\t\r")
+PANDAS_NULLS = ("nan", "NaT", "<NA>")
 
 
 class Frame(Protocol):
@@ -30,9 +31,11 @@ def example(row: Mapping[str, Any]) -> str:
     """The filter that picks a row, for `like` and `unlike`.
 
     A hit is picked by its `_file` and `_position`, which needs no key, and holds until that file is
-    rewritten. Any other row is picked by all the values that it has.
+    rewritten. Any other row is picked by all the values that it has. As in pandas, NaN and NaT stand
+    for null, unless they are scalars of Arrow.
     """
-    return " AND ".join(_equality(column, row[column]) for column in _keys_among(list(row)))
+    keys = _keys_among(list(row.keys()))
+    return " AND ".join(_equality(column, row[column]) for column in keys)
 
 
 def _keys_among(columns: list[str]) -> list[str]:
@@ -119,6 +122,8 @@ def _equality(column: str, value: Any) -> str:
 
 def _unwrapped(value: Any) -> Any:
     """A scalar of Arrow or NumPy as Python's own, or as text if that would lose nanoseconds."""
+    if not isinstance(value, str | pa.Scalar) and str(value) in PANDAS_NULLS:
+        return None
     if isinstance(value, pa.TimestampScalar | pa.Time64Scalar):
         # Arrow writes an offset without its seconds.
         if getattr(value.type, "tz", None):
