@@ -256,19 +256,6 @@ impl Catalog {
         self.is_command
     }
 
-    /// Whether both names are equal, or differ only in a way that this catalog ignores.
-    pub async fn are_spellings_of_one_name(&self, a: &TableName, b: &TableName) -> Result<bool> {
-        if a == b || a.folded() != b.folded() {
-            return Ok(a == b);
-        }
-        let listed = self.list_tables().await?;
-        if !listed.iter().any(|name| name.folded() == a.folded()) {
-            let doubt = format!("it lists neither {a} nor {b}, so they may be one table or two");
-            return Err(Error::Catalog(doubt));
-        }
-        Ok(!listed.contains(a) || !listed.contains(b))
-    }
-
     /// Leaves a table that only seems to be indexed out of [`Self::indexed_tables`] for a while.
     pub fn pass_over(&self, table: &Table) {
         self.discovery.pass_over(table);

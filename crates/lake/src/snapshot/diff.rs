@@ -94,11 +94,6 @@ impl Diff {
         })
     }
 
-    /// Whether the added files may hold rows of the removed ones.
-    pub fn may_move_rows(&self) -> bool {
-        !self.added.is_empty() && !self.removed.is_empty()
-    }
-
     /// Whether files go, and none come that could hold their rows.
     pub fn only_removes_files(&self) -> bool {
         self.added.is_empty() && !self.removed.is_empty()

@@ -76,26 +76,6 @@ impl Storage {
         bytes: Bytes,
         expected: Option<&Revision>,
     ) -> Result<Option<Revision>> {
-        self.replace_sorting(location, bytes, expected, Error::of_store).await
-    }
-
-    /// Like [`Self::replace`], but fails with [`Error::Denied`] if the store does not allow it.
-    pub async fn replace_or_denied(
-        &self,
-        location: &str,
-        bytes: Bytes,
-        expected: Option<&Revision>,
-    ) -> Result<Option<Revision>> {
-        self.replace_sorting(location, bytes, expected, Error::of_store_or_denied).await
-    }
-
-    async fn replace_sorting(
-        &self,
-        location: &str,
-        bytes: Bytes,
-        expected: Option<&Revision>,
-        sort: fn(&str, object_store::Error) -> Error,
-    ) -> Result<Option<Revision>> {
         if let Some(file) = self.locate(location)?.local() {
             let (revision, expected) = (Revision::of_local(&bytes), expected.cloned());
             let write = move || match expected {
@@ -104,10 +84,6 @@ impl Storage {
             };
             return match blocking(location, move || Ok(write())).await? {
                 Ok(is_written) => Ok(is_written.then_some(revision)),
-                Err(cause) if is_refusal(&cause) => {
-                    let (path, source) = (location.to_owned(), cause.into());
-                    Err(sort(location, object_store::Error::PermissionDenied { path, source }))
-                }
                 Err(cause) => Err(Error::Store(format!("{location}: {cause}"))),
             };
         }
@@ -135,13 +111,9 @@ impl Storage {
                 | object_store::Error::Precondition { .. }
                 | object_store::Error::NotFound { .. },
             ) => Ok(None),
-            Err(error) => Err(sort(location, error)),
+            Err(error) => Err(Error::of_store(location, error)),
         }
     }
-}
-
-fn is_refusal(error: &io::Error) -> bool {
-    matches!(error.kind(), io::ErrorKind::PermissionDenied | io::ErrorKind::ReadOnlyFilesystem)
 }
 
 /// The folder is locked only for the comparison and the rename, so that a process is most unlikely
