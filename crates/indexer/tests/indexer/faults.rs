@@ -101,8 +101,12 @@ async fn is_repaired(writer: &Writer, object: ObjectRef) -> Option<()> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn each_kind_of_corrupt_object_is_rebuilt_in_every_version_once_reported() {
+    tokio::join!(corrupt_each_kind(false), corrupt_each_kind(true));
+}
+
+async fn corrupt_each_kind(is_paged: bool) {
     let mut lake = Lake::new().await;
-    lake.config.files_in_memory = Some(1);
+    lake.config.files_in_memory = is_paged.then_some(1);
     let _indexer = lake.indexer().await;
     let case = async |kind: &str| {
         let (writer, before) = tangled(&lake, kind).await;
@@ -145,6 +149,7 @@ async fn each_kind_of_corrupt_object_is_rebuilt_in_every_version_once_reported()
         "ledger",
         "shard",
     ];
+    let kinds = kinds.into_iter().filter(|&kind| is_paged || kind != "shard");
     futures::future::join_all(kinds.map(case)).await;
 }
 
