@@ -10,8 +10,8 @@
 
 | Events in a history | Steps checked | Cost |
 |---|---|---|
-| 5, the default | 1.2 million | 4 s on four threads |
-| 6 | 16,198,602 | 143 s of CPU and 1.3 GB, optimised and with the mutants |
+| 5 | 1.2 million | 4 s on four threads |
+| 6, the default | 16,198,602 | 143 s of CPU and 1.3 GB, optimised and with the mutants |
 
 The prototype's mutants were switches in its rules. In the product those would be nine branches that only tests take, and a copy of the rules in the test would check nothing.
 So a mutant falsifies what `look_up` sees or says. Each of the nine breaks the promise that is named for it, within five events.

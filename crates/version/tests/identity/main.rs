@@ -5,7 +5,7 @@
 //! histories in which the indexers are down are included. A command is one atomic step. Leases,
 //! clean-up, spellings and catalogs without commits are left to the protocol's simulation.
 //!
-//! `LAKEPIN_DEPTH=6` sets the most events in a history.
+//! `LAKEPIN_DEPTH=5` sets the most events in a history.
 
 mod events;
 mod promises;
@@ -24,7 +24,7 @@ use crate::promises::{Promise, answers, broken_by};
 use crate::rules::{Flaw, Rules};
 use crate::world::World;
 
-const DEFAULT_DEPTH: usize = 5;
+const DEFAULT_DEPTH: usize = 6;
 /// Bounds the memory for worlds that are yet to be compared with those already seen.
 const WORLDS_AT_ONCE: usize = 1024;
 
