@@ -53,9 +53,9 @@ def catalog(own_lake):
         yield catalog
 
 
-def cloned(catalog, service):
+def cloned(catalog, service, **options):
     """An indexed table, and its index's objects."""
-    table = service.lake.create_table(NAME, frames(0, 300))
+    table = service.lake.create_table(NAME, frames(0, 300), **options)
     service.index(table, *FRAME_INDEX)
     catalog.fork()
     return table, index_objects(index_folder(service.lake, table))
@@ -142,6 +142,52 @@ def test_where_nothing_may_commit_one_alter_undoes_its_alter(catalog, own_servic
     await_clean_up(lake, table)
     with nothing_rebuilt(lake):
         lake.lakepin("index", "alter", NAME, *FRAME_INDEX)
+        eventually(lambda: metric(service, table) == "cosine")
+    check(service, table)
+
+
+@pytest.fixture(params=["refused", "no consent"])
+def uncommitted(request, catalog, own_service):
+    """A service, and a cloned table to which lakepin makes no commits, with its index's objects."""
+    service = own_service(nodes=1, LAKEPIN_HOLD_SECONDS="1")
+    catalog.refusal = ForbiddenError if request.param == "refused" else None
+    tidy = {"write.metadata.delete-after-commit.enabled": str(request.param == "no consent")}
+    return service, *cloned(catalog, service, properties=tidy)
+
+
+def test_undoing_its_alters_reads_only_the_rows_that_came_since(catalog, uncommitted):
+    service, table, _ = uncommitted
+    lake, old = service.lake, [task.file.file_path for task in table.scan().plan_files()]
+    for other in ("l2", "dot"):
+        assert catalog.in_the_clone("index", "alter", NAME, f"--metric={other}").returncode == 0
+        eventually(lambda other=other: metric(service, table) == other)
+    writer.append(table, frames(300, 100))
+    service.catch_up(table)
+    writer.expire(table)
+    for _ in range(2):
+        await_clean_up(lake, table)
+    stop(service.indexers[0])
+    service.start_indexer(0)
+    lake.store("reset")
+    lake.lakepin("index", "alter", NAME, *FRAME_INDEX)
+    eventually(lambda: metric(service, table) == "cosine")
+    old_files = "|".join(path.rpartition("/")[2] for path in old)
+    assert not lake.store_stats(client="^indexer$", key=old_files)["requests"]
+    check(service, table)
+
+
+def test_without_commits_it_purges_nothing_by_way_of_another_index(catalog, uncommitted):
+    service, table, objects = uncommitted
+    lake, folder = service.lake, index_folder(service.lake, table)
+    assert catalog.in_the_clone("index", "drop", NAME).returncode == 0
+    assert catalog.in_the_clone("index", "create", NAME, "--text=notes", "--wait").returncode == 0
+    stop(service.indexers[0])
+    service.start_indexer(0)
+    eventually(lambda: any(folder.rglob("*.objection")))
+    catalog.in_the_clone("index", "orphans", "--delete", "--force", "--watch-seconds=0")
+    assert are_all_there(objects)
+    with nothing_rebuilt(lake):
+        lake.lakepin("index", "bind", NAME, f"--index={folder.name}")
         eventually(lambda: metric(service, table) == "cosine")
     check(service, table)
 
