@@ -10,7 +10,7 @@ The same happens if only a clone of the catalog at another address has ever kept
 **Fix.** A release, or a planner that misses the tag, notes a metadata file that lacks it. If a table that descends from that file has the tag, it is a new one. A restored table does not descend from it, and keeps the note.
 
 **Wrong guesses.** Two older tests showed that descent is not enough. The right backup descends from a wrong one that was restored first, so a tag that went with a restore is not noted as absent until the table records a later alter.
-And the metadata log may have forgotten a restore, so beyond the log the table's record must lack the note too. Where lakepin makes no commits, such a tag therefore keeps its old note, since a restored one leaves the same table.
+And the metadata log may have forgotten a restore, so beyond the log the table's record must lack the note too. [W97](W97-a-new-tag-gets-an-old-note-elsewhere.md) has the tables without a record, and the unbound addresses.
 
 **Rejected.** Deleting the note would give a restored tag today's definition wherever the table has no record. Going by the state file alone takes a restore for a new tag if no planner wrote between the release and the restore.
 

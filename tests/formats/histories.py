@@ -16,7 +16,7 @@ from pathlib import Path
 import pyarrow as pa
 from changes import writer
 from changes.catalogs import ReadOnly, await_record, catalog_at, copy_catalog, replace, stop
-from changes.checks import index_folder, index_status, outcome
+from changes.checks import index_folder, index_status, outcome, path_of
 from harness import Lake, Service, eventually
 from harness.archives import TABLE, extract, restore
 from harness.processes import LAKEPIN
@@ -166,12 +166,27 @@ def rebuilt(service, table):
     eventually(lambda: not index_status(service.lake, table)["rebuilding"], timeout=120)
 
 
-HISTORIES = [kept, altering, dropping, moved, disputed, replaced, copied, unstamped, rebuilt]
+def rebuilding(service, table):
+    """Of two snapshots whose definition format 1 forgot, 0.4.0 has built only the first again."""
+    state = index_folder(service.lake, table) / "state.json"
+    eventually(lambda: state.exists() and '"retired":[{' in state.read_text(), timeout=120)
+    stop(service.indexers[0])
+    (hidden,) = service.lake.objects.rglob("*.hidden")
+    hidden.rename(hidden.with_suffix(".avro"))
+
+
+HISTORIES = [kept, altering, dropping, moved, disputed, replaced, copied, unstamped]
+HISTORIES += [rebuilt, rebuilding]
 
 
 def begin(lake, history):
     if history is rebuilt:
         return Service(lake, nodes=1), restore(lake, ARCHIVES.parent / "kept/format-1.tar.gz")
+    if history is rebuilding:
+        table = restore(lake, ARCHIVES.parent / "tagged/format-1-history.tar.gz")
+        manifests = path_of(lake, table.snapshots()[1].manifest_list)
+        manifests.rename(manifests.with_suffix(".hidden"))
+        return Service(lake, nodes=1), table
     if history is unstamped:
         lake.environment["LAKEPIN_CATALOG"] = lake.enter_context(ReadOnly(lake.catalog).serving())
     service = Service(lake, nodes=1, LAKEPIN_COMMIT_GAP_MS="100")

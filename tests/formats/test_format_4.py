@@ -100,6 +100,16 @@ def test_its_page_maps_are_packed_in_the_background_without_a_read_of_the_table(
     assert head_and_paper(service) == [2, 1]
 
 
+def test_a_rebuild_of_format_1_that_was_left_halfway_changes_no_definition(lake):
+    resume(lake, "rebuilding")
+    service, table = one_node(lake), lake.catalog.load_table(TABLE)
+    snapshots = [str(snapshot.snapshot_id) for snapshot in table.snapshots()]
+    start_indexer(service)
+    assert [towels(service, exact=it) for it in snapshots] == [1, 1, 2]
+    lose_the_folder(service)
+    assert [towels(service, exact=it) for it in snapshots] == [1, 1, 2]
+
+
 def test_every_snapshot_and_tag_keeps_its_definition_and_its_columns(lake):
     resume(lake, "kept")
     service, table = one_node(lake, LAKEPIN_HOLD_SECONDS="2"), lake.catalog.load_table(TABLE)

@@ -16,8 +16,8 @@ use crate::{folder, record};
 #[derive(Serialize)]
 pub(crate) struct Takeover {
     definition: ObjectId,
-    /// The snapshot of its first version.
-    snapshot_id: Option<i64>,
+    /// The snapshots from before that moment that it serves.
+    snapshot_ids: Vec<i64>,
     since: Since,
 }
 
@@ -60,21 +60,26 @@ impl<'a> History<'a> {
         all
     }
 
-    /// Oldest first. A forgotten definition served up to the last snapshot that has a version of it.
+    /// Oldest first. A definition that format 1 forgot served up to the last snapshot that has a version of
+    /// it. Release 0.4.0 retired those that it found again as of the index's creation.
     pub fn takeovers(&self) -> Vec<Takeover> {
         let Self { index, own, .. } = self;
-        let last_of = |forgotten: &Definition| {
-            Some((forgotten.id, self.snapshots_of(forgotten.id).max_by_key(|it| order(it))?))
+        let (found, retired): (Vec<_>, Vec<_>) =
+            own.retired.iter().partition(|old| old.until == own.definition.since);
+        let last_of = |definition: &Definition| {
+            (definition.id, self.snapshots_of(definition.id).max_by_key(|it| order(it)))
         };
-        let forgotten = index.forgotten.iter().filter_map(last_of).sorted_by_key(|it| order(it.1));
-        let (retired, ends): (Vec<_>, Vec<_>) = (forgotten.map(|(id, last)| (id, Since::at(last))))
-            .chain(own.retired.iter().map(|old| (old.definition.id, old.until)))
-            .unzip();
+        let undated = index.forgotten.iter().chain(found.iter().map(|old| &old.definition));
+        let undated = undated.map(last_of).sorted_by_key(|(_, last)| last.map(order));
+        let undated = undated.map(|(id, last)| (id, last.map_or(own.definition.since, Since::at)));
+        let (retired, ends): (Vec<_>, Vec<_>) =
+            undated.chain(retired.iter().map(|old| (old.definition.id, old.until))).unzip();
         let served = retired.into_iter().chain(own.has_versions().then_some(own.definition.id));
         let starts = [own.definition.since].into_iter().chain(ends);
-        let takeover = |(definition, since)| {
-            let first = self.snapshots_of(definition).min_by_key(|it| order(it));
-            Takeover { definition, snapshot_id: first.map(Snapshot::snapshot_id), since }
+        let takeover = |(definition, since): (ObjectId, Since)| {
+            let earlier = self.snapshots_of(definition).filter(|it| !since.precedes(it));
+            let snapshot_ids = earlier.map(Snapshot::snapshot_id).sorted().collect();
+            Takeover { definition, snapshot_ids, since }
         };
         served.zip(starts).map(takeover).collect()
     }

@@ -167,7 +167,7 @@ pub(crate) enum Words {
 }
 
 /// The table at one moment.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Since {
     head: Option<i64>,
     last_sequence_number: i64,
@@ -279,8 +279,11 @@ impl Since {
 
     /// Whether `snapshot` was the head then, or came later.
     pub fn covers(self, snapshot: &Snapshot) -> bool {
-        self.head == Some(snapshot.snapshot_id())
-            || snapshot.sequence_number() > self.last_sequence_number
+        self.head == Some(snapshot.snapshot_id()) || self.precedes(snapshot)
+    }
+
+    pub fn precedes(self, snapshot: &Snapshot) -> bool {
+        snapshot.sequence_number() > self.last_sequence_number
             || snapshot.timestamp_ms() > self.last_commit_ms
     }
 }

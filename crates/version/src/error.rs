@@ -95,3 +95,8 @@ pub(crate) fn unless_closed<T: Default>(read: Result<T>) -> Result<T> {
         read => read,
     }
 }
+
+/// A conditional write of the file at `location` has failed, and reading it again has not helped.
+pub(crate) fn contended(location: &str) -> lakepin_lake::Error {
+    lakepin_lake::Error::Store(format!("{location}: a write met another operation"))
+}

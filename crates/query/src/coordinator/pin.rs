@@ -319,8 +319,8 @@ fn refusal(table: &Table, wanted: &Wanted, resolution: Resolution) -> Failure {
             ErrorCode::SnapshotExpired.because(format!("{name} has expired"))
         }
         (Resolution::UnknownDefinition, _) => ErrorCode::NotFound.because(format!(
-            "an earlier release left no trace of the definition that {name} was searched with: \
-             `lakepin keep` with that name and snapshot gives it today's"
+            "nothing shows which definition {name} was searched with: `lakepin keep` with that name and \
+             snapshot gives it today's, and so does a tag with another name"
         )),
         (Resolution::BeforeIndex, _) => {
             ErrorCode::NotFound.because(format!("{name} is older than the index"))

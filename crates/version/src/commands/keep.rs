@@ -17,6 +17,7 @@ use crate::metadata::tags::{is_our_name, kept, may_tag};
 use crate::rules::properties;
 use crate::storage::registries::indexes_of;
 use crate::stored::log::versions::Versions;
+use crate::stored::notes::TagNote;
 use crate::stored::registry::Registration;
 
 /// Tags a snapshot that the index serves or will, by default the newest indexed, and returns its
@@ -39,7 +40,7 @@ pub async fn keep(
     let index = match (Index::load(catalog, &table.name).await, named(table)) {
         (Err(Error::NotIndexed(_)), Some(named)) => {
             require_consent(catalog, table, None).await?;
-            return set_tag(catalog, table, None, name, named).await.map(|()| named);
+            return set_tag(catalog, table, None, name, named).await.map(|_| named);
         }
         (index, _) => index?,
     };
@@ -50,18 +51,38 @@ pub async fn keep(
         None => servable(&index, snapshot_id).await?,
     };
     require_free(table, name, snapshot_id)?;
-    let mut noted = Arc::unwrap_or_clone(note(catalog, &index, name, snapshot_id).await?);
+    let (mut noted, successor) = note(catalog, &index, name, snapshot_id).await?;
+    successor.into_iter().for_each(|note| noted.notes.set_tag(name, note));
     mark(&mut noted, name, Some(snapshot_id));
-    set_tag(catalog, table, index.may_commit().then_some(&noted), name, snapshot_id).await?;
-    // The real table would seem to have lost a tag that only a clone has had.
-    if index.is_bound() {
-        store_mark(catalog, &index, name, Some(snapshot_id)).await?;
-    }
-    Ok(snapshot_id)
+    let record = index.may_commit().then_some(&noted);
+    let tagged = Milestone::of(&set_tag(catalog, table, record, name, snapshot_id).await?);
+    let confirm = |stored: &mut Registration| {
+        match successor {
+            Some(_) => {
+                stored.notes.put_removal(name, index.removal(snapshot_id, tagged, successor))
+            }
+            // A planner may have looked between the note and the tag.
+            None => stored.notes.forget_removals(name, snapshot_id, |it| index.is_open_removal(it)),
+        }
+        // The real table would seem to have lost a tag that only a clone has had.
+        if index.is_bound() {
+            mark(stored, name, Some(snapshot_id));
+        }
+        Ok(())
+    };
+    index.amend(catalog, confirm).await.map(|_| snapshot_id)
 }
 
 /// Writes down what the tag is searched with. That comes before the tag, so no alter can get in between.
-async fn note(catalog: &Catalog, index: &Index, name: &str, id: i64) -> Result<Arc<Registration>> {
+///
+/// An address that is not bound replaces no note. It gets back a successor, which holds only for the tables
+/// that descend from the commit of its tag.
+async fn note(
+    catalog: &Catalog,
+    index: &Index,
+    name: &str,
+    id: i64,
+) -> Result<(Registration, Option<TagNote>)> {
     let Index { table, registration, state, store, .. } = index;
     let is_spelling =
         registration.binding.name.as_ref().is_some_and(|it| it.resembles(&table.name));
@@ -73,40 +94,28 @@ async fn note(catalog: &Catalog, index: &Index, name: &str, id: i64) -> Result<A
         )));
     }
     let note = index.note_for(id, &Versions::load(state, store).await?);
-    let outdated = registration.notes.tag(name, id).filter(|old| {
-        let has_its_tag = table.refs.contains_key(name) && index.note_of(name, id).is_some();
-        old.definition.is_none() || (index.is_bound() && !has_its_tag)
-    });
+    let has_its_tag = table.refs.contains_key(name) && index.note_of(name, id).is_some();
+    let old = registration.notes.tag(name, id);
+    let outdated = old.filter(|old| old.definition.is_none() || (index.is_bound() && !has_its_tag));
+    let successor = note.filter(|_| old.is_some() && outdated.is_none() && !has_its_tag);
     let write = |stored: &mut Registration| {
         let present = stored.notes.tag(name, id).map(|it| (it.definition, it.is_kept));
-        match note {
+        match note.filter(|_| successor.is_none()) {
             Some(note) if present == outdated.map(|it| (it.definition, it.is_kept)) => {
-                stored.notes.set_tag(name, note);
+                index.put_note(&mut stored.notes, name, note);
             }
             Some(note) => stored.notes.add_tag(name, note),
             None => {}
         }
         Ok(())
     };
-    Ok(index.amend(catalog, write).await?.1)
+    Ok((Arc::unwrap_or_clone(index.amend(catalog, write).await?.1), successor))
 }
 
 /// Notes which snapshot `name` is owed to the user on, if any.
 fn mark(index: &mut Registration, name: &str, id: Option<i64>) {
     let notes = index.notes.tags.get_mut(name).into_iter().flatten();
-    for note in notes {
-        note.is_kept = Some(note.snapshot_id) == id;
-        // A planner may have looked between the note and the tag.
-        note.absent_from.take_if(|_| note.is_kept);
-    }
-}
-
-async fn store_mark(catalog: &Catalog, index: &Index, name: &str, id: Option<i64>) -> Result<()> {
-    let change = |stored: &mut Registration| {
-        mark(stored, name, id);
-        Ok(())
-    };
-    index.amend(catalog, change).await.map(drop)
+    notes.for_each(|note| note.is_kept = Some(note.snapshot_id) == id);
 }
 
 /// Without an `index`, the consent of a dropped one counts.
@@ -135,14 +144,14 @@ fn require_free(table: &Table, name: &str, snapshot_id: i64) -> Result<()> {
 }
 
 /// The same commit brings the table's `record` of the index up to date, so that the tag's note outlasts
-/// the registry.
+/// the registry. Returns the table with the tag.
 async fn set_tag(
     catalog: &Catalog,
     table: &Table,
     record: Option<&Registration>,
     name: &str,
     snapshot_id: i64,
-) -> Result<()> {
+) -> Result<Table> {
     let mut table = table.clone();
     for tries in 1.. {
         require_free(&table, name, snapshot_id)?;
@@ -156,7 +165,7 @@ async fn set_tag(
         let (requirements, tags): (_, Vec<_>) =
             upgrades.chain([(unmoved(&table, name), endless_tag(name, snapshot_id))]).unzip();
         match catalog.commit(&table, requirements, [record, tags].concat()).await {
-            Ok(tagged) if tagged.refs.contains_key(name) => break,
+            Ok(tagged) if tagged.refs.contains_key(name) => return Ok(tagged),
             Ok(_) => return Err(Error::Invalid("the catalog does not keep tags".into())),
             // A REST catalog leaves it to its client to repeat a commit that has lost a race.
             Err(error) if is_worth_another_try(&error, tries) => {}
@@ -164,7 +173,7 @@ async fn set_tag(
         }
         table = reloaded(catalog, &table).await?;
     }
-    Ok(())
+    Ok(table)
 }
 
 /// Removes one of the [`kept`] tags, so that its snapshot may expire, or forgets a
@@ -184,13 +193,17 @@ pub async fn release(catalog: &Catalog, table: &Table, name: &str) -> Result<i64
         require_consent(catalog, table, index.as_ref()).await?;
     }
     if let Some(index) = index.as_ref().filter(|_| noted.is_some()) {
-        store_mark(catalog, index, name, None).await?;
+        let unmark = |stored: &mut Registration| {
+            mark(stored, name, None);
+            Ok(())
+        };
+        index.amend(catalog, unmark).await?;
     }
     if tagged.is_some() {
         remove_tag(catalog, table, name).await?;
         let has_note = |it: &Index| it.registration.notes.tag(name, snapshot_id).is_some();
-        if let Some(index) = index.filter(|index| index.is_bound() && has_note(index))
-            && let Err(error) = note_absence(catalog, &index, name).await
+        if let Some(index) = index.filter(has_note)
+            && let Err(error) = note_removal(catalog, &index, name, snapshot_id).await
         {
             tracing::warn!(%error, "the tag is gone, but only an indexer will note that");
         }
@@ -199,14 +212,13 @@ pub async fn release(catalog: &Catalog, table: &Table, name: &str) -> Result<i64
 }
 
 /// An engine may set the tag anew before a planner has missed it.
-async fn note_absence(catalog: &Catalog, index: &Index, name: &str) -> Result<()> {
+async fn note_removal(catalog: &Catalog, index: &Index, name: &str, id: i64) -> Result<()> {
     let table = reloaded(catalog, &index.table).await?;
     if table.refs.contains_key(name) {
         return Ok(());
     }
     let change = |stored: &mut Registration| {
-        let notes = stored.notes.tags.get_mut(name).into_iter().flatten();
-        notes.for_each(|note| note.absent_from = Some(Milestone::of(&table)));
+        stored.notes.put_removal(name, index.removal(id, Milestone::of(&table), None));
         Ok(())
     };
     index.amend(catalog, change).await.map(drop)

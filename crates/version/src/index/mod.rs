@@ -9,6 +9,7 @@ pub(crate) mod protection;
 mod registering;
 pub(crate) mod resolution;
 pub(crate) mod resolve;
+pub(crate) mod retagged;
 pub(crate) mod tagged;
 
 use std::sync::Arc;
@@ -154,11 +155,13 @@ impl Index {
 
     /// Whether the state was last written at an address that may lead to another catalog than ours.
     pub(crate) fn changes_catalog(&self) -> bool {
-        let is_ours = |address: &str| {
-            address == self.address()
-                || (self.is_bound() && self.registration.binding.has_address(address))
-        };
-        !self.state.planner.as_deref().is_none_or(is_ours)
+        self.state.planner.as_deref().is_some_and(|address| !self.is_same_catalog(address))
+    }
+
+    /// Whether `address` is known to lead to our catalog.
+    fn is_same_catalog(&self, address: &str) -> bool {
+        address == self.address()
+            || (self.is_bound() && self.registration.binding.has_address(address))
     }
 
     /// Notes whether the catalog goes back by showing `table` to a read that `began` then.

@@ -56,6 +56,6 @@ pub enum Resolution {
     BeforeIndex,
     /// For `Protected`, of a retained snapshot.
     Protected(Protection),
-    /// For `Ref`: an earlier format has left no trace of the tag's definition.
+    /// For `Ref`: nothing shows which definition the tag has.
     UnknownDefinition,
 }

@@ -8,6 +8,7 @@ use crate::error::Result;
 use crate::index::Index;
 use crate::index::as_of::head_at;
 use crate::index::resolution::{Resolution, Wanted};
+use crate::index::retagged::Tag;
 use crate::metadata::tags::{is_our_name, tagged_snapshot};
 use crate::rules::lineage::Lineage;
 use crate::stored::entry::VersionEntry;
@@ -76,15 +77,17 @@ fn by_ref(index: &Index, lineage: Lineage<'_>, name: &str) -> Resolution {
     let may_be_missed = |it: VersionEntry| {
         notes.takeovers.last().is_some_and(|last| last.definition != it.definition)
     };
-    match (index.note_of(name, id), exact(index, lineage, id)) {
+    match (index.tag(name, id), exact(index, lineage, id)) {
         (_, refusal @ (Resolution::Expired | Resolution::Unknown)) => refusal,
-        (Some(TagNote { definition: None, .. }), _) => Resolution::UnknownDefinition,
-        (Some(note), _) => (lineage.log.version_for(&note, &table.metadata))
+        (Tag::InDoubt | Tag::Noted(TagNote { definition: None, .. }), _) => {
+            Resolution::UnknownDefinition
+        }
+        (Tag::Noted(note), _) => (lineage.log.version_for(&note, &table.metadata))
             .map_or(Resolution::NotIndexedYet(id), Resolution::Root),
-        (None, Resolution::Root(version)) if may_be_missed(version) => {
+        (Tag::New, Resolution::Root(version)) if may_be_missed(version) => {
             Resolution::NotIndexedYet(id)
         }
-        (None, resolution) => resolution,
+        (Tag::New, resolution) => resolution,
     }
 }
 

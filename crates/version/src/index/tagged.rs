@@ -1,6 +1,5 @@
 //! Which version serves a tag, and what has to be noted or built for that to last.
 
-use std::cell::LazyCell;
 use std::collections::HashSet;
 use std::sync::Arc;
 
@@ -9,12 +8,14 @@ use itertools::Itertools;
 
 use crate::error::Result;
 use crate::index::Index;
-use crate::metadata::milestone::Milestone;
+use crate::index::retagged::Tag;
 use crate::metadata::since::Since;
 use crate::metadata::snapshots::oldest_first;
 use crate::metadata::tags::{KeptTag, kept, tagged_snapshot};
+use crate::rules::lineage::Lineage;
 use crate::rules::properties;
 use crate::stored::definition::Definition;
+use crate::stored::entry::VersionEntry;
 use crate::stored::log::versions::Versions;
 use crate::stored::notes::{Notes, TagNote, Takeover};
 use crate::stored::registry::Registration;
@@ -36,46 +37,20 @@ pub struct Lacking<'a> {
 }
 
 impl Index {
-    /// The note of a tag that the table has. A note outlasts its tag, so that a restore brings both
-    /// back, but says nothing of a tag that is set anew.
-    pub(crate) fn note_of(&self, name: &str, snapshot_id: i64) -> Option<TagNote> {
-        let Self { registration, table, .. } = self;
-        let is_set_anew = |note: &TagNote| {
-            let is_past = |state: Milestone| {
-                state.is_logged_by(table)
-                    || (state.leads_to(table) && self.is_recorded_without(name, note))
-            };
-            note.absent_from.is_some_and(is_past)
-                && self.is_bound()
-                && self.state.is_continued_by(table)
-        };
-        registration.notes.tag(name, snapshot_id).filter(|note| !is_set_anew(note))
-    }
-
-    /// Whether the table's record has the alter that outdated `note`, and lacks the note. That rules out
-    /// a restore which the metadata log has forgotten.
-    fn is_recorded_without(&self, name: &str, note: &TagNote) -> bool {
-        let (id, metadata) = (note.snapshot_id, &self.table.metadata);
-        let Ok(Some(record)) = properties::record(&self.table) else { return false };
-        let served = |notes: &Notes| notes.definition_at(metadata, metadata.snapshot_by_id(id)?);
-        let recorded = served(&record.notes);
-        record.notes.tag(name, id).is_none()
-            && recorded == served(&self.registration.notes)
-            && recorded != note.definition
-    }
-
     /// What a new tag on a snapshot stands for, unless that gets no version.
     pub fn note_for(&self, snapshot_id: i64, log: &Versions) -> Option<TagNote> {
         let metadata = &self.table.metadata;
         let snapshot = metadata.snapshot_by_id(snapshot_id)?;
-        match log.entry(snapshot_id).filter(|it| self.known(it.definition).is_some()) {
-            Some(version) => Some(TagNote {
-                schema_id: version.later_schema(metadata),
-                ..TagNote::new(snapshot_id, version.definition)
-            }),
-            None => self.latest().covers(metadata)(snapshot)
-                .then(|| TagNote::new(snapshot_id, self.definition_at(snapshot).id)),
-        }
+        let (definition, schema_id) =
+            match log.entry(snapshot_id).filter(|it| self.known(it.definition).is_some()) {
+                Some(version) => (version.definition, version.later_schema(metadata)),
+                None if self.latest().covers(metadata)(snapshot) => {
+                    (self.definition_at(snapshot).id, None)
+                }
+                None => return None,
+            };
+        let seen_ms = Some(metadata.last_updated_ms());
+        Some(TagNote { schema_id, seen_ms, ..TagNote::new(snapshot_id, definition) })
     }
 
     /// The names that [`keep`] has confirmed and nobody has released, but which the table has lost
@@ -144,19 +119,13 @@ impl Index {
         }
         if !self.may_lag() {
             noted.notes.homes.insert(metadata.location().to_owned());
+            self.note_removals(&mut noted.notes);
             if self.is_bound() {
                 self.age_notes(&mut noted.notes);
             }
         }
         if let Some(root) = coming.filter(|_| !self.may_lag()) {
-            if noted.notes.takeovers.last().is_none_or(|last| last.definition != root.definition) {
-                let (definition, snapshot_id) = (root.definition, root.snapshot_id());
-                noted.notes.takeovers.push(Takeover {
-                    definition,
-                    snapshot_id,
-                    since: Since::of(metadata),
-                });
-            }
+            self.note_takeovers(&mut noted.notes, log, root);
             for definition in [self.definition()].into_iter().chain(self.pending()) {
                 let mut followed = definition.clone();
                 followed.note_columns(metadata);
@@ -168,6 +137,34 @@ impl Index {
         (noted != *self.registration).then_some(noted)
     }
 
+    /// Makes the takeovers give each snapshot the definition with which it is served as the head.
+    fn note_takeovers(&self, notes: &mut Notes, log: &Versions, coming: &Root) {
+        let (metadata, definition) = (&self.table.metadata, coming.definition);
+        let since = Since::of(metadata);
+        let lacks = |notes: &Notes, id: i64, definition| {
+            let snapshot = metadata.snapshot_by_id(id);
+            snapshot.is_some_and(|it| notes.definition_at(metadata, it) != Some(definition))
+        };
+        // A planner may have noted a takeover, and died before its version was published.
+        if let Some(VersionEntry { snapshot_id: Some(id), definition, .. }) = self.state.current
+            && Some(id) != coming.snapshot_id()
+            && lacks(notes, id, definition)
+        {
+            notes.takeovers.push(Takeover { definition, snapshot_ids: vec![id], since });
+        }
+        if notes.takeovers.last().is_none_or(|last| last.definition != definition)
+            || coming.snapshot_id().is_some_and(|id| lacks(notes, id, definition))
+        {
+            let lineage = Lineage { table: metadata, log };
+            let main = lineage.line(metadata.current_snapshot_id());
+            let on_top = main.take_while(|&id| Some(id) != coming.snapshot_id());
+            let on_top =
+                on_top.filter(|&id| log.entry(id).is_none() && lacks(notes, id, definition));
+            let snapshot_ids = on_top.chain(coming.snapshot_id()).collect();
+            notes.takeovers.push(Takeover { definition, snapshot_ids, since });
+        }
+    }
+
     /// A tag's schema is noted once its version has a later one than its snapshot, or is about to be
     /// replaced by one with other columns.
     fn note_tags(&self, notes: &mut Notes, log: &Versions, coming: Option<&Root>) {
@@ -175,17 +172,21 @@ impl Index {
         let changing =
             coming.filter(|root| root.has_other_columns(self.known(root.definition), table));
         for KeptTag { name, snapshot_id, .. } in kept(table) {
-            let first = || {
-                self.restored_note(&name, snapshot_id).or_else(|| self.note_for(snapshot_id, log))
+            let note = match self.tag(&name, snapshot_id) {
+                Tag::Noted(note) => Some(note),
+                Tag::New => (self.restored_note(&name, snapshot_id))
+                    .or_else(|| self.note_for(snapshot_id, log)),
+                Tag::InDoubt => None,
             };
-            let Some(mut note) = self.note_of(&name, snapshot_id).or_else(first) else { continue };
+            let Some(mut note) = note else { continue };
+            note.seen_ms.get_or_insert(metadata.last_updated_ms());
             if let Some(version) = log.version_for(&note, metadata) {
                 let is_changing = changing.is_some_and(|it| it.snapshot_id() == Some(snapshot_id));
                 let lasting =
                     version.later_schema(metadata).or(is_changing.then_some(version.schema_id));
                 note.schema_id = note.schema_id.or(lasting);
             }
-            notes.set_tag(&name, note);
+            self.put_note(notes, &name, note);
         }
     }
 
@@ -201,25 +202,11 @@ impl Index {
             .or(is_covered.then(|| TagNote::new(snapshot_id, served)))
     }
 
-    /// Whether the table lacks the tag of `note` for good. After the restore of a wrong backup it does
-    /// not, since the right one may follow, and descends from that.
-    fn is_given_up(&self, note: &TagNote, recorded: impl Fn() -> Option<u64>) -> bool {
-        let may_return = !self.shows_expiry() || (note.is_kept && self.state.log.has_set_aside());
-        let is_altered_away = note.definition != Some(self.latest().id);
-        (note.gone_at_ms.is_none() && !may_return)
-            || (is_altered_away && recorded() == Some(self.registration.revision))
-    }
-
     /// Forgets the notes whose tags and snapshots have gone for longer than a backup is likely to be old.
     fn age_notes(&self, notes: &mut Notes) {
         let (table, now_ms) = (&self.table, wall_clock_ms());
-        let recorded = LazyCell::new(|| Some(properties::record(table).ok()??.revision));
         notes.retain_tags(|name, note| {
             let is_gone = tagged_snapshot(table, name) != Some(note.snapshot_id);
-            let now =
-                || (is_gone && self.is_given_up(note, || *recorded)).then(|| Milestone::of(table));
-            note.absent_from =
-                note.absent_from.filter(|it| is_gone && it.leads_to(table)).or_else(now);
             note.gone_at_ms = is_gone.then(|| note.gone_at_ms.unwrap_or(now_ms));
             note.gone_at_ms.is_none_or(|at_ms| now_ms - at_ms < LAPSE_MS)
                 || table.metadata.snapshot_by_id(note.snapshot_id).is_some()

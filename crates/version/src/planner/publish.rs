@@ -297,7 +297,7 @@ fn add_entry(
             && log.version_for(note, metadata).is_none_or(|it| is_repaired(&it))
     };
     let is_newer = || {
-        base.is_defined(entry.definition) && !base.registration.notes.all_tags().any(waits_for_it)
+        base.is_defined(entry.definition) && !base.registration.notes.all_notes().any(waits_for_it)
     };
     let (own, is_served) =
         (log.entry(id), next.current.is_some_and(|it| it.snapshot_id == Some(id)));
@@ -319,7 +319,7 @@ fn release_kept(base: &Index, next: &mut IndexState, log: &Versions) {
     let is_in_use = |(name, note): &(&str, &TagNote)| {
         may_return || tagged_snapshot(&base.table, name) == Some(note.snapshot_id)
     };
-    let notes = base.registration.notes.all_tags().filter(is_in_use);
+    let notes = base.registration.notes.all_notes().filter(is_in_use);
     let needed: HashSet<_> =
         notes.filter_map(|(_, note)| log.version_for(note, &base.table.metadata)).collect();
     next.log.retain_kept(|entry| needed.contains(entry));

@@ -18,7 +18,7 @@ use crate::metadata::tags::{guarded_index, tagged_snapshot};
 use crate::stored::encoding::{STATE_FORMAT, json};
 use crate::stored::entry::VersionEntry;
 use crate::stored::log::{LogHead, RecordedLog};
-use crate::stored::notes::TagNote;
+use crate::stored::notes::{Removal, TagNote};
 use crate::stored::registry::Registration;
 use crate::stored::state::IndexState;
 
@@ -167,12 +167,30 @@ fn abridged(index: &Registration, table: &Table) -> Registration {
     };
     let mut record = index.clone();
     record.notes.planners.clear();
+    record.notes.removals.clear();
     record.notes.retain_tags(|name, note| {
-        note.absent_from = None;
+        let mut removals = index.notes.removals_of(name, note.snapshot_id).rev();
+        let shown = removals.find(|it| shows_successor(table, name, note, it));
+        *note = TagNote { seen_ms: None, ..shown.and_then(|it| it.successor).unwrap_or(*note) };
         let is_coming = note.gone_at_ms.take().is_none() && note.is_kept;
         (is_coming || tagged_snapshot(table, name) == Some(note.snapshot_id)) && !is_implied(note)
     });
     record
+}
+
+/// Whether the metadata log or the record of `table` shows that the successor in `removal` has taken the
+/// place of the tag with this `first` note.
+pub(crate) fn shows_successor(
+    table: &Table,
+    name: &str,
+    first: &TagNote,
+    removal: &Removal,
+) -> bool {
+    let recorded = || Some(record(table).ok()??.notes.tag(name, first.snapshot_id)?.definition);
+    removal.successor.is_some_and(|TagNote { definition, .. }| {
+        removal.shown_by.is_logged_by(table)
+            || (definition != first.definition && recorded() == Some(definition))
+    })
 }
 
 fn of(record: &Registration, state: &IndexState, generation: u64) -> Properties {

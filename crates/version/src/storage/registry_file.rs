@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use lakepin_lake::{Error as LakeError, Found, Revision, Storage, Table};
+use lakepin_lake::{Found, Revision, Storage, Table};
 use uuid::Uuid;
 
-use crate::error::Result;
+use crate::error::{Result, contended};
 use crate::metadata::locations::parent_of;
 use crate::storage::state_file::{StateContents, file_in};
 use crate::stored::encoding::{decode, encode};
@@ -85,8 +85,7 @@ impl RegistryFile {
                 return Ok(outcome);
             }
             if refused.replace(revision.clone()).as_ref() == Some(&revision) {
-                let cause = format!("{}: a write met another operation", self.location);
-                return Err(LakeError::Store(cause).into());
+                return Err(contended(&self.location).into());
             }
             if self.replace(&found, &next, revision.as_ref()).await? {
                 return Ok(outcome);

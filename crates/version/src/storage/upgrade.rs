@@ -6,13 +6,13 @@
 use std::collections::BTreeMap;
 
 use lakepin_blocks::ObjectId;
-use lakepin_lake::{Catalog, Error as LakeError, Table};
+use lakepin_lake::{Catalog, Table};
 use lakepin_migrate::{Depth, Marker, Migrated, OldIndex, gather, migrate};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-use crate::error::{Error, Result};
+use crate::error::{Error, Result, contended};
 use crate::storage::registry_file::RegistryFile;
 use crate::storage::state_file::{StateContents, file_in};
 use crate::storage::store::IndexStore;
@@ -83,7 +83,7 @@ pub(crate) async fn store(
             return Ok(());
         }
     }
-    Err(LakeError::Store(format!("{}: a write met another operation", file.location())).into())
+    Err(contended(file.location()).into())
 }
 
 async fn try_to_store(

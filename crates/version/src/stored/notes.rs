@@ -20,6 +20,9 @@ pub struct Notes {
     /// any of them back.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub tags: BTreeMap<String, Vec<TagNote>>,
+    /// By name, where tags have been removed, oldest first.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub(crate) removals: BTreeMap<String, Vec<Removal>>,
     /// When each definition began to serve, the first one included, oldest first.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub takeovers: Vec<Takeover>,
@@ -50,18 +53,32 @@ pub struct TagNote {
     /// Since when a planner has missed the tag in the table.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub gone_at_ms: Option<i64>,
-    /// A state of the table that lacked the tag. If a later one has that name here, it is a new tag.
+    /// The `last-updated-ms` of a table that had the tag, or was just getting it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub absent_from: Option<Milestone>,
+    pub seen_ms: Option<i64>,
 }
 
-/// The moment from which a definition served.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+/// That a noted tag has gone from one line of the table's history.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Removal {
+    pub snapshot_id: i64,
+    /// The address at which it was seen.
+    pub address: String,
+    /// A state of the table by which the tag had gone. In later ones, that name here is a new tag.
+    pub shown_by: Milestone,
+    /// The note of that new tag. At a bound address it takes the first note's place instead.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub successor: Option<TagNote>,
+}
+
+/// The moment from which a definition served, or at which it served an earlier snapshot too.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Takeover {
     /// The definition.
     pub definition: ObjectId,
-    /// The snapshot of its first version.
-    pub snapshot_id: Option<i64>,
+    /// The snapshots from before that moment that it serves: that of its version, and those that `main`
+    /// had by then put on top.
+    pub snapshot_ids: Vec<i64>,
     /// The table at that moment.
     pub(crate) since: Since,
 }
@@ -76,7 +93,7 @@ impl TagNote {
             schema_id: None,
             is_kept: false,
             gone_at_ms: None,
-            absent_from: None,
+            seen_ms: None,
         }
     }
 }
@@ -111,6 +128,47 @@ impl Notes {
             notes.retain_mut(|note| stays(name, note));
             !notes.is_empty()
         });
+        self.removals.retain(|name, removals| {
+            let notes = self.tags.get(name).into_iter().flatten();
+            removals.retain(|it| notes.clone().any(|note| note.snapshot_id == it.snapshot_id));
+            !removals.is_empty()
+        });
+    }
+
+    pub(crate) fn removals_of(
+        &self,
+        name: &str,
+        snapshot_id: i64,
+    ) -> impl DoubleEndedIterator<Item = &Removal> + use<'_> {
+        self.removals
+            .get(name)
+            .into_iter()
+            .flatten()
+            .filter(move |it| it.snapshot_id == snapshot_id)
+    }
+
+    /// Adds it as the last of its address. A successor stays until the next, since a restore may bring it back.
+    pub(crate) fn put_removal(&mut self, name: &str, new: Removal) {
+        self.forget_removals(name, new.snapshot_id, |old| {
+            old.address == new.address && (old.successor.is_none() || new.successor.is_some())
+        });
+        self.removals.entry(name.to_owned()).or_default().push(new);
+    }
+
+    pub(crate) fn forget_removals(&mut self, name: &str, id: i64, goes: impl Fn(&Removal) -> bool) {
+        let Some(removals) = self.removals.get_mut(name) else { return };
+        removals.retain(|it| it.snapshot_id != id || !goes(it));
+        if removals.is_empty() {
+            self.removals.remove(name);
+        }
+    }
+
+    /// [`Self::all_tags`], and the successors of removed ones.
+    pub(crate) fn all_notes(&self) -> impl Iterator<Item = (&str, &TagNote)> {
+        let successors = self.removals.iter().flat_map(|(name, removals)| {
+            removals.iter().filter_map(move |it| Some((&**name, it.successor.as_ref()?)))
+        });
+        self.all_tags().chain(successors)
     }
 
     /// Every note of a tag, with its name.
@@ -121,7 +179,7 @@ impl Notes {
     /// The definition that served `snapshot` while it was the head of `table`, once any has served.
     pub fn definition_at(&self, table: &TableMetadata, snapshot: &Snapshot) -> Option<ObjectId> {
         let has_served = |it: &&Takeover| {
-            it.snapshot_id == Some(snapshot.snapshot_id()) || it.since.followers(table)(snapshot)
+            it.snapshot_ids.contains(&snapshot.snapshot_id()) || it.since.followers(table)(snapshot)
         };
         let takeover = self.takeovers.iter().skip(1).rfind(has_served).or(self.takeovers.first());
         takeover.map(|takeover| takeover.definition)
@@ -131,6 +189,8 @@ impl Notes {
     pub(crate) fn with_those_of(&self, other: &Self) -> Self {
         let mut all = self.clone();
         other.all_tags().for_each(|(name, note)| all.add_tag(name, *note));
+        let lost = other.removals.iter().filter(|(name, _)| !self.tags.contains_key(*name));
+        all.removals.extend(lost.map(|(name, removals)| (name.clone(), removals.clone())));
         if other.takeovers.starts_with(&self.takeovers) {
             all.takeovers.clone_from(&other.takeovers);
         }

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use lakepin_lake::Error as LakeError;
 
-use crate::error::{Error, Result};
+use crate::error::{Error, Result, contended};
 use crate::index::Index;
 use crate::index::follower::Follower;
 use crate::rules::lookup::Right;
@@ -125,7 +125,7 @@ impl Follower {
                 self.take(before, Some(next), Some(revision));
                 return Ok(true);
             }
-            Ok(None) => LakeError::Store(format!("{location}: a write met another operation")),
+            Ok(None) => contended(&location),
             Err(error) => error,
         };
         self.refresh_state().await?;

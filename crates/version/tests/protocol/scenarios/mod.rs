@@ -9,7 +9,9 @@ mod reading;
 mod recovery;
 mod resets;
 mod resolving;
+mod retagging;
 mod tagging;
+mod takeovers;
 mod twins;
 
 use std::sync::Arc;

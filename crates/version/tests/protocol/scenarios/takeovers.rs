@@ -1,0 +1,67 @@
+//! Which definition the snapshots around an alter have.
+
+use super::*;
+
+impl Scene {
+    async fn publish(&mut self, definition: &Definition, id: i64) -> Result<IndexState> {
+        let (table, state, store) = self.load();
+        let root =
+            self.planner.fill(Root::new(&table, definition, Some(id))?, None, &store).await?;
+        let replaces = state.current.map(|entry| entry.root);
+        let publication = Publication { current: Some(&root), replaces, ..Publication::default() };
+        self.planner.publisher.publish(publication).await
+    }
+
+    /// Checks that a rebuild would give each snapshot the definition that its version has.
+    #[track_caller]
+    fn assert_rebuilt_alike(&self) {
+        let index = self.index();
+        for snapshot in index.table.metadata.snapshots() {
+            let version = self.entry(Exact(snapshot.snapshot_id())).unwrap();
+            assert_eq!(index.definition_at(snapshot).id, version.definition);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_head_that_was_committed_during_a_takeover_is_kept_with_the_new_definition() {
+    let mut scene = Scene::indexed(World::new(9)).await;
+    let built = scene.publish_append().await;
+    let altered = scene.alter(&["notes"]).await;
+    let (_skipped, head) = (scene.world.append(), scene.world.append());
+    scene.publish(&altered, built).await.unwrap();
+    keep(&scene.planner.catalog, &scene.load().0, "paper", Some(head)).await.unwrap();
+    while scene.planner.step(false).await.unwrap() {}
+    assert_eq!(scene.entry(Ref("paper".into())).unwrap().definition, altered.id);
+    scene.assert_rebuilt_alike();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_snapshot_that_a_rollback_has_given_the_new_definition_keeps_it() {
+    let mut scene = Scene::indexed(World::new(9)).await;
+    let first = scene.publish_append().await;
+    scene.publish_append().await;
+    scene.publish_append().await;
+    let altered = scene.alter(&["notes"]).await;
+    scene.planner.step(false).await.unwrap();
+    scene.world.move_main(first);
+    scene.planner.step(false).await.unwrap();
+    scene.publish_append().await;
+    assert_eq!(scene.entry(Exact(first)).unwrap().definition, altered.id);
+    scene.assert_rebuilt_alike();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_takeover_that_was_cut_short_changes_no_snapshots_definition() {
+    for step in 0..30 {
+        let mut scene = Scene::indexed(World::new(9)).await;
+        scene.publish_append().await;
+        scene.alter(&["notes"]).await;
+        let process = scene.fallible(1);
+        let mut dying = process.planner().await;
+        process.strike(step, Fault::Loss);
+        dying.step(false).await.ok();
+        scene.publish_append().await;
+        scene.assert_rebuilt_alike();
+    }
+}
