@@ -15,4 +15,4 @@ Two more snapshots were served with another definition than the takeovers gave t
 
 **Rejected.** Dating the takeover by its first snapshot. After a rollback that would give the new definition to all the abandoned ones.
 
-**Tests.** The three in `crates/version/tests/protocol/scenarios/takeovers.rs`, each of which failed before the fix.
+**Tests.** `crates/version/tests/protocol/scenarios/takeovers.rs`. The failed runs were not kept, so it is by reading that they had this cause.

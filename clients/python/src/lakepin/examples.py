@@ -31,8 +31,8 @@ def example(row: Mapping[str, Any]) -> str:
     """The filter that picks a row, for `like` and `unlike`.
 
     A hit is picked by its `_file` and `_position`, which needs no key, and holds until that file is
-    rewritten. Any other row is picked by all the values that it has. As in pandas, NaN and NaT stand
-    for null, unless they are scalars of Arrow.
+    rewritten. Any other row is picked by all the values that it has. As in pandas, NaN and NaT
+    stand for null, unless they are scalars of Arrow.
     """
     keys = _keys_among(list(row.keys()))
     return " AND ".join(_equality(column, row[column]) for column in keys)

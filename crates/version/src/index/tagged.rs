@@ -140,7 +140,12 @@ impl Index {
     /// Makes the takeovers give each snapshot the definition with which it is served as the head.
     fn note_takeovers(&self, notes: &mut Notes, log: &Versions, coming: &Root) {
         let (metadata, definition) = (&self.table.metadata, coming.definition);
-        let since = Since::of(metadata);
+        // The table may have gone back, and a definition that goes on serving must not reach back with it.
+        let note = |notes: &mut Notes, definition, snapshot_ids| {
+            let last = notes.takeovers.last().filter(|last| last.definition == definition);
+            let since = last.map_or_else(|| Since::of(metadata), |last| last.since);
+            notes.takeovers.push(Takeover { definition, snapshot_ids, since });
+        };
         let lacks = |notes: &Notes, id: i64, definition| {
             let snapshot = metadata.snapshot_by_id(id);
             snapshot.is_some_and(|it| notes.definition_at(metadata, it) != Some(definition))
@@ -150,7 +155,7 @@ impl Index {
             && Some(id) != coming.snapshot_id()
             && lacks(notes, id, definition)
         {
-            notes.takeovers.push(Takeover { definition, snapshot_ids: vec![id], since });
+            note(notes, definition, vec![id]);
         }
         if notes.takeovers.last().is_none_or(|last| last.definition != definition)
             || coming.snapshot_id().is_some_and(|id| lacks(notes, id, definition))
@@ -161,7 +166,7 @@ impl Index {
             let on_top =
                 on_top.filter(|&id| log.entry(id).is_none() && lacks(notes, id, definition));
             let snapshot_ids = on_top.chain(coming.snapshot_id()).collect();
-            notes.takeovers.push(Takeover { definition, snapshot_ids, since });
+            note(notes, definition, snapshot_ids);
         }
     }
 

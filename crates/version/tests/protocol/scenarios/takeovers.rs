@@ -1,5 +1,6 @@
 //! Which definition the snapshots around an alter have.
 
+use super::deleting::timed_world;
 use super::*;
 
 impl Scene {
@@ -49,6 +50,21 @@ async fn a_snapshot_that_a_rollback_has_given_the_new_definition_keeps_it() {
     scene.publish_append().await;
     assert_eq!(scene.entry(Exact(first)).unwrap().definition, altered.id);
     scene.assert_rebuilt_alike();
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_outdated_clones_planner_gives_no_later_snapshot_the_new_definition() {
+    let mut real = Scene::indexed(timed_world()).await;
+    real.publish_append().await;
+    let cloned = real.world.with_cloned_catalog();
+    real.publish_append().await;
+    real.publish_append().await;
+    real.alter(&["notes"]).await;
+    real.planner.step(false).await.unwrap();
+    assert!(Scene::claiming(&cloned, "clone").await.planner.step(false).await.unwrap());
+    real.idle(35).await;
+    real.publish_append().await;
+    real.assert_rebuilt_alike();
 }
 
 #[tokio::test(start_paused = true)]
