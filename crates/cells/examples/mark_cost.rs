@@ -119,7 +119,7 @@ fn beside(world: &World, frame: u64) -> Vec<f32> {
 fn probe(options: &Options, world: &World, segments: &[Built], tree: &Tree, shards: &[Shard]) {
     let index_of = |id: &ObjectId| Some(segments.iter().position(|it| it.object == *id)? as u32);
     let indexes = shards[0].segments().iter().map(index_of).collect_vec();
-    let members = shards.iter().map(|shard| Member { shard, indexes: &indexes }).collect();
+    let members = shards.iter().map(|shard| Member::new(shard, &indexes)).collect();
     let stripe = Stripe { tree, number: 0, members };
     let all = |shard: &Shard| Matches::new(shard, &RowSet::all(shard.entries()), 1.0);
     let matches = shards.iter().map(all).collect_vec();
@@ -208,7 +208,7 @@ fn main() {
          writing {writing:.0}, each merge {merging:.0}"
     );
     let mut shards = vec![Shard::open(&reads, object).unwrap()];
-    let members = vec![Member { shard: &shards[0], indexes: &[] }];
+    let members = vec![Member::new(&shards[0], &[])];
     print_sizes(&Stripe { tree: &tree, number: 0, members }.census(), object.size(), rows as f64);
     println!(
         "shards  bearings µs  depth probe µs      marks    lists  ns a mark  candidates  events found"

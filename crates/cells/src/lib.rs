@@ -4,7 +4,8 @@
 //! sample of cells. Every cell of every covered segment is an *entry* of its nearest group, whenever
 //! it arrived. A [`Shard`] holds some segments' entries for a range of groups, with the sets of those
 //! that hold each term and label. It is written from [`Source`]s, which are segments or other shards.
-//! It also holds the *marks* of their stretches.
+//! It also holds the *marks* of their stretches. The sets of columns that are added later lie in a
+//! [`ShardSupplement`].
 //!
 //! A [`Stripe`] is the tree with the shards that one node searches together. It ranks the groups,
 //! scans the entries of the best until further ones add almost nothing, and lists the best cells.
@@ -29,12 +30,15 @@ mod probe;
 mod ranking;
 mod scan;
 mod search;
+mod set_store;
 mod sets;
 mod shard;
 mod sieve;
 mod source;
 mod space;
 mod stripe;
+mod supplement;
+mod supplement_writer;
 mod training;
 mod tree;
 mod wide;
@@ -47,6 +51,8 @@ pub use meter::{Meter, Stage};
 pub use shard::Shard;
 pub use source::Source;
 pub use stripe::{Member, Stripe};
+pub use supplement::ShardSupplement;
+pub use supplement_writer::{CellSets, SupplementWriter};
 pub use training::Trainer;
 pub use tree::Tree;
 pub use writer::write_shards;

@@ -12,8 +12,10 @@ use lakepin_segment::{RowSet, Set};
 use serde::{Deserialize, Serialize};
 
 use crate::entries::{Bitmap, Entries};
+use crate::set_store::SetStore;
 use crate::sets::{Kind, Stored};
 use crate::shard::Shard;
+use crate::supplement::ShardSupplement;
 
 /// The most blocks that one test reads. Beyond that, every entry passes it.
 const MOST_BLOCKS: usize = 128;
@@ -118,17 +120,18 @@ impl Shard {
         &self,
         reads: &Reads,
         search: &CellSearch,
-        asked: &[Option<u32>],
+        (asked, supplements): (&[Option<u32>], &[Arc<ShardSupplement>]),
         cell_rows: f32,
     ) -> Result<Matches> {
         if asked.iter().all(Option::is_none) {
             return Ok(Matches { bits: None, count: 0, row_share: 1.0, work_bytes: 0 });
         }
-        let may_pass = |test: Test| self.may_pass(reads, test, cell_rows);
+        let may_pass = |test: Test| self.may_pass(reads, supplements, test, cell_rows);
         let may_hold = |field, term: &Term| {
-            let inputs = (self, field, term, cell_rows.to_bits());
-            let holders = reads.memo(inputs, |reads, (shard, field, term, cell_rows)| {
-                shard.holders(reads, field, term, f32::from_bits(cell_rows))
+            let sets = self.latest_sets(supplements, |it| it.has_text(field));
+            let inputs = (self, sets, (field, term), cell_rows.to_bits());
+            let holders = reads.memo(inputs, |reads, (shard, sets, term, cell_rows)| {
+                shard.holders(reads, sets, term, f32::from_bits(cell_rows))
             });
             holders.map(Arc::unwrap_or_clone)
         };
@@ -139,6 +142,15 @@ impl Shard {
         let sets = all(filtered.into_iter().chain(worded).chain([of_segments]))?;
         let Holders { entries, row_share } = Holders::in_all(sets);
         Ok(Matches::of(self, &entries, row_share))
+    }
+
+    /// The sets of the last of its `supplements` that `has` some column, or else its own.
+    fn latest_sets<'a>(
+        &'a self,
+        supplements: &'a [Arc<ShardSupplement>],
+        has: impl Fn(&ShardSupplement) -> bool,
+    ) -> SetStore<'a> {
+        supplements.iter().rfind(|it| has(it)).map_or(self.sets(), |it| it.sets())
     }
 
     /// The entries of the segments that are `asked`.
@@ -169,15 +181,22 @@ impl Shard {
         self.bitmap(words).into()
     }
 
-    fn may_pass(&self, reads: &Reads, test: Test, cell_rows: f32) -> Result<Holders> {
+    fn may_pass(
+        &self,
+        reads: &Reads,
+        supplements: &[Arc<ShardSupplement>],
+        test: Test,
+        cell_rows: f32,
+    ) -> Result<Holders> {
         let (field, keys, known) = match test {
             Test::Within(field, keys) => (field, keys, Kind::Listed),
             Test::NullOrWithin(field, keys) => (field, keys, Kind::SingleValued),
             Test::Null(_) | Test::NotNull(_) => return Ok(Holders::ALL),
         };
-        let inputs = (self, (field, keys, known), cell_rows.to_bits());
-        let holders = reads.memo(inputs, |reads, (shard, test, cell_rows)| {
-            shard.labelled(reads, test, f32::from_bits(cell_rows))
+        let sets = self.latest_sets(supplements, |it| it.has_filter(field));
+        let inputs = (self, sets, (field, keys, known), cell_rows.to_bits());
+        let holders = reads.memo(inputs, |reads, (shard, sets, test, cell_rows)| {
+            shard.labelled(reads, sets, test, f32::from_bits(cell_rows))
         });
         holders.map(Arc::unwrap_or_clone)
     }
@@ -186,17 +205,19 @@ impl Shard {
     fn labelled(
         &self,
         reads: &Reads,
+        sets: SetStore,
         (field, keys, known): (i32, KeySet, Kind),
         cell_rows: f32,
     ) -> Result<Holders> {
-        let Some(labels) = self.header.labels.iter().find(|labels| labels.field == field) else {
+        let Some(labels) = sets.labels.iter().find(|labels| labels.field == field) else {
             return Ok(Holders::ALL);
         };
-        let unknown = reads.memo((self, known.key(field, &[])), |reads, (shard, key)| {
-            let known = shard.union(shard.header.sets.get(reads, shard.id, &key)?.as_slice())?;
-            Ok(RowSet::all(shard.entries()).and_not(&RowSet::from_words(known)))
-        });
-        let Some(listed) = labels.part.rows_with(reads, self.id, keys, MOST_BLOCKS)? else {
+        let unknown =
+            reads.memo((self, sets, known.key(field, &[])), |reads, (shard, sets, key)| {
+                let known = shard.union(sets.keyed.get(reads, sets.object, &key)?.as_slice())?;
+                Ok(RowSet::all(shard.entries()).and_not(&RowSet::from_words(known)))
+            });
+        let Some(listed) = labels.part.rows_with(reads, sets.object, keys, MOST_BLOCKS)? else {
             return Ok(Holders::ALL);
         };
         let bits = self.bitmap(listed.or(&*unknown?).to_words(self.entries()));
@@ -213,8 +234,13 @@ impl Shard {
         Bitmap::new(words)
     }
 
-    fn holders(&self, reads: &Reads, field: i32, term: &Term, cell_rows: f32) -> Result<Holders> {
-        let sets = &self.header.sets;
+    fn holders(
+        &self,
+        reads: &Reads,
+        SetStore { object, keyed: sets, .. }: SetStore,
+        (field, term): (i32, &Term),
+        cell_rows: f32,
+    ) -> Result<Holders> {
         let key = |text: &String| Kind::Term.key(field, text.as_bytes());
         let (start, word) = match term {
             Term::Word(word) => (None, Some(key(word))),
@@ -223,8 +249,8 @@ impl Shard {
         if start.as_ref().is_some_and(|it| sets.locate_start(it).nth(MOST_BLOCKS).is_some()) {
             return Ok(Holders { entries: Entries::ALL, row_share: cell_rows.recip() });
         }
-        let starting = start.map(|it| sets.starting_with(reads, self.id, &it)).transpose();
-        let whole = word.map(|word| sets.get(reads, self.id, &word)).transpose()?.flatten();
+        let starting = start.map(|it| sets.starting_with(reads, object, &it)).transpose();
+        let whole = word.map(|word| sets.get(reads, object, &word)).transpose()?.flatten();
         let stored = starting?.into_iter().flatten().map(|it| it.1).chain(whole).collect_vec();
         let rows = stored.iter().map(|set| Ok(Stored::parse(set)?.1 as f32));
         let (rows, bits) = (rows.sum::<Result<f32>>()?, self.bitmap(self.union(&stored)?));

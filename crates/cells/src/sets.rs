@@ -7,6 +7,7 @@
 use lakepin_blocks::{Error, Result};
 use lakepin_segment::filter::Key;
 use lakepin_segment::varint;
+use serde::{Deserialize, Serialize};
 
 use crate::probe::ones;
 
@@ -16,12 +17,27 @@ const GAPS: u8 = 1;
 const SKIP: u16 = u16::MAX;
 
 /// Names a set of a shard's entries.
-#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Name {
     /// A key of the shard's dictionary, which starts with a [`Kind`] and a field.
     Keyed(Vec<u8>),
     /// The cells that hold a value of a filter column.
     Label(i32, Key),
+}
+
+impl Name {
+    /// Whether its column is a text column.
+    pub fn is_term(&self) -> bool {
+        matches!(self, Self::Keyed(key) if key.first() == Some(&(Kind::Term as u8)))
+    }
+
+    /// The field of its column.
+    pub fn field(&self) -> Option<i32> {
+        match self {
+            Self::Keyed(key) => Some(i32::from_be_bytes(*key.get(1..)?.first_chunk()?)),
+            Self::Label(field, _) => Some(*field),
+        }
+    }
 }
 
 /// What a set of the dictionary holds.

@@ -16,6 +16,7 @@ use crate::codes::{self, Layer, Second, code_bytes, end_of};
 use crate::labels::Labels;
 use crate::marks::{Lists, StoredLists};
 use crate::outliers::Outliers;
+use crate::set_store::SetStore;
 use crate::sets::Stored;
 use crate::tree::Tree;
 use crate::wide::{self, Wide};
@@ -118,6 +119,11 @@ impl Shard {
     /// How many entries it has.
     pub fn entries(&self) -> u32 {
         self.starts[self.starts.len() - 1]
+    }
+
+    /// The sets that it was written with.
+    pub(crate) fn sets(&self) -> SetStore<'_> {
+        SetStore { object: self.id, keyed: &self.header.sets, labels: &self.header.labels }
     }
 
     /// The marks of its entries, unless some of those were entered without any.

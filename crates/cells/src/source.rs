@@ -41,31 +41,36 @@ impl Source {
     /// The cells of a `segment`, with their terms and labels but no marks yet. Takes two waves at most.
     pub fn of_segment(reads: &Reads, tree: &Tree, segment: &Segment) -> Result<Self> {
         let Some(part) = tree.part_of(segment) else { return Ok(Self::default()) };
-        let mut bare = Self { groups: vec![LEFT_OUT; part.cells()], ..Self::default() };
-        bare.add_sets(reads, segment, part)?;
-        Ok(Self { sets: bare.sets, ..Self::of_part(tree, segment.id(), part) })
+        let sets = Self::sets_of(reads, (segment.id(), part), segment)?;
+        Ok(Self { sets, ..Self::of_part(tree, segment.id(), part) })
     }
 
-    /// Adds the cells of `part` that hold each term, and each value of the columns that have few.
-    fn add_sets(&mut self, reads: &Reads, segment: &Segment, part: &VectorPart) -> Result<()> {
-        let cells_of = part.cells_finder(reads, segment.id())?;
+    /// The cells of the vector `part` of an `object` that hold each term of `segment`, and each value
+    /// of its columns that have few.
+    pub(crate) fn sets_of(
+        reads: &Reads,
+        (object, part): (ObjectId, &VectorPart),
+        segment: &Segment,
+    ) -> Result<Vec<(Name, Bytes)>> {
+        let mut bare = Self { groups: vec![LEFT_OUT; part.cells()], ..Self::default() };
+        let cells_of = part.cells_finder(reads, object)?;
         let worded = segment.texts().for_each_term(reads, |field, term, rows| {
-            self.add_term(field, &term, &cells_of(rows), rows.len().into());
+            bare.add_term(field, &term, &cells_of(rows), rows.len().into());
         });
         let few_keys = segment.filters().filter(|(_, column)| column.has_listable_keys());
         let labelled = all(few_keys.map(|(field, column)| {
             column.for_each_key(reads, segment.id(), |key, rows| {
-                self.add_label(
+                bare.add_label(
                     field,
                     key.into_owned(),
                     &cells_of(&RowSet::from_sorted(rows.iter().copied())),
                     rows.len() as u64,
                 );
             })?;
-            self.end_labels(field, !column.is_list() && !column.extent().has_nulls);
+            bare.end_labels(field, !column.is_list() && !column.extent().has_nulls);
             Ok(())
         }));
-        worded.and(labelled).map(drop)
+        worded.and(labelled).map(|_| bare.sets)
     }
 
     /// Notes the ascending `cells` in which so many `rows` hold a `term` of a text column.
@@ -177,15 +182,7 @@ impl Source {
             spans.flat_map(|(group, (&start, &end))| (start..end).map(move |entry| (group, entry)));
         let kept =
             |(group, entry)| segments[shard.cell_of(entry).0 as usize].map_or(LEFT_OUT, |_| group);
-        let keyed = shard.header.sets.starting_with(reads, shard.id, &[])?;
-        let mut sets = keyed.into_iter().map(|(key, set)| (Name::Keyed(key), set)).collect_vec();
-        for labels in &shard.header.labels {
-            labels.part.for_each_key(reads, shard.id, |key, entries| {
-                let key = key.into_owned();
-                let rows = (labels.rows_a_cell(&key) * entries.len() as f32).round() as u64;
-                sets.push((Name::Label(labels.field, key), sets::encode(entries, rows).into()));
-            })?;
-        }
+        let sets = shard.sets().all(reads)?;
         let stored = shard.marks().zip(shard.header.marks.as_ref());
         let marks = stored.map(|(lists, stored)| Unfiled::of_lists(reads, shard.id, lists, stored));
         Ok(Self {

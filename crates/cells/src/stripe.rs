@@ -1,5 +1,7 @@
 //! What one node searches together.
 
+use std::sync::Arc;
+
 use lakepin_blocks::{Error, Reads, Result, all};
 use lakepin_nearest::{Listing, OfMarks, Report};
 use lakepin_segment::vector::Request;
@@ -8,6 +10,7 @@ use crate::matching::{CellSearch, Matches};
 use crate::meter::{Meter, Stage};
 use crate::scan::Scan;
 use crate::shard::Shard;
+use crate::supplement::ShardSupplement;
 use crate::tree::Tree;
 
 /// A shard, as one query sees it.
@@ -16,6 +19,15 @@ pub struct Member<'a> {
     pub shard: &'a Shard,
     /// By its number for a segment: the index in the version, if the query asks about that segment.
     pub indexes: &'a [Option<u32>],
+    /// Its supplements, oldest first.
+    pub supplements: &'a [Arc<ShardSupplement>],
+}
+
+impl<'a> Member<'a> {
+    /// A shard that has no supplements.
+    pub fn new(shard: &'a Shard, indexes: &'a [Option<u32>]) -> Self {
+        Self { shard, indexes, supplements: &[] }
+    }
 }
 
 /// What one node searches together.
@@ -72,7 +84,10 @@ impl Stripe<'_> {
     /// Each member's entries that may match. Takes one wave at most.
     fn matches(&self, reads: &Reads, search: &CellSearch) -> Result<Vec<Matches>> {
         let cell_rows = self.tree.habits.cell_rows;
-        all(self.members.iter().map(|it| it.shard.matches(reads, search, it.indexes, cell_rows)))
+        all(self
+            .members
+            .iter()
+            .map(|it| it.shard.matches(reads, search, (it.indexes, it.supplements), cell_rows)))
     }
 
     /// Where a `member`'s groups start among its own.
@@ -82,10 +97,11 @@ impl Stripe<'_> {
 
     pub(crate) fn check(&self, request: &Request) -> Result<()> {
         let Self { tree, number, members } = self;
-        let fits = |Member { shard, indexes }: &Member| {
+        let fits = |Member { shard, indexes, supplements }: &Member| {
             let (all, own) = (tree.groups.of_stripe(*number), shard.groups());
             (shard.header.width, shard.segments().len()) == (tree.space.width(), indexes.len())
                 && (shard.entries() == 0 || shard.layers()[0].signs == tree.space.head())
+                && supplements.iter().all(|it| it.shard() == shard.id)
                 && all.start <= own.start
                 && own.end <= all.end
         };

@@ -7,15 +7,14 @@ use std::ops::Range;
 use bytes::Bytes;
 use itertools::Itertools;
 use lakepin_blocks::{ObjectId, ObjectRef, ObjectWriter, Result};
-use lakepin_segment::DictionaryWriter;
 use lakepin_segment::vector::kernels::Rows;
 use rayon::prelude::*;
 
 use crate::arrays;
 use crate::codes::{First, Second, code_bytes, end_of};
-use crate::labels::{Label, Labels};
 use crate::marks::{self, Home, Loose, Marking, StoredLists};
 use crate::probe::ones;
+use crate::set_store::SetStoreWriter;
 use crate::sets::{self, Name, Stored};
 use crate::shard::Header;
 use crate::source::{LEFT_OUT, Source};
@@ -52,10 +51,9 @@ pub fn write_shards(
         let dealt: Vec<_> =
             pieces.par_iter().map(|pieces| places.deal(pieces)).collect::<Result<_>>()?;
         for (name, (lists, rows_a_cell)) in names.into_iter().zip(dealt) {
-            writers
-                .iter_mut()
-                .zip(lists)
-                .for_each(|(writer, list)| writer.push(name, list, rows_a_cell));
+            for (writer, list) in writers.iter_mut().zip(lists) {
+                writer.sets.push(name, list, rows_a_cell, &mut writer.out);
+            }
         }
     }
     let are_marked = sources.iter().all(|it| it.marks.is_some() || it.groups.is_empty());
@@ -174,28 +172,13 @@ struct Writer {
     sizes: Vec<u32>,
     layers: [Vec<u8>; 2],
     out: ObjectWriter,
-    sets: DictionaryWriter,
-    labels: BTreeMap<i32, Vec<Label>>,
+    sets: SetStoreWriter,
 }
 
 impl Writer {
     fn new(groups: Range<u32>) -> Self {
-        let (layers, out, sets, labels) = Default::default();
-        Self { sizes: vec![0; groups.len()], groups, layers, out, sets, labels }
-    }
-
-    fn push(&mut self, name: &Name, entries: Vec<u32>, rows_a_cell: f64) {
-        match name {
-            _ if entries.is_empty() => {}
-            Name::Keyed(key) => {
-                let rows = (rows_a_cell * entries.len() as f64).round() as u64;
-                self.sets.push(key, &sets::encode(&entries, rows), &mut self.out);
-            }
-            Name::Label(field, key) => {
-                let label = Label { key: key.clone(), entries, rows_a_cell: rows_a_cell as f32 };
-                self.labels.entry(*field).or_default().push(label);
-            }
-        }
+        let (layers, out, sets) = Default::default();
+        Self { sizes: vec![0; groups.len()], groups, layers, out, sets }
     }
 
     fn write_marks<'a>(
@@ -222,11 +205,8 @@ impl Writer {
         outliers: &[u32],
         marks: Option<StoredLists>,
     ) -> (ObjectRef, Bytes) {
-        let Self { groups, sizes, layers, mut out, sets, labels } = self;
-        let (entries, sets) = (sizes.iter().sum(), sets.finish(&mut out));
-        let labels =
-            labels.iter().map(|(field, all)| Labels::write(*field, entries, all, &mut out));
-        let labels = labels.collect();
+        let Self { groups, sizes, layers, mut out, sets } = self;
+        let (sets, labels) = sets.finish(sizes.iter().sum(), &mut out);
         let layers = layers.map(|codes| arrays::write(&codes, &mut out));
         out.finish(&Header {
             width: tree.space.width(),

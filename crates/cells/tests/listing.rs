@@ -180,7 +180,8 @@ impl Fixture {
             all((0..self.tree.stripes()).map(|number| {
                 let own =
                     self.shards.iter().zip(&indexes).filter(|((stripe, _), _)| *stripe == number);
-                let members = own.map(|((_, shard), indexes)| Member { shard, indexes }).collect();
+                let members =
+                    own.map(|((_, shard), indexes)| Member::new(shard, indexes)).collect();
                 Stripe { tree: &self.tree, number, members }.answer(reads, search)
             }))
         };

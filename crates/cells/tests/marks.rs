@@ -92,7 +92,7 @@ impl Fixture {
 
     fn stripes(&self) -> impl Iterator<Item = Stripe<'_>> {
         (0..).zip(self.shards.chunks(2)).map(|(number, shards)| {
-            let members = shards.iter().map(|shard| Member { shard, indexes: &self.indexes });
+            let members = shards.iter().map(|shard| Member::new(shard, &self.indexes));
             Stripe { tree: &self.tree, number, members: members.collect() }
         })
     }

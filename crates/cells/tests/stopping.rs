@@ -98,7 +98,7 @@ fn list(fixture: &Fixture, query: &[f32], sql: Option<&str>) -> Vec<Listing> {
     };
     let Fixture { tree, reads, shards, .. } = fixture;
     let list = |(number, shard)| {
-        let members = vec![Member { shard, indexes: &[Some(0)] }];
+        let members = vec![Member::new(shard, &[Some(0)])];
         Stripe { tree, number, members }.list(reads, &search).unwrap()
     };
     (0..).zip(shards).map(list).collect()

@@ -49,7 +49,7 @@ impl Directory {
 
     pub fn stripes(&self) -> impl Iterator<Item = Stripe<'_>> {
         (0..).zip(&self.shards).map(|(number, shard)| {
-            let members = vec![Member { shard, indexes: &self.indexes }];
+            let members = vec![Member::new(shard, &self.indexes)];
             Stripe { tree: &self.tree, number, members }
         })
     }

@@ -6,13 +6,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use iceberg::spec::{Schema, Type};
 use itertools::Itertools;
-use lakepin_blocks::{ObjectId, ObjectRef, ObjectWriter, Reads, Result, all};
+use lakepin_blocks::{Error, ObjectId, ObjectRef, ObjectWriter, Reads, Result, all};
 use lakepin_segment::Segment;
 use lakepin_segment::text::TextOutline;
 
 use crate::column::{ColumnBuilder, ColumnSummary};
 use crate::postings::{PostingsBuilder, SegmentPostings};
-use crate::run::Run;
+use crate::run::{Body, Run};
 use crate::terms::TermsBuilder;
 
 /// What a run records of one segment.
@@ -53,7 +53,8 @@ fn kind_of(schema: &Schema, field: i32) -> Option<&Type> {
 /// Builds a run. It numbers segments in the order in which they are added.
 #[derive(Default)]
 pub struct RunBuilder {
-    segments: Vec<ObjectId>,
+    /// None for one that was skipped.
+    segments: Vec<Option<ObjectId>>,
     texts: BTreeMap<i32, TermsBuilder>,
     columns: BTreeMap<i32, ColumnBuilder>,
     postings: PostingsBuilder,
@@ -64,18 +65,16 @@ pub struct RunBuilder {
 pub struct BuiltRun {
     /// The object that [`Run::open`] reads.
     pub outline: (ObjectRef, Bytes),
-    /// The object that holds its blocks.
+    /// Its new body.
     pub body: (ObjectRef, Bytes),
-    /// The segments that it covers.
-    pub segments: Vec<ObjectId>,
-    /// How much of the body holds the postings of rows.
-    pub posting_bytes: u64,
+    /// What the outline says.
+    pub run: Run,
 }
 
 impl RunBuilder {
     /// Adds one segment.
     pub fn add_segment(&mut self, summary: Summary) {
-        let number = self.number(summary.segment);
+        let number = self.number(Some(summary.segment));
         self.postings.add_segment(number, summary.postings);
         for text in summary.texts {
             self.texts.entry(text.field).or_default().add_segment(number, text);
@@ -85,7 +84,20 @@ impl RunBuilder {
         }
     }
 
-    /// Adds the segments of `run` that are `wanted`. Its whole body must be at hand in `reads`.
+    /// Gives the next number to a segment that is gone.
+    pub fn skip_segment(&mut self) {
+        let number = self.number(None);
+        self.postings.add_run(Reads::of_objects([]).into(), Vec::new(), vec![Some(number)]);
+    }
+
+    /// An estimate of its peak memory, if it was given only single segments.
+    pub fn memory_bytes(&self) -> u64 {
+        let texts = self.texts.values().map(TermsBuilder::memory_bytes);
+        let columns = self.columns.values().map(|column| column.memory_bytes);
+        texts.chain(columns).sum::<u64>() + self.postings.memory_bytes()
+    }
+
+    /// Adds the segments of `run` that are `wanted`. Its whole bodies must be at hand in `reads`.
     pub fn add_run(
         &mut self,
         reads: &Arc<Reads>,
@@ -93,25 +105,43 @@ impl RunBuilder {
         wanted: impl Fn(ObjectId) -> bool,
     ) -> Result<()> {
         let numbers: Vec<_> =
-            run.segments.iter().map(|&id| wanted(id).then(|| self.number(id))).collect();
-        for (field, terms) in &run.texts {
-            self.texts.entry(*field).or_default().add_run(reads, run.body.id, terms, &numbers)?;
+            run.segments.iter().map(|&id| wanted(id).then(|| self.number(Some(id)))).collect();
+        let mut heads = Vec::new();
+        for Body { object, texts, columns, postings, .. } in &run.bodies {
+            for (field, terms) in texts {
+                self.texts.entry(*field).or_default().add_run(reads, object.id, terms, &numbers)?;
+            }
+            for (field, column) in columns {
+                let builder = self.columns.entry(*field).or_default();
+                builder.add_run(reads, object.id, column, &numbers)?;
+            }
+            heads.extend(postings.iter().map(|(field, head)| (*field, *object, *head)));
         }
-        for (field, column) in &run.columns {
-            let builder = self.columns.entry(*field).or_default();
-            builder.add_run(reads, run.body.id, column, &numbers)?;
-        }
-        self.postings.add_run(reads.clone(), run.body, run.postings.clone(), numbers);
+        self.postings.add_run(reads.clone(), heads, numbers);
         Ok(())
     }
 
-    fn number(&mut self, segment: ObjectId) -> u32 {
+    fn number(&mut self, segment: Option<ObjectId>) -> u32 {
         self.segments.push(segment);
         self.segments.len() as u32 - 1
     }
 
     /// Lays out the run as two new objects.
-    pub fn finish(mut self) -> Result<BuiltRun> {
+    pub fn finish(self) -> Result<BuiltRun> {
+        let segments = self.segments.iter().map(|id| id.unwrap_or_else(ObjectId::random)).collect();
+        self.finish_beside(Run { segments, bodies: Vec::new() })
+    }
+
+    /// Lays out a further body for `run`, and a new outline. It must have been given a supplement of
+    /// each of the run's segments in turn, or have skipped that segment.
+    pub fn finish_beside(mut self, mut run: Run) -> Result<BuiltRun> {
+        if run.segments.len() != self.segments.len() {
+            return Err(Error::corrupt("a run has other segments than its version says"));
+        }
+        // The run knows nothing of a skipped segment's new columns, so it must never cover that again.
+        let skipped = self.segments.iter().positions(Option::is_none);
+        skipped.for_each(|number| run.segments[number] = ObjectId::random());
+
         let (mut out, count) = (ObjectWriter::default(), self.segments.len() as u32);
         let hashes =
             self.columns.values_mut().map(|it| it.write_hashes(count, &mut out)).collect_vec();
@@ -123,10 +153,15 @@ impl RunBuilder {
             columns.map(|((field, it), hashes)| (field, it.finish(count, hashes, &mut out)));
         let (columns, lists) = (columns.collect(), lists_start..out.position());
         let postings = self.postings.finish(count, &mut out)?;
-        let (posting_bytes, segments) = (out.position() - lists.end, self.segments);
         let body = out.finish(&());
-        let run = Run { body: body.0, lists, segments, texts, columns, postings };
-        let outline = ObjectWriter::default().finish(&run);
-        Ok(BuiltRun { outline, body, segments: run.segments, posting_bytes })
+
+        let new = Body { object: body.0, lists, texts, columns, postings };
+        run.bodies.iter_mut().for_each(|old| old.yield_to(&new));
+        let later = run.bodies.len().min(1)..;
+        run.bodies
+            .extract_if(later, |it| it.texts.is_empty() && it.columns.is_empty())
+            .for_each(drop);
+        run.bodies.push(new);
+        Ok(BuiltRun { outline: ObjectWriter::default().finish(&run), body, run })
     }
 }

@@ -128,6 +128,7 @@ pub(crate) struct ColumnSummary {
     detail: Detail,
     values: Vec<Key>,
     hashes: Vec<u64>,
+    memory_bytes: u64,
 }
 
 impl ColumnSummary {
@@ -156,7 +157,8 @@ impl ColumnSummary {
                 _ => hashes.push(key.stable_hash()),
             })?;
         }
-        Ok(Self { is_list: part.is_list(), extent, detail, values, hashes })
+        let memory_bytes = Self::memory_bytes(part, kind);
+        Ok(Self { is_list: part.is_list(), extent, detail, values, hashes, memory_bytes })
     }
 }
 
@@ -174,11 +176,14 @@ pub(crate) struct ColumnBuilder {
     segments: Vec<(Extent, Detail)>,
     values: BTreeMap<Key, Vec<u32>>,
     hashes: Vec<Hashed>,
+    /// An estimate of what the segments that were added alone take.
+    pub memory_bytes: u64,
 }
 
 impl ColumnBuilder {
     pub fn add_segment(&mut self, segment: u32, column: ColumnSummary) {
         self.is_list |= column.is_list;
+        self.memory_bytes += column.memory_bytes;
         self.add_bounds(segment, (column.extent, column.detail));
         column.values.into_iter().for_each(|key| self.values.entry(key).or_default().push(segment));
         self.hashes.extend(column.hashes.into_iter().map(|hash| Hashed::new(hash, segment)));

@@ -106,7 +106,7 @@ impl Directory {
     pub fn extent(&self, field: i32, segment: u32) -> Option<&Extent> {
         let (run, number) = self.covered_by[segment as usize]?;
         let column = self.runs[run].run.column(field);
-        Some(column.map_or(&Extent::NULL, |column| &column.segments[number as usize].0))
+        Some(column.map_or(&Extent::NULL, |(_, column)| &column.segments[number as usize].0))
     }
 
     /// How many live rows hold `term` in a text column, or without a term how many have a text. The
@@ -121,7 +121,7 @@ impl Directory {
     ) -> Result<Count> {
         let (mut sums, mut missing) = ([0, 0], self.no_segments());
         all(self.runs.iter().map(|Mounted { run, indexes }| {
-            let Some(terms) = run.terms(field) else { return Ok(()) };
+            let Some((body, terms)) = run.terms(field) else { return Ok(()) };
             // A row may hold several of a prefix's words, so their counts do not add up.
             let is_prefix = matches!(term, Some(Term::Prefix { .. }));
             let mut add = |number: u32, [rows, tokens]: [u64; 2]| match indexes[number as usize] {
@@ -132,7 +132,7 @@ impl Directory {
                 None => {}
             };
             if let Some(term) = term {
-                let postings = terms.postings(reads, run.body().id, term)?;
+                let postings = terms.postings(reads, body, term)?;
                 postings.iter().for_each(|(number, rows, _)| add(number, [rows.into(), 0]));
             } else {
                 (0..).zip(&terms.totals).for_each(|(number, totals)| add(number, *totals));
@@ -179,8 +179,8 @@ fn postings_of(
     run: &Run,
     ScoredColumn { field, terms }: &ScoredColumn,
 ) -> Result<Vec<Arc<Postings>>> {
-    let Some(index) = run.terms(*field) else { return Ok(Vec::new()) };
-    all(terms.iter().map(|term| index.postings(reads, run.body().id, term)))
+    let Some((body, index)) = run.terms(*field) else { return Ok(Vec::new()) };
+    all(terms.iter().map(|term| index.postings(reads, body, term)))
 }
 
 /// A row has one length for all terms. Between the peaks' lengths no count can rise, and scores fall.

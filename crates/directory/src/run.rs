@@ -1,14 +1,15 @@
 //! A run, as it is stored and mounted.
 //!
-//! It has two objects. The *outline* is small and is mounted by every node. It holds the bounds of
-//! each column in each segment, and locates the blocks of the *body*, which its owners keep on disk.
+//! The *outline* is small and is mounted by every node. It holds the bounds of each column in each
+//! segment, and locates the blocks of the *body*, which its owners keep on disk. The columns that an
+//! alter adds get a further body, and a new outline names both.
 
 use std::ops::Range;
 
 use lakepin_blocks::{Block, Error, ObjectId, ObjectKind, ObjectRef, Reads, Result};
 use lakepin_segment::filter::{Predicate, Test};
 use lakepin_segment::text::{Term, TextQuery};
-use lakepin_segment::{RowSet, Segment};
+use lakepin_segment::{Columns, RowSet, Segment};
 use serde::{Deserialize, Serialize};
 
 use crate::column::Column;
@@ -17,27 +18,47 @@ use crate::terms::Terms;
 /// A mounted run. It numbers its segments from zero.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Run {
-    pub(crate) body: ObjectRef,
-    /// The blocks of the body that list terms and values.
-    pub(crate) lists: Range<u64>,
     pub(crate) segments: Vec<ObjectId>,
-    /// Each part comes with its column's field id. A column without one is null throughout.
-    pub(crate) texts: Vec<(i32, Terms)>,
-    pub(crate) columns: Vec<(i32, Column)>,
+    /// The first stays for as long as the run does. A column that is in none is null throughout.
+    pub(crate) bodies: Vec<Body>,
+}
+
+/// Locates the blocks of one object. Each part comes with its column's field id.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Body {
+    pub object: ObjectRef,
+    /// The blocks that list terms and values. The postings of rows follow them.
+    pub lists: Range<u64>,
+    pub texts: Vec<(i32, Terms)>,
+    pub columns: Vec<(i32, Column)>,
     /// The head of each text column's postings of rows.
-    pub(crate) postings: Vec<(i32, Block)>,
+    pub postings: Vec<(i32, Block)>,
 }
 
 impl ObjectKind for Run {
     const NAME: &str = "run";
     const FORMAT: u32 = 5;
 
-    /// Format 4 stores the postings as an option, which it always fills.
+    /// Format 4 has one body. It stores the postings as an option, which it always fills.
     fn from_earlier(_format: u32, header: &[u8]) -> Result<Self> {
-        let (body, lists, segments, texts, columns, postings) = lakepin_blocks::from_bytes(header)?;
+        let (object, lists, segments, texts, columns, postings) =
+            lakepin_blocks::from_bytes(header)?;
         let postings = Option::ok_or(postings, Error::corrupt("a run lacks its postings"))?;
-        Ok(Self { body, lists, segments, texts, columns, postings })
+        Ok(Self { segments, bodies: vec![Body { object, lists, texts, columns, postings }] })
     }
+}
+
+impl Body {
+    /// Forgets the columns that a `later` body has.
+    pub fn yield_to(&mut self, later: &Self) {
+        self.texts.retain(|(field, _)| part_of(&later.texts, *field).is_none());
+        self.postings.retain(|(field, _)| part_of(&later.texts, *field).is_none());
+        self.columns.retain(|(field, _)| part_of(&later.columns, *field).is_none());
+    }
+}
+
+fn part_of<T>(parts: &[(i32, T)], field: i32) -> Option<&T> {
+    parts.iter().find(|(id, _)| *id == field).map(|(_, part)| part)
 }
 
 /// How much of a run a search may read. More rules out more segments.
@@ -55,23 +76,35 @@ impl Run {
     /// Reads a run's `outline`, in one wave.
     pub fn open(reads: &Reads, outline: ObjectRef) -> Result<Self> {
         let run: Self = reads.header(outline)?;
-        let texts = run.texts.iter().map(|(_, terms)| terms.totals.len());
-        let columns = run.columns.iter().map(|(_, column)| column.segments.len());
-        if texts.chain(columns).any(|segments| segments != run.segments.len()) {
+        let counts = run.bodies.iter().flat_map(|body| {
+            let texts = body.texts.iter().map(|(_, terms)| terms.totals.len());
+            texts.chain(body.columns.iter().map(|(_, column)| column.segments.len()))
+        });
+        if run.bodies.is_empty() || counts.into_iter().any(|count| count != run.segments.len()) {
             return Err(Error::Corrupt(format!("the run {} miscounts its segments", outline.id)));
         }
         Ok(run)
     }
 
-    /// The object that holds its blocks.
+    /// The object that holds the blocks of the columns that it was built with.
     pub fn body(&self) -> ObjectRef {
-        self.body
+        self.bodies[0].object
     }
 
-    /// The part of the body that lists terms and values. Most queries need some of it before they can
+    /// That object, and then those of the columns that it has gained since.
+    pub fn bodies(&self) -> impl Iterator<Item = ObjectRef> {
+        self.bodies.iter().map(|body| body.object)
+    }
+
+    /// The part of each body that lists terms and values. Most queries need some of it before they can
     /// read anything else, and it takes a byte a row or much less.
-    pub fn lists(&self) -> Range<u64> {
-        self.lists.clone()
+    pub fn lists(&self) -> impl Iterator<Item = (ObjectId, Range<u64>)> {
+        self.bodies.iter().map(|body| (body.object.id, body.lists.clone()))
+    }
+
+    /// How much of its bodies holds the postings of rows.
+    pub fn posting_bytes(&self) -> u64 {
+        self.bodies.iter().map(|body| body.object.header.offset - body.lists.end).sum()
     }
 
     /// The segments that it covers, by number.
@@ -94,13 +127,13 @@ impl Run {
             | Test::Within(field, _)
             | Test::NullOrWithin(field, _)) = test;
             match (self.column(field), test) {
-                (Some(column), _) => column.may_pass(reads, self.body.id, test, effort),
+                (Some((body, column)), _) => column.may_pass(reads, body, test, effort),
                 (None, Test::Null(_) | Test::NullOrWithin(..)) => Ok(all.clone()),
                 (None, _) => Ok(RowSet::empty()),
             }
         };
         let may_hold = |field, term: &Term| match self.terms(field) {
-            Some(terms) => Ok(terms.postings(reads, self.body.id, term)?.segments().clone()),
+            Some((body, terms)) => Ok(terms.postings(reads, body, term)?.segments().clone()),
             None => Ok(RowSet::empty()),
         };
         let filtered = filter.map(|filter| filter.may_hold(&all, &may_pass));
@@ -110,23 +143,35 @@ impl Run {
         Ok(sets.iter().fold(all.clone(), |both, set| both.and(set)))
     }
 
-    /// Whether its outline has the same bounds and totals for the segment of this `number` as the
-    /// header of `segment` has.
-    pub fn agrees_with(&self, number: usize, segment: &Segment) -> bool {
-        let texts = segment.texts().parts.iter().all(|(field, part)| {
-            self.terms(*field).is_some_and(|terms| terms.totals[number] == part.totals())
-        });
-        let columns = segment.filters().all(|(field, part)| {
-            self.column(field).is_some_and(|column| column.segments[number].0 == part.extent())
-        });
-        texts && columns
+    /// Whether its outline has the same bounds and totals of these `columns` for the segment of this
+    /// `number` as the headers of `segment` have.
+    pub fn agrees_with(&self, number: usize, segment: &Segment, columns: &Columns) -> bool {
+        let is_searched = |field| columns.texts.iter().any(|column| column.field == field);
+        let mut texts = segment.texts().parts.iter().filter(|(field, _)| is_searched(*field));
+        let mut filters = segment.filters().filter(|(field, _)| columns.filters.contains(field));
+        texts.all(|(field, part)| {
+            self.terms(*field).is_some_and(|(_, terms)| terms.totals[number] == part.totals())
+        }) && filters.all(|(field, part)| {
+            self.column(field).is_some_and(|(_, it)| it.segments[number].0 == part.extent())
+        })
     }
 
-    pub(crate) fn terms(&self, field: i32) -> Option<&Terms> {
-        self.texts.iter().find(|(id, _)| *id == field).map(|(_, terms)| terms)
+    /// The terms of a text column, after the body that holds them.
+    pub(crate) fn terms(&self, field: i32) -> Option<(ObjectId, &Terms)> {
+        self.find(|body| part_of(&body.texts, field))
     }
 
-    pub(crate) fn column(&self, field: i32) -> Option<&Column> {
-        self.columns.iter().find(|(id, _)| *id == field).map(|(_, column)| column)
+    /// The same for the head of its postings.
+    pub(crate) fn head(&self, field: i32) -> Option<(ObjectId, &Block)> {
+        self.find(|body| part_of(&body.postings, field))
+    }
+
+    /// The same for a filter column.
+    pub(crate) fn column(&self, field: i32) -> Option<(ObjectId, &Column)> {
+        self.find(|body| part_of(&body.columns, field))
+    }
+
+    fn find<T>(&self, part: impl Fn(&Body) -> Option<&T>) -> Option<(ObjectId, &T)> {
+        self.bodies.iter().find_map(|body| Some((body.object.id, part(body)?)))
     }
 }

@@ -15,6 +15,9 @@ use serde::{Deserialize, Serialize};
 
 /// A prefix whose words fill more blocks than this is taken to be in every segment.
 const MOST_PREFIX_BLOCKS: usize = 64;
+/// What a builder holds for a term, and for each of its postings as it comes and in the new run.
+const TERM_BYTES: u64 = 160;
+const POSTING_BYTES: u64 = 24;
 
 /// The column's share of a run's outline.
 #[derive(Debug, Serialize, Deserialize)]
@@ -148,17 +151,19 @@ impl Weight for Postings {
 #[derive(Default)]
 pub(crate) struct TermsBuilder {
     totals: Vec<[u64; 2]>,
-    entries: HashMap<Vec<u8>, Entry>,
+    entries: HashMap<Vec<u8>, TermEntry>,
+    /// How many postings the segments that were added alone have brought.
+    postings: u64,
 }
 
 #[derive(Default)]
-struct Entry {
+struct TermEntry {
     /// One more than the last segment.
     next: u32,
     bytes: Vec<u8>,
 }
 
-impl Entry {
+impl TermEntry {
     fn push(&mut self, segment: u32, rows: u32, peaks: &[Peak]) {
         let is_usual = matches!(peaks, [Peak { count: 1, .. }]);
         let mut put = |value: u32| varint::put(&mut self.bytes, value.into());
@@ -177,9 +182,15 @@ impl Entry {
 impl TermsBuilder {
     pub fn add_segment(&mut self, segment: u32, text: TextOutline) {
         self.add_totals(segment, text.totals);
+        self.postings += text.terms.len() as u64;
         for (term, outline) in text.terms {
             self.entries.entry(term).or_default().push(segment, outline.rows, &outline.peaks);
         }
+    }
+
+    /// An estimate of the memory that those take.
+    pub fn memory_bytes(&self) -> u64 {
+        self.entries.len() as u64 * TERM_BYTES + self.postings * POSTING_BYTES
     }
 
     /// Adds those segments of another run that have new `numbers`.

@@ -26,6 +26,16 @@ pub enum Error {
     Bug(String),
 }
 
+impl Error {
+    /// Names the data file that a refusal is about.
+    pub(crate) fn in_file(self, location: &str) -> Self {
+        match self {
+            Self::Refused(cause) => Self::Refused(format!("data file {location}: {cause}")),
+            error => error,
+        }
+    }
+}
+
 /// The result of indexing.
 pub type Result<T> = std::result::Result<T, Error>;
 

@@ -4,6 +4,7 @@
 //! (`planner`): it compares each new snapshot with the last version (`plan`), has the difference
 //! built by tasks (`jobs`) that any indexer may take (`work`), and publishes the result.
 
+mod added_fingerprints;
 mod config;
 mod drops;
 mod error;

@@ -280,10 +280,21 @@ impl Site {
         object: ObjectRef,
         compute: impl FnMut(&Reads) -> lakepin_blocks::Result<T>,
     ) -> Result<T> {
+        self.read_among(&[object], compute).await
+    }
+
+    /// The same for several `objects`.
+    pub async fn read_among<T>(
+        &self,
+        objects: &[ObjectRef],
+        compute: impl FnMut(&Reads) -> lakepin_blocks::Result<T>,
+    ) -> Result<T> {
         let computed = self.store.run(compute).await;
         if computed.as_ref().is_err_and(lakepin_version::Error::is_loss) {
             // Tells damage from a reply that was garbled on its way.
-            self.get_verified(object).await?;
+            for object in objects {
+                self.get_verified(*object).await?;
+            }
         }
         Ok(computed?)
     }

@@ -181,7 +181,7 @@ impl Node {
             }
             Call::RunBlocks { version, blocks, may_decline } => {
                 let (table, version) = self.tables.version_named(&version, may_decline).await?;
-                let runs = blocks.iter().map(|(run, _)| *run).dedup().collect_vec();
+                let runs = blocks.iter().map(|(run, ..)| *run).dedup().collect_vec();
                 table.share.take_parts(&version, Kind::Run, &runs, may_decline)?;
                 version
                     .objects

@@ -51,7 +51,7 @@ pub enum Call {
     /// A [`Reply`] with the outcome of `step` on some of the version's segments.
     Search { version: VersionName, segments: Vec<u32>, step: Arc<Step>, may_decline: bool },
     /// A [`Reply`] with the stored bytes of `blocks`, each of the version's run at that index.
-    RunBlocks { version: VersionName, blocks: Vec<(u32, Block)>, may_decline: bool },
+    RunBlocks { version: VersionName, blocks: Vec<(u32, ObjectId, Block)>, may_decline: bool },
     /// A [`Reply`] with the outcome of a step on each of some `runs`. One that has none leaves the work to its segments.
     SearchRuns { version: VersionName, runs: Vec<RunStep>, query: TextQuery, may_decline: bool },
     /// A [`Reply`] with a report from each of some `copies` of stripes. It is of all

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use arrow::array::StringArray;
 use fastrand::Rng;
 use itertools::Itertools;
-use lakepin_blocks::{ObjectId, ObjectWriter, Reads, Result, UnboundedCache};
+use lakepin_blocks::{ObjectWriter, Reads, Result, UnboundedCache};
 use lakepin_segment::text::{
     Analyzer, Ranking, Scope, Statistics, TextBuilder, TextPart, TextQuery, Texts,
 };
@@ -22,15 +22,14 @@ const SEGMENTS: usize = 10;
 const LIMIT: usize = 10;
 
 struct Built {
-    object: ObjectId,
-    parts: [(i32, TextPart); 1],
+    parts: [(i32, Arc<TextPart>); 1],
     map: RowMap,
     one_in_twenty: RowSet,
 }
 
 impl Built {
     fn texts(&self) -> Texts<'_> {
-        Texts { object: self.object, parts: &self.parts }
+        Texts { parts: &self.parts }
     }
 }
 
@@ -82,12 +81,7 @@ fn build(reads: &Reads, rng: &mut Rng, texts: &[String], run_rows: usize) -> any
     reads.supply(object.id, 0, bytes);
     reads.supply(map.id, 0, map_bytes);
     let one_in_twenty = (0..rows).filter(|_| rng.u8(..20) == 0).collect();
-    Ok(Built {
-        object: object.id,
-        parts: [(1, part)],
-        map: RowMap::open(reads, map)?,
-        one_in_twenty,
-    })
+    Ok(Built { parts: [(1, part.into())], map: RowMap::open(reads, map)?, one_in_twenty })
 }
 
 /// Finds the top ten. Returns the matching rows, and the time to match, to rank and to break ties.

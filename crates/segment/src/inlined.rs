@@ -18,6 +18,9 @@ const ROWS_A_BYTE: u32 = 3;
 pub struct Inlined {
     offset: u64,
     stored: Box<[u8]>,
+    /// Where the part's blocks lie, if its segment has said so. That need not be the segment's own object.
+    #[serde(skip)]
+    pub home: Option<ObjectId>,
 }
 
 impl Inlined {
@@ -27,7 +30,7 @@ impl Inlined {
         if stored.len() > MAX_BYTES.min(rows / ROWS_A_BYTE) as usize {
             return Self::default();
         }
-        Self { offset, stored: stored.into() }
+        Self { offset, stored: stored.into(), home: None }
     }
 
     /// Takes its size from `room_bytes`, or lets go of its blocks if they do not fit.
@@ -42,7 +45,7 @@ impl Inlined {
     pub fn bytes(&self, reads: &Reads, object: ObjectId, block: Block) -> Result<Bytes> {
         match self.payload(block) {
             Some(payload) => Ok(Bytes::copy_from_slice(payload)),
-            None => reads.bytes(object, block),
+            None => reads.bytes(self.home.unwrap_or(object), block),
         }
     }
 
@@ -54,6 +57,7 @@ impl Inlined {
         block: Block,
         decode: impl FnOnce(&[u8]) -> Result<T>,
     ) -> Result<Arc<T>> {
+        let object = self.home.unwrap_or(object);
         match self.payload(block) {
             Some(payload) => reads.kept((object, block.offset), || decode(payload)),
             None => reads.decoded(object, block, decode),
@@ -63,7 +67,7 @@ impl Inlined {
     /// [`Reads::hint`], likewise.
     pub fn hint(&self, reads: &Reads, object: ObjectId, block: Block) {
         if self.payload(block).is_none() {
-            reads.hint(object, block);
+            reads.hint(self.home.unwrap_or(object), block);
         }
     }
 

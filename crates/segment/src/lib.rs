@@ -49,6 +49,12 @@ impl Numbering {
         Self { number_of, arrival_of }
     }
 
+    /// Gives each row in turn its number in `number_of`, a permutation.
+    pub fn of_numbers(number_of: Vec<u32>) -> Self {
+        let inverse = Self::new(number_of);
+        Self { number_of: inverse.arrival_of, arrival_of: inverse.number_of }
+    }
+
     /// Numbers `rows` rows as they arrived.
     pub fn by_arrival(rows: u32) -> Self {
         Self::new((0..rows).collect())

@@ -1,4 +1,9 @@
-//! A whole segment: its parts over one numbering of rows, in one object.
+//! A whole segment: its parts over one numbering of rows.
+//!
+//! It is built as one object. The filter and text columns that it gains later lie in *supplements*,
+//! each of which is stored like a segment that has only those columns, with the same numbering.
+
+use std::sync::Arc;
 
 use arrow::array::ArrayRef;
 use bytes::Bytes;
@@ -14,10 +19,15 @@ use crate::vector::{VectorBuilder, VectorPart};
 use crate::{BuildError, Columns, MAX_SEGMENT_ROWS, Numbering, RowSet};
 
 /// A mounted segment. It holds all that locates its blocks, and none of the blocks.
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 pub struct Segment {
     id: ObjectId,
-    header: Header,
+    /// Names it together with its supplements, for what is kept of several parts at once.
+    parts_id: ObjectId,
+    rows: u32,
+    vectors: Arc<[(i32, VectorPart)]>,
+    texts: Vec<(i32, Arc<TextPart>)>,
+    filters: Vec<(i32, Arc<FilterPart>)>,
 }
 
 /// Each part comes with its column's field id.
@@ -37,54 +47,83 @@ impl ObjectKind for Header {
 impl Segment {
     /// Reads a segment's header, in one wave.
     pub fn open(reads: &Reads, object: ObjectRef) -> lakepin_blocks::Result<Self> {
-        let header: Header = reads.header(object)?;
+        let mut header: Header = reads.header(object)?;
         let texts_agree = header.texts.iter().all(|(_, part)| part.rows() == header.rows);
         if header.rows > MAX_SEGMENT_ROWS || !texts_agree {
             return Err(Error::Corrupt(format!("the segment {} miscounts its rows", object.id)));
         }
-        Ok(Self { id: object.id, header })
+        header.texts.iter_mut().for_each(|(_, part)| part.object = object.id);
+        header.filters.iter_mut().for_each(|(_, part)| part.inlined.home = Some(object.id));
+        Ok(Self {
+            id: object.id,
+            parts_id: object.id,
+            rows: header.rows,
+            vectors: header.vectors.into(),
+            texts: header.texts.into_iter().map(|(field, part)| (field, part.into())).collect(),
+            filters: header.filters.into_iter().map(|(field, part)| (field, part.into())).collect(),
+        })
     }
 
-    /// The object's name.
+    /// This segment with the parts of a `supplement`, in place of any that it has for their columns.
+    /// It shares the parts of both.
+    pub fn supplemented(&self, supplement: &Self) -> lakepin_blocks::Result<Self> {
+        if supplement.rows != self.rows {
+            return Err(Error::Corrupt(format!("{} does not fit its segment", supplement.id)));
+        }
+        Ok(Self {
+            parts_id: ObjectId::derived((self.parts_id, supplement.id)),
+            vectors: self.vectors.clone(),
+            texts: overridden(&self.texts, &supplement.texts),
+            filters: overridden(&self.filters, &supplement.filters),
+            ..*self
+        })
+    }
+
+    /// The name of the object that it was built as.
     pub fn id(&self) -> ObjectId {
         self.id
     }
 
     /// How many rows it numbers, dead ones included.
     pub fn rows(&self) -> u32 {
-        self.header.rows
+        self.rows
     }
 
     /// The field of each of its parts.
     pub fn fields(&self) -> impl Iterator<Item = i32> {
-        let vectors = self.header.vectors.iter().map(|(field, _)| *field);
-        let texts = self.header.texts.iter().map(|(field, _)| *field);
-        vectors.chain(texts).chain(self.header.filters.iter().map(|(field, _)| *field))
+        let vectors = self.vectors.iter().map(|(field, _)| *field);
+        let texts = self.texts.iter().map(|(field, _)| *field);
+        vectors.chain(texts).chain(self.filters.iter().map(|(field, _)| *field))
     }
 
     /// The vector part for a field, if it has one.
     pub fn vector(&self, field: i32) -> Option<&VectorPart> {
-        part_of(&self.header.vectors, field)
+        part_of(&self.vectors, field)
     }
 
     /// Its vector parts.
     pub fn vectors(&self) -> impl Iterator<Item = &VectorPart> {
-        self.header.vectors.iter().map(|(_, part)| part)
+        self.vectors.iter().map(|(_, part)| part)
     }
 
     /// Its text columns.
     pub fn texts(&self) -> Texts<'_> {
-        Texts { object: self.id, parts: &self.header.texts }
+        Texts { parts: &self.texts }
     }
 
     /// Its filter parts, each with its field.
     pub fn filters(&self) -> impl Iterator<Item = (i32, &FilterPart)> {
-        self.header.filters.iter().map(|(field, part)| (*field, part))
+        self.filters.iter().map(|(field, part)| (*field, &**part))
     }
 
     /// The filter part for a field, if it has one.
     pub fn filter(&self, field: i32) -> Option<&FilterPart> {
-        part_of(&self.header.filters, field)
+        part_of(&self.filters, field).map(|part| &**part)
+    }
+
+    /// The rows, dead ones included, that pass `filter`. Takes one wave at most.
+    pub fn passing(&self, reads: &Reads, filter: &Predicate) -> lakepin_blocks::Result<RowSet> {
+        filter.evaluate(reads, self.parts_id, self.rows, &|field| self.filter(field))
     }
 
     /// Those of a `few` rows, dead ones included, that pass `filter` and match `text`. Takes one
@@ -99,7 +138,7 @@ impl Segment {
         let tests = filter.map(Either::Left).into_iter().chain(text.map(Either::Right));
         narrowed(few, tests, |test, few| match test {
             Either::Left(filter) => {
-                filter.evaluate_among(reads, self.id, self.rows(), few, &|id| self.filter(id))
+                filter.evaluate_among(reads, self.parts_id, self.rows(), few, &|id| self.filter(id))
             }
             Either::Right(text) => self.texts().matches_among(reads, text, few),
         })
@@ -108,6 +147,10 @@ impl Segment {
 
 fn part_of<P>(parts: &[(i32, P)], field: i32) -> Option<&P> {
     parts.iter().find(|(id, _)| *id == field).map(|(_, part)| part)
+}
+
+fn overridden<P: Clone>(old: &[(i32, P)], new: &[(i32, P)]) -> Vec<(i32, P)> {
+    old.iter().filter(|(field, _)| part_of(new, *field).is_none()).chain(new).cloned().collect()
 }
 
 /// A segment that is ready to be stored.
@@ -246,23 +289,34 @@ impl SegmentBuilder {
     }
 
     /// Lays out the segment as a new object.
-    pub fn finish(self) -> Result<BuiltSegment, BuildError> {
-        let mut out = self.out;
-        let mut header = Header { rows: self.rows, ..Header::default() };
-        let mut vectors = self.vectors.into_iter();
+    pub fn finish(mut self) -> Result<BuiltSegment, BuildError> {
+        let (out, mut parts) = (&mut self.out, Vec::new());
+        let mut vectors = self.vectors.drain(..);
         let numbering = match vectors.next() {
             None => Numbering::by_arrival(self.rows),
             Some((input, builder)) => {
                 let (part, numbering) =
-                    builder.finish_first(&mut out).map_err(|error| input.blame(error))?;
-                header.vectors.push((input.field, part));
+                    builder.finish_first(out).map_err(|error| input.blame(error))?;
+                parts.push((input.field, part));
                 numbering
             }
         };
         for (input, builder) in vectors {
-            let part = builder.finish(&numbering, &mut out).map_err(|error| input.blame(error))?;
-            header.vectors.push((input.field, part));
+            let part = builder.finish(&numbering, out).map_err(|error| input.blame(error))?;
+            parts.push((input.field, part));
         }
+        Ok(self.finish_after(parts, numbering))
+    }
+
+    /// Lays out a supplement for the segment that has this `numbering`. It has no vector columns.
+    pub fn finish_numbered(self, numbering: Numbering) -> BuiltSegment {
+        assert!(self.vectors.is_empty() && numbering.arrival_of.len() == self.rows as usize);
+        self.finish_after(Vec::new(), numbering)
+    }
+
+    fn finish_after(self, vectors: Vec<(i32, VectorPart)>, numbering: Numbering) -> BuiltSegment {
+        let mut out = self.out;
+        let mut header = Header { rows: self.rows, vectors, ..Header::default() };
         // However many columns there are, their copies add at most a byte a row to a mount.
         let mut inlined_room_bytes = self.rows as usize;
         // Filters lie next to the start of the text part, so that one request can span both.
@@ -275,6 +329,6 @@ impl SegmentBuilder {
             header.texts.push((input.field, builder.finish(&numbering, &mut out)));
         }
         let (object, bytes) = out.finish(&header);
-        Ok(BuiltSegment { object, bytes, numbering })
+        BuiltSegment { object, bytes, numbering }
     }
 }

@@ -216,7 +216,7 @@ fn main() {
         let mut laps = Laps::start();
         let list = |number| {
             let own = shards.iter().zip(&indexes).filter(|((stripe, _), _)| *stripe == number);
-            let members = own.map(|((_, shard), indexes)| Member { shard, indexes }).collect();
+            let members = own.map(|((_, shard), indexes)| Member::new(shard, indexes)).collect();
             Stripe { tree: &tree, number, members }
                 .list_metered(&reads(), &search, &mut laps)
                 .unwrap()

@@ -14,12 +14,15 @@ use super::{Head, Lists, MOST_RUN_ROWS, Postings, Reader, SegmentPostings};
 
 /// Builds a run's postings. It holds all of its inputs, packed, until it finishes.
 #[derive(Default)]
-pub(crate) struct PostingsBuilder(Vec<Input>);
+pub(crate) struct PostingsBuilder {
+    inputs: Vec<Input>,
+    input_bytes: u64,
+}
 
 struct Input {
     reads: Arc<Reads>,
-    object: ObjectRef,
-    columns: Vec<(i32, Block)>,
+    /// The field of each column, with the object that holds it and its head there.
+    columns: Vec<(i32, ObjectRef, Block)>,
     /// The new number of each of its segments that is kept. They ascend from input to input.
     numbers: Vec<Option<u32>>,
 }
@@ -27,29 +30,40 @@ struct Input {
 impl PostingsBuilder {
     pub fn add_segment(&mut self, number: u32, postings: SegmentPostings) {
         let SegmentPostings { reads, object, columns, .. } = postings;
-        self.add_run(reads.into(), object, columns, vec![Some(number)]);
+        let columns = columns.into_iter().map(|(field, head)| (field, object, head));
+        self.add_run(reads.into(), columns.collect(), vec![Some(number)]);
     }
 
-    /// `reads` holds all of `object`, in which `columns` have their heads.
+    /// `reads` holds all of the objects in which `columns` have their heads.
     pub fn add_run(
         &mut self,
         reads: Arc<Reads>,
-        object: ObjectRef,
-        columns: Vec<(i32, Block)>,
+        columns: Vec<(i32, ObjectRef, Block)>,
         numbers: Vec<Option<u32>>,
     ) {
-        self.0.push(Input { reads, object, columns, numbers });
+        self.input_bytes += columns.iter().map(|it| it.1).dedup().map(ObjectRef::size).sum::<u64>();
+        self.inputs.push(Input { reads, columns, numbers });
+    }
+
+    /// An estimate of the memory that it takes at its peak.
+    pub fn memory_bytes(&self) -> u64 {
+        self.input_bytes + self.output_bytes()
+    }
+
+    fn output_bytes(&self) -> u64 {
+        self.input_bytes / 4 * 5
     }
 
     /// The head of each column, after its field id. Each of the run's `segments` must have been added.
     pub fn finish(self, segments: u32, out: &mut ObjectWriter) -> Result<Vec<(i32, Block)>> {
-        let added = self.0.iter().flat_map(|input| input.numbers.iter().flatten().copied());
+        let added = self.inputs.iter().flat_map(|input| input.numbers.iter().flatten().copied());
         assert!(added.eq(0..segments), "a run has the postings of all its segments, in order");
-        out.reserve(self.0.iter().map(|input| input.object.size() as usize / 4 * 5).sum());
-        let heads = self.0.iter().flat_map(|input| &input.columns);
-        let fields = heads.map(|(field, _)| *field).sorted().dedup();
+        out.reserve(self.output_bytes() as usize);
+        let heads = self.inputs.iter().flat_map(|input| &input.columns);
+        let fields = heads.map(|(field, ..)| *field).sorted().dedup();
         let merge = |field| {
-            let sources = self.0.iter().filter_map(|input| Source::open(input, field).transpose());
+            let sources =
+                self.inputs.iter().filter_map(|input| Source::open(input, field).transpose());
             Ok((field, merge(&mut sources.collect::<Result<Vec<_>>>()?, segments as usize, out)?))
         };
         fields.map(merge).collect()
@@ -66,10 +80,10 @@ struct Source<'a> {
 
 impl<'a> Source<'a> {
     fn open(input: &'a Input, field: i32) -> Result<Option<Self>> {
-        let Some((_, head)) = input.columns.iter().find(|it| it.0 == field) else {
+        let Some((_, object, head)) = input.columns.iter().find(|it| it.0 == field) else {
             return Ok(None);
         };
-        let postings = Postings::open(&input.reads, input.object.id, *head)?;
+        let postings = Postings::open(&input.reads, object.id, *head)?;
         if postings.segments() != input.numbers.len() {
             return Err(Error::corrupt("a run's postings miscount its segments"));
         }
@@ -96,7 +110,7 @@ fn merge(sources: &mut [Source], segments: usize, out: &mut ObjectWriter) -> Res
     let bands = classes.into_iter().enumerate().map(band).try_collect()?;
 
     let entries = sources.iter().enumerate().map(|(index, Source { input, postings, .. })| {
-        postings.words.entries(&input.reads, input.object.id).map_ok(move |it| (it.0, index, it.1))
+        postings.words.entries(&input.reads, postings.object).map_ok(move |it| (it.0, index, it.1))
     });
     let mut entries = entries
         .kmerge_by(|a, b| match (a, b) {

@@ -69,7 +69,8 @@ impl Run {
         segments: &[Option<&LiveRows>],
         ScoredColumn { field, terms: words }: &ScoredColumn,
     ) -> Result<Vec<Statistics>> {
-        let (Some(terms), Some(postings)) = (self.terms(*field), self.postings_of(reads, *field)?)
+        let (Some((body, terms)), Some(postings)) =
+            (self.terms(*field), self.postings_of(reads, *field)?)
         else {
             return Ok(vec![Statistics::default(); self.segments.len()]);
         };
@@ -89,7 +90,7 @@ impl Run {
             live[at].tokens = live[at].tokens.saturating_sub(tokens);
         }
         for (index, term) in words.iter().enumerate() {
-            for (at, rows, _) in terms.postings(reads, self.body.id, term)?.iter() {
+            for (at, rows, _) in terms.postings(reads, body, term)?.iter() {
                 live[at as usize].rows_with[index] = rows.into();
             }
             let (Term::Word(word), false) = (term, masks.is_empty()) else { continue };
@@ -103,9 +104,8 @@ impl Run {
 
     /// None if the column is null throughout.
     fn postings_of(&self, reads: &Reads, field: i32) -> Result<Option<Arc<Postings>>> {
-        let head = self.postings.iter().find(|(id, _)| *id == field);
         let postings =
-            head.map(|(_, head)| Postings::open(reads, self.body.id, *head)).transpose()?;
+            self.head(field).map(|(body, head)| Postings::open(reads, body, *head)).transpose()?;
         if postings.as_ref().is_some_and(|it| it.segments() != self.segments.len()) {
             return Err(Error::corrupt("a run's postings miscount its segments"));
         }

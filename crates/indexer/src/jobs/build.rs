@@ -59,12 +59,7 @@ impl Build {
         let mut drafts: Vec<Draft> = Vec::new();
         while let Some(mut reader) = readers.try_next().await? {
             let file = read.len();
-            let in_file = |error| match error {
-                Error::Refused(cause) => {
-                    Error::Refused(format!("data file {}: {cause}", files[file]))
-                }
-                error => error,
-            };
+            let in_file = |error: Error| error.in_file(&files[file]);
             while let Some((positions, columns)) = reader.next().await? {
                 let lengths = lengths_of(&context.shape.columns, &columns);
                 let mut taken = 0;

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
 use super::Context;
-use super::cover::{ahead, open};
+use super::cover::ahead;
 use crate::Result;
 use crate::plan::levels::{MERGE_MEMORY_FACTOR, entering_memory_bytes, shards_a_stripe};
 use crate::plan::roster::rows_of;
@@ -41,6 +41,8 @@ pub struct Enter {
 pub struct MergeShards {
     pub tree: ObjectRef,
     pub inputs: Vec<ObjectRef>,
+    /// The supplements of each.
+    pub supplements: Vec<Vec<ObjectRef>>,
     /// Those of their segments that the table no longer has, sorted.
     pub gone: Vec<ObjectId>,
     pub shards_a_stripe: u32,
@@ -78,10 +80,10 @@ async fn enter(
     entry: &SegmentEntry,
     room: &Semaphore,
 ) -> Result<Source> {
-    let (object, segment) = open(context, entry).await?;
+    let (object, segment) = (entry.segment, context.open(entry).await?);
     let entries =
         |reads: &Reads| context.pool.install(|| Source::of_segment(reads, tree, &segment));
-    let mut source = context.read(object, entries).await?;
+    let mut source = context.read_segment(entry, entries).await?;
     let Some(part) = tree.part_of(&segment) else { return Ok(source) };
     let mark = async |(cells, block): (Range<u32>, Block)| {
         let _held = room.acquire_many(block.len.min(LOT_BYTES)).await;
@@ -99,16 +101,22 @@ async fn enter(
 impl MergeShards {
     /// An estimate of its peak memory.
     pub fn memory_bytes(&self) -> u64 {
-        MERGE_MEMORY_FACTOR * self.inputs.iter().map(|shard| shard.size()).sum::<u64>()
+        let objects = self.inputs.iter().chain(self.supplements.iter().flatten());
+        MERGE_MEMORY_FACTOR * objects.map(|object| object.size()).sum::<u64>()
     }
 
     pub(super) async fn run(self, context: &Context<'_>) -> Result<Vec<ObjectRef>> {
         let tree = &*context.tree(self.tree).await?;
         let is_wanted = |segment| self.gone.binary_search(&segment).is_err();
-        let read = async |&shard: &ObjectRef| {
-            Result::Ok(Source::of_shard(&context.get([shard]).await?, shard, is_wanted)?)
+        let read = async |(&shard, supplements): (&ObjectRef, &Vec<ObjectRef>)| {
+            let reads = context.get(supplements.iter().copied().chain([shard])).await?;
+            let mut source = Source::of_shard(&reads, shard, is_wanted)?;
+            supplements.iter().try_for_each(|it| source.supplement(&reads, *it))?;
+            Result::Ok(source)
         };
-        let sources = stream::iter(&self.inputs).map(read).buffered(PARALLEL_SHARDS);
+        let sources = stream::iter(self.inputs.iter().zip(&self.supplements))
+            .map(read)
+            .buffered(PARALLEL_SHARDS);
         let numbers = self.number..self.number + 1;
         put(context, tree, sources.try_collect().await?, self.shards_a_stripe, numbers).await
     }

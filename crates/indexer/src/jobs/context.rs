@@ -11,15 +11,15 @@ use lakepin_blocks::{ObjectRef, Reads};
 use lakepin_cells::Tree;
 use lakepin_lake::Table;
 use lakepin_pages::Projection;
-use lakepin_segment::Span;
+use lakepin_segment::{Segment, Span};
 use lakepin_version::SegmentEntry;
 use rayon::ThreadPool;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::fingerprint::{self, Fingerprint};
+use crate::fingerprint::Fingerprint;
 use crate::plan::shape::Shape;
 use crate::site::Site;
-use crate::{Error, Result};
+use crate::{Error, Result, added_fingerprints};
 
 /// A task waits once this many of its objects are on their way to the store.
 const PARALLEL_UPLOADS: usize = 128;
@@ -78,6 +78,20 @@ impl<'a> Context<'a> {
         self.site.read(object, compute).await
     }
 
+    /// The same for a segment with its supplements.
+    pub async fn read_segment<T>(
+        &self,
+        entry: &SegmentEntry,
+        compute: impl FnMut(&Reads) -> lakepin_blocks::Result<T>,
+    ) -> Result<T> {
+        self.site.read_among(&Vec::from_iter(entry.column_objects()), compute).await
+    }
+
+    /// The headers of a segment and of its supplements.
+    pub async fn open(&self, entry: &SegmentEntry) -> Result<Segment> {
+        self.read_segment(entry, |reads| entry.open(reads)).await
+    }
+
     /// A tree of a directory of cells. Each commit's tasks need it, so the last one of each column is kept.
     pub async fn tree(&self, object: ObjectRef) -> Result<Arc<Tree>> {
         if let Some((_, tree)) = self.site.trees.lock().values().find(|it| it.0 == object.id) {
@@ -88,14 +102,19 @@ impl<'a> Context<'a> {
         Ok(tree)
     }
 
-    /// The fingerprints of a segment's rows in `spans`, in one wave.
+    /// The fingerprints of a segment's rows in `spans`, over the fields of the task's shape.
     pub async fn fingerprints(
         &self,
         entry: &SegmentEntry,
         spans: &[Span],
     ) -> Result<Vec<Fingerprint>> {
-        let (object, rows) = (entry.fingerprints, spans.iter().flat_map(|span| span.rows()));
-        self.site.read(object, |reads| fingerprint::read(reads, object, rows.clone())).await
+        let (rows, fields) =
+            (spans.iter().flat_map(|span| span.rows()), self.shape.columns.fields());
+        let objects =
+            [entry.fingerprints].into_iter().chain(entry.added_fingerprints.values().copied());
+        let read =
+            |reads: &Reads| added_fingerprints::of_segment(reads, entry, &fields, rows.clone());
+        self.site.read_among(&Vec::from_iter(objects), read).await
     }
 
     /// Returns the objects that the task wrote, once the store has them all.

@@ -4,8 +4,8 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use lakepin_blocks::{ObjectId, ObjectRef, Reads};
-use lakepin_directory::{Run, RunBuilder, Summary};
+use lakepin_blocks::{ObjectId, Reads};
+use lakepin_directory::{BuiltRun, Run, RunBuilder, Summary};
 use lakepin_segment::Segment;
 use lakepin_version::{RunEntry, SegmentEntry};
 use serde::{Deserialize, Serialize};
@@ -52,17 +52,17 @@ impl Cover {
         let (schema, ahead) = (&context.shape.schema, ahead(&self.segments));
         let text_bytes: u64 = self.segments.iter().map(text_memory_bytes).sum();
         let allowance = self.memory_bytes() - text_bytes + SCAN_BYTES;
-        let mut opened =
-            pin!(stream::iter(&self.segments).map(|it| open(context, it)).buffered(ahead));
+        let open = async |entry| context.open(entry).await.map(|segment| (entry, segment));
+        let mut opened = pin!(stream::iter(&self.segments).map(open).buffered(ahead));
         let (mut runs, mut group, mut held) = (Vec::new(), Vec::new(), 0);
-        while let Some((object, segment)) = opened.try_next().await? {
+        while let Some((entry, segment)) = opened.try_next().await? {
             let needed = Summary::filter_memory_bytes(&segment, schema);
             if held + needed > allowance && !group.is_empty() {
                 runs.push(run_of(context, std::mem::take(&mut group), ahead).await?);
                 held = 0;
             }
             held += needed;
-            group.push((object, segment));
+            group.push((entry, segment));
         }
         runs.push(run_of(context, group, ahead).await?);
         Ok(runs)
@@ -77,39 +77,38 @@ impl Cover {
             let is_wanted = |segment| self.gone.binary_search(&segment).is_err();
             builder.add_run(&reads, &Run::open(&reads, entry.outline)?, is_wanted)?;
         }
-        store(context, builder).await
+        store(context, context.pool.install(|| builder.finish())?).await
     }
 }
 
 async fn run_of(
     context: &Context<'_>,
-    segments: Vec<(ObjectRef, Segment)>,
+    segments: Vec<(&SegmentEntry, Segment)>,
     ahead: usize,
 ) -> Result<RunEntry> {
-    let summarize = async |(object, segment)| {
-        context.read(object, |reads| Summary::of(reads, &segment, &context.shape.schema)).await
+    let summarize = async |(entry, segment)| {
+        context
+            .read_segment(entry, |reads| Summary::of(reads, &segment, &context.shape.schema))
+            .await
     };
     let mut summaries = pin!(stream::iter(segments).map(summarize).buffered(ahead));
     let mut builder = RunBuilder::default();
     while let Some(summary) = summaries.try_next().await? {
         builder.add_segment(summary);
     }
-    store(context, builder).await
+    store(context, context.pool.install(|| builder.finish())?).await
 }
 
-async fn store(context: &Context<'_>, builder: RunBuilder) -> Result<RunEntry> {
-    let built = context.pool.install(|| builder.finish())?;
-    let (body, outline) = (context.put(built.body).await?, context.put(built.outline).await?);
-    let (segments, posting_bytes) = (built.segments.into(), built.posting_bytes);
-    Ok(RunEntry { outline, body, supplements: Vec::new(), segments, posting_bytes })
-}
-
-pub(super) async fn open(
-    context: &Context<'_>,
-    entry: &SegmentEntry,
-) -> Result<(ObjectRef, Segment)> {
-    let object = entry.segment;
-    Ok((object, context.read(object, |reads| Segment::open(reads, object)).await?))
+pub(super) async fn store(context: &Context<'_>, built: BuiltRun) -> Result<RunEntry> {
+    let BuiltRun { outline, body, run } = built;
+    context.put(body).await?;
+    Ok(RunEntry {
+        outline: context.put(outline).await?,
+        body: run.body(),
+        supplements: run.bodies().skip(1).collect(),
+        segments: run.segments().into(),
+        posting_bytes: run.posting_bytes(),
+    })
 }
 
 /// What `compute` makes of each of `segments`, in their order. It reads so many `ahead`.
@@ -120,8 +119,8 @@ pub(super) fn read_each<T>(
     compute: impl Fn(&Reads, &Segment) -> lakepin_blocks::Result<T> + Copy,
 ) -> impl Stream<Item = Result<T>> {
     let read = move |entry| async move {
-        let (object, segment) = open(context, entry).await?;
-        context.read(object, |reads| compute(reads, &segment)).await
+        let segment = context.open(entry).await?;
+        context.read_segment(entry, |reads| compute(reads, &segment)).await
     };
     stream::iter(segments).map(read).buffered(ahead)
 }

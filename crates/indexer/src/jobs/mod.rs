@@ -13,6 +13,7 @@ mod remap;
 mod sample;
 mod scan;
 mod spill;
+mod supplement;
 mod tree;
 
 pub use build::{Build, Built, Merge, RowsByFile, vectors_of};
@@ -24,6 +25,7 @@ pub use ledger::MergeLedger;
 pub use remap::{Kill, Killed, Rebase, Remap, Remapped};
 pub use sample::Recognise;
 pub use scan::{Piece, Surveyed};
+pub use supplement::{SupplementRun, SupplementSegment, SupplementShards, Supplemented};
 pub use tree::{Grow, Stage, Train, Trained, Written};
 
 use std::sync::Arc;
@@ -82,6 +84,12 @@ pub enum Job {
     Enter(Enter),
     /// Makes one shard from others. Yields a list of it.
     MergeShards(MergeShards),
+    /// Indexes further columns of a segment. Yields [`Supplemented`], if that fits its memory.
+    SupplementSegment(SupplementSegment),
+    /// The same for a run. Yields its new entry, likewise.
+    SupplementRun(SupplementRun),
+    /// The same for some shards. Yields an object for each.
+    SupplementShards(SupplementShards),
     /// Reads a few rows. Yields their fingerprints.
     Sample(Vec<Piece>),
     /// Looks for those among the indexed rows. Yields whether it found any.
@@ -110,6 +118,9 @@ impl Job {
             Self::Grow(_) => "grow",
             Self::Enter(_) => "enter",
             Self::MergeShards(_) => "merge shards",
+            Self::SupplementSegment(_) => "supplement a segment",
+            Self::SupplementRun(_) => "supplement a run",
+            Self::SupplementShards(_) => "supplement shards",
             Self::Sample(_) => "sample",
             Self::Recognise(_) => "recognise",
             Self::Pack(_) => "pack",
@@ -158,6 +169,11 @@ impl Task {
             Job::Train(train) => train.memory_bytes / sizes::TEXT_BYTES_A_ROW,
             Job::Grow(grow) => grow.memory_bytes() / sizes::TEXT_BYTES_A_ROW,
             Job::MergeShards(merge) => merge.memory_bytes() / sizes::TEXT_BYTES_A_ROW,
+            Job::SupplementSegment(job) => job.entry.rows.into(),
+            Job::SupplementRun(SupplementRun { memory_bytes, .. })
+            | Job::SupplementShards(SupplementShards { memory_bytes, .. }) => {
+                memory_bytes / sizes::TEXT_BYTES_A_ROW
+            }
             Job::Remap(remap) => {
                 let arriving: u64 = remap.arrivals.iter().map(|file| file.live.len()).sum();
                 arriving.max(remap.costs().sum())
@@ -185,6 +201,11 @@ impl Task {
             Job::Grow(grow) => sizes::SCAN_BYTES + grow.memory_bytes(),
             Job::Enter(enter) => sizes::SCAN_BYTES + enter.memory_bytes(),
             Job::MergeShards(merge) => merge.memory_bytes(),
+            Job::SupplementSegment(SupplementSegment { memory_bytes, .. })
+            | Job::SupplementRun(SupplementRun { memory_bytes, .. })
+            | Job::SupplementShards(SupplementShards { memory_bytes, .. }) => {
+                sizes::SCAN_BYTES + memory_bytes
+            }
             Job::BuildKeys(_) | Job::MergeKeys(_) => sizes::SCAN_BYTES + rows * KEY_BYTES_PER_ROW,
             _ => sizes::SCAN_BYTES + rows * Unclaimed::BYTES_PER_ROW,
         };
@@ -219,6 +240,9 @@ impl Task {
                     Job::Grow(grow) => to_bytes(&grow.run(&context).await?),
                     Job::Enter(enter) => to_bytes(&enter.run(&context).await?),
                     Job::MergeShards(merge) => to_bytes(&merge.run(&context).await?),
+                    Job::SupplementSegment(job) => to_bytes(&job.run(&context).await?),
+                    Job::SupplementRun(job) => to_bytes(&job.run(&context).await?),
+                    Job::SupplementShards(job) => to_bytes(&job.run(&context).await?),
                     Job::MergeKeys(merge) => to_bytes(&merge.run(&context).await?),
                     Job::Pack(entry) => to_bytes(&packs::pack(&context, entry).await?),
                     Job::MergeLedger(merge) => to_bytes(&merge.run(&context).await?),

@@ -141,6 +141,13 @@ impl Contents {
         self.ledger.write().into_iter().collect()
     }
 
+    /// Lets go of what its segments and levels have gained for other columns than these.
+    pub fn keep_only(&mut self, columns: &Columns) {
+        self.segments.iter_mut().for_each(|entry| entry.keep_only(columns));
+        let levels = self.cells.iter_mut().flat_map(|directory| &mut directory.levels);
+        levels.for_each(|level| level.keep_only(columns));
+    }
+
     /// The rows that queries can find.
     pub fn live_rows(&self) -> u64 {
         self.segments.iter().map(|entry| u64::from(entry.live)).sum()

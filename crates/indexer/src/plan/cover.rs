@@ -8,6 +8,7 @@ use lakepin_directory::MOST_RUN_ROWS;
 use lakepin_version::{RunEntry, SegmentEntry};
 
 use super::roster::{Roster, rows_of};
+use super::shape::Shape;
 use crate::jobs::Cover;
 
 /// A table with fewer segments than this has no use for a directory.
@@ -53,6 +54,13 @@ pub struct Limits {
     pub memory_bytes: u64,
     /// The number of indexed columns.
     pub columns: u64,
+}
+
+impl Limits {
+    /// Those for the columns of `shape`, if a task may take so much memory.
+    pub fn of(memory_bytes: u64, shape: &Shape) -> Self {
+        Self { memory_bytes, columns: shape.columns.fields().len() as u64 }
+    }
 }
 
 /// What some segments and runs take, if they are joined.
@@ -140,7 +148,7 @@ pub fn covers(
 }
 
 /// The jobs for `new` segments. Any segment fits alone.
-fn first_runs(new: Vec<SegmentEntry>, limits: Limits) -> Vec<Cover> {
+pub fn first_runs(new: Vec<SegmentEntry>, limits: Limits) -> Vec<Cover> {
     let (mut jobs, mut size) = (Vec::<Cover>::new(), Size::default());
     for entry in new {
         let own = Size::of_segment(&entry, limits);

@@ -6,7 +6,7 @@
 use std::collections::HashSet;
 
 use itertools::Itertools;
-use lakepin_blocks::{ObjectId, ObjectRef};
+use lakepin_blocks::ObjectId;
 use lakepin_cells::{Growth, Trainer, Unfiled};
 use lakepin_nearest::Size;
 use lakepin_segment::VectorColumn;
@@ -171,13 +171,14 @@ impl Sizing {
         let shards_a_stripe = shards_a_stripe(bytes, directory.stripes, self.shard_bytes());
         let count = (directory.stripes * shards_a_stripe) as usize;
         let job = |number: usize| {
-            let overlapping = |level: &Level| -> Vec<ObjectRef> {
+            let overlapping = levels.iter().flat_map(|level| {
                 let own = level.shards.len();
-                level.shards[number * own / count..((number + 1) * own).div_ceil(count)].to_vec()
-            };
-            let inputs = levels.iter().flat_map(overlapping).collect();
+                let numbers = number * own / count..((number + 1) * own).div_ceil(count);
+                numbers.map(|at| (level.shards[at], level.supplements_of(at)))
+            });
+            let (inputs, supplements) = overlapping.unzip();
             let (tree, gone, number) = (directory.tree, gone.to_vec(), number as u32);
-            MergeShards { tree, inputs, gone, shards_a_stripe, number }
+            MergeShards { tree, inputs, supplements, gone, shards_a_stripe, number }
         };
         (0..count).map(job).collect()
     }

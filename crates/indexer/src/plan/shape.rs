@@ -91,18 +91,33 @@ impl Shape {
         Ok(Projection::new(&self.schema, &self.columns.fields(), self.name_mapping.as_ref())?)
     }
 
-    /// Whether the segments of `root` hold these columns, as this schema reads them. A column that
-    /// a segment lacks counts as null, as one is in the rows from before it was added.
+    /// Whether it reads rows with this `schema` and this `name_mapping`.
+    pub fn reads_like(&self, schema: &Schema, name_mapping: &Option<NameMapping>) -> bool {
+        is_same_schema(schema, &self.schema) && *name_mapping == self.name_mapping
+    }
+
+    /// Whether the segments of `root` hold these columns, as this schema reads them.
     pub fn has_columns_of(&self, root: &Root) -> bool {
-        let (old, new) = (root.columns_in(&self.schema), &self.columns);
+        self.lacking_in(root).is_empty()
+            && root.segments.iter().all(|entry| entry.rows <= self.max_segment_rows)
+    }
+
+    /// Those that they do not hold. A column that a segment lacks counts as null, as one is in the
+    /// rows from before it was added.
+    pub fn lacking_in(&self, root: &Root) -> Columns {
         let is_null = |field: i32| {
             field.abs() > root.last_column_id
                 && Signature::of(&self.schema, field).is_some_and(|it| it.is_null_if_absent())
         };
-        new.vectors.iter().all(|column| old.vectors.contains(column) || is_null(column.field))
-            && new.texts.iter().all(|column| old.texts.contains(column) || is_null(column.field))
-            && new.filters.iter().all(|field| old.filters.contains(field) || is_null(*field))
-            && root.segments.iter().all(|entry| entry.rows <= self.max_segment_rows)
+        self.columns.without(&root.columns_in(&self.schema)).only(|field| !is_null(field))
+    }
+
+    /// This shape with only those filter and text columns that `root` has, as it analyses them.
+    pub fn narrowed_to(&self, root: &Root) -> Arc<Self> {
+        let lacking = Columns { vectors: Vec::new(), ..self.lacking_in(root) };
+        let mut columns = self.columns.without(&lacking);
+        columns.texts.extend(root.columns_in(&self.schema).like(&lacking).texts);
+        Arc::new(Self { columns, ..self.clone() })
     }
 }
 

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use itertools::Itertools;
-use lakepin_segment::SegmentBuilder;
+use lakepin_segment::{Columns, SegmentBuilder};
 use lakepin_version::SegmentEntry;
 use serde::{Deserialize, Serialize};
 
@@ -52,6 +52,12 @@ pub fn text_bytes_of(builder: &SegmentBuilder) -> u64 {
 /// known before they are read, so a build starts another segment when it reaches this.
 pub fn text_allowance(rows: u64) -> u64 {
     (rows * TEXT_BYTES_A_ROW).max((rows << 16).clamp(16 << 20, 128 << 20))
+}
+
+/// The memory that it usually takes to index further `columns` for a segment of so many `rows`.
+pub fn supplement_bytes(rows: u64, columns: &Columns) -> u64 {
+    let text_bytes = if columns.texts.is_empty() { 0 } else { text_allowance(rows) };
+    rows * POSTING_BYTES_A_ROW + text_bytes
 }
 
 /// The memory that the text of a segment's live rows will take in a merge.

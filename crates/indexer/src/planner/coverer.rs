@@ -31,10 +31,7 @@ impl Coverer {
         new_tasks: impl Fn(Urgency) -> Tasks,
     ) -> bool {
         let (sizing, before) = (new_tasks(Urgency::Background), self.0.count());
-        let limits = Limits {
-            memory_bytes: sizing.planner.site.machine.task_memory_bytes(),
-            columns: sizing.shape.columns.fields().len() as u64,
-        };
+        let limits = Limits::of(sizing.planner.site.machine.task_memory_bytes(), &sizing.shape);
         for job in covers(roster, runs, self.0.busy(), limits) {
             let runs = job.runs.iter().map(|run| run.outline.id);
             let inputs = runs.chain(job.segments.iter().map(|it| it.segment.id)).collect();

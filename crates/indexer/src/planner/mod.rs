@@ -23,6 +23,7 @@ mod registrar;
 mod reuse;
 mod serve;
 mod staged;
+mod supplementer;
 mod tasks;
 mod tidier;
 mod training;

@@ -50,7 +50,7 @@ impl PlannedVersion {
     }
 
     /// Becomes the version of the snapshot that `root` was begun for.
-    pub fn advance(&mut self, mut root: Root, shape: &Shape, contents: Contents) {
+    pub fn advance(&mut self, mut root: Root, shape: &Shape, mut contents: Contents) {
         root.columns = shape.columns.clone();
         if !is_same_schema(&root.schema, &shape.schema) {
             root.schema = shape.schema.clone();
@@ -71,6 +71,9 @@ impl PlannedVersion {
         {
             let as_written = self.root.columns_in(&root.snapshot_schema);
             root.columns = root.columns.with_dropped(&as_written, &root.schema);
+        }
+        if root.columns != self.root.columns {
+            contents.keep_only(&root.columns);
         }
         (self.root, self.contents) = (root, Arc::new(contents));
     }

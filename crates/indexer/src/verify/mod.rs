@@ -13,10 +13,9 @@ use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use lakepin_blocks::{ObjectId, ObjectRef, Reads};
-use lakepin_cells::Shard;
+use lakepin_cells::{Shard, ShardSupplement};
 use lakepin_directory::Run;
 use lakepin_lake::{Deletes, LiveFile, Table, Weight};
-use lakepin_segment::Segment;
 use lakepin_version::{
     CellDirectory, FileEntry, FileList, Index, IndexState, IndexStore, Root, SegmentEntry,
     Versions, report_damage,
@@ -218,7 +217,7 @@ impl Check<'_> {
         for entry in &root.runs {
             let Some(reads) = self.read(entry.objects()).await? else { continue };
             let run = Arc::new(Run::open(&reads, entry.outline)?);
-            if (run.body(), run.segments()) != (entry.body, &entry.segments) {
+            if !run.bodies().eq(entry.bodies()) || *run.segments() != *entry.segments {
                 self.problem(format!(
                     "run {} has other segments than the root says",
                     entry.outline.id
@@ -239,8 +238,15 @@ impl Check<'_> {
                 let key = |segment: &ObjectId| (directory.column.field, *segment);
                 let mut counts: HashMap<_, _> =
                     level.segments.iter().map(|it| (key(it), 0)).collect();
-                for &object in level.shards.iter() {
-                    let Some(reads) = self.read([object]).await? else { continue 'levels };
+                for (number, &object) in level.shards.iter().enumerate() {
+                    let supplements = level.supplements_of(number);
+                    let objects = supplements.iter().copied().chain([object]);
+                    let Some(reads) = self.read(objects).await? else { continue 'levels };
+                    for supplement in supplements {
+                        if ShardSupplement::open(&reads, supplement)?.shard() != object.id {
+                            self.problem(format!("{} supplements another shard", supplement.id));
+                        }
+                    }
                     let shard = Shard::open(&reads, object)?;
                     for (number, _) in (0..shard.entries()).map(|entry| shard.cell_of(entry)) {
                         *counts.entry(key(&shard.segments()[number as usize])).or_default() += 1;
@@ -279,8 +285,7 @@ impl Check<'_> {
                 is_whole = false;
                 continue;
             };
-            let (segment, layout) =
-                (Segment::open(&reads, entry.segment)?, Layout::read(&reads, &entry)?);
+            let (segment, layout) = (entry.open(&reads)?, Layout::read(&reads, &entry)?);
             for CellDirectory { column, dimensions, .. } in &root.cells {
                 let part =
                     segment.vector(column.field).filter(|it| it.dimensions() == Some(*dimensions));
@@ -296,7 +301,10 @@ impl Check<'_> {
             if (segment.rows(), layout.rows, live) != (entry.rows, entry.rows, entry.live) {
                 self.problem(format!("segment {} has other rows than the root says", segment.id()));
             }
-            if runs.get(&segment.id()).is_some_and(|(run, at)| !run.agrees_with(*at, &segment)) {
+            if runs
+                .get(&segment.id())
+                .is_some_and(|(run, at)| !run.agrees_with(*at, &segment, &root.columns))
+            {
                 self.problem(format!("the directory misstates segment {}", segment.id()));
             }
             pass.comparison.add_segment(&reads, (&entry, &segment, &layout), &mut pass.mapped)?;

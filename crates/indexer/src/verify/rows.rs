@@ -18,10 +18,9 @@ use lakepin_segment::{Columns, Segment, SegmentBuilder};
 use lakepin_version::{Root, SegmentEntry};
 use roaring::RoaringTreemap;
 
-use crate::Result;
-use crate::fingerprint;
 use crate::jobs::Layout;
 use crate::plan::matching::Place;
+use crate::{Result, added_fingerprints, fingerprint};
 
 /// The memory for decoded vectors. A larger table has those of a random sample compared.
 const VECTOR_BYTES: u64 = 256 << 20;
@@ -84,8 +83,11 @@ impl Comparison {
         let live = || layout.spans.iter().flat_map(|span| span.places());
         let mut places = vec![None; segment.rows().max(layout.rows) as usize];
         let numbers = layout.spans.iter().flat_map(|span| span.rows());
-        let fingerprints = fingerprint::read(reads, entry.fingerprints, numbers)?;
-        let is_void = segment.fields().any(|it| !self.fingerprinted.contains(&it));
+        let fingerprints =
+            added_fingerprints::of_segment(reads, entry, &self.fingerprinted, numbers)?;
+        let is_void = Segment::open(reads, entry.segment)?.fields().any(|field| {
+            !self.fingerprinted.contains(&field) || entry.added_fingerprints.contains_key(&field)
+        });
         for ((row, (file, position)), fingerprint) in live().zip(fingerprints) {
             places[row as usize] = Some((file, position));
             let rows = &mut rows[file as usize];

@@ -145,7 +145,7 @@ impl Index {
         pick: impl Fn(&Reads, &Segment) -> lakepin_blocks::Result<RowSet>,
     ) -> Vec<Address> {
         let in_segment = |reads: &Reads, entry: &SegmentEntry| {
-            let mut rows = pick(reads, &Segment::open(reads, entry.segment)?)?;
+            let mut rows = pick(reads, &entry.open(reads)?)?;
             if let Some(mask) = entry.mask {
                 rows = rows.and_not(Mask::open(reads, mask)?.dead());
             }
@@ -160,9 +160,7 @@ impl Index {
 
     pub async fn filter(&self, root: &Root, sql: &str) -> Vec<Address> {
         let predicate = Predicate::parse(sql, &root.schema, &root.columns.filters).unwrap();
-        let pick = |reads: &Reads, segment: &Segment| {
-            predicate.evaluate(reads, segment.id(), segment.rows(), &|field| segment.filter(field))
-        };
+        let pick = |reads: &Reads, segment: &Segment| segment.passing(reads, &predicate);
         self.find(root, pick).await
     }
 

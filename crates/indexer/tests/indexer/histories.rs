@@ -11,14 +11,18 @@ use crate::writer::{Content, File, LABELS, Row, Writer};
 
 const CHANGES: usize = 40;
 
-struct History {
-    writer: Writer,
+pub struct History {
+    pub writer: Writer,
     random: Rng,
     next_id: i64,
 }
 
 impl History {
-    async fn change(&mut self) {
+    pub fn new(writer: Writer, seed: u64) -> Self {
+        Self { writer, random: Rng::with_seed(seed), next_id: 0 }
+    }
+
+    pub async fn change(&mut self) {
         match self.random.u32(..20) {
             0..7 => self.append().await,
             7..9 => self.delete_positions().await,
@@ -107,7 +111,7 @@ impl History {
     }
 
     /// Without the lease, another indexer starts to plan before the planner learns of it.
-    async fn depose_planner(&self) {
+    pub async fn depose_planner(&self) {
         let store = Index::of(&self.writer.catalog, &self.writer.name).await.store;
         store.storage().delete(&format!("{}/planner", store.work_location())).await.unwrap();
     }
@@ -132,7 +136,7 @@ impl History {
 
 async fn run(lake: &Lake, seed: u64) {
     let writer = lake.table(&format!("seed_{seed}")).await;
-    let mut history = History { writer, random: Rng::with_seed(seed), next_id: 0 };
+    let mut history = History::new(writer, seed);
     for _ in 0..CHANGES {
         history.change().await;
         match history.random.u8(..10) {
@@ -146,7 +150,7 @@ async fn run(lake: &Lake, seed: u64) {
     history.writer.check_history().await;
 }
 
-fn seeds() -> std::ops::Range<u64> {
+pub fn seeds() -> std::ops::Range<u64> {
     let Ok(seeds) = std::env::var("LAKEPIN_TEST_SEEDS") else { return 0..8 };
     let (from, to) = seeds.split_once("..").expect("FROM..TO");
     from.parse().unwrap()..to.parse().unwrap()
@@ -172,7 +176,7 @@ async fn a_first_indexing_in_steps_equals_its_snapshot_and_can_be_gone_on_from()
     lake.config.files_in_memory = Some(1);
     let begin = async |seed| {
         let writer = lake.table(&format!("seed_{seed}")).await;
-        let mut history = History { writer, random: Rng::with_seed(seed), next_id: 0 };
+        let mut history = History::new(writer, seed);
         for _ in 0..CHANGES / 2 {
             history.change().await;
         }

@@ -93,8 +93,8 @@ impl Query<'_> {
     async fn fetch_from_runs(&self, wanted: Vec<(lakepin_blocks::ObjectId, Block)>) -> Result<()> {
         let runs = &self.version.root.runs;
         let blocks_of = |run: u32| {
-            let body = runs[run as usize].body.id;
-            wanted.iter().filter(move |(object, _)| *object == body).map(move |it| (run, it.1))
+            let is_own = move |object| runs[run as usize].bodies().any(|body| body.id == object);
+            wanted.iter().filter(move |it| is_own(it.0)).map(move |it| (run, it.0, it.1))
         };
         let asked = (0..runs.len() as u32).filter(|run| blocks_of(*run).next().is_some());
         let call = |runs: &[u32], may_decline| Call::RunBlocks {
@@ -109,11 +109,11 @@ impl Query<'_> {
             self.gather::<Vec<Bytes>>(stage, &*routes, &asked, call, never_skipped).await?;
         for (asked, stored) in replies {
             let blocks = asked.iter().flat_map(|run| blocks_of(*run)).collect_vec();
-            if !blocks.iter().map(|it| it.1.len as usize).eq(stored.iter().map(Bytes::len)) {
+            if !blocks.iter().map(|it| it.2.len as usize).eq(stored.iter().map(Bytes::len)) {
                 return Err(Error::corrupt("a peer sent other blocks than it was asked for").into());
             }
-            for ((run, block), bytes) in blocks.into_iter().zip(stored) {
-                self.directory_reads.supply(runs[run as usize].body.id, block.offset, bytes);
+            for ((_, body, block), bytes) in blocks.into_iter().zip(stored) {
+                self.directory_reads.supply(body, block.offset, bytes);
             }
         }
         Ok(())

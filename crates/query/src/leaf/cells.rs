@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use itertools::Itertools;
+use itertools::{Itertools, izip};
 use lakepin_blocks::all;
 use lakepin_cells::{CellSearch, Member, Stripe};
 use lakepin_segment::RowSet;
@@ -35,8 +35,10 @@ impl Searcher {
         let list = || {
             all(stripes.iter().map(|(stripe, indexes)| {
                 let indexes = indexes.iter().map(|it| asked(it, only.as_ref())).collect_vec();
-                let members = stripe.shards.iter().zip(&indexes);
-                let members = members.map(|(shard, indexes)| Member { shard, indexes }).collect();
+                let members = izip!(&stripe.shards, &indexes, &stripe.supplements);
+                let members = members
+                    .map(|(shard, indexes, supplements)| Member { shard, indexes, supplements })
+                    .collect();
                 Stripe { tree: &stripe.tree, number: stripe.number, members }.answer(reads, search)
             }))
         };

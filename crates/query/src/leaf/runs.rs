@@ -5,7 +5,7 @@ use std::future::ready;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use itertools::Itertools;
-use lakepin_blocks::{Block, all};
+use lakepin_blocks::{Block, ObjectId, ObjectRef, all};
 
 use super::Searcher;
 use super::session::Session;
@@ -16,18 +16,22 @@ use crate::mount::Version;
 use crate::protocol::{Cost, Reply};
 
 impl Searcher {
-    /// The stored bytes of `blocks`, each of the run that it comes with.
-    pub async fn read_runs(&self, version: &Version, blocks: &[(u32, Block)]) -> Result<Bytes> {
-        let located = |&(run, block): &(u32, Block)| {
-            let body = version.run_body(run)?;
-            if block.range().end > body.size() {
+    /// The stored bytes of `blocks`, each of the run and the body that it comes with.
+    pub async fn read_runs(
+        &self,
+        version: &Version,
+        blocks: &[(u32, ObjectId, Block)],
+    ) -> Result<Bytes> {
+        let located = |&(run, body, block): &(u32, ObjectId, Block)| {
+            let holds = |it: ObjectRef| it.id == body && block.range().end <= it.size();
+            if !version.run_entry(run)?.bodies().any(holds) {
                 return Err(ErrorCode::BadRequest.because("a block lies beyond its run").into());
             }
-            Result::Ok((body.id, block))
+            Result::Ok((body, block))
         };
         let (session, objects) = (Session::new(self), &version.objects);
         let reads = &session.reads;
-        let runs = blocks.iter().map(|(run, _)| *run).dedup();
+        let runs = blocks.iter().map(|(run, ..)| *run).dedup();
         let runs = try_join_all(runs.map(|run| version.run(run)).collect_vec()).await?;
         runs.iter().for_each(|run| run.supply(reads));
         let blocks: Vec<_> = blocks.iter().map(located).try_collect()?;

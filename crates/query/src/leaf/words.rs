@@ -65,8 +65,8 @@ impl Searcher {
         &RunStep { run, ref segments, ref task }: &RunStep,
         query: &TextQuery,
     ) -> Result<Option<Vec<u8>>> {
-        let body = version.run_body(run)?;
-        if !version.objects.ranges.has_copy(body) {
+        let entry = version.run_entry(run)?;
+        if !entry.bodies().all(|body| version.objects.ranges.has_copy(body)) {
             return Ok(None);
         }
         let (mounted, live) = tokio::try_join!(version.run(run), version.live_rows(segments))?;
@@ -75,7 +75,7 @@ impl Searcher {
         let (rows, indexes) = (vec![None; count], vec![0; count]);
         let mut leaf = RunLeaf { searcher: self, version, session, run, rows, indexes };
         for (&index, live) in segments.iter().zip(live) {
-            let own = version.directory.run_of(index).filter(|(run, _)| run.body() == body);
+            let own = version.directory.run_of(index).filter(|(run, _)| run.body() == entry.body);
             let foreign =
                 || ErrorCode::BadRequest.because("a run is asked about another's segment");
             let (_, number) = own.ok_or_else(foreign)?;

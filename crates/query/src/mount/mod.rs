@@ -91,7 +91,9 @@ impl Version {
             readings: [&root.schema, &root.snapshot_schema].map(|it| reading::of(&root, it)),
             live_rows: vec![OnceLock::new(); root.segments.len()],
             lowest_addresses: OnceCell::new(),
-            parts: std::array::from_fn(|kind| Parts::of(&root, Kind::VARIANTS[kind])),
+            parts: std::array::from_fn(|kind| {
+                Parts::of(&root, objects.store().location(), Kind::VARIANTS[kind])
+            }),
             root,
             objects: objects.clone(),
             projections: Mutex::default(),

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use futures::future::try_join_all;
 use itertools::Itertools;
 use lakepin_blocks::{ObjectId, ObjectRef, Reads};
 use lakepin_cluster::Members;
@@ -42,6 +43,7 @@ pub enum Part {
     Run {
         outline: ObjectRef,
         body: ObjectRef,
+        supplements: Vec<ObjectRef>,
     },
     /// A segment's row map and mask, which go wherever the `run` with this body does.
     LiveRows {
@@ -56,6 +58,8 @@ pub struct MountedSegment {
     pub segment: Arc<Segment>,
     pub row_map: Arc<RowMap>,
     pub mask: Option<Arc<Mask>>,
+    /// What `segment` is joined from, which other versions can share for as long as it is held.
+    _headers: Vec<Arc<Segment>>,
 }
 
 /// The parts of one kind, and their placement on the members that were last asked about.
@@ -86,16 +90,20 @@ impl Kind {
 }
 
 impl Parts {
-    pub fn of(root: &Root, kind: Kind) -> Self {
+    pub fn of(root: &Root, index: &str, kind: Kind) -> Self {
         let list: Vec<_> = match kind {
             Kind::Segment => root.segments.iter().cloned().map(Part::Segment).collect(),
             Kind::Run => root
                 .runs
                 .iter()
-                .map(|it| Part::Run { outline: it.outline, body: it.body })
+                .map(|it| Part::Run {
+                    outline: it.outline,
+                    body: it.body,
+                    supplements: it.supplements.clone(),
+                })
                 .collect(),
-            Kind::Stripe => StripeCopy::of(root, &root.cells),
-            Kind::ComingStripe => StripeCopy::of(root, &root.coming_cells),
+            Kind::Stripe => StripeCopy::of(index, &root.cells),
+            Kind::ComingStripe => StripeCopy::of(index, &root.coming_cells),
             Kind::AfterMerges if root.coming.is_empty() => Vec::new(),
             Kind::AfterMerges => {
                 let mut segments = root.segments.clone();
@@ -132,7 +140,8 @@ impl Part {
         }
     }
 
-    /// Whether a node can answer for it without reading much from the store.
+    /// Whether a node can answer for it without reading much from the store. Its supplements do not
+    /// count, since a node that lacks only those is still the best one to ask.
     pub fn is_warm(&self, objects: &Objects) -> bool {
         match self {
             Self::Segment(SegmentEntry { segment, .. }) => {
@@ -143,7 +152,7 @@ impl Part {
             }
             Self::Stripe(copy) => {
                 objects.mounts.get::<MountedStripe>(copy.mount_key()).is_some()
-                    && self.copied().into_iter().all(|it| objects.ranges.has_copy(it))
+                    && copy.shards.iter().all(|it| objects.ranges.has_copy(*it))
             }
         }
     }
@@ -151,10 +160,15 @@ impl Part {
     /// The objects that its owners copy.
     pub fn copied(&self) -> Vec<ObjectRef> {
         match self {
-            Self::Segment(entry) => vec![entry.row_map, entry.segment],
-            Self::Run { body, .. } => vec![*body],
+            Self::Segment(entry) => {
+                let supplements = entry.supplements.iter().map(|it| it.stored);
+                supplements.chain([entry.row_map, entry.segment]).collect()
+            }
+            Self::Run { body, supplements, .. } => [&supplements[..], &[*body]].concat(),
             Self::LiveRows { of, .. } => vec![of.row_map],
-            Self::Stripe(copy) => copy.shards.to_vec(),
+            Self::Stripe(copy) => {
+                copy.supplements.iter().flatten().chain(&*copy.shards).copied().collect()
+            }
         }
     }
 
@@ -171,12 +185,8 @@ impl Part {
     /// The name under which its headers are mounted. It changes whenever one of them does.
     pub fn mount_key(&self) -> ObjectId {
         match self {
-            Self::Segment(entry) => {
-                let objects = [entry.segment, entry.row_map].into_iter().chain(entry.mask);
-                let key = objects.fold(0, |key, object| key ^ u128::from_le_bytes(object.id.0));
-                ObjectId(key.to_le_bytes())
-            }
-            Self::Run { body, .. } => body.id,
+            Self::Segment(entry) => MountedSegment::mount_key(entry),
+            Self::Run { outline, .. } => MountedRun::mount_key(*outline),
             Self::LiveRows { of, .. } => live_rows_key(of),
             Self::Stripe(copy) => copy.mount_key(),
         }
@@ -185,9 +195,7 @@ impl Part {
     pub async fn mount(&self, objects: &Arc<Objects>) -> Result<()> {
         match self {
             Self::Segment(entry) => MountedSegment::mount(objects, entry).await.map(drop),
-            Self::Run { outline, body } => {
-                MountedRun::mount(objects, *outline, *body).await.map(drop)
-            }
+            Self::Run { outline, .. } => MountedRun::mount(objects, *outline).await.map(drop),
             Self::LiveRows { of, .. } => live_rows(objects, of).await.map(drop),
             Self::Stripe(copy) => MountedStripe::mount(objects, copy).await.map(drop),
         }
@@ -195,15 +203,26 @@ impl Part {
 }
 
 impl MountedSegment {
+    fn mount_key(entry: &SegmentEntry) -> ObjectId {
+        let objects = entry.column_objects().chain([entry.row_map]).chain(entry.mask);
+        let key = objects.fold(0, |key, object| key ^ u128::from_le_bytes(object.id.0));
+        ObjectId(key.to_le_bytes())
+    }
+
     pub(super) async fn mount(objects: &Arc<Objects>, entry: &SegmentEntry) -> Result<Arc<Self>> {
         let open = async || {
-            let (segment, LiveRows { row_map, mask }) = tokio::try_join!(
-                objects.open(entry.segment, Segment::open),
+            let headers = entry.column_objects().map(|it| objects.open(it, Segment::open));
+            let (headers, LiveRows { row_map, mask }) = tokio::try_join!(
+                try_join_all(headers.collect_vec()),
                 open_live_rows(objects, entry)
             )?;
-            Ok(Self { segment, row_map, mask })
+            let mut segment = headers[0].clone();
+            for supplement in &headers[1..] {
+                segment = Arc::new(segment.supplemented(supplement)?);
+            }
+            Ok(Self { segment, row_map, mask, _headers: headers })
         };
-        objects.mounts.get_or_open(Part::Segment(entry.clone()).mount_key(), open).await
+        objects.mounts.get_or_open(Self::mount_key(entry), open).await
     }
 
     pub fn id(&self) -> ObjectId {
@@ -212,8 +231,7 @@ impl MountedSegment {
 
     /// The rows, dead ones too, for which `predicate` is true.
     pub fn filter(&self, reads: &Reads, predicate: &Predicate) -> lakepin_blocks::Result<RowSet> {
-        predicate
-            .evaluate(reads, self.id(), self.segment.rows(), &|field| self.segment.filter(field))
+        self.segment.passing(reads, predicate)
     }
 
     /// Those of `rows` that the snapshot has.

@@ -1,13 +1,15 @@
 //! The runs of a version's directory: their outlines on every node, and their lists on their owners.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::{OptionFuture, join_all, try_join_all};
+use itertools::Itertools;
 use lakepin_blocks::{ObjectId, ObjectRef, Reads};
 use lakepin_directory::{Directory, LiveRows, Run};
 use lakepin_segment::{Mask, RowMap};
-use lakepin_version::{Root, SegmentEntry};
+use lakepin_version::{Root, RunEntry, SegmentEntry};
 
 use super::{Kind, Objects, Part, Version};
 use crate::failure::Result;
@@ -27,31 +29,37 @@ pub(super) async fn directory(objects: &Arc<Objects>, root: &Root) -> Directory 
 /// they stay in memory, where they cost a cold query no wave.
 pub struct MountedRun {
     pub run: Arc<Run>,
-    lists: Bytes,
+    /// Each with its body and its offset there.
+    lists: Vec<(ObjectId, u64, Bytes)>,
 }
 
 impl MountedRun {
-    pub(super) async fn mount(
-        objects: &Arc<Objects>,
-        outline: ObjectRef,
-        body: ObjectRef,
-    ) -> Result<Arc<Self>> {
+    pub(super) fn mount_key(outline: ObjectRef) -> ObjectId {
+        outline.id
+    }
+
+    pub(super) async fn mount(objects: &Arc<Objects>, outline: ObjectRef) -> Result<Arc<Self>> {
+        let read = async |(body, range): (ObjectId, Range<u64>)| {
+            let (start, read) = (range.start, objects.ranges.read(body, range));
+            let read = objects.store_health.observe(read).await;
+            Result::Ok((body, start, read.inspect_err(|failure| objects.note_loss(body, failure))?))
+        };
         let open = async || {
             let run = objects.open_relayed(outline, Run::open).await?;
-            let range = run.lists();
-            if !(1..=MOST_MOUNTED_BYTES).contains(&(range.end - range.start)) {
-                return Ok(Self { run, lists: Bytes::new() });
-            }
-            let read = objects.store_health.observe(objects.ranges.read(body.id, range)).await;
-            let lists = read.inspect_err(|failure| objects.note_loss(body.id, failure))?;
+            let lists = run
+                .lists()
+                .filter(|(_, it)| (1..=MOST_MOUNTED_BYTES).contains(&(it.end - it.start)));
+            let lists = try_join_all(lists.map(read).collect_vec()).await?;
             Ok(Self { run, lists })
         };
-        objects.mounts.get_or_open(body.id, open).await
+        objects.mounts.get_or_open(Self::mount_key(outline), open).await
     }
 
     /// Puts the blocks that it holds at hand.
     pub fn supply(&self, reads: &Reads) {
-        reads.supply(self.run.body().id, self.run.lists().start, self.lists.clone());
+        self.lists
+            .iter()
+            .for_each(|(body, start, bytes)| reads.supply(*body, *start, bytes.clone()));
     }
 }
 
@@ -110,15 +118,13 @@ impl Version {
         segments.filter(|_| !self.root.columns.texts.is_empty()).map(rows).collect()
     }
 
-    /// The body of the run at this index in the root.
-    pub fn run_body(&self, index: u32) -> Result<ObjectRef> {
-        self.part(Kind::Run, index).map(|_| self.root.runs[index as usize].body)
+    /// The run at this index in the root.
+    pub fn run_entry(&self, index: u32) -> Result<&RunEntry> {
+        self.part(Kind::Run, index).map(|_| &self.root.runs[index as usize])
     }
 
-    /// The run at this index in the root.
+    /// The same as its owners hold it.
     pub async fn run(&self, index: u32) -> Result<Arc<MountedRun>> {
-        self.part(Kind::Run, index)?;
-        let entry = &self.root.runs[index as usize];
-        MountedRun::mount(&self.objects, entry.outline, entry.body).await
+        MountedRun::mount(&self.objects, self.run_entry(index)?.outline).await
     }
 }

@@ -9,7 +9,7 @@ use foldhash::HashMap;
 use futures::future::try_join_all;
 use itertools::Itertools;
 use lakepin_blocks::{ObjectId, ObjectRef};
-use lakepin_cells::{Shard, Tree};
+use lakepin_cells::{Shard, ShardSupplement, Tree};
 use lakepin_nearest::Size;
 use lakepin_segment::RowSet;
 use lakepin_version::{CellDirectory, Root};
@@ -34,18 +34,22 @@ pub struct StripeCopy {
     pub number: u32,
     pub tree: ObjectRef,
     pub shards: Arc<[ObjectRef]>,
+    /// Those of each shard.
+    pub supplements: Arc<[Vec<ObjectRef>]>,
 }
 
 impl StripeCopy {
-    /// Those of `directories`. A directory's copy `i` is of its stripe `i % stripes`.
-    pub(super) fn of(root: &Root, directories: &[CellDirectory]) -> Vec<Part> {
+    /// Those of the `directories` of the `index` at this location. A directory's copy `i` is of its stripe `i % stripes`.
+    pub(super) fn of(index: &str, directories: &[CellDirectory]) -> Vec<Part> {
         let of_directory = |directory: &CellDirectory| {
             let (field, tree) = (directory.column.field, directory.tree);
-            let stripes = (0..directory.stripes).map(|it| (it, directory.shards_of(it).collect()));
+            let stripes = (0..directory.stripes).map(|it| {
+                (it, directory.shards_of(it).collect(), directory.supplements_of(it).collect())
+            });
             let copies = (0..copies(directory)).zip(stripes.collect_vec().into_iter().cycle());
-            let copy = |(copy, (number, shards))| {
-                let id = ObjectId::derived((root.definition, field, copy));
-                Part::Stripe(Self { id, number, tree, shards })
+            let copy = |(copy, (number, shards, supplements))| {
+                let id = ObjectId::derived((index, field, copy));
+                Part::Stripe(Self { id, number, tree, shards, supplements })
             };
             copies.map(copy).collect_vec()
         };
@@ -53,7 +57,7 @@ impl StripeCopy {
     }
 
     pub(super) fn mount_key(&self) -> ObjectId {
-        ObjectId::derived((self.tree.id, &self.shards))
+        ObjectId::derived((self.tree.id, &self.shards, &self.supplements))
     }
 }
 
@@ -66,6 +70,8 @@ pub struct MountedStripe {
     pub tree: Arc<Tree>,
     pub number: u32,
     pub shards: Vec<Arc<Shard>>,
+    /// Those of each shard.
+    pub supplements: Vec<Vec<Arc<ShardSupplement>>>,
 }
 
 impl MountedStripe {
@@ -73,8 +79,15 @@ impl MountedStripe {
         let open = async || {
             let room = &Semaphore::new(MOUNTING_BYTES as usize);
             let shards = try_join_all(copy.shards.iter().map(|it| open_shard(objects, *it, room)));
-            let (tree, shards) = tokio::try_join!(objects.open(copy.tree, Tree::open), shards)?;
-            Ok(Self { tree, number: copy.number, shards })
+            let open_all = |all: &Vec<ObjectRef>| {
+                try_join_all(
+                    all.iter().map(|it| objects.open(*it, ShardSupplement::open)).collect_vec(),
+                )
+            };
+            let supplements = try_join_all(copy.supplements.iter().map(open_all).collect_vec());
+            let (tree, shards, supplements) =
+                tokio::try_join!(objects.open(copy.tree, Tree::open), shards, supplements)?;
+            Ok(Self { tree, number: copy.number, shards, supplements })
         };
         objects.mounts.get_or_open(copy.mount_key(), open).await
     }

@@ -41,7 +41,7 @@ pub struct FilterPart {
 /// Tells apart the parts of one segment. Those without a bin are null throughout, and so are alike.
 impl Hash for FilterPart {
     fn hash<H: Hasher>(&self, state: &mut H) {
-        self.bins.first().map(|bin| bin.block).hash(state);
+        (self.inlined.home, self.bins.first().map(|bin| bin.block)).hash(state);
     }
 }
 

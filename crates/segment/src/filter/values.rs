@@ -71,8 +71,9 @@ impl FilterPart {
         walk: &Walk<'_>,
     ) -> Result<(Vec<Tie>, usize)> {
         if !self.slices.is_empty() && bins.len() > FIRST_BINS {
-            let hint_slices =
-                |_: &Error| self.slices.iter().for_each(|&one| reads.hint(object, one));
+            let hint_slices = |_: &Error| {
+                self.slices.iter().for_each(|&one| self.inlined.hint(reads, object, one))
+            };
             let first = self.walk(reads, object, among, &bins[..FIRST_BINS], walk);
             let (ties, found) = first.inspect_err(hint_slices)?;
             if found >= walk.at_least {
@@ -126,7 +127,8 @@ impl FilterPart {
             }
             Ok(false)
         };
-        let hint_all = |_: &Error| bins.iter().for_each(|bin| reads.hint(object, bin.block));
+        let hint_all =
+            |_: &Error| bins.iter().for_each(|bin| self.inlined.hint(reads, object, bin.block));
         for bin in bins {
             if add_bin(bin).inspect_err(hint_all)? {
                 break;

@@ -124,6 +124,7 @@ impl TextBuilder {
             positions.push(term.as_bytes(), &payload, out);
         }
         TextPart {
+            object: out.id(),
             rows: shares.len() as u32,
             not_null: shares.iter().flatten().count() as u32,
             tokens: token_count,

@@ -18,6 +18,9 @@ use crate::{Mask, RowSet};
 /// The text part's share of a segment's header.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct TextPart {
+    /// The object that holds its blocks, which is known once that is opened.
+    #[serde(skip, default = "ObjectId::random")]
+    pub(crate) object: ObjectId,
     pub(super) rows: u32,
     pub(super) not_null: u32,
     pub(super) tokens: u64,

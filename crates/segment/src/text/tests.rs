@@ -18,7 +18,7 @@ type Column = Vec<Option<String>>;
 struct Fixture {
     object: ObjectId,
     bytes: Bytes,
-    parts: Vec<(i32, TextPart)>,
+    parts: Vec<(i32, std::sync::Arc<TextPart>)>,
     mask: Option<Mask>,
     /// By field, and then by row number.
     columns: Vec<Column>,
@@ -38,7 +38,7 @@ impl Fixture {
                 }
                 .unwrap();
             }
-            parts.push((field, builder.finish(numbering, &mut out)));
+            parts.push((field, builder.finish(numbering, &mut out).into()));
         }
         let (object, bytes) = out.finish(&());
         let numbered = |texts: &Column| {
@@ -78,7 +78,7 @@ impl Fixture {
     }
 
     fn texts(&self) -> Texts<'_> {
-        Texts { object: self.object, parts: &self.parts }
+        Texts { parts: &self.parts }
     }
 
     /// The tokens of `row` in each of the first `columns`.

@@ -1,6 +1,8 @@
 //! The text columns of one segment: which rows match, and what they add to the statistics.
 
-use lakepin_blocks::{ObjectId, Reads, Result, all};
+use std::sync::Arc;
+
+use lakepin_blocks::{Reads, Result, all};
 
 use super::part::Reader;
 use super::{Condition, Phrase, ScoredColumn, Statistics, TextPart, TextQuery};
@@ -9,10 +11,8 @@ use crate::{Mask, RowSet};
 /// The text parts of one segment. A column that has no part is null in every row.
 #[derive(Debug, Clone, Copy)]
 pub struct Texts<'a> {
-    /// The segment.
-    pub object: ObjectId,
     /// Its parts, each with its column's field id.
-    pub parts: &'a [(i32, TextPart)],
+    pub parts: &'a [(i32, Arc<TextPart>)],
 }
 
 impl<'a> Texts<'a> {
@@ -55,7 +55,7 @@ impl<'a> Texts<'a> {
 
     pub(super) fn reader(self, reads: &'a Reads, field: i32) -> Option<Reader<'a>> {
         let (_, part) = self.parts.iter().find(|(id, _)| *id == field)?;
-        Some(Reader { reads, object: self.object, part })
+        Some(Reader { reads, object: part.object, part })
     }
 
     fn meeting(

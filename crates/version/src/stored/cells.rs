@@ -51,9 +51,21 @@ impl CellDirectory {
 
     /// The shards of one stripe, in all levels.
     pub fn shards_of(&self, stripe: u32) -> impl Iterator<Item = ObjectRef> {
+        self.places_of(stripe).map(|(level, number)| level.shards[number])
+    }
+
+    /// The supplements of each of those.
+    pub fn supplements_of(&self, stripe: u32) -> impl Iterator<Item = Vec<ObjectRef>> {
+        self.places_of(stripe).map(|(level, number)| level.supplements_of(number))
+    }
+
+    fn places_of(&self, stripe: u32) -> impl Iterator<Item = (&Level, usize)> {
         self.levels.iter().flat_map(move |level| {
             let each = level.shards.len() / self.stripes.max(1) as usize;
-            level.shards.iter().skip(stripe as usize * each).take(each).copied()
+            (0..level.shards.len())
+                .skip(stripe as usize * each)
+                .take(each)
+                .map(move |at| (level, at))
         })
     }
 }
@@ -67,6 +79,11 @@ impl Level {
     /// Every object that it names.
     pub fn objects(&self) -> impl Iterator<Item = ObjectRef> {
         self.shards.iter().chain(self.supplements.iter().flat_map(|it| it.stored.iter())).copied()
+    }
+
+    /// The supplements of the shard of this `number`, oldest first.
+    pub fn supplements_of(&self, number: usize) -> Vec<ObjectRef> {
+        self.supplements.iter().filter_map(|it| it.stored.get(number)).copied().collect()
     }
 
     /// Lets go of what it has gained for other columns than these.

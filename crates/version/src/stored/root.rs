@@ -7,10 +7,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use iceberg::spec::{NameMapping, Schema, SchemaRef, Snapshot};
-use lakepin_blocks::{ObjectId, ObjectKind, ObjectRef, ObjectWriter, Reads, from_bytes};
+use lakepin_blocks::{ObjectId, ObjectKind, ObjectRef, ObjectWriter, Reads, all, from_bytes};
 use lakepin_lake::{FileSums, Table, Weight};
 use lakepin_pages::Signature;
-use lakepin_segment::Columns;
+use lakepin_segment::{Columns, Segment};
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Error, Result};
@@ -387,6 +387,12 @@ impl SegmentEntry {
     /// The objects that hold its columns: the segment, and then its supplements.
     pub fn column_objects(&self) -> impl Iterator<Item = ObjectRef> {
         [self.segment].into_iter().chain(self.supplements.iter().map(|it| it.stored))
+    }
+
+    /// Reads the headers of those, in one wave.
+    pub fn open(&self, reads: &Reads) -> lakepin_blocks::Result<Segment> {
+        let opened = all(self.column_objects().map(|object| Segment::open(reads, object)))?;
+        opened[1..].iter().try_fold(opened[0].clone(), |all, more| all.supplemented(more))
     }
 
     /// Every object that it names. Clean-up keeps only these.
