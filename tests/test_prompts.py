@@ -217,3 +217,6 @@ def test_an_encoder_follows_todays_name_of_its_column(lake, service, stand_in):
         {"vector": {"prompt": "a"}},
     ]:
         assert "has no encoder" in refusal(service, table, **request).message
+    described = service.http.get(f"{service.urls[0]}/v1/tables/robots.swapped?ref=before").json()
+    marked = {it["column"]: it.get("encoder", False) for it in described["index"]["vector"]}
+    assert marked == {"top": False, "wrist": True}

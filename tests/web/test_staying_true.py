@@ -8,7 +8,7 @@ from decimal import Decimal
 
 import pyarrow as pa
 import pytest
-from harness import FRAME_INDEX, Service, eventually, frames, known_bug
+from harness import FRAME_INDEX, Service, eventually, frames
 from playwright.sync_api import expect
 from pyiceberg.types import StringType
 from web.steps import button, copied, download, expect_hits, shown_ids, values, visit
@@ -323,7 +323,6 @@ def test_a_link_to_a_tag_outlasts_changes_of_the_index(page, lake, service, case
     expect_hits(page, service, name, **newest)
 
 
-@known_bug("B75")
 def test_the_form_offers_the_columns_of_a_chosen_tag(page, lake, service):
     kept_and_changed(lake, service, "robots.moved", ["--remove=embedding"])()
     visit(page, service, "robots.moved", snapshot="kept", vector="frame_id = 7")

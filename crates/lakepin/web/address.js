@@ -5,6 +5,7 @@ import { typeOf } from "./sql.js";
 
 /** The parts of a query that the form has a box for. */
 export const FIELDS = [
+  "prompt",
   "vector",
   "vector_column",
   "max_distance",
@@ -27,6 +28,8 @@ const CHOICES = ["like", "unlike", "where"];
 const CLICKED = ["on", "schema", "now"];
 /** What a copied link adds, as JSON: the vector and text columns of its day, and their `reading`. */
 const LINKED = ["index", "reading"];
+/** A picture to search by, as a `data:` address. */
+const PICTURE = "image";
 const HELD = [...CLICKED, ...LINKED];
 const USUAL_FACETS = 3;
 /** Other binary columns may be large, so they are fetched only when chosen. */
@@ -47,12 +50,19 @@ export function asLinked(table) {
   return { ...table, index: { ...table.index, vector, text } };
 }
 
+/** The tag that the address asks for, unless it is a link that names its own columns. */
+export function tagInAddress(table) {
+  const name = given().has("index") ? undefined : given().get("snapshot");
+  return table.tags.find((tag) => tag.name === name)?.name;
+}
+
 /** The query in the address, with the defaults of `table`. */
 export function fromAddress(table) {
   const parts = given();
   const list = (name) => parts.getAll(name).filter(Boolean);
   const query = {
     ...Object.fromEntries([...FIELDS, ...HELD].map((name) => [name, parts.get(name) ?? ""])),
+    [PICTURE]: parts.get(PICTURE) ?? "",
     ...Object.fromEntries(CHOICES.map((name) => [name, list(name)])),
     ...Object.fromEntries(FLAGS.map((name) => [name, parts.has(name)])),
     select: parts.has("select") ? list("select") : usualColumns(table),
@@ -64,7 +74,7 @@ export function fromAddress(table) {
 
 export function toAddress(table, query) {
   const address = new URLSearchParams({ table: table.name });
-  for (const name of [...FIELDS, ...CHOICES, ...HELD])
+  for (const name of [...FIELDS, ...CHOICES, ...HELD, PICTURE])
     for (const value of [query[name]].flat().filter(Boolean)) address.append(name, value);
   for (const name of FLAGS) if (query[name]) address.set(name, "true");
   const usual = { select: usualColumns(table), facets: usualFacets(table) };

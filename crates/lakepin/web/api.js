@@ -15,6 +15,12 @@ export class Refusal extends Error {
 
 export const listTables = async () => (await call("v1/tables", {}, PATIENCE_MS)).tables;
 
+/** The table with the columns and the index that `tag` is searched by. */
+export function describeTag(table, tag, signal) {
+  const path = `v1/tables/${encodeURIComponent(table)}?${new URLSearchParams({ ref: tag })}`;
+  return call(path, { signal }, DEADLINE_MS);
+}
+
 export function search(table, request, signal) {
   const body = JSON.stringify({ ...request, deadline_ms: DEADLINE_MS });
   return call(searchUrl(table), { method: "POST", body, signal }, DEADLINE_MS + PATIENCE_MS);

@@ -1,16 +1,18 @@
 // The page's flow. Every search is an entry in the browser's history, and its address holds the
 // whole query, so that links, Back and Reload all work alike.
 
-import { UNHELD, asLinked, fromAddress, tableInAddress, toAddress } from "./address.js";
-import { search } from "./api.js";
+import { UNHELD, asLinked, fromAddress, tableInAddress, tagInAddress, toAddress } from "./address.js";
+import { describeTag, search } from "./api.js";
 import { showChosen } from "./chosen.js";
 import { find, keepingFocus } from "./dom.js";
 import { fromForm, refreshSnapshots, toForm } from "./form.js";
+import { onPicture } from "./picture.js";
 import { clearProblem, showProblem } from "./problem.js";
+import { NO_VECTOR } from "./request.js";
 import { Result } from "./result.js";
 import { followTables, showStatus, tableNamed } from "./status.js";
 import { currentToken } from "./token.js";
-import { hideResult, noteNewest, showResult } from "./view.js";
+import { hideResult, noteNewest, showColumns, showResult } from "./view.js";
 
 const REMEMBERED_RESULTS = 20;
 
@@ -40,7 +42,7 @@ async function load() {
   for (const dialog of [find("#downloading"), find("#keeping")]) dialog.close();
   try {
     const known = remembered.get(history.state?.entry);
-    const table = known?.table ?? asLinked(servedTable());
+    const table = known?.table ?? (await addressedTable(signal));
     const query = known?.query ?? fromAddress(table);
     keepingFocus(() => (toForm(table, query), showChosen(query, change)));
     const result = known ?? remember(await Result.of(table, query, signal));
@@ -62,6 +64,23 @@ function ignoreWhileBusy(event) {
   if (document.body.ariaBusy !== "true") return;
   event.preventDefault();
   event.stopPropagation();
+}
+
+/** A click that moves or replaces its button would give the second half of a double click to another. */
+function ignoreRepeats(event) {
+  if (event.detail < 2 || !event.target.closest("button")) return;
+  event.preventDefault();
+  event.stopPropagation();
+}
+
+/** A tag keeps the columns of its own time. If it cannot be described, its search will say why. */
+async function addressedTable(signal) {
+  const table = servedTable();
+  const tag = tagInAddress(table);
+  if (!tag) return asLinked(table);
+  const described = await describeTag(table.name, tag, signal).catch(() => table);
+  signal.throwIfAborted();
+  return described;
 }
 
 function servedTable() {
@@ -118,10 +137,19 @@ addEventListener("popstate", load);
 // Back may bring this very page back after a sign-in.
 for (const event of ["tokenchange", "pageshow"]) addEventListener(event, followToken);
 find("main").addEventListener("click", ignoreWhileBusy, { capture: true });
+for (const part of [find("main"), find("#chosen")])
+  part.addEventListener("click", ignoreRepeats, { capture: true });
+onPicture((image) => {
+  find("[name=prompt]").value = "";
+  change({ ...NO_VECTOR, image });
+}, showProblem);
 find("[name=table]").onchange = ({ target }) =>
   (location.hash = new URLSearchParams({ table: target.value }));
 find("#query").onsubmit = (event) => (event.preventDefault(), change());
-find("#query .options").onchange = ({ target }) => target.type !== "text" && change();
+find("#query .options").onchange = ({ target }) => {
+  if (target.name === "select" && showColumns(fromForm().query.select)) return;
+  if (target.type !== "text") change();
+};
 followTables(() => {
   const table = tableNamed(tableInAddress());
   if (!hasTable) load();

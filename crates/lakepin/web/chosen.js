@@ -2,7 +2,7 @@
 
 import { element, find } from "./dom.js";
 import { pictures } from "./hits.js";
-import { examplesOf, hasVector } from "./request.js";
+import { NO_VECTOR, examplesOf, hasVector } from "./request.js";
 
 /** `change` searches again with some parts of the query replaced. */
 export function showChosen(query, change) {
@@ -22,10 +22,19 @@ export function showChosen(query, change) {
   };
   const examples = examplesOf(query);
   find("#chosen").replaceChildren(
+    ...(query.image ? [pictureChip(query.image, change)] : []),
     ...examples.map(chip("like", "like")),
     ...query.unlike.map(chip("unlike", "unlike")),
     ...query.where.map(chip("where", "only")),
   );
+}
+
+function pictureChip(src, change) {
+  const onclick = () => change({ ...NO_VECTOR, max_distance: "" });
+  const remove = element("button", { type: "button", ariaLabel: "Remove the picture", onclick }, "×");
+  // A link may hold any text here.
+  const picture = src.startsWith("data:image/") && element("img", { src, alt: "Your picture" });
+  return element("li", { className: "like" }, picture, element("small", {}, "like"), remove);
 }
 
 /** Adds each example's picture and text, as they are in the result's snapshot. */

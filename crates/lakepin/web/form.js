@@ -2,7 +2,7 @@
 
 import { FIELDS, FLAGS, UNHELD } from "./address.js";
 import { element, find, time } from "./dom.js";
-import { ALL_TEXTS, hasVector } from "./request.js";
+import { ALL_TEXTS, NO_VECTOR, hasVector } from "./request.js";
 import { identifier, typeOf } from "./sql.js";
 import { typedBeforeSignIn } from "./token.js";
 
@@ -11,6 +11,7 @@ const OTHER_SNAPSHOT = "other";
 const form = find("#query");
 const fields = form.elements;
 const boxes = FIELDS.map((name) => fields[name]).filter(({ type }) => type === "text");
+const columnMenu = find("#columns").parentElement;
 const snapshots = find("#snapshots");
 /** The table and the query that the form was last filled from. */
 let filled;
@@ -23,7 +24,13 @@ snapshots.addEventListener("change", (event) => {
   event.stopPropagation();
   fields.snapshot.focus();
 });
-for (const box of [fields.vector, fields.text]) box.addEventListener("input", offerOrders);
+for (const box of [fields.prompt, fields.vector, fields.text])
+  box.addEventListener("input", offerOrders);
+columnMenu.onkeydown = ({ key }) => {
+  if (key !== "Escape") return;
+  columnMenu.open = false;
+  columnMenu.querySelector("summary").focus();
+};
 form.addEventListener("focusout", showUnsent);
 
 /** The query that the form holds now. It names no snapshot but the chosen one. */
@@ -40,7 +47,14 @@ export function fromForm() {
   const { snapshot, index, reading } = filled.query;
   const isTag = filled.table.tags.some(({ name }) => name === snapshot);
   const linked = isTag && query.snapshot === snapshot && { index, reading };
-  return { table: filled.table, query: { ...query, ...linked } };
+  return { table: filled.table, query: { ...query, ...linked, ...displaced(query) } };
+}
+
+/** A vector has one source. So a new sentence ends a search by examples, and a new example one by a sentence. */
+function displaced(query) {
+  const isNew = (name) => query[name] && query[name] !== filled.query[name];
+  if (isNew("prompt") && !isNew("vector")) return { ...NO_VECTOR, prompt: query.prompt };
+  if (isNew("vector") && !isNew("prompt")) return { prompt: "", image: "" };
 }
 
 export function toForm(table, query) {
@@ -48,7 +62,8 @@ export function toForm(table, query) {
   filled = { table, query };
   const { vector, text, filter } = table.index;
   const counts = { vector: vector.length, text: text.length, filter: filter.length };
-  const needs = { ...counts, vectors: vector.length > 1, texts: text.length > 1 };
+  const encoder = query.prompt || vector.some((column) => column.encoder);
+  const needs = { ...counts, encoder, vectors: vector.length > 1, texts: text.length > 1 };
   for (const part of form.querySelectorAll("[data-needs]"))
     part.hidden = !needs[part.dataset.needs];
 

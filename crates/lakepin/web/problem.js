@@ -6,6 +6,7 @@ import { element, find } from "./dom.js";
 const BOXES = [
   [/^vector\.max_distance/, "max_distance", "Within distance"],
   [/^vector\.column/, "vector_column", "Vector column"],
+  [/^vector\.(prompt|image)/, "prompt", "Looks like"],
   [/^example/, null, "A marked example"],
   [/^where/, null, "A chosen value"],
   [/^vector/, "vector", "Similar to"],
@@ -30,6 +31,8 @@ const CODES = {
   index_behind: ["The index is behind", "retry"],
   catalog_unavailable: ["The catalog is out of reach", "retry"],
   store_unavailable: ["The object store is out of reach", "retry"],
+  encoder_unavailable: ["The encoder is out of reach", "retry"],
+  encoder_misconfigured: ["The encoder does not fit"],
   deadline_exceeded: ["The search took too long", "retry"],
   unreachable: ["No answer", "retry"],
 };

@@ -23,7 +23,11 @@ const isValues = (vector) => vector.startsWith("[");
 export const examplesOf = ({ vector, like }) =>
   vector && !isValues(vector) ? [vector, ...like] : like;
 
-export const hasVector = (query) => Boolean(query.vector) || query.like.length > 0;
+export const hasVector = ({ vector, prompt, image, like }) =>
+  Boolean(vector || prompt || image) || like.length > 0;
+
+/** The parts of a query without anything that its vector is made from. */
+export const NO_VECTOR = { prompt: "", image: "", vector: "", like: [], unlike: [] };
 
 export function toRequest(table, query) {
   const { order } = query;
@@ -56,6 +60,8 @@ function vectorPart(table, query) {
   return present({
     column: identifier(table, query.vector_column || (table.index.vector[0]?.column ?? "")),
     values: isValues(query.vector) && parseValues(query.vector),
+    prompt: query.prompt,
+    image: query.image,
     like: filters(examplesOf(query)),
     unlike: filters(query.unlike),
     max_distance: query.max_distance && parseNumber("vector.max_distance", query.max_distance),

@@ -118,6 +118,13 @@ export class Result {
     return this.#answers.get(key);
   }
 
+  /** The refusal that its snapshot now gets, if the lake has let go of that. */
+  async whyGone() {
+    const trial = { snapshot: this.request.snapshot, select: [], limit: 0 };
+    const error = await searchOn(this.snapshot?.id, this.table, trial).catch((error) => error);
+    if (["snapshot_expired", "not_found"].includes(error.code)) return error;
+  }
+
   /** The page of the same ranking that starts at `cursor`. */
   pageAt(cursor, limit, signal, select = this.request.select) {
     const request = { ...this.#first, select, count: false, explain: false, cursor, limit };

@@ -15,6 +15,8 @@ import { isReportedSince, tableNamed } from "./status.js";
 
 const narrow = matchMedia("(max-width: 720px)");
 let shown;
+/** Searches like the result on show, and on its snapshot, with some parts replaced. */
+let changeShown;
 
 /**
  * `page.go(table, query)` starts a new search, and `page.replace(result)` records a change that
@@ -23,6 +25,7 @@ let shown;
 export function showResult(result, page) {
   shown = result;
   const change = (parts) => page.go(result.table, result.changed(parts));
+  changeShown = change;
   const newest = () => change({ snapshot: "", ...UNHELD });
   /** Waits for `work`, and goes on only if the user has not moved on meanwhile. */
   const attempt = async (work, then) => {
@@ -37,6 +40,14 @@ export function showResult(result, page) {
       find(".summary .actions").hidden ||= error.code === "snapshot_expired";
       showProblem(error, { retry: () => attempt(work, then), newest });
     }
+  };
+  /** Browsers allow copying only during the click, so the snapshot is checked afterwards. */
+  const copyChecked = async (what, text) => {
+    await copy(result, what, text);
+    const gone = await result.whyGone();
+    if (!gone || shown !== result) return;
+    find("#notice").textContent = `The ${what} will not work, since its snapshot is gone.`;
+    showProblem(gone, { newest });
   };
   const useMarks = (parts) => (clearMarks(result.table), change(parts));
   const actions = {
@@ -60,9 +71,9 @@ export function showResult(result, page) {
   find("#newest").onclick = newest;
   find("#download").onclick = () => offerDownload(result);
   find("#keep").onclick = () => offerToKeep(result);
-  find("#copy-link").onclick = () => copy(result, "link", asLink(result));
-  find("#copy-python").onclick = () => copy(result, "code", asPython(result));
-  find("#copy-curl").onclick = () => copy(result, "command", asCurl(result));
+  find("#copy-link").onclick = () => copyChecked("link", asLink(result));
+  find("#copy-python").onclick = () => copyChecked("code", asPython(result));
+  find("#copy-curl").onclick = () => copyChecked("command", asCurl(result));
   const [apply, clear] = find("#marks").querySelectorAll("button");
   apply.onclick = actions.applyMarks;
   clear.onclick = () => {
@@ -86,6 +97,13 @@ export function showResult(result, page) {
   find("main").hidden = false;
 }
 
+/** Shows other columns of the same hits. Tells whether there is a result to do that for. */
+export function showColumns(select) {
+  const isAtRest = Boolean(shown) && document.body.ariaBusy !== "true";
+  if (isAtRest) changeShown({ select });
+  return isAtRest;
+}
+
 export function hideResult() {
   shown = undefined;
   find("main").hidden = true;
@@ -107,7 +125,7 @@ function showKeep() {
   find("#keep").hidden = !shown?.snapshot || Boolean(tagOf(shown));
 }
 
-function showSummary({ query, count, groups, snapshot, hits }) {
+function showSummary({ query, count, groups, snapshot, hits, model }) {
   const rows = counted(count, "matching row");
   const amount = query.distinct_by
     ? [element("b", {}, `${counted(groups, "value")} of ${query.distinct_by}`), ` among ${rows}`]
@@ -115,14 +133,18 @@ function showSummary({ query, count, groups, snapshot, hits }) {
   const source = snapshot
     ? [" in snapshot ", element("code", {}, snapshot.id), ` of ${time(snapshot.committed_at)}`]
     : [", since the table has no snapshot"];
-  find("#summary").replaceChildren(...amount, ...source);
+  const fused = query.order === "fusion" ? ". When fused, the words rank rows but exclude none" : "";
+  const encoded = model ? `. Encoded by ${model}` : "";
+  find("#summary").replaceChildren(...amount, ...source, fused, encoded);
   find("#download").hidden = hits.length === 0;
 }
 
-function showProgress({ hits, total, next_cursor, truncated }) {
+function showProgress({ query, hits, total, next_cursor, truncated }) {
   const some = `Showing ${number(hits.length)} of ${counted(total, "hit")}.`;
   const cut = `${some} The ranking ends here. To reach the others, narrow it or limit the distance.`;
-  const few = ["Nothing matches.", "That is the only hit."][hits.length];
+  const isNullCompared = /(=|<>)\s*null\b/i.test(query.filter);
+  const hint = isNullCompared ? " No value equals or differs from null: write IS NULL or IS NOT NULL." : "";
+  const few = [`Nothing matches.${hint}`, "That is the only hit."][hits.length];
   const all = few ?? `That is all ${counted(hits.length, "hit")}.`;
   find("#progress").textContent = next_cursor ? some : truncated ? cut : all;
   find("#more").hidden = !next_cursor;

@@ -15,12 +15,12 @@ use parking_lot::Mutex;
 
 use crate::activity::Books;
 use crate::admission::Admission;
-use crate::api::{QueryError, TableStatus};
+use crate::api::QueryError;
 use crate::calls::{self, Peers, reply};
 use crate::coordinator::{self, Listings};
 use crate::encoder::Encoders;
 use crate::failure::{Failure, Result};
-use crate::follow::{Table, Tables};
+use crate::follow::Tables;
 use crate::leaf::Searcher;
 use crate::mount::Kind;
 use crate::protocol::{Call, Stock};
@@ -71,29 +71,6 @@ impl Node {
         coordinator::start_counts();
         node.cluster.serve(Arc::new(Answers(node.clone())));
         node
-    }
-
-    /// The indexed tables.
-    pub fn tables(&self) -> Vec<TableStatus> {
-        self.tables.all().iter().map(|table| self.status_of(table)).collect()
-    }
-
-    /// One indexed table.
-    pub async fn table(
-        self: &Arc<Self>,
-        name: &str,
-    ) -> std::result::Result<TableStatus, QueryError> {
-        let table = self.tables.table_named(name).await?;
-        table.uses.note();
-        Ok(self.status_of(&table))
-    }
-
-    fn status_of(&self, table: &Table) -> TableStatus {
-        let mut status = table.status();
-        if let Ok(version) = table.served_version() {
-            self.encoders.mark(&table.name, version.schema(false), &mut status.index);
-        }
-        status
     }
 
     /// Whether a query for the newest snapshot of this indexed table would be refused now.

@@ -26,6 +26,7 @@ const FILES: &[(&str, &str, &str)] = &[
     ("/web/hits.js", SCRIPT, include_str!("../../web/hits.js")),
     ("/web/marks.js", SCRIPT, include_str!("../../web/marks.js")),
     ("/web/names.js", SCRIPT, include_str!("../../web/names.js")),
+    ("/web/picture.js", SCRIPT, include_str!("../../web/picture.js")),
     ("/web/problem.js", SCRIPT, include_str!("../../web/problem.js")),
     ("/web/request.js", SCRIPT, include_str!("../../web/request.js")),
     ("/web/result.js", SCRIPT, include_str!("../../web/result.js")),

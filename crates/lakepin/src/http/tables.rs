@@ -4,8 +4,8 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use axum::body::Body;
-use axum::extract::rejection::PathRejection;
-use axum::extract::{Path, State};
+use axum::extract::rejection::{PathRejection, QueryRejection};
+use axum::extract::{Path, Query, State};
 use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
@@ -37,6 +37,17 @@ pub(super) struct Tables {
     tables: Vec<TableStatus>,
 }
 
+/// Bytes in Arrow's streaming format.
+#[derive(utoipa::ToSchema)]
+#[schema(value_type = String, format = Binary)]
+#[expect(dead_code, reason = "it only describes a body")]
+pub(super) struct ArrowStream(Vec<u8>);
+
+#[derive(serde::Deserialize)]
+pub(super) struct Described {
+    r#ref: Option<String>,
+}
+
 /// List the indexed tables that the caller may search
 #[utoipa::path(get, path = "/v1/tables", responses(
     (status = 200, description = "The tables", body = Tables),
@@ -53,7 +64,10 @@ pub(super) async fn list(
 
 /// Describe a table: its schema, index, served snapshot and lag
 #[utoipa::path(get, path = "/v1/tables/{table}",
-    params(("table" = String, Path, description = "`namespace.table`")),
+    params(
+        ("table" = String, Path, description = "`namespace.table`"),
+        ("ref" = Option<String>, Query, description = "Gives the snapshot, columns and index of this tag or branch"),
+    ),
     responses(
         (status = 200, description = "The table", body = TableStatus),
         (status = "default", description = "An error", body = ErrorBody),
@@ -62,9 +76,14 @@ pub(super) async fn list(
 pub(super) async fn describe(
     State(app): State<Arc<App>>,
     table: TableName,
+    described: Result<Query<Described>, QueryRejection>,
 ) -> Result<Json<TableStatus>, ErrorBody> {
     let Path(table) = table.map_err(|cause| ErrorCode::BadRequest.because(cause))?;
-    Ok(Json(app.node.table(&table).await?))
+    let Query(described) = described.map_err(|cause| ErrorCode::BadRequest.because(cause))?;
+    Ok(Json(match described.r#ref {
+        Some(tag) => app.node.table_at(&table, tag).await?,
+        None => app.node.table(&table).await?,
+    }))
 }
 
 /// Search one snapshot of a table
@@ -73,7 +92,7 @@ pub(super) async fn describe(
     request_body = SearchRequest,
     responses(
         (status = 200, description = "The hits, as Arrow if `Accept` asks for it",
-            content((AnswerBody = "application/json"), ("application/vnd.apache.arrow.stream"))),
+            content((AnswerBody = "application/json"), (ArrowStream = "application/vnd.apache.arrow.stream"))),
         (status = "default", description = "An error. 429, 503 and 504 are worth a retry", body = ErrorBody),
     ),
 )]
@@ -111,7 +130,7 @@ pub(super) async fn search(
         (status = 200, description = "A line for each query in any order, and then a last one. \
             If `Accept` asks for Arrow, each line is an Arrow stream instead",
             headers(("Lakepin-Resume" = String, description = "The `resume` of a request that goes on with this batch")),
-            content((BatchLine = "application/x-ndjson"), ("application/vnd.apache.arrow.stream"))),
+            content((BatchLine = "application/x-ndjson"), (ArrowStream = "application/vnd.apache.arrow.stream"))),
         (status = "default", description = "An error. 429, 503 and 504 are worth a retry", body = ErrorBody),
     ),
 )]

@@ -109,7 +109,7 @@ pub struct Hit {
     /// The exact distance, BM25 or fused score. Null where the query has no such ranking.
     pub score: Option<f64>,
     /// The selected columns.
-    #[schema(value_type = Object)]
+    #[schema(value_type = BTreeMap<String, serde_json::Value>)]
     pub row: Box<RawValue>,
     /// The data file that holds the row.
     #[schema(value_type = String)]

@@ -28,7 +28,7 @@ pub struct TableStatus {
     pub index_id: Option<String>,
     /// The served snapshot.
     pub snapshot: Option<SnapshotName>,
-    /// The table's newest snapshots, newest first.
+    /// The table's newest snapshots that can be searched, newest first.
     pub snapshots: Vec<SnapshotName>,
     /// The table's tags and other branches than `main`, newest first and at most 100.
     pub tags: Vec<TagStatus>,

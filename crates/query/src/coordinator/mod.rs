@@ -7,6 +7,7 @@ mod aim;
 mod batch;
 mod cells;
 mod cursor;
+mod describe;
 mod directory;
 mod facets;
 mod fusion;

@@ -55,10 +55,15 @@ impl Encoders {
         own.filter_map(|it| Some((resolve_column(&it.settings.column, current).ok()?, it)))
     }
 
-    /// Notes which of the vector columns of `table` have one.
-    pub(crate) fn mark(&self, table: &str, current: &Schema, index: &mut IndexStatus) {
+    /// Notes which of the vector columns of `table` have one. `index` has their names in `described`.
+    pub(crate) fn mark(
+        &self,
+        table: &str,
+        [current, described]: [&Schema; 2],
+        index: &mut IndexStatus,
+    ) {
         for (field, _) in self.of(table, current) {
-            let name = column_path(current, field).map(|path| path.join("."));
+            let name = column_path(described, field).map(|path| path.join("."));
             let own = index.vector.iter_mut().filter(|it| Some(&it.column) == name.as_ref());
             own.for_each(|column| column.encoder = true);
         }

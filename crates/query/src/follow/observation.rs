@@ -34,6 +34,8 @@ pub struct Facts {
     pub up_to_date: bool,
     /// The newest snapshots of `main`.
     pub snapshots: Vec<SnapshotName>,
+    /// Those of them that are older than the index.
+    pub before_index: Vec<i64>,
     /// Those of the latest versions' snapshots that a rollback has abandoned.
     pub abandoned: Vec<i64>,
     /// The users' newest tags and branches.
@@ -149,6 +151,7 @@ mod tests {
             indexed: Some(Indexed { head, sequence_number: Some(sequence_number) }),
             up_to_date: true,
             snapshots: Vec::new(),
+            before_index: Vec::new(),
             abandoned: Vec::new(),
             tags: Vec::new(),
             indexer_error: None,

@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
-use iceberg::spec::Type;
+use iceberg::spec::{NestedFieldRef, Schema, Type};
 use itertools::Itertools;
+use lakepin_segment::Columns;
 use lakepin_segment::filter::{column_path, column_type};
 
 use super::Table;
@@ -56,6 +57,20 @@ impl Table {
         version.ok_or_else(|| state.behind("this node serves no version yet"))
     }
 
+    /// The status with the snapshot, columns and index of `version`, as a query that names it sees them.
+    pub fn status_at(&self, version: &Version) -> TableStatus {
+        let (schema, columns) = (version.schema(true), version.columns(true));
+        TableStatus {
+            schema: columns_of(schema),
+            nested: nested_filters(schema, columns),
+            key: key_of(schema),
+            index: IndexStatus::new(columns, schema, Some(&version.root)),
+            snapshot: version.snapshot_name(true),
+            rows: version.root.live_rows(),
+            ..self.status()
+        }
+    }
+
     pub fn status(&self) -> TableStatus {
         let state = self.state.borrow();
         let facts = &state.observation.facts;
@@ -65,25 +80,21 @@ impl Table {
             && state.read_error.is_none()
             && version.map(|version| version.name.root) == facts.root;
         let lag = state.served.as_ref().and_then(|served| served.proved_at).map(|at| at.elapsed());
-        let columns = root.into_iter().flat_map(|root| root.schema.as_struct().fields());
         let trouble = state.mount_error.as_ref().or(state.read_error.as_ref());
         let refusal = || Some(version?.check_confines().err()?.to_string());
         TableStatus {
             name: self.name.to_string(),
-            schema: columns
-                .map(|field| ColumnStatus {
-                    name: field.name.clone(),
-                    r#type: type_name(&field.field_type),
-                })
-                .collect(),
-            nested: root.map(nested_filters).unwrap_or_default(),
+            schema: root.map(|it| columns_of(&it.schema)).unwrap_or_default(),
+            nested: root.map(|it| nested_filters(&it.schema, &it.columns)).unwrap_or_default(),
             key: root.map(|root| key_of(&root.schema)).unwrap_or_default(),
             index: root
                 .map(|it| IndexStatus::new(&it.columns, &it.schema, root))
                 .unwrap_or_default(),
             index_id: version.map(|version| version.index_id()),
             snapshot: version.and_then(|version| version.snapshot_name(false)),
-            snapshots: facts.snapshots.clone(),
+            snapshots: (facts.snapshots.iter().filter(|it| !facts.before_index.contains(&it.id.0)))
+                .cloned()
+                .collect(),
             tags: facts.tags.clone(),
             lag_ms: lag.map(|lag| {
                 if is_head && state.fresh().is_some() { 0 } else { lag.as_millis() as u64 }
@@ -101,16 +112,24 @@ impl Table {
     }
 }
 
-fn nested_filters(root: &lakepin_version::Root) -> Vec<ColumnStatus> {
-    let status = |&field: &i32| {
-        let path = column_path(&root.schema, field).filter(|path| path.len() > 1)?;
-        let r#type = type_name(&column_type(&root.schema, field)?);
-        Some(ColumnStatus { name: path.join("."), r#type })
+fn columns_of(schema: &Schema) -> Vec<ColumnStatus> {
+    let status = |field: &NestedFieldRef| ColumnStatus {
+        name: field.name.clone(),
+        r#type: type_name(&field.field_type),
     };
-    root.columns.filters.iter().filter_map(status).collect()
+    schema.as_struct().fields().iter().map(status).collect()
 }
 
-fn key_of(schema: &iceberg::spec::Schema) -> Vec<String> {
+fn nested_filters(schema: &Schema, columns: &Columns) -> Vec<ColumnStatus> {
+    let status = |&field: &i32| {
+        let path = column_path(schema, field).filter(|path| path.len() > 1)?;
+        let r#type = type_name(&column_type(schema, field)?);
+        Some(ColumnStatus { name: path.join("."), r#type })
+    };
+    columns.filters.iter().filter_map(status).collect()
+}
+
+fn key_of(schema: &Schema) -> Vec<String> {
     let fields: std::collections::BTreeSet<_> = schema.identifier_field_ids().collect();
     fields.into_iter().filter_map(|field| Some(schema.name_by_field_id(field)?.into())).collect()
 }

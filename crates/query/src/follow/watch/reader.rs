@@ -181,7 +181,11 @@ impl Reader {
             SnapshotName::new(id, snapshot.sequence_number(), schema_id, at_ms)
         };
         let snapshots = std::iter::successors(metadata.current_snapshot(), parent);
-        let snapshots = snapshots.take(LISTED_SNAPSHOTS).map(name_of);
+        let snapshots = snapshots.take(LISTED_SNAPSHOTS);
+        let is_covered = registration.latest().covers(metadata);
+        let before_index = snapshots.clone().skip(1).filter(|it| !is_covered(it));
+        let before_index = before_index.map(|it| it.snapshot_id()).collect();
+        drop(is_covered);
         let ours = lakepin_version::tags(&table);
         let is_ours = |name: &String| ours.iter().any(|tag| tag.name == *name);
         let refs = table.refs.iter().filter(|(name, _)| *name != MAIN_BRANCH && !is_ours(name));
@@ -198,7 +202,8 @@ impl Reader {
             root: current.map(|entry| entry.root),
             indexed,
             up_to_date: indexed.is_some_and(|indexed| indexed.head == head),
-            snapshots: snapshots.collect(),
+            snapshots: snapshots.map(name_of).collect(),
+            before_index,
             abandoned: self.rollbacks.abandoned(),
             tags: tags.collect(),
             indexer_error: state.error.map(|error| error.message),

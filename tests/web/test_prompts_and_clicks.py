@@ -1,0 +1,132 @@
+"""Sentences and pictures on the page, and clicks that must land where they were aimed."""
+
+import base64
+import re
+
+import pytest
+import requests
+from harness import FRAME_INDEX, LAKEPIN, Service, eventually, frames, free_ports
+from harness.encoders import StandIn
+from harness.processes import Processes
+from playwright.sync_api import expect
+from web.steps import PIXEL, button, copied, expect_hits, values, visit
+
+PASTE_LARGE_PICTURE = """async (box) => {
+    const canvas = new OffscreenCanvas(2000, 1000), noise = new ImageData(2000, 1000);
+    noise.data.forEach((_, at) => (noise.data[at] = Math.random() * 256));
+    canvas.getContext("2d").putImageData(noise, 0, 0);
+    const clipboardData = new DataTransfer();
+    clipboardData.items.add(new File([await canvas.convertToBlob()], "noise.png"));
+    box.dispatchEvent(new ClipboardEvent("paste", { clipboardData }));
+}"""
+
+
+@pytest.fixture(scope="module")
+def stand_in():
+    with StandIn() as server:
+        yield server
+
+
+@pytest.fixture(scope="module")
+def service(lake, stand_in):
+    return Service(lake, LAKEPIN_ENCODER=f"robots.frames:embedding={stand_in.url}")
+
+
+def test_one_box_takes_a_sentence_or_a_picture(page, service, table, stand_in):
+    visit(page, service, vector="frame_id = 7")
+    box = page.get_by_label("Looks like")
+    box.fill("a <b>cup</b>")
+    box.press("Enter")
+    expect_hits(page, service, table, vector={"prompt": "a <b>cup</b>"})
+    expect(page.locator("#summary")).to_contain_text("Encoded by stand-in")
+
+    file = {"name": "pixel.gif", "mimeType": "image/gif", "buffer": PIXEL}
+    page.locator("#picture").set_input_files(file)
+    by_picture = {"image": base64.b64encode(PIXEL).decode()}
+    expect_hits(page, service, table, vector=by_picture)
+    expect(box).to_have_value("")
+    scope = {}
+    exec(copied(page, "Copy as Python"), scope)
+    assert list(map(str, scope["hits"]["frame_id"])) == values(page, "frame_id").all_inner_texts()
+    link = copied(page, "Copy link")
+    page.goto("about:blank")
+    page.goto(link)
+    expect_hits(page, service, table, vector=by_picture)
+
+    box.evaluate(PASTE_LARGE_PICTURE)
+    [sent] = eventually(lambda: [it for it in stand_in.calls[-1]["input"] if "image/jpeg" in it])
+    expect_hits(page, service, table, vector={"image": sent})
+    assert page.get_by_alt_text("Your picture").evaluate("it => it.naturalWidth") == 768
+
+    first = values(page, "frame_id").first.inner_text()
+    button(page, "More like this").first.click()
+    expect_hits(page, service, table, vector={"like": f"frame_id = {first}"})
+    page.locator("#picture").set_input_files(file | {"buffer": b"no picture"})
+    expect(page.locator("#problem")).to_contain_text("cannot read pixel.gif as a picture")
+
+
+def test_the_first_click_after_typing_is_not_lost(page, service, table):
+    visit(page, service)
+    expect_hits(page, service, table)
+    page.get_by_label("Words").fill("unsent")
+    page.locator("#facets .value", has_text="v7").click(delay=100)
+    expect_hits(page, service, table, filter="model = 'v7'")
+    expect(page.locator("#unsent")).to_be_visible()
+
+
+def test_a_double_click_counts_once(page, service, table):
+    visit(page, service, like=["frame_id = 1", "frame_id = 2", "frame_id = 3"])
+    button(page, "Like").first.dblclick()
+    expect(page.locator("#marks p")).to_have_text("1 marked like, 0 unlike")
+    button(page, "Remove frame_id = 1").dblclick(delay=200)
+    expect_hits(page, service, table, vector={"like": ["frame_id = 2", "frame_id = 3"]})
+
+
+def test_a_result_stays_in_place_while_the_table_moves_on(page, lake, service):
+    table = lake.create_table("robots.moving", frames(0, 100))
+    service.index(table, *FRAME_INDEX)
+    visit(page, service, "robots.moving")
+    expect_hits(page, service, table)
+    expect(page.get_by_label("Looks like")).to_be_hidden()
+    parts = [button(page, "Keep snapshot…"), page.locator(".hit").first]
+    places = [part.bounding_box() for part in parts]
+    table.refresh().append(frames(100, 100))
+    expect(page.locator("#newest")).to_be_visible()
+    assert [part.bounding_box() for part in parts] == places
+
+    page.get_by_text("Columns", exact=True).click()
+    page.get_by_role("checkbox", name="notes").uncheck()
+    expect(values(page, "notes")).to_have_count(0)
+    expect(page.locator("#summary")).to_contain_text("100 matching rows")
+    page.keyboard.press("Escape")
+    expect(page.locator("#columns")).to_be_hidden()
+
+    gone = {"error": {"code": "snapshot_expired", "message": "it has expired"}}
+    page.route("**/search", lambda route: route.fulfill(status=410, json=gone))
+    copied(page, "Copy link")
+    expect(page.locator("#notice")).to_contain_text("will not work")
+
+
+def test_common_mistakes_get_a_hint(page, service, table):
+    visit(page, service, filter="captured_at > 2026-01-01")
+    expect(page.locator("#problem")).to_contain_text("'2026-01-01'")
+    visit(page, service, filter="model = null")
+    expect(page.locator("#progress")).to_contain_text("write IS NULL")
+    visit(page, service, vector="frame_id = 7", text="cup", order="fusion")
+    expect(page.locator("#summary")).to_contain_text("the words rank rows but exclude none")
+
+
+def test_the_demos_page_answers_a_prompt(page, tmp_path):
+    address = f"127.0.0.1:{free_ports()}"
+    with Processes(tmp_path, {"TMPDIR": str(tmp_path)}) as processes:
+        demo = processes.start("demo", [LAKEPIN, "demo", "--rows=20000", f"--listen={address}"])
+        eventually(lambda: "Ctrl-C" in (tmp_path / "demo.log").read_text(), timeout=300)
+        assert requests.get(f"http://{address}/healthz").ok
+        page.goto(f"http://{address}/")
+        page.get_by_label("Looks like").fill("a blue cup")
+        button(page, "Search").click()
+        expect(values(page, "notes").first).to_contain_text(re.compile("the blue cup"))
+        expect(page.locator(".hit img").first).to_be_visible()
+        page.goto("about:blank")
+        demo.terminate()
+        assert demo.wait() == 0
