@@ -1,7 +1,6 @@
 """Sentences and pictures on the page, and clicks that must land where they were aimed."""
 
 import base64
-import re
 
 import pytest
 import requests
@@ -95,8 +94,8 @@ def test_a_result_stays_in_place_while_the_table_moves_on(page, lake, service):
     assert [part.bounding_box() for part in parts] == places
 
     page.get_by_text("Columns", exact=True).click()
-    page.get_by_role("checkbox", name="notes").uncheck()
-    expect(values(page, "notes")).to_have_count(0)
+    page.get_by_role("checkbox", name="force").uncheck()
+    expect(values(page, "force")).to_have_count(0)
     expect(page.locator("#summary")).to_contain_text("100 matching rows")
     page.keyboard.press("Escape")
     expect(page.locator("#columns")).to_be_hidden()
@@ -125,7 +124,7 @@ def test_the_demos_page_answers_a_prompt(page, tmp_path):
         page.goto(f"http://{address}/")
         page.get_by_label("Looks like").fill("a blue cup")
         button(page, "Search").click()
-        expect(values(page, "notes").first).to_contain_text(re.compile("the blue cup"))
+        expect(page.locator(".hit").first).to_contain_text("the blue cup")
         expect(page.locator(".hit img").first).to_be_visible()
         page.goto("about:blank")
         demo.terminate()

@@ -1,4 +1,4 @@
-"""Search by a text prompt. lakepin runs no model: embed rows and prompts with the same one.
+"""Search by a text prompt without an encoder on the nodes: embed rows and prompts with one model.
 
 With a cluster running on the same catalog:
 

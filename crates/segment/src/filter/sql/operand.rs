@@ -178,7 +178,8 @@ impl Binder<'_> {
             },
             Expr::BinaryOp { left, op, right } => {
                 let value = self.arithmetic((left, op, right), depth)?;
-                value.ok_or_else(|| unsupported(bare(expr), ARITHMETIC))
+                let remedy = || format!("{ARITHMETIC}; a date needs quotes, as in '2026-01-01'");
+                value.ok_or_else(|| unsupported(bare(expr), &remedy()))
             }
             Expr::Cast {
                 kind: CastKind::Cast | CastKind::DoubleColon,
