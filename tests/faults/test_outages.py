@@ -4,6 +4,7 @@ import re
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from pathlib import Path
 
 import requests
@@ -84,6 +85,35 @@ def test_one_node_that_has_the_catalog_keeps_all_others_fresh(rig: Rig) -> None:
         rig.catch_up()
         if failure["fault"] == "reset":
             assert watchers(rig) == usual
+
+
+def test_a_watcher_that_has_seen_more_than_the_others_finds_the_stand_in(rig: Rig) -> None:
+    """H65. It cannot take the word of the other addresses, whose last reads were earlier."""
+    rig.launch(nodes=4, indexers=1)
+    usual = watchers(rig)
+    (stand_in,) = set(rig.nodes) - usual
+
+    def state_reads() -> int:
+        return int(rig.lake.store_stats(client=stand_in, key="state.json")["requests"])
+
+    def commit() -> None:
+        rig.writer.delete()
+        rig.catch_up()
+
+    with ExitStack() as outage:
+        losses = {name: outage.enter_context(ExitStack()) for name in usual}
+        before = state_reads()
+        for name, loss in losses.items():
+            loss.enter_context(rig.failing("catalog", name, fault="reset"))
+        # Without a commit meanwhile, the stand-in calls only one of them.
+        eventually(lambda: state_reads() > before + 10)
+        for name, loss in losses.items():
+            loss.close()
+            commit()
+            node = rig.nodes.index(name)
+            eventually(lambda node=node: rig.error_code(node, snapshot={"ref": "main"}) is None)
+            loss.enter_context(rig.failing("catalog", name, fault="reset"))
+            commit()
 
 
 def test_a_watcher_that_loses_the_store_is_not_ready_and_holds_nobody_back(rig: Rig) -> None:

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::ops::AddAssign;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use itertools::Itertools;
@@ -21,6 +22,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::limits::{FACET_VALUES, GROUPS};
 
+/// The last node to have read a table in its watchers' place, and the age of that read.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct Hint(pub Option<(Duration, NodeId)>);
+
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Call {
     /// The names of the indexed tables.
@@ -30,9 +35,9 @@ pub enum Call {
     /// Nothing. Another node may have its turn.
     EndTurn { node: NodeId },
     /// A table's `Report`, once its newest root is not the `known` one or some time has passed, and
-    /// the last node that has offered to be the watchers' `stand_in`. The caller says whether its
-    /// clients have lately used the table.
-    Observe { table: Arc<str>, known: Option<ObjectRef>, stand_in: Option<NodeId>, is_used: bool },
+    /// the callee's [`Hint`]. The caller gives its own, and says whether its clients have lately used
+    /// the table.
+    Observe { table: Arc<str>, known: Option<ObjectRef>, stand_in: Hint, is_used: bool },
     /// A `Resolution` and the table's `Report`, from a catalog read that starts after this call.
     /// The index's state is read too, unless the node has one of at least this generation.
     Resolve { table: Arc<str>, wanted: Wanted, generation: u64 },

@@ -1,8 +1,8 @@
 //! How a node hears of a table when its usual source has failed.
 //!
-//! A node whose watchers are behind tries the catalog in its turn. If it can, it offers to stand in for
-//! them. They then ask it, and it goes on reading for as long as it is asked. So one node that has the
-//! catalog keeps all others fresh.
+//! A node whose watchers are behind tries the catalog in its turn. The last to have read it so is the
+//! stand-in, and every call for news and every reply names it. Nodes that are behind ask it, and it goes
+//! on reading for as long as it is asked. So one node that has the catalog keeps all others fresh.
 
 use std::time::Duration;
 
@@ -15,7 +15,7 @@ use super::observation::Report;
 use super::watch::{OBSERVATION_HELD, WATCHER_BEHIND};
 use super::{Table, Tables};
 use crate::calls::Peers;
-use crate::protocol::Call;
+use crate::protocol::{Call, Hint};
 
 /// A watcher whose own reads are older than this asks other nodes.
 const READS_BEHIND: Duration = Duration::from_secs(1);
@@ -23,12 +23,28 @@ const READS_BEHIND: Duration = Duration::from_secs(1);
 /// What a node knows of those that stand in for a table's watchers.
 #[derive(Default)]
 pub struct StandIn {
-    /// The last one to have offered.
-    node: Option<NodeId>,
+    /// The last to have read the table in their place, and about when.
+    latest: Option<(Instant, NodeId)>,
     /// When a peer last asked this node.
     asked_at: Option<Instant>,
     /// Whether the last peer to answer may read another catalog than this node.
     is_on_its_own: bool,
+}
+
+impl StandIn {
+    /// Notes that `node` read the table `at` that time in the watchers' place.
+    pub(super) fn note_read(&mut self, node: NodeId, at: Instant) {
+        self.latest = self.latest.max(Some((at, node)));
+    }
+
+    fn hint(&self) -> Hint {
+        Hint(self.latest.map(|(at, node)| (at.elapsed(), node)))
+    }
+
+    fn take(&mut self, Hint(hint): Hint) {
+        let read = hint.and_then(|(age, node)| Some((Instant::now().checked_sub(age)?, node)));
+        self.latest = self.latest.max(read);
+    }
 }
 
 /// What came of asking a peer for its observation.
@@ -59,21 +75,19 @@ impl Table {
         let is_other = |node: &NodeId| {
             *node != cluster.me() && cluster.members().contains(*node) && !readers.contains(node)
         };
-        let stand_in = self.stand_in.lock().node.filter(is_other);
+        let stand_in = self.stand_in.lock().latest.map(|(_, node)| node).filter(is_other);
         readers.extend(stand_in);
         readers
     }
 
     /// Asks `peer` for its observation, which it holds back for a while if its newest root is `known`.
-    /// This node offers to stand in if it `has_read` the table itself.
     pub(super) async fn hear_from(
         &self,
         peers: &Peers,
         peer: NodeId,
         known: Option<ObjectRef>,
-        has_read: bool,
     ) -> Heard {
-        let (sent_at, stand_in) = (Instant::now(), has_read.then(|| peers.cluster.me()));
+        let (sent_at, stand_in) = (Instant::now(), self.stand_in.lock().hint());
         let call = Call::Observe {
             table: self.name.clone(),
             known,
@@ -81,13 +95,11 @@ impl Table {
             is_used: self.uses.are_own(),
         };
         let reply = timeout(OBSERVATION_HELD * 2, peers.call(peer, &call)).await;
-        let Ok(Ok::<(Report, Option<NodeId>), _>((report, stand_in))) = reply else {
+        let Ok(Ok::<(Report, Hint), _>((report, stand_in))) = reply else {
             return Heard::Nothing;
         };
         let is_news = report.is_news_to(&self.state.borrow().observation);
-        if stand_in.is_some() && !self.is_asked() {
-            self.stand_in.lock().node = stand_in;
-        }
+        self.stand_in.lock().take(stand_in);
         let believed = self.believed(report, sent_at);
         self.stand_in.lock().is_on_its_own = believed.is_none();
         let Some(observation) = believed else {
@@ -97,18 +109,12 @@ impl Table {
         if self.accept(observation) { Heard::ReadAt(read_at) } else { Heard::Nothing }
     }
 
-    /// Answers [`Self::hear_from`], and names the node that stands in.
-    pub async fn report_to_peer(
-        &self,
-        known: Option<ObjectRef>,
-        offered: Option<NodeId>,
-    ) -> (Report, Option<NodeId>) {
-        let node = {
-            let stand_in = &mut *self.stand_in.lock();
-            (stand_in.node, stand_in.asked_at) = (offered.or(stand_in.node), Some(Instant::now()));
-            stand_in.node
-        };
-        (self.report_observation(known).await, node)
+    /// Answers [`Self::hear_from`].
+    pub async fn report_to_peer(&self, known: Option<ObjectRef>, hint: Hint) -> (Report, Hint) {
+        self.stand_in.lock().take(hint);
+        self.stand_in.lock().asked_at = Some(Instant::now());
+        let report = self.report_observation(known).await;
+        (report, self.stand_in.lock().hint())
     }
 
     /// Asks all other readers while this node's observation is old, which no read of its own that hangs
@@ -130,7 +136,7 @@ impl Table {
             if is_old || (is_watcher && lacks_proof) {
                 let readers = self.other_readers(peers).into_iter();
                 let to_ask = readers.filter(|reader| !peers.cluster.is_suspect(*reader));
-                join_all(to_ask.map(|reader| self.hear_from(peers, reader, None, false))).await;
+                join_all(to_ask.map(|reader| self.hear_from(peers, reader, None))).await;
             }
         }
     }

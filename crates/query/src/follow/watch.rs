@@ -121,6 +121,10 @@ impl Table {
     async fn hear_from_catalog(&self, tables: &Tables) -> bool {
         let is_resting = self.reader.lock().await.is_resting();
         let is_read = is_resting || self.read_since(tables, Instant::now()).await.is_ok();
+        if is_read && !tables.peers.watchers(&self.name).is_empty() {
+            let read_at = self.reader.lock().await.table_read_at;
+            self.stand_in.lock().note_read(tables.peers.cluster.me(), read_at);
+        }
         let is_idle = !self.uses.are_any() && self.reader.lock().await.is_settled();
         let (now, pause) = (Instant::now(), if is_idle { READ_IDLE_EVERY } else { READ_EVERY });
         sleep_until(if is_read { tables.catalog.next_poll(now, pause) } else { now + RETRY_AFTER })
@@ -128,12 +132,12 @@ impl Table {
         is_read
     }
 
-    /// Returns false if this node has to read the catalog itself. It tells them if it just `has_read` it.
+    /// Returns false if this node has to read the catalog itself. One that just `has_read` it needs no turn.
     async fn hear_from_watcher(&self, tables: &Tables, has_read: bool) -> bool {
         let mut has_rumour = false;
         for watcher in tables.peers.watchers_to_ask(&self.name) {
             let (sent_at, known) = (Instant::now(), self.state.borrow().observation.facts.root);
-            match self.hear_from(&tables.peers, watcher, known, has_read).await {
+            match self.hear_from(&tables.peers, watcher, known).await {
                 Heard::ReadAt(at) if at.elapsed() < WATCHER_BEHIND => {
                     if self.state.borrow().observation.facts.root == known {
                         sleep_until(sent_at + READ_EVERY).await;
