@@ -1,4 +1,4 @@
-# H50: an indexer whose uploads hang keeps its work (open)
+# H50: an indexer whose uploads hang keeps its work (fixed)
 
 **Found by** a model tester, as a lead, and then shown with two indexers and a store that stalls one's writes to `objects/`.
 
@@ -21,5 +21,11 @@ These are single runs on a busy machine. In the last, the old planner's worker c
 
 - Keeping a worker from tasks for a while after a hung upload. A stall of the whole store would bench them all, and so slow the recovery from a far more common fault.
 - Ending an upload after 10 s without progress. A proxy that buffers a body and passes it on slowly looks the same, and no upload through it would ever end.
+- Taking an indexer for unfit once any upload is late. A large upload, or one bad connection in ten thousand, would move the planning and double all its running tasks.
 
-**Test.** `test_a_planner_whose_uploads_hang_steps_down` in `tests/test_hung_uploads.py` is expected to fail.
+**Fix.** A late upload only calls for a probe of a known size. While no probe gets through within 5 s, the indexer gives no sign of life for its lease or its claims, as with a hung `TMPDIR`, and leaves each new task to the others for 5 s.
+It stops nothing, so when all hang alike, the first upload to end still counts. A probe that is late does not clear the doubt. In the first draft it did, and on paper two indexers on a store that takes 7 s for each upload ousted each other for ever.
+
+With two indexers and debug builds on a busy machine, three commits of 10 rows were served within 11 s in all, and three of 60,000 rows within 19 s, their writing included.
+
+**Test.** `tests/test_hung_uploads.py`. Its first form wanted a lone planner to step down, which gains nothing. It now wants a second indexer to serve each commit within the same 20 s.

@@ -18,6 +18,7 @@ mod planner;
 mod scratch;
 mod sharing;
 mod site;
+mod uploads;
 mod verify;
 mod watch;
 mod work;

@@ -18,6 +18,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::machine::Machine;
+use crate::uploads::Uploads;
 use crate::work::{Folder, Listing};
 use crate::{Error, Result};
 
@@ -53,6 +54,8 @@ pub struct Site {
     pub machine: Arc<Machine>,
     /// The index's objects.
     pub store: IndexStore,
+    /// Watches the uploads of those objects.
+    pub uploads: Uploads,
     /// The index's tasks and lease.
     pub folder: Folder,
     /// The table and the index's state.
@@ -106,6 +109,7 @@ impl Site {
             machine: machine.clone(),
             folder: Folder::of(&store),
             store,
+            uploads: Uploads::default(),
             table: watch::Sender::new(table),
             listing: watch::Sender::default(),
             look_now: Notify::new(),
@@ -182,6 +186,7 @@ impl Site {
             () = poll("table", read_table, |at| self.catalog.next_poll(at, self.table_pause())) => {}
             () = poll("index's state", read_state, |at| at + state_pause()) => {}
             () = announce => {}
+            never = self.uploads.probe(&self.store) => match never {},
         }
     }
 
@@ -228,11 +233,19 @@ impl Site {
         }
     }
 
+    /// Whether a task would hang here, and perhaps not elsewhere.
+    pub fn hangs(&self) -> bool {
+        self.machine.scratch.hangs() || self.uploads.hang()
+    }
+
     /// Whether this indexer would notice a commit, and would not hang in indexing or tagging it.
+    /// Pins need no upload, so one whose uploads hang is still better than no planner.
     pub fn is_fit_to_plan(&self) -> bool {
-        self.heard_catalog_at.lock().elapsed() < CATALOG_SILENCE
-            && !self.machine.scratch.hangs()
-            && !(self.is_stalled.load(Ordering::Relaxed) && self.is_behind())
+        let has_planner = || self.listing.borrow().as_ref().is_some_and(|it| it.planner.is_some());
+        let would_hang = self.machine.scratch.hangs()
+            || (self.uploads.hang() && has_planner())
+            || (self.is_stalled.load(Ordering::Relaxed) && self.is_behind());
+        self.heard_catalog_at.lock().elapsed() < CATALOG_SILENCE && !would_hang
     }
 
     /// Whether the served version is not yet that of the head, the schema and the latest

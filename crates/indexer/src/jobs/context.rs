@@ -46,8 +46,9 @@ impl<'a> Context<'a> {
     /// Starts to store an object. The upload goes on while the task computes.
     pub async fn put(&self, (object, bytes): (ObjectRef, Bytes)) -> Result<ObjectRef> {
         self.await_uploads(PARALLEL_UPLOADS - 1).await?;
-        let store = self.site.store.clone();
-        let upload = tokio::spawn(async move { Ok(store.put(object.id, bytes).await?) });
+        let site = self.site.clone();
+        let put = async move { Ok(site.uploads.watch(site.store.put(object.id, bytes)).await?) };
+        let upload = tokio::spawn(put);
         self.uploads.borrow_mut().push_back(AbortOnDropHandle::new(upload));
         self.written.borrow_mut().push(object);
         Ok(object)
@@ -55,8 +56,8 @@ impl<'a> Context<'a> {
 
     /// Stores a large object that lies in a `file`.
     pub async fn put_file(&self, object: ObjectRef, file: File) -> Result<ObjectRef> {
-        let store = &self.site.store;
-        store.storage().put_file(&store.location_of(object.id), file).await?;
+        let Site { store, uploads, .. } = &**self.site;
+        uploads.watch(store.storage().put_file(&store.location_of(object.id), file)).await?;
         self.written.borrow_mut().push(object);
         Ok(object)
     }

@@ -172,7 +172,8 @@ impl Batch {
     /// Stores objects that the planner made itself.
     pub async fn put(&self, objects: Vec<(ObjectRef, Bytes)>) -> Result<()> {
         self.ledger.lock().objects.extend(objects.iter().map(|(object, _)| *object));
-        let puts = stream::iter(objects).map(|object| self.exchange.site.store.keep(object));
+        let Site { store, uploads, .. } = &*self.exchange.site;
+        let puts = stream::iter(objects).map(|object| uploads.watch(store.keep(object)));
         Ok(puts.buffer_unordered(PARALLEL_REQUESTS).try_collect::<Vec<_>>().await.map(drop)?)
     }
 

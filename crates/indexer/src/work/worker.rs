@@ -39,6 +39,8 @@ const DEFERENCE_A_ROW: Duration = Duration::from_micros(2);
 const LONGEST_DEFERENCE: Duration = Duration::from_millis(1200);
 /// With more open offers than this, there are enough for all.
 const PLENTY_OFFERS: usize = 16;
+/// A worker whose tasks hang leaves each new one to the others for this long. All may hang alike.
+const HANGING_DEFERENCE: Duration = Duration::from_secs(5);
 /// A worker that has seen no claim of another for this long has nobody to defer to.
 const ALONE_AFTER: Duration = Duration::from_secs(10);
 
@@ -138,8 +140,11 @@ impl<'a> Worker<'a> {
         self.open_since = open_since;
     }
 
-    /// Whether a worker with less to do might yet claim an open task.
+    /// Whether a worker with less to do, or one that does not hang, might yet claim an open task.
     fn defers(&self, name: &TaskName, demand: Demand) -> bool {
+        if self.site.hangs() {
+            return self.open_since[name].elapsed() < HANGING_DEFERENCE;
+        }
         let Demand { urgency, rows, .. } = demand;
         let is_alone = self.site.is_planner.load(Ordering::Relaxed)
             && self.saw_others_at.is_none_or(|at| at.elapsed() > ALONE_AFTER);
@@ -209,7 +214,7 @@ async fn claim_and_run(
         (true, None) => return site.folder.delete(claim).await,
         (false, _) => return Ok(()),
     };
-    let is_alive = || !site.machine.scratch.hangs();
+    let is_alive = || !site.hangs();
     let outcome = tokio::select! {
         outcome = task.run(site, permit) => outcome,
         never = Pace::of(offer.demand, &site.folder).beat(&site.folder, claim, is_alive) => match never {},
