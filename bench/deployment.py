@@ -293,7 +293,7 @@ class Deployment(ExitStack):
         """Runs `sandbox load` with new queries. The block starts when the warm-up ends, and the
         report is filled in after the block."""
         self.loads_sent += 1
-        path = self.folder / "logs" / "load.json"
+        path = self.folder / "logs" / f"load-{self.loads_sent}.json"
         path.unlink(missing_ok=True)
         command = self.sandbox_command(
             "load",

@@ -16,7 +16,7 @@ use anyhow::{Context, Result, bail, ensure};
 use humantime::parse_duration;
 use lakepin_lake::{CatalogConfig, TableName};
 use reqwest::Url;
-use serde_json::Value;
+use serde_json::{Map, Value};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
@@ -64,6 +64,9 @@ pub struct LoadArgs {
     /// Act as a load balancer does: check the nodes' health, and pass over those that fail
     #[arg(long)]
     balance: bool,
+    /// A JSON object of fields to add to each query, such as {"max_staleness_ms": 600000}
+    #[arg(long, value_parser = |json: &str| serde_json::from_str::<Map<String, Value>>(json))]
+    with: Option<Map<String, Value>>,
     /// Also write the report to this file, as JSON
     #[arg(long)]
     json: Option<PathBuf>,
@@ -182,6 +185,9 @@ impl Load {
         let is_sampled = rng.f64() * queries_of_kind < f64::from(*check);
         let mut request = query.request();
         request["explain"] = (rng.f64() < EXPLAINED_SHARE).into();
+        for (name, value) in self.args.with.iter().flatten() {
+            request[name] = value.clone();
+        }
         let since_due_ms = || due.elapsed().as_secs_f64() * 1e3;
         let send_delay_ms = since_due_ms();
         let (node, outcome) = self.search(number, request, *deadline).await;
