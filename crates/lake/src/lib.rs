@@ -27,7 +27,7 @@ pub use snapshot::{
     LiveFile, Manifest, Scope, StoredFiles, Weight,
 };
 pub use storage::{
-    Confines, Found, Properties, Readers, ReadingPolicy, Revision, Storage, StoredFile,
+    Confines, Found, Habits, Properties, Readers, ReadingPolicy, Revision, Storage, StoredFile,
     is_ignored_in_tables, is_within, longest_store_wait, store_throttles,
 };
 pub use table::Table;

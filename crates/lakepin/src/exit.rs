@@ -73,7 +73,9 @@ fn of_query(error: &QueryError) -> u8 {
         BadRequest | TooLarge => WRONG_USAGE,
         NotFound | SnapshotAbandoned | SnapshotExpired => NOT_FOUND,
         Unauthorized | Forbidden => UNAUTHORIZED,
-        Internal | Cancelled | TypeMismatch | CorruptFile | EncoderMisconfigured => FAILED,
+        Internal | Cancelled | TypeMismatch | CorruptFile | ArchivedFile | EncoderMisconfigured => {
+            FAILED
+        }
         Overloaded | IndexBehind | CatalogUnavailable | IdentityUnavailable | StoreUnavailable
         | EncoderUnavailable | NodeUnavailable | DeadlineExceeded => WORTH_A_RETRY,
     }

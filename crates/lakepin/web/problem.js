@@ -27,6 +27,7 @@ const CODES = {
   snapshot_expired: ["That snapshot is gone", "newest"],
   too_large: ["The answer is too large"],
   corrupt_file: ["A file of the table is damaged"],
+  archived_file: ["A file of the table is archived"],
   overloaded: ["The service is busy", "retry"],
   index_behind: ["The index is behind", "retry"],
   catalog_unavailable: ["The catalog is out of reach", "retry"],

@@ -22,6 +22,12 @@ pub enum Error {
         /// What the store said.
         cause: String,
     },
+    /// The store has moved the file to an archive, so no retry helps.
+    #[error("data file {file} is archived, and cannot be read until it is restored")]
+    Archived {
+        /// The file's location.
+        file: Arc<str>,
+    },
     /// The bytes are not the Parquet that the table describes, or differ from what was indexed.
     #[error("data file {file} is unreadable: {cause}")]
     Corrupt {

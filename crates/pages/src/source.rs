@@ -66,6 +66,7 @@ impl FileSource {
             other if is_past_the_end(&other) => {
                 self.corrupt(format!("it lacks some of the {} bytes in its manifest", self.size))
             }
+            other if is_archived(&other) => Error::Archived { file: self.location.clone() },
             other => self.unavailable(other),
         }
     }
@@ -75,8 +76,16 @@ impl FileSource {
     }
 }
 
-/// `object_store` has no kind of error for it, over HTTP or for a local file.
-fn is_past_the_end(error: &object_store::Error) -> bool {
+/// By the codes of S3 and of Azure. Google's archive needs no restore.
+fn is_archived(error: &object_store::Error) -> bool {
+    let message = error.to_string();
+    let (_, reply) = message.split_once("status code: ").unwrap_or_default();
+    ["InvalidObjectState", "BlobArchived"].iter().any(|code| reply.contains(code))
+}
+
+/// Whether a range was refused since it starts past its file's end. `object_store` has no kind of error
+/// for that, over HTTP or for a local file.
+pub fn is_past_the_end(error: &object_store::Error) -> bool {
     let message = error.to_string();
     // The reply's body follows its status, and may say anything.
     match message.split_once("status code: ") {

@@ -85,6 +85,7 @@ impl From<lakepin_pages::Error> for Failure {
         match error {
             lakepin_pages::Error::NotFound { .. } => Self::Vanished(error.to_string()),
             lakepin_pages::Error::Corrupt { .. } => Self::Corrupt(error.to_string()),
+            lakepin_pages::Error::Archived { .. } => ErrorCode::ArchivedFile.because(error).into(),
             lakepin_pages::Error::Mistyped { .. } => ErrorCode::TypeMismatch
                 .because(format!("{error}. Rewrite the file, or leave the column out of `select`"))
                 .into(),

@@ -34,16 +34,6 @@ impl Revision {
 }
 
 impl Storage {
-    /// Whether the bucket of this file is known to keep what is overwritten or deleted. Google's
-    /// store gives every object a version, and so does not tell.
-    pub async fn keeps_versions(&self, location: &str) -> Result<bool> {
-        let Found::Changed(_, Revision(found)) = self.get_if_changed(location, None).await? else {
-            return Ok(false);
-        };
-        Ok(Service::of(location) != Some(Service::Gcs)
-            && found.version.is_some_and(|id| id != "null"))
-    }
-
     /// Reads a whole file, unless its revision is the `known` one.
     pub async fn get_if_changed(&self, location: &str, known: Option<&Revision>) -> Result<Found> {
         let (store, path) = self.resolve(location)?;

@@ -7,6 +7,7 @@ mod conditional;
 mod direct;
 mod file_io;
 mod grant;
+mod habits;
 mod homes;
 mod http;
 mod local;
@@ -24,7 +25,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use lakepin_pages::{FileSource, FindStore};
+use lakepin_pages::{FileSource, FindStore, is_past_the_end};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::{GetOptions, ObjectStore, ObjectStoreExt, PutMode};
@@ -36,6 +37,7 @@ use self::access::Access;
 pub(crate) use self::by_table::TableStorages;
 pub use self::conditional::{Found, Revision};
 pub(crate) use self::grant::{Grants, Renew};
+pub use self::habits::Habits;
 pub(crate) use self::homes::{Doubt, Home, Neighbours};
 pub use self::http::pace::store_throttles;
 pub use self::http::waits::longest_store_wait;
@@ -53,7 +55,7 @@ use crate::{Error, Result};
 const PARALLEL_PARTS: usize = 8;
 const CREATE_TRIES: usize = 3;
 const MAX_JSON_BYTES: u64 = 1 << 30;
-/// How long a failed read waits to learn whether the file is merely too short.
+/// How long a read whose range was refused waits to learn whether the file is really too short.
 const SIZE_CHECK_LIMIT: std::time::Duration = std::time::Duration::from_secs(1);
 const GZIP_MAGIC: [u8; 2] = [0x1f, 0x8b];
 
@@ -175,15 +177,13 @@ impl Storage {
     pub async fn get_range(&self, location: &str, range: Range<u64>) -> Result<Bytes> {
         let (store, path) = self.resolve(location)?;
         let read = store.get_range(&path, range.clone()).await;
-        let read = read.map_err(|error| Error::of_store(location, error));
-        // Stores refuse a range that starts past the end, with an error like any other.
-        if matches!(read, Err(Error::Store(_)))
+        if read.as_ref().is_err_and(is_past_the_end)
             && let Ok(Ok(file)) = tokio::time::timeout(SIZE_CHECK_LIMIT, store.head(&path)).await
             && file.size <= range.start
         {
             return Ok(Bytes::new());
         }
-        read
+        read.map_err(|error| Error::of_store(location, error))
     }
 
     /// A whole JSON file, unpacked if it is gzip.

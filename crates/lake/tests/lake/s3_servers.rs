@@ -1,13 +1,15 @@
 //! S3 servers and keys that differ from the usual.
 
+use std::collections::HashSet;
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use axum::Router;
-use axum::extract::State;
+use axum::extract::{ConnectInfo, State};
 use axum::http::{HeaderMap, Method, StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use lakepin_lake::Storage;
+use lakepin_lake::{Habits, Storage};
 use parking_lot::Mutex;
 
 use crate::{s3_settings, serve};
@@ -86,4 +88,56 @@ async fn keys_with_empty_parts_are_sent_as_they_are() {
         seen.dedup();
         assert_eq!(seen, sent);
     }
+}
+
+#[tokio::test]
+async fn a_store_that_throttles_gets_no_further_request_or_connection_for_that() {
+    let (peers, methods) = (Arc::new(Mutex::new(HashSet::new())), Requests::default());
+    let (seen_peers, seen_methods) = (peers.clone(), methods.clone());
+    let answer = async move |ConnectInfo(peer): ConnectInfo<SocketAddr>, method: Method| {
+        seen_peers.lock().insert(peer);
+        seen_methods.lock().push(method.to_string());
+        (StatusCode::SERVICE_UNAVAILABLE, "<Error><Code>SlowDown</Code></Error>")
+    };
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let app = Router::new().fallback(answer).into_make_service_with_connect_info::<SocketAddr>();
+    tokio::spawn(async { axum::serve(listener, app).await });
+    let storage = Storage::default().with_properties(&s3_settings(&url, "key"));
+    for _ in 0..10 {
+        storage.get_range("s3://lake/a", 0..5).await.unwrap_err();
+    }
+    assert!(methods.lock().iter().all(|method| method == "GET"));
+    assert!(peers.lock().len() < methods.lock().len() / 2);
+}
+
+#[tokio::test]
+async fn the_headers_of_replies_tell_what_a_bucket_does_to_its_files() {
+    let (storage, requests) = server(|uri, _| {
+        let rule = r#"expiry-date="Fri, 23 Dec 2050 00:00:00 GMT", rule-id="old""#;
+        let kms = ("x-amz-server-side-encryption", "aws:kms");
+        let header = match uri.path() {
+            "/lake/keyed" => [kms, ("x-amz-server-side-encryption-bucket-key-enabled", "true")],
+            "/lake/kms" => [kms, ("server", "AmazonS3")],
+            "/lake/restored" => [("x-amz-storage-class", "GLACIER"), ("x-amz-restore", rule)],
+            "/lake/old" => [("x-amz-archive-status", "ARCHIVE_ACCESS"), ("x-amz-expiration", rule)],
+            _ => [("x-amz-abort-date", "Fri, 23 Dec 2050 00:00:00 GMT"), ("etag", "1")],
+        };
+        let body =
+            "<InitiateMultipartUploadResult><UploadId>7</UploadId></InitiateMultipartUploadResult>";
+        Some((header, body).into_response())
+    })
+    .await;
+    let plain = Habits::default();
+    for (key, habits) in [
+        ("keyed", plain),
+        ("kms", Habits { calls_kms: true, bills_stray_parts: true, ..plain }),
+        ("restored", plain),
+        ("old", Habits { is_archived: true, expires: true, ..plain }),
+    ] {
+        assert_eq!(storage.habits(&format!("s3://lake/{key}")).await, Ok(habits));
+    }
+    assert_eq!(storage.removes_stray_parts("s3://lake/kms").await, Ok(false));
+    assert_eq!(storage.removes_stray_parts("s3://lake/ruled").await, Ok(true));
+    assert_eq!(requests.lock().last().unwrap(), "DELETE /lake/ruled?uploadId=7");
 }

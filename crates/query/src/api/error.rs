@@ -59,6 +59,8 @@ pub enum ErrorCode {
     TypeMismatch,
     /// A data file is damaged, or is not the one that was indexed.
     CorruptFile,
+    /// The store has archived a data file, which cannot be read until it is restored.
+    ArchivedFile,
     /// The encoder of a prompt or picture is down, busy or too slow. Retry.
     EncoderUnavailable,
     /// That encoder refuses the node, or its vectors do not fit the column.
@@ -93,7 +95,7 @@ impl QueryError {
             ErrorCode::SnapshotAbandoned | ErrorCode::Cancelled => 409,
             ErrorCode::SnapshotExpired => 410,
             ErrorCode::TooLarge => 413,
-            ErrorCode::TypeMismatch | ErrorCode::CorruptFile => 422,
+            ErrorCode::TypeMismatch | ErrorCode::CorruptFile | ErrorCode::ArchivedFile => 422,
             ErrorCode::EncoderMisconfigured => 424,
             ErrorCode::Overloaded => 429,
             ErrorCode::IndexBehind

@@ -45,6 +45,16 @@ pub struct Reply<'a> {
     received: Vec<u8>,
 }
 
+/// What has arrived of a reply.
+enum Start {
+    Partial,
+    Range(Head),
+    /// All of one that asks to slow down, or else enough to give the connection up.
+    Throttle {
+        keeps_alive: bool,
+    },
+}
+
 struct Head {
     length: usize,
     body_length: usize,
@@ -76,8 +86,18 @@ impl Connections {
             Vec::with_capacity(USUAL_HEAD_BYTES + (range.end - range.start) as usize);
         loop {
             receive(&mut socket, &mut received).await?;
-            if let Some(head) = Head::parse(&received, range)? {
-                return Ok(Reply { connections: self, socket, head, received });
+            match Start::parse(&received, range)? {
+                Start::Partial => {}
+                Start::Range(head) => {
+                    return Ok(Reply { connections: self, socket, head, received });
+                }
+                Start::Throttle { keeps_alive } => {
+                    // A new connection for each would add to the store's load, and flood the DNS.
+                    if keeps_alive {
+                        self.keep_idle(socket);
+                    }
+                    return Err(ErrorKind::ResourceBusy.into());
+                }
             }
         }
     }
@@ -140,28 +160,64 @@ async fn receive(socket: &mut Socket, received: &mut Vec<u8>) -> io::Result<()> 
     }
 }
 
-impl Head {
-    /// None while it is incomplete.
-    fn parse(received: &[u8], range: &Range<u64>) -> io::Result<Option<Self>> {
+impl Start {
+    fn parse(received: &[u8], range: &Range<u64>) -> io::Result<Self> {
         let mut headers = [httparse::EMPTY_HEADER; MAX_HEADERS];
         let mut reply = httparse::Response::new(&mut headers);
         let length = match reply.parse(received).map_err(io::Error::other)? {
             httparse::Status::Complete(length) => length,
-            httparse::Status::Partial if received.len() < MAX_HEAD_BYTES => return Ok(None),
+            httparse::Status::Partial if received.len() < MAX_HEAD_BYTES => {
+                return Ok(Self::Partial);
+            }
             httparse::Status::Partial => return Err(io::Error::other("the head is too long")),
         };
         if reply.code.is_some_and(is_throttle) {
-            return Err(ErrorKind::ResourceBusy.into());
+            return Ok(Self::of_throttle(&reply, &received[length..]));
         }
         let unusual = || format!("status {} is not just the range", reply.code.unwrap_or_default());
-        Self::of(&reply, length, range).map(Some).ok_or_else(|| io::Error::other(unusual()))
+        Head::of(&reply, length, range).map(Self::Range).ok_or_else(|| io::Error::other(unusual()))
     }
 
-    fn of(reply: &httparse::Response, length: usize, range: &Range<u64>) -> Option<Self> {
-        let header = |name: &str| {
-            let found = reply.headers.iter().find(|header| header.name.eq_ignore_ascii_case(name));
-            found.map(|header| str::from_utf8(header.value).unwrap_or_default())
+    fn of_throttle(reply: &httparse::Response, body: &[u8]) -> Self {
+        let length = match header(reply, "transfer-encoding") {
+            Some(_) => chunked_length(body),
+            None => header(reply, "content-length").and_then(|length| length.parse().ok()),
         };
+        match length.filter(|length| *length <= MAX_HEAD_BYTES && keeps_alive(reply)) {
+            Some(length) if length > body.len() => Self::Partial,
+            length => Self::Throttle { keeps_alive: length == Some(body.len()) },
+        }
+    }
+}
+
+/// The length of a body in chunks, or more than has arrived if that is incomplete. None if it is malformed.
+fn chunked_length(body: &[u8]) -> Option<usize> {
+    const LINE_END: usize = 2;
+    let mut end = 0;
+    while let Some(rest) = body.get(end..)
+        && let httparse::Status::Complete((start, size)) = httparse::parse_chunk_size(rest).ok()?
+    {
+        end = usize::try_from(size).ok()?.checked_add(end + start + LINE_END)?;
+        if size == 0 {
+            return body.get(end - LINE_END..end).is_none_or(|it| it == b"\r\n").then_some(end);
+        }
+    }
+    Some(body.len() + 1)
+}
+
+fn header<'a>(reply: &httparse::Response<'_, 'a>, name: &str) -> Option<&'a str> {
+    let found = reply.headers.iter().find(|header| header.name.eq_ignore_ascii_case(name));
+    found.map(|header| str::from_utf8(header.value).unwrap_or_default())
+}
+
+fn keeps_alive(reply: &httparse::Response) -> bool {
+    reply.version == Some(1)
+        && header(reply, "connection").is_none_or(|value| value.eq_ignore_ascii_case("keep-alive"))
+}
+
+impl Head {
+    fn of(reply: &httparse::Response, length: usize, range: &Range<u64>) -> Option<Self> {
+        let header = |name| header(reply, name);
         let (span, size) = header("content-range")?.strip_prefix("bytes ")?.split_once('/')?;
         let (first, last) = span.split_once('-')?;
         let body_length = range.end - range.start;
@@ -169,9 +225,40 @@ impl Head {
             && header("transfer-encoding").is_none()
             && header("content-length")?.parse() == Ok(body_length)
             && (first.parse(), last.parse()) == (Ok(range.start), Ok(range.end - 1));
-        let keeps_alive = reply.version == Some(1)
-            && header("connection").is_none_or(|value| value.eq_ignore_ascii_case("keep-alive"));
         let (body_length, object_size) = (body_length as usize, size.parse().ok()?);
-        is_the_range.then_some(Self { length, body_length, object_size, keeps_alive })
+        is_the_range.then_some(Self {
+            length,
+            body_length,
+            object_size,
+            keeps_alive: keeps_alive(reply),
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_connection_outlasts_a_throttle_only_if_the_reply_is_known_to_have_ended() {
+        for (rest, is_kept) in [
+            ("Content-Length: 4\r\n\r\nslow", true),
+            ("Transfer-Encoding: chunked\r\n\r\n4\r\nslow\r\n2\r\n\r\n\r\n0\r\n\r\n", true),
+            ("Transfer-Encoding: chunked\r\n\r\n0\r\nTr", false),
+            ("Transfer-Encoding: chunked\r\n\r\nx", false),
+            ("Content-Length: 4\r\nConnection: close\r\n\r\n", false),
+            ("Content-Length: 4000000\r\n\r\n", false),
+            ("\r\n", false),
+        ] {
+            let reply = format!("HTTP/1.1 503 Slow Down\r\n{rest}");
+            let start = |length| Start::parse(&reply.as_bytes()[..length], &(0..1)).unwrap();
+            assert!(
+                (0..reply.len()).all(|length| matches!(start(length), Start::Partial)),
+                "{rest}"
+            );
+            assert!(
+                matches!(start(reply.len()), Start::Throttle { keeps_alive } if keeps_alive == is_kept)
+            );
+        }
     }
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use futures::TryStreamExt;
-use hyper::{Method, StatusCode, Uri};
+use hyper::{HeaderMap, Method, StatusCode, Uri};
 use hyper_util::client::proxy::matcher::Matcher;
 use object_store::ClientOptions;
 use object_store::client::{
@@ -35,6 +35,10 @@ const TOTAL_WRITE_LIMIT: Duration = Duration::from_secs(120);
 const MAX_ERROR_BYTES: usize = 16 << 10;
 /// S3 closes idle connections after about 20 s.
 pub(super) const IDLE_CONNECTION_LIMIT: Duration = Duration::from_secs(15);
+
+/// In a request's extensions, it asks for the headers of the reply, of which `object_store` keeps few.
+#[derive(Clone)]
+pub(super) struct ReplyHeaders(pub Arc<Mutex<HeaderMap>>);
 
 /// The connections of a process to its stores. A pool has no bound, since every read of a wave
 /// needs a connection of its own.
@@ -118,25 +122,33 @@ impl HttpService for Transport {
         let reads_an_object =
             request.method().is_safe() && request.uri().query().is_none_or(is_plain);
         let is_head = request.method() == Method::HEAD;
+        let wanted_headers = request.extensions().get::<ReplyHeaders>().cloned();
         let reply =
             if reads_an_object { self.read(request).await? } else { self.write(request).await? };
-        if !is_throttle(reply.status().as_u16()) {
+        if let Some(ReplyHeaders(wanted)) = wanted_headers {
+            *wanted.lock() = reply.headers().clone();
+        }
+        let is_throttled = is_throttle(reply.status().as_u16());
+        if !is_throttled {
             self.pace.note_served();
-        } else if let Err(hopeless) = self.pace.back_off(retry_after(reply.headers())).await
-            && reads_an_object
-        {
-            // `object_store` does not retry this kind.
-            return Err(HttpError::new(HttpErrorKind::Unknown, hopeless));
+            if !reply.status().is_client_error() {
+                return Ok(reply);
+            }
         }
-        if !reply.status().is_client_error() {
-            return Ok(reply);
-        }
+        // Only a connection whose reply has been read to the end is used again.
         let (head, body) = reply.into_parts();
         let (mut pieces, mut start) = (body.bytes_stream(), Vec::new());
         while start.len() < MAX_ERROR_BYTES
             && let Some(piece) = pieces.try_next().await?
         {
             start.extend(piece);
+        }
+        if is_throttled
+            && let Err(hopeless) = self.pace.back_off(retry_after(&head.headers)).await
+            && reads_an_object
+        {
+            // `object_store` does not retry this kind.
+            return Err(HttpError::new(HttpErrorKind::Unknown, hopeless));
         }
         let xml = String::from_utf8_lossy(&start);
         // A gateway that has lost its route to the store also answers 404. To a HEAD, nobody says why.

@@ -8,7 +8,7 @@ use lakepin_lake::{LiveFile, Table};
 use lakepin_pages::Projection;
 use lakepin_version::{Index, Root};
 
-use super::{Check, Finding, field_ids};
+use super::{Check, Finding, buckets, field_ids};
 use crate::commands::published::Published;
 
 const SMALL_FILE_ROWS: u64 = 10_000;
@@ -28,7 +28,10 @@ pub async fn check(table: &Table) -> Vec<Finding> {
     let Some(head) = table.metadata.current_snapshot_id() else { return Vec::new() };
     let fault = match table.live_files(head).await {
         Ok(files) => match reach(table, &files).await {
-            Ok(()) => return vec![sizes(check, &files), field_ids::check(table, &files).await],
+            Ok(of_buckets) => {
+                let of_files = [sizes(check, &files), field_ids::check(table, &files).await];
+                return of_files.into_iter().chain(of_buckets).collect();
+            }
             Err(error) => check.fault(error, "let indexers and nodes read the table's data files"),
         },
         Err(error) if error.is_transient() => check.fault(error, "check the store and its keys"),
@@ -39,13 +42,16 @@ pub async fn check(table: &Table) -> Vec<Finding> {
     vec![fault]
 }
 
-/// Checks that every file lies where the table may reach, and reads from one.
-async fn reach(table: &Table, files: &[LiveFile]) -> lakepin_lake::Result<()> {
+/// Checks that every file lies where the table may reach, and reads from one. Returns what its
+/// bucket does to them.
+async fn reach(table: &Table, files: &[LiveFile]) -> lakepin_lake::Result<Vec<Finding>> {
     for file in files {
         table.storage.source(&file.location, file.size)?;
     }
-    let Some(file) = files.first() else { return Ok(()) };
-    table.storage.get_range(&file.location, 0..1).await.map(drop)
+    if let Some(newest) = files.last() {
+        table.storage.get_range(&newest.location, 0..1).await?;
+    }
+    buckets::of_table(table, files).await
 }
 
 fn sizes(check: Check, files: &[LiveFile]) -> Finding {

@@ -1,5 +1,6 @@
 //! `lakepin doctor`: what about a table, its store or its catalog is unsafe or slow.
 
+mod buckets;
 mod catalog;
 mod field_ids;
 mod files;
@@ -101,7 +102,7 @@ pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
     let findings: Vec<_> =
         (of_index.into_iter().chain(orphans).chain(of_catalog).chain([listing]).chain(commits))
             .chain(rights::ignored_properties(&table))
-            .chain([latency, writes].into_iter().chain(files).chain(row_fetch))
+            .chain([latency].into_iter().chain(writes).chain(files).chain(row_fetch))
             .collect();
     print(&findings, args.json)?;
 

@@ -6,7 +6,7 @@ use lakepin_blocks::ObjectId;
 use lakepin_lake::{Catalog, Error, Found, Revision, Storage, Table};
 use lakepin_version::Index;
 
-use super::{Check, Finding};
+use super::{Check, Finding, buckets};
 
 const READ_PROBES: usize = 7;
 /// A cold query waits for three reads in turn, and should take under 400 ms.
@@ -35,22 +35,21 @@ pub async fn latency(table: &Table) -> Finding {
 }
 
 /// Writes, lists, reads and removes one small file where the index is, or would be.
-pub async fn writes(catalog: &Catalog, table: &Table, index: Option<&Index>) -> Finding {
+pub async fn writes(catalog: &Catalog, table: &Table, index: Option<&Index>) -> Vec<Finding> {
     let (check, own) = (Check("writes"), table.metadata.location());
     let folder = index.map(|index| index.registration.location.clone());
     let Some(folder) = folder.or_else(|| catalog.index_location_of(own)) else {
-        return check.fault(format!("there is no room beside {own}"), "give --index-location");
+        return vec![
+            check.fault(format!("there is no room beside {own}"), "give --index-location"),
+        ];
     };
     let (storage, probe) =
         (table.storage_for(&folder), format!("{folder}/doctor-{}", ObjectId::random()));
-    let outcome = try_every_call(&storage, &probe).await;
+    let mut of_bucket = Vec::new();
+    let outcome = try_every_call(&storage, &probe, &mut of_bucket).await;
     storage.delete_empty_folder(&probe);
-    match outcome {
+    let finding = match outcome {
         Ok(Conditions::Kept) => check.ok("the index's folder takes conditional writes"),
-        Ok(Conditions::KeptWithVersions) => check.warning(
-            "the index's bucket keeps versions, so deleted files stay billed, and the indexers' heartbeats make millions of versions within days, for which S3 throttles the bucket",
-            "give an --index-location in a bucket without versioning, or let a lifecycle rule expire the folder's noncurrent versions after a day",
-        ),
         Ok(Conditions::AlwaysFail) => check.fault(
             "the store refuses a write whose If-None-Match or If-Match holds, so no version can be published",
             "give an --index-location in a store with conditional writes",
@@ -58,6 +57,11 @@ pub async fn writes(catalog: &Catalog, table: &Table, index: Option<&Index>) -> 
         Ok(Conditions::Ignored) => check.warning(
             "the store ignores If-None-Match or If-Match, so one indexer can undo the work of another",
             "run one indexer, or use a store with conditional writes",
+        ),
+        // S3 wants a checksum with each write to such a bucket, and names the cause.
+        Err((_, error)) if error.to_string().contains("Object Lock") => check.fault(
+            format!("the bucket of {folder} has a default Object Lock retention, which would keep every heartbeat: {error}"),
+            "give an --index-location in a bucket without Object Lock",
         ),
         Err((call, error)) if index.is_some() => check.warning(
             format!("cannot {call} in the index's folder: {error}"),
@@ -67,21 +71,22 @@ pub async fn writes(catalog: &Catalog, table: &Table, index: Option<&Index>) -> 
             format!("cannot {call} in {folder}, where the index would go: {error}"),
             "allow reading, writing, listing and deleting there, or give an --index-location that does",
         ),
-    }
+    };
+    [finding].into_iter().chain(of_bucket).collect()
 }
 
 /// What a store does with the conditions of writes.
 enum Conditions {
     Kept,
-    KeptWithVersions,
     Ignored,
     AlwaysFail,
 }
 
-/// Says what becomes of conditions, or else which kind of call failed.
+/// Says what becomes of conditions, or else which kind of call failed. It adds findings `of_bucket`.
 async fn try_every_call(
     storage: &Storage,
     folder: &str,
+    of_bucket: &mut Vec<Finding>,
 ) -> Result<Conditions, (&'static str, Error)> {
     let (file, failed) = (format!("{folder}/probe"), |call| move |error| (call, error));
     let calls = async {
@@ -89,11 +94,9 @@ async fn try_every_call(
         storage.put(&file, "last".into()).await.map_err(failed("write"))?;
         storage.get(&file).await.map_err(failed("read"))?;
         storage.list(folder).await.map_err(failed("list"))?;
-        let keeps_versions = storage.keeps_versions(&file).await.map_err(failed("read"))?;
-        Ok(match conditions {
-            Conditions::Kept if keeps_versions => Conditions::KeptWithVersions,
-            conditions => conditions,
-        })
+        *of_bucket =
+            buckets::of_index(storage, &file).await.map_err(failed("read or upload parts"))?;
+        Ok(conditions)
     };
     let outcome = calls.await;
     let deleted = storage.delete(&file).await.map_err(failed("delete"));
