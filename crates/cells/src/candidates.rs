@@ -89,7 +89,7 @@ impl<'a> Scorer<'a> {
             let Some(segment) = member.indexes[segment as usize] else { continue };
             let first: First = end_of(firsts.get(mark.entry));
             let score = self.gains.score(mark, of_centroid);
-            let arm = if terms.is_dot { 1.0 } else { 2.0 * of_group.abs().sqrt() };
+            let arm = terms.arm(of_group);
             let error = self.gains.error(mark).hypot(space.error_of_codes(first.factor()) * arm);
             out.push(Sighting {
                 cell: CellId { segment, cell },

@@ -88,6 +88,12 @@ impl Terms {
         }
     }
 
+    /// By how much an error in a child's offset is multiplied in its score, if its `parent` has this score.
+    #[inline(always)]
+    pub fn arm(self, parent: f32) -> f32 {
+        if self.is_dot { 1.0 } else { 2.0 * parent.abs().sqrt() }
+    }
+
     /// A hope as a length.
     #[inline(always)]
     pub fn key(self, hope: f32) -> f32 {

@@ -57,7 +57,8 @@ impl<'a> Scan<'a> {
         };
         let goal = Goal::new(&search.inquiry, &outlook);
         let doubt = ranking.doubt + if outlook.is_remote { REMOTE_DOUBT } else { 0.0 };
-        let sieve = Sieve::new(hoped_cosine(tree.dimensions) as f32, doubt);
+        let sieve =
+            Sieve::new(hoped_cosine(tree.dimensions) as f32, doubt, tree.space.error_of_codes(1.0));
         Self { stripe, search, matches, meter, ranking, sieve, goal }
     }
 
@@ -148,13 +149,23 @@ impl<'a> Scan<'a> {
         }
         if self.goal.is_due(&self.sieve.found) {
             self.goal.prune(&mut self.sieve.found, &mut self.sieve.limit);
-            self.meter.lap(Stage::Odds, &|| (0, 0));
+            self.move_cut();
         }
     }
 
     /// Brings the goal up to date.
     pub fn count(&mut self) {
         self.goal.count(&self.sieve.found, &mut self.sieve.limit);
+        self.move_cut();
+    }
+
+    /// The key of the row that is likely to be the last hit.
+    pub fn unhoped_cut(&self) -> Option<f32> {
+        Some(self.goal.cut()? + self.sieve.cosine * self.goal.radius)
+    }
+
+    pub fn move_cut(&mut self) {
+        self.sieve.cut = self.unhoped_cut().map_or(f32::MAX, |cut| cut + self.goal.deviation());
         self.meter.lap(Stage::Odds, &|| (0, 0));
     }
 }

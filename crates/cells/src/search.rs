@@ -38,11 +38,6 @@ impl Scan<'_> {
         self.rest();
     }
 
-    /// The key of the row that is likely to be the last hit.
-    fn unhoped_cut(&self) -> Option<f32> {
-        Some(self.goal.cut()? + self.sieve.cosine * self.goal.radius)
-    }
-
     /// The key within which the codes of the best entries say too little, as those of a tight scene do that
     /// the tree has never seen.
     fn blur_of_codes(&self) -> f64 {
@@ -55,7 +50,11 @@ impl Scan<'_> {
 
     fn finish(mut self) -> Listing {
         self.goal.prune(&mut self.sieve.found, &mut self.sieve.limit);
-        let surrounding = self.surrounding();
+        self.move_cut();
+        let (mut surrounding, head_end) = (self.surrounding(), self.goal.head_end());
+        let reaching = self.sieve.reaching.iter();
+        let behind = reaching.filter(|(floor, key, _)| *floor <= self.sieve.cut && *key > head_end);
+        surrounding.extend(behind.map(|&(floor, _, cell)| (floor, cell)));
         let (tree, matching, Self { ranking, sieve, .. }) =
             (self.stripe.tree, self.matching(), &self);
         let from_centre = f64::from(ranking.probe.squared_length).sqrt() * tree.space.unit;
@@ -63,7 +62,7 @@ impl Scan<'_> {
             likely_cut: self
                 .unhoped_cut()
                 .map_or(f64::INFINITY, |cut| ranking.origin + f64::from(cut) * tree.space.unit),
-            head_end: self.goal.head_end(),
+            head_end,
             is_complete: sieve.found.len() == matching
                 || ranking.has_ended() && sieve.limit == f32::MAX,
             cells: sieve.found.iter().map(|entry| (entry.key, entry.cell, entry.plain)).collect(),

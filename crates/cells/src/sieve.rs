@@ -16,15 +16,25 @@ const PIECE_BITS: u32 = 56;
 /// So many groups are looked up together, so that their waits for the memory overlap.
 const GROUPS_AT_ONCE: usize = 64;
 
+/// A centroid may lie so many deviations of its codes' error nearer than they say.
+const CODE_DEVIATIONS: f32 = 3.0;
+
 pub struct Sieve {
     /// The lean that is hoped for.
     pub cosine: f32,
     /// See [`crate::space::Space::doubt`].
     doubt: f32,
+    /// The deviation of the error of both layers' product with a direction, for each unit of an entry's factor.
+    error: f32,
     /// No entry with a greater key is kept.
     pub limit: f32,
+    /// The key of the last hit is hardly greater than this.
+    pub cut: f32,
     pub scanned: usize,
     pub found: Vec<Entry>,
+    /// The entries whose ordinary rows may reach the cut, whatever their keys: the best key that such a row may
+    /// have, the entry's key, and its cell. Tight cells rank behind wide ones, of which more is hoped.
+    pub reaching: Vec<(f32, f32, CellId)>,
     /// The entries that wait for their first layers to be scored.
     pub picks: Picks,
     /// Those that wait for their second.
@@ -115,10 +125,23 @@ fn word_at(bitmap: &[u8], byte: usize) -> u64 {
 }
 
 impl Sieve {
-    pub fn new(cosine: f32, doubt: f32) -> Self {
-        let (found, pieces) = (Vec::with_capacity(2 * LOT), Vec::new());
+    pub fn new(cosine: f32, doubt: f32, error: f32) -> Self {
+        let (found, reaching, pieces) = (Vec::with_capacity(2 * LOT), Vec::new(), Vec::new());
+        let [limit, cut] = [f32::MAX; 2];
         let [picks, survivors] = [(); 2].map(|()| Picks::with_room_for_a_lot());
-        Self { cosine, doubt, limit: f32::MAX, scanned: 0, found, picks, survivors, pieces }
+        Self {
+            cosine,
+            doubt,
+            error,
+            limit,
+            cut,
+            scanned: 0,
+            found,
+            reaching,
+            picks,
+            survivors,
+            pieces,
+        }
     }
 
     /// Picks the entries of the `chosen` groups, or those of them whose bits are set in `words`, until
@@ -157,7 +180,7 @@ impl Sieve {
         meter.lap(Stage::Picking, &|| (0, 0));
         meter.lap(Stage::First, &|| picks.lines(codes.rows));
         let doubt = self.doubt;
-        let bound = terms.hope_at(self.limit);
+        let [bound, cut] = [self.limit, self.cut].map(|key| terms.hope_at(key));
         self.scanned += picks.len();
         with_lanes!(probe, |lanes| picks.score(
             lanes,
@@ -170,7 +193,9 @@ impl Sieve {
                     scores = each(|it| scores[it] - doubt * factors[it] * parents[it].abs().sqrt());
                 }
                 let hopes = each(|it| terms.hope(scores[it], scored.radii[it], cosine));
-                let mask = lanes.at_most(hopes, bound) & first_lanes(scored.count);
+                let plains = each(|it| terms.hope(scores[it], scored.radii[it], 0.0));
+                let mask = lanes.at_most(hopes, bound) | lanes.at_most(plains, cut);
+                let mask = mask & first_lanes(scored.count);
                 let count = mask.count_ones() as usize;
                 survivors.append(
                     lanes.kept(scored.codes, mask),
@@ -203,22 +228,32 @@ impl Sieve {
 
     /// Scores those by both layers.
     pub fn second_layers(&mut self, probe: &Probe, member: &Member, meter: &mut dyn Meter) {
-        let Self { survivors, found, cosine, limit, .. } = self;
+        let Self { survivors, found, reaching, cosine, error, limit, cut, .. } = self;
         let (layers, terms, all) = (member.shard.layers(), probe.terms, survivors.len());
         with_lanes!(probe, |lanes| survivors.score_both(
             lanes,
             terms,
             (layers, 1),
             #[inline(always)]
-            |Scored { scores, radii, factors, count, .. }, ends| {
+            |Scored { parents, scores, radii, factors, count, .. }, ends| {
                 let keys = each(|it| terms.key(terms.hope(scores[it], radii[it], *cosine)));
                 let plains = each(|it| terms.key(terms.hope(scores[it], radii[it], 0.0)));
-                for it in ones((lanes.at_most(keys, *limit) & first_lanes(count)).into()) {
+                let floors = each(|it| {
+                    let margin = CODE_DEVIATIONS * *error * factors[it] * terms.arm(parents[it]);
+                    terms.key(terms.hope(scores[it], radii[it], 0.0) - margin)
+                });
+                let (listed, reach) = (lanes.at_most(keys, *limit), lanes.at_most(floors, *cut));
+                for it in ones(((listed | reach) & first_lanes(count)).into()) {
                     let second = Second::of_lane(ends, it);
                     let Some(segment) = member.indexes[second.segment as usize] else { continue };
                     let (key, plain, radius, cell) =
                         (keys[it], plains[it], radii[it], CellId { segment, cell: second.cell() });
-                    found.push(Entry { key, plain, radius, factor: factors[it], cell });
+                    if listed >> it & 1 == 1 {
+                        found.push(Entry { key, plain, radius, factor: factors[it], cell });
+                    }
+                    if reach >> it & 1 == 1 {
+                        reaching.push((floors[it], key, cell));
+                    }
                 }
             },
         ));
@@ -245,7 +280,7 @@ mod tests {
             let words = Some((0..length).map(word).collect_vec()).filter(|_| rng.u8(..4) > 0);
             let chosen = (7..7 + sizes.len() as u32).filter(|_| rng.bool()).collect_vec();
             let (groups, mut sieve) =
-                (Groups { starts: &starts, scores: &scores, first: 7 }, Sieve::new(0.0, 0.0));
+                (Groups { starts: &starts, scores: &scores, first: 7 }, Sieve::new(0.0, 0.0, 0.0));
             let (mut left, mut picked) = (&chosen[..], Vec::new());
             while !left.is_empty() {
                 left = sieve.pick(&probe, groups, left, words.as_deref());

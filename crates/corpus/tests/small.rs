@@ -82,6 +82,27 @@ fn near_hits_among_stills_take_one_scan() {
     hold("noisy-stills", "^like$", (19_000, 5, 2.2));
 }
 
+/// W99.
+#[test]
+fn tight_cells_behind_wide_ones() {
+    let flags = "--rows=500000 --seed=101 --queries=18";
+    hold_with(flags, "common-mean:commits", "^opposite of a row$", (615_000, 6500, 6.6));
+}
+
+/// W100.
+#[test]
+fn the_best_row_of_each_of_a_few_groups() {
+    let flags = "--rows=500000 --seed=101 --queries=8";
+    hold_with(flags, "common-mean:dot:commits", "^new, one a model$", (690_000, 9400, 8.8));
+}
+
+/// W101.
+#[test]
+fn ties_among_rows_that_lie_closer_than_a_centroid_is_rounded() {
+    let flags = "--rows=500000 --seed=101 --queries=1";
+    hold_with(flags, "switch:l2", "^opposite of a row$", (580_000, 25_400, 8.8));
+}
+
 /// Whether the `variable` names some outside data. CI must have all of it.
 fn has(variable: &str) -> bool {
     let is_set = |name| std::env::var_os(name).is_some();

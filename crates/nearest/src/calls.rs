@@ -61,7 +61,8 @@ pub struct Report {
 pub struct Listing {
     /// In no order, each between its key and its plain key.
     pub cells: Vec<(f32, CellId, f32)>,
-    /// The cells that surround the query, each after its kin key, as far as the list goes.
+    /// The cells that may hold a hit wherever they rank, each after the best key that a row of it may have. They
+    /// surround the query, or are so tight that cells of which more is hoped have pushed them back.
     pub surrounding: Vec<(f32, CellId)>,
     /// What a key of zero stands for, as segments measure keys.
     pub origin: f64,

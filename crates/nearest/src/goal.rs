@@ -124,10 +124,9 @@ impl Goal {
             .and_then(|it| self.odds.extended(it, keys(&found[self.counted..])))
             .or_else(|| {
                 self.radius = radius;
-                let deviation = ((self.lean * radius).powi(2) + self.noise).sqrt();
                 self.odds.tally(
                     [&found[..early], &found[early..before], &found[before..]].map(keys),
-                    deviation,
+                    self.deviation(),
                 )
             });
         self.counted = found.len();
@@ -139,6 +138,11 @@ impl Goal {
             *keys.select_nth_unstable_by(self.least_cells - 1, f32::total_cmp).1
         });
         *limit = last.max(tally.end(self.rule.list_loss / self.thinness));
+    }
+
+    /// How far a row of a usual cell lies from where its key puts it.
+    pub fn deviation(&self) -> f32 {
+        ((self.lean * self.radius).powi(2) + self.noise).sqrt()
     }
 
     /// Whether so much has been found since the last pruning that the limit should move.

@@ -68,6 +68,8 @@ impl Ranking {
             end = ranked.select_nth_unstable_by(self.wanted - 1, by_key).1.0;
             ranked.truncate(self.wanted);
         }
+        // How far a holder's surrounding cells go beyond that depends on its segments.
+        surrounding.retain(|(key, _)| *key <= end);
         for listing in listings {
             let cells = listing.cells.iter();
             if !listing.is_complete {
@@ -85,7 +87,7 @@ impl Ranking {
         }
         ranked.retain(|(key, ..)| *key <= end);
         ranked.sort_unstable_by(by_key);
-        surrounding.retain(|(key, cell)| *key <= end && !scans.has(cell));
+        surrounding.retain(|(_, cell)| !scans.has(cell));
         self.surrounding.extend(surrounding);
 
         let last = ranked.iter().rev().take(ranked.len().div_ceil(GROWTH));

@@ -11,6 +11,8 @@ use crate::Address;
 pub(super) const WIDE: f64 = 3.5;
 /// At its end they cover this many, unless many rows nearly tie.
 const NARROW: f64 = 1.1;
+/// They cover so many within a group, where a runner-up may take the place of any hit, and not only of the last.
+const WITHIN_GROUPS: f64 = 1.8;
 /// Rows whose estimates lie within this many deviations may have like codes, and so one error.
 const ALIKE: f64 = 0.5;
 
@@ -100,7 +102,10 @@ impl Candidate {
             (0.0..=ALIKE * row.estimate.deviation).contains(&(cuts.overall - bounds(row).1))
         });
         if contenders.count() < limit.saturating_mul(2) && 2 * alike.count() < limit {
-            candidates.iter_mut().for_each(|row| row.caution = NARROW);
+            candidates.retain_mut(|row| {
+                row.caution = if row.group.is_some() { WITHIN_GROUPS } else { NARROW };
+                bounds(row).0 <= cuts.overall
+            });
             Self::keep_best(candidates, limit);
         }
     }

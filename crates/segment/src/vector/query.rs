@@ -134,6 +134,8 @@ pub(super) struct Visit<'a> {
     /// Whether its residuals are largely its centroid's rounding. That follows the rotated axes, so their
     /// signs do not err at random.
     pub is_blurred: bool,
+    /// The radius within which that holds for a row.
+    blur: f64,
     /// How far the query's own error and rounding may move a score.
     pub drift: f64,
     /// The least score that a row may have.
@@ -268,8 +270,7 @@ impl<'a> Query<'a> {
             false => (pivot.base.sqrt() - reach).max(0.0).powi(2),
         };
         let (bound, hope) = (nearest - drift, self.hope(pivot, [stored.inner, stored.outer]));
-        let (matches, is_blurred) =
-            (rows.count(), f64::from(stored.inner) < stored.blur(self.width));
+        let (matches, blur) = (rows.count(), stored.blur(self.width));
         Visit {
             target,
             cell,
@@ -278,7 +279,8 @@ impl<'a> Query<'a> {
             pivot,
             outer,
             is_certain,
-            is_blurred,
+            is_blurred: f64::from(stored.inner) < blur,
+            blur,
             drift,
             bound,
             hope,
@@ -406,6 +408,10 @@ impl<'a> Query<'a> {
         let certain = beyond + ROUNDING * radius * lever;
         let (certain, deviation) = match visit.is_certain {
             true => (certain + coding + drift, 0.0),
+            // Any number of such rows may tie, and the luckiest of them would rule out all others.
+            false if radius < visit.blur => {
+                (certain + coding, drift / (2.0 * self.width as f64).sqrt())
+            }
             // The query's error moves near rows alike, so only part of it changes their order.
             false => {
                 (certain, ((coding * coding + drift * drift / 2.0) / self.width as f64).sqrt())

@@ -58,6 +58,8 @@ struct Scan<'a> {
     signs: Signs,
     contenders: Vec<Contender>,
     cuts: Cuts,
+    /// How many contenders those left.
+    cut_contenders: usize,
     /// Rows whose floors lie above this are not refined.
     bar: f64,
     glimpses: Vec<Glimpse>,
@@ -87,6 +89,7 @@ pub(super) fn scan(
         signs: Signs::new(query.width),
         contenders: Vec::new(),
         cuts: query.cuts(std::iter::empty()),
+        cut_contenders: 0,
         bar: bar / query.published(1.0),
         glimpses: Vec::new(),
         last_glimpse: if glances {
@@ -240,10 +243,10 @@ impl<'a> Scan<'a> {
             all(of_cells
                 .clone()
                 .map(|((visit, ..), rows)| self.read_fine(visit, rows, &mut blocks)))?;
-            let before = self.contenders.len();
             of_cells.for_each(|((visit, layer, _), rows)| self.refine(visit, layer, rows, &blocks));
             survivors.truncate(kept);
-            if self.contenders.len() > before {
+            // Any number of rows may tie, so the cuts are not made anew for each few more.
+            if self.contenders.len() > self.cut_contenders + self.cut_contenders / 16 {
                 self.update_cuts();
                 survivors.retain(|survivor| survivor.floor <= self.cuts.for_group(survivor.group));
             }
@@ -302,9 +305,11 @@ impl<'a> Scan<'a> {
         let uppers = self.contenders.iter().map(|row| (row.estimate.bounds(WIDE).1, row.group));
         self.cuts = self.query.cuts(uppers);
         self.contenders.retain(|row| row.estimate.bounds(WIDE).0 <= self.cuts.for_group(row.group));
+        self.cut_contenders = self.contenders.len();
     }
 
     fn finish(mut self) -> Result<Found> {
+        self.update_cuts();
         self.ask_disk();
         let (query, contenders) = (self.query, &mut self.contenders);
         contenders.sort_unstable_by_key(|row| (row.scope, row.row));
