@@ -9,9 +9,10 @@ import time
 import uuid
 import zlib
 from contextlib import closing
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field
 from itertools import islice
 from pathlib import Path
+from typing import NamedTuple
 
 import numpy as np
 import orjson
@@ -82,7 +83,17 @@ DATA_FILE = record(
     upper_bounds=(bounds_type(129), 128),
     equality_ids=(["null", {"type": "array", "items": "int", "element-id": 136}], 135),
 )
-ENTRY = record("manifest_entry", status=("int", 0), data_file=(DATA_FILE, 2))
+ENTRY = record(
+    "manifest_entry",
+    status=("int", 0),
+    snapshot_id=(["null", "long"], 1),
+    sequence_number=(["null", "long"], 3),
+    data_file=(DATA_FILE, 2),
+)
+# The start of an entry that inherits its snapshot and its sequence number.
+ADDED = bytes([2, 0, 0])
+DATA, POSITIONS, EQUALITY = range(3)
+FILE_PATH, POS = 2147483546, 2147483545
 MANIFEST = record(
     "manifest_file",
     manifest_path=("string", 500),
@@ -122,22 +133,28 @@ def avro_file(schema: Json, records: list[bytes]) -> bytes:
     return b"Obj\x01" + header + marker + block + marker
 
 
-@dataclass(frozen=True)
-class File:
-    """A data file, or a file of equality deletes by `id`."""
+class File(NamedTuple):
+    """A data file, a file of equality deletes by `id`, or one of positions in a data file."""
 
     location: str
     rows: int
     size: int
-    least_id: int
-    greatest_id: int
-    deletes: bool = False
+    content: int
+    # The bounds of the ids or of the paths, and any fields of the key, as an entry ends in them.
+    bounds: bytes
+    # Set once the file has been in another manifest.
+    added_in: "Commit | None" = None
 
     def entry(self) -> bytes:
-        head = encode(1, 2 * self.deletes, self.location, "PARQUET", self.rows, self.size)
-        ends = (self.least_id, self.greatest_id)
-        bounds = b"".join(encode(1, 1, end.to_bytes(8, "little"), 0) for end in ends)
-        return head + bounds + (encode(1, 1, 1, 0) if self.deletes else encode(0))
+        commit = self.added_in
+        status = encode(0, 1, commit.snapshot_id, 1, commit.sequence_number) if commit else ADDED
+        file = encode(self.content, self.location, "PARQUET", self.rows, self.size)
+        return status + file + self.bounds
+
+
+def bounds_of(field_id: int, ends: list[bytes], key: list[int]) -> bytes:
+    bounds = b"".join(encode(1, field_id, end, 0) for end in ends)
+    return bounds + (encode(1, len(key), *key, 0) if key else encode(0))
 
 
 @dataclass
@@ -201,23 +218,33 @@ class BulkTable:
         self.rows_written += count
         return np.arange(self.rows_written - count, self.rows_written, dtype=np.int64)
 
-    def data_file(self, ids: Ids) -> File:
+    def data_file(self, ids: Ids, folder: str = "data") -> File:
         values = self.random.standard_normal(len(ids) * self.dimensions, dtype=np.float32)
         offsets = np.arange(len(ids) + 1, dtype=np.int32) * self.dimensions
         notes = WORDS.take(self.random.integers(0, len(WORDS), len(ids)))
         columns = [ids, ids % 100, notes, pa.ListArray.from_arrays(offsets, values)]
-        return self.parquet_file(pa.table(columns, schema=ARROW_SCHEMA), ids, deletes=False)
+        return self.parquet_file(pa.table(columns, schema=ARROW_SCHEMA), DATA, folder)
 
     def delete_file(self, ids: Ids) -> File:
         keys = pa.table([ids], schema=pa.schema([ARROW_SCHEMA.field("id")]))
-        return self.parquet_file(keys, ids, deletes=True)
+        return self.parquet_file(keys, EQUALITY)
 
-    def parquet_file(self, rows: pa.Table, ids: Ids, deletes: bool) -> File:
+    def positions_file(self, file: File, position: int) -> File:
+        path, pos = arrow_field("file_path", pa.string(), FILE_PATH), ("pos", pa.int64(), POS)
+        schema = pa.schema([path, arrow_field(*pos)])
+        return self.parquet_file(pa.table([[file.location], [position]], schema=schema), POSITIONS)
+
+    def parquet_file(self, rows: pa.Table, content: int, folder: str = "data") -> File:
         out = pa.BufferOutputStream()
         pq.write_table(rows, out, compression="zstd", store_schema=False, use_dictionary=["notes"])
-        contents = out.getvalue().to_pybytes()
-        location = self.put("data/{}.parquet", contents)
-        return File(location, len(ids), len(contents), int(ids.min()), int(ids.max()), deletes)
+        contents, first = out.getvalue().to_pybytes(), rows.column(0).to_numpy()
+        if content == POSITIONS:
+            bounds = bounds_of(FILE_PATH, [first[0].encode()] * 2, [])
+        else:
+            ends = [int(end).to_bytes(8, "little") for end in (first.min(), first.max())]
+            bounds = bounds_of(1, ends, [1] if content == EQUALITY else [])
+        location = self.put(f"{folder}/{{}}.parquet", contents)
+        return File(location, len(rows), len(contents), content, bounds)
 
     def copies(self, count: int, rows: int, distinct: int) -> list[File]:
         """So many data files, as hard links to a few `distinct` ones."""
@@ -225,14 +252,27 @@ class BulkTable:
         for number in range(len(files), count):
             source, location = files[number % distinct], f"{LOCATION}/data/{uuid.uuid4()}.parquet"
             os.link(self.path(source.location), self.path(location))
-            files.append(replace(source, location=location))
+            files.append(source._replace(location=location))
         return files
+
+    def folder_of_files(self, count: int, rows: int) -> list[File]:
+        """So many new data files, in a folder of their own."""
+        name = f"data/{uuid.uuid4().hex[:8]}"
+        self.path(f"{LOCATION}/{name}").mkdir()
+        return [self.data_file(self.new_ids(rows), name) for _ in range(count)]
+
+    def mirror(self, files: list[File]) -> list[File]:
+        """The `files` of one folder under other names, by one link to that folder."""
+        source, name = files[0].location.rpartition("/")[0], uuid.uuid4().hex
+        link = f"{LOCATION}/data/{name}"
+        self.path(link).symlink_to(self.path(source))
+        return [file._replace(location=link + file.location[len(source) :]) for file in files]
 
     def manifests(self, files: list[File], files_each: int = 1000) -> list[bytes]:
         """Writes manifests of `files`, and returns the start of each one's record in a list."""
         written = []
         for deletes in (False, True):
-            left = (file for file in files if file.deletes == deletes)
+            left = (file for file in files if (file.content != DATA) == deletes)
             while some := list(islice(left, files_each)):
                 contents = avro_file(ENTRY, [file.entry() for file in some])
                 counts = (len(some), 0, 0, sum(file.rows for file in some), 0, 0)

@@ -10,7 +10,6 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import replace
 from pathlib import Path
 
 import numpy as np
@@ -41,7 +40,7 @@ def with_hole(lake: Lake, file: File, size: int) -> File:
     with path.open("r+b") as out:
         out.seek(max(size, file.size) - footer)
         out.write(contents[-footer:])
-    return replace(file, size=max(size, file.size))
+    return file._replace(size=max(size, file.size))
 
 
 def large_files(lake: Lake, args: argparse.Namespace) -> Results:
@@ -102,7 +101,7 @@ def with_extra(lake: Lake, kind: str, *columns: pa.Array) -> File:
         rows = rows.append_column(arrow_field(field["name"], values.type, field["id"]), values)
     options: Json = {"use_dictionary": ["notes", *names], "write_batch_size": 20_000}
     pq.write_table(rows, path, compression="zstd", store_schema=False, **options)
-    return replace(file, size=path.stat().st_size)
+    return file._replace(size=path.stat().st_size)
 
 
 def timed_queries(
@@ -188,7 +187,7 @@ def odd_vectors(lake: Lake, args: argparse.Namespace) -> Results:
         file = writer.data_file(writer.new_ids(50_000))
         path = writer.path(file.location)
         pq.write_table(pq.read_table(path).cast(schema), path, store_schema=False, **options)
-        files.append(replace(file, size=path.stat().st_size))
+        files.append(file._replace(size=path.stat().st_size))
     serve(lake, files)
     yield "queries", timed_queries(lake, args)
 

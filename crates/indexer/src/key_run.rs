@@ -5,12 +5,10 @@
 //! leading bits into shards of a size that one task can merge. So any key takes one read of a run.
 
 use std::ops::RangeInclusive;
-use std::sync::Arc;
 
 use bytes::Bytes;
 use itertools::Itertools;
 use lakepin_blocks::{ObjectKind, ObjectRef, Reads, Result, all};
-use lakepin_lake::LiveFile;
 use serde::{Deserialize, Serialize};
 
 use crate::fingerprint::{self, Fingerprint, ROWS_PER_BLOCK};
@@ -29,61 +27,14 @@ pub struct KeyKind {
     pub reading: u64,
 }
 
-/// A data file whose keys a run holds.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct KeyedFile {
-    /// Where it lies.
-    pub location: Arc<str>,
-    /// Tells it from another file that had or takes its name.
-    pub digest: u128,
-    /// Its data sequence number.
-    pub sequence_number: i64,
-    /// Its rows, deleted ones included.
-    pub rows: u64,
-}
-
-impl KeyedFile {
-    /// That of a listed file.
-    pub fn of(file: &LiveFile) -> Self {
-        let (location, sequence_number) = (file.location.clone(), file.facts.sequence_number);
-        Self { location, digest: file.digest(), sequence_number, rows: file.rows }
-    }
-}
-
-/// The first object of a run. Its shards follow, and their number is a power of two.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct RunHeader {
-    /// What its keys are made of.
-    pub kind: KeyKind,
-    /// Its files, in the order of their ordinals.
-    pub files: Vec<KeyedFile>,
-}
-
-impl ObjectKind for RunHeader {
-    const NAME: &str = "run of keys";
-    const FORMAT: u32 = 4;
-}
-
-impl RunHeader {
-    /// The ordinal at which each file starts, then the one at which the last ends.
-    pub fn starts(&self) -> Vec<u32> {
-        let ends = self.files.iter().scan(0, |end, file| {
-            *end += file.rows;
-            Some(*end as u32)
-        });
-        [0].into_iter().chain(ends).collect()
-    }
-}
-
 /// The entry of the row at `ordinal`, whose key has this fingerprint or is that of this entry.
 pub fn entry(key: Fingerprint, ordinal: u32) -> u128 {
     key & !ORDINAL_BITS | u128::from(ordinal)
 }
 
-/// The file, by its index, and the position of an entry's row, given the files' `starts`.
-pub fn locate(entry: u128, starts: &[u32]) -> (usize, u32) {
-    let file = starts.partition_point(|&start| start <= entry as u32) - 1;
-    (file, entry as u32 - starts[file])
+/// The ordinal of an entry's row.
+pub fn ordinal_of(entry: u128) -> u32 {
+    entry as u32
 }
 
 /// All entries that a key may have.

@@ -8,6 +8,7 @@ mod added_fingerprints;
 mod config;
 mod drops;
 mod error;
+mod filter;
 mod fingerprint;
 mod jobs;
 mod key_run;

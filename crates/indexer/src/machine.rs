@@ -2,8 +2,10 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::channel::oneshot;
 use lakepin_blocks::ObjectId;
+use moka::future::Cache;
 use parking_lot::Mutex;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use tokio::runtime::{self, Handle};
@@ -18,6 +20,8 @@ use crate::{Error, IndexerConfig, Result};
 const BUSY_TASK_ROWS: u64 = 20_000;
 /// Runs or levels of this many rows are merged in a few seconds.
 const MOST_PROMPT_ROWS: u64 = 32_000_000;
+/// A commit looks most of its files up twice, and the next commits often the same ones.
+const BLOCK_CACHE_BYTES: u64 = 16 << 20;
 const LOWEST_PRIORITY: i32 = 19;
 /// Each task holds a thread while its reads need others, so none may wait for one.
 const MOST_BLOCKING_THREADS: usize = 1 << 16;
@@ -115,6 +119,8 @@ pub struct Machine {
     pub cores: usize,
     /// It is watched while tasks run.
     pub scratch: Scratch,
+    /// The blocks in which files were looked up lately, by object and offset.
+    pub blocks: Cache<(ObjectId, u64), Bytes>,
     memory_bytes: u64,
     /// A permit for each MiB of huge pages that scans may hold together.
     huge_pages: Arc<Semaphore>,
@@ -135,6 +141,10 @@ impl Machine {
             files_in_memory: config.files_in_memory,
             cores,
             scratch: Scratch::default(),
+            blocks: Cache::builder()
+                .max_capacity(BLOCK_CACHE_BYTES)
+                .weigher(|_, block: &Bytes| block.len() as u32)
+                .build(),
             memory_bytes: config.memory_bytes,
             huge_pages: Arc::new(Semaphore::new(huge_page_mib(config.memory_bytes) as usize)),
             loads: Mutex::default(),
@@ -160,15 +170,16 @@ impl Machine {
     }
 
     /// How many records of data files a planner gathers before it stores them as a run.
-    pub fn recent_files(&self) -> usize {
-        self.files_in_memory.unwrap_or(1 << 14)
+    /// A first indexing of more is left to tasks.
+    pub fn recent_files(&self) -> u64 {
+        self.files_in_memory.map_or(1 << 14, |files| files as u64)
     }
 
-    /// How many data files a first indexing takes at a time.
-    pub fn files_at_once(&self) -> usize {
+    /// How many files one transition may hold.
+    pub fn files_at_once(&self) -> u64 {
         const BYTES_A_FILE: u64 = 8 << 10;
-        self.files_in_memory
-            .unwrap_or(self.recent_files().max((self.memory_bytes / BYTES_A_FILE) as usize))
+        let fitting = self.files_in_memory.map_or(self.memory_bytes / BYTES_A_FILE, |_| 0);
+        fitting.max(4 * self.recent_files())
     }
 
     /// The running tasks a core that a new one of this `urgency` would compete with. Any other task

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use lakepin_blocks::{ObjectId, ObjectRef, Reads};
+use lakepin_blocks::{Block, ObjectId, ObjectRef, Reads, all};
 use lakepin_cells::Tree;
 use lakepin_lake::{Catalog, Error as LakeError, Table, TableName};
 use lakepin_version::{
@@ -310,6 +310,24 @@ impl Site {
             }
         }
         Ok(computed?)
+    }
+
+    /// Some `blocks` of an object, in one wave unless they were read lately.
+    pub async fn blocks(&self, object: ObjectRef, blocks: &[Block]) -> Result<Vec<Bytes>> {
+        let (cache, mut found, mut missing) = (&self.machine.blocks, Vec::new(), Vec::new());
+        for (index, block) in blocks.iter().enumerate() {
+            let cached = cache.get(&(object.id, block.offset)).await;
+            missing.extend(cached.is_none().then_some(index));
+            found.push(cached.unwrap_or_default());
+        }
+        let read =
+            |reads: &Reads| all(missing.iter().map(|at| reads.bytes(object.id, blocks[*at])));
+        for (index, bytes) in missing.iter().zip(self.read(object, read).await?) {
+            // A copy, since it was read with its neighbours.
+            found[*index] = Bytes::copy_from_slice(&bytes);
+            cache.insert((object.id, blocks[*index].offset), found[*index].clone()).await;
+        }
+        Ok(found)
     }
 
     /// The data files on a segment's list, in one wave.

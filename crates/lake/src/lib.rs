@@ -23,8 +23,9 @@ pub use catalog::{
 pub use error::{Error, Result};
 pub use name::TableName;
 pub use snapshot::{
-    Bounds, Delete, DeleteFile, DeleteKind, Deletes, Diff, Entries, FileSums, Inventory, Item,
-    LiveFile, Manifest, Scope, StoredFiles, Weight,
+    Bounds, Delete, DeleteFile, DeleteIndex, DeleteKind, Deletes, Diff, Differing, Entries, Extent,
+    FileSums, Inventory, Item, Listing, LiveFile, Manifest, Outline, Scope, Slot, Slots,
+    StoredSlots, Weight, key_of,
 };
 pub use storage::{
     Confines, Found, Habits, Properties, Readers, ReadingPolicy, Revision, Storage, StoredFile,

@@ -3,11 +3,13 @@
 
 mod build;
 mod cells;
+mod compare;
 mod context;
 mod cover;
 mod keys;
 mod layout;
 mod ledger;
+mod manifests;
 mod packs;
 mod remap;
 mod sample;
@@ -18,10 +20,12 @@ mod tree;
 
 pub use build::{Build, Built, Merge, RowsByFile, vectors_of};
 pub use cells::{Enter, MergeShards};
+pub use compare::{Compare, Compared, Difference, Doubts};
 pub use cover::Cover;
-pub use keys::{BuildKeys, MergeKeys};
+pub use keys::{BuildKeys, KeyedBy, MergeKeyFiles, MergeKeys};
 pub use layout::Layout;
-pub use ledger::MergeLedger;
+pub use ledger::{MergeLedger, MergedShard, Overlap};
+pub use manifests::{BuildRange, BuiltRange, List, Listed};
 pub use remap::{Kill, Killed, Rebase, Remap, Remapped};
 pub use sample::Recognise;
 pub use scan::{Piece, Surveyed};
@@ -32,7 +36,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lakepin_blocks::{FORMAT_VERSION, ObjectId, ObjectRef, to_bytes};
-use lakepin_lake::LiveFile;
+use lakepin_lake::{LiveFile, Manifest};
 use lakepin_version::SegmentEntry;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
@@ -52,6 +56,8 @@ const QUICK_MATCHED_ROWS: u64 = 2_000_000;
 const KEY_BYTES_PER_ROW: u64 = 48;
 /// A record of the ledger takes about the time and the memory of this many matched rows.
 const ROWS_A_RECORD: u64 = 8;
+/// What a build holds of each of its files.
+const BYTES_A_FILE: u64 = 2 << 10;
 
 /// What a task does. Each variant names the type of its value.
 #[derive(Clone, Serialize, Deserialize)]
@@ -70,7 +76,7 @@ pub enum Job {
     Deletes(Vec<LiveFile>),
     /// Masks rows. Yields [`Killed`].
     Kill(Kill),
-    /// Reads the keys of some files. Yields a run's objects and its header.
+    /// Reads the keys of some files. Yields a run's files and its shard, if it has rows.
     BuildKeys(BuildKeys),
     /// Merges one range of the keys of some runs. Yields a shard.
     MergeKeys(MergeKeys),
@@ -96,8 +102,18 @@ pub enum Job {
     Recognise(Recognise),
     /// Packs the page maps that a segment has from format 4. Yields its new entry.
     Pack(SegmentEntry),
-    /// Merges one range of the records of some runs of the ledger. Yields a shard, and their number.
+    /// Merges one range of the records of some runs of the ledger. Yields [`MergedShard`].
     MergeLedger(MergeLedger),
+    /// Reads manifests. Yields [`Listed`], unless one is gone.
+    List(List),
+    /// Indexes a range of manifests. Yields [`BuiltRange`].
+    BuildRange(BuildRange),
+    /// Compares one range of records with a snapshot's files. Yields [`Compared`], if they differ.
+    Compare(Compare),
+    /// Makes records from some segments. Yields their run, and the segments that it left out.
+    Restore(Vec<SegmentEntry>),
+    /// Merges the files of some runs of keys. Yields them, and how their rows are renumbered.
+    MergeKeyFiles(MergeKeyFiles),
 }
 
 impl Job {
@@ -125,7 +141,20 @@ impl Job {
             Self::Recognise(_) => "recognise",
             Self::Pack(_) => "pack",
             Self::MergeLedger(_) => "merge ledger",
+            Self::List(_) => "list",
+            Self::BuildRange(_) => "build range",
+            Self::Compare(_) => "compare",
+            Self::Restore(_) => "restore",
+            Self::MergeKeyFiles(_) => "merge key files",
         }
+    }
+
+    /// Whether it goes through records of files, and no rows of the table.
+    pub fn is_about_files(&self) -> bool {
+        matches!(
+            self,
+            Self::MergeLedger(_) | Self::List(_) | Self::Compare(_) | Self::MergeKeyFiles(_)
+        )
     }
 }
 
@@ -161,7 +190,7 @@ impl Task {
             Job::Build(build) => build.pieces.iter().map(Piece::cost).sum(),
             Job::Merge(merge) => merge.inputs.iter().map(|input| u64::from(input.live)).sum(),
             Job::Survey(pieces) => pieces.iter().map(|piece| piece.file.rows).sum(),
-            Job::BuildKeys(build) => build.files.iter().map(|file| file.rows).sum(),
+            Job::BuildKeys(build) => build.rows(),
             Job::MergeKeys(merge) => merge.rows,
             Job::Enter(enter) => enter.cost(),
             // It takes about as long as a build that needs as much memory.
@@ -184,6 +213,11 @@ impl Task {
             Job::Kill(kill) => kill.segments.iter().map(Layout::cost).sum(),
             Job::Recognise(one) => one.donors.iter().map(|donor| u64::from(donor.live)).sum(),
             Job::MergeLedger(merge) => merge.records() * ROWS_A_RECORD,
+            Job::List(list) => Manifest::files_in(&list.manifests).saturating_mul(ROWS_A_RECORD),
+            Job::BuildRange(build) => build.range.rows,
+            Job::Compare(compare) => compare.records() * ROWS_A_RECORD,
+            Job::Restore(segments) => segments.iter().map(Layout::cost).sum(),
+            Job::MergeKeyFiles(merge) => merge.files,
             Job::Pack(entry) => Layout::cost(entry),
             // Mostly waiting for the store, whatever the size of the data files.
             Job::Deletes(_) | Job::Sample(_) => 0,
@@ -191,6 +225,10 @@ impl Task {
         let memory_bytes = match &self.job {
             &Job::Build(Build { segment_rows, text_bytes, .. }) => {
                 sizes::build_bytes(rows.min(segment_rows.into()), self.widths, text_bytes)
+            }
+            Job::BuildRange(BuildRange { range, segment_rows, text_bytes }) => {
+                let rows = rows.min((*segment_rows).into());
+                sizes::build_bytes(rows, self.widths, *text_bytes) + range.files * BYTES_A_FILE
             }
             Job::Merge(merge) => {
                 let text_bytes = merge.inputs.iter().map(sizes::live_text_bytes).sum();
@@ -246,6 +284,11 @@ impl Task {
                     Job::MergeKeys(merge) => to_bytes(&merge.run(&context).await?),
                     Job::Pack(entry) => to_bytes(&packs::pack(&context, entry).await?),
                     Job::MergeLedger(merge) => to_bytes(&merge.run(&context).await?),
+                    Job::List(list) => to_bytes(&list.run(&context).await?),
+                    Job::BuildRange(build) => to_bytes(&build.run(&context).await?),
+                    Job::Compare(compare) => to_bytes(&compare.run(&context).await?),
+                    Job::Restore(segments) => to_bytes(&ledger::restore(&context, segments).await?),
+                    Job::MergeKeyFiles(merge) => to_bytes(&merge.run(&context).await?),
                     Job::Sample(pieces) => {
                         to_bytes(&sample::fingerprints(&context, &pieces).await?)
                     }

@@ -3,23 +3,24 @@
 //! A new segment gets a number, its *lot*, and a merged one holds the lots of all its inputs. A file's
 //! record names lots instead of segments, so that no merge changes it.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use lakepin_blocks::{ObjectId, ObjectRef};
-use lakepin_lake::{Diff, FileSums, Inventory, Item, Weight};
+use lakepin_lake::{Diff, FileSums, Inventory, Item, Slot, Weight, key_of};
 use lakepin_segment::Columns;
 use lakepin_version::{
-    CellDirectory, Coming, FileEntry, Folders, LedgerRun, Root, RunEntry, SegmentEntry, Strays,
+    CellDirectory, Coming, FileEntry, LedgerRun, Root, RunEntry, SegmentEntry, Strays,
 };
 use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
 
 use super::files::{Files, Records};
+use super::key_notes::Notes;
 use super::ledger::{Ledger, Record};
 use super::sizes::Widths;
-use crate::ledger_run::FileRecord;
+use crate::ledger_run::{FileRecord, Filed, Filing, Totals, lot_of};
 use crate::site::Site;
 use crate::{Error, Result};
 
@@ -54,16 +55,14 @@ pub struct Contents {
     pub strays: Strays,
     /// The files of its snapshot. The segments' masks reflect all the deletes among them.
     pub inventory: Inventory,
-    /// Where those files lie.
-    pub folders: Folders,
-    /// The weight of their deleted rows, by their records.
-    pub dead_weight: Weight,
+    /// Over the records of those files.
+    pub totals: Totals,
     /// The files of the segments of format 4, until a transition gives them lists.
     pub unlisted: Arc<HashMap<ObjectId, Holdings>>,
     /// The live rows of all files that have gone since the version was read.
     pub gone_rows: u64,
-    /// Over the records.
-    sums: FileSums,
+    /// Those of the key index, as the ledger has them.
+    key_notes: Notes,
     files: Files,
     lots: imbl::HashMap<ObjectId, Arc<RoaringTreemap>>,
     next_lot: u64,
@@ -81,12 +80,12 @@ impl Contents {
     /// has read.
     pub fn switched_to(&self, site: &Arc<Site>, root: &Root, ledger: Ledger) -> Self {
         let (mut recent, mut lots) = (imbl::HashMap::new(), imbl::HashMap::new());
+        let mut key_notes = Notes::default();
         for record in ledger.records() {
             match record {
-                Record::File(location, record) => {
-                    _ = recent.insert(location.clone(), record.clone())
-                }
+                Record::File(key, filed) => _ = recent.insert(*key, filed.clone()),
                 Record::Lots(segment, held) => _ = lots.insert(*segment, held.clone()),
+                Record::Keys(key, note) => _ = key_notes.0.insert(*key, note.clone()),
                 Record::Listed(_) | Record::Deaths(..) => {}
             }
         }
@@ -94,9 +93,12 @@ impl Contents {
         let last_lot = lots.values().filter_map(|held| RoaringTreemap::max(held)).max();
         Self {
             inventory: Inventory::new(Arc::new(files.clone()), root.sums, ledger.items()),
-            folders: root.folders.clone(),
-            dead_weight: root.dead_weight,
-            sums: root.sums,
+            totals: Totals {
+                sums: root.sums,
+                dead_weight: root.dead_weight,
+                folders: root.folders.clone(),
+            },
+            key_notes,
             next_lot: last_lot.map_or(0, |last| last + 1),
             files,
             lots,
@@ -105,11 +107,59 @@ impl Contents {
         }
     }
 
-    /// Fills an empty ledger with `records` and other `items`.
-    pub fn restore(&mut self, records: Records, items: Vec<Item>) {
-        self.replace_records(Records::new(), records);
+    /// Fills an empty ledger with `records`, and with the `items` of format 4.
+    pub fn restore(&mut self, records: Records, mut items: Vec<Item>) {
+        let slots = Item::take_slots(&mut items).into_iter();
+        let slots = slots.map(|(key, slot)| (key, [Slot::default(), slot])).collect();
+        self.refile(Filing::new(), records, &slots);
+        self.list(self.totals.sums, items);
+    }
+
+    /// Takes `segments` in the place of none, with the `runs` of the ledger that tasks made for them.
+    pub fn fill(
+        &mut self,
+        site: &Arc<Site>,
+        segments: Vec<SegmentEntry>,
+        runs: Vec<LedgerRun>,
+        totals: Totals,
+    ) {
+        for segment in segments.iter().map(|entry| entry.segment.id) {
+            self.next_lot = self.next_lot.max(lot_of(segment) + 1);
+            self.set_lots(segment, RoaringTreemap::from_iter([lot_of(segment)]));
+        }
+        (self.segments, self.totals) = (segments, totals);
+        self.files.set_runs(site, runs);
+    }
+
+    /// Takes the inventory of these `items`, in the place of an empty one. They list files of these `sums`.
+    pub fn list(&mut self, sums: FileSums, items: Vec<Item>) {
         items.iter().for_each(|item| self.ledger.add(Record::Listed(item.clone())));
-        self.inventory = Inventory::new(Arc::new(self.files.clone()), self.sums, items);
+        self.inventory = Inventory::new(Arc::new(self.files.clone()), sums, items);
+    }
+
+    /// Keeps in memory what is `filed` under a `key`, so that it need not be looked up.
+    pub fn recall(&mut self, key: u128, filed: Filed) {
+        self.files.set(key, filed);
+    }
+
+    /// The notes of the key index, as they were last read or written.
+    pub fn key_notes(&self) -> &Notes {
+        &self.key_notes
+    }
+
+    /// Takes newer ones.
+    pub fn set_key_notes(&mut self, new: Notes) {
+        let old = std::mem::replace(&mut self.key_notes, new.clone());
+        if old.0.ptr_eq(&new.0) {
+            return;
+        }
+        old.0
+            .keys()
+            .filter(|key| !new.0.contains_key(*key))
+            .for_each(|key| self.ledger.withdraw(*key));
+        for (key, note) in new.0.iter().filter(|(key, note)| old.0.get(*key) != Some(note)) {
+            self.ledger.add(Record::Keys(*key, note.clone()));
+        }
     }
 
     /// The data files.
@@ -135,7 +185,7 @@ impl Contents {
         let gone: Vec<_> = self.lots.keys().filter(|id| !segments.contains(id)).copied().collect();
         for segment in gone {
             self.lots.remove(&segment);
-            self.ledger.withdraw(&Record::Lots(segment, Arc::default()));
+            self.ledger.withdraw(u128::from_le_bytes(segment.0));
         }
         self.files.write(&mut self.ledger);
         self.ledger.write().into_iter().collect()
@@ -207,25 +257,21 @@ impl Contents {
         coming.replace_inputs(&mut self.segments);
     }
 
-    /// Takes away the records that it had `before`, and adds those `after`. It must then have those
-    /// of its inventory.
-    pub fn replace_records(&mut self, before: Records, after: Records) {
-        for (location, record) in &before {
-            self.sums.remove(&record.file);
-            self.dead_weight -= record.dead_weight();
-            if !after.contains_key(location) {
-                self.folders.remove(location);
-                self.files.set(location.clone(), None);
-            }
-        }
-        for (location, record) in after {
-            self.sums.add(&record.file);
-            self.dead_weight += record.dead_weight();
-            if !before.contains_key(&location) {
-                self.folders.add(&location);
-            }
-            if before.get(&location) != Some(&record) {
-                self.files.set(location, Some(record));
+    /// Takes away the records that it had `before`, and adds those `after`, with the deletes of the
+    /// `slots` that have changed. It must then have the files of its inventory.
+    pub fn refile(&mut self, mut before: Filing, after: Records, slots: &HashMap<u128, [Slot; 2]>) {
+        let mut after: HashMap<_, _> =
+            after.into_iter().map(|(at, it)| (key_of(&at), it)).collect();
+        let keys = before.keys().chain(after.keys()).chain(slots.keys());
+        for key in keys.copied().collect::<BTreeSet<_>>() {
+            let (old, slot) = (before.remove(&key), slots.get(&key).map(|[_, after]| after));
+            let deletes = slot.map(|it| &it.deletes).or(old.as_ref().map(|it| &it.deletes));
+            let new =
+                Filed { record: after.remove(&key), deletes: deletes.cloned().unwrap_or_default() };
+            self.totals
+                .replace(old.as_ref().and_then(|it| it.record.as_ref()), new.record.as_ref());
+            if old.as_ref() != Some(&new) {
+                self.files.set(key, new);
             }
         }
         self.inventory.settle(Arc::new(self.files.clone()));
@@ -241,9 +287,8 @@ impl Contents {
     /// Takes the `target` of a diff for its inventory.
     pub fn begin(&mut self, diff: &Diff, target: Inventory) {
         self.inventory = target;
-        let record = |item| Record::Listed(Clone::clone(item));
-        diff.gone_items.iter().for_each(|item| self.ledger.withdraw(&record(item)));
-        diff.new_items.iter().for_each(|item| self.ledger.add(record(item)));
+        diff.gone_items.iter().for_each(|item| self.ledger.withdraw(item.key()));
+        diff.new_items.iter().for_each(|item| self.ledger.add(Record::Listed(item.clone())));
     }
 
     /// Takes new row maps and masks for segments that it has, and drops those with no live row.
@@ -262,11 +307,11 @@ impl Contents {
     /// rows in the segments and its dead rows add up to all its rows.
     pub fn check_coverage(&self) -> Result<()> {
         let listed = self.inventory.sums();
-        if self.sums != listed {
+        if self.totals.sums != listed {
             return Err(Error::Bug("a version's files differ from its snapshot's".into()));
         }
         let mapped: Weight = self.segments.iter().map(|entry| entry.weight).sum();
-        if mapped + self.dead_weight != listed.weight {
+        if mapped + self.totals.dead_weight != listed.weight {
             return Err(Error::Bug("a version's segments lack or repeat rows of its files".into()));
         }
         Ok(())

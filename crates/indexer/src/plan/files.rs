@@ -1,42 +1,42 @@
-//! The records of a version's data files. The latest are in memory, and the others are looked up.
+//! What a version's ledger has filed for its data files. The latest is in memory, and the rest is
+//! looked up.
 
 use std::collections::HashMap;
 use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use itertools::Itertools;
 use lakepin_blocks::ObjectRef;
-use lakepin_lake::{Error as LakeError, LiveFile, StoredFiles};
+use lakepin_lake::{Error as LakeError, Slots, StoredSlots, key_of};
 use lakepin_version::LedgerRun;
 
 use super::ledger::{Ledger, Record};
 use super::pages::{Pages, merged_shards};
 use crate::Result;
-use crate::ledger_run::{self, FileRecord, Shard, key_of, shard_of, shards_for};
+use crate::ledger_run::{self, FileRecord, Filed, Filing};
 use crate::site::Site;
 
 /// Records by the locations of their files.
 pub type Records = HashMap<Arc<str>, FileRecord>;
 
-/// A version's records. It is cheap to clone.
+/// What is filed for a version. It is cheap to clone.
 #[derive(Clone, Default)]
 pub struct Files {
-    /// These override the pages. None stands for a file that has gone.
-    recent: imbl::HashMap<Arc<str>, Option<FileRecord>>,
+    /// These override the pages.
+    recent: imbl::HashMap<u128, Arc<Filed>>,
     /// The same, as the ledger's chunks have it.
-    written: imbl::HashMap<Arc<str>, Option<FileRecord>>,
-    /// The locations at which those two may differ.
-    changed: imbl::Vector<Arc<str>>,
+    written: imbl::HashMap<u128, Arc<Filed>>,
+    /// The keys at which those two may differ.
+    changed: imbl::Vector<u128>,
     pages: Option<Arc<Pages>>,
 }
 
 impl Files {
-    /// The files that have these `recent` records and `runs`. They share what `self` has read.
+    /// The files that have these `recent` entries and `runs`. They share what `self` has read.
     pub fn switched_to(
         &self,
         site: &Arc<Site>,
-        recent: imbl::HashMap<Arc<str>, Option<FileRecord>>,
+        recent: imbl::HashMap<u128, Arc<Filed>>,
         runs: Vec<LedgerRun>,
     ) -> Self {
         let (written, pages) = (recent.clone(), self.pages.clone());
@@ -55,95 +55,90 @@ impl Files {
         self.pages = Some(Arc::new(Pages::new(site, runs, self.pages.as_deref())));
     }
 
-    /// The records of the files at any of `locations`.
-    pub async fn find(&self, locations: Vec<Arc<str>>) -> Result<Records> {
-        let (mut found, mut keys) = (Vec::new(), Vec::new());
-        for location in locations {
-            match self.recent.get(&location) {
-                Some(record) => found.extend(record.clone()),
-                None => keys.push(key_of(&location)),
-            }
-        }
-        if let Some(pages) = &self.pages {
-            for bytes in pages.find(keys).await?.into_values() {
-                found.extend(ledger_run::record(&bytes)?);
-            }
-        }
-        Ok(found.into_iter().map(|record| (record.file.location.clone(), record)).collect())
+    /// What is filed under any of `keys`.
+    pub async fn filed(&self, keys: Vec<u128>) -> Result<Filing> {
+        let (recent, paged): (Vec<_>, _) =
+            keys.into_iter().partition(|key| self.recent.contains_key(key));
+        let mut found = match &self.pages {
+            Some(pages) => pages.find(paged).await?,
+            None => Filing::new(),
+        };
+        let recent = recent.into_iter().map(|key| (key, Filed::clone(&self.recent[&key])));
+        found.extend(recent.filter(|(_, filed)| !filed.is_empty()));
+        Ok(found)
     }
 
-    /// The records that are `wanted`. It reads all runs, a shard at a time.
-    pub async fn scan(&self, wanted: impl Fn(&FileRecord) -> bool) -> Result<Vec<FileRecord>> {
-        let mut found =
-            self.recent.values().flatten().filter(|it| wanted(it)).cloned().collect_vec();
+    /// The records of the files at any of `locations`.
+    pub async fn find(&self, locations: Vec<Arc<str>>) -> Result<Records> {
+        Ok(records_in(&self.filed(locations.iter().map(|at| key_of(at)).collect()).await?))
+    }
+
+    /// All that is `wanted`. It reads all runs, a shard at a time.
+    pub async fn scan(&self, wanted: impl Fn(&Filed) -> bool) -> Result<Filing> {
+        let recent = self.recent.iter().filter(|(_, filed)| !filed.is_empty() && wanted(filed));
+        let mut found: Filing = recent.map(|(key, filed)| (*key, Filed::clone(filed))).collect();
         let Some(pages) = &self.pages else { return Ok(found) };
         let shards = merged_shards(pages.runs());
         for shard in 0..shards {
-            for bytes in pages.part(shard, shards).await?.into_values() {
-                let counts =
-                    |it: &FileRecord| wanted(it) && !self.recent.contains_key(&it.file.location);
-                found.extend(ledger_run::record(&bytes)?.filter(counts));
-            }
+            let part = pages.part(shard, shards).await?.into_iter();
+            found.extend(part.filter(|(key, it)| wanted(it) && !self.recent.contains_key(key)));
         }
         Ok(found)
     }
 
-    /// Gives the file at `location` a new record, or takes it away.
-    pub fn set(&mut self, location: Arc<str>, record: Option<FileRecord>) {
-        self.changed.push_back(location.clone());
-        if record.is_none() && self.runs().is_empty() {
-            self.recent.remove(&location);
+    /// Files something else under a `key`.
+    pub fn set(&mut self, key: u128, filed: Filed) {
+        self.changed.push_back(key);
+        if filed.is_empty() && self.runs().is_empty() {
+            self.recent.remove(&key);
         } else {
-            self.recent.insert(location, record);
+            self.recent.insert(key, Arc::new(filed));
         }
     }
 
-    /// How many records are in memory.
+    /// How many entries are in memory.
     pub fn recent(&self) -> usize {
         self.recent.len()
     }
 
     /// Takes those out, as the shards of a run that the caller must store and add.
     pub fn take_recent(&mut self) -> impl Iterator<Item = (ObjectRef, Bytes)> + use<> {
-        self.changed = self.written.keys().cloned().collect();
-        let shards = shards_for(self.recent.len() as u64);
-        let mut by_shard = vec![Vec::new(); shards];
-        for (location, record) in std::mem::take(&mut self.recent) {
-            by_shard[shard_of(key_of(&location), shards)].push((location, record));
-        }
-        by_shard.into_iter().map(|records| {
-            let entries = records.iter().map(|(at, record)| ledger_run::entry(at, record.as_ref()));
-            Shard::write(&entries.sorted_unstable().collect_vec())
-        })
+        self.changed = self.written.keys().copied().collect();
+        let recent = std::mem::take(&mut self.recent).into_iter();
+        ledger_run::write(recent.map(|(key, filed)| (key, Arc::unwrap_or_clone(filed))))
     }
 
-    /// Tells the `ledger` how the records in memory have changed.
+    /// Tells the `ledger` how the entries in memory have changed.
     pub fn write(&mut self, ledger: &mut Ledger) {
-        for location in std::mem::take(&mut self.changed) {
-            match self.recent.get(&location) {
-                record if record == self.written.get(&location) => {}
-                Some(record) => ledger.add(Record::File(location, record.clone())),
-                None => ledger.withdraw(&Record::File(location, None)),
+        for key in std::mem::take(&mut self.changed) {
+            match self.recent.get(&key) {
+                filed if filed == self.written.get(&key) => {}
+                Some(filed) => ledger.add(Record::File(key, filed.clone())),
+                None => ledger.withdraw(key),
             }
         }
         self.written = self.recent.clone();
     }
 }
 
+/// The records in some `filing`.
+pub fn records_in(filing: &Filing) -> Records {
+    let records = filing.values().filter_map(|filed| filed.record.clone());
+    records.map(|record| (record.file.location.clone(), record)).collect()
+}
+
 #[async_trait]
-impl StoredFiles for Files {
-    async fn at(&self, locations: Vec<Arc<str>>) -> lakepin_lake::Result<Vec<Arc<LiveFile>>> {
-        listed(self.find(locations).await.map(Records::into_values))
+impl StoredSlots for Files {
+    async fn at(&self, keys: Vec<u128>) -> lakepin_lake::Result<Slots> {
+        slots_in(self.filed(keys).await)
     }
 
-    async fn all(&self) -> lakepin_lake::Result<Vec<Arc<LiveFile>>> {
-        listed(self.scan(|_| true).await)
+    async fn all(&self) -> lakepin_lake::Result<Slots> {
+        slots_in(self.scan(|_| true).await)
     }
 }
 
-fn listed(
-    records: Result<impl IntoIterator<Item = FileRecord>>,
-) -> lakepin_lake::Result<Vec<Arc<LiveFile>>> {
-    let records = records.map_err(|error| LakeError::Store(error.to_string()))?;
-    Ok(records.into_iter().map(|record| record.file).collect())
+fn slots_in(filing: Result<Filing>) -> lakepin_lake::Result<Slots> {
+    let filing = filing.map_err(|error| LakeError::Store(error.to_string()))?;
+    Ok(filing.into_iter().map(|(key, filed)| (key, filed.slot())).collect())
 }

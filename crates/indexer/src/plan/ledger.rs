@@ -1,5 +1,6 @@
 //! What the planner must know of a version to go on from it, and queries need not: its snapshot's
-//! manifests and delete files, its segments' lots, and the records of its latest data files.
+//! manifests and wide delete files, its segments' lots, what was filed last for its data files, and
+//! the notes of the key index.
 //!
 //! A ledger is stored as a few chunks of changes. A new chunk swallows those before it that are not
 //! much larger, so there are logarithmically many, and a version seldom writes more than it changes.
@@ -9,11 +10,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lakepin_blocks::{ObjectId, ObjectKind, ObjectRef, ObjectWriter, from_bytes};
-use lakepin_lake::Item;
+use lakepin_lake::{Item, key_of};
 use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
 
-use crate::ledger_run::{FileRecord, key_of};
+use super::key_notes::Note;
+use crate::ledger_run::Filed;
 
 /// One fact of a ledger.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -22,19 +24,21 @@ pub enum Record {
     Listed(Item),
     /// So many rows of the file at this location have died since it was indexed. Only format 4 has it.
     Deaths(Arc<str>, u64),
-    /// The file at this location has this record, or has gone, whatever the runs say.
-    File(Arc<str>, Option<FileRecord>),
+    /// This is filed under the hash of a location, whatever the runs say.
+    File(u128, Arc<Filed>),
     /// This segment holds these lots.
     Lots(ObjectId, Arc<RoaringTreemap>),
+    /// The key index has this note, under this key.
+    Keys(u128, Note),
 }
 
 impl Record {
     /// Equal for two records of which the later replaces the earlier.
     fn key(&self) -> u128 {
         match self {
-            Self::Listed(Item::Manifest(manifest, _)) => manifest.digest(),
-            Self::Listed(Item::Delete(delete)) => delete.digest(),
-            Self::Deaths(location, _) | Self::File(location, _) => key_of(location),
+            Self::Listed(item) => item.key(),
+            Self::Deaths(location, _) => key_of(location),
+            Self::File(key, _) | Self::Keys(key, _) => *key,
             Self::Lots(segment, _) => u128::from_le_bytes(segment.0),
         }
     }
@@ -110,9 +114,9 @@ impl Ledger {
         self.unwritten.insert(record.key(), Some(record));
     }
 
-    /// Withdraws what it says of the thing that `record` is about.
-    pub fn withdraw(&mut self, record: &Record) {
-        self.unwritten.insert(record.key(), None);
+    /// Withdraws the record that has this `key`.
+    pub fn withdraw(&mut self, key: u128) {
+        self.unwritten.insert(key, None);
     }
 
     /// Brings the chunks up to date, and returns any new one to be stored.
@@ -151,7 +155,7 @@ mod tests {
             let record = Record::Deaths(location, commit);
             if random.u8(..4) == 0 {
                 model.remove(&record.key());
-                ledger.withdraw(&record);
+                ledger.withdraw(record.key());
             } else {
                 model.insert(record.key(), record.clone());
                 ledger.add(record);

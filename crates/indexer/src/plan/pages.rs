@@ -1,9 +1,9 @@
-//! Reads the runs of a ledger, of which only the shards' headers stay in memory.
+//! Reads the runs of a ledger, of which only the shards' headers and filters stay in memory.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use lakepin_blocks::{ObjectId, ObjectRef};
@@ -11,27 +11,36 @@ use lakepin_version::LedgerRun;
 use tokio::sync::OnceCell;
 
 use crate::Result;
-use crate::ledger_run::{Entry, Shard, shard_of, shards_for};
+use crate::filter::Filter;
+use crate::key_run::{self, shard_of};
+use crate::ledger_run::{Entry, Filed, Filing, Shard, entries_in, shards_for};
 use crate::site::Site;
 
 const PARALLEL_LOOKUPS: usize = 256;
 /// One look-up takes this many keys at most, which bounds the blocks that it holds.
-const KEYS_PER_LOOKUP: usize = 64;
+const KEYS_PER_LOOKUP: usize = 16;
 
 /// Some runs, oldest first. An entry overrides those of earlier runs.
 pub struct Pages {
     site: Arc<Site>,
     runs: Vec<LedgerRun>,
-    headers: HashMap<ObjectId, Arc<OnceCell<Shard>>>,
+    opened: HashMap<ObjectId, Arc<Opened>>,
+}
+
+/// What has been read of a shard.
+#[derive(Default)]
+struct Opened {
+    header: OnceCell<Shard>,
+    filter: OnceCell<Filter>,
 }
 
 impl Pages {
-    /// The pages of `runs`. They share the headers that those `nearby` have read.
+    /// The pages of `runs`. They share what those `nearby` have read.
     pub fn new(site: &Arc<Site>, runs: Vec<LedgerRun>, nearby: Option<&Self>) -> Self {
-        let header = |id| nearby.and_then(|it| it.headers.get(&id).cloned()).unwrap_or_default();
+        let opened = |id| nearby.and_then(|it| it.opened.get(&id).cloned()).unwrap_or_default();
         let shards = runs.iter().flat_map(|run| run.shards.iter());
-        let headers = shards.map(|shard| (shard.id, header(shard.id))).collect();
-        Self { site: site.clone(), runs, headers }
+        let opened = shards.map(|shard| (shard.id, opened(shard.id))).collect();
+        Self { site: site.clone(), runs, opened }
     }
 
     /// The runs.
@@ -39,8 +48,8 @@ impl Pages {
         &self.runs
     }
 
-    /// The entries that have any of `keys`.
-    pub async fn find(&self, mut keys: Vec<u128>) -> Result<BTreeMap<u128, Bytes>> {
+    /// What is filed under any of `keys`.
+    pub async fn find(&self, mut keys: Vec<u128>) -> Result<Filing> {
         keys.sort_unstable();
         let mut lookups = Vec::new();
         for LedgerRun { shards, .. } in &self.runs {
@@ -50,34 +59,44 @@ impl Pages {
                     .extend(keys.chunks(KEYS_PER_LOOKUP).map(|it| self.find_in(shard(&it[0]), it)));
             }
         }
-        latest(lookups).await
+        latest(stream::iter(lookups).buffered(PARALLEL_LOOKUPS).try_concat().await?)
     }
 
-    /// The entries that would lie in one `shard`, if all runs were one of so many `shards`.
-    pub async fn part(&self, shard: usize, shards: usize) -> Result<BTreeMap<u128, Bytes>> {
-        let mut reads = Vec::new();
+    /// What would lie in one `shard`, if all runs were one of so many `shards`.
+    pub async fn part(&self, shard: usize, shards: usize) -> Result<Filing> {
+        latest(self.entries(shard, shards).await?)
+    }
+
+    /// The entries of all runs that belong in that shard, one run after another.
+    pub async fn entries(&self, shard: usize, shards: usize) -> Result<Vec<Entry>> {
+        let (range, mut reads) = (key_run::entries_in(shard, shards), Vec::new());
         for LedgerRun { shards: own, .. } in &self.runs {
-            let overlapping =
-                shard * own.len() / shards..((shard + 1) * own.len()).div_ceil(shards);
-            reads
-                .extend(own[overlapping].iter().map(|object| self.part_of(*object, shard, shards)));
+            let [first, last] = [range.start(), range.end()].map(|key| shard_of(*key, own.len()));
+            reads.extend(own[first..=last].iter().map(|object| self.within(*object, &range)));
         }
-        latest(reads).await
+        stream::iter(reads).buffered(PARALLEL_LOOKUPS).try_concat().await
     }
 
     async fn find_in(&self, object: ObjectRef, keys: &[u128]) -> Result<Vec<Entry>> {
-        let header = self.header(object).await?;
-        self.site.read(object, |reads| header.find(reads, object.id, keys)).await
+        let (header, filter) = (self.header(object).await?, &self.opened[&object.id].filter);
+        let passes = |key: &u128| filter.get().is_none_or(|filter| filter.may_hold(*key));
+        let blocks = header.blocks_with(&keys.iter().copied().filter(passes).collect_vec());
+        let read_filter = || self.site.read(object, |reads| header.filter(reads, object.id));
+        let (blocks, _) = tokio::try_join!(
+            self.site.blocks(object, &blocks),
+            filter.get_or_try_init(read_filter)
+        )?;
+        Ok(entries_in(&blocks, |key| keys.binary_search(&key).is_ok())?)
     }
 
-    async fn part_of(&self, object: ObjectRef, shard: usize, shards: usize) -> Result<Vec<Entry>> {
+    async fn within(&self, object: ObjectRef, range: &RangeInclusive<u128>) -> Result<Vec<Entry>> {
         let header = self.header(object).await?;
-        self.site.read(object, |reads| header.part(reads, object.id, shard, shards)).await
+        self.site.read(object, |reads| header.within(reads, object.id, range)).await
     }
 
     async fn header(&self, object: ObjectRef) -> Result<&Shard> {
         let read = || self.site.read(object, move |reads| reads.header(object));
-        self.headers[&object.id].get_or_try_init(read).await
+        self.opened[&object.id].header.get_or_try_init(read).await
     }
 }
 
@@ -94,12 +113,8 @@ pub fn to_merge(runs: &[LedgerRun]) -> &[LedgerRun] {
     &runs[(0..runs.len().saturating_sub(1)).find(is_outgrown).unwrap_or(runs.len())..]
 }
 
-async fn latest(
-    reads: Vec<impl Future<Output = Result<Vec<Entry>>>>,
-) -> Result<BTreeMap<u128, Bytes>> {
-    let (mut reads, mut latest) = (stream::iter(reads).buffered(PARALLEL_LOOKUPS), BTreeMap::new());
-    while let Some(entries) = reads.try_next().await? {
-        latest.extend(entries);
-    }
-    Ok(latest)
+fn latest(entries: Vec<Entry>) -> Result<Filing> {
+    let latest = HashMap::<_, _>::from_iter(entries).into_iter();
+    let filled = latest.filter(|(_, bytes)| !bytes.is_empty());
+    filled.map(|(key, bytes)| Ok((key, Filed::decode(&bytes)?))).collect()
 }

@@ -13,6 +13,8 @@ const SMALLEST_FULL_SEGMENT_ROWS: u64 = 62_500;
 const SHARES: u64 = 12;
 /// The largest segment of any table.
 const LARGEST_SEGMENT_ROWS: u64 = 16_000_000;
+/// No merge makes a segment of more files, since its list is written again whenever one goes.
+pub const SEGMENT_FILES: u64 = 1 << 16;
 /// The largest task for an ordinary commit, which one core builds in a few seconds.
 pub const FRESH_TASK_ROWS: u64 = 250_000;
 /// Tasks grow only when a commit would have more than this, which keeps as many cores busy.
@@ -159,11 +161,16 @@ pub struct Size {
 impl Size {
     /// That of a segment, where a merge has room for `most_rows` rows in `memory_bytes`. Long texts
     /// count as that many more rows, so that a merge which has room for the rows has it for the texts.
+    /// So do very small files.
     pub fn of(entry: &SegmentEntry, most_rows: u64, widths: Widths, memory_bytes: u64) -> Self {
         let spare_bytes = memory_bytes.saturating_sub(build_bytes(most_rows, widths, 0));
         let room_a_row = TEXT_BYTES_A_ROW + spare_bytes / most_rows;
         let rows = u64::from(entry.rows).max(entry.text_bytes / room_a_row);
-        Self { rows, live: rows * u64::from(entry.live) / u64::from(entry.rows.max(1)) }
+        let live = rows * u64::from(entry.live) / u64::from(entry.rows.max(1));
+        let by_files =
+            entry.files.map_or(0, |list| u64::from(list.count)) * most_rows / SEGMENT_FILES;
+        let more = by_files.saturating_sub(live);
+        Self { rows: rows + more * rows / live.max(1), live: live + more }
     }
 }
 

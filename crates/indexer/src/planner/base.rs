@@ -8,9 +8,10 @@ use lakepin_lake::{Manifest, Table};
 use lakepin_version::{Definition, VersionEntry, Versions};
 
 use super::Planner;
-use super::transition::Transition;
 use super::version::PlannedVersion;
+use super::way::Way;
 use crate::Result;
+use crate::machine::Machine;
 use crate::plan::history::lineage;
 use crate::plan::shape::Shape;
 use crate::work::Batch;
@@ -63,9 +64,9 @@ impl<'a> Target<'a> {
         Self::new(table, definition, shape, table.metadata.current_snapshot()).await
     }
 
-    /// The transition that leads here from `base`.
-    pub async fn transition_from(&self, base: &PlannedVersion) -> Result<Transition> {
-        Transition::between(&base.contents.inventory, self.table, &self.manifests).await
+    /// The way that leads here from `base`.
+    pub async fn way_from(&self, base: &PlannedVersion, machine: &Machine) -> Result<Way> {
+        Way::between(&base.contents.inventory, self.table, &self.manifests, machine).await
     }
 }
 
@@ -80,7 +81,7 @@ impl Planner {
     /// `at_hand`, the snapshot's own version, a `later` one, and that of the nearest ancestor. If
     /// none can be reused, it is empty.
     pub(super) async fn choose_base(
-        &self,
+        self: &Arc<Self>,
         target: &Target<'_>,
         at_hand: Option<Base>,
         later: Option<VersionEntry>,
@@ -123,6 +124,6 @@ impl Planner {
         if !self.can_reuse(&target.shape, &base.version).await? {
             return Ok(None);
         }
-        Ok(Some((target.transition_from(&base.version).await?.diff.rows_to_read(), base)))
+        Ok(Some((target.way_from(&base.version, &self.site.machine).await?.rows_to_read(), base)))
     }
 }

@@ -61,6 +61,15 @@ impl Course {
         self.tip.is_some()
     }
 
+    /// Whether the head of `table` has left the line that it has followed, as after a rollback.
+    pub fn is_left_by(&self, table: &Table) -> bool {
+        let metadata = &table.metadata;
+        self.tip.is_some_and(|tip| {
+            since(metadata, tip.map(|tip| tip.id)).is_none()
+                && !tip.is_some_and(|tip| is_cut_off(metadata, &tip))
+        })
+    }
+
     /// The leg to the head of `table`, unless a new pipeline would start better.
     pub fn next(&mut self, table: &Table) -> ControlFlow<End, Leg> {
         let (metadata, head) = (&table.metadata, table.metadata.current_snapshot());
@@ -74,10 +83,8 @@ impl Course {
             }
             Some(tip) => match since(metadata, tip.map(|tip| tip.id)) {
                 Some(new) => (new, None),
-                None if tip.is_some_and(|tip| is_cut_off(metadata, &tip)) => {
-                    (Vec::new(), self.guarded(table))
-                }
-                None => return ControlFlow::Break(End::Now),
+                None if self.is_left_by(table) => return ControlFlow::Break(End::Now),
+                None => (Vec::new(), self.guarded(table)),
             },
         };
         let tip = Some(head.map(|head| SnapshotInfo::of(head)));

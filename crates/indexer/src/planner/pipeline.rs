@@ -4,7 +4,6 @@
 //! applies the transitions in order, fits finished merges in between, and hands each version to the
 //! publisher.
 
-use std::collections::HashSet;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,7 +14,7 @@ use futures::future::try_join_all;
 use itertools::Itertools;
 use lakepin_lake::{Inventory, Manifest, Table};
 use lakepin_version::{Definition, Root};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
 use tokio::time::{Instant, sleep_until, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use tracing::Instrument;
@@ -24,16 +23,17 @@ use super::Planner;
 use super::base::{Base, manifests};
 use super::course::{Course, End, Leg, Stop};
 use super::coverer::Coverer;
-use super::keys::{Head, KeyMerger, Keys};
+use super::keys::{KeyMerger, Keys};
 use super::merger::Merger;
 use super::registrar::Registrar;
 use super::staged::Pick;
 use super::tasks::Tasks;
 use super::tidier::Tidier;
-use super::transition::{Prepared, Transition};
+use super::transition::Prepared;
 use super::version::{PlannedVersion, Sealed};
+use super::way::{Leap, Way};
 use crate::Result;
-use crate::machine::Urgency;
+use crate::machine::{Machine, Urgency};
 use crate::plan::contents::Contents;
 use crate::plan::roster::Roster;
 use crate::plan::shape::Shape;
@@ -71,10 +71,16 @@ pub struct Pipeline {
 struct Queued {
     root: Root,
     tasks: Tasks,
-    prepared: AbortOnDropHandle<Result<Prepared>>,
-    gone_digests: HashSet<u128>,
+    ready: AbortOnDropHandle<Result<Ready>>,
     was_head: bool,
     _room: Option<OwnedSemaphorePermit>,
+}
+
+/// What waits for the version before it.
+enum Ready {
+    Prepared(Box<Prepared>),
+    /// The next transition can only begin with the inventory that this one sends.
+    Leap(Box<Leap>, oneshot::Sender<Inventory>),
 }
 
 impl Pipeline {
@@ -117,39 +123,41 @@ impl Pipeline {
                 ControlFlow::Break(end) => return Ok(end),
             };
             let passed_ids = passed.iter().map(|snapshot| snapshot.snapshot_id()).collect_vec();
+            let (picks, machine) = (passed.iter().filter_map(Pick::of), &self.planner.site.machine);
             for (Stop { snapshot, was_head }, manifests) in
-                list_all(&table, stops, &inventory).await?
+                list_all(&table, stops, &inventory, machine).await?
             {
-                let mut transition = Transition::between(&inventory, &table, &manifests).await?;
-                if transition.diff.rows_to_read() > FRESH_TASK_ROWS {
+                let mut way = Way::between(&inventory, &table, &manifests, machine).await?;
+                if way.rows_to_read() > FRESH_TASK_ROWS {
                     // A new pipeline starts from the version that was built on a branch.
                     if is_following && !self.planner.versions_of(&passed_ids).await?.is_empty() {
                         return Ok(End::AfterQueue);
                     }
-                    transition.picks = passed.iter().filter_map(Pick::of).collect();
+                    way.borrow_from(picks.clone().collect());
                 }
-                let needed =
-                    if transition.diff.touches_old_rows() { SLOW_TRANSITION_SLOTS } else { 1 };
+                let needed = if way.touches_old_rows() { SLOW_TRANSITION_SLOTS } else { 1 };
                 let has_room =
                     room.available_permits() >= (needed + SLOW_TRANSITION_SLOTS) as usize;
                 // PyIceberg overwrites with two snapshots, of which the second brings rows back.
-                if !was_head && (transition.diff.only_removes_files() || !has_room) {
+                if !was_head && (way.only_removes_files() || !has_room) {
                     continue;
                 }
-                inventory = transition.target.clone();
                 let _room = room.clone().try_acquire_many_owned(needed).ok();
                 let snapshot_id = snapshot.map(|snapshot| snapshot.snapshot_id());
                 let root = Root::new(&table, &self.definition, snapshot_id)?;
-                let tasks =
-                    self.planner.tasks(&self.shape, Urgency::Fresh, &root, &latest.borrow());
-                let tasks = tasks.for_transition(&transition).await?;
-                let gone_digests = std::mem::take(&mut transition.diff.gone_digests);
-                let (keys, recent, own_tasks) =
-                    (keys.clone(), latest.borrow().clone(), tasks.clone());
-                let prepare = async move { transition.prepare(&keys, &recent, &own_tasks).await };
-                let prepared = AbortOnDropHandle::new(tokio::spawn(prepare.in_current_span()));
-                let next = Queued { root, tasks, prepared, gone_digests, was_head, _room };
-                queue.unbounded_send(next).ok();
+                let recent = latest.borrow().clone();
+                let tasks = self.planner.tasks(&self.shape, Urgency::Fresh, &root, &recent);
+                let (sender, target) = oneshot::channel();
+                let (tasks, ready) = begin(way, &keys, recent, tasks, sender).await?;
+                queue.unbounded_send(Queued { root, tasks, ready, was_head, _room }).ok();
+                let mut heads = self.planner.site.table.subscribe();
+                inventory = tokio::select! {
+                    biased;
+                    Ok(target) = target => target,
+                    _ = async { heads.wait_for(|it| course.is_left_by(it)).await.map(drop) } => {
+                        return Ok(End::Now);
+                    }
+                };
             }
             loop {
                 tokio::select! {
@@ -167,7 +175,7 @@ impl Pipeline {
         latest: &watch::Sender<Arc<Contents>>,
         queued: UnboundedReceiver<Queued>,
     ) -> Result<()> {
-        let ready = queued.then(|mut next| async move { ((&mut next.prepared).await, next) });
+        let ready = queued.then(|mut next| async move { ((&mut next.ready).await, next) });
         let mut ready = std::pin::pin!(ready);
         let (mut merger, mut key_merger) = (Merger::default(), KeyMerger::default());
         let (keys, mut coverer) = (version.keys.clone(), Coverer::default());
@@ -180,21 +188,28 @@ impl Pipeline {
         loop {
             tokio::select! {
                 next = ready.next() => {
-                    let Some((prepared, next)) = next else { return Ok(()) };
-                    let contents = prepared??.apply(&version.contents, &next.tasks).await?;
+                    let Some((ready, next)) = next else { return Ok(()) };
+                    let (base, mut leapt) = (&version.contents, None);
+                    let contents = match ready?? {
+                        Ready::Prepared(prepared) => prepared.apply(base, &next.tasks).await?,
+                        Ready::Leap(leap, sender) => {
+                            leapt = Some(sender);
+                            leap.take(base, &keys, next.tasks.clone()).await?
+                        }
+                    };
                     version.advance(next.root, &self.shape, contents);
                     was_head = next.was_head;
                     let sequence_number = version.root.snapshot.map(|one| one.sequence_number);
                     tracing::debug!(sequence_number, "applied");
                     batches.push(next.tasks.batch);
-                    let head = Head {
-                        inventory: &version.contents.inventory,
-                        sequence_number: sequence_number.unwrap_or(0),
-                        gone_digests: next.gone_digests,
-                    };
-                    key_merger.start(&keys, head, || tasks(&version, Urgency::Background)).await?;
+                    if let Some(sender) = leapt {
+                        latest.send_replace(version.contents.clone());
+                        sender.send(version.contents.inventory.clone()).ok();
+                    }
                 }
-                Some(batch) = key_merger.adopt_next(&keys) => batches.push(batch?),
+                Some(finished) = key_merger.next() => {
+                    batches.extend(KeyMerger::adopt(finished?, &keys).await?);
+                }
                 Some(finished) = tidier.next() => {
                     batches.extend(Tidier::adopt(finished?, &mut version.contents));
                 }
@@ -216,6 +231,7 @@ impl Pipeline {
                     }
                 }
             }
+            key_merger.start(&keys, || tasks(&version, Urgency::Background));
             if version.root.coming != merger.announced
                 || version.root.coming_cells != registrar.announced
             {
@@ -247,18 +263,46 @@ impl Pipeline {
     }
 }
 
+/// Starts what can be done of a `way` before the version that it starts from is there, with the help of
+/// a `recent` one. Its inventory goes to `target` as soon as that is known.
+async fn begin(
+    way: Way,
+    keys: &Arc<Keys>,
+    recent: Arc<Contents>,
+    tasks: Tasks,
+    target: oneshot::Sender<Inventory>,
+) -> Result<(Tasks, AbortOnDropHandle<Result<Ready>>)> {
+    let transition = match way {
+        Way::Direct(transition) => transition,
+        Way::Leap(leap) => {
+            let ready = tokio::spawn(async { Ok(Ready::Leap(leap, target)) });
+            return Ok((tasks, AbortOnDropHandle::new(ready)));
+        }
+    };
+    target.send(transition.target.clone()).ok();
+    let tasks = tasks.for_transition(&transition).await?;
+    let (keys, own_tasks) = (keys.clone(), tasks.clone());
+    let prepare = async move {
+        Ok(Ready::Prepared(Box::new(transition.prepare(&keys, &recent, &own_tasks).await?)))
+    };
+    Ok((tasks, AbortOnDropHandle::new(tokio::spawn(prepare.in_current_span()))))
+}
+
 /// Each of the `stops` with its manifests. Transitions are made one after another, so the
 /// manifests that they will read are fetched here, all at once.
 async fn list_all(
     table: &Table,
     stops: Vec<Stop>,
     known: &Inventory,
+    machine: &Machine,
 ) -> Result<Vec<(Stop, Vec<Manifest>)>> {
     let lists = stops.iter().map(|stop| manifests(table, stop.snapshot.as_ref()));
     let lists = try_join_all(lists.collect_vec()).await?;
     if lists.len() > 1 {
         let new = lists.iter().flat_map(|list| known.lacking(list)).unique().collect_vec();
-        table.entries(&new).await?;
+        if Manifest::files_in(new.iter().copied()) <= machine.files_at_once() {
+            table.entries(&new).await?;
+        }
     }
     Ok(stops.into_iter().zip(lists).collect())
 }

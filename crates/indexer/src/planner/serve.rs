@@ -159,9 +159,6 @@ impl Planner {
                 return self.derive(base, &wide, urgency).await;
             }
         }
-        if self.takes_steps(&base, head) {
-            return self.derive(base, head, urgency).await;
-        }
         Ok(base)
     }
 }

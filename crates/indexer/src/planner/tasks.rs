@@ -6,7 +6,6 @@ use std::sync::Arc;
 use arrow::array::AsArray;
 use futures::future::try_join_all;
 use itertools::Itertools;
-use lakepin_blocks::ObjectRef;
 use lakepin_lake::LiveFile;
 use lakepin_pages::{Scan, ScanOptions};
 use lakepin_version::SegmentEntry;
@@ -17,10 +16,7 @@ use super::Planner;
 use super::keys::Positions;
 use super::transition::Transition;
 use crate::Result;
-use crate::jobs::{
-    Build, BuildKeys, Built, Job, Piece, Recognise, Remap, Remapped, Surveyed, Task,
-};
-use crate::key_run::{KeyKind, RunHeader};
+use crate::jobs::{Build, Built, Job, Piece, Recognise, Remap, Remapped, Surveyed, Task};
 use crate::plan::contents::{Contents, Dimensions};
 use crate::plan::matching::Unclaimed;
 use crate::plan::shape::Shape;
@@ -34,10 +30,10 @@ const SCAN_TASKS: u64 = 8;
 const LEAST_SCAN_TASK_ROWS: u64 = 200_000;
 /// The most rows that one task goes through to mask some, unless one segment or file has more.
 pub const KILL_TASK_ROWS: u64 = 4_000_000;
-/// The most rows whose keys one task reads, unless one file has more.
-const KEY_TASK_ROWS: u64 = 2_000_000;
-/// The most files whose keys or deletes one task reads, since each takes round trips to the store.
+/// The most files whose deletes one task reads, since each takes round trips to the store,
 const TASK_FILES: u64 = 128;
+/// unless there would then be more tasks than this.
+const MOST_DELETE_TASKS: u64 = 256;
 
 /// A file that is cut into more tasks is mapped first, since each would read a row group from its start.
 const MOST_UNMAPPED_CUTS: u64 = 3;
@@ -68,14 +64,19 @@ impl Tasks {
     /// These tasks, sized for a `transition`.
     pub async fn for_transition(mut self, transition: &Transition) -> Result<Self> {
         self.table_rows = transition.target.sums().rows;
-        self.prefers_large |= transition.is_first;
-        if let Some(file) = transition.diff.added.first()
-            && transition.is_first
-            && self.table_rows > sizes::FRESH_TASK_ROWS
-        {
-            self.dimensions = self.probe(file).await?;
+        if transition.is_first {
+            self.size_for_first(self.table_rows, transition.diff.added.first()).await?;
         }
         Ok(self)
+    }
+
+    /// Sizes them for the first indexing of a table of so many `rows`, whose files are like an `example`.
+    pub async fn size_for_first(&mut self, rows: u64, example: Option<&LiveFile>) -> Result<()> {
+        (self.table_rows, self.prefers_large) = (rows, true);
+        if let Some(file) = example.filter(|_| rows > sizes::FRESH_TASK_ROWS) {
+            self.dimensions = self.probe(file).await?;
+        }
+        Ok(())
     }
 
     /// The lengths of the first vectors of a file. They decide how many rows fit in memory.
@@ -179,20 +180,10 @@ impl Tasks {
     /// The positions that the delete files of `files` name, for those that have any.
     pub async fn deletes(&self, files: impl Iterator<Item = &LiveFile>) -> Result<Positions> {
         let files = files.filter(|file| !file.deletes.is_empty()).cloned().collect_vec();
-        let jobs = groups(&files, |_| 1, TASK_FILES).map(Job::Deletes);
+        let task_files = TASK_FILES.max(files.len() as u64 / MOST_DELETE_TASKS);
+        let jobs = groups(&files, |_| 1, task_files).map(Job::Deletes);
         let positions = self.run_all::<Vec<RoaringTreemap>>(jobs).await?.concat();
         Ok(files.into_iter().map(|file| file.location).zip(positions).collect())
-    }
-
-    /// Reads the keys of `files` into runs. Gives each run's objects and its header.
-    pub async fn build_keys(
-        &self,
-        kind: &KeyKind,
-        files: &[LiveFile],
-    ) -> Result<Vec<(Vec<ObjectRef>, RunHeader)>> {
-        let cost = |file: &LiveFile| file.rows.max(KEY_TASK_ROWS / TASK_FILES);
-        let job = |files| Job::BuildKeys(BuildKeys { kind: kind.clone(), files });
-        self.run_all(groups(files, cost, KEY_TASK_ROWS).map(job)).await
     }
 
     /// Whether a sample of the rows of `pieces` has any that `base` holds in the `gone` files. It

@@ -2,19 +2,23 @@
 
 use std::sync::Arc;
 
-use lakepin_blocks::ObjectRef;
+use futures::future::try_join_all;
+use itertools::Itertools;
 use lakepin_version::{LedgerRun, SegmentEntry};
 
 use super::chores::{Chores, Ended};
 use super::tasks::Tasks;
 use crate::Result;
-use crate::jobs::{Job, MergeLedger};
+use crate::jobs::{Job, MergeLedger, MergedShard, Overlap};
+use crate::ledger_run::Totals;
 use crate::plan::contents::Contents;
 use crate::plan::pages::{merged_shards, to_merge};
 use crate::site::Site;
 use crate::work::Batch;
 
 const MOST_CHORES: usize = 8;
+/// Each task of a merge reads from each of its inputs, of which there are at most this many.
+const MOST_FAN_IN: u64 = 64;
 
 /// That work, while it is under way.
 #[derive(Default)]
@@ -91,11 +95,12 @@ impl Tidier {
 }
 
 impl MergedRuns {
-    /// Puts the run in the place of its inputs.
+    /// Puts the run in the place of its inputs, unless a leap has merged those meanwhile.
     pub fn adopt(self, site: &Arc<Site>, contents: &mut Contents) {
         let mut runs = contents.files().runs().to_vec();
-        let first =
-            runs.iter().position(|run| *run == self.inputs[0]).expect("only merges take runs");
+        let Some(first) = runs.windows(self.inputs.len()).position(|it| it == self.inputs) else {
+            return;
+        };
         runs.splice(
             first..first + self.inputs.len(),
             Some(self.merged).filter(|it| it.records > 0),
@@ -107,8 +112,16 @@ impl MergedRuns {
 impl Tasks {
     /// Stores the records that `contents` hold in memory as a run, if they are many.
     pub async fn page_out(&self, contents: &mut Contents) -> Result<()> {
+        if contents.files().recent() as u64 >= self.planner.site.machine.recent_files() {
+            self.page_out_all(contents).await?;
+        }
+        Ok(())
+    }
+
+    /// The same, however few they are.
+    pub async fn page_out_all(&self, contents: &mut Contents) -> Result<()> {
         let (site, records) = (&self.planner.site, contents.files().recent());
-        if records >= site.machine.recent_files() {
+        if records > 0 {
             let (mut files, mut shards) = (contents.files().clone(), Vec::new());
             for shard in files.take_recent() {
                 shards.push(shard.0);
@@ -129,16 +142,43 @@ impl Tasks {
         }
     }
 
+    /// Makes at most one run of any number that `overlap` without overriding each other.
+    pub async fn join_runs(
+        &self,
+        mut runs: Vec<LedgerRun>,
+        overlap: Overlap,
+    ) -> Result<(Vec<LedgerRun>, Totals)> {
+        let fan_in = MOST_FAN_IN.min(self.planner.site.machine.files_at_once()) as usize;
+        loop {
+            let merges = runs.chunks(fan_in).map(|some| self.merge_shards(some, overlap));
+            let (merged, mut totals): (Vec<_>, Vec<_>) =
+                try_join_all(merges.collect_vec()).await?.into_iter().unzip();
+            if merged.len() <= 1 {
+                return Ok((merged, totals.pop().unwrap_or_default()));
+            }
+            runs = merged;
+        }
+    }
+
     async fn merge_runs(&self, inputs: Vec<LedgerRun>, is_oldest: bool) -> Result<MergedRuns> {
-        let shards = merged_shards(&inputs);
+        let (merged, _) = self.merge_shards(&inputs, Overlap::Overrides { is_oldest }).await?;
+        Ok(MergedRuns { inputs, merged })
+    }
+
+    async fn merge_shards(
+        &self,
+        inputs: &[LedgerRun],
+        overlap: Overlap,
+    ) -> Result<(LedgerRun, Totals)> {
+        let shards = merged_shards(inputs);
         let job = |shard| {
-            Job::MergeLedger(MergeLedger { inputs: inputs.clone(), is_oldest, shard, shards })
+            Job::MergeLedger(MergeLedger { inputs: inputs.to_vec(), overlap, shard, shards })
         };
-        let made = self.run_all::<(ObjectRef, u64)>(Vec::from_iter((0..shards).map(job))).await?;
-        let (shards, records): (Vec<_>, Vec<_>) = made.into_iter().unzip();
-        Ok(MergedRuns {
-            inputs,
-            merged: LedgerRun { records: records.iter().sum(), shards: shards.into() },
-        })
+        let made = self.run_all::<MergedShard>((0..shards).map(job).collect_vec()).await?;
+        let (records, mut totals) =
+            (made.iter().map(|shard| shard.records).sum(), Totals::default());
+        let run = LedgerRun { records, shards: made.iter().map(|shard| shard.object).collect() };
+        made.into_iter().for_each(|shard| totals.add(shard.totals));
+        Ok((run, totals))
     }
 }

@@ -8,11 +8,11 @@ use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 
 use itertools::Itertools;
-use lakepin_lake::{Diff, Inventory, LiveFile, Manifest, Table};
+use lakepin_lake::{Diff, Inventory, LiveFile, key_of};
 use lakepin_version::Strays;
 use roaring::RoaringTreemap;
 
-use super::keys::{Keys, Positions};
+use super::keys::{self, Keys, Positions};
 use super::lists::ByLocation;
 use super::staged::Pick;
 use super::tasks::Tasks;
@@ -20,7 +20,7 @@ use crate::Result;
 use crate::jobs::{Built, Piece, Remap, Surveyed};
 use crate::ledger_run::FileRecord;
 use crate::plan::contents::Contents;
-use crate::plan::files::Records;
+use crate::plan::files::{Records, records_in};
 
 /// A rewrite of more rows than this is sampled. If it keeps none of them, as when every vector is
 /// replaced, matching its rows would only put off building them.
@@ -41,6 +41,7 @@ pub struct Transition {
 /// A transition whose new files have been read.
 pub struct Prepared {
     transition: Transition,
+    keys: Arc<Keys>,
     /// Each added file is either indexed, or surveyed because it may hold rows of removed ones.
     built: Vec<Built>,
     surveyed: Vec<Surveyed>,
@@ -49,10 +50,9 @@ pub struct Prepared {
 }
 
 impl Transition {
-    /// The transition from `base` to the snapshot of `table` that has these `manifests`.
-    pub async fn between(base: &Inventory, table: &Table, manifests: &[Manifest]) -> Result<Self> {
-        let (diff, target) = base.diff(table, manifests).await?;
-        Ok(Self { diff, target, is_first: base.sums().rows == 0, picks: Vec::new() })
+    /// The version that it leads to from `base`.
+    pub async fn take(self, base: &Contents, keys: &Arc<Keys>, tasks: &Tasks) -> Result<Contents> {
+        self.prepare(keys, base, tasks).await?.apply(base, tasks).await
     }
 
     /// Reads the new data files and delete files. The `recent` version need not be the one that the
@@ -64,7 +64,7 @@ impl Transition {
         tasks: &Tasks,
     ) -> Result<Prepared> {
         let diff = &self.diff;
-        let by_key = keys.deleted(diff, &self.target, tasks);
+        let by_key = keys::deleted(keys, diff, &self.target, tasks);
         let equalities = diff.new_equalities.iter().chain(&diff.old_equalities);
         let newest_equality = equalities.map(|delete| delete.file.sequence_number).max();
         let oldest_added = diff.added.first().map(|file| file.facts.sequence_number);
@@ -83,7 +83,7 @@ impl Transition {
         for (location, positions) in by_position {
             *dying.entry(location).or_default() |= positions;
         }
-        Ok(Prepared { transition: self, built, surveyed, dying })
+        Ok(Prepared { transition: self, keys: keys.clone(), built, surveyed, dying })
     }
 
     /// Indexes the added files, or surveys them if their rows may be indexed already.
@@ -119,12 +119,21 @@ impl Transition {
 impl Prepared {
     /// The version that follows `base`, checked for coverage.
     pub async fn apply(self, base: &Contents, tasks: &Tasks) -> Result<Contents> {
-        let Self { transition: Transition { diff, target, .. }, mut built, mut surveyed, dying } =
-            self;
+        let Self {
+            transition: Transition { diff, target, .. },
+            keys,
+            mut built,
+            mut surveyed,
+            dying,
+        } = self;
         let doubtful = diff.doubtful.iter().map(|file| &file.location);
-        let touched = diff.removed.iter().chain(dying.keys()).chain(doubtful).cloned().collect();
-        let before = base.files().find(touched).await?;
-        let mut draft = Draft { contents: base.clone(), records: before.clone(), tasks };
+        let refiled = diff.slots.iter().filter(|(_, [old, _])| old.file.is_some()).map(|it| *it.0);
+        let touched = dying.keys().chain(doubtful).map(|location| key_of(location)).chain(refiled);
+        let (before, ()) = tokio::try_join!(
+            base.files().filed(touched.unique().collect()),
+            keys.forget(&tasks.planner.site, &diff.replaced, &target),
+        )?;
+        let mut draft = Draft { contents: base.clone(), records: records_in(&before), tasks };
         tasks.list_unlisted(&mut draft.contents).await?;
         draft.contents.begin(&diff, target);
 
@@ -152,7 +161,7 @@ impl Prepared {
         draft.add_segments(built).await?;
 
         let Draft { mut contents, records, .. } = draft;
-        contents.replace_records(before, records);
+        contents.refile(before, records, &diff.slots);
         contents.check_coverage()?;
         tasks.page_out(&mut contents).await?;
         Ok(contents)

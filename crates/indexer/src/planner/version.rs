@@ -89,6 +89,8 @@ impl PlannedVersion {
 
     /// Lays out the root, and starts to store what is new in it as part of the last of `batches`.
     pub fn seal(&mut self, batches: Vec<Arc<Batch>>) -> Sealed {
+        let (key_runs, key_notes) = self.keys.stored();
+        Arc::make_mut(&mut self.contents).set_key_notes(key_notes);
         let objects = Arc::make_mut(&mut self.contents).write(&self.root.coming);
         let batch = batches.last().expect("every version has a batch").clone();
         let stored = AbortOnDropHandle::new(tokio::spawn(async move { batch.put(objects).await }));
@@ -101,10 +103,10 @@ impl PlannedVersion {
             cells: contents.cells.clone(),
             shared_lists: Vec::new(),
             sums: contents.inventory.sums(),
-            dead_weight: contents.dead_weight,
-            folders: contents.folders.clone(),
+            dead_weight: contents.totals.dead_weight,
+            folders: contents.totals.folders.clone(),
             ledger_runs: Vec::new(),
-            key_runs: self.keys.stored(),
+            key_runs,
             ledger: Vec::new(),
             ..self.root.clone()
         };

@@ -62,6 +62,8 @@ struct Ledger {
     objects: Vec<ObjectRef>,
     /// For each task that has not ended, a time before it began.
     running: Vec<Instant>,
+    /// Whether it may yet ask for the tasks that it finds.
+    inherits: bool,
     rows_asked: u64,
     rows_done: u64,
 }
@@ -98,6 +100,14 @@ impl Exchange {
         batch
     }
 
+    /// Spares the tasks that nobody has asked for yet, and what they write, until the result is dropped.
+    pub fn inherit(self: &Arc<Self>) -> Arc<Batch> {
+        let batch = self.batch(Urgency::Background, 0);
+        *batch.ledger.lock() =
+            Ledger { inherits: true, running: vec![self.started_at], ..Ledger::default() };
+        batch
+    }
+
     /// The work for versions that are not published yet.
     pub fn unpublished(&self) -> Unpublished {
         let mut all = Unpublished::default();
@@ -126,13 +136,15 @@ impl Exchange {
             listings.changed().await.ok();
             let Some(listing) = listings.borrow_and_update().clone() else { continue };
             let batches = self.live_batches();
+            let inherits = batches.iter().any(|batch| batch.ledger.lock().inherits);
             let wanted: HashSet<TaskName> =
                 batches.into_iter().flat_map(|batch| batch.ledger.lock().tasks.clone()).collect();
             stray_since
                 .retain(|name, _| listing.tasks.contains_key(name) && !wanted.contains(name));
             let mut unwanted = Vec::new();
             for (&name, task) in &listing.tasks {
-                if !wanted.contains(&name) {
+                let is_spared = inherits && (task.done || task.claim.is_some());
+                if !wanted.contains(&name) && !is_spared {
                     let age = listing.at - *stray_since.entry(name).or_insert(listing.at);
                     let offer = task.offer.filter(|_| age > STRAY_OFFER_AGE);
                     unwanted.extend(offer.map(|offer| File::Task(name, offer)));
@@ -169,6 +181,11 @@ impl Exchange {
 }
 
 impl Batch {
+    /// Whether queries are waiting for it.
+    pub fn urgency(&self) -> Urgency {
+        self.urgency
+    }
+
     /// Stores objects that the planner made itself.
     pub async fn put(&self, objects: Vec<(ObjectRef, Bytes)>) -> Result<()> {
         self.ledger.lock().objects.extend(objects.iter().map(|(object, _)| *object));
@@ -181,7 +198,8 @@ impl Batch {
     pub async fn run<T: DeserializeOwned>(&self, task: Task) -> Result<T> {
         let name = task.name();
         let offer = Offer { demand: task.demand(self.urgency), order: self.order };
-        self.ledger.lock().rows_asked += offer.demand.rows;
+        let progress = if task.job.is_about_files() { 0 } else { offer.demand.rows };
+        self.ledger.lock().rows_asked += progress;
         let (job, asked_at) = (task.job.kind(), Instant::now());
         let listing = self.exchange.site.first_listing().await;
         // A worker may have been at a listed task since before this planner began.
@@ -200,7 +218,7 @@ impl Batch {
         let (rows, took) = (offer.demand.rows, asked_at.elapsed());
         tracing::debug!(job, rows, ?took, urgency = ?self.urgency, order = self.order, "task done");
         let mut ledger = self.ledger.lock();
-        ledger.rows_done += offer.demand.rows;
+        ledger.rows_done += progress;
         ledger.objects.extend(outcome.objects);
         Ok(from_bytes(&outcome.value)?)
     }

@@ -247,6 +247,61 @@ async fn a_first_indexing_resumes_with_the_tasks_that_were_done() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_first_indexing_by_ranges_resumes_at_a_later_head() {
+    let mut lake = Lake::new().await;
+    lake.config.files_in_memory = Some(1);
+    let mut writer = lake.table("t").await;
+    writer.manifests = Some(Default::default());
+    for start in (0..5).map(|file| 31_250 * file) {
+        writer.append(start..start + 31_250).await;
+    }
+    let stalled = Stalled::new(&writer, 4);
+    let indexer = lake.indexer().await;
+    let store = Index::of(&lake.catalog, &writer.name).await.store;
+    eventually("the other ranges", async || {
+        let files = store.storage().list(&store.work_location()).await.unwrap();
+        (files.iter().filter(|file| file.name.ends_with(".done")).count() >= 4).then_some(())
+    })
+    .await;
+    indexer.kill().await;
+    stalled.release();
+    let built_before = store.list().await.unwrap().into_iter().map(|it| it.0).collect::<Vec<_>>();
+    writer.append(200_000..200_010).await;
+
+    let _indexer = lake.indexer().await;
+    let index = Index::at_head(&lake.catalog, &writer.name).await;
+    let segments = segment_ids(&index.root().await);
+    assert!(segments.iter().filter(|id| built_before.contains(id)).count() >= 3, "{segments:?}");
+    assert_eq!(lakepin_indexer::verify(&index.loaded).await.unwrap().problems, [""; 0]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn tasks_notice_a_file_that_is_listed_twice() {
+    let mut lake = Lake::new().await;
+    lake.config.files_in_memory = Some(1);
+    let case = async |name: &str, is_indexed_before: bool| {
+        let mut writer = lake.table(name).await;
+        writer.manifests = Some(Default::default());
+        let files = (0..8).map(|id| Content::Data(vec![Row::new(id)])).collect();
+        let first = writer.commit(|_| true, files).await;
+        writer.append(8..9).await;
+        if is_indexed_before {
+            let indexer = lake.indexer().await;
+            writer.checked_head().await;
+            indexer.stop().await;
+        }
+        writer.cherry_pick(first).await;
+        writer
+    };
+    let writers = [case("later", true).await, case("first", false).await];
+    let _indexer = lake.indexer().await;
+    for writer in writers {
+        let error = writer.recorded_error().await;
+        assert!(error.contains(".parquet twice"), "{error}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_task_whose_worker_falls_silent_is_taken_again() {
     let mut lake = Lake::new().await;
     let mut writer = lake.table("t").await;

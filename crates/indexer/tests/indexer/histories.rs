@@ -195,3 +195,39 @@ async fn a_first_indexing_in_steps_equals_its_snapshot_and_can_be_gone_on_from()
     };
     assert!(join_all(histories.into_iter().map(go_on)).await.iter().any(|runs| *runs > 0));
 }
+
+/// Changes pile up while no indexer runs, and old manifests expire. So most ways are leaps.
+#[tokio::test(flavor = "multi_thread")]
+async fn leaps_over_many_changes_lead_to_their_snapshots() {
+    let run = async |seed: u64| {
+        let mut lake = Lake::new().await;
+        lake.config.files_in_memory = Some(1 + seed as usize % 3);
+        let mut writer = lake.table(&format!("seed_{seed}")).await;
+        writer.manifests = Some(Default::default());
+        let mut history = History { writer, random: Rng::with_seed(seed), next_id: 0 };
+        for _ in 0..4 {
+            let before = history.writer.head;
+            for _ in 0..CHANGES / 8 {
+                history.change().await;
+            }
+            let is_spent = |id: &i64| {
+                history.writer.states.contains_key(id) && Some(*id) != history.writer.head
+            };
+            if let Some(before) = before.filter(is_spent).filter(|_| history.random.bool()) {
+                history.writer.expire(before).await;
+            }
+            let indexer = lake.indexer().await;
+            history.writer.checked_head().await;
+            for _ in 0..CHANGES / 8 {
+                history.change().await;
+            }
+            history.writer.checked_head().await;
+            indexer.stop().await;
+        }
+        let _indexer = lake.indexer().await;
+        history.writer.check_history().await;
+    };
+    for seeds in seeds().collect::<Vec<_>>().chunks(8) {
+        join_all(seeds.iter().copied().map(run)).await;
+    }
+}

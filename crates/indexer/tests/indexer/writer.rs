@@ -13,6 +13,7 @@ use iceberg::spec::{
     SnapshotRetention, Summary, Type,
 };
 use iceberg::{TableCreation, TableUpdate};
+use itertools::Itertools;
 use lakepin_lake::{Catalog, Table, TableName};
 use lakepin_segment::Address;
 use parquet::arrow::ArrowWriter;
@@ -87,6 +88,9 @@ pub struct Writer {
     pub head: Option<i64>,
     /// Every snapshot that has not been expired.
     pub states: BTreeMap<i64, State>,
+    /// If set, it writes as Spark does: a file of position deletes for each data file, and a manifest
+    /// only where its files have changed. These are the manifests of each snapshot, by their files.
+    pub manifests: Option<BTreeMap<i64, HashMap<Vec<String>, ManifestFile>>>,
 }
 
 impl Writer {
@@ -109,7 +113,13 @@ impl Writer {
             .build();
         let name: TableName = format!("robots.{name}").parse().unwrap();
         catalog.create_table(&name, creation).await.unwrap();
-        Self { catalog: catalog.clone(), name, head: None, states: BTreeMap::new() }
+        Self {
+            catalog: catalog.clone(),
+            name,
+            head: None,
+            states: BTreeMap::new(),
+            manifests: None,
+        }
     }
 
     pub async fn table(&self) -> Table {
@@ -132,8 +142,17 @@ impl Writer {
         let id = sequence_number << 32 | fastrand::i64(0..1 << 32);
         let mut state = self.state();
         state.0.retain(kept);
-        for content in added {
-            let listed = write_file(&table, &format!("{id:020}-{}", state.0.len()), &content).await;
+        let by_file = self.manifests.is_some();
+        let split = |content| match content {
+            Content::Positions(addresses) if by_file => {
+                let files = addresses.chunk_by(|a, b| a.file == b.file);
+                files.map(|some| Content::Positions(some.to_vec())).collect()
+            }
+            content => vec![content],
+        };
+        for content in added.into_iter().flat_map(split) {
+            let name = format!("{id:020}-{}", state.0.len());
+            let listed = write_file(&table, &name, &content, by_file).await;
             state.0.push(File { content, listed, sequence_number, added_by: id });
         }
         self.commit_state(&table, id, state, None).await
@@ -161,7 +180,7 @@ impl Writer {
         let output = table.storage.file_io().new_output(&list_location).unwrap();
         let output = output.writer().await.unwrap();
         let mut list = ManifestListWriter::v2(output, id, self.head, sequence_number);
-        list.add_manifests(write_manifests(table, id, &state).await.into_iter()).unwrap();
+        list.add_manifests(self.write_manifests(table, id, &state).await.into_iter()).unwrap();
         list.close().await.unwrap();
         // Every snapshot claims to be an append, since the indexer must not believe any of them.
         let source = picked.map(|id| ("source-snapshot-id".to_owned(), id.to_string()));
@@ -181,6 +200,36 @@ impl Writer {
         *self.head.insert(id)
     }
 
+    async fn write_manifests(
+        &mut self,
+        table: &Table,
+        id: i64,
+        state: &State,
+    ) -> Vec<ManifestFile> {
+        let is_data = |file: &File| matches!(file.content, Content::Data(_));
+        let Some(known) = &mut self.manifests else {
+            let (data, deletes) = state.0.iter().partition(|file| is_data(file));
+            let data = write_manifest(table, id, "true", true, data).await;
+            return vec![data, write_manifest(table, id, "false", false, deletes).await];
+        };
+        let mut listed = HashMap::new();
+        // The manifests of two commits are merged.
+        let group = |file: &&File| (is_data(file), file.sequence_number / 2);
+        for ((is_data, age), files) in state.0.iter().into_group_map_by(group) {
+            let paths = files.iter().map(|file| file.listed.file_path().to_owned()).collect_vec();
+            let manifest = match self.head.and_then(|head| known[&head].get(&paths)) {
+                Some(kept) => kept.clone(),
+                None => {
+                    write_manifest(table, id, &format!("{is_data}-{age}"), is_data, files).await
+                }
+            };
+            let is_new = manifest.added_snapshot_id == id;
+            let sequence_number = if is_new { id >> 32 } else { manifest.sequence_number };
+            listed.insert(paths, ManifestFile { sequence_number, ..manifest });
+        }
+        known.entry(id).or_insert(listed).values().cloned().collect()
+    }
+
     pub async fn roll_back(&mut self, snapshot_id: i64) {
         self.update(vec![move_main(snapshot_id)]).await;
         self.head = Some(snapshot_id);
@@ -191,6 +240,13 @@ impl Writer {
     pub async fn expire(&mut self, snapshot_id: i64) {
         self.update(vec![TableUpdate::RemoveSnapshots { snapshot_ids: vec![snapshot_id] }]).await;
         let storage = self.table().await.storage;
+        if let Some(known) = &mut self.manifests {
+            for manifest in known.remove(&snapshot_id).unwrap().into_values() {
+                if !known.values().flat_map(HashMap::values).contains(&manifest) {
+                    storage.delete(&manifest.manifest_path).await.unwrap();
+                }
+            }
+        }
         for file in self.states.remove(&snapshot_id).unwrap().0 {
             let mut others = self.states.values().flat_map(|state| &state.0);
             if !others.any(|other| other.listed == file.listed) {
@@ -256,7 +312,7 @@ fn column(rows: &[Row], field: &NestedField) -> ArrayRef {
     }
 }
 
-async fn write_file(table: &Table, name: &str, content: &Content) -> DataFile {
+async fn write_file(table: &Table, name: &str, content: &Content, by_file: bool) -> DataFile {
     let schema = table.metadata.current_schema();
     let mut listed = DataFileBuilder::default();
     let (fields, columns): (Vec<NestedFieldRef>, Vec<ArrayRef>) = match content {
@@ -271,6 +327,7 @@ async fn write_file(table: &Table, name: &str, content: &Content) -> DataFile {
         }
         Content::Positions(addresses) => {
             listed.content(DataContentType::PositionDeletes);
+            listed.referenced_data_file(by_file.then(|| addresses[0].file.to_string()));
             let path =
                 NestedField::required(i32::MAX - 101, "file_path", PrimitiveType::String.into());
             let position = NestedField::required(i32::MAX - 102, "pos", PrimitiveType::Long.into());
@@ -297,26 +354,25 @@ async fn write_file(table: &Table, name: &str, content: &Content) -> DataFile {
     listed.build().unwrap()
 }
 
-async fn write_manifests(table: &Table, snapshot_id: i64, state: &State) -> Vec<ManifestFile> {
-    let mut manifests = Vec::new();
-    for is_data in [true, false] {
-        let location =
-            format!("{}/metadata/{snapshot_id}-{is_data}.avro", table.metadata.location());
-        let builder = ManifestWriterBuilder::new(
-            table.storage.file_io().new_output(location).unwrap(),
-            Some(snapshot_id),
-            table.metadata.current_schema().clone(),
-            table.metadata.default_partition_spec().as_ref().clone(),
-        );
-        let mut writer = if is_data { builder.build_v2_data() } else { builder.build_v2_deletes() };
-        for file in
-            state.0.iter().filter(|file| matches!(file.content, Content::Data(_)) == is_data)
-        {
-            let File { sequence_number, added_by, .. } = *file;
-            let (listed, file_number) = (file.listed.clone(), Some(sequence_number));
-            writer.add_existing_file(listed, added_by, sequence_number, file_number).unwrap();
-        }
-        manifests.push(writer.write_manifest_file().await.unwrap());
+async fn write_manifest(
+    table: &Table,
+    snapshot_id: i64,
+    name: &str,
+    is_data: bool,
+    files: Vec<&File>,
+) -> ManifestFile {
+    let location = format!("{}/metadata/{snapshot_id}-{name}.avro", table.metadata.location());
+    let builder = ManifestWriterBuilder::new(
+        table.storage.file_io().new_output(location).unwrap(),
+        Some(snapshot_id),
+        table.metadata.current_schema().clone(),
+        table.metadata.default_partition_spec().as_ref().clone(),
+    );
+    let mut writer = if is_data { builder.build_v2_data() } else { builder.build_v2_deletes() };
+    for file in files {
+        let File { sequence_number, added_by, .. } = *file;
+        let (listed, file_number) = (file.listed.clone(), Some(sequence_number));
+        writer.add_existing_file(listed, added_by, sequence_number, file_number).unwrap();
     }
-    manifests
+    writer.write_manifest_file().await.unwrap()
 }

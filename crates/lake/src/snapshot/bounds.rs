@@ -10,7 +10,7 @@ use serde_json::Value as Json;
 use super::avro::Record;
 
 /// The ranges of a file's integer and string columns, which is what keys are.
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Bounds(Box<[Column]>);
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -90,6 +90,24 @@ impl Bounds {
     /// Those of some `fields` alone.
     pub fn of_fields(&self, fields: &[i32]) -> Self {
         Self(self.0.iter().filter(|column| fields.contains(&column.field)).cloned().collect())
+    }
+
+    /// Takes in the rows of another file. A column that it has no bounds of then has none.
+    pub(super) fn widen(&mut self, other: &Self) {
+        let mut columns = std::mem::take(&mut self.0).into_vec();
+        columns.retain_mut(|own| {
+            let is_alike = |it: &&Column| discriminant(&it.lower) == discriminant(&own.lower);
+            let Some(other) = other.column(own.field).filter(is_alike) else { return false };
+            if other.lower < own.lower {
+                own.lower = other.lower.clone();
+            }
+            if other.upper > own.upper {
+                own.upper = other.upper.clone();
+            }
+            own.may_hold_null |= other.may_hold_null;
+            true
+        });
+        self.0 = columns.into();
     }
 
     /// The data file that a file of position deletes names, if its bounds leave only one.

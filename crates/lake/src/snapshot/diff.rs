@@ -1,12 +1,12 @@
 //! What the difference between two inventories means for the rows of each data file.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
-use super::inventory::Surplus;
-use super::scope::DeleteIndex;
-use super::{Delete, DeleteKind, Inventory, Item, LiveFile, Scope};
-use crate::{Result, Table};
+use super::inventory::wide_delete;
+use super::scope::applying;
+use super::{Delete, DeleteFile, DeleteKind, Inventory, Item, LiveFile, Scope, Slot};
+use crate::Result;
 
 /// The difference between two inventories.
 ///
@@ -18,8 +18,8 @@ pub struct Diff {
     pub added: Vec<LiveFile>,
     /// The files that are no longer there.
     pub removed: BTreeSet<Arc<str>>,
-    /// The digests that no file has any longer.
-    pub gone_digests: HashSet<u128>,
+    /// The files, removed or restated, whose digests no file has any longer.
+    pub replaced: Vec<Arc<LiveFile>>,
     /// The files that have new position deletes, each with only those.
     pub shrunk: Vec<LiveFile>,
     /// The files in which rows may have come back, each with all its deletes.
@@ -28,70 +28,83 @@ pub struct Diff {
     pub new_equalities: Vec<Arc<Delete>>,
     /// The earlier equality deletes that may reach an added or a doubtful file.
     pub old_equalities: Vec<Arc<Delete>>,
-    /// The manifests and delete files that are no longer there.
+    /// The slots that differ or that an added file takes, by their keys, before and after.
+    pub slots: HashMap<u128, [Slot; 2]>,
+    /// The manifests and wide delete files that are no longer there.
     pub gone_items: Vec<Item>,
     /// The new ones. One that is also among the gone ones stays.
     pub new_items: Vec<Item>,
 }
 
+/// What leads from one inventory to another.
+#[derive(Default)]
+pub(super) struct Change {
+    /// Before and after, all that differ, and those whose files may be affected otherwise.
+    pub slots: HashMap<u128, [Slot; 2]>,
+    /// The keys of the files whose deletes must all be read again.
+    pub suspects: HashSet<u128>,
+    pub gone_items: Vec<Item>,
+    pub new_items: Vec<Item>,
+}
+
+impl Change {
+    /// Takes in the wide delete files that are in only one of `gone` and `new`.
+    pub fn exchange_wide(
+        &mut self,
+        mut gone: HashMap<u128, Arc<Delete>>,
+        mut new: HashMap<u128, Arc<Delete>>,
+    ) {
+        new.retain(|digest, _| gone.remove(digest).is_none());
+        self.gone_items.extend(gone.into_values().map(Item::Delete));
+        self.new_items.extend(new.into_values().map(Item::Delete));
+    }
+}
+
 impl Diff {
-    /// The diff that leads to `next`. Unless the earlier inventory `knew_deletes`, every file that
-    /// stays is doubtful.
-    pub(super) async fn new(
-        table: &Table,
-        (gone, new): (Surplus, Surplus),
-        next: &Inventory,
-        distrusted: &imbl::HashSet<Arc<str>>,
-        knew_deletes: bool,
-    ) -> Result<Self> {
-        // A file keeps its rows when only its first row id or its partition is stated anew.
-        let keeps_rows = |file: &LiveFile| {
-            gone.files.get(&file.location).is_some_and(|old| old.has_rows_of(file))
-                && !distrusted.contains(&file.location)
-        };
-        let (restated, mut added): (Vec<_>, Vec<_>) =
-            new.files.values().partition(|file| keeps_rows(file));
+    /// What the `change` from `last` to `next` means.
+    pub(super) fn new(change: Change, last: &Inventory, next: &Inventory) -> Result<Self> {
+        let Change { mut slots, suspects, gone_items, new_items } = change;
+        let new_wide = || new_items.iter().filter_map(wide_delete);
+        let new_files: HashSet<&Arc<DeleteFile>> = new_wide().map(|delete| &delete.file).collect();
+        let mut diff = Self::default();
+        for (key, [before, after]) in &slots {
+            diff.replaced.extend(before.file.clone().filter(|_| before.file != after.file));
+            // A file keeps its rows when only its first row id or its partition is stated anew.
+            let keeps_rows =
+                before.file.as_ref().zip(after.file.as_ref()).is_some_and(|(old, new)| {
+                    old.has_rows_of(new) && !last.distrusts(&new.location)
+                });
+            let removed = before.file.iter().filter(|_| !keeps_rows);
+            diff.removed.extend(removed.map(|file| file.location.clone()));
+            let Some(file) = &after.file else { continue };
+            let candidates = after.deletes.iter().chain(next.wide.around(file));
+            let deletes = applying(candidates.filter(|it| it.key_fields().is_none()), file)?;
+            let mut file = LiveFile { deletes, ..LiveFile::clone(file) };
+            if !keeps_rows {
+                diff.added.push(file);
+            } else if suspects.contains(key) || may_revive_rows(before, after, &file) {
+                diff.doubtful.push(file);
+            } else {
+                let has = |slot: &Slot, one| slot.deletes.iter().any(|it| it.file == one);
+                file.deletes.retain(|one| {
+                    new_files.contains(one) || has(after, one.clone()) && !has(before, one.clone())
+                });
+                diff.shrunk.extend((!file.deletes.is_empty()).then_some(file));
+            }
+        }
         // Oldest first, so that later commits do not change how earlier files are cut into tasks.
-        added.sort_by_key(|file| (file.facts.sequence_number, &file.location));
-        let is_removed =
-            |location: &&Arc<str>| new.files.get(*location).is_none_or(|f| !keeps_rows(f));
-        let removed = gone.files.keys().chain(distrusted).filter(is_removed).cloned().collect();
-        let stays = |file: &&Arc<LiveFile>| !new.files.contains_key(&file.location);
-
-        let new_deletes = || new.deletes.values();
-        // A deletion vector takes the place of the position deletes before it.
-        let vectors =
-            new_deletes().filter(|one| matches!(one.file.kind, DeleteKind::Vector { .. }));
-        let unsettling = gone.deletes.values().chain(vectors).collect();
-        let doubtful = match knew_deletes {
-            true => reached(table, &unsettling, next).await?,
-            false => next.files_where(table, |_| true).await?,
-        };
-        let doubtful = by_location(doubtful.iter().filter(stays).chain(restated));
-
-        let named = table.files_named_by(new_deletes()).await?;
-        let named = next.files_at(named.into_iter().collect()).await?;
-        let named = named.values().filter(stays);
-        let named = by_location(named.filter(|file| !doubtful.contains_key(&file.location)));
-        let new_files: HashSet<_> = new_deletes().map(|delete| &delete.file).collect();
-        let mut shrunk = with_positions(named.into_values(), next)?;
-        shrunk.iter_mut().for_each(|file| file.deletes.retain(|one| new_files.contains(one)));
-        shrunk.retain(|file| !file.deletes.is_empty());
-
-        let mut old_equalities = equalities_since(added.iter().chain(doubtful.values()), next);
-        old_equalities.retain(|delete| !new_files.contains(&delete.file));
-        let gone_digests = gone.files.values().filter(|it| new.files.get(&it.location) != Some(it));
-        Ok(Self {
-            gone_digests: gone_digests.map(|file| file.digest()).collect(),
-            added: with_positions(added, next)?,
-            removed,
-            shrunk,
-            doubtful: with_positions(doubtful.into_values(), next)?,
-            new_equalities: new_deletes().filter(|d| d.key_fields().is_some()).cloned().collect(),
-            old_equalities,
-            gone_items: gone.items().collect(),
-            new_items: new.items().collect(),
-        })
+        let age = |file: &LiveFile| (file.facts.sequence_number, file.location.clone());
+        diff.added.sort_by_cached_key(age);
+        diff.doubtful.sort_by(|a, b| a.location.cmp(&b.location));
+        diff.shrunk.sort_by(|a, b| a.location.cmp(&b.location));
+        diff.new_equalities = new_wide().filter(|it| it.key_fields().is_some()).cloned().collect();
+        diff.old_equalities = equalities_since(diff.added.iter().chain(&diff.doubtful), next);
+        diff.old_equalities.retain(|delete| !new_files.contains(&delete.file));
+        let is_removed = |file: &Arc<LiveFile>| diff.removed.contains(&file.location);
+        slots.retain(|_, [before, after]| {
+            before != after || after.file.as_ref().is_some_and(is_removed)
+        });
+        Ok(Self { slots, gone_items, new_items, ..diff })
     }
 
     /// Whether files go, and none come that could hold their rows.
@@ -113,43 +126,18 @@ impl Diff {
     }
 }
 
-fn by_location<'a>(
-    files: impl Iterator<Item = &'a Arc<LiveFile>>,
-) -> BTreeMap<&'a Arc<str>, &'a Arc<LiveFile>> {
-    files.map(|file| (&file.location, file)).collect()
-}
-
-/// The files of `inventory` that any of `deletes` reaches.
-async fn reached(
-    table: &Table,
-    deletes: &DeleteIndex,
-    inventory: &Inventory,
-) -> Result<Vec<Arc<LiveFile>>> {
-    let target = |delete: &Arc<Delete>| match &delete.scope {
-        Scope::File(location) => Some(location.clone()),
-        _ => None,
-    };
-    let is_reached = |file: &LiveFile| deletes.reaching(file).next().is_some();
-    let targets: Option<Vec<_>> = deletes.iter().map(target).collect();
-    let Some(targets) = targets else { return inventory.files_where(table, is_reached).await };
-    Ok(inventory.files_at(targets).await?.into_values().filter(|file| is_reached(file)).collect())
-}
-
-/// `files`, each with the deletes of `inventory` that name its positions.
-fn with_positions<'a>(
-    files: impl IntoIterator<Item = &'a Arc<LiveFile>>,
-    inventory: &Inventory,
-) -> Result<Vec<LiveFile>> {
-    let complete = |file: &Arc<LiveFile>| {
-        let deletes = inventory.deletes.applying_to(file, |one| one.key_fields().is_none())?;
-        Ok(LiveFile { deletes, ..LiveFile::clone(file) })
-    };
-    files.into_iter().map(complete).collect()
+/// Whether a `file` that stays in its slot is restated, loses a delete file, or gets a deletion vector,
+/// which takes the place of the position deletes before it.
+fn may_revive_rows(before: &Slot, after: &Slot, file: &LiveFile) -> bool {
+    let gone = before.deletes.iter().filter(|one| !after.deletes.contains(one));
+    let new = after.deletes.iter().filter(|one| !before.deletes.contains(one));
+    let vectors = new.filter(|one| matches!(one.file.kind, DeleteKind::Vector { .. }));
+    before.file != after.file || gone.chain(vectors).any(|delete| delete.reaches(file))
 }
 
 /// The equality deletes of `inventory` that are newer than one of `files` in their scope.
 fn equalities_since<'a>(
-    files: impl Iterator<Item = &'a &'a Arc<LiveFile>>,
+    files: impl Iterator<Item = &'a LiveFile>,
     inventory: &Inventory,
 ) -> Vec<Arc<Delete>> {
     let mut oldest = HashMap::new();
@@ -160,6 +148,6 @@ fn equalities_since<'a>(
         }
     }
     let newer =
-        |(scope, written): (Scope, i64)| inventory.deletes.since(&scope, written.saturating_add(1));
+        |(scope, written): (Scope, i64)| inventory.wide.since(&scope, written.saturating_add(1));
     oldest.into_iter().flat_map(newer).filter(|one| one.key_fields().is_some()).cloned().collect()
 }

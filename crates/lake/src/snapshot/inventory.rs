@@ -8,35 +8,35 @@
 //! only while the digests of its files add up to those of its manifests. Otherwise, and when a
 //! manifest that it had is gone, it is compared with all of the snapshot's files.
 //!
-//! It holds only the data files that have changed lately, and looks the others up where they are stored.
+//! It holds only the slots that have changed lately, and looks the others up where they are stored.
+//! A difference that is too large to hold must be found elsewhere, and is then taken in parts.
 
 use std::collections::{HashMap, HashSet};
+use std::ops::{AddAssign, SubAssign};
 use std::sync::Arc;
 
 use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
 
-use super::manifests::Entries;
+use super::diff::Change;
 use super::scope::DeleteIndex;
-use super::{Delete, Diff, LiveFile, Manifest, Weight, listed_twice};
+use super::{Delete, Diff, Listing, LiveFile, Manifest, Outline, Slot, Slots, Weight, key_of};
 use crate::{Error, Result, Table};
 
-type ByLocation = HashMap<Arc<str>, Arc<LiveFile>>;
-/// What one diff has made of some locations.
-type Changes = HashMap<Arc<str>, Option<Arc<LiveFile>>>;
-
-/// The data files of some snapshot, without their deletes.
+/// The slots of some snapshot that are not empty.
 #[async_trait]
-pub trait StoredFiles: Send + Sync {
-    /// Those at any of `locations`.
-    async fn at(&self, locations: Vec<Arc<str>>) -> Result<Vec<Arc<LiveFile>>>;
+pub trait StoredSlots: Send + Sync {
+    /// Those that have any of `keys`.
+    async fn at(&self, keys: Vec<u128>) -> Result<Slots>;
     /// All of them.
-    async fn all(&self) -> Result<Vec<Arc<LiveFile>>>;
+    async fn all(&self) -> Result<Slots>;
 }
 
 /// Sums over some data files.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FileSums {
+    /// How many they are.
+    pub files: u64,
     /// Of their rows, deleted ones included.
     pub rows: u64,
     /// Of their digests.
@@ -46,60 +46,112 @@ pub struct FileSums {
 }
 
 impl FileSums {
-    /// Counts one more file.
-    pub fn add(&mut self, file: &LiveFile) {
-        self.rows = self.rows.wrapping_add(file.rows);
-        self.digest = self.digest.wrapping_add(file.digest());
-        self.weight += file.weight(file.rows);
+    /// Those of one file.
+    pub fn of(file: &LiveFile) -> Self {
+        Self { files: 1, rows: file.rows, digest: file.digest(), weight: file.weight(file.rows) }
     }
+}
 
-    /// Counts a file no longer.
-    pub fn remove(&mut self, file: &LiveFile) {
-        self.rows = self.rows.wrapping_sub(file.rows);
-        self.digest = self.digest.wrapping_sub(file.digest());
-        self.weight -= file.weight(file.rows);
+impl AddAssign for FileSums {
+    fn add_assign(&mut self, more: Self) {
+        self.files = self.files.wrapping_add(more.files);
+        self.rows = self.rows.wrapping_add(more.rows);
+        self.digest = self.digest.wrapping_add(more.digest);
+        self.weight += more.weight;
+    }
+}
+
+impl SubAssign for FileSums {
+    fn sub_assign(&mut self, gone: Self) {
+        self.files = self.files.wrapping_sub(gone.files);
+        self.rows = self.rows.wrapping_sub(gone.rows);
+        self.digest = self.digest.wrapping_sub(gone.digest);
+        self.weight -= gone.weight;
     }
 }
 
 /// The data files, delete files and manifests of one snapshot. It is cheap to clone.
 #[derive(Clone, Default)]
 pub struct Inventory {
-    stored: Option<Arc<dyn StoredFiles>>,
-    /// What each diff has changed since, oldest first.
-    changes: Vec<Arc<Changes>>,
+    stored: Option<Arc<dyn StoredSlots>>,
+    /// The slots that each diff has changed since, oldest first.
+    changes: Vec<Arc<Slots>>,
     /// How many diffs have led to it.
     diffs: usize,
-    pub(super) deletes: DeleteIndex,
-    /// Each with the digest of its live entries.
-    manifests: imbl::HashMap<Manifest, u128>,
+    pub(super) wide: DeleteIndex,
+    manifests: imbl::HashMap<Manifest, Arc<Outline>>,
     sums: FileSums,
-    deletes_digest: u128,
+    slotted: SlottedDeletes,
+    wide_digest: u128,
     manifests_digest: u128,
-    /// The files that the next diff removes, and adds again if its snapshot has them.
-    distrusted: imbl::HashSet<Arc<str>>,
+    /// The keys of the files that the next diff removes, and adds again if its snapshot has them.
+    distrusted: imbl::HashSet<u128>,
 }
 
-/// A part of an inventory other than a data file.
+/// The number of delete files in all slots, and the sum of their digests.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub struct SlottedDeletes(u64, u128);
+
+/// A part of an inventory other than a slot.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub enum Item {
-    /// A manifest, and the digest of its live entries.
-    Manifest(Manifest, u128),
-    /// A delete file.
+    /// A manifest as format 4 has it, with the digest of its live entries.
+    Digested(Manifest, u128),
+    /// A wide delete file. In format 4 it may be any.
     Delete(Arc<Delete>),
+    /// A manifest.
+    Manifest(Manifest, Arc<Outline>),
+    /// Sums over the other delete files.
+    Slotted(SlottedDeletes),
 }
 
-/// What one inventory has and another lacks.
-#[derive(Default)]
-pub(super) struct Surplus {
-    pub files: ByLocation,
-    pub deletes: HashMap<u128, Arc<Delete>>,
-    pub manifests: Vec<(Manifest, u128)>,
+impl Item {
+    /// Equal for two items of which the later replaces the earlier.
+    pub fn key(&self) -> u128 {
+        match self {
+            Self::Digested(manifest, _) | Self::Manifest(manifest, _) => manifest.digest(),
+            Self::Delete(delete) => delete.digest(),
+            Self::Slotted(_) => 0,
+        }
+    }
+
+    /// Takes the delete files that belong in slots out of the `items` of format 4.
+    pub fn take_slots(items: &mut Vec<Self>) -> Slots {
+        let (mut listing, mut slotted) = (Listing::default(), SlottedDeletes::default());
+        for item in items.extract_if(.., |item| matches!(item, Self::Delete(_))) {
+            if let Self::Delete(delete) = item {
+                listing.add_delete(&delete);
+            }
+        }
+        listing.slots.values().for_each(|slot| slotted.replace(&Slot::default(), slot));
+        items.extend(listing.wide.into_values().map(Self::Delete).chain([Self::Slotted(slotted)]));
+        listing.slots
+    }
+}
+
+impl SlottedDeletes {
+    fn replace(&mut self, before: &Slot, after: &Slot) {
+        for delete in &before.deletes {
+            *self = Self(self.0.wrapping_sub(1), self.1.wrapping_sub(delete.digest()));
+        }
+        for delete in &after.deletes {
+            *self = Self(self.0.wrapping_add(1), self.1.wrapping_add(delete.digest()));
+        }
+    }
+}
+
+/// The manifests that only an inventory has, and those that only a snapshot has.
+pub struct Differing<'a> {
+    /// The inventory's.
+    pub gone: Vec<&'a Manifest>,
+    /// The snapshot's.
+    pub new: Vec<&'a Manifest>,
 }
 
 impl Inventory {
-    /// The inventory of the `stored` data files, which have these `sums`, and of other `items`.
+    /// The inventory of the `stored` slots, whose data files have these `sums`, and of other `items`.
     pub fn new(
-        stored: Arc<dyn StoredFiles>,
+        stored: Arc<dyn StoredSlots>,
         sums: FileSums,
         items: impl IntoIterator<Item = Item>,
     ) -> Self {
@@ -108,8 +160,8 @@ impl Inventory {
         new
     }
 
-    /// Lets go of its data files, which are now `stored`.
-    pub fn settle(&mut self, stored: Arc<dyn StoredFiles>) {
+    /// Lets go of its slots, which are now `stored`.
+    pub fn settle(&mut self, stored: Arc<dyn StoredSlots>) {
         (self.stored, self.changes) = (Some(stored), Vec::new());
     }
 
@@ -120,54 +172,38 @@ impl Inventory {
         self.stored.clone_from(&earlier.stored);
     }
 
-    /// The data files at any of `locations`, without their deletes.
-    pub async fn files_at(&self, locations: Vec<Arc<str>>) -> Result<ByLocation> {
-        let (mut found, mut unchanged) = (Vec::new(), Vec::new());
-        for location in locations {
-            match self.changes.iter().rev().find_map(|changes| changes.get(&location)) {
-                Some(file) => found.extend(file.clone()),
-                None => unchanged.push(location),
+    /// The slots that have any of `keys` and are not empty.
+    pub async fn slots_at(&self, keys: impl IntoIterator<Item = u128>) -> Result<Slots> {
+        let (mut found, mut unchanged) = (Slots::new(), Vec::new());
+        for key in keys {
+            match self.changes.iter().rev().find_map(|changes| changes.get(&key)) {
+                Some(slot) => found.extend((!slot.is_empty()).then(|| (key, slot.clone()))),
+                None => unchanged.push(key),
             }
         }
         if let Some(stored) = &self.stored {
             found.extend(stored.at(unchanged).await?);
         }
-        Ok(by_location(found))
-    }
-
-    /// The data files that are `wanted`. It reads every manifest of the snapshot.
-    pub async fn files_where(
-        &self,
-        table: &Table,
-        wanted: impl Fn(&LiveFile) -> bool,
-    ) -> Result<Vec<Arc<LiveFile>>> {
-        let (manifests, mut found) = (Vec::from_iter(self.manifests()), Vec::new());
-        let visit = |entries: &Entries| {
-            found.extend(
-                entries.files.iter().map(|(file, _)| file).filter(|it| wanted(it)).cloned(),
-            );
-        };
-        table.for_each_manifest(&manifests, visit).await?;
         Ok(found)
     }
 
-    async fn all_files(&self) -> Result<ByLocation> {
-        let mut files = match &self.stored {
-            Some(stored) => by_location(stored.all().await?),
-            None => ByLocation::new(),
+    async fn all_slots(&self) -> Result<Slots> {
+        let mut slots = match &self.stored {
+            Some(stored) => stored.all().await?,
+            None => Slots::new(),
         };
-        for (location, file) in self.changes.iter().flat_map(|changes| changes.iter()) {
-            match file {
-                Some(file) => files.insert(location.clone(), file.clone()),
-                None => files.remove(location),
-            };
-        }
-        Ok(files)
+        slots.extend(self.changes.iter().flat_map(|changes| Slots::clone(changes)));
+        Ok(slots)
     }
 
-    /// The manifests, in no order.
-    pub fn manifests(&self) -> impl ExactSizeIterator<Item = &Manifest> {
-        self.manifests.keys()
+    /// The manifests with their outlines, in no order.
+    pub fn manifests(&self) -> impl ExactSizeIterator<Item = (&Manifest, &Arc<Outline>)> {
+        self.manifests.iter()
+    }
+
+    /// The delete files that name no single data file.
+    pub fn wide_deletes(&self) -> impl Iterator<Item = &Arc<Delete>> {
+        self.wide.iter()
     }
 
     /// Sums over the data files, as their manifests list them.
@@ -175,59 +211,70 @@ impl Inventory {
         self.sums
     }
 
+    /// Whether it has no manifest and no file.
+    pub fn is_empty(&self) -> bool {
+        self.manifests.is_empty() && self.slotted_files() == 0 && self.wide.iter().next().is_none()
+    }
+
+    fn slotted_files(&self) -> u64 {
+        self.sums.files + self.slotted.0
+    }
+
     fn insert(&mut self, item: Item) {
         match item {
-            Item::Manifest(manifest, digest) => {
-                if self.manifests.insert(manifest, digest).is_none() {
+            Item::Digested(manifest, digest) => {
+                let outline = Arc::new(Outline::unknown(&manifest, digest));
+                self.insert(Item::Manifest(manifest, outline));
+            }
+            Item::Manifest(manifest, outline) => {
+                let digest = outline.digest;
+                if self.manifests.insert(manifest, outline).is_none() {
                     self.manifests_digest = self.manifests_digest.wrapping_add(digest);
                 }
             }
             Item::Delete(delete) => {
-                if self.deletes.insert(&delete) {
-                    self.deletes_digest = self.deletes_digest.wrapping_add(delete.digest());
+                if self.wide.insert(&delete) {
+                    self.wide_digest = self.wide_digest.wrapping_add(delete.digest());
                 }
             }
+            Item::Slotted(slotted) => self.slotted = slotted,
         }
     }
 
-    fn remove(&mut self, item: Item) {
+    fn remove(&mut self, item: &Item) {
         match item {
-            Item::Manifest(manifest, _) => {
-                let digest = self.manifests.remove(&manifest).unwrap_or(0);
+            Item::Digested(manifest, _) | Item::Manifest(manifest, _) => {
+                let digest = self.manifests.remove(manifest).map_or(0, |outline| outline.digest);
                 self.manifests_digest = self.manifests_digest.wrapping_sub(digest);
             }
             Item::Delete(delete) => {
-                if self.deletes.remove(&delete) {
-                    self.deletes_digest = self.deletes_digest.wrapping_sub(delete.digest());
+                if self.wide.remove(delete) {
+                    self.wide_digest = self.wide_digest.wrapping_sub(delete.digest());
                 }
             }
+            Item::Slotted(_) => {}
         }
     }
 
     /// Makes the next diff remove this file, and add it again if the snapshot has it.
-    pub fn distrust(&mut self, location: Arc<str>) {
-        self.distrusted.insert(location);
+    pub fn distrust(&mut self, location: &str) {
+        self.distrusted.insert(key_of(location));
     }
 
     /// Whether the next diff will do so.
     pub fn distrusts(&self, location: &str) -> bool {
-        self.distrusted.contains(location)
+        self.distrusted.contains(&key_of(location))
+    }
+
+    /// The keys of all such files.
+    pub fn distrusted(&self) -> impl Iterator<Item = u128> {
+        self.distrusted.iter().copied()
     }
 
     /// Whether it holds exactly what its manifests list.
-    fn is_whole(&self) -> bool {
-        self.sums.digest.wrapping_add(self.deletes_digest) == self.manifests_digest
-    }
-
-    /// What turns this into the snapshot of `table` that has these `manifests`, and the inventory
-    /// of that snapshot.
-    pub async fn diff(&self, table: &Table, manifests: &[Manifest]) -> Result<(Diff, Self)> {
-        let (gone, new, next) = match self.compare_manifests(table, manifests).await? {
-            Some(found) => found,
-            None => self.compare_files(table, manifests).await?,
-        };
-        let diff = Diff::new(table, (gone, new), &next, &self.distrusted, self.is_whole()).await?;
-        Ok((diff, next))
+    pub fn is_whole(&self) -> bool {
+        let digests = [self.sums.digest, self.slotted.1, self.wide_digest];
+        digests.into_iter().fold(0, u128::wrapping_add) == self.manifests_digest
     }
 
     /// The manifests among `listed` that it lacks.
@@ -235,91 +282,195 @@ impl Inventory {
         listed.iter().filter(|manifest| !self.manifests.contains_key(*manifest)).collect()
     }
 
+    /// The manifests in which it differs from the snapshot that has those `listed`, if their files
+    /// tell all that differs.
+    pub fn differing<'a>(&'a self, listed: &'a [Manifest]) -> Option<Differing<'a>> {
+        let distinct: HashSet<&Manifest, foldhash::fast::RandomState> = listed.iter().collect();
+        if !self.is_whole() || distinct.len() < listed.len() {
+            return None;
+        }
+        let new = self.lacking(listed);
+        let gone_count = self.manifests.len() + new.len() - listed.len();
+        let gone = self.manifests.keys().filter(|manifest| !distinct.contains(manifest));
+        Some(Differing { gone: gone.take(gone_count).collect(), new })
+    }
+
+    /// What turns this into the snapshot of `table` that has these `manifests`, and the inventory
+    /// of that snapshot. Gives `None` rather than hold over `most_files` of either side.
+    pub async fn diff(
+        &self,
+        table: &Table,
+        manifests: &[Manifest],
+        most_files: u64,
+    ) -> Result<Option<(Diff, Self)>> {
+        let are_few = |some: &[&Manifest]| Manifest::files_in(some.iter().copied()) <= most_files;
+        let mut found = None;
+        if let Some(differing) = self.differing(manifests) {
+            let distrusted = self.distrusted.len() as u64;
+            if !are_few(&differing.gone) || !are_few(&differing.new) || distrusted > most_files {
+                return Ok(None);
+            }
+            found = self.compare_manifests(table, differing).await?;
+        }
+        let all = Vec::from_iter(manifests);
+        let (mut change, next) = match found {
+            Some(found) => found,
+            None if self.slotted_files() > most_files || !are_few(&all) => return Ok(None),
+            None => self.compare_files(table, &all).await?,
+        };
+        let gone_wide = change.gone_items.iter().filter_map(wide_delete).collect();
+        let Some(reached) = next.keys_reached_by(table, &gone_wide, most_files).await? else {
+            return Ok(None);
+        };
+        let named = table.files_named_by(change.new_items.iter().filter_map(wide_delete)).await?;
+        change.suspects.extend(reached);
+        let others = named.iter().map(|location| key_of(location)).chain(change.suspects.clone());
+        let others: HashSet<_> = others.filter(|key| !change.slots.contains_key(key)).collect();
+        let others = next.slots_at(others).await?.into_iter();
+        change.slots.extend(others.map(|(key, slot)| (key, [slot.clone(), slot])));
+        Ok(Some((Diff::new(change, self, &next)?, next)))
+    }
+
+    /// The first part of a difference that was found elsewhere: the manifests and wide delete files.
+    /// It says nothing of rows, so the files that those may reach must follow as suspects.
+    pub fn with_items(&self, gone_items: Vec<Item>, new_items: Vec<Item>) -> (Diff, Self) {
+        let mut change = Change { gone_items, new_items, ..Change::default() };
+        let next = self.after(&mut change);
+        let Change { gone_items, new_items, .. } = change;
+        (Diff { gone_items, new_items, ..Diff::default() }, next)
+    }
+
+    /// A further part of it: some slots, before and after. Rows may have died or come back in the files
+    /// of the `suspects` among them, whatever their own delete files say.
+    pub fn with_slots(
+        &self,
+        slots: HashMap<u128, [Slot; 2]>,
+        suspects: HashSet<u128>,
+    ) -> Result<(Diff, Self)> {
+        let mut change = Change { slots, suspects, ..Change::default() };
+        let next = self.after(&mut change);
+        Ok((Diff::new(change, self, &next)?, next))
+    }
+
+    /// The manifests in which `deletes` may reach a data file.
+    pub fn manifests_reached_by<'a>(
+        &self,
+        deletes: impl Iterator<Item = &'a Arc<Delete>> + Clone,
+    ) -> Vec<&Manifest> {
+        if deletes.clone().next().is_none() {
+            return Vec::new();
+        }
+        let is_reached =
+            |outline: &Outline| deletes.clone().any(|it| outline.data.may_lose_rows_to(it));
+        self.manifests().filter(|(_, outline)| is_reached(outline)).map(|it| it.0).collect()
+    }
+
+    /// The keys of the data files that `deletes` reach, unless over `most_files` must be gone through.
+    async fn keys_reached_by(
+        &self,
+        table: &Table,
+        deletes: &DeleteIndex,
+        most_files: u64,
+    ) -> Result<Option<Vec<u128>>> {
+        let manifests = self.manifests_reached_by(Vec::from_iter(deletes.iter()).iter().copied());
+        if Manifest::files_in(manifests.iter().copied()) > most_files {
+            return Ok(None);
+        }
+        let entries = table.entries(&manifests).await?;
+        let files = entries.iter().flat_map(|entries| &entries.files).map(|(file, _)| file);
+        let reached = files.filter(|file| deletes.reaches(file));
+        Ok(Some(reached.map(|file| key_of(&file.location)).collect()))
+    }
+
     /// Reads only the manifests that one side lacks. Gives `None` if that is not enough.
     async fn compare_manifests(
         &self,
         table: &Table,
-        listed: &[Manifest],
-    ) -> Result<Option<(Surplus, Surplus, Self)>> {
-        let distinct: HashSet<&Manifest, foldhash::fast::RandomState> = listed.iter().collect();
-        if !self.is_whole() || !self.distrusted.is_empty() || distinct.len() < listed.len() {
-            return Ok(None);
-        }
-        let new = self.lacking(listed);
-        let gone_count = self.manifests.len() + new.len() - listed.len();
-        let gone = self.manifests().filter(|manifest| !distinct.contains(manifest));
-        let gone: Vec<_> = gone.take(gone_count).collect();
-        let (gone_entries, new_entries) = tokio::join!(table.entries(&gone), table.entries(&new));
-        let gone = match gone_entries {
-            Err(Error::Missing(_) | Error::Unreadable(_)) => return Ok(None),
-            entries => Surplus::of(&gone, &entries?)?,
-        };
-        let (gone, new, next) = self.exchange(gone, Surplus::of(&new, &new_entries?)?);
-        // A file that is known already is also in a manifest that stays.
-        let unknown = new.files.keys().filter(|location| !gone.files.contains_key(*location));
-        let unknown = unknown.cloned().collect();
-        if let Some(location) = self.files_at(unknown).await?.keys().min() {
-            return Err(listed_twice(location));
-        }
-        Ok(next.is_whole().then_some((gone, new, next)))
-    }
-
-    async fn compare_files(
-        &self,
-        table: &Table,
-        listed: &[Manifest],
-    ) -> Result<(Surplus, Surplus, Self)> {
-        let listed: Vec<_> = listed.iter().collect();
-        let new = Surplus::of(&listed, &table.entries(&listed).await?)?;
-        let gone = Surplus {
-            files: self.all_files().await?,
-            deletes: self.deletes.iter().map(|one| (one.digest(), one.clone())).collect(),
-            manifests: self.manifests.clone().into_iter().collect(),
-        };
-        Ok(self.exchange(gone, new))
-    }
-
-    /// Cancels what is in both `gone` and `new`, and applies the rest to a copy.
-    fn exchange(&self, mut gone: Surplus, mut new: Surplus) -> (Surplus, Surplus, Self) {
-        new.files.retain(|location, file| {
-            let stays = gone.files.get(location) == Some(file);
-            !stays || self.distrusted.contains(location) || gone.files.remove(location).is_none()
+        Differing { gone, new }: Differing<'_>,
+    ) -> Result<Option<(Change, Self)>> {
+        let ((mut gone, gone_items), (mut new, new_items)) =
+            match tokio::join!(read(table, &gone), read(table, &new)) {
+                (Err(Error::Missing(_) | Error::Unreadable(_)), _) => return Ok(None),
+                (gone, new) => (gone?, new?),
+            };
+        new.slots.retain(|key, slot| {
+            gone.slots.get(key) != Some(slot) || gone.slots.remove(key).is_none()
         });
-        new.deletes.retain(|digest, _| gone.deletes.remove(digest).is_none());
-        let mut next = Self { distrusted: imbl::HashSet::new(), ..self.clone() };
-        let went = gone.files.keys().map(|location| (location.clone(), None));
-        let came = new.files.iter().map(|(location, file)| (location.clone(), Some(file.clone())));
-        next.changes.push(Arc::new(went.chain(came).collect()));
-        next.diffs += 1;
-        gone.files.values().for_each(|file| next.sums.remove(file));
-        gone.items().for_each(|item| next.remove(item));
-        new.files.values().for_each(|file| next.sums.add(file));
-        new.items().for_each(|item| next.insert(item));
-        (gone, new, next)
+        let keys = gone.slots.keys().chain(new.slots.keys()).chain(&self.distrusted);
+        let keys: HashSet<u128> = keys.copied().collect();
+        let mut stored = self.slots_at(keys.clone()).await?;
+        let mut change = Change { gone_items, new_items, ..Change::default() };
+        for key in keys {
+            let before = stored.remove(&key).unwrap_or_default();
+            let mut after = before.clone();
+            after.remove(&gone.slots.remove(&key).unwrap_or_default());
+            after.add(new.slots.remove(&key).unwrap_or_default())?;
+            change.slots.insert(key, [before, after]);
+        }
+        change.exchange_wide(gone.wide, new.wide);
+        let next = self.after(&mut change);
+        Ok(next.is_whole().then_some((change, next)))
     }
-}
 
-impl Surplus {
-    fn of(manifests: &[&Manifest], entries: &[Arc<Entries>]) -> Result<Self> {
-        let mut all = Self::default();
-        for (&manifest, entries) in manifests.iter().zip(entries) {
-            all.manifests.push((manifest.clone(), entries.digest));
-            all.deletes.extend(entries.deletes.iter().map(|one| (one.digest(), one.clone())));
-            for (file, _) in &entries.files {
-                if all.files.insert(file.location.clone(), file.clone()).is_some() {
-                    return Err(listed_twice(&file.location));
-                }
+    async fn compare_files(&self, table: &Table, listed: &[&Manifest]) -> Result<(Change, Self)> {
+        let ((mut new, new_items), mut stored) =
+            tokio::try_join!(read(table, listed), self.all_slots())?;
+        let item = |(manifest, outline): (&Manifest, &Arc<_>)| {
+            Item::Manifest(manifest.clone(), Arc::clone(outline))
+        };
+        let gone_items = self.manifests().map(item).collect();
+        let mut change = Change { gone_items, new_items, ..Change::default() };
+        let keys: HashSet<u128> = stored.keys().chain(new.slots.keys()).copied().collect();
+        // It cannot tell which deletes it has lost.
+        if !self.is_whole() {
+            change.suspects.clone_from(&keys);
+        }
+        for key in keys {
+            let slots =
+                [stored.remove(&key), new.slots.remove(&key)].map(Option::unwrap_or_default);
+            if slots[0] != slots[1] || self.distrusted.contains(&key) || !self.is_whole() {
+                change.slots.insert(key, slots);
             }
         }
-        Ok(all)
+        change.exchange_wide(
+            self.wide.iter().map(|it| (it.digest(), it.clone())).collect(),
+            new.wide,
+        );
+        let next = self.after(&mut change);
+        Ok((change, next))
     }
 
-    pub fn items(&self) -> impl Iterator<Item = Item> {
-        let manifests = self.manifests.iter().map(|(one, sum)| Item::Manifest(one.clone(), *sum));
-        manifests.chain(self.deletes.values().cloned().map(Item::Delete))
+    /// Applies a `change` to a copy, and adds to it the new sums.
+    fn after(&self, change: &mut Change) -> Self {
+        let (mut next, mut changed) = (self.clone(), Slots::new());
+        change.gone_items.iter().for_each(|item| next.remove(item));
+        change.new_items.iter().for_each(|item| next.insert(item.clone()));
+        for (key, [before, after]) in &change.slots {
+            next.distrusted.remove(key);
+            before.file.iter().for_each(|file| next.sums -= FileSums::of(file));
+            after.file.iter().for_each(|file| next.sums += FileSums::of(file));
+            next.slotted.replace(before, after);
+            changed.insert(*key, after.clone());
+        }
+        change
+            .new_items
+            .extend((next.slotted != self.slotted).then_some(Item::Slotted(next.slotted)));
+        next.changes.push(Arc::new(changed));
+        next.diffs += 1;
+        next
     }
 }
 
-fn by_location(files: Vec<Arc<LiveFile>>) -> ByLocation {
-    files.into_iter().map(|file| (file.location.clone(), file)).collect()
+pub(super) fn wide_delete(item: &Item) -> Option<&Arc<Delete>> {
+    if let Item::Delete(delete) = item { Some(delete) } else { None }
+}
+
+/// What `manifests` list, and their items.
+async fn read(table: &Table, manifests: &[&Manifest]) -> Result<(Listing, Vec<Item>)> {
+    let (mut listing, mut items) = (Listing::default(), Vec::new());
+    for (&manifest, entries) in manifests.iter().zip(table.entries(manifests).await?) {
+        listing.add(&entries)?;
+        items.push(Item::Manifest(manifest.clone(), Arc::new(Outline::of(&entries, &[]))));
+    }
+    Ok((listing, items))
 }

@@ -10,6 +10,7 @@ use crate::metadata::manifests_without_list;
 use crate::{Error, Result, Table};
 
 pub(super) const ENCRYPTED: &str = "it is encrypted, which is not supported";
+const UNCOUNTED_FILES: u64 = 1000;
 
 /// A manifest, with what its entries inherit. Version 1 may give no more than its location.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -28,9 +29,14 @@ impl Manifest {
         (self.sequence_number, &self.location)
     }
 
-    /// How many files it lists, if the snapshot says so.
-    pub fn live_files(&self) -> Option<u64> {
-        self.live_files
+    /// How many files it lists. Version 1 need not say.
+    pub fn files_at_a_guess(&self) -> u64 {
+        self.live_files.unwrap_or(UNCOUNTED_FILES)
+    }
+
+    /// The same of several.
+    pub fn files_in<'a>(manifests: impl IntoIterator<Item = &'a Self>) -> u64 {
+        manifests.into_iter().map(Self::files_at_a_guess).fold(0, u64::saturating_add)
     }
 
     /// Tells it from every other manifest.

@@ -48,29 +48,27 @@ impl Table {
         stream::iter(reads).buffered(PARALLEL_READS).try_collect().await
     }
 
-    /// Whether `manifest` lists a data file or a delete file whose location `is_wanted`. Nothing of it
-    /// stays in memory.
+    /// What `manifest` lists, for a pass over many. Nothing of it stays in memory.
+    pub async fn entries_once(&self, manifest: &Manifest) -> Result<Entries> {
+        let (bytes, listed) = (self.storage.get(&manifest.location).await?, manifest.clone());
+        let table = self.metadata.clone();
+        parse(&manifest.location, move || live_entries(&bytes, &listed, &table)).await
+    }
+
+    /// Whether `manifest` lists a data file or a delete file whose location `is_wanted`.
     pub(crate) async fn lists_any(
         &self,
         manifest: Manifest,
         is_wanted: impl Fn(&str) -> bool + Send + 'static,
     ) -> Result<bool> {
-        let (location, table) = (manifest.location.clone(), self.metadata.clone());
-        let bytes = self.storage.get(&location).await?;
-        let search = move || {
-            let Entries { files, deletes, .. } = live_entries(&bytes, &manifest, &table)?;
-            Ok(files.iter().any(|(file, _)| is_wanted(&file.location))
-                || deletes.iter().any(|delete| is_wanted(&delete.file.location)))
-        };
-        parse(&location, search).await
+        let Entries { files, deletes, .. } = self.entries_once(&manifest).await?;
+        Ok(files.iter().any(|(file, _)| is_wanted(&file.location))
+            || deletes.iter().any(|delete| is_wanted(&delete.file.location)))
     }
 
     async fn entries_of(&self, manifest: &Manifest) -> Result<Arc<Entries>> {
-        let location = &manifest.location;
         let read = async {
-            let (bytes, manifest) = (self.storage.get(location).await?, manifest.clone());
-            let table = self.metadata.clone();
-            let entries = parse(location, move || live_entries(&bytes, &manifest, &table)).await?;
+            let entries = self.entries_once(manifest).await?;
             let bounds: usize = entries.files.iter().map(|(_, bounds)| bounds.bytes()).sum();
             let bytes = bounds + entries.len() * ENTRY_BYTES;
             Ok((entries, bytes))

@@ -7,8 +7,10 @@ mod equality;
 mod inventory;
 mod list;
 mod manifests;
+mod outline;
 mod positions;
 mod scope;
+mod slot;
 
 use std::any::Any;
 use std::hash::Hash;
@@ -24,11 +26,13 @@ use serde::{Deserialize, Serialize};
 
 pub use self::bounds::Bounds;
 pub use self::diff::Diff;
-pub use self::inventory::{FileSums, Inventory, Item, StoredFiles};
+pub use self::inventory::{Differing, FileSums, Inventory, Item, StoredSlots};
 pub use self::list::Manifest;
 pub use self::manifests::Entries;
-use self::scope::DeleteIndex;
-pub use self::scope::{Delete, Scope};
+pub use self::outline::{Extent, Outline};
+use self::scope::applying;
+pub use self::scope::{Delete, DeleteIndex, Scope};
+pub use self::slot::{Listing, Slot, Slots, key_of};
 use crate::{Error, Result, Table};
 
 const PARALLEL_READS: usize = 256;
@@ -133,7 +137,7 @@ impl Table {
         let deletes: DeleteIndex = manifests.iter().flat_map(|entries| &entries.deletes).collect();
         let mut files = Vec::new();
         for (file, _) in manifests.iter().flat_map(|entries| &entries.files) {
-            let deletes = deletes.applying_to(file, |_| true)?;
+            let deletes = applying(deletes.around(file), file)?;
             files.push(LiveFile { deletes, ..LiveFile::clone(file) });
         }
         files.sort_unstable_by(|a, b| a.location.cmp(&b.location));
@@ -195,7 +199,7 @@ pub struct Deletes(DeleteIndex);
 impl Deletes {
     /// Gives a data `file` its deletes, as [`Table::live_files`] does.
     pub fn attach(&self, file: LiveFile) -> Result<LiveFile> {
-        Ok(LiveFile { deletes: self.0.applying_to(&file, |_| true)?, ..file })
+        Ok(LiveFile { deletes: applying(self.0.around(&file), &file)?, ..file })
     }
 }
 

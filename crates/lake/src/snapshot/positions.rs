@@ -12,7 +12,7 @@ use iceberg::metadata_columns::{
 use lakepin_pages::{FileFacts, Projection, Scan, ScanOptions};
 use roaring::RoaringTreemap;
 
-use super::{Delete, DeleteFile, DeleteKind, LiveFile, PARALLEL_READS, Scope};
+use super::{Delete, DeleteFile, DeleteKind, LiveFile, PARALLEL_READS};
 use crate::{Error, Result, Table};
 
 const VECTOR_MAGIC: [u8; 4] = [0xD1, 0xD3, 0x39, 0x64];
@@ -48,10 +48,7 @@ impl Table {
     ) -> Result<Vec<Arc<str>>> {
         let (mut named, mut reads) = (Vec::new(), Vec::new());
         for delete in deletes.filter(|delete| delete.file.kind == DeleteKind::Positions) {
-            match &delete.scope {
-                Scope::File(location) => named.push(location.clone()),
-                _ => reads.push(self.positions_in(&delete.file)),
-            }
+            reads.push(self.positions_in(&delete.file));
         }
         let mut reads = stream::iter(reads).buffer_unordered(PARALLEL_READS);
         while let Some(by_file) = reads.try_next().await? {

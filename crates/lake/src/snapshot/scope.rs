@@ -76,7 +76,7 @@ type ByAge = imbl::OrdMap<(i64, u128), Arc<Delete>>;
 
 /// Delete files by the data that they can reach. It is cheap to clone.
 #[derive(Clone, Default)]
-pub(super) struct DeleteIndex(imbl::HashMap<Scope, ByAge>);
+pub struct DeleteIndex(imbl::HashMap<Scope, ByAge>);
 
 impl DeleteIndex {
     /// Adds `delete`, and says whether it is new.
@@ -98,6 +98,7 @@ impl DeleteIndex {
         was_there
     }
 
+    /// All of them, in no order.
     pub fn iter(&self) -> impl Iterator<Item = &Arc<Delete>> {
         self.0.values().flat_map(ByAge::values)
     }
@@ -108,31 +109,34 @@ impl DeleteIndex {
         peers.flat_map(move |peers| peers.range((first, 0)..)).map(|(_, delete)| delete)
     }
 
-    /// Those that [`Delete::reaches`] `data`.
-    pub fn reaching<'a>(&'a self, data: &'a LiveFile) -> impl Iterator<Item = &'a Arc<Delete>> {
+    /// Those in whose scope `data` lies, and that are not older.
+    pub fn around<'a>(&'a self, data: &'a LiveFile) -> impl Iterator<Item = &'a Arc<Delete>> {
         let scopes = Scope::around(data).into_iter();
-        let candidates = scopes.flat_map(|scope| self.since(&scope, data.facts.sequence_number));
-        candidates.filter(|delete| delete.reaches(data))
+        scopes.flat_map(|scope| self.since(&scope, data.facts.sequence_number))
     }
 
-    /// The files that a scan applies to `data`, among those that are `wanted`, in their order.
-    pub fn applying_to(
-        &self,
-        data: &LiveFile,
-        wanted: impl Fn(&Delete) -> bool,
-    ) -> Result<Vec<Arc<DeleteFile>>> {
-        let applying = self.reaching(data).filter(|delete| wanted(delete));
-        let mut files: Vec<_> = applying.map(|delete| delete.file.clone()).collect();
-        files.sort_unstable();
-        files.dedup();
-        match files.iter().filter(|file| matches!(file.kind, DeleteKind::Vector { .. })).count() {
-            0 => {}
-            // A deletion vector holds all of the file's earlier position deletes.
-            1 => files.retain(|file| file.kind != DeleteKind::Positions),
-            _ => return Err(Error::unreadable(&data.location, "it has several deletion vectors")),
-        }
-        Ok(files)
+    /// Whether any of them [`Delete::reaches`] `data`.
+    pub fn reaches(&self, data: &LiveFile) -> bool {
+        self.around(data).any(|delete| delete.reaches(data))
     }
+}
+
+/// The files among some `deletes` that a scan applies to `data`, in their order.
+pub(super) fn applying<'a>(
+    deletes: impl Iterator<Item = &'a Arc<Delete>>,
+    data: &LiveFile,
+) -> Result<Vec<Arc<DeleteFile>>> {
+    let applying = deletes.filter(|delete| delete.reaches(data));
+    let mut files: Vec<_> = applying.map(|delete| delete.file.clone()).collect();
+    files.sort_unstable();
+    files.dedup();
+    match files.iter().filter(|file| matches!(file.kind, DeleteKind::Vector { .. })).count() {
+        0 => {}
+        // A deletion vector holds all of the file's earlier position deletes.
+        1 => files.retain(|file| file.kind != DeleteKind::Positions),
+        _ => return Err(Error::unreadable(&data.location, "it has several deletion vectors")),
+    }
+    Ok(files)
 }
 
 impl<'a> FromIterator<&'a Arc<Delete>> for DeleteIndex {

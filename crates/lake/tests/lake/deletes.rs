@@ -77,7 +77,7 @@ async fn may_match(writer: &Writer) -> bool {
     let list = table.manifests(table.metadata.current_snapshot_id().unwrap()).await.unwrap();
     let entries = table.entries(&list.iter().collect::<Vec<_>>()).await.unwrap();
     let (_, bounds) = entries.iter().flat_map(|entries| &entries.files).last().unwrap();
-    empty.diff(table, &list).await.unwrap().0.new_equalities[0].may_match(bounds)
+    empty.diff(table, &list, u64::MAX).await.unwrap().unwrap().0.new_equalities[0].may_match(bounds)
 }
 
 #[tokio::test]

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use fastrand::Rng;
 use iceberg::spec::{DataContentType, DataFile, ManifestFile, ManifestWriterBuilder};
-use lakepin_lake::{Delete, Diff, Inventory, LiveFile, Table};
+use lakepin_lake::{Delete, Diff, Inventory, Listing, LiveFile, Slots, Table};
 use roaring::RoaringTreemap;
 
 use crate::writer::{ID, Row, Writer};
@@ -108,6 +108,14 @@ async fn scanned(table: &Table, snapshot: i64) -> Rows {
     rows
 }
 
+/// What the manifests of an `inventory` list.
+async fn listed(table: &Table, inventory: &Inventory) -> Slots {
+    let manifests: Vec<_> = inventory.manifests().map(|(manifest, _)| manifest).collect();
+    let mut listing = Listing::default();
+    table.entries(&manifests).await.unwrap().iter().for_each(|it| listing.add(it).unwrap());
+    listing.slots
+}
+
 /// Does to `rows` what the diff tells an indexer to do, and no more.
 async fn apply(diff: &Diff, target: &Inventory, table: &Table, rows: &mut Rows) {
     let deleted = async |file: &LiveFile, equalities: &[Arc<Delete>]| {
@@ -126,7 +134,9 @@ async fn apply(diff: &Diff, target: &Inventory, table: &Table, rows: &mut Rows) 
     for file in &diff.shrunk {
         rows.get_mut(&file.location).unwrap().1 |= deleted(file, &[]).await;
     }
-    for file in &target.files_where(table, |_| true).await.unwrap() {
+    for file in
+        &listed(table, target).await.into_values().filter_map(|it| it.file).collect::<Vec<_>>()
+    {
         rows.get_mut(&file.location).unwrap().1 |= deleted(file, &diff.new_equalities).await;
     }
 }
@@ -145,18 +155,22 @@ async fn diffs_between_any_two_snapshots_lead_to_what_a_full_scan_finds() {
         for snapshot in (1..=COMMITS).chain(jumps) {
             match random.u8(..10) {
                 0 => {
-                    let files = Stored(inventory.files_where(&table, |_| true).await.unwrap());
+                    let mut files = Stored(listed(&table, &inventory).await);
+                    files.0.values_mut().for_each(|slot| slot.deletes.clear());
                     inventory = Inventory::new(Arc::new(files), inventory.sums(), []);
                 }
-                1 => rows.keys().take(1).for_each(|file| inventory.distrust(file.clone())),
+                1 => rows.keys().take(1).for_each(|file| inventory.distrust(file)),
                 _ => {}
             }
             let manifests = table.manifests(snapshot).await.unwrap();
-            let (diff, target) = inventory.diff(&table, &manifests).await.unwrap();
+            let (diff, target) =
+                inventory.diff(&table, &manifests, u64::MAX).await.unwrap().unwrap();
             apply(&diff, &target, &table, &mut rows).await;
             assert_eq!(rows, scanned(&table, snapshot).await, "seed {seed}, snapshot {snapshot}");
             let digests = rows.values().map(|(digest, _)| *digest);
             assert_eq!(target.sums().digest, digests.fold(0, u128::wrapping_add));
+            let slots = listed(&table, &target).await;
+            assert_eq!(target.slots_at(slots.keys().copied()).await.unwrap(), slots);
             inventory = target;
         }
     };
@@ -175,7 +189,7 @@ async fn a_diff_reads_only_the_manifests_that_differ_unless_one_of_those_is_gone
     let diff = async |from: &Inventory, snapshot| {
         // A new connection has read no manifest.
         let table = crate::writer::sqlite(&writer.folder).await.load(&writer.table.name).await?;
-        from.diff(&table, &table.manifests(snapshot).await?).await
+        from.diff(&table, &table.manifests(snapshot).await?, u64::MAX).await.map(Option::unwrap)
     };
     let (_, inventory) = diff(&Inventory::default(), 2).await.unwrap();
     writer.table.storage.delete(&first.manifest_path).await.unwrap();
@@ -185,15 +199,15 @@ async fn a_diff_reads_only_the_manifests_that_differ_unless_one_of_those_is_gone
     assert_eq!((removal.added.len(), removal.removed.len(), removal.doubtful.len()), (0, 1, 0));
 }
 
-struct Stored(Vec<Arc<LiveFile>>);
+struct Stored(Slots);
 
 #[async_trait::async_trait]
-impl lakepin_lake::StoredFiles for Stored {
-    async fn at(&self, locations: Vec<Arc<str>>) -> lakepin_lake::Result<Vec<Arc<LiveFile>>> {
-        Ok(self.0.iter().filter(|file| locations.contains(&file.location)).cloned().collect())
+impl lakepin_lake::StoredSlots for Stored {
+    async fn at(&self, keys: Vec<u128>) -> lakepin_lake::Result<Slots> {
+        Ok(self.0.clone().into_iter().filter(|(key, _)| keys.contains(key)).collect())
     }
 
-    async fn all(&self) -> lakepin_lake::Result<Vec<Arc<LiveFile>>> {
+    async fn all(&self) -> lakepin_lake::Result<Slots> {
         Ok(self.0.clone())
     }
 }

@@ -34,14 +34,29 @@ impl Folders {
         let folder = self.by_name.entry(folder_of(location, self.depth).into()).or_default();
         folder.files += 1;
         folder.example.get_or_insert_with(|| location.into());
+        self.shorten();
+    }
+
+    /// Counts all the files of `others`.
+    pub fn add_all(&mut self, others: Self) {
+        self.regroup(self.depth.into_iter().chain(others.depth).min(), others.by_name);
+        self.shorten();
+    }
+
+    fn shorten(&mut self) {
         while self.by_name.len() > MOST_FOLDERS {
             let deepest = self.by_name.keys().map(|name| name.matches('/').count()).max();
-            self.depth = deepest.map(|depth| depth - 1);
-            for (name, inner) in std::mem::take(&mut self.by_name) {
-                let outer = self.by_name.entry(folder_of(&name, self.depth).into()).or_default();
-                outer.files += inner.files;
-                outer.example = outer.example.take().or(inner.example);
-            }
+            self.regroup(deepest.map(|depth| depth - 1), BTreeMap::new());
+        }
+    }
+
+    /// Counts its folders and `more` with their parents at a `depth`.
+    fn regroup(&mut self, depth: Option<usize>, more: BTreeMap<String, Folder>) {
+        self.depth = depth;
+        for (name, inner) in std::mem::take(&mut self.by_name).into_iter().chain(more) {
+            let outer = self.by_name.entry(folder_of(&name, depth).into()).or_default();
+            outer.files += inner.files;
+            outer.example = outer.example.take().or(inner.example);
         }
     }
 

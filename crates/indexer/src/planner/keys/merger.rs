@@ -1,173 +1,127 @@
 //! Merges the runs of the key index in the background, so that a key is looked up in few of them.
 
-use std::collections::HashSet;
 use std::sync::Arc;
 
-use futures::future::try_join_all;
 use itertools::Itertools;
-use lakepin_blocks::{ObjectId, ObjectRef, ObjectWriter};
-use lakepin_lake::Inventory;
+use lakepin_blocks::ObjectRef;
+use roaring::RoaringBitmap;
 
-use super::Keys;
 use super::run::Run;
+use super::{Keys, with_files};
 use crate::Result;
-use crate::jobs::{Job, MergeKeys};
-use crate::key_run::{self, KeyedFile, RunHeader};
+use crate::jobs::{Job, MergeKeyFiles, MergeKeys};
+use crate::key_run;
+use crate::plan::key_files::RunFiles;
+use crate::plan::key_notes::Gone;
 use crate::planner::chores::{Chores, Ended};
 use crate::planner::tasks::Tasks;
 use crate::work::Batch;
 
-/// Runs of like size merge once there are this many.
+/// Runs of like size merge once there are this many,
 const FAN_IN: usize = 4;
+/// and up to this many at a time.
+const MOST_FAN_IN: usize = 64;
 /// Runs below this size share the lowest tier.
 const LOWEST_TIER_ROWS: u64 = 4096;
 /// The most entries of a merged shard, which a task holds in memory.
 const SHARD_ROWS: u64 = 4_000_000;
+/// The most files of a merged run, which one task holds too.
+const MOST_FILES: u64 = 1 << 22;
+
+/// A run, and what had gone of it when it was looked at.
+type Input = (Arc<Run>, Arc<Gone>);
 
 /// The merges under way.
 #[derive(Default)]
 pub struct KeyMerger {
     chores: Chores<Plan, Arc<Run>>,
-    /// The runs whose files have been looked up.
-    checked: HashSet<ObjectId>,
-    /// The digests of those files that the table no longer has.
-    gone: HashSet<u128>,
 }
 
-struct Plan {
-    inputs: Vec<Arc<Run>>,
-    batch: Arc<Batch>,
-}
-
-/// The version whose files a merge keeps. It also keeps those of later commits.
-pub struct Head<'a> {
-    /// Its files.
-    pub inventory: &'a Inventory,
-    /// Its snapshot's sequence number.
-    pub sequence_number: i64,
-    /// The digests of the files that only the version before had.
-    pub gone_digests: HashSet<u128>,
-}
-
-impl Head<'_> {
-    /// The digests of the files of `run` that it has lost.
-    async fn gone_of(&self, run: &Run) -> Result<Vec<u128>> {
-        let earlier =
-            run.header.files.iter().filter(|it| it.sequence_number <= self.sequence_number);
-        let earlier = earlier.collect_vec();
-        let locations = earlier.iter().map(|file| file.location.clone()).collect();
-        let now = self.inventory.files_at(locations).await?;
-        let is_gone =
-            |file: &&KeyedFile| now.get(&file.location).is_none_or(|it| it.digest() != file.digest);
-        Ok(earlier.into_iter().filter(is_gone).map(|file| file.digest).collect())
-    }
+/// What a merge was started with.
+pub struct Plan {
+    inputs: Vec<Input>,
+    tasks: Tasks,
 }
 
 impl KeyMerger {
     /// Starts the merges that `keys` call for, each with `new_tasks`.
-    pub async fn start(
-        &mut self,
-        keys: &Keys,
-        head: Head<'_>,
-        new_tasks: impl Fn() -> Tasks,
-    ) -> Result<()> {
-        let (runs, known) = (keys.0.lock().runs.clone(), self.gone.len());
-        for run in &runs {
-            if !self.checked.contains(&run.objects[0].id) {
-                self.gone.extend(head.gone_of(run).await?);
-            }
-        }
-        self.checked = runs.iter().map(|run| run.objects[0].id).collect();
-        self.gone.extend(head.gone_digests);
-        let lost_files = self.gone.len() > known;
-        if lost_files {
-            self.gone.retain(|digest| runs.iter().any(|run| run.holds(digest)));
-        }
-        self.choose(keys, runs, lost_files, new_tasks);
-        Ok(())
-    }
-
-    /// The rows of the files of `run` that a merge would keep.
-    fn kept_rows(&self, run: &Run) -> u64 {
-        let kept = run.header.files.iter().filter(|file| !self.gone.contains(&file.digest));
-        kept.map(|file| file.rows).sum()
-    }
-
-    fn choose(
-        &mut self,
-        keys: &Keys,
-        mut free: Vec<Arc<Run>>,
-        lost_files: bool,
-        new_tasks: impl Fn() -> Tasks,
-    ) {
-        free.retain(|run| !self.chores.busy().contains(&run.objects[0].id));
-        let is_gone = |run: &mut Arc<Run>| lost_files && self.kept_rows(run) == 0;
-        keys.0.lock().replace(&free.extract_if(.., is_gone).collect_vec(), None);
-        let tier = |run: &Arc<Run>| {
-            (run.header.kind.clone(), (run.rows() / LOWEST_TIER_ROWS).checked_ilog(FAN_IN as u64))
+    pub fn start(&mut self, keys: &Keys, new_tasks: impl Fn() -> Tasks) {
+        let mut free = keys.runs(|_| true);
+        free.retain(|(run, _)| !self.chores.busy().contains(&run.id()));
+        let spent = free.extract_if(.., |(run, gone)| gone.rows == run.rows());
+        keys.state.lock().remove(&spent.map(|(run, _)| run).collect_vec());
+        let tier = |(run, _): &Input| {
+            (run.kind().clone(), (run.rows() / LOWEST_TIER_ROWS).checked_ilog(FAN_IN as u64))
         };
         for mut peers in free.into_iter().into_group_map_by(tier).into_values() {
-            let ends = peers.iter().scan(0, |end, run| {
-                *end += run.rows();
-                Some(*end)
-            });
-            let fitting = ends.take_while(|end| *end <= key_run::MOST_ROWS).count();
-            if fitting >= FAN_IN {
-                self.spawn(peers.drain(..fitting).collect(), new_tasks());
+            while let count @ FAN_IN.. = fitting(&peers) {
+                self.spawn(peers.drain(..count).collect(), new_tasks());
             }
-            peers.retain(|run| lost_files && 2 * self.kept_rows(run) < run.rows());
-            for run in peers {
-                self.spawn(vec![run], new_tasks());
+            for input in peers.into_iter().filter(|(run, gone)| 2 * gone.rows > run.rows()) {
+                self.spawn(vec![input], new_tasks());
             }
         }
     }
 
-    /// Waits for a merge to succeed, puts its run into `keys`, and returns the batch to publish it
-    /// with. Returns `None` if no merge is under way.
-    pub async fn adopt_next(&mut self, keys: &Keys) -> Option<Result<Arc<Batch>>> {
-        loop {
-            match self.chores.next().await? {
-                Ok(Ended { made: None, .. }) => {}
-                Ok(Ended { plan, made, .. }) => {
-                    self.checked.extend(made.as_ref().map(|run| run.objects[0].id));
-                    keys.0.lock().replace(&plan.inputs, made);
-                    return Some(Ok(plan.batch));
-                }
-                Err(error) => return Some(Err(error)),
-            }
-        }
+    /// The next merge to end, or `None` if none is under way.
+    pub async fn next(&mut self) -> Option<Result<Ended<Plan, Arc<Run>>>> {
+        self.chores.next().await
     }
 
-    fn spawn(&mut self, inputs: Vec<Arc<Run>>, tasks: Tasks) {
-        let mut header = RunHeader { kind: inputs[0].header.kind.clone(), files: Vec::new() };
-        let mut rows = 0;
-        let mut keep = |file: &KeyedFile| {
-            (!self.gone.contains(&file.digest)).then(|| {
-                header.files.push(file.clone());
-                rows += file.rows;
-                (rows - file.rows) as u32
-            })
-        };
-        let new_starts = inputs.iter().map(|run| run.header.files.iter().map(&mut keep).collect());
-        let new_starts = new_starts.collect();
-        let shards = rows.div_ceil(SHARD_ROWS).next_power_of_two();
-        let job = MergeKeys {
-            inputs: inputs.iter().map(|run| run.objects.clone()).collect(),
-            new_starts,
-            shard: 0,
-            shards: shards as usize,
-            rows: rows / shards,
-        };
-        let ids = inputs.iter().map(|run| run.objects[0].id).collect();
-        let plan = Plan { inputs, batch: tasks.batch.clone() };
-        self.chores.start("merge keys", ids, plan, async move { merge(header, job, &tasks).await });
+    /// Puts a merged run into `keys`, and returns the batch to publish it with. No file may be
+    /// forgotten meanwhile.
+    pub async fn adopt(
+        Ended { plan: Plan { inputs, tasks }, made, .. }: Ended<Plan, Arc<Run>>,
+        keys: &Keys,
+    ) -> Result<Option<Arc<Batch>>> {
+        let Some(merged) = made else { return Ok(None) };
+        let (site, notes) = (&tasks.planner.site, keys.state.lock().notes.clone());
+        let mut gone_since = Vec::new();
+        for (run, then) in &inputs {
+            let numbers = &notes.gone(run.id()).files - &then.files;
+            gone_since.extend(run.files.numbered(site, &numbers).await?.iter().map(|it| it.name));
+        }
+        gone_since.sort_unstable();
+        let gone = merged.files.named(site, &gone_since, &RoaringBitmap::new()).await?;
+        let mut state = keys.state.lock();
+        state.remove(&inputs.into_iter().map(|(run, _)| run).collect_vec());
+        state.notes.set_gone(merged.id(), with_files(&Gone::default(), &gone));
+        state.runs.push(merged);
+        Ok(Some(tasks.batch.clone()))
+    }
+
+    fn spawn(&mut self, inputs: Vec<Input>, tasks: Tasks) {
+        let ids = inputs.iter().map(|(run, _)| run.id()).collect();
+        let work = merge(inputs.clone(), tasks.clone());
+        self.chores.start("merge keys", ids, Plan { inputs, tasks }, work);
     }
 }
 
-async fn merge(header: RunHeader, job: MergeKeys, tasks: &Tasks) -> Result<Arc<Run>> {
-    let (object, bytes) = ObjectWriter::default().finish(&header);
-    let shard = |shard| tasks.run::<ObjectRef>(Job::MergeKeys(MergeKeys { shard, ..job.clone() }));
-    let shards = try_join_all((0..job.shards).map(shard));
-    let (shards, ()) = tokio::try_join!(shards, tasks.batch.put(vec![(object, bytes)]))?;
-    Ok(Run::new([vec![object], shards].concat(), header))
+/// How many of the first `runs` can become one.
+fn fitting(runs: &[Input]) -> usize {
+    let (mut rows, mut files) = (0, 0);
+    let fits = |(run, _): &&Input| {
+        (rows, files) = (rows + run.rows(), files + u64::from(run.files.header.files));
+        rows <= key_run::MOST_ROWS && files <= MOST_FILES
+    };
+    runs.iter().take(MOST_FAN_IN).take_while(fits).count()
+}
+
+async fn merge(inputs: Vec<Input>, tasks: Tasks) -> Result<Arc<Run>> {
+    let listing = MergeKeyFiles {
+        inputs: inputs.iter().map(|(run, gone)| (run.files.object, gone.files.clone())).collect(),
+        files: inputs.iter().map(|(run, _)| u64::from(run.files.header.files)).sum(),
+    };
+    let (files, renumbering): (RunFiles, ObjectRef) =
+        tasks.run(Job::MergeKeyFiles(listing)).await?;
+    let shards = files.header.rows.div_ceil(SHARD_ROWS).next_power_of_two();
+    let job = MergeKeys {
+        inputs: inputs.iter().map(|(run, _)| run.objects().split_off(1)).collect(),
+        renumbering,
+        shard: 0,
+        shards: shards as usize,
+        rows: files.header.rows / shards,
+    };
+    let jobs = (0..job.shards).map(|shard| Job::MergeKeys(MergeKeys { shard, ..job.clone() }));
+    Ok(Run::new(files, tasks.run_all(jobs.collect_vec()).await?))
 }

@@ -1,6 +1,5 @@
 //! A run of the key index in the planner's memory, and look-ups in it.
 
-use std::collections::HashSet;
 use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -8,18 +7,21 @@ use std::sync::{Arc, OnceLock};
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, stream};
 use itertools::Itertools;
-use lakepin_blocks::{ObjectRef, Reads};
+use lakepin_blocks::{ObjectId, ObjectRef, Reads};
 use parking_lot::Mutex;
-use tokio::sync::OnceCell;
+use tokio::sync::{OnceCell, Semaphore};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::filter::KeyFilter;
 use crate::Result;
-use crate::key_run::{self, KeyedFile, RunHeader, Shard};
+use crate::filter::Filter;
+use crate::key_run::{self, KeyKind, Shard};
+use crate::plan::key_files::RunFiles;
 use crate::site::Site;
 
 /// A shard of up to this size is read once and kept, since most keys would read much of it.
 const LARGEST_KEPT_BYTES: u64 = 4 << 20;
+/// That goes for the smallest runs, until they take this much.
+const MOST_KEPT_BYTES: u64 = 32 << 20;
 /// A request costs the planner about as much as this many bytes of a long one.
 const READ_COST_BYTES: u64 = 128 << 10;
 /// One look-up takes this many keys, or if they lie closer than that, those in about so many bytes.
@@ -27,15 +29,14 @@ const KEYS_PER_LOOKUP: usize = 32;
 const BYTES_PER_LOOKUP: u64 = 2 << 20;
 const PARALLEL_LOOKUPS: usize = 32;
 
+/// A shard is held whole while its filter is made, so few are made at once.
+static FILTERING_TURNS: Semaphore = Semaphore::const_new(2);
+
 /// An opened run.
 pub struct Run {
-    /// Its header, then its shards.
-    pub objects: Vec<ObjectRef>,
-    /// Its kind of key and its files.
-    pub header: RunHeader,
-    starts: Vec<u32>,
-    digests: HashSet<u128>,
-    shards: Vec<OpenShard>,
+    /// Its files.
+    pub files: RunFiles,
+    shards: Vec<(ObjectRef, OpenShard)>,
 }
 
 /// What the planner holds of a shard.
@@ -45,65 +46,64 @@ struct OpenShard {
     opened: OnceCell<(Shard, Option<bytes::Bytes>)>,
     /// How many keys have been looked up in the store since its filter was last asked for.
     reads: AtomicU64,
-    filter: OnceLock<KeyFilter>,
+    filter: OnceLock<Filter>,
     filtering: Mutex<Option<AbortOnDropHandle<()>>>,
 }
 
 impl Run {
-    /// The run that has these `objects`, the first of which holds `header`.
-    pub fn new(objects: Vec<ObjectRef>, header: RunHeader) -> Arc<Self> {
-        Arc::new(Self {
-            starts: header.starts(),
-            digests: header.files.iter().map(|file| file.digest).collect(),
-            shards: objects[1..].iter().map(|_| OpenShard::default()).collect(),
-            objects,
-            header,
-        })
+    /// The run that has these `files` and `shards`.
+    pub fn new(files: RunFiles, shards: Vec<ObjectRef>) -> Arc<Self> {
+        let shards = shards.into_iter().map(|shard| (shard, OpenShard::default())).collect();
+        Arc::new(Self { files, shards })
     }
 
     /// Reads a stored run's header.
-    pub async fn open(site: &Site, objects: Vec<ObjectRef>) -> Result<Arc<Self>> {
-        let header = site.read(objects[0], |reads| reads.header(objects[0])).await?;
-        Ok(Self::new(objects, header))
+    pub async fn open(site: &Site, mut objects: Vec<ObjectRef>) -> Result<Arc<Self>> {
+        Ok(Self::new(RunFiles::open(site, objects.remove(0)).await?, objects))
+    }
+
+    /// Tells it from other runs.
+    pub fn id(&self) -> ObjectId {
+        self.files.object.id
+    }
+
+    /// The list of its files, then its shards.
+    pub fn objects(&self) -> Vec<ObjectRef> {
+        [self.files.object].into_iter().chain(self.shards.iter().map(|it| it.0)).collect()
+    }
+
+    /// What its keys are made of.
+    pub fn kind(&self) -> &KeyKind {
+        &self.files.header.kind
     }
 
     /// How many entries it has.
     pub fn rows(&self) -> u64 {
-        self.starts[self.header.files.len()].into()
+        self.files.header.rows
     }
 
-    /// Whether it holds the keys of the file with this digest.
-    pub fn holds(&self, digest: &u128) -> bool {
-        self.digests.contains(digest)
-    }
-
-    /// The file and the position of an entry's row.
-    pub fn locate(&self, entry: u128) -> (&KeyedFile, u32) {
-        let (file, position) = key_run::locate(entry, &self.starts);
-        (&self.header.files[file], position)
-    }
-
+    /// The entries of a `shard` in some `ranges`. If the shard is read for the first time, it `keeps` it.
     async fn find(
         &self,
         site: &Site,
-        shard: usize,
+        (shard, keeps): (usize, bool),
         ranges: &[RangeInclusive<u128>],
     ) -> Result<Vec<u128>> {
-        let object = self.objects[1 + shard];
+        let (object, own) = (self.shards[shard].0, &self.shards[shard].1);
         let open = async || -> Result<_> {
-            if object.size() > LARGEST_KEPT_BYTES {
+            if !keeps {
                 return Ok((site.read(object, |reads| reads.header(object)).await?, None));
             }
             let bytes = site.get_verified(object).await?;
             Ok((Reads::of_objects([(object.id, bytes.clone())]).header(object)?, Some(bytes)))
         };
-        let (header, kept) = self.shards[shard].opened.get_or_try_init(open).await?;
+        let (header, kept) = own.opened.get_or_try_init(open).await?;
         match kept {
             Some(bytes) => {
                 Ok(header.find(&Reads::of_objects([(object.id, bytes.clone())]), object, ranges)?)
             }
             None => {
-                let filter = self.shards[shard].filter.get();
+                let filter = own.filter.get();
                 let mut ranges = ranges.to_vec();
                 ranges.retain(|key| filter.is_none_or(|filter| filter.may_hold(*key.start())));
                 site.read(object, |reads| header.find(reads, object, &ranges)).await
@@ -114,10 +114,10 @@ impl Run {
     /// Counts so many look-ups in a shard. Once they have cost as much as reading all of it would, that
     /// is done in the background, to make its filter.
     fn count_reads(self: &Arc<Self>, site: &Arc<Site>, shard: usize, keys: usize) {
-        let (object, own) = (self.objects[1 + shard], &self.shards[shard]);
+        let (object, own) = (self.shards[shard].0, &self.shards[shard].1);
         let reads = own.reads.fetch_add(keys as u64, Ordering::Relaxed) + keys as u64;
         let mut filtering = own.filtering.lock();
-        let is_due = object.size() > LARGEST_KEPT_BYTES && reads * READ_COST_BYTES >= object.size();
+        let is_due = reads * READ_COST_BYTES >= object.size();
         if !is_due
             || own.filter.get().is_some()
             || filtering.as_ref().is_some_and(|it| !it.is_finished())
@@ -127,13 +127,24 @@ impl Run {
         own.reads.store(0, Ordering::Relaxed);
         let (run, site) = (Arc::downgrade(self), site.clone());
         *filtering = Some(AbortOnDropHandle::new(tokio::spawn(async move {
-            match (KeyFilter::read(&site, object).await, run.upgrade()) {
-                (Ok(filter), Some(run)) => _ = run.shards[shard].filter.set(filter),
+            match (read_filter(&site, object).await, run.upgrade()) {
+                (Ok(filter), Some(run)) => _ = run.shards[shard].1.filter.set(filter),
                 (Err(error), _) => tracing::debug!(%error, "cannot make a filter of keys"),
                 _ => {}
             }
         })));
     }
+}
+
+async fn read_filter(site: &Site, object: ObjectRef) -> Result<Filter> {
+    let _turn = FILTERING_TURNS.acquire().await;
+    let bytes = site.get_verified(object).await?;
+    let make = move || {
+        let reads = Reads::of_objects([(object.id, bytes)]);
+        let all = [key_run::entries_in(0, 1)];
+        Ok(Filter::of(reads.header::<Shard>(object)?.find(&reads, object, &all)?.into_iter()))
+    };
+    tokio::task::spawn_blocking(make).await?
 }
 
 /// The entries of `runs` that lie in the ascending `ranges`, each of which is one key's.
@@ -144,20 +155,23 @@ pub fn find<'a>(
 ) -> BoxStream<'a, Result<(&'a Run, Vec<u128>)>> {
     let mut lookups = Vec::new();
     // A key costs a read in each run whatever its size, so the smallest get the room for filters.
-    let mut filter_bytes = 0;
+    let mut rows = 0;
     for run in runs.iter().sorted_by_key(|run| run.rows()) {
-        filter_bytes += run.rows() * KeyFilter::BYTES_A_KEY;
+        rows += run.rows();
         let shard_of =
             |range: &RangeInclusive<u128>| key_run::shard_of(*range.start(), run.shards.len());
         let by_shard = ranges.chunk_by(|a, b| shard_of(a) == shard_of(b));
         for ranges in by_shard {
             let shard = shard_of(&ranges[0]);
-            if filter_bytes <= site.machine.key_filter_bytes() {
+            let bytes = run.shards[shard].0.size();
+            let keeps =
+                bytes <= LARGEST_KEPT_BYTES && rows * size_of::<u128>() as u64 <= MOST_KEPT_BYTES;
+            if !keeps && rows * Filter::BYTES_A_HASH <= site.machine.key_filter_bytes() {
                 run.count_reads(site, shard, ranges.len());
             }
-            let parts = run.objects[1 + shard].size().div_ceil(BYTES_PER_LOOKUP) as usize;
+            let parts = bytes.div_ceil(BYTES_PER_LOOKUP) as usize;
             let some = ranges.chunks(KEYS_PER_LOOKUP.max(ranges.len().div_ceil(parts)));
-            lookups.extend(some.map(|ranges| (&**run, shard, ranges)));
+            lookups.extend(some.map(|ranges| (&**run, (shard, keeps), ranges)));
         }
     }
     let count = lookups.len();

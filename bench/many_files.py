@@ -1,0 +1,224 @@
+#!/usr/bin/env python3
+"""What each kind of commit, a takeover and a node's start cost in a table of millions of files. The
+files are those of one folder, to which the others are links."""
+
+import argparse
+import json
+import threading
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+
+import large_lake
+import runner
+from bulk_table import Commit, File
+from deployment import Json, call, cpu_seconds, flags, is_ready, memory_bytes, peak_memory_bytes
+from large_lake import Lake, Results
+
+FILES_A_MANIFEST = 1000
+
+
+@dataclass
+class Manifest:
+    record: bytes
+    # Its files are those of the first folder from `first` on, in this `folder`.
+    folder: str
+    first: int
+
+
+class Table:
+    """Commits to the table, and counts the rows that it should then have."""
+
+    def __init__(self, lake: Lake, args: argparse.Namespace) -> None:
+        self.lake, self.writer, self.args = lake, lake.writer, args
+        self.distinct = self.writer.folder_of_files(min(args.files, 10_000), args.file_rows)
+        self.new = self.writer.folder_of_files(args.new_files, args.new_file_rows)
+        self.manifests: list[Manifest] = []
+        for _ in range(args.files // len(self.distinct)):
+            files = self.writer.mirror(self.distinct)
+            folder = files[0].location.rpartition("/")[0]
+            for number, record in enumerate(self.writer.manifests(files, FILES_A_MANIFEST)):
+                self.manifests.append(Manifest(record, folder, number * FILES_A_MANIFEST))
+        self.first = self.writer.commit([one.record for one in self.manifests])
+        self.rows = args.files // len(self.distinct) * len(self.distinct) * args.file_rows
+        self.upserted = 0
+
+    def files_of(self, manifest: Manifest) -> list[File]:
+        files = self.distinct[manifest.first :][:FILES_A_MANIFEST]
+        names = [file.location.rpartition("/")[2] for file in files]
+        return [
+            file._replace(location=f"{manifest.folder}/{name}", added_in=self.first)
+            for file, name in zip(files, names, strict=True)
+        ]
+
+    def take(self, count: int) -> tuple[list[bytes], list[File]]:
+        """The oldest manifests, which no later commit touches, and their files."""
+        taken, self.manifests = self.manifests[:count], self.manifests[count:]
+        return [one.record for one in taken], [it for one in taken for it in self.files_of(one)]
+
+    def append(self) -> Commit:
+        self.rows += self.args.new_files * self.args.new_file_rows
+        return self.lake.commit(*self.writer.mirror(self.new))
+
+    def expire(self, manifests: int) -> Commit:
+        records, files = self.take(manifests)
+        self.rows -= len(files) * self.args.file_rows
+        return self.writer.commit([], records)
+
+    def compact(self) -> Commit:
+        """Moves the rows of a manifest's files to other files."""
+        records, files = self.take(1)
+        moved = self.writer.mirror([file._replace(added_in=None) for file in files])
+        return self.writer.commit(self.writer.manifests(moved), records)
+
+    def merge_manifests(self, count: int) -> Commit:
+        records, files = self.take(count)
+        return self.writer.commit(self.writer.manifests(files, 50_000), records)
+
+    def delete(self) -> Commit:
+        """Deletes a row of each of up to 100 scattered files, by a delete file each."""
+        count = min(100, len(self.manifests))
+        chosen = self.writer.random.choice(len(self.manifests), count, replace=False)
+        files = [self.files_of(self.manifests[at])[-1 - self.upserted] for at in chosen]
+        self.upserted += 1
+        self.rows -= count
+        return self.lake.commit(*(self.writer.positions_file(file, 0) for file in files))
+
+    def upsert(self) -> Commit:
+        """Replaces the rows that have one key, of which each folder has one."""
+        self.upserted += 1
+        key = np.array([(len(self.distinct) - self.upserted) * self.args.file_rows + 1])
+        self.rows += 1 - self.copies_of_last()
+        return self.lake.commit(self.writer.data_file(key), self.writer.delete_file(key))
+
+    def copies_of_last(self) -> int:
+        last = len(self.distinct) - FILES_A_MANIFEST
+        return sum(one.first >= last for one in self.manifests)
+
+
+@contextmanager
+def watching_memory(pid: int) -> Iterator[Json]:
+    """The most memory that a process holds during the block, by ten looks a second."""
+    seen = [memory_bytes(pid, "VmRSS")]
+    with large_lake.repeating(lambda: seen.append(memory_bytes(pid, "VmRSS")), 10):
+        report: Json = {}
+        yield report
+    report["planner_mb"] = max(seen) >> 20
+
+
+def timed(lake: Lake, commit: Callable[[], Commit]) -> Json:
+    pid = lake.servers["indexer-0"].pid
+    made = commit()
+    before = lake.usage()
+    with watching_memory(pid) as report:
+        report["searchable_s"] = round(lake.await_commit(made), 1)
+    used = {name: round(now - before[name]) for name, now in lake.usage().items()}
+    return report | {name: used[name] for name in ("indexer_cpu_ms", "indexer_requests")}
+
+
+def first_indexing(lake: Lake, args: argparse.Namespace) -> Json:
+    """The planner has one thread, and is joined by the other indexers once it plans."""
+
+    def join() -> None:
+        while not any(lake.folder.glob("store/*/*/_lakepin/**/planner")):
+            time.sleep(0.1)
+        for number in range(1, args.indexers):
+            settings = flags(threads=args.threads)
+            lake.start_under_test(f"indexer-{number}", "indexer", "indexer", *settings)
+
+    lake.start_store(args.stores)
+    planner = lake.start_under_test("indexer-0", "indexer", "indexer", "--threads=1")
+    started, creating = time.monotonic(), lake.create_index()
+    threading.Thread(target=join, daemon=True).start()
+    with lake.fast_store():
+        if creating.wait() != 0:
+            raise RuntimeError((lake.folder / "logs" / "create.log").read_text()[-2000:])
+    (lake.folder / "index.json").write_text("{}")
+    pids = [one.pid for one in lake.servers.values()]
+    return {
+        "seconds": round(time.monotonic() - started),
+        "cpu_s": round(sum(map(cpu_seconds, pids))),
+        "planner_peak_mb": peak_memory_bytes(planner.pid) >> 20,
+        "largest_peak_mb": max(map(peak_memory_bytes, pids)) >> 20,
+    }
+
+
+def start_of_nodes(lake: Lake, count: int, head: Commit) -> Json:
+    lake.stop_nodes()
+    started = lake.launch_nodes(count, 1, lake.args.threads)
+    lake.wait_for(is_ready)
+    lake.await_commit(head)
+    seconds = round(time.monotonic() - started, 1)
+    time.sleep(lake.args.seconds / 4)
+    peaks = [peak_memory_bytes(node.process.pid) >> 20 for node in lake.nodes]
+    return {"seconds": seconds, "peaks_mb": peaks}
+
+
+def takeover(lake: Lake, commit: Callable[[], Commit]) -> Json:
+    """Kills all indexers, and starts one."""
+    for name in [name for name in lake.servers if name.startswith("indexer")]:
+        lake.servers[name].kill()
+        lake.servers.pop(name).wait()
+    waiting, settings = commit(), flags(threads=lake.args.threads)
+    planner = lake.start_under_test("indexer-0", "indexer", "indexer", *settings)
+    seconds = round(lake.await_commit(waiting), 1)
+    return {"seconds": seconds, "planner_peak_mb": peak_memory_bytes(planner.pid) >> 20}
+
+
+def warm_query(lake: Lake) -> Json:
+    query = {"filter": "label = 7", "select": ["id", "notes"], "limit": 10, "explain": True}
+    answers = [lake.search(**query) for _ in range(3)]
+    return {"explain": json.dumps(answers[-1].get("explain", answers[-1]))[:600]}
+
+
+def scenario(lake: Lake, args: argparse.Namespace) -> Results:
+    table = Table(lake, args)
+    yield "a first indexing", first_indexing(lake, args)
+    for count in args.nodes:
+        yield f"{count} empty nodes", start_of_nodes(lake, count, table.first)
+    yield "a warm query", warm_query(lake)
+    yield "a takeover", takeover(lake, lake.append)
+    table.rows += 10
+    with watching_memory(lake.servers["indexer-0"].pid) as memory:
+        report = lake.under_load(table.append, 1)
+    yield f"{args.new_files} new files a second", report | memory
+    fifth = len(table.manifests) // 5
+    for name, commit in (
+        ("position deletes", table.delete),
+        ("the first upsert", table.upsert),
+        ("an upsert", table.upsert),
+    ):
+        yield name, timed(lake, commit)
+    yield "a takeover with an upsert", takeover(lake, table.upsert)
+    for name, commit in (
+        ("a compaction of 1,000 files", table.compact),
+        ("an expiry of 1,000 files", lambda: table.expire(1)),
+        ("a merge of a fifth of the manifests", lambda: table.merge_manifests(fifth)),
+        ("an expiry of a fifth of the files", lambda: table.expire(fifth)),
+    ):
+        yield name, timed(lake, commit)
+    lake.check_rows(table.rows)
+    yield "the index", json.loads(call(f"{lake.nodes[0].url}/v1/tables/{lake.name}"))["segments"]
+
+
+def parser() -> argparse.ArgumentParser:
+    result = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
+    )
+    result.add_argument("lakepin", nargs="+", type=runner.binary, help="binaries to measure")
+    sizes = {"files": 1_000_000, "file_rows": 4, "new_files": 500, "new_file_rows": 400}
+    others = {"dimensions": 8, "indexers": 3, "threads": 4, "stores": 2, "seconds": 60}
+    for flag, default in (sizes | others | {"repeats": 1}).items():
+        result.add_argument(f"--{flag.replace('_', '-')}", type=int, default=default, help=" ")
+    result.add_argument("--nodes", type=int, nargs="+", default=[8, 1], help="sizes to start")
+    result.add_argument("--out", type=Path, help="append each run's result, as a line of JSON")
+    result.set_defaults(scenario=scenario)
+    return result
+
+
+if __name__ == "__main__":
+    large_lake.main(parser().parse_args())

@@ -1,0 +1,188 @@
+//! The way from a version to a snapshot: one transition, or a *leap* where that would hold too many files.
+//!
+//! A leap has tasks find the differences, and then takes a transition for each few of them. The
+//! states in between are no snapshot's, and are never published.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+
+use itertools::Itertools;
+use lakepin_lake::{Delete, Diff, Inventory, Manifest, Table};
+
+use super::comparison::Comparison;
+use super::first;
+use super::keys::Keys;
+use super::staged::Pick;
+use super::tasks::Tasks;
+use super::transition::Transition;
+use crate::jobs::Difference;
+use crate::machine::Machine;
+use crate::plan::contents::Contents;
+use crate::plan::sizes::groups;
+use crate::{Error, Result};
+
+/// A step takes equality deletes of so many bytes in the place of one data file.
+const DELETE_BYTES_A_FILE: u64 = 64;
+
+/// How to get to a snapshot.
+pub enum Way {
+    /// By one transition.
+    Direct(Box<Transition>),
+    /// By many.
+    Leap(Box<Leap>),
+}
+
+/// A change of more files than a planner should hold.
+pub struct Leap {
+    table: Table,
+    /// Those of the snapshot.
+    manifests: Vec<Manifest>,
+    /// The files of those that the version lacks.
+    files: u64,
+    /// A guess at their rows.
+    rows: u64,
+    /// As in a transition.
+    picks: Vec<Pick>,
+}
+
+impl Way {
+    /// The way from `base` to the snapshot of `table` that has these `manifests`.
+    pub async fn between(
+        base: &Inventory,
+        table: &Table,
+        manifests: &[Manifest],
+        machine: &Machine,
+    ) -> Result<Self> {
+        let most_files =
+            if base.is_empty() { machine.recent_files() } else { machine.files_at_once() };
+        if let Some((diff, target)) = base.diff(table, manifests, most_files).await? {
+            let is_first = base.sums().rows == 0;
+            return Ok(Self::Direct(Box::new(Transition {
+                diff,
+                target,
+                is_first,
+                picks: Vec::new(),
+            })));
+        }
+        let files = Manifest::files_in(base.lacking(manifests));
+        let rows_a_file = base.sums().rows.div_ceil(base.sums().files.max(1)).max(1);
+        let rows = files.saturating_mul(rows_a_file).max(1);
+        let (table, manifests) = (table.clone(), manifests.to_vec());
+        Ok(Self::Leap(Box::new(Leap { table, manifests, files, rows, picks: Vec::new() })))
+    }
+
+    /// About how many rows of data files may have to be read.
+    pub fn rows_to_read(&self) -> u64 {
+        match self {
+            Self::Direct(transition) => transition.diff.rows_to_read(),
+            Self::Leap(leap) => leap.rows,
+        }
+    }
+
+    /// Whether rows that were there before may die, move or come back.
+    pub fn touches_old_rows(&self) -> bool {
+        !matches!(self, Self::Direct(transition) if !transition.diff.touches_old_rows())
+    }
+
+    /// Whether files are known to go, while none come that could hold their rows.
+    pub fn only_removes_files(&self) -> bool {
+        match self {
+            Self::Direct(transition) => transition.diff.only_removes_files(),
+            Self::Leap(leap) => leap.files == 0,
+        }
+    }
+
+    /// Lets it borrow segments from the sources of some cherry-picks.
+    pub fn borrow_from(&mut self, picks: Vec<Pick>) {
+        match self {
+            Self::Direct(transition) => transition.picks = picks,
+            Self::Leap(leap) => leap.picks = picks,
+        }
+    }
+
+    /// The version that it leads to from `base`.
+    pub async fn follow(self, base: &Contents, keys: &Arc<Keys>, tasks: Tasks) -> Result<Contents> {
+        match self {
+            Self::Direct(transition) => {
+                let tasks = tasks.for_transition(&transition).await?;
+                transition.take(base, keys, &tasks).await
+            }
+            Self::Leap(leap) => leap.take(base, keys, tasks).await,
+        }
+    }
+}
+
+impl Leap {
+    /// The version that it leads to from `base`.
+    pub async fn take(self, base: &Contents, keys: &Arc<Keys>, tasks: Tasks) -> Result<Contents> {
+        // An earlier planner may have done tasks that this one will ask for only much later.
+        let _inheriting = tasks.planner.exchange.inherit();
+        let mut contents = base.clone();
+        tasks.list_unlisted(&mut contents).await?;
+        tasks.page_out_all(&mut contents).await?;
+        if contents.inventory.is_empty() {
+            first::index(&mut contents, &self.manifests, tasks.clone()).await?;
+            let most_files = tasks.planner.site.machine.files_at_once();
+            let deletes = contents.inventory.diff(&self.table, &self.manifests, most_files).await?;
+            if let Some(deletes) = deletes {
+                return self.step(deletes).take(&contents, keys, &tasks).await;
+            }
+        }
+        self.take_steps(contents, keys, tasks).await
+    }
+
+    async fn take_steps(
+        &self,
+        mut contents: Contents,
+        keys: &Arc<Keys>,
+        mut tasks: Tasks,
+    ) -> Result<Contents> {
+        let (planner, urgency) = (tasks.planner.clone(), tasks.batch.urgency());
+        let mut comparison = Comparison::new(&contents, &self.manifests, &tasks).await?;
+        let (diff, inventory) = std::mem::take(&mut comparison.start);
+        contents.begin(&diff, inventory);
+        (tasks.table_rows, tasks.dimensions) = (comparison.sums.rows, contents.dimensions.clone());
+        tasks.prefers_large |= comparison.steps.len() > 1;
+        let mut rows_to_come = comparison.added_rows;
+        for (number, turns) in comparison.steps.iter().enumerate() {
+            tracing::info!(
+                step = number + 1,
+                of = comparison.steps.len(),
+                "following a large change"
+            );
+            let (mut slots, mut suspects) = (HashMap::new(), HashSet::new());
+            for Difference { key, before, after, is_suspect } in
+                comparison.read(&planner.site, turns).await?
+            {
+                slots.insert(key, [before.slot(), after]);
+                suspects.extend(is_suspect.then_some(key));
+                contents.recall(key, before);
+            }
+            let step = self.step(contents.inventory.with_slots(slots, suspects)?);
+            rows_to_come = rows_to_come.saturating_sub(step.diff.rows_to_read());
+            let _progress = planner.exchange.foresee(urgency, rows_to_come);
+            contents = step.take(&contents, keys, &tasks).await?;
+            if number + 1 < comparison.steps.len()
+                && let Some(merged) = tasks.merge_ledger(contents.files().runs()).await?
+            {
+                merged.adopt(&planner.site, &mut contents);
+            }
+        }
+        let most_bytes = planner.site.machine.files_at_once() * DELETE_BYTES_A_FILE;
+        let bytes = |delete: &Arc<Delete>| delete.file.size;
+        for new_equalities in groups(&comparison.equalities, bytes, most_bytes).collect_vec() {
+            let diff = Diff { new_equalities, ..Diff::default() };
+            contents =
+                self.step((diff, contents.inventory.clone())).take(&contents, keys, &tasks).await?;
+        }
+        if contents.inventory.sums() != comparison.sums {
+            return Err(Error::Bug("a version's files differ from its snapshot's".into()));
+        }
+        contents.check_coverage()?;
+        Ok(contents)
+    }
+
+    fn step(&self, (diff, target): (Diff, Inventory)) -> Transition {
+        Transition { diff, target, is_first: false, picks: self.picks.clone() }
+    }
+}

@@ -1,0 +1,85 @@
+//! What is known of a manifest without reading it again.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Bounds, Delete, DeleteKind, Entries, LiveFile, Manifest, Scope};
+
+/// Files in more partitions than this are taken to lie in all.
+const MOST_PARTITIONS: usize = 4096;
+
+/// The outline of a manifest's live entries.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Outline {
+    /// The sum of their digests.
+    pub digest: u128,
+    /// How many are delete files.
+    pub deletes: u64,
+    /// The others.
+    pub data: Extent,
+}
+
+impl Outline {
+    /// That of `entries`, with the bounds of some `fields`.
+    pub fn of(entries: &Entries, fields: &[i32]) -> Self {
+        let data = Extent::of(&entries.files, fields);
+        Self { digest: entries.digest, deletes: entries.deletes.len() as u64, data }
+    }
+
+    /// That of a `manifest` of which only the `digest` was kept. Any delete may reach its files.
+    pub(super) fn unknown(manifest: &Manifest, digest: u128) -> Self {
+        let files = manifest.files_at_a_guess();
+        let data = Extent { files, rows: files, oldest: i64::MIN, ..Extent::default() };
+        Self { digest, deletes: 0, data }
+    }
+}
+
+/// Enough of some data files to rule most deletes out.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Extent {
+    /// How many they are.
+    pub files: u64,
+    /// Their rows.
+    pub rows: u64,
+    /// Their lowest data sequence number.
+    oldest: i64,
+    /// The low bits of their partitions' hashes, ascending, unless those are too many.
+    partitions: Option<Box<[u32]>>,
+    bounds: Bounds,
+}
+
+impl Extent {
+    /// That of `files`, with the bounds of some `fields`.
+    pub fn of<'a, File: AsRef<LiveFile> + 'a>(
+        files: impl IntoIterator<Item = &'a (File, Bounds)>,
+        fields: &[i32],
+    ) -> Self {
+        let (mut all, mut partitions) = (Self { oldest: i64::MAX, ..Self::default() }, Vec::new());
+        for (file, bounds) in files {
+            let file = file.as_ref();
+            match all.files {
+                0 => all.bounds = bounds.of_fields(fields),
+                _ => all.bounds.widen(bounds),
+            }
+            all.files += 1;
+            all.rows = all.rows.saturating_add(file.rows);
+            all.oldest = all.oldest.min(file.facts.sequence_number);
+            partitions.push(file.partition as u32);
+        }
+        partitions.sort_unstable();
+        partitions.dedup();
+        Self { partitions: (partitions.len() <= MOST_PARTITIONS).then(|| partitions.into()), ..all }
+    }
+
+    /// False only if `delete` removes no row of these files.
+    pub fn may_lose_rows_to(&self, delete: &Delete) -> bool {
+        let is_in_scope = match (&delete.scope, &self.partitions) {
+            (Scope::Partition(one), Some(all)) => all.binary_search(&(*one as u32)).is_ok(),
+            _ => true,
+        };
+        let is_late_enough = match delete.file.kind {
+            DeleteKind::Equality(_) => delete.file.sequence_number > self.oldest,
+            _ => delete.file.sequence_number >= self.oldest,
+        };
+        self.files > 0 && is_in_scope && is_late_enough && delete.may_match(&self.bounds)
+    }
+}
