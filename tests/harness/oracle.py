@@ -137,9 +137,17 @@ class Oracle:
         """Each row's exact score, or NaN where it cannot hit."""
         vectors = self.vectors(search.get("column", self.vector))
         like, unlike = (self._examples(search.get(kind, [])) for kind in ("like", "unlike"))
+        if search.get("combine") == "nearest" and like:
+            alone = (search | {"values": vectors[row], "like": []} for row in like)
+            scores = np.fmin.reduce([self.distances(it) for it in alone])
+            scores[like] = np.nan
+            return scores
         query = self._mean(vectors[like] if like else np.float32([search["values"]]).astype(float))
         if unlike:
             query = 2 * query - self._mean(vectors[unlike])
+        if unlike or len(like) > 1:
+            # Like any query, one that is made of examples consists of floats.
+            query = query.astype(np.float32).astype(float)
         if not vectors.size:
             return np.full(len(vectors), np.nan)
         with np.errstate(invalid="ignore"):

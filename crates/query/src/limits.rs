@@ -6,6 +6,14 @@ pub const HITS: usize = 10_000;
 pub const DEFAULT_HITS: usize = 10;
 /// Rows within `max_distance`, or close to it, that are counted or paged through.
 pub const ROWS_WITHIN: usize = 1_000_000;
+/// The hits that `mine` keeps.
+pub const MINED_HITS: usize = 1_000_000;
+/// The rows of a vector ranking that it goes down to find them.
+pub const MINED_DEPTH: usize = 50_000_000;
+/// Those of them whose scores are too close for their codes to tell apart.
+pub const MINED_TIES: usize = 4_000_000;
+/// The rows in the clips around its hits.
+pub const CLIPPED_ROWS: usize = 10_000_000;
 /// Queries in a batch.
 pub const BATCH_QUERIES: usize = 100_000;
 /// A query's deadline.

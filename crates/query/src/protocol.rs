@@ -1,6 +1,8 @@
 //! What nodes ask of each other. Each [`Call`] names the type of its reply. One that `may_decline` is
 //! declined by a node that is cold for it, since the caller has other nodes to ask.
 
+pub mod mining;
+
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::ops::AddAssign;
@@ -16,11 +18,12 @@ use lakepin_cluster::NodeId;
 use lakepin_segment::Address;
 use lakepin_segment::filter::{Count, Expression, Key, Pick, Predicate};
 use lakepin_segment::text::{Statistics, TextQuery};
-use lakepin_segment::vector::{Approximate, Request, Round};
+use lakepin_segment::vector::{Approximate, Request, Round, Sweep};
 use lakepin_version::{Root, Wanted};
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{FACET_VALUES, GROUPS};
+use mining::MineTask;
 
 /// The last node to have read a table in its watchers' place, and the age of that read.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -180,8 +183,10 @@ pub enum Task {
     Statistics { looks_ahead: bool },
     /// What one `round` of a vector search finds in the column `field`.
     Nearest { field: i32, request: Request, round: Round, distinct_by: Option<i32> },
-    /// The rows [`Nearby`] for a [`Request::within`]. More than `most_listed` are only counted.
-    Within { field: i32, request: Request, most_listed: usize },
+    /// The rows [`Nearby`] that a `sweep` finds. More than `most_listed` are only counted.
+    Within { field: i32, sweep: Sweep, most_listed: usize },
+    /// What that task says.
+    Mine(Arc<MineTask>),
     /// The [`Ranked`] rows in a `window` of the ranking.
     First { order: Order, window: Window },
     /// Each matching row, with its group.
@@ -204,7 +209,7 @@ impl Task {
             Self::Nearest { request, round, distinct_by, .. } => {
                 request.limit <= LIGHT_DEPTH && distinct_by.is_none() && round.is_short()
             }
-            Self::Within { .. } => false,
+            Self::Within { .. } | Self::Mine(_) => false,
             Self::First { window: Window { depth, distinct_by, .. }, .. } => {
                 *depth <= LIGHT_DEPTH && distinct_by.is_none()
             }
@@ -242,6 +247,7 @@ impl Task {
             Self::Nearest { round: Round::Scan { .. } | Round::ScanAll, .. } => "scan",
             Self::Nearest { .. } | Self::First { .. } => "rank",
             Self::Within { .. } => "within",
+            Self::Mine(_) => "mine",
             Self::Test { .. } => "test",
             Self::Tally(_) => "tally",
         }

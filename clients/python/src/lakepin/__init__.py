@@ -23,6 +23,7 @@ from .errors import (
 )
 from .examples import example
 from .export import Export
+from .mined import Mined, Window
 from .query import Query
 from .result import Result
 from .snapshots import Snapshot
@@ -38,6 +39,7 @@ __all__ = [
     "Export",
     "Forbidden",
     "IndexBehind",
+    "Mined",
     "NotFound",
     "Overloaded",
     "Query",
@@ -52,5 +54,6 @@ __all__ = [
     "Truncated",
     "Unauthorized",
     "Unreachable",
+    "Window",
     "example",
 ]

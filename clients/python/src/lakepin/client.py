@@ -8,7 +8,7 @@ from urllib.parse import quote
 
 import pyarrow as pa
 
-from . import export, snapshots
+from . import export, mined, snapshots
 from .batch import Batch, Sender
 from .bearer import Token
 from .errors import (
@@ -24,6 +24,7 @@ from .errors import (
 )
 from .examples import Queries, queries_in
 from .export import Export, FilePath
+from .mined import Mined, Window
 from .nodes import END_OF_STREAM, ENDED_EARLY, Attempt, Node, Nodes
 from .query import SNAPSHOT_NAMES, Query, request_for, within
 from .result import Result
@@ -178,13 +179,7 @@ class Table:
         default a terminal or a notebook shows the `progress`. With `all_pages`, each result holds
         all its query's hits, and `limit` is the size of the first page.
         """
-        choice, newest = request_for(shared).get("snapshot"), None
-        bound = shared.get("max_staleness_ms")
-        if not choice or "at_least" in choice:
-            newest = self.search(
-                limit=0, select=[], at_least=shared.get("at_least"), max_staleness_ms=bound
-            )
-            choice = _at_least(newest.snapshot).get("snapshot")
+        choice, newest = self._choice_for(shared)
         unnamed: Any = {name: part for name, part in shared.items() if name not in SNAPSHOT_NAMES}
         unnamed.pop("max_staleness_ms", None)
         whole = [within(unnamed, query) for query in queries_in(queries)]
@@ -198,6 +193,41 @@ class Table:
         if newest is not None:
             self._seen.add(batch.snapshot, newest.index_id, after=newest.snapshot)
         return batch
+
+    def mine(
+        self,
+        *,
+        min_separation: float | None = None,
+        window: Window | None = None,
+        progress: bool | None = None,
+        **query: Unpack[Query],
+    ) -> Mined:
+        """The best `limit` hits of one snapshot, up to a million, at bulk priority.
+
+        Going down the ranking, a row is passed over if it lies nearer than `min_separation` to a
+        hit that was kept. With a `window`, the result is every row around a hit. If a node fails,
+        another starts again. By default a terminal or a notebook shows the `progress`.
+        """
+        mining, (choice, newest) = mined.mining_for(min_separation, window), self._choice_for(query)
+        request = request_for(query) | mining | {"snapshot": choice}
+        rows, notes = self._nodes.retrying(
+            lambda attempt: mined.receive(attempt.node, f"{self._path}/mine", request, progress),
+            tries_all=True,
+        )
+        result = Mined(rows, self.name, query, mining)
+        result.explain = notes.get("explain")
+        if newest is not None:
+            self._seen.add(result.snapshot, result.index_id, after=newest.snapshot)
+        return result
+
+    def _choice_for(self, query: Query) -> tuple[dict[str, Any] | None, Result | None]:
+        """The `snapshot` of a long request that must not go back, and the answer that gave it."""
+        choice = request_for(query).get("snapshot")
+        if choice and "at_least" not in choice:
+            return choice, None
+        at_least, bound = query.get("at_least"), query.get("max_staleness_ms")
+        newest = self.search(limit=0, select=[], at_least=at_least, max_staleness_ms=bound)
+        return _at_least(newest.snapshot).get("snapshot"), newest
 
     def _completed(self, query: Query, first: Result) -> Result:
         """No argument sets the size of the later pages, so they shrink until they fit."""

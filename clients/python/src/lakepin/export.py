@@ -182,7 +182,7 @@ def write(
     """
     import pyarrow.parquet
 
-    limit, request, schema = query.get("limit"), _repeatable(query, first), first.to_arrow().schema
+    limit, request, schema = query.get("limit"), repeatable(query, first), first.to_arrow().schema
     metadata = {"snapshot": schema.metadata[b"snapshot"], "query": encode(request)}
     size = None
     if is_approximate(query):
@@ -220,7 +220,7 @@ def write(
     return Export(rows, first.snapshot, query_for(json.loads(metadata["query"])), size)
 
 
-def _repeatable(query: Query, first: Result) -> dict[str, Any]:
+def repeatable(query: Query, first: Result) -> dict[str, Any]:
     """The request, with all that its first page fixed. A kept name also keeps its index."""
     request = {name: part for name, part in request_for(query).items() if name not in _UNRECORDED}
     if "cursor" in request:

@@ -21,7 +21,7 @@ from .per_process import PerProcess
 from .query import encode
 
 ARROW_STREAM = "application/vnd.apache.arrow.stream"
-HEADERS = {"Accept": ARROW_STREAM, "Content-Type": "application/json"}
+HEADERS = {"Accept": ARROW_STREAM, "Content-Type": "application/json", "Lakepin-Progress": "true"}
 # Arrow takes the end of its input for this mark, so it would pass a stream that has lost hits.
 END_OF_STREAM = b"\xff\xff\xff\xff\0\0\0\0"
 ENDED_EARLY = "the reply ended before its answer did"
@@ -42,12 +42,15 @@ class _Body:
 
     closed = False
 
-    def __init__(self, reply: urllib3.BaseHTTPResponse) -> None:
-        self._reply = reply
+    def __init__(
+        self, reply: urllib3.BaseHTTPResponse, copy: Callable[[bytes], object] = len
+    ) -> None:
+        self._reply, self._copy = reply, copy
 
     def read(self, size: int) -> bytes:
         if len(data := self._reply.read(size)) < size:
             raise urllib3.exceptions.ProtocolError(ENDED_EARLY)
+        self._copy(data)
         return data
 
 
@@ -106,6 +109,20 @@ class Node:
                         return
                     yield answer.replace_schema_metadata(answer.schema.metadata | resume)
         except (urllib3.exceptions.HTTPError, pa.ArrowException, OSError) as cause:
+            self.avoid_until = time.monotonic() + AVOID_UNREACHABLE_S
+            raise Unreachable(f"{self.url}: {cause}") from cause
+
+    def mine(
+        self, path: str, body: bytes, copy: Callable[[bytes], object]
+    ) -> Iterator[tuple[pa.RecordBatch, Any]]:
+        """Posts `body`, and gives each batch with its metadata. `copy` gets the bytes."""
+        try:
+            with self._open(path, body, LONGEST_DEADLINE_S, preload_content=False) as reply:
+                yield from pa.ipc.open_stream(
+                    _Body(reply, copy)
+                ).iter_batches_with_custom_metadata()
+                reply.drain_conn()
+        except (urllib3.exceptions.HTTPError, pa.ArrowException) as cause:
             self.avoid_until = time.monotonic() + AVOID_UNREACHABLE_S
             raise Unreachable(f"{self.url}: {cause}") from cause
 

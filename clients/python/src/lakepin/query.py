@@ -30,6 +30,8 @@ class Query(TypedDict, total=False):
     like: str | Sequence[str] | None
     """Ranks by distance to the one row that a filter picks, or to the mean of several such rows.
     `lakepin.example` writes the filter for a hit."""
+    combine: Literal["mean", "nearest"] | None
+    """With `nearest`, a row's score is its least distance from any of the `like` rows."""
     unlike: str | Sequence[str] | None
     """Counter-examples, picked in the same way."""
     max_distance: float | None
@@ -84,6 +86,7 @@ _PARTS = {
     "prompt": ("vector", "prompt"),
     "image": ("vector", "image"),
     "like": ("vector", "like"),
+    "combine": ("vector", "combine"),
     "unlike": ("vector", "unlike"),
     "max_distance": ("vector", "max_distance"),
     "vector_column": ("vector", "column"),

@@ -44,6 +44,8 @@ pub enum Command {
     Cluster(cluster::Args),
     /// Send a query to a node
     Search(Box<search::Args>),
+    /// Write up to a million hits to Parquet, without near-duplicates and with the rows around them
+    Mine(Box<search::mine::Args>),
     /// List a cluster's running queries and its costliest clients, or cancel a query
     Queries(queries::Args),
     /// Keep a snapshot under a name, so that its queries can be repeated
@@ -74,6 +76,7 @@ impl Command {
             Self::Indexer(args) => indexer::run(args, settings).await,
             Self::Cluster(args) => cluster::run(args, settings).await,
             Self::Search(args) => search::run(*args, settings).await,
+            Self::Mine(args) => search::mine::run(*args, settings).await,
             Self::Queries(args) => queries::run(args, settings).await,
             Self::Keep(args) => keep::run(args, settings).await,
             Self::Doctor(args) => doctor::run(args, settings).await,

@@ -3,6 +3,7 @@
 mod access;
 mod client;
 mod error;
+mod mine;
 mod openapi;
 mod operations;
 mod page;
@@ -23,6 +24,7 @@ use tokio_util::sync::CancellationToken;
 
 pub use access::{Access, OidcSettings};
 pub use error::ErrorBody;
+pub use mine::PROGRESS_HEADER;
 pub use server::Server;
 pub use tables::{ARROW_STREAM, RESUME_HEADER};
 
@@ -42,6 +44,7 @@ pub fn node_routes(app: App, access: Access) -> Router {
         .route("/v1/tables/{table}", get(tables::describe))
         .route("/v1/tables/{table}/search", post(tables::search))
         .route("/v1/tables/{table}/batch", post(tables::batch))
+        .route("/v1/tables/{table}/mine", post(mine::mine))
         .route("/v1/queries", get(queries::list))
         .route("/v1/queries/{id}", delete(queries::cancel))
         .route("/metrics", get(operations::metrics));

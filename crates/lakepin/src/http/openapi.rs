@@ -4,11 +4,11 @@ use axum::Json;
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 
-use super::{operations, queries, tables};
+use super::{mine, operations, queries, tables};
 
 #[derive(OpenApi)]
 #[openapi(
-    paths(tables::search, tables::batch, tables::list, tables::describe, queries::list, queries::cancel, operations::health, operations::readiness, operations::metrics),
+    paths(tables::search, tables::batch, mine::mine, tables::list, tables::describe, queries::list, queries::cancel, operations::health, operations::readiness, operations::metrics),
     security(("token" = []), ()),
 )]
 struct Document;

@@ -26,10 +26,10 @@ pub const ARROW_STREAM: &str = "application/vnd.apache.arrow.stream";
 const JSON_LINES: &str = "application/x-ndjson";
 /// Holds what a batch has fixed.
 pub const RESUME_HEADER: &str = "lakepin-resume";
-const QUERY_ID_HEADER: &str = "x-request-id";
+pub(super) const QUERY_ID_HEADER: &str = "x-request-id";
 const MAX_QUERY_ID_BYTES: usize = 128;
 
-type TableName = Result<Path<String>, PathRejection>;
+pub(super) type TableName = Result<Path<String>, PathRejection>;
 
 /// The indexed tables.
 #[derive(serde::Serialize, utoipa::ToSchema)]
@@ -172,7 +172,7 @@ pub(super) async fn batch(
     Ok((headers, Body::from_stream(chunks.chain(end.flatten_stream()))).into_response())
 }
 
-fn query_id(headers: &HeaderMap) -> String {
+pub(super) fn query_id(headers: &HeaderMap) -> String {
     let given = headers.get(QUERY_ID_HEADER).and_then(|id| id.to_str().ok());
     let given = given.filter(|id| (1..=MAX_QUERY_ID_BYTES).contains(&id.len()));
     given.map_or_else(|| format!("{:016x}", fastrand::u64(..)), str::to_owned)

@@ -40,6 +40,7 @@ pub enum Asks {
     #[default]
     Unknown,
     Search(Arc<SearchRequest>),
+    Mine(Arc<SearchRequest>),
     Batch(usize),
 }
 
@@ -106,6 +107,7 @@ impl Record {
         match &self.state.lock().asks {
             Asks::Unknown => "unread".into(),
             Asks::Search(request) => shape_of(request),
+            Asks::Mine(request) => format!("mine {}", shape_of(request)),
             Asks::Batch(queries) => format!("batch={queries}"),
         }
     }

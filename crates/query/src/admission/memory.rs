@@ -77,6 +77,8 @@ pub enum Use {
     Rows,
     /// The list of all rows within a distance.
     Nearby,
+    /// The ranking and the clips of `mine`.
+    Mined,
     /// The values of facets, and the groups that are counted.
     Counts,
     /// The sort keys of the rows that may come first.
@@ -169,6 +171,7 @@ impl Use {
             Self::Order => "sort keys: retry, lower `limit`, or order by a shorter column",
             Self::Replies => "results from other nodes: retry, or ask for less",
             Self::Json => "JSON: retry, lower `limit`, or ask for Arrow",
+            Self::Mined => "mined rows: retry, lower `limit`, or mine less at once",
             Self::Nearby => "rows within `max_distance`: retry, or lower it",
         };
         let mebibytes = bytes.div_ceil(1 << 20);
@@ -187,6 +190,12 @@ impl Allowance {
             }
         }
         self.held.is_ok()
+    }
+
+    /// Like [`Self::covers`], but says why it was refused.
+    pub fn require(&mut self, bytes: usize) -> Result<(), QueryError> {
+        self.covers(bytes);
+        self.held.as_ref().map(drop).map_err(Clone::clone)
     }
 
     /// Like [`Self::covers`], for what grows in small steps. It takes an eighth more than it must.

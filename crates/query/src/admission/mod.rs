@@ -139,7 +139,12 @@ impl Admission {
             return None;
         }
         let needed = expressions(request).map(parsing_bytes).sum::<usize>();
-        Some(self.memory.reserve_first(meter::priority(), needed as u64).await)
+        Some(self.await_room(needed).await)
+    }
+
+    /// Waits for memory, which only a query that holds none may do.
+    pub async fn await_room(&self, bytes: usize) -> Reservation {
+        self.memory.reserve_first(meter::priority(), bytes as u64).await
     }
 
     /// Brings the gauges of the lanes up to date.
@@ -190,9 +195,22 @@ impl Ticket {
         work: BoxFuture<'static, Result<T, Failure>>,
     ) -> Result<T, Failure> {
         // The ticket comes back with the outcome, so that it leaves after the last poll is counted.
-        let (outcome, mut ticket) =
+        let (outcome, ticket) =
             cores::run(self.meter.clone(), Box::pin(async { (work.await, self) })).await;
-        ticket.ending = match &outcome {
+        ticket.leave(outcome)
+    }
+
+    /// Runs one step of a task that is on its lane's threads already.
+    pub async fn run_here<T>(
+        self,
+        work: impl Future<Output = Result<T, Failure>>,
+    ) -> Result<T, Failure> {
+        let outcome = self.meter.clone().measure(work).await;
+        self.leave(outcome)
+    }
+
+    fn leave<T>(mut self, outcome: Result<T, Failure>) -> Result<T, Failure> {
+        self.ending = match &outcome {
             Ok(_) => Ending::Answered,
             Err(failure) if failure.is_overload() => Ending::Full,
             Err(_) => Ending::Other,

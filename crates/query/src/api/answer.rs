@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Float64Array, Int64Array, RecordBatch, StringArray};
-use arrow::datatypes::{Field, Schema};
+use arrow::datatypes::{Field, FieldRef, Schema};
 use arrow::error::ArrowError;
 use arrow::ipc::writer::StreamWriter;
 use bytes::Bytes;
@@ -237,39 +237,51 @@ impl Answer {
         Ok(Bytes::from_owner(Charged { bytes: out.bytes, _memory: memory }))
     }
 
-    /// The hits as an Arrow stream: the selected columns, then `_score`, `_file` and `_position`.
-    /// One whose name is taken gets more underscores. The schema's metadata holds each other
-    /// field of the answer, as JSON.
-    pub fn to_arrow(mut self) -> Result<Bytes, QueryError> {
-        let hits = std::mem::take(&mut self.body.hits);
-        let about: [(&str, ArrayRef); 3] = [
-            ("_score", Arc::new(Float64Array::from_iter(hits.iter().map(|hit| hit.score)))),
-            ("_file", Arc::new(StringArray::from_iter_values(hits.iter().map(|hit| &hit.file)))),
-            (
-                "_position",
-                Arc::new(Int64Array::from_iter_values(hits.iter().map(|hit| hit.position as i64))),
-            ),
-        ];
-        let (schema, mut columns, _) = self.rows.into_parts();
-        let mut fields = schema.fields().to_vec();
-        for (name, column) in about {
-            let mut name = name.to_owned();
-            while fields.iter().any(|field| *field.name() == name) {
-                name.insert(0, '_');
-            }
-            fields.push(Field::new(name, column.data_type().clone(), true).into());
-            columns.push(column);
-        }
-        // The fields stay text, as a tree of JSON values takes 600 bytes for each value of a facet.
-        let body = serde_json::to_string(&self.body).map_err(unwritable)?;
-        let body: BTreeMap<String, &RawValue> = serde_json::from_str(&body).map_err(unwritable)?;
-        let others = body.into_iter().filter(|(name, _)| name != "hits");
-        let metadata = others.map(|(name, value)| (name, value.get().to_owned())).collect();
-        let schema = Arc::new(Schema::new_with_metadata(fields, metadata));
-        let batch = RecordBatch::try_new(schema, columns).map_err(unwritable)?;
-        let bytes = arrow_stream(&batch).map_err(unwritable)?;
+    /// The hits as an Arrow stream of one batch.
+    pub fn to_arrow(self) -> Result<Bytes, QueryError> {
+        let bytes = arrow_stream(&hits_as_arrow(self.body, self.rows)?).map_err(unwritable)?;
         Ok(Bytes::from_owner(Charged { bytes, _memory: self.memory }))
     }
+}
+
+/// The selected `rows`, then `_score`, `_file` and `_position`. The schema's metadata holds each other
+/// field of the answer, as JSON.
+pub(crate) fn hits_as_arrow(
+    mut body: AnswerBody,
+    rows: RecordBatch,
+) -> Result<RecordBatch, QueryError> {
+    let hits = std::mem::take(&mut body.hits);
+    let about: [(&str, ArrayRef); 3] = [
+        ("_score", Arc::new(Float64Array::from_iter(hits.iter().map(|hit| hit.score)))),
+        ("_file", Arc::new(StringArray::from_iter_values(hits.iter().map(|hit| &hit.file)))),
+        (
+            "_position",
+            Arc::new(Int64Array::from_iter_values(hits.iter().map(|hit| hit.position as i64))),
+        ),
+    ];
+    let (schema, mut columns, _) = rows.into_parts();
+    let mut fields = schema.fields().to_vec();
+    for (name, column) in about {
+        fields
+            .push(Field::new(unique_name(name, &fields), column.data_type().clone(), true).into());
+        columns.push(column);
+    }
+    // The fields stay text, as a tree of JSON values takes 600 bytes for each value of a facet.
+    let body = serde_json::to_string(&body).map_err(unwritable)?;
+    let body: BTreeMap<String, &RawValue> = serde_json::from_str(&body).map_err(unwritable)?;
+    let others = body.into_iter().filter(|(name, _)| name != "hits");
+    let metadata = others.map(|(name, value)| (name, value.get().to_owned())).collect();
+    let schema = Arc::new(Schema::new_with_metadata(fields, metadata));
+    RecordBatch::try_new(schema, columns).map_err(unwritable)
+}
+
+/// `name`, with more underscores if one of `fields` has it.
+pub(crate) fn unique_name(name: &str, fields: &[FieldRef]) -> String {
+    let mut name = name.to_owned();
+    while fields.iter().any(|field| *field.name() == name) {
+        name.insert(0, '_');
+    }
+    name
 }
 
 /// Text that stops growing when it is refused memory.

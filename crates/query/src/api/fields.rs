@@ -10,7 +10,9 @@ use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::Value;
 use serde_json::value::RawValue;
 
-use super::{SnapshotChoice, SnapshotId, TextSearch, VectorSearch, Weights, parse_time};
+use super::{
+    ClipWindow, SnapshotChoice, SnapshotId, TextSearch, VectorSearch, Weights, parse_time,
+};
 use crate::limits::{BATCH_QUERIES, EXAMPLES, FACETS, SELECTED};
 
 pub(super) fn flag<'de, D: Deserializer<'de>>(field: D) -> Result<bool, D::Error> {
@@ -131,6 +133,10 @@ pub(super) fn vector<'de, D: Deserializer<'de>>(
 
 pub(super) fn text<'de, D: Deserializer<'de>>(field: D) -> Result<Option<TextSearch>, D::Error> {
     object(field, r#"{"query": "…"}"#)
+}
+
+pub(super) fn window<'de, D: Deserializer<'de>>(field: D) -> Result<Option<ClipWindow>, D::Error> {
+    object(field, r#"{"by": "episode_id", "order": "captured_at", "around": "2s"}"#)
 }
 
 pub(super) fn weights<'de, D: Deserializer<'de>>(field: D) -> Result<Option<Weights>, D::Error> {

@@ -8,24 +8,26 @@ mod encoded;
 mod error;
 mod fields;
 mod json;
+mod mine;
 mod reading;
 mod request;
 mod status;
 mod time;
 
 pub use activity::{Activity, Cancelled, ClientUsage, RunningQuery};
-pub(crate) use answer::arrow_stream;
 pub use answer::{Answer, AnswerBody, Explain, Facet, Hit, Skipped, SnapshotName, Stage};
+pub(crate) use answer::{arrow_stream, hits_as_arrow, unique_name};
 pub use batch::{BatchLine, BatchRequest, Encoding};
 pub use body::{parse_body, without_byte_order_mark};
 pub use encoded::Encoded;
 pub use error::{ErrorCode, QueryError, without_panic};
 pub use json::JsonRows;
+pub use mine::{ClipWindow, MineProgress, MineRequest, Mining};
 pub(crate) use reading::Note;
 pub use reading::{Reading, SearchedColumn};
 pub use request::{
-    Priority, Rank, SearchRequest, SnapshotChoice, SnapshotId, TextMode, TextSearch, VectorSearch,
-    Weights,
+    Combine, Priority, Rank, SearchRequest, SnapshotChoice, SnapshotId, TextMode, TextSearch,
+    VectorSearch, Weights,
 };
 pub use status::{
     ColumnStatus, IndexStatus, TableStatus, TagStatus, TextColumnStatus, VectorColumnStatus,

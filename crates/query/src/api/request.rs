@@ -138,6 +138,9 @@ pub struct VectorSearch {
     #[serde(default, deserialize_with = "fields::filters", skip_serializing_if = "Vec::is_empty")]
     #[schema(value_type = Option<fields::Filters>)]
     pub like: Vec<String>,
+    /// How several `like` rows rank. Default `mean`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub combine: Option<Combine>,
     /// Counter-examples, picked in the same way. The search moves away from their mean.
     #[serde(default, deserialize_with = "fields::filters", skip_serializing_if = "Vec::is_empty")]
     #[schema(value_type = Option<fields::Filters>)]
@@ -146,6 +149,16 @@ pub struct VectorSearch {
     /// them, and the ranking does not end at 10,000 hits.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub max_distance: Option<f64>,
+}
+
+/// How several examples rank the rows.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Combine {
+    /// By the distance from the mean of their vectors.
+    Mean,
+    /// By the least distance from any of them. It takes no `unlike`.
+    Nearest,
 }
 
 /// The words to look for.

@@ -1,12 +1,15 @@
 //! The vector that a search aims at: the one given, or one that is made from example rows.
 
+use std::sync::Arc;
+
 use futures::future::join_all;
 use itertools::Itertools;
 use lakepin_segment::RowSet;
 use lakepin_segment::filter::Pick;
-use lakepin_segment::vector::{self, Approximate, Metric};
+use lakepin_segment::vector::{self, Approximate, Metric, Sweep};
 use lakepin_segment::{Address, VectorColumn};
 
+use super::any_example::Alternative;
 use super::plan::{VectorPlan, bad};
 use super::query::Query;
 use super::rows::Rows;
@@ -20,6 +23,8 @@ pub struct Aim {
     pub column: VectorColumn,
     /// The vector, or what the code of `lone_example` tells of it.
     pub query: Approximate,
+    /// If it has any, the nearest of them gives a row its score, and `query` is only the first.
+    pub alternatives: Option<Arc<[Alternative]>>,
     /// Its greatest [`Metric::gap`] from the vectors that it is to be like, if it was made of examples.
     pub from_examples: Option<f64>,
     /// The rows that `like` and `unlike` picked. None of them is a hit.
@@ -44,6 +49,24 @@ impl Aim {
             None => Ok(self.query.values.clone()),
         }
     }
+
+    /// The exact score of a `vector`, given the [`Self::true_vector`].
+    pub fn distance(&self, query: &[f32], vector: &[f32]) -> f64 {
+        let metric = self.column.metric;
+        let least =
+            self.alternatives.as_ref().and_then(|it| Alternative::least_score(it, metric, vector));
+        least.unwrap_or_else(|| metric.distance(query, vector))
+    }
+
+    /// Asks for all rows within the ceiling, if it has no lone example. A ceiling is a promise of all of them.
+    pub fn sweep(&self) -> Sweep {
+        let queries = match &self.alternatives {
+            Some(alternatives) => alternatives.iter().map(|it| it.values.clone()).collect(),
+            None => vec![self.query.values.clone()],
+        };
+        let (metric, ceiling) = (self.column.metric, self.ceiling);
+        Sweep { queries, metric, ceiling, exhaustive: self.exhaustive || ceiling.is_finite() }
+    }
 }
 
 impl Matching {
@@ -61,10 +84,24 @@ impl Query<'_> {
         let picked = self.examples(session, plan).await?;
         self.examples.get_or_init(|| picked.iter().map(|it| it.address.clone()).collect());
         let examples = picked.iter().map(|example| example.row).collect();
+        let mut alternatives = None;
         let (query, from_examples, lone_example) = match (&plan.values, &picked[..]) {
             (Some(values), []) => (Approximate { values: values.clone(), error: 0.0 }, None, None),
             (None, [Example { address, vector: Some(code), .. }]) if !self.needs_all_within() => {
                 (code.clone(), Some(0.0), Some(address.clone()))
+            }
+            _ if plan.takes_nearest => {
+                let vectors = self.vectors_of(&picked, column).await?;
+                let values = vectors[0].clone();
+                let backgrounds = picked.iter().map(|example| example.background.clone());
+                alternatives = Some(
+                    vectors
+                        .into_iter()
+                        .zip(backgrounds)
+                        .map(|(a, b)| Alternative::new(a, b))
+                        .collect(),
+                );
+                (Approximate { values, error: 0.0 }, Some(0.0), None)
             }
             _ => {
                 let (values, gap) = self.vector_of_examples(plan, &picked).await?;
@@ -78,6 +115,7 @@ impl Query<'_> {
             session,
             column,
             query,
+            alternatives,
             from_examples,
             examples,
             lone_example,
@@ -166,16 +204,19 @@ impl Query<'_> {
         Ok(found.unwrap_or_default())
     }
 
+    async fn vectors_of(&self, picked: &[Example], column: VectorColumn) -> Result<Vec<Vec<f32>>> {
+        let addresses = picked.iter().map(|it| (it.address.clone(), it.row.segment)).collect_vec();
+        let rows = self.fetch(addresses, vec![column.field]).await?;
+        picked.iter().map(|example| example_vector(&rows, &example.address, column)).collect()
+    }
+
     /// The vector that the examples make, and its greatest gap from those that it is to be like.
     async fn vector_of_examples(
         &self,
         plan: &VectorPlan,
         picked: &[Example],
     ) -> Result<(Vec<f32>, f64)> {
-        let addresses = picked.iter().map(|it| (it.address.clone(), it.row.segment)).collect_vec();
-        let rows = self.fetch(addresses, vec![plan.column.field]).await?;
-        let vector = |example: &Example| example_vector(&rows, &example.address, plan.column);
-        let mut like: Vec<_> = picked.iter().map(vector).try_collect()?;
+        let mut like = self.vectors_of(picked, plan.column).await?;
         let unlike = like.split_off(plan.like.len());
         like.extend(plan.values.clone());
         if like.len() == 1 && unlike.is_empty() {

@@ -37,6 +37,12 @@ impl Query<'_> {
         earlier.unwrap_or(self.plan.limit).clamp(LEAST_WINDOW, limits::HITS)
     }
 
+    /// The rows that BM25 ranks.
+    pub fn worded(&self, aim: &Aim) -> Matching {
+        let except = aim.examples.clone();
+        Matching { vector: None, either: false, except, ..self.plan.matching.clone() }
+    }
+
     pub async fn fused_page(&self, aim: &Aim) -> Result<Page> {
         let returned = self.progress.hits.min(limits::HITS);
         let limit = self.plan.limit.min(limits::HITS - returned);
@@ -44,12 +50,7 @@ impl Query<'_> {
         let depth = window.max(returned + limit + 1);
         let distinct_by = self.plan.distinct_by;
 
-        let worded = Matching {
-            vector: None,
-            either: false,
-            except: aim.examples.clone(),
-            ..self.plan.matching.clone()
-        };
+        let worded = self.worded(aim);
         let (candidates, by_text) = tokio::try_join!(
             self.candidates(aim, depth, distinct_by),
             self.first(worded, None, Window { depth, distinct_by, ..Window::default() })
@@ -85,6 +86,21 @@ impl Query<'_> {
     }
 }
 
+/// The score of a row that has these `ranks` by vector and by text, and the ranking that gives it more.
+pub fn fused_score(
+    ranks: [Option<usize>; 2],
+    weights: [f64; 2],
+    window: usize,
+) -> Option<(f64, usize)> {
+    let shares = (0..2).filter_map(|side| {
+        let rank = ranks[side]?;
+        Some((weights[side] / (RANK_OFFSET + rank as f64), rank <= window, side))
+    });
+    let (largest, _, side) = shares.clone().min_by(|a, b| b.0.total_cmp(&a.0))?;
+    let in_window = shares.filter(|(_, counts, _)| *counts).map(|(share, ..)| share);
+    Some((in_window.sum::<f64>().max(largest), side))
+}
+
 /// The entries of the vector ranking and the text ranking as one, best first. A group is shown by
 /// the row that gains more.
 fn fuse(rankings: [Vec<Entry>; 2], weights: [f64; 2], window: usize) -> Vec<(u64, Hit)> {
@@ -96,13 +112,9 @@ fn fuse(rankings: [Vec<Entry>; 2], weights: [f64; 2], window: usize) -> Vec<(u64
         }
     }
     let fused = places.into_iter().filter_map(|(id, sides)| {
-        let shares = sides.iter().zip(weights).filter_map(|(side, weight)| {
-            let (rank, entry) = side.as_ref()?;
-            Some((weight / (RANK_OFFSET + *rank as f64), *rank <= window, entry))
-        });
-        let (largest, _, best) = shares.clone().min_by(|a, b| b.0.total_cmp(&a.0))?;
-        let in_window = shares.filter(|(_, counts, _)| *counts).map(|(share, ..)| share);
-        let score = in_window.sum::<f64>().max(largest);
+        let ranks = sides.each_ref().map(|side| side.as_ref().map(|(rank, _)| *rank));
+        let (score, side) = fused_score(ranks, weights, window)?;
+        let (_, best) = sides[side].as_ref()?;
         let [vector_score, text_score] = sides
             .each_ref()
             .map(|side| side.as_ref().filter(|(_, entry)| entry.address == best.address)?.1.score);

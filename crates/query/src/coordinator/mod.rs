@@ -4,6 +4,7 @@
 //! from the data files' owners. Every call names that version, so no other can enter the answer.
 
 mod aim;
+mod any_example;
 mod batch;
 mod cells;
 mod cursor;
@@ -14,6 +15,7 @@ mod fusion;
 mod held;
 mod lateness;
 mod listing;
+mod mine;
 mod nearest;
 mod operating;
 mod ordered;

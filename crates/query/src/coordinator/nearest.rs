@@ -8,6 +8,7 @@ use lakepin_segment::Address;
 use lakepin_segment::vector::{self, Candidate, Request};
 
 use super::aim::Aim;
+use super::any_example;
 use super::cursor::hit_id;
 use super::plan::Ranking;
 use super::query::{Page, Query, Rest, hit};
@@ -41,7 +42,7 @@ impl Aim {
     pub fn score(&self, query: &[f32], rows: &Rows, address: &Address) -> Option<f64> {
         let (array, row) = rows.value(address, self.column.field)?;
         let vector = vector::values(array, row).filter(|vector| vector.len() == query.len())?;
-        Some(self.column.metric.distance(query, &vector))
+        Some(self.distance(query, &vector))
     }
 
     /// The `candidates` by exact distance. One that was skipped keeps a place, at its upper bound,
@@ -132,6 +133,21 @@ impl Query<'_> {
 
     /// Every row that may be among the nearest `depth`.
     pub async fn candidates(
+        &self,
+        aim: &Aim,
+        depth: usize,
+        distinct_by: Option<i32>,
+    ) -> Result<Vec<Candidate>> {
+        match &aim.alternatives {
+            Some(all) => {
+                Box::pin(any_example::candidates(self, aim, all, depth, distinct_by)).await
+            }
+            None => self.candidates_of_one(aim, depth, distinct_by).await,
+        }
+    }
+
+    /// The same for an `aim` that has no alternatives.
+    pub async fn candidates_of_one(
         &self,
         aim: &Aim,
         depth: usize,

@@ -9,6 +9,7 @@ use foldhash::HashSet;
 use itertools::Itertools;
 use lakepin_segment::RowSet;
 
+use super::cursor::Progress;
 use super::query::{Page, Query, Rest, hit};
 use crate::failure::Result;
 use crate::protocol::{GroupChoice, Matching, Order, Place, Ranked, Window};
@@ -19,8 +20,27 @@ const GROUPS_A_ROUND: usize = 1 << 17;
 impl Query<'_> {
     /// A page by `order`, or else by BM25.
     pub async fn ordered_page(&self, order: Option<&Order>) -> Result<Page> {
-        let first = |window| self.first(self.plan.matching.clone(), order, window);
-        let (Self { progress, .. }, limit) = (self, self.plan.limit);
+        let (ranked, rest) =
+            self.ordered_rows(&self.plan.matching, order, self.progress, self.plan.limit).await?;
+        let addresses =
+            ranked.iter().map(|it| (it.place.address.clone(), it.row.segment)).collect();
+        // The keys may be long, and are let go before the rows are awaited.
+        let scored = ranked.into_iter().map(|row| (row.place.address, row.place.key.score()));
+        let scored = scored.collect_vec();
+        let rows = self.fetch(addresses, self.plan.select.clone()).await?;
+        let hits = scored.into_iter().map(|(address, score)| hit(address, score));
+        rows.page(hits.collect(), &self.plan.select, rest)
+    }
+
+    /// The next `limit` hits of such a ranking, which has made this `progress`.
+    pub async fn ordered_rows(
+        &self,
+        matching: &Matching,
+        order: Option<&Order>,
+        progress: &Progress,
+        limit: usize,
+    ) -> Result<(Vec<Ranked>, Rest)> {
+        let first = |window| self.first(matching.clone(), order, window);
         let window = Window {
             after: progress.last.clone(),
             depth: limit + 1,
@@ -36,14 +56,7 @@ impl Query<'_> {
         let more = ranked.len() > limit;
         ranked.truncate(limit);
         let rest = if more { Rest::Next(progress.passing(&ranked)) } else { Rest::None };
-        let addresses =
-            ranked.iter().map(|it| (it.place.address.clone(), it.row.segment)).collect();
-        // The keys may be long, and are let go before the rows are awaited.
-        let scored = ranked.into_iter().map(|row| (row.place.address, row.place.key.score()));
-        let scored = scored.collect_vec();
-        let rows = self.fetch(addresses, self.plan.select.clone()).await?;
-        let hits = scored.into_iter().map(|(address, score)| hit(address, score));
-        rows.page(hits.collect(), &self.plan.select, rest)
+        Ok((ranked, rest))
     }
 
     /// The rows in a `window` of the ranking by `order`, or else by BM25.

@@ -12,7 +12,9 @@ use lakepin_segment::{Columns, VectorColumn};
 use lakepin_version::Root;
 
 use super::aim::example_name;
-use crate::api::{ErrorCode, QueryError, SearchRequest, TextMode, TextSearch, VectorSearch};
+use crate::api::{
+    Combine, ErrorCode, QueryError, SearchRequest, TextMode, TextSearch, VectorSearch,
+};
 use crate::limits;
 use crate::mount::Version;
 use crate::protocol::{Matching, Order, Vectors};
@@ -52,6 +54,8 @@ pub struct VectorPlan {
     pub values: Option<Vec<f32>>,
     pub like: Vec<Pick>,
     pub unlike: Vec<Pick>,
+    /// Whether each of several `like` rows ranks by itself.
+    pub takes_nearest: bool,
 }
 
 impl Plan {
@@ -194,8 +198,15 @@ impl<'a> Names<'a> {
             self.check_values(values, column).map_err(|cause| bad("vector.values", cause))?;
             Ok(values.clone())
         });
+        let takes_nearest = search.combine == Some(Combine::Nearest);
+        if takes_nearest && !search.unlike.is_empty() {
+            let cause =
+                "`nearest` ranks by each `like` row alone, so it takes no `unlike`: use `mean`";
+            return Err(bad("vector.combine", cause));
+        }
         Ok(VectorPlan {
             column,
+            takes_nearest: takes_nearest && search.like.len() > 1,
             values: values.transpose()?,
             like: self.examples("like", &search.like)?,
             unlike: self.examples("unlike", &search.unlike)?,

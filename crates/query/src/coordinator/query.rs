@@ -65,7 +65,7 @@ pub struct Query<'a> {
     /// The only segments in which vectors are ranked, for a sample of recall.
     pub sampled: Option<&'a RowSet>,
     /// By stage seed and item, the nodes that have read the store for it.
-    readers: Mutex<HashMap<u64, HashMap<u32, NodeId>>>,
+    pub(super) readers: Mutex<HashMap<u64, HashMap<u32, NodeId>>>,
     pub(super) trace: Mutex<Trace>,
     pub(super) skipped: Mutex<Vec<Skipped>>,
 }
@@ -153,7 +153,7 @@ impl<'a> Query<'a> {
             _ => tokio::try_join!(self.page(aim.as_ref()), self.count_and_facets(aim.as_ref()))?,
         };
         memory.extend(counted.memory);
-        let window = matches!(self.plan.ranking, Ranking::Fusion(_)).then(|| self.fusion_window());
+        let about = self.about();
         let Self { version, request, as_written, .. } = self;
         let cursor = |progress| {
             let snapshot = lakepin_blocks::to_bytes(&request.snapshot);
@@ -164,22 +164,11 @@ impl<'a> Query<'a> {
         };
         let skipped = self.skipped.into_inner().into_iter();
         let body = AnswerBody {
-            staleness_ms: None,
-            index: None,
-            snapshot: version.snapshot_name(as_written),
-            index_id: version.index_id(),
             hits,
             skipped: skipped.unique_by(|it| (it.segment.clone(), it.file.clone())).collect(),
             count: counted.rows,
             groups: counted.groups,
             facets: counted.facets,
-            model: request.encoded().map(|it| it.model.clone()),
-            now: self.plan.now,
-            reading: Some(
-                self.reading
-                    .with_note(Note::Window, window)
-                    .with_note(Note::Encoded, request.encoded()),
-            ),
             truncated: matches!(rest, Rest::Truncated),
             next_cursor: if let Rest::Next(progress) = rest {
                 Some(cursor(progress))
@@ -187,8 +176,24 @@ impl<'a> Query<'a> {
                 None
             },
             explain: request.explain.then(|| self.trace.into_inner().explain(&self.plan, version)),
+            ..about
         };
         Ok(Answer { body, rows, memory, for_json: self.node.admission.allowance(Use::Json) })
+    }
+
+    /// The parts of an answer that tell how the query was read, and on which snapshot.
+    pub fn about(&self) -> AnswerBody {
+        let Self { version, request, as_written, .. } = *self;
+        let window = matches!(self.plan.ranking, Ranking::Fusion(_)).then(|| self.fusion_window());
+        let reading = self.reading.clone().with_note(Note::Window, window);
+        AnswerBody {
+            snapshot: version.snapshot_name(as_written),
+            index_id: version.index_id(),
+            model: request.encoded().map(|it| it.model.clone()),
+            now: self.plan.now,
+            reading: Some(reading.with_note(Note::Encoded, request.encoded())),
+            ..AnswerBody::default()
+        }
     }
 
     /// Each way is boxed, or every query would copy a future that has room for the largest.

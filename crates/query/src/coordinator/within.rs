@@ -10,7 +10,7 @@ use foldhash::HashMap;
 use itertools::Itertools;
 use lakepin_blocks::{ObjectId, to_bytes};
 use lakepin_segment::RowSet;
-use lakepin_segment::vector::Request;
+use lakepin_segment::vector::Sweep;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -47,7 +47,7 @@ struct Held {
 struct Question {
     matching: Matching,
     field: i32,
-    request: Request,
+    sweep: Sweep,
     distinct_by: Option<i32>,
 }
 
@@ -69,7 +69,7 @@ impl Query<'_> {
         let question = Question {
             matching: self.vector_matching(Some(aim)),
             field: aim.column.field,
-            request: Request::within(aim.query.clone(), aim.column.metric, aim.ceiling),
+            sweep: aim.sweep(),
             distinct_by: self.plan.distinct_by,
         };
         let key = ObjectId::derived(to_bytes(&(&self.version.name, self.as_written, &question)));
@@ -134,9 +134,9 @@ impl Query<'_> {
     /// A node that has more than its share of the most rows only counts them at first, so that a limit
     /// which is too wide is refused before the rows travel.
     async fn list(&self, question: &Question) -> Result<Held> {
-        let Question { matching, field, request, .. } = question;
+        let Question { matching, field, sweep, .. } = question;
         let ask = async |segments: RowSet, most_listed| {
-            let task = Task::Within { field: *field, request: request.clone(), most_listed };
+            let task = Task::Within { field: *field, sweep: sweep.clone(), most_listed };
             self.ask::<Nearby>(fastrand::u64(..), &segments, matching.clone(), task).await
         };
         let share = ROWS_WITHIN / self.version.placement(Kind::Segment).width();
@@ -155,7 +155,7 @@ impl Query<'_> {
         let unlisted = counted.into_iter().flat_map(|(segments, _)| segments).collect();
         listed.extend(ask(unlisted, ROWS_WITHIN).await?);
         let parts = listed.into_iter().map(|(_, nearby)| nearby).collect();
-        let listing = self.node.compute(false, || Listing::new(parts, request.ceiling)).await;
+        let listing = self.node.compute(false, || Listing::new(parts, sweep.ceiling)).await;
         Ok(Held { listing, _memory: memory })
     }
 

@@ -3,6 +3,7 @@
 mod cells;
 mod first;
 mod matching;
+mod mine;
 mod nearest;
 mod rows;
 mod runs;
@@ -124,9 +125,10 @@ impl Searcher {
             &Task::Nearest { field, ref request, ref round, distinct_by } => {
                 leaf.nearest(field, request.clone(), round, distinct_by).await
             }
-            Task::Within { field, request, most_listed } => {
-                leaf.within(*field, request, *most_listed).await
+            Task::Within { field, sweep, most_listed } => {
+                Box::pin(leaf.within(*field, sweep, *most_listed)).await
             }
+            Task::Mine(task) => Box::pin(leaf.mine(task)).await,
             Task::First { order, window } => leaf.first(order, window).await,
             &Task::Test { distinct_by } => {
                 leaf.conclude(|reads, scopes| first::with_groups(reads, scopes, distinct_by)).await

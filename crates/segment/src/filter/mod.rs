@@ -13,6 +13,7 @@ mod expression;
 mod facets;
 mod iso;
 mod key;
+mod keyed;
 mod nesting;
 mod outline;
 mod part;
@@ -32,6 +33,7 @@ pub use columns::{check_indexable, check_single_valued, leaves, resolve_column, 
 pub use expression::Expression;
 pub use facets::Count;
 pub use key::Key;
+pub use keyed::Reach;
 pub use nesting::{column_path, column_type, is_shape, shapes_of};
 pub use outline::{Extent, KeySet, Test};
 pub use part::FilterPart;

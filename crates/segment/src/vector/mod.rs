@@ -69,3 +69,4 @@ pub use rounds::{CellId, Found, Open, Request, Round, Yield};
 pub use segments::{Scope, Segments};
 pub use stretches::{Outline, Piece, Stretch, residual};
 pub use surrounding::Move;
+pub use within::{Sweep, Swept};

@@ -138,7 +138,7 @@ impl Segments<'_> {
     }
 
     /// Leaves out the cells that these segments do not have.
-    fn passes(&self, cells: &[CellId]) -> Vec<Vec<CellId>> {
+    pub(super) fn passes(&self, cells: &[CellId]) -> Vec<Vec<CellId>> {
         let (mut passes, mut pass, mut bytes) = (Vec::new(), Vec::with_capacity(cells.len()), 0);
         for cells in cells.chunk_by(|a, b| a.segment == b.segment) {
             let Some(scope) = self.scope_of(cells[0].segment) else { continue };

@@ -5,7 +5,7 @@ use std::io::{self, BufRead, BufReader, Read};
 
 use anyhow::{Context, anyhow, ensure};
 use arrow::ipc::reader::StreamReader;
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
 use indicatif::ProgressBar;
 use lakepin_query::api::{
     AnswerBody, BatchRequest, ErrorCode, Priority, QueryError, SearchRequest, SnapshotChoice,
@@ -15,9 +15,9 @@ use lakepin_query::limits::BATCH_QUERIES;
 use lakepin_query::limits::DEFAULT_STALENESS_MS;
 use serde::Deserialize;
 use serde_json::value::{RawValue, to_raw_value};
-use tokio::runtime::Handle;
 use tokio::task::block_in_place;
 
+use super::client::Body;
 use super::output::{Output, from_metadata};
 use super::summary::{self, MORE_REMAIN};
 use super::{Client, EXPORT_DEADLINE_MS, EXPORT_PAGE_HITS};
@@ -140,7 +140,7 @@ impl Batch {
         let response = client.post("batch", &self.request, media_type).await?;
         let resume = response.headers().get(RESUME_HEADER).and_then(|it| it.to_str().ok());
         let mut resume = resume.map(str::to_owned);
-        let mut parts = BufReader::new(Body { response, chunk: Bytes::new() });
+        let mut parts = BufReader::new(Body::new(response));
         let mut outcome = Ok(());
         loop {
             let part = block_in_place(|| next_part(&mut parts, media_type));
@@ -261,24 +261,6 @@ fn next_part(parts: &mut impl BufRead, media_type: &str) -> anyhow::Result<(Head
         serde_json::from_slice(&bytes)?
     };
     Ok((head, bytes.into()))
-}
-
-/// A response's body, for readers that block.
-struct Body {
-    response: reqwest::Response,
-    chunk: Bytes,
-}
-
-impl Read for Body {
-    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
-        if self.chunk.is_empty() {
-            let chunk =
-                Handle::current().block_on(self.response.chunk()).map_err(io::Error::other)?;
-            // Arrow's reader would take a plain end of file for the end of its stream.
-            self.chunk = chunk.ok_or_else(|| io::Error::other("the node sent no more"))?;
-        }
-        (&mut self.chunk).reader().read(into)
-    }
 }
 
 /// Keeps a copy of what is read.

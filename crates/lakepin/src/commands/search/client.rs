@@ -1,13 +1,15 @@
 //! Sends a request to a node, and to the next if that may help.
 
+use std::io::{self, Read};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use lakepin_lake::TableName;
 use lakepin_query::api::{AnswerBody, ErrorCode, SearchRequest};
 use reqwest::{Method, RequestBuilder, Response, Url, header};
 use serde::Serialize;
+use tokio::runtime::Handle;
 
 use super::trust::trusting;
 use crate::exit;
@@ -142,12 +144,16 @@ impl Client {
         request: &impl Serialize,
         media_type: &str,
     ) -> anyhow::Result<Response> {
-        let mut url = self.urls[0].clone();
-        url.path_segments_mut().expect("an HTTP URL has a path").push(route);
-        self.send(self.http.post(url).header(header::ACCEPT, media_type).json(request)).await
+        self.send(self.posting(route, request).header(header::ACCEPT, media_type)).await
     }
 
-    async fn send(&self, mut request: RequestBuilder) -> anyhow::Result<Response> {
+    pub fn posting(&self, route: &str, request: &impl Serialize) -> RequestBuilder {
+        let mut url = self.urls[0].clone();
+        url.path_segments_mut().expect("an HTTP URL has a path").push(route);
+        self.http.post(url).json(request)
+    }
+
+    pub async fn send(&self, mut request: RequestBuilder) -> anyhow::Result<Response> {
         if let Some(token) = &self.token {
             request = request.bearer_auth(token);
         }
@@ -172,5 +178,29 @@ impl Client {
                 Err(ErrorCode::NodeUnavailable.because(cause).into())
             }
         }
+    }
+}
+
+/// A response's body, for readers that block.
+pub struct Body {
+    response: Response,
+    chunk: Bytes,
+}
+
+impl Body {
+    pub fn new(response: Response) -> Self {
+        Self { response, chunk: Bytes::new() }
+    }
+}
+
+impl Read for Body {
+    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        if self.chunk.is_empty() {
+            let chunk =
+                Handle::current().block_on(self.response.chunk()).map_err(io::Error::other)?;
+            // Arrow's reader would take a plain end of file for the end of its stream.
+            self.chunk = chunk.ok_or_else(|| io::Error::other("the node sent no more"))?;
+        }
+        (&mut self.chunk).reader().read(into)
     }
 }

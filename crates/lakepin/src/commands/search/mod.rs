@@ -6,6 +6,7 @@ mod client;
 mod csv;
 mod csv_rows;
 mod draft;
+pub mod mine;
 mod output;
 mod query;
 mod record;

@@ -210,17 +210,7 @@ impl Output {
                     about.push(("query".into(), serde_json::to_string(&record.query)?));
                     about.extend(record.page_rows.map(|it| ("page_rows".into(), it.to_string())));
                 }
-                // Arrow's readers show the schema's metadata, and other readers the file's.
-                let schema =
-                    Schema::clone(&hits.schema()).with_metadata(about.iter().cloned().collect());
-                let pairs = about.into_iter().map(|(key, value)| KeyValue::new(key, value));
-                let properties = WriterProperties::builder()
-                    .set_compression(Compression::ZSTD(Default::default()))
-                    .set_max_row_group_bytes(Some(MAX_ROW_GROUP_BYTES))
-                    .set_key_value_metadata(Some(pairs.collect()));
-                let writer =
-                    ArrowWriter::try_new(Vec::new(), schema.into(), Some(properties.build()))?;
-                self.parquet.insert(writer)
+                self.parquet.insert(parquet_writer(Vec::new(), &hits.schema(), about)?)
             }
         };
         writer.write(hits)?;
@@ -243,6 +233,22 @@ impl Output {
         self.sink.flush()?;
         Ok(self.draft.map_or(Ok(()), Draft::publish)?)
     }
+}
+
+/// Writes a file that records some things `about` itself.
+pub fn parquet_writer<W: Write + Send>(
+    sink: W,
+    schema: &Schema,
+    about: Vec<(String, String)>,
+) -> anyhow::Result<ArrowWriter<W>> {
+    // Arrow's readers show the schema's metadata, and other readers the file's.
+    let schema = schema.clone().with_metadata(about.iter().cloned().collect());
+    let pairs = about.into_iter().map(|(key, value)| KeyValue::new(key, value));
+    let properties = WriterProperties::builder()
+        .set_compression(Compression::ZSTD(Default::default()))
+        .set_max_row_group_bytes(Some(MAX_ROW_GROUP_BYTES))
+        .set_key_value_metadata(Some(pairs.collect()));
+    Ok(ArrowWriter::try_new(sink, schema.into(), Some(properties.build()))?)
 }
 
 /// An Arrow answer's hits, with the number of their `query` if there is one, and the rest of it.

@@ -5,7 +5,10 @@ use std::path::PathBuf;
 use anyhow::{Context, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use chrono::{DateTime, Utc};
-use lakepin_query::api::{Rank, SearchRequest, SnapshotChoice, SnapshotId, TextMode, parse_time};
+use lakepin_query::api::{
+    Combine, Rank, SearchRequest, SnapshotChoice, SnapshotId, TextMode, parse_time,
+};
+use serde::de::DeserializeOwned;
 
 use super::vector_file;
 use crate::commands::column_list::{ColumnList, names};
@@ -17,6 +20,9 @@ pub struct Query {
     /// Rank by distance to the one row that this filter picks. Repeat it for several examples
     #[arg(long, value_name = "FILTER", group = "ranking")]
     like: Vec<String>,
+    /// How several --like rows rank: by their mean, or each row by the nearest of them [default: mean]
+    #[arg(long, value_name = "HOW", value_parser = ["mean", "nearest"])]
+    combine: Option<String>,
     /// Move away from the one row that this filter picks. It may be repeated
     #[arg(long, value_name = "FILTER")]
     unlike: Vec<String>,
@@ -116,12 +122,15 @@ pub struct Query {
 impl Query {
     /// The request that the flags make.
     pub fn request(&self) -> anyhow::Result<SearchRequest> {
-        self.applied_to(match &self.request {
-            Some(file) => super::read_input(file)
-                .and_then(|json| Ok(serde_json::from_slice(&json)?))
-                .context(exit::usage(format!("cannot read {}", file.display())))?,
-            None => SearchRequest::default(),
-        })
+        self.applied_to(self.base()?)
+    }
+
+    /// The request that --request names, or else an empty one.
+    pub fn base<T: DeserializeOwned + Default>(&self) -> anyhow::Result<T> {
+        let Some(file) = &self.request else { return Ok(T::default()) };
+        super::read_input(file)
+            .and_then(|json| Ok(serde_json::from_slice(&json)?))
+            .context(exit::usage(format!("cannot read {}", file.display())))
     }
 
     /// `base` with the fields that flags replace.
@@ -144,6 +153,10 @@ impl Query {
         if !self.unlike.is_empty() {
             let needs = exit::usage("--unlike needs --vector or --like");
             vector.as_mut().context(needs)?.unlike = self.unlike;
+        }
+        if let Some(how) = self.combine {
+            let combine = if how == "nearest" { Combine::Nearest } else { Combine::Mean };
+            vector.as_mut().context(exit::usage("--combine needs --like"))?.combine = Some(combine);
         }
         if let Some(score) = self.max_distance {
             ensure!(score.is_finite(), exit::usage("--max-distance must be a finite number"));

@@ -64,6 +64,11 @@ pub(super) fn parse(text: &str) -> Option<Parts> {
     })
 }
 
+/// The length of an interval that has no months, whose length would vary.
+pub fn length_in_nanos(text: &str) -> Option<i128> {
+    parse(text).filter(|it| it.months == 0).map(|it| it.days * NANOS_PER_DAY + it.nanos)
+}
+
 fn by_arrow(text: &str) -> Option<Parts> {
     let config = IntervalParseConfig::new(IntervalUnit::Second);
     let parsed = parse_interval_month_day_nano_config(text, config).ok()?;

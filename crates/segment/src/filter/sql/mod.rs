@@ -29,6 +29,7 @@ pub(super) use address::address;
 use bind::Binder;
 pub(super) use bind::Purpose;
 pub use function::Now;
+pub(super) use interval::length_in_nanos;
 use long_lists::LongLists;
 pub use size::parsing_bytes;
 

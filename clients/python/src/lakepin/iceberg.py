@@ -1,0 +1,46 @@
+"""Writes rows as a new Iceberg table."""
+
+import uuid
+from typing import TYPE_CHECKING
+
+import pyarrow as pa
+
+if TYPE_CHECKING:
+    from pyiceberg.catalog import Catalog
+    from pyiceberg.table import Table
+
+# Both are sizes in memory.
+FILE_BYTES, ROW_GROUP_BYTES = 1 << 30, 128 << 20
+
+
+def create(
+    name: str, rows: pa.Table, properties: dict[str, str], catalog: "Catalog | None"
+) -> "Table":
+    """One commit makes the table with all its rows, and fails if the name has been taken."""
+    import pyarrow.parquet
+    from pyiceberg.catalog import load_catalog
+    from pyiceberg.exceptions import TableAlreadyExistsError
+    from pyiceberg.io.pyarrow import schema_to_pyarrow
+
+    catalog = catalog or load_catalog()
+    if catalog.table_exists(name):
+        raise TableAlreadyExistsError(f"{name} exists already, and was left as it is")
+    catalog.create_namespace_if_not_exists(catalog.namespace_from(name))
+    creation = catalog.create_table_transaction(name, rows.schema, properties=properties)
+    table, locations = creation._table, []
+    # PyIceberg's own writer would make a null list or map of structs empty.
+    schema = schema_to_pyarrow(table.schema())
+    row_bytes = max(1, rows.nbytes // max(1, len(rows)))
+    file_rows, group_rows = (max(1, size // row_bytes) for size in (FILE_BYTES, ROW_GROUP_BYTES))
+    for first in range(0, len(rows), file_rows):
+        locations.append(table.location_provider().new_data_location(f"{uuid.uuid4()}.parquet"))
+        part, options = rows.slice(first, file_rows), {"store_decimal_as_integer": True}
+        with (
+            table.io.new_output(locations[-1]).create() as file,
+            pyarrow.parquet.ParquetWriter(file, schema, compression="zstd", **options) as writer,
+        ):
+            for start in range(0, len(part), group_rows):
+                writer.write_table(part.slice(start, group_rows).cast(schema))
+    creation.add_files(locations, snapshot_properties=properties, check_duplicate_files=False)
+    creation.commit_transaction()
+    return catalog.load_table(name)

@@ -1,0 +1,115 @@
+"""A training set: up to a million hits of one snapshot, and the rows around them."""
+
+import json
+import mmap
+import tempfile
+from collections.abc import Mapping
+from datetime import timedelta
+from typing import IO, TYPE_CHECKING, Any, TypedDict
+
+import pyarrow as pa
+from tqdm.auto import tqdm
+
+from . import export, iceberg
+from .errors import BadRequest, error_of
+from .nodes import Node
+from .query import Query, encode, query_for
+from .result import Result
+
+if TYPE_CHECKING:
+    from pyiceberg.catalog import Catalog
+    from pyiceberg.table import Table as IcebergTable
+
+
+class Window(TypedDict):
+    """The rows that share a hit's `by`, and whose `order` lies within `around` of its own."""
+
+    by: str
+    order: str
+    around: str | float | timedelta
+    """A length of time such as `"2s"`, or a number for a numeric column."""
+
+
+class Mined(Result):
+    """What `Table.mine` gives: the selected columns, `_score`, `_file`, `_position` and, with a
+    window, `_clip`. The rows lie in a temporary file, and can be read any number of times."""
+
+    def __init__(self, rows: pa.Table, table: str, query: Query, mining: dict[str, Any]) -> None:
+        super().__init__(rows)
+        self.table = table
+        self._request = export.repeatable(query, self) | mining
+
+    @property
+    def query(self) -> dict[str, Any]:
+        """The arguments of `mine` that ask the same of the same snapshot."""
+        return dict(query_for(json.loads(encode(self._request))))
+
+    def to_iceberg(self, name: str, catalog: "Catalog | None" = None) -> "IcebergTable":
+        """Writes the rows as a new table, which appears only when it is whole.
+
+        Its properties `mined.table`, `mined.snapshot-id` and `mined.request` record where they came
+        from. `_file` and `_position` become `_source_file` and `_source_position`. If the name is
+        taken, it raises PyIceberg's `TableAlreadyExistsError`. `catalog` defaults to PyIceberg's.
+        """
+        origin = {"mined.table": self.table, "mined.request": encode(self._request)}
+        if self.snapshot:
+            origin["mined.snapshot-id"] = str(self.snapshot.snapshot_id)
+        names = self._hits.column_names
+        file = len(names) - 2 - ("window" in self._request)
+        # Spark cannot read a table that has a column `_file`.
+        for place, wanted in enumerate(["_source_file", "_source_position"], file):
+            while wanted in names:
+                wanted = f"_{wanted}"
+            names[place] = wanted
+        return iceberg.create(name, self._hits.rename_columns(names), origin, catalog)
+
+    def __repr__(self) -> str:
+        return super().__repr__().replace("hits", "rows", 1)
+
+
+def mining_for(min_separation: float | None, window: Window | None) -> dict[str, Any]:
+    """The fields that the request has beside those of a search."""
+    mining: dict[str, Any] = {} if min_separation is None else {"min_separation": min_separation}
+    if window is None:
+        return mining
+    if not isinstance(window, Mapping):
+        example = {"by": "episode_id", "order": "captured_at", "around": "2s"}
+        raise BadRequest(f"window: give a dictionary such as {example}, not {window!r:.100}")
+    if isinstance(around := window.get("around"), timedelta):
+        window = window | {"around": f"{around // timedelta(microseconds=1)} microseconds"}
+    return mining | {"window": dict(window)}
+
+
+def receive(
+    node: Node, path: str, request: dict[str, Any], shows_progress: bool | None
+) -> tuple[pa.Table, dict[str, Any]]:
+    """The rows of one whole stream, and its last note of each kind."""
+    notes: dict[str, Any] = {}
+    hidden, rows = None if shows_progress is None else not shows_progress, 0
+    with tempfile.TemporaryFile() as file, tqdm(unit="hit", disable=hidden) as bar:
+        for batch, metadata in node.mine(path, encode(request).encode(), file.write):
+            rows += len(batch)
+            notes |= {key.decode(): json.loads(text) for key, text in (metadata or {}).items()}
+            if "error" in notes:
+                raise error_of(node.url, notes["error"])
+            if (progress := notes.get("progress")) and not bar.disable:
+                _show(bar, rows=rows, progress=progress)
+        return _mapped(file), notes
+
+
+def _show(bar: Any, rows: int, progress: dict[str, Any]) -> None:
+    """The bar counts the hits while they are found, and then the rows that have come."""
+    is_ranking = progress["rows"] is None
+    unit, total = ("hit", progress["limit"]) if is_ranking else ("row", progress["rows"])
+    if (bar.unit, bar.total) != (unit, total):
+        bar.unit = unit
+        bar.reset(total)
+    bar.update((progress["hits"] if is_ranking else rows) - bar.n)
+
+
+def _mapped(file: IO[bytes]) -> pa.Table:
+    """The mapping outlasts the file's handle."""
+    file.flush()
+    mapping = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
+    stream = pa.ipc.open_stream(pa.py_buffer(mapping))
+    return pa.Table.from_batches([batch for batch in stream if len(batch)], stream.schema)

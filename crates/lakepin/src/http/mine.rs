@@ -1,0 +1,97 @@
+//! The route that mines a table.
+
+use std::sync::Arc;
+
+use axum::body::Body;
+use axum::extract::{Path, State};
+use axum::http::{HeaderMap, header};
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
+use futures::{FutureExt, Stream, StreamExt, stream};
+use lakepin_query::api::{ErrorCode, MineRequest, QueryError};
+use lakepin_query::{Arrival, Record};
+use tokio::sync::oneshot;
+use tracing::{Instrument, Level};
+
+use super::client::Client;
+use super::tables::{ARROW_STREAM, QUERY_ID_HEADER, TableName, query_id};
+use super::{App, ErrorBody, request};
+
+/// Asks for a stream that begins at once, and tells how far it has come.
+pub const PROGRESS_HEADER: &str = "lakepin-progress";
+
+/// Stream up to a million hits of one snapshot, without near-duplicates and with the rows around them
+#[utoipa::path(post, path = "/v1/tables/{table}/mine",
+    params(
+        ("table" = String, Path, description = "`namespace.table`"),
+        ("Lakepin-Progress" = Option<bool>, Header, description = "With `true`, the stream begins at once and has notes of its progress"),
+    ),
+    request_body = MineRequest,
+    responses(
+        (status = 200, description = "One Arrow stream. If it is cut short, it is malformed",
+            content((String = "application/vnd.apache.arrow.stream"))),
+        (status = "default", description = "An error. 429, 503 and 504 are worth a retry", body = ErrorBody),
+    ),
+)]
+pub(super) async fn mine(
+    State(app): State<Arc<App>>,
+    table: TableName,
+    Client(client): Client,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<Response, ErrorBody> {
+    let Path(table) = table.map_err(|cause| ErrorCode::BadRequest.because(cause))?;
+    let (id, shows_progress) =
+        (query_id(&headers), headers.get(PROGRESS_HEADER).is_some_and(|it| it == "true"));
+    let record = Record::new(id.clone(), client, table.clone());
+    let entry = app.node.enter(record.clone());
+    let begin = async {
+        let (request, at, memory) =
+            request::read(body, request::MAX_SEARCH_BYTES, record.client()).await?;
+        let arrival = Arrival { record: record.clone(), at };
+        Ok::<_, QueryError>((
+            app.node.mine(&table, request, arrival, shows_progress).await?,
+            memory,
+        ))
+    };
+    let span = tracing::span!(Level::WARN, "query", id, table);
+    let (pieces, memory) = begin.instrument(span).await.inspect_err(|error| record.fail(error))?;
+    let end = async move {
+        drop(memory);
+        entry.finish();
+        stream::empty()
+    };
+    let headers = [(header::CONTENT_TYPE.as_str(), ARROW_STREAM), (QUERY_ID_HEADER, &id)];
+    let body = Body::from_stream(flushed_before_errors(pieces).chain(end.flatten_stream()));
+    Ok((headers, body).into_response())
+}
+
+/// A piece that tells when it has been written.
+struct Watched {
+    piece: Bytes,
+    _unwritten: oneshot::Sender<()>,
+}
+
+impl AsRef<[u8]> for Watched {
+    fn as_ref(&self) -> &[u8] {
+        &self.piece
+    }
+}
+
+/// An error drops the connection with all that has yet to be written, and the piece before it names its cause.
+fn flushed_before_errors(
+    pieces: impl Stream<Item = Result<Bytes, QueryError>> + Send,
+) -> impl Stream<Item = Result<Bytes, QueryError>> + Send {
+    let mut last = None;
+    pieces.then(move |piece| {
+        let (_unwritten, written) = oneshot::channel();
+        let before = last.replace(written);
+        async move {
+            if let (Err(_), Some(before)) = (&piece, before) {
+                _ = before.await;
+                tokio::task::yield_now().await;
+            }
+            Ok(Bytes::from_owner(Watched { piece: piece?, _unwritten }))
+        }
+    })
+}

@@ -1,0 +1,96 @@
+//! `"combine": "nearest"`: a row's score is its least distance from any example.
+//!
+//! A row among the best overall is among the best for its own example too, so each example gets an
+//! ordinary search. That goes only as deep as the example turns out to have hits.
+
+use futures::{FutureExt, StreamExt, stream};
+use itertools::Itertools;
+use lakepin_segment::vector::kernels::dot;
+use lakepin_segment::vector::{Approximate, Candidate, Metric};
+
+use super::aim::Aim;
+use super::query::Query;
+use crate::failure::Result;
+
+/// An example's first search asks for this many times its share of the hits, and for so many more.
+const FIRST_DEPTH: (usize, usize) = (2, 16);
+const GROWTH: usize = 4;
+/// The searches under way ask for about so many rows together.
+const ROWS_AT_ONCE: usize = 40_000;
+const MOST_SEARCHES: usize = 32;
+
+/// One of the rows that a hit may be like.
+pub struct Alternative {
+    pub values: Vec<f32>,
+    background: Option<Vec<f32>>,
+    per_length: f64,
+}
+
+impl Alternative {
+    pub fn new(values: Vec<f32>, background: Option<Vec<f32>>) -> Self {
+        Self { per_length: dot(&values, &values).sqrt().recip(), values, background }
+    }
+
+    /// The least score that any of some `alternatives` gives a `vector`.
+    pub fn least_score(alternatives: &[Self], metric: Metric, vector: &[f32]) -> Option<f64> {
+        let scores = |it: &Self| metric.distance(&it.values, vector);
+        if metric != Metric::Cosine {
+            return alternatives.iter().map(scores).min_by(f64::total_cmp);
+        }
+        // A whole score takes three sums, and one tells which is least.
+        let products = alternatives.iter().map(|it| (dot(&it.values, vector) * it.per_length, it));
+        products.max_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, nearest)| scores(nearest))
+    }
+
+    fn aim(&self, whole: &Aim) -> Aim {
+        let query = Approximate { values: self.values.clone(), error: 0.0 };
+        let (session, background) = (fastrand::u64(..), self.background.clone());
+        Aim { session, query, background, alternatives: None, ..whole.clone() }
+    }
+}
+
+/// Every row that may be among the nearest `depth` to any of the `alternatives` of `aim`.
+pub async fn candidates(
+    query: &Query<'_>,
+    aim: &Aim,
+    alternatives: &[Alternative],
+    depth: usize,
+    distinct_by: Option<i32>,
+) -> Result<Vec<Candidate>> {
+    let (mut open, mut best) =
+        (alternatives.iter().map(|it| it.aim(aim)).collect_vec(), Vec::new());
+    let mut each = depth.min(FIRST_DEPTH.0 * depth / open.len() + FIRST_DEPTH.1);
+    loop {
+        let searches =
+            open.iter().map(|one| query.candidates_of_one(one, each, distinct_by).boxed());
+        let at_once = (ROWS_AT_ONCE / each.max(1)).clamp(1, MOST_SEARCHES);
+        let mut searches = stream::iter(searches.collect_vec()).buffered(at_once);
+        let (mut reaches, mut cut) = (Vec::new(), f64::INFINITY);
+        while let Some(found) = searches.next().await.transpose()? {
+            reaches.push(reach_of(&found, each));
+            best.extend(found);
+            cut = keep_best(&mut best, depth);
+        }
+        drop(searches);
+        let may_have_more = |(one, reach): (Aim, Option<f64>)| (reach? <= cut).then_some(one);
+        open = open.into_iter().zip(reaches).filter_map(may_have_more).collect();
+        if open.is_empty() || each == depth {
+            return Ok(best);
+        }
+        each = depth.min(each * GROWTH);
+    }
+}
+
+/// The least score of the rows that a search for the best `depth` has left out, unless it left out none.
+fn reach_of(found: &[Candidate], depth: usize) -> Option<f64> {
+    let by_lower = found.iter().sorted_unstable_by(|a, b| a.bounds().0.total_cmp(&b.bounds().0));
+    Some(by_lower.unique_by(|row| row.id()).nth(depth.checked_sub(1)?)?.bounds().0)
+}
+
+/// A row that several examples found keeps the bounds that reach lowest, which hold its least score.
+fn keep_best(rows: &mut Vec<Candidate>, depth: usize) -> f64 {
+    let id = |row: &Candidate| (row.cell.segment, row.row);
+    rows.sort_by(|a, b| id(a).cmp(&id(b)).then(a.bounds().0.total_cmp(&b.bounds().0)));
+    rows.dedup_by_key(|row| id(row));
+    Candidate::keep_best(rows, depth)
+}

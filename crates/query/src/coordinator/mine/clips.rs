@@ -1,0 +1,179 @@
+//! `window`: the rows around each hit. Windows that overlap make one *clip*.
+
+use std::ops::RangeInclusive;
+
+use foldhash::HashMap;
+use itertools::Itertools;
+use lakepin_segment::RowSet;
+use lakepin_segment::filter::{Key, Predicate};
+use serde::de::DeserializeOwned;
+
+use super::Found;
+use super::harvest::Harvest;
+use super::plan::WindowPlan;
+use super::steps::Steps;
+use crate::admission::Use;
+use crate::api::ErrorCode;
+use crate::failure::Result;
+use crate::limits::CLIPPED_ROWS;
+use crate::protocol::mining::{Clip, Clipped, ClippedRow, Clips, MineTask};
+use crate::protocol::{Matching, RowId, Task};
+
+/// One call names about so many hits or clips.
+const NAMED_AT_ONCE: usize = 1 << 16;
+/// One round lists about so many rows, unless a single segment has more.
+const LISTED_AT_ONCE: usize = 1 << 21;
+
+/// The window of the hit at some rank.
+#[derive(Debug, Clone)]
+struct Window {
+    by: Key,
+    range: RangeInclusive<i128>,
+    rank: u32,
+}
+
+/// Clips are numbered from 0, in the order of their best hits.
+#[derive(Debug, PartialEq)]
+struct Merged {
+    of_keys: Vec<(Key, Vec<Clip>)>,
+    /// The ranks of the hits that have no window, each with its clip.
+    alone: Vec<(u32, u32)>,
+}
+
+/// The rows of the clips around `hits`, clip by clip.
+pub async fn around(steps: &Steps<'_>, plan: &WindowPlan, hits: Vec<Found>) -> Result<Harvest> {
+    let admission = &steps.query.node.admission;
+    let _memory = admission.reserve(Use::Mined, 2 * hits.len() * size_of::<Window>())?;
+    let Merged { of_keys, alone } = merged(windows(steps, plan, &hits).await?, hits.len());
+    let (mut rounds, mut total) = (Vec::new(), alone.len());
+    for of_keys in lots(of_keys, NAMED_AT_ONCE, |(_, clips)| clips.len()) {
+        let clips = Clips { by: plan.by, order: plan.order, of_keys };
+        let task = MineTask::CountClipped(clips.clone());
+        let counts = ask::<(u32, usize)>(steps, None, rows_with_keys(&clips), task).await?;
+        total += counts.iter().map(|(_, rows)| rows).sum::<usize>();
+        if total > CLIPPED_ROWS {
+            let cause = format!(
+                "window: the clips hold more than {CLIPPED_ROWS} rows: lower `around` or `limit`"
+            );
+            return Err(ErrorCode::TooLarge.because(cause).into());
+        }
+        rounds.push((clips, counts.into_iter().filter(|(_, rows)| *rows > 0).collect_vec()));
+    }
+    let mut harvest = Harvest::new(admission, &hits, total)?;
+    alone.into_iter().for_each(|(rank, clip)| harvest.add_hit(&hits[rank as usize], clip));
+    drop(hits);
+    for (clips, counts) in rounds {
+        for counts in lots(counts, LISTED_AT_ONCE, |(_, rows)| *rows) {
+            let (segments, rows) =
+                (counts.iter().map(|it| it.0).collect(), counts.iter().map(|it| it.1).sum());
+            let task = MineTask::ListClipped(clips.clone(), rows);
+            let listed: Clipped = ask(steps, Some(segments), rows_with_keys(&clips), task).await?;
+            let _memory = admission.reserve(Use::Mined, rows * size_of::<ClippedRow>())?;
+            listed.into_iter().for_each(|(file, segment, rows)| harvest.add(&file, segment, rows));
+        }
+    }
+    harvest.sort();
+    Ok(harvest)
+}
+
+/// Those of the `hits` that have one.
+async fn windows(steps: &Steps<'_>, plan: &WindowPlan, hits: &[Found]) -> Result<Vec<Window>> {
+    let mut windows = Vec::with_capacity(hits.len());
+    let ranked = hits.iter().map(|hit| hit.row).zip(0..).sorted_unstable().collect_vec();
+    for ranked in ranked.chunks(NAMED_AT_ONCE) {
+        let matching =
+            Matching { among: Some(ranked.iter().map(|it| it.0).collect()), ..Matching::default() };
+        let task = MineTask::Keys { fields: [plan.by, plan.order] };
+        let ranks: HashMap<RowId, u32> = ranked.iter().copied().collect();
+        let keyed = ask::<(RowId, Key, Key)>(steps, None, matching, task).await?.into_iter();
+        windows.extend(keyed.filter_map(|(row, by, order)| {
+            Some(Window { by, range: plan.reach.around(&order)?, rank: *ranks.get(&row)? })
+        }));
+    }
+    Ok(windows)
+}
+
+fn merged(mut windows: Vec<Window>, hits: usize) -> Merged {
+    let mut is_alone = vec![true; hits];
+    windows.iter().for_each(|window| is_alone[window.rank as usize] = false);
+    windows.sort_unstable_by(|a, b| (&a.by, a.range.start()).cmp(&(&b.by, b.range.start())));
+    windows.dedup_by(|next, clip| {
+        let overlaps = next.by == clip.by && next.range.start() <= clip.range.end();
+        if overlaps {
+            clip.range = *clip.range.start()..=*clip.range.end().max(next.range.end());
+            clip.rank = clip.rank.min(next.rank);
+        }
+        overlaps
+    });
+    let alone = is_alone.into_iter().positions(|it| it).map(|rank| rank as u32).collect_vec();
+    let leaders =
+        windows.iter().map(|clip| clip.rank).chain(alone.clone()).sorted_unstable().collect_vec();
+    let number = |rank| leaders.partition_point(|other| *other < rank) as u32;
+    let of_keys = windows.chunk_by(|a, b| a.by == b.by).map(|clips| {
+        let clip = |it: &Window| Clip { range: it.range.clone(), number: number(it.rank) };
+        (clips[0].by.clone(), clips.iter().map(clip).collect())
+    });
+    Merged {
+        of_keys: of_keys.collect(),
+        alone: alone.into_iter().map(|it| (it, number(it))).collect(),
+    }
+}
+
+fn rows_with_keys(Clips { by, of_keys, .. }: &Clips) -> Matching {
+    let filter = Predicate::one_of(*by, of_keys.iter().map(|(key, _)| key));
+    Matching { filter: Some(filter), ..Matching::default() }
+}
+
+/// What some `segments` answer in one step, or else all that may have a `matching` row.
+async fn ask<T: DeserializeOwned + Send>(
+    steps: &Steps<'_>,
+    segments: Option<RowSet>,
+    matching: Matching,
+    task: MineTask,
+) -> Result<Vec<T>> {
+    let (query, task) = (steps.query, Task::Mine(task.into()));
+    let step = async {
+        let segments = match segments {
+            Some(segments) => segments,
+            None => query.segments_matching(&matching).await,
+        };
+        let ask =
+            || query.ask::<Vec<T>>(fastrand::u64(..), &segments, matching.clone(), task.clone());
+        steps.patiently(ask).await
+    };
+    Ok(steps.run("window", step).await?.into_iter().flat_map(|(_, items)| items).collect())
+}
+
+/// Cuts `items` where their `size`s would add up to more than `most`.
+fn lots<T>(items: Vec<T>, most: usize, size: impl Fn(&T) -> usize) -> Vec<Vec<T>> {
+    let (mut lots, mut held) = (Vec::<Vec<T>>::new(), 0);
+    for item in items {
+        held += size(&item);
+        match lots.last_mut() {
+            Some(lot) if held <= most => lot.push(item),
+            _ => {
+                held = size(&item);
+                lots.push(vec![item]);
+            }
+        }
+    }
+    lots
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn windows_that_overlap_make_a_clip_which_is_numbered_by_its_best_hit() {
+        let windows =
+            [(7, 10..=14, 3), (7, 20..=24, 0), (5, 12..=16, 4), (7, 14..=18, 2), (7, 25..=29, 5)];
+        let windows = windows.map(|(by, range, rank)| Window { by: Key::Number(by), range, rank });
+        let clip = |range, number| Clip { range, number };
+        let of_keys = vec![
+            (Key::Number(5), vec![clip(12..=16, 3)]),
+            (Key::Number(7), vec![clip(10..=18, 2), clip(20..=24, 0), clip(25..=29, 4)]),
+        ];
+        assert_eq!(merged(windows.into(), 6), Merged { of_keys, alone: vec![(1, 1)] });
+    }
+}

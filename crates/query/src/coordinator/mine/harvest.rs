@@ -1,0 +1,196 @@
+//! The rows of the result, and the batches in which their selected columns are fetched and sent.
+
+use std::sync::Arc;
+
+use arrow::array::{Int64Array, RecordBatch};
+use arrow::datatypes::{DataType, Field, Schema};
+use bytes::Bytes;
+use foldhash::HashMap;
+use itertools::Itertools;
+use lakepin_segment::Address;
+use lakepin_segment::filter::Pick;
+
+use super::Found;
+use super::outlet::{Outlet, rows_piece};
+use super::plan::MinePlan;
+use super::steps::Steps;
+use crate::admission::{Admission, Reservation, Use};
+use crate::api::{AnswerBody, ErrorCode, hits_as_arrow, unique_name};
+use crate::coordinator::query::{Query, Rest, hit};
+use crate::failure::{Failure, Result};
+use crate::follow::Staleness;
+use crate::protocol::Selection;
+use crate::protocol::mining::ClippedRow;
+
+/// The first batch shows how wide the rows are.
+const FIRST_BATCH_ROWS: usize = 256;
+/// A batch's rows lie all over the table, so the larger it is, the more of them share a page.
+const BATCH_BYTES: usize = 32 << 20;
+const MOST_BATCH_ROWS: usize = 1 << 17;
+const FILES_AT_ONCE: usize = 256;
+const BYTES_A_SCORE: usize = 3 * size_of::<((u32, u64), f64)>();
+
+pub struct Harvest {
+    /// Each with a segment that lists it.
+    files: Vec<(Arc<str>, u32)>,
+    numbers: HashMap<Arc<str>, u32>,
+    rows: Vec<Row>,
+    /// Those of the hits, by file and position.
+    scores: HashMap<(u32, u64), f64>,
+    /// How many of the rows have been sent.
+    sent: usize,
+    _memory: Reservation,
+}
+
+/// A [`ClippedRow`] with its file, which takes no more room.
+#[derive(Clone, Copy)]
+struct Row {
+    file: u32,
+    clip: u32,
+    position: u64,
+    offset: u64,
+}
+
+impl Harvest {
+    /// It has room for so many `rows`, and knows the scores of the `hits` among them.
+    pub fn new(admission: &Admission, hits: &[Found], rows: usize) -> Result<Self> {
+        let _memory =
+            admission.reserve(Use::Mined, rows * size_of::<Row>() + hits.len() * BYTES_A_SCORE)?;
+        let ((files, numbers, scores), rows) = (Default::default(), Vec::with_capacity(rows));
+        let mut harvest = Self { files, numbers, rows, scores, sent: 0, _memory };
+        for Found { row, address, score, .. } in hits {
+            let file = harvest.number_of(&address.file, row.segment);
+            harvest.scores.extend(score.map(|score| ((file, address.position), score)));
+        }
+        Ok(harvest)
+    }
+
+    /// The `hits` themselves, in their order.
+    pub fn of_hits(admission: &Admission, hits: Vec<Found>) -> Result<Self> {
+        let mut harvest = Self::new(admission, &hits, hits.len())?;
+        hits.iter().for_each(|hit| harvest.add_hit(hit, 0));
+        Ok(harvest)
+    }
+
+    pub fn add_hit(&mut self, Found { row, address, .. }: &Found, clip: u32) {
+        self.add(
+            &address.file,
+            row.segment,
+            [ClippedRow { position: address.position, clip, offset: 0 }],
+        );
+    }
+
+    pub fn add(
+        &mut self,
+        file: &Arc<str>,
+        segment: u32,
+        rows: impl IntoIterator<Item = ClippedRow>,
+    ) {
+        let file = self.number_of(file, segment);
+        let row = |ClippedRow { position, clip, offset }| Row { file, clip, position, offset };
+        self.rows.extend(rows.into_iter().map(row));
+    }
+
+    /// Orders the rows by clip, then by their place in it, and then by address.
+    pub fn sort(&mut self) {
+        let mut ranks = vec![0; self.files.len()];
+        let by_name = (0..ranks.len()).sorted_unstable_by_key(|&file| &self.files[file].0);
+        by_name.enumerate().for_each(|(rank, file)| ranks[file] = rank as u32);
+        self.rows.sort_unstable_by_key(|row| {
+            (row.clip, row.offset, ranks[row.file as usize], row.position)
+        });
+    }
+
+    /// Finds the segments that list the files in another version of the snapshot.
+    pub async fn relocate(&mut self, query: &Query<'_>) -> Result<()> {
+        let firsts = self.rows[self.sent..].iter().unique_by(|row| row.file).copied().collect_vec();
+        for rows in firsts.chunks(FILES_AT_ONCE) {
+            let picks = rows.iter().map(|row| Pick::Row(self.address(row))).collect_vec();
+            for (row, picked) in
+                rows.iter().zip(query.picked_rows(fastrand::u64(..), &picks, 0).await?)
+            {
+                let lost = || {
+                    ErrorCode::Internal.because("two versions of one snapshot hold different rows")
+                };
+                self.files[row.file as usize].1 = picked.first().ok_or_else(lost)?.row.segment;
+            }
+        }
+        Ok(())
+    }
+
+    /// Sends the rows that have not been sent yet. It waits for the reader only between its steps.
+    pub async fn send(
+        &mut self,
+        steps: &Steps<'_>,
+        plan: &MinePlan,
+        outlet: &Outlet,
+    ) -> Result<()> {
+        outlet.note_rows(self.rows.len());
+        let mut batch_rows = FIRST_BATCH_ROWS;
+        while self.sent < self.rows.len() {
+            let rows = &self.rows[self.sent..self.rows.len().min(self.sent + batch_rows)];
+            let piece =
+                steps.run("rows", steps.patiently(|| self.piece(steps.query, plan, rows))).await;
+            match piece {
+                Err(Failure::Query(error))
+                    if error.code == ErrorCode::TooLarge && rows.len() > 1 =>
+                {
+                    batch_rows = rows.len().div_ceil(4);
+                }
+                piece => {
+                    let piece = piece?;
+                    batch_rows = (BATCH_BYTES * rows.len() / piece.len()).clamp(1, MOST_BATCH_ROWS);
+                    self.sent += rows.len();
+                    outlet.send(piece).await;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn piece(&self, query: &Query<'_>, plan: &MinePlan, rows: &[Row]) -> Result<Bytes> {
+        let by_address = rows.iter().sorted_unstable_by_key(|row| (row.file, row.position));
+        let located = by_address.map(|row| (self.address(row), self.files[row.file as usize].1));
+        let fetched = query.fetch(located.collect(), query.plan.select.clone()).await?;
+        let hits = rows
+            .iter()
+            .map(|row| hit(self.address(row), self.scores.get(&(row.file, row.position)).copied()));
+        let page = fetched.page(hits.collect(), &query.plan.select, Rest::None)?;
+        let batch =
+            hits_as_arrow(AnswerBody { hits: page.hits, ..AnswerBody::default() }, page.rows)?;
+        Ok(rows_piece(with_clips(batch, plan, rows)?, page.memory)?)
+    }
+
+    fn address(&self, row: &Row) -> Address {
+        Address { file: self.files[row.file as usize].0.clone(), position: row.position }
+    }
+
+    fn number_of(&mut self, file: &Arc<str>, segment: u32) -> u32 {
+        *self.numbers.entry(file.clone()).or_insert_with(|| {
+            self.files.push((file.clone(), segment));
+            self.files.len() as u32 - 1
+        })
+    }
+}
+
+/// A batch with the stream's schema, whose metadata is that of a search's answer.
+pub fn no_rows(query: &Query, plan: &MinePlan, staleness: Staleness) -> Result<RecordBatch> {
+    let columns = Selection { fields: query.plan.select.clone(), as_written: query.as_written };
+    let rows = RecordBatch::new_empty(query.version.projection(&columns)?.schema().clone());
+    let about = AnswerBody { staleness_ms: staleness.ms(), ..query.about() };
+    with_clips(hits_as_arrow(about, rows)?, plan, &[])
+}
+
+/// Adds the column `_clip`, with more underscores if that name is taken.
+fn with_clips(batch: RecordBatch, plan: &MinePlan, rows: &[Row]) -> Result<RecordBatch> {
+    if plan.window.is_none() {
+        return Ok(batch);
+    }
+    let (schema, mut columns, _) = batch.into_parts();
+    let name = unique_name("_clip", schema.fields());
+    let fields =
+        schema.fields().iter().cloned().chain([Field::new(name, DataType::Int64, true).into()]);
+    columns.push(Arc::new(Int64Array::from_iter_values(rows.iter().map(|row| row.clip.into()))));
+    let schema = Schema::new_with_metadata(fields.collect_vec(), schema.metadata.clone());
+    Ok(RecordBatch::try_new(schema.into(), columns)?)
+}

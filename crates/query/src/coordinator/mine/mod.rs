@@ -1,0 +1,212 @@
+//! `mine`: up to a million hits of one snapshot, kept apart and widened to clips, as one Arrow stream.
+//!
+//! It first finds all hits: `nearest` goes down a vector ranking, and `rankings` has the others. `clips`
+//! adds the rows around them. Only then does the `harvest` fetch the selected columns and send them to the
+//! `outlet`. All that work is cut into `steps`, each of which waits for its turn in the bulk lane.
+
+mod clips;
+mod harvest;
+mod nearest;
+mod outlet;
+mod plan;
+mod rankings;
+mod steps;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use chrono::Utc;
+use futures::{Stream, StreamExt, stream};
+use lakepin_blocks::Patience;
+use lakepin_segment::Address;
+use tokio::time::{Instant, sleep, timeout_at};
+use tokio_util::task::AbortOnDropHandle;
+use tracing::Instrument;
+
+use super::cursor::Progress;
+use super::origin::{Origin, tag_of};
+use super::prompt::Prompts;
+use super::query::Query;
+use super::{Arrival, PLAN_SHARE, deadline_of, freshness_of, names_one_snapshot};
+use crate::activity::{Asks, Record};
+use crate::admission::meter::Meter;
+use crate::admission::{Lane, Priority, cores};
+use crate::api::{self, ErrorCode, MineRequest, Mining, QueryError, SearchRequest, without_panic};
+use crate::failure::{Failure, Result};
+use crate::follow::{ASK_EVERY, Staleness, Table};
+use crate::limits;
+use crate::mount::Version;
+use crate::node::Node;
+use crate::protocol::RowId;
+use harvest::Harvest;
+use outlet::Outlet;
+use plan::MinePlan;
+use steps::Steps;
+
+/// Its calls have no deadline of their own, since the steps watch for progress.
+const NO_DEADLINE: Duration = Duration::from_secs(7 * 24 * 3600);
+
+/// A row of the ranking.
+#[derive(Clone)]
+struct Found {
+    row: RowId,
+    address: Address,
+    score: Option<f64>,
+    group: Option<u64>,
+}
+
+/// One request under way.
+struct Job {
+    node: Arc<Node>,
+    table: Arc<Table>,
+    record: Arc<Record>,
+    /// It is bulk, and has its `now` but no `limit`.
+    search: SearchRequest,
+    mining: Mining,
+    limit: usize,
+    staleness: Staleness,
+    outlet: Outlet,
+}
+
+impl Node {
+    /// Mines one snapshot of the table named `namespace.table`, and gives the pieces of an Arrow stream. It
+    /// returns once the first rows are ready, so that most errors come before the stream. After a long wait, or
+    /// at once if it `shows_progress`, it returns without them.
+    pub async fn mine(
+        self: &Arc<Self>,
+        table: &str,
+        MineRequest { search, mining }: MineRequest,
+        Arrival { record, at }: Arrival,
+        shows_progress: bool,
+    ) -> std::result::Result<
+        impl Stream<Item = std::result::Result<Bytes, QueryError>> + use<>,
+        QueryError,
+    > {
+        let search = Arc::new(search);
+        record.describe(Asks::Mine(search.clone()));
+        let limit = plan::checked_limit(&search)?;
+        let (deadline, freshness) =
+            (deadline_of(&search, at)?, freshness_of(search.max_staleness_ms, at)?);
+        let is_named = names_one_snapshot(&search.snapshot);
+        let late = |_| ErrorCode::DeadlineExceeded.because("the table was not found in time");
+        let table = timeout_at(deadline, self.tables.table_named(table)).await.map_err(late)??;
+        let pinned =
+            self.pin_after(&table, search.snapshot.as_ref(), freshness, None, deadline).await;
+        let (version, staleness) = pinned.map_err(|failure| failure.for_client(is_named))?;
+        if is_named {
+            table.await_pin(&self.tables, &version, deadline).await?;
+        }
+        version.check_confines().map_err(|failure| failure.for_client(is_named))?;
+        let prompts =
+            Prompts { node: self, table: &table, version: &version, as_written: is_named };
+        let search = Arc::unwrap_or_clone(prompts.encode(&search, None, deadline).await?);
+        let origin = Origin::new(&version, is_named, tag_of(&search.snapshot));
+        let (priority, now) = (Some(api::Priority::Bulk), search.now.or_else(|| Some(Utc::now())));
+        let search = SearchRequest { limit: None, allow_partial: false, priority, now, ..search };
+        let (outlet, mut pieces) = Outlet::new(limit, shows_progress);
+        let meter =
+            Meter::new(Priority { client: record.client(), lane: Lane::Bulk }, Patience::default());
+        let job =
+            Job { node: self.clone(), table, record, search, mining, limit, staleness, outlet };
+        let work = cores::run(meter, Box::pin(job.run(version, origin)));
+        let work = AbortOnDropHandle::new(tokio::spawn(work.in_current_span()));
+
+        let stopped = || ErrorCode::NodeUnavailable.because("the node is stopping");
+        let first = pieces.recv().await.ok_or_else(stopped)??;
+        let rest = stream::unfold((pieces, work), async |(mut pieces, work)| {
+            Some((pieces.recv().await?, (pieces, work)))
+        });
+        Ok(stream::iter([Ok(first)]).chain(rest))
+    }
+}
+
+impl Job {
+    async fn run(self, version: Arc<Version>, origin: Origin) {
+        let work = async {
+            let outcome = Box::pin(self.on_any_version(version, origin)).await;
+            // No pin keeps the files of a stale snapshot.
+            let may_expire =
+                names_one_snapshot(&self.search.snapshot) || self.staleness.ms().is_some();
+            outcome.map_err(|failure| failure.for_client(may_expire))
+        };
+        let outcome = tokio::select! {
+            biased;
+            error = self.record.cancelled() => Err(error),
+            outcome = without_panic(work) => outcome,
+            never = self.outlet.keep_alive() => match never {},
+        };
+        super::count_outcome(&outcome);
+        if let Err(error) = &outcome {
+            self.record.fail(error);
+        }
+        self.outlet.end(outcome).await;
+    }
+
+    /// A merge gives the snapshot another version, which holds the same rows at the same addresses.
+    async fn on_any_version(&self, mut version: Arc<Version>, mut origin: Origin) -> Result<()> {
+        let mut harvest = None;
+        loop {
+            let keep_snapshot = async {
+                loop {
+                    sleep(ASK_EVERY).await;
+                    self.table.renew_pin(&version);
+                }
+            };
+            let outcome = tokio::select! {
+                outcome = self.on_version(&version, origin.as_written, &mut harvest) => outcome,
+                never = keep_snapshot => never,
+            };
+            let Err(Failure::IndexLost(lost)) = outcome else { return outcome };
+            let deadline = Instant::now() + self.patience();
+            (version, origin) = origin.successor(&self.node, &self.table, &lost, deadline).await?;
+        }
+    }
+
+    /// Goes on with the `harvest`, if an earlier version has left one.
+    async fn on_version(
+        &self,
+        version: &Version,
+        as_written: bool,
+        harvest: &mut Option<Harvest>,
+    ) -> Result<()> {
+        version.check_confines()?;
+        let Self { node, search, .. } = self;
+        let (progress, time) = (Progress::default(), Instant::now()..Instant::now() + NO_DEADLINE);
+        let planning = node.admission.reserve_to_plan(search).await;
+        let mut query = Query::new(node, version, search, as_written, &progress, time)?;
+        (query.plan.limit, query.has_origin) = (self.limit, true);
+        let plan = MinePlan::new(&self.mining, &query)?;
+        self.outlet.describe(&harvest::no_rows(&query, &plan, self.staleness)?);
+        // Only a query that holds no memory may wait for some.
+        let plan_bytes = planning.map_or(0.0, |memory| memory.bytes() as f64 * PLAN_SHARE);
+        let memory = node.admission.await_room(plan_bytes as usize + plan.bytes(self.limit)).await;
+        let steps = Steps::new(&query, &self.record, self.patience());
+        let harvest = match harvest {
+            Some(harvest) => {
+                steps.run("example", harvest.relocate(&query)).await?;
+                harvest
+            }
+            None => {
+                let hits = rankings::hits(&steps, &plan, &self.outlet).await?;
+                self.outlet.note_hits(hits.len());
+                harvest.insert(match &plan.window {
+                    Some(window) => clips::around(&steps, window, hits).await?,
+                    None => Harvest::of_hits(&node.admission, hits)?,
+                })
+            }
+        };
+        let share = plan_bytes / memory.bytes().max(1) as f64;
+        let _memory = memory.keep_share(share.min(1.0));
+        harvest.send(&steps, &plan, &self.outlet).await?;
+        if search.explain {
+            self.outlet.send_note("explain", &steps.explain()).await;
+        }
+        Ok(())
+    }
+
+    /// How long it may go without progress.
+    fn patience(&self) -> Duration {
+        Duration::from_millis(self.search.deadline_ms.unwrap_or(limits::DEADLINE_MS))
+    }
+}

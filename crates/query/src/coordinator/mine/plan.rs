@@ -1,0 +1,85 @@
+//! Checks what `mine` adds to a search, and binds its names to fields.
+
+use lakepin_segment::filter::{Reach, check_single_valued, column_type, resolve_indexed};
+use lakepin_segment::vector::Metric;
+use lakepin_separation::Separation;
+
+use super::Found;
+use crate::api::{ClipWindow, Mining, QueryError, SearchRequest};
+use crate::coordinator::plan::{Ranking, bad};
+use crate::coordinator::query::Query;
+use crate::limits::{DEFAULT_HITS, MINED_HITS};
+
+type Result<T> = std::result::Result<T, QueryError>;
+
+/// A hit is held in a list that has room to grow, and once more while the next list is made of it.
+const BYTES_A_HIT: usize = 3 * size_of::<Found>();
+
+pub struct MinePlan {
+    /// Above zero.
+    pub separation: Option<f64>,
+    pub window: Option<WindowPlan>,
+}
+
+pub struct WindowPlan {
+    pub by: i32,
+    pub order: i32,
+    pub reach: Reach,
+}
+
+/// The hits that a request wants, unless it asks for what only a search gives.
+pub fn checked_limit(search: &SearchRequest) -> Result<usize> {
+    if search.cursor.is_some() {
+        return Err(bad("cursor", "`mine` gives all its hits in one stream"));
+    }
+    if search.count || search.facets.as_ref().is_some_and(|facets| !facets.is_empty()) {
+        let part = if search.count { "count" } else { "facets" };
+        return Err(bad(part, "`mine` counts nothing: send the same query to `search`"));
+    }
+    match search.limit.unwrap_or(DEFAULT_HITS as u64) {
+        limit if limit <= MINED_HITS as u64 => Ok(limit as usize),
+        limit => Err(bad("limit", format!("at most {MINED_HITS}, not {limit}"))),
+    }
+}
+
+impl MinePlan {
+    pub fn new(Mining { min_separation, window }: &Mining, query: &Query) -> Result<Self> {
+        let refusal = match (min_separation, &query.plan.ranking) {
+            (None, _) => None,
+            (Some(..0.0), _) => Some("it is a distance, from 0 up"),
+            (_, Ranking::Nearest(vector)) if vector.column.metric == Metric::Dot => {
+                Some("the column's metric is `dot`, whose scores are no distances")
+            }
+            (_, Ranking::Nearest(_)) => None,
+            (_, Ranking::Fusion(_)) => Some("fused scores are no distances: leave out `rank`"),
+            (_, _) => Some("it needs a `vector`"),
+        };
+        if let Some(cause) = refusal {
+            return Err(bad("min_separation", cause));
+        }
+        let window = window.as_ref().map(|window| WindowPlan::new(window, query)).transpose()?;
+        Ok(Self { separation: min_separation.filter(|least| *least > 0.0), window })
+    }
+
+    /// The memory that so many `hits` take while they are found.
+    pub fn bytes(&self, hits: usize) -> usize {
+        hits * (BYTES_A_HIT + self.separation.map_or(0, |_| Separation::BYTES_A_KEPT))
+    }
+}
+
+impl WindowPlan {
+    fn new(ClipWindow { by, order, around }: &ClipWindow, query: &Query) -> Result<Self> {
+        let (schema, columns) =
+            (query.version.schema(query.as_written), query.version.columns(query.as_written));
+        let scalar = |part, name| {
+            resolve_indexed(name, schema, &columns.filters)
+                .and_then(|field| check_single_valued(schema, field).map(|()| field))
+                .map_err(|cause| bad(part, cause))
+        };
+        let (by, order) = (scalar("window.by", by)?, scalar("window.order", order)?);
+        let kind =
+            column_type(schema, order).ok_or_else(|| bad("window.order", "it has no type"))?;
+        let reach = Reach::parse(around, &kind).map_err(|cause| bad("window", cause))?;
+        Ok(Self { by, order, reach })
+    }
+}

@@ -1,0 +1,140 @@
+//! Cuts long work into steps, so that other clients' bulk queries get their turns between them.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::NO_DEADLINE;
+use crate::activity::Record;
+use crate::api::{ErrorCode, Explain, Stage};
+use crate::coordinator::query::Query;
+use crate::coordinator::trace::Trace;
+use crate::failure::{Failure, Result};
+
+const RETRY_PAUSE: Duration = Duration::from_millis(250);
+
+pub struct Steps<'a> {
+    pub query: &'a Query<'a>,
+    record: &'a Record,
+    /// How long a step may go without progress.
+    patience: Duration,
+    began: Instant,
+    progressed: Mutex<Instant>,
+    explain: Mutex<Explain>,
+}
+
+impl<'a> Steps<'a> {
+    pub fn new(query: &'a Query<'a>, record: &'a Record, patience: Duration) -> Self {
+        let began = Instant::now();
+        Self { query, record, patience, began, progressed: began.into(), explain: Mutex::default() }
+    }
+
+    /// Runs `work` as one bulk query, once it has its turn.
+    pub async fn run<T>(&self, name: &str, work: impl Future<Output = Result<T>>) -> Result<T> {
+        let Query { node, version, request, .. } = self.query;
+        let ticket = node
+            .admit(self.record, &version.name.table, request, Instant::now() + NO_DEADLINE)
+            .await?;
+        let began = Instant::now();
+        self.note_progress();
+        let watched = async {
+            let outcome = tokio::select! {
+                biased;
+                outcome = work => outcome,
+                () = self.stalled() => Err(ErrorCode::DeadlineExceeded
+                    .because(format!("the stage `{name}` made no progress for {} ms", self.patience.as_millis()))
+                    .into()),
+            };
+            self.account_for(name, began);
+            outcome
+        };
+        ticket.run_here(Box::pin(watched)).await
+    }
+
+    /// Tries a part of a step again after a failure that may pass, since so much work depends on it.
+    pub async fn patiently<T, F: Future<Output = Result<T>>>(
+        &self,
+        part: impl Fn() -> F,
+    ) -> Result<T> {
+        let began = Instant::now();
+        loop {
+            match part().await {
+                Err(failure) if may_pass(&failure) && began.elapsed() < self.patience / 2 => {
+                    sleep(RETRY_PAUSE.min(self.patience / 4)).await;
+                }
+                outcome => return outcome.inspect(|_| self.note_progress()),
+            }
+        }
+    }
+
+    /// Follows a long computation. It lets the stream be kept alive, and the work be given up.
+    pub async fn pause(&self) {
+        self.note_progress();
+        tokio::task::yield_now().await;
+    }
+
+    /// What the steps so far took, with a stage for each.
+    pub fn explain(&self) -> Explain {
+        Explain { elapsed_ms: ms(self.began.elapsed()), ..self.explain.lock().clone() }
+    }
+
+    fn note_progress(&self) {
+        *self.progressed.lock() = Instant::now();
+    }
+
+    async fn stalled(&self) {
+        let due = || *self.progressed.lock() + self.patience;
+        while Instant::now() < due() {
+            sleep_until(due()).await;
+        }
+    }
+
+    /// Also lets go of what the query has noted of each call.
+    fn account_for(&self, name: &str, began: Instant) {
+        let Query { plan, version, request, trace, readers, .. } = self.query;
+        readers.lock().clear();
+        let trace = std::mem::replace(&mut *trace.lock(), Trace::new(self.began, false));
+        if !request.explain {
+            return;
+        }
+        let (step, all) = (trace.explain(plan, version), &mut *self.explain.lock());
+        all.stages.push(Stage {
+            name: name.to_owned(),
+            start_ms: ms(began - self.began),
+            elapsed_ms: ms(began.elapsed()),
+            nodes: step.nodes,
+            parts: step.stages.iter().map(|stage| stage.parts).sum(),
+            waves: step.waves,
+            store_requests: step.store_requests,
+            store_bytes: step.store_bytes,
+            search_ms: step.stages.iter().map(|stage| stage.search_ms).sum(),
+            cells: 0,
+            calls: step.calls,
+            call_bytes: step.call_bytes,
+            cpu_ms: step.cpu_ms - step.coordinator_cpu_ms,
+            coordinator_cpu_ms: step.coordinator_cpu_ms,
+        });
+        (all.plan, all.segments) = ("find all hits, then fetch their rows".into(), step.segments);
+        (all.nodes, all.segments_visited) =
+            (all.nodes.max(step.nodes), all.segments_visited.max(step.segments_visited));
+        (all.waves, all.calls) = (all.waves + step.waves, all.calls + step.calls);
+        all.store_requests += step.store_requests;
+        all.store_bytes += step.store_bytes;
+        all.call_bytes += step.call_bytes;
+        all.cpu_ms += step.cpu_ms;
+        all.coordinator_cpu_ms += step.coordinator_cpu_ms;
+    }
+}
+
+fn may_pass(failure: &Failure) -> bool {
+    match failure {
+        Failure::Query(error) => matches!(error.status(), 429 | 503),
+        Failure::Unanswered(_) | Failure::Cold(_) | Failure::NoStore => true,
+        Failure::Vanished(_) | Failure::IndexLost(_) | Failure::Corrupt(_) => false,
+    }
+}
+
+fn ms(time: Duration) -> f64 {
+    time.as_micros() as f64 / 1e3
+}

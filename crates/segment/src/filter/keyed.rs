@@ -1,0 +1,141 @@
+//! Goes from some rows to their keys, and from a key to those that lie around it.
+
+use std::ops::RangeInclusive;
+
+use iceberg::spec::{PrimitiveType, Type};
+use lakepin_blocks::{ObjectId, Reads, Result};
+
+use super::bin::holds_any;
+use super::key::{Key, float_of_rank, float_rank};
+use super::part::FilterPart;
+use super::predicate::Condition;
+use super::ranges::KeyRanges;
+use super::sql::length_in_nanos;
+use super::{FilterError, Predicate, excerpt};
+use crate::{RowBits, RowSet};
+
+impl FilterPart {
+    /// Shows `visit` each row of `among` that is not null, by ascending key. Takes one wave.
+    pub fn for_each_keyed_row(
+        &self,
+        reads: &Reads,
+        object: ObjectId,
+        among: &RowSet,
+        mut visit: impl FnMut(&Key, u32),
+    ) -> Result<()> {
+        let bits = RowBits::of(among, self.rows);
+        let wanted = |payload: &[u8]| holds_any(payload, self.rows, &bits);
+        self.for_each_key_of_bins(reads, object, wanted, |key, rows| {
+            let mut owned = None;
+            for &row in rows.iter().filter(|row| bits.contains(**row)) {
+                visit(owned.get_or_insert_with(|| key.owned()), row);
+            }
+        })
+    }
+}
+
+impl Predicate {
+    /// Lets the rows through whose single value of `field` is one of `keys`.
+    pub fn one_of<'a>(field: i32, keys: impl Iterator<Item = &'a Key>) -> Self {
+        let keys = KeyRanges::new(keys.map(|key| (key.clone(), Some(key.successor()))));
+        Self(Condition::within(field, false, keys))
+    }
+}
+
+/// How far from a value of some column another may lie.
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub enum Reach {
+    /// In the units of the keys.
+    Whole(i128),
+    /// For a column of floats or doubles.
+    Real(f64),
+}
+
+impl Reach {
+    /// Reads a number for a numeric `column`, and a length of time for one of dates or times.
+    pub fn parse(text: &str, column: &Type) -> std::result::Result<Self, FilterError> {
+        use PrimitiveType::*;
+        const NUMBER: &str = "a number from 0 up";
+        let number = text.trim().parse().ok().filter(|it: &f64| (0.0..f64::INFINITY).contains(it));
+        let (reach, wanted) = match column.as_primitive_type() {
+            Some(Float | Double) => (number.map(Self::Real), NUMBER),
+            Some(Int | Long) => (number.and_then(|it| digits(text, it, 0)), NUMBER),
+            Some(Decimal { scale, .. }) => (number.and_then(|it| digits(text, it, *scale)), NUMBER),
+            Some(Date | Time | Timestamp | Timestamptz | TimestampNs | TimestamptzNs) => {
+                let nanos = length_in_nanos(text).filter(|nanos| *nanos >= 0 && number.is_none());
+                (
+                    nanos.map(Self::Whole),
+                    "a length of time with a unit of up to weeks, such as `2s` or `500ms`",
+                )
+            }
+            _ => {
+                return Err(FilterError(format!(
+                    "a column of type {column} has no distances: order by a number or a time"
+                )));
+            }
+        };
+        reach.ok_or_else(|| {
+            FilterError(format!(
+                "a column of type {column} needs {wanted}, not `{}`",
+                excerpt(text)
+            ))
+        })
+    }
+
+    /// The keys within reach of `key`, unless that is infinite or not a number.
+    pub fn around(self, key: &Key) -> Option<RangeInclusive<i128>> {
+        let &Key::Number(number) = key else { return None };
+        match self {
+            Self::Whole(reach) => Some(number.saturating_sub(reach)..=number.saturating_add(reach)),
+            Self::Real(reach) => {
+                let value = Some(float_of_rank(number)).filter(|value| value.is_finite())?;
+                let rank = |value: f64| i128::from(float_rank(value.clamp(f64::MIN, f64::MAX)));
+                Some(rank(value - reach)..=rank(value + reach))
+            }
+        }
+    }
+}
+
+/// The whole part of a number times ten to the `scale`. It goes by the `text` unless that has an exponent.
+fn digits(text: &str, number: f64, scale: u32) -> Option<Reach> {
+    let text = if text.contains(['e', 'E']) { number.to_string() } else { text.trim().to_owned() };
+    let (whole, fraction) = text.split_once('.').unwrap_or((&text, ""));
+    let scaled =
+        format!("0{}{fraction:0<1$.1$}", whole.trim_start_matches(['+', '-']), scale as usize);
+    Some(Reach::Whole(scaled.parse().unwrap_or(i128::MAX)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_reach_is_read_in_the_units_of_its_column() {
+        use PrimitiveType::*;
+        let cents = Decimal { precision: 9, scale: 2 };
+        for (text, column, expected) in [
+            ("2s", Timestamptz, Some(2_000_000_000)),
+            (" 1.5 minutes", Time, Some(90_000_000_000)),
+            ("500ms", TimestampNs, Some(500_000_000)),
+            ("1 day", Date, Some(86_400_000_000_000)),
+            ("2", Timestamp, None),
+            ("1 month", Date, None),
+            ("-2s", Timestamp, None),
+            ("2.9", Long, Some(2)),
+            ("9007199254740993", Long, Some(9_007_199_254_740_993)),
+            ("1e300", Int, Some(i128::MAX)),
+            ("0.29", cents.clone(), Some(29)),
+            ("1.5e1", cents, Some(1500)),
+            ("2s", Long, None),
+            ("-1", Int, None),
+            ("NaN", Double, None),
+            ("1", String, None),
+        ] {
+            assert_eq!(
+                Reach::parse(text, &column.into()).ok(),
+                expected.map(Reach::Whole),
+                "{text}"
+            );
+        }
+    }
+}
