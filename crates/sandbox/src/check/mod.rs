@@ -1,29 +1,29 @@
 //! The independent check: one pass over the Parquet files answers many queries on many snapshots.
 
 mod rows;
+mod share;
 mod spread;
 #[cfg(test)]
 mod tests;
 mod truth;
 mod verdict;
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{HashMap, HashSet};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use arrow::array::{AsArray, RecordBatch};
 use arrow::buffer::BooleanBuffer;
 use futures::{StreamExt, TryStreamExt, stream};
-use iceberg::spec::DataFile;
 use itertools::Itertools;
 use lakepin_lake::Table;
 use parking_lot::Mutex;
 use rayon::iter::{ParallelBridge, ParallelIterator};
-use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
 
 use self::rows::Rows;
+use self::share::{ScannedFile, files_of};
 pub use self::spread::{Samples, ScanArgs, run};
 use self::truth::Address;
 pub use self::truth::Truth;
@@ -32,8 +32,9 @@ use crate::mix::Query;
 use crate::table::{GeneratedTable, read_columns};
 use crate::turn::Turn;
 
-/// Each is held in memory while it is scanned.
-const CONCURRENT_FILES: usize = 6;
+/// Each file is held in memory while it is scanned, and small ones mostly wait for the store.
+const CONCURRENT_FILES: RangeInclusive<u64> = 6..=256;
+const CONCURRENT_BYTES: u64 = 1 << 30;
 
 /// A query, and what the service answered.
 #[derive(Clone)]
@@ -49,12 +50,6 @@ pub struct Hit {
     pub row: serde_json::Value,
     pub file: String,
     pub position: u64,
-}
-
-/// A data file, and what is deleted from it in each snapshot that holds it.
-struct ScannedFile {
-    data: DataFile,
-    deleted: HashMap<i64, RoaringTreemap>,
 }
 
 struct Scan {
@@ -96,31 +91,16 @@ async fn scan_share(
         }
     };
     let snapshot_ids = cases.iter().map(|case| case.snapshot_id).unique().collect();
-    let files = stream::iter(files_of(generated, table, snapshot_ids, turn).await?);
-    files.map(scan_file).buffer_unordered(CONCURRENT_FILES).try_collect::<()>().await?;
+    let files = files_of(generated, table, snapshot_ids, turn).await?;
+    let largest = files.iter().map(|file| file.data.file_size_in_bytes()).max().unwrap_or(1);
+    let at_once =
+        (CONCURRENT_BYTES / largest).clamp(*CONCURRENT_FILES.start(), *CONCURRENT_FILES.end());
+    stream::iter(files)
+        .map(scan_file)
+        .buffer_unordered(at_once as usize)
+        .try_collect::<()>()
+        .await?;
     Ok(scan.cases.iter().map(|(_, truth)| std::mem::take(&mut *truth.lock())).collect())
-}
-
-async fn files_of(
-    generated: &GeneratedTable,
-    table: &Table,
-    snapshot_ids: Vec<i64>,
-    turn: Turn,
-) -> Result<Vec<ScannedFile>> {
-    let mut files = BTreeMap::new();
-    for id in snapshot_ids {
-        let snapshot = table.metadata.snapshot_by_id(id);
-        let snapshot = snapshot.with_context(|| format!("the table has no snapshot {id}"))?;
-        for (location, live) in generated.live_files(table, snapshot).await? {
-            if !turn.takes(xxh3_64(location.as_bytes())) {
-                continue;
-            }
-            let deleted = generated.deleted(table, &live).await?;
-            let unseen = ScannedFile { data: live.data, deleted: HashMap::new() };
-            files.entry(location).or_insert(unseen).deleted.insert(id, deleted);
-        }
-    }
-    Ok(files.into_values().collect())
 }
 
 impl Scan {
@@ -132,9 +112,12 @@ impl Scan {
         let start: Address = (file.data.file_path().into(), position);
         let mut live_in = HashMap::new();
         for (case, truth) in &self.cases {
-            let Some(deleted) = file.deleted.get(&case.snapshot_id) else { continue };
+            if !file.is_in(case.snapshot_id) {
+                continue;
+            }
+            let deleted = file.deleted.get(&case.snapshot_id);
             let live = live_in.entry(case.snapshot_id).or_insert_with(|| {
-                let is_live = |row| !deleted.contains(position + row as u64);
+                let is_live = |row| !deleted.is_some_and(|it| it.contains(position + row as u64));
                 BooleanBuffer::collect_bool(batch.num_rows(), is_live)
             });
             let found = Truth::of_batch(case, &mut rows, &start, live);

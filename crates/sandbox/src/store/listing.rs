@@ -27,10 +27,11 @@ pub struct Entry {
 }
 
 pub fn list(objects: &Objects, call: &Call) -> Result<Response> {
-    let entry = |(name, metadata): (String, Option<Metadata>)| {
-        Ok(Entry { name, details: metadata.as_ref().map(details).transpose()? })
+    let entry = |(name, is_key): (String, bool)| {
+        let metadata = if is_key { Some(objects.metadata(&call.bucket, &name)?) } else { None };
+        Some(metadata.as_ref().map(details).transpose().map(|details| Entry { name, details }))
     };
-    let first = entries(objects, call)?.into_iter().take(MAX_KEYS + 1).map(entry);
+    let first = entries(objects, call)?.into_iter().filter_map(entry).take(MAX_KEYS + 1);
     let first = first.collect::<Result<Vec<_>>>()?;
     let is_for_gateway = call.header("accept") == Some(ENTRIES_TYPE);
     Ok(if is_for_gateway { Json(first).into_response() } else { page(call, first) })
@@ -79,20 +80,18 @@ pub fn page(call: &Call, mut entries: Vec<Entry>) -> Response {
     xml("ListBucketResult", &content)
 }
 
-/// The keys after the request's marker, and the common prefixes, which have no metadata.
-fn entries(objects: &Objects, call: &Call) -> Result<Vec<(String, Option<Metadata>)>> {
+/// The keys after the request's marker and the common prefixes, each with whether it is a key.
+fn entries(objects: &Objects, call: &Call) -> Result<Vec<(String, bool)>> {
     let (prefix, delimiter) = (call.parameter("prefix"), call.parameter("delimiter"));
     let after = match call.parameter("continuation-token") {
         "" => call.parameter("start-after").max(call.parameter("marker")).to_owned(),
         token => decode(token),
     };
-    let roll_up = |(key, metadata): (String, Metadata)| match key[prefix.len()..]
-        .find(delimiter)
-        .filter(|_| !delimiter.is_empty())
-    {
-        Some(at) => (key[..prefix.len() + at + delimiter.len()].to_owned(), None),
-        None => (key, Some(metadata)),
-    };
+    let roll_up =
+        |key: String| match key[prefix.len()..].find(delimiter).filter(|_| !delimiter.is_empty()) {
+            Some(at) => (key[..prefix.len() + at + delimiter.len()].to_owned(), false),
+            None => (key, true),
+        };
     let keys = objects.list(&call.bucket, prefix, delimiter == "/")?;
     let mut entries: Vec<_> =
         keys.into_iter().map(roll_up).filter(|(name, _)| *name > after).collect();

@@ -187,14 +187,14 @@ impl Objects {
         folder.filter(|folder| folder.is_dir()).ok_or_else(|| S3Error::new(404, "NoSuchUpload"))
     }
 
+    /// What is known of a listed key, unless it has vanished since.
+    pub fn metadata(&self, bucket: &str, key: &str) -> Option<Metadata> {
+        fs::metadata(self.path(bucket, key).ok()?).ok()
+    }
+
     /// Every key that starts with `prefix`, sorted. With `shallow`, a folder below the prefix is
     /// one entry that ends in `/`.
-    pub fn list(
-        &self,
-        bucket: &str,
-        prefix: &str,
-        shallow: bool,
-    ) -> Result<Vec<(String, Metadata)>> {
+    pub fn list(&self, bucket: &str, prefix: &str, shallow: bool) -> Result<Vec<String>> {
         let top = self.existing_bucket(bucket)?;
         let start = &prefix[..prefix.rfind('/').map_or(0, |slash| slash + 1)];
         let mut found = Vec::new();
@@ -205,20 +205,20 @@ impl Objects {
         while let Some(folder) = folders.pop() {
             // Entries may vanish meanwhile, which is no error.
             for entry in fs::read_dir(top.join(&folder)).into_iter().flatten().flatten() {
-                let Ok(metadata) = entry.metadata() else { continue };
+                let Ok(kind) = entry.file_type() else { continue };
                 let key = match &*entry.file_name().to_string_lossy() {
                     FOLDER_MARKER => folder.clone(),
-                    name if metadata.is_dir() => format!("{folder}{name}/"),
+                    name if kind.is_dir() => format!("{folder}{name}/"),
                     name => format!("{folder}{name}"),
                 };
                 match key.starts_with(prefix) {
-                    true if metadata.is_dir() && !shallow => folders.push(key),
-                    true => found.push((key, metadata)),
+                    true if kind.is_dir() && !shallow => folders.push(key),
+                    true => found.push(key),
                     false => {}
                 }
             }
         }
-        found.sort_by(|a, b| a.0.cmp(&b.0));
+        found.sort_unstable();
         Ok(found)
     }
 }

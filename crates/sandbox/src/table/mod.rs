@@ -12,12 +12,12 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use clap::ValueEnum;
 use iceberg::TableCreation;
-use iceberg::spec::ManifestEntry;
 use lakepin_lake::{Catalog, CatalogConfig, Table, TableName};
 use parking_lot::Mutex;
 use roaring::RoaringTreemap;
 
-pub use self::contents::LiveFile;
+use self::contents::ManifestCache;
+pub use self::contents::{LiveFile, files_in, holds_data, rows_in};
 pub use self::read::read_columns;
 use crate::world::{self, Vectors, World};
 
@@ -38,7 +38,7 @@ pub struct GeneratedTable {
     /// How many episodes send their frames at once.
     pub streams: NonZeroU64,
     /// What is known of immutable files, by location.
-    manifests: Mutex<HashMap<String, Arc<[ManifestEntry]>>>,
+    manifests: Mutex<ManifestCache>,
     delete_files: Mutex<HashMap<String, Arc<RoaringTreemap>>>,
 }
 

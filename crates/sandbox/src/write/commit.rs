@@ -5,6 +5,8 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
+use futures::TryStreamExt;
+use futures::future::try_join_all;
 use iceberg::spec::{
     DataContentType, DataFile, MAIN_BRANCH, ManifestContentType, ManifestEntry, ManifestFile,
     ManifestListWriter, ManifestWriter, ManifestWriterBuilder, Operation, Snapshot,
@@ -15,11 +17,13 @@ use lakepin_lake::Table;
 use serde_json::json;
 use uuid::Uuid;
 
-use crate::table::{FRAMES_PROPERTY, GeneratedTable, LiveFile, frames};
+use crate::table::{FRAMES_PROPERTY, GeneratedTable, LiveFile, frames, holds_data};
 
 pub const MAX_ATTEMPTS: u32 = 10;
 /// Tells the manifest writer that an entry inherits its snapshot's sequence number.
 const INHERITED: i64 = -1;
+/// About Iceberg's usual 8 MB.
+const MANIFEST_FILES: usize = 10_000;
 
 /// What a snapshot changes.
 pub struct Change {
@@ -49,81 +53,127 @@ impl Change {
         }
     }
 
+    fn replaced(&self) -> &[LiveFile] {
+        if let Kind::Compact(files) = &self.kind { files } else { &[] }
+    }
+
     fn removed(&self) -> impl Iterator<Item = &DataFile> {
-        let files = if let Kind::Compact(files) = &self.kind { &files[..] } else { &[] };
-        files.iter().flat_map(|file| file.deletes.iter().chain([&file.data]))
+        self.replaced().iter().flat_map(|file| file.deletes.iter().chain([&file.data]))
     }
 
     /// Fails if another writer has changed what this change was made from.
-    async fn check_basis(&self, generated: &GeneratedTable, table: &Table) -> Result<()> {
+    async fn check_basis(
+        &self,
+        generated: &GeneratedTable,
+        table: &Table,
+        manifests: &[ManifestFile],
+    ) -> Result<()> {
         let basis = match &self.kind {
             Kind::Append(new) if frames(table)? == new.start => return Ok(()),
             Kind::Append(_) => bail!("another writer has appended the same frames"),
             Kind::Relabel(file) => std::slice::from_ref(&**file),
             Kind::Delete(files) | Kind::Compact(files) => files,
         };
-        let live = generated.current_files(table).await?;
-        let is_unchanged = |file: &LiveFile| live.get(file.data.file_path()) == Some(file);
+        let wanted: HashSet<_> = basis.iter().map(|file| file.data.file_path()).collect();
+        let is_wanted = |data: &DataFile, _: &[DataFile]| wanted.contains(data.file_path());
+        let live =
+            generated.files_where(table, manifests, may_list(basis, manifests), is_wanted).await?;
+        let is_unchanged = |file: &LiveFile| {
+            live.get(file.data.file_path()).is_some_and(|now| now.deletes == file.deletes)
+        };
         ensure!(basis.iter().all(is_unchanged), "another writer has changed the same files");
         Ok(())
     }
 }
 
-/// Commits a change, trying again after a conflict, and prints a line of JSON about it.
-pub async fn commit(generated: &GeneratedTable, change: Change) -> Result<()> {
-    let (start, snapshot_id) = (Instant::now(), fastrand::i64(1..));
-    let mut failed_attempts = 0;
-    loop {
-        let table = generated.load().await?;
-        if table.metadata.snapshot_by_id(snapshot_id).is_some() {
-            break;
-        }
-        change.check_basis(generated, &table).await?;
-        let updates =
-            Draft { generated, table: &table, change: &change, snapshot_id }.updates().await?;
-        let head = TableRequirement::RefSnapshotIdMatch {
-            r#ref: MAIN_BRANCH.into(),
-            snapshot_id: table.metadata.current_snapshot_id(),
-        };
-        match generated.catalog.commit(&table, vec![head], updates).await {
-            Ok(_) => break,
-            Err(error) if error.is_transient() && failed_attempts + 1 < MAX_ATTEMPTS => {
-                failed_attempts += 1;
-                tokio::time::sleep(Duration::from_millis(fastrand::u64(..100))).await;
-            }
-            Err(error) => return Err(error.into()),
-        }
-    }
-    let data = change.added.iter().filter(|file| file.content_type() == DataContentType::Data);
-    let line = json!({
-        "operation": change.operation().as_str(),
-        "snapshot": snapshot_id.to_string(),
-        "rows": data.map(DataFile::record_count).sum::<u64>(),
-        "commit_ms": start.elapsed().as_millis(),
-        "failed_attempts": failed_attempts,
-    });
-    println!("{line}");
-    Ok(())
+/// Tells which of a snapshot's `manifests` may list `files`. They have stayed where they were, unless
+/// another writer has written one of their manifests again.
+fn may_list<'a>(
+    files: &'a [LiveFile],
+    manifests: &[ManifestFile],
+) -> impl Fn(&ManifestFile) -> bool + use<'a> {
+    let known: HashSet<&str> = files.iter().map(|file| &*file.manifest).collect();
+    let remaining = manifests.iter().filter(|it| known.contains(&*it.manifest_path)).count();
+    move |manifest| remaining < known.len() || known.contains(&*manifest.manifest_path)
 }
 
-/// One attempt at a snapshot, on top of one state of the table.
-struct Draft<'a> {
-    generated: &'a GeneratedTable,
-    table: &'a Table,
-    change: &'a Change,
+/// A change with all that does not depend on the snapshot before it, so that its commit is brief.
+pub struct Draft {
+    change: Change,
     snapshot_id: i64,
+    added: Vec<ManifestFile>,
+    summary: Summary,
+    /// How long that took.
+    took: Duration,
 }
 
-impl Draft<'_> {
-    async fn updates(&self) -> Result<Vec<TableUpdate>> {
-        let metadata = &self.table.metadata;
+impl Draft {
+    pub async fn new(table: &Table, change: Change) -> Result<Self> {
+        let (start, snapshot_id) = (Instant::now(), fastrand::i64(1..));
+        let mut added = Vec::new();
+        for (content, kind) in [
+            (ManifestContentType::Data, DataContentType::Data),
+            (ManifestContentType::Deletes, DataContentType::PositionDeletes),
+        ] {
+            let files: Vec<_> =
+                change.added.iter().filter(|it| it.content_type() == kind).collect();
+            for files in files.chunks(MANIFEST_FILES) {
+                let mut writer = manifest_writer(table, snapshot_id, content)?;
+                files.iter().try_for_each(|file| writer.add_file((*file).clone(), INHERITED))?;
+                added.push(writer.write_manifest_file().await?);
+            }
+        }
+        let summary = summary_of(table, &change);
+        Ok(Self { change, snapshot_id, added, summary, took: start.elapsed() })
+    }
+
+    /// Commits it, trying again after a conflict, and prints a line of JSON about it.
+    pub async fn commit(self, generated: &GeneratedTable) -> Result<()> {
+        let (start, mut failed_attempts) = (Instant::now(), 0);
+        loop {
+            let table = generated.load().await?;
+            if table.metadata.snapshot_by_id(self.snapshot_id).is_some() {
+                break;
+            }
+            let manifests = generated.current_manifests(&table).await?;
+            self.change.check_basis(generated, &table, &manifests).await?;
+            let updates =
+                self.updates(&table, self.kept(generated, &table, &manifests).await?).await?;
+            let head = TableRequirement::RefSnapshotIdMatch {
+                r#ref: MAIN_BRANCH.into(),
+                snapshot_id: table.metadata.current_snapshot_id(),
+            };
+            match generated.catalog.commit(&table, vec![head], updates).await {
+                Ok(_) => break,
+                Err(error) if error.is_transient() && failed_attempts + 1 < MAX_ATTEMPTS => {
+                    failed_attempts += 1;
+                    tokio::time::sleep(Duration::from_millis(fastrand::u64(..100))).await;
+                }
+                Err(error) => return Err(error.into()),
+            }
+        }
+        let data =
+            self.change.added.iter().filter(|file| file.content_type() == DataContentType::Data);
+        let line = json!({
+            "operation": self.change.operation().as_str(),
+            "snapshot": self.snapshot_id.to_string(),
+            "rows": data.map(DataFile::record_count).sum::<u64>(),
+            "commit_ms": (self.took + start.elapsed()).as_millis(),
+            "failed_attempts": failed_attempts,
+        });
+        println!("{line}");
+        Ok(())
+    }
+
+    /// One attempt at a snapshot, on top of one state of the table.
+    async fn updates(&self, table: &Table, kept: Vec<ManifestFile>) -> Result<Vec<TableUpdate>> {
+        let metadata = &table.metadata;
         let (parent, sequence_number) =
             (metadata.current_snapshot_id(), metadata.next_sequence_number());
-        let (added, kept) = futures::try_join!(self.added_manifests(), self.kept_manifests())?;
-        let list_location = self.new_location("snap");
-        let output = self.table.storage.file_io().new_output(&list_location)?.writer().await?;
+        let list_location = new_location(table, "snap");
+        let output = table.storage.file_io().new_output(&list_location)?.writer().await?;
         let mut list = ManifestListWriter::v2(output, self.snapshot_id, parent, sequence_number);
-        list.add_manifests(added.into_iter().chain(kept))?;
+        list.add_manifests(self.added.iter().cloned().chain(kept))?;
         list.close().await?;
         let snapshot = Snapshot::builder()
             .with_snapshot_id(self.snapshot_id)
@@ -131,7 +181,7 @@ impl Draft<'_> {
             .with_sequence_number(sequence_number)
             .with_timestamp_ms(chrono::Utc::now().timestamp_millis())
             .with_manifest_list(list_location)
-            .with_summary(self.summary())
+            .with_summary(self.summary.clone())
             .with_schema_id(metadata.current_schema_id())
             .build();
         let retention = SnapshotRetention::branch(None, None, None);
@@ -147,49 +197,29 @@ impl Draft<'_> {
         Ok(updates)
     }
 
-    fn summary(&self) -> Summary {
-        let metadata = &self.table.metadata;
-        let (schema, spec) = (metadata.current_schema(), metadata.default_partition_spec());
-        let mut counts = SnapshotSummaryCollector::default();
-        for file in &self.change.added {
-            counts.add_file(file, schema.clone(), spec.clone());
-        }
-        for file in self.change.removed() {
-            counts.remove_file(file, schema.clone(), spec.clone());
-        }
-        Summary { operation: self.change.operation(), additional_properties: counts.build() }
-    }
-
-    async fn added_manifests(&self) -> Result<Vec<ManifestFile>> {
-        let mut manifests = Vec::new();
-        for (content, kind) in [
-            (ManifestContentType::Data, DataContentType::Data),
-            (ManifestContentType::Deletes, DataContentType::PositionDeletes),
-        ] {
-            let mut files =
-                self.change.added.iter().filter(|f| f.content_type() == kind).peekable();
-            if files.peek().is_some() {
-                let mut writer = self.manifest_writer(content)?;
-                files.try_for_each(|file| writer.add_file(file.clone(), INHERITED))?;
-                manifests.push(writer.write_manifest_file().await?);
-            }
-        }
-        Ok(manifests)
-    }
-
-    /// The parent's manifests. Those that hold a removed file are written again.
-    async fn kept_manifests(&self) -> Result<Vec<ManifestFile>> {
-        let Some(parent) = self.table.metadata.current_snapshot() else { return Ok(Vec::new()) };
+    /// The parent's `manifests`. Those that hold a removed file are written again.
+    async fn kept(
+        &self,
+        generated: &GeneratedTable,
+        table: &Table,
+        manifests: &[ManifestFile],
+    ) -> Result<Vec<ManifestFile>> {
         let removed: HashSet<_> = self.change.removed().map(DataFile::file_path).collect();
         let is_removed = |entry: &ManifestEntry| removed.contains(entry.file_path());
-        let (mut kept, mut rewritten) = (Vec::new(), HashMap::new());
-        for (manifest, entries) in self.generated.manifests(self.table, parent).await? {
+        let lists_data = may_list(self.change.replaced(), manifests);
+        let (touched, kept): (Vec<_>, Vec<_>) = (manifests.iter())
+            .partition(|it| !removed.is_empty() && (!holds_data(it) || lists_data(it)));
+        let mut kept: Vec<_> = kept.into_iter().cloned().collect();
+        let (mut read, mut open) = (generated.entries(table, touched), HashMap::new());
+        while let Some((manifest, entries)) = read.try_next().await? {
             if !entries.iter().any(is_removed) {
-                kept.extend(Some(manifest).filter(|_| !entries.is_empty()));
+                kept.push(manifest.clone());
                 continue;
             }
-            let unused = self.manifest_writer(manifest.content)?;
-            let writer = rewritten.entry(manifest.content).or_insert(unused);
+            let (mut writer, written) = match open.remove(&manifest.content) {
+                Some(begun) => begun,
+                None => (manifest_writer(table, self.snapshot_id, manifest.content)?, 0),
+            };
             for entry in entries.iter() {
                 let ManifestEntry { snapshot_id, sequence_number, file_sequence_number, .. } =
                     *entry;
@@ -201,28 +231,47 @@ impl Draft<'_> {
                     writer.add_existing_file(file, id, number, file_sequence_number)?;
                 }
             }
+            match written + entries.len() {
+                MANIFEST_FILES.. => kept.push(writer.write_manifest_file().await?),
+                written => _ = open.insert(manifest.content, (writer, written)),
+            }
         }
-        for writer in rewritten.into_values() {
-            kept.push(writer.write_manifest_file().await?);
-        }
+        kept.extend(
+            try_join_all(open.into_values().map(|(it, _)| it.write_manifest_file())).await?,
+        );
         Ok(kept)
     }
+}
 
-    fn manifest_writer(&self, content: ManifestContentType) -> Result<ManifestWriter> {
-        let metadata = &self.table.metadata;
-        let builder = ManifestWriterBuilder::new(
-            self.table.storage.file_io().new_output(self.new_location("manifest"))?,
-            Some(self.snapshot_id),
-            metadata.current_schema().clone(),
-            metadata.default_partition_spec().as_ref().clone(),
-        );
-        Ok(match content {
-            ManifestContentType::Data => builder.build_v2_data(),
-            ManifestContentType::Deletes => builder.build_v2_deletes(),
-        })
+fn summary_of(table: &Table, change: &Change) -> Summary {
+    let (schema, spec) = (table.metadata.current_schema(), table.metadata.default_partition_spec());
+    let mut counts = SnapshotSummaryCollector::default();
+    for file in &change.added {
+        counts.add_file(file, schema.clone(), spec.clone());
     }
+    for file in change.removed() {
+        counts.remove_file(file, schema.clone(), spec.clone());
+    }
+    Summary { operation: change.operation(), additional_properties: counts.build() }
+}
 
-    fn new_location(&self, prefix: &str) -> String {
-        format!("{}/metadata/{prefix}-{}.avro", self.table.metadata.location(), Uuid::new_v4())
-    }
+fn manifest_writer(
+    table: &Table,
+    snapshot_id: i64,
+    content: ManifestContentType,
+) -> Result<ManifestWriter> {
+    let builder = ManifestWriterBuilder::new(
+        table.storage.file_io().new_output(new_location(table, "manifest"))?,
+        Some(snapshot_id),
+        table.metadata.current_schema().clone(),
+        table.metadata.default_partition_spec().as_ref().clone(),
+    );
+    Ok(match content {
+        ManifestContentType::Data => builder.build_v2_data(),
+        ManifestContentType::Deletes => builder.build_v2_deletes(),
+    })
+}
+
+fn new_location(table: &Table, prefix: &str) -> String {
+    format!("{}/metadata/{prefix}-{}.avro", table.metadata.location(), Uuid::new_v4())
 }

@@ -1,11 +1,11 @@
 //! Snapshot expiry that honours tags and deletes files.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
-use iceberg::spec::SnapshotRef;
+use iceberg::spec::{ManifestFile, ManifestList, SnapshotRef};
 use iceberg::{TableRequirement, TableUpdate};
 use lakepin_lake::Table;
 use serde_json::json;
@@ -25,9 +25,7 @@ impl Writer {
             return Ok(());
         }
         let commit_ms = start.elapsed().as_millis();
-        let retained: Vec<_> = table.metadata.snapshots().cloned().collect();
-        let unused =
-            &self.files_of(&table, &expired).await? - &self.files_of(&table, &retained).await?;
+        let unused = self.unused_files(&table, &expired).await?;
         let deletions: Vec<_> = unused.iter().map(|file| table.storage.delete(file)).collect();
         stream::iter(deletions).buffer_unordered(CONCURRENT_REQUESTS).try_collect::<()>().await?;
         let line = json!({
@@ -74,19 +72,55 @@ impl Writer {
         }
     }
 
-    /// The manifest lists, manifests, data files and delete files that some snapshots need.
-    async fn files_of(&self, table: &Table, snapshots: &[SnapshotRef]) -> Result<HashSet<String>> {
-        let mut files: HashSet<_> =
-            snapshots.iter().map(|s| s.manifest_list().to_owned()).collect();
-        let reads: Vec<_> = snapshots.iter().map(|s| self.generated.manifests(table, s)).collect();
-        let mut lists = stream::iter(reads).buffer_unordered(CONCURRENT_REQUESTS);
-        while let Some(manifests) = lists.try_next().await? {
-            for (manifest, entries) in manifests {
-                if files.insert(manifest.manifest_path) {
-                    files.extend(entries.iter().map(|entry| entry.file_path().to_owned()));
-                }
-            }
+    /// The manifest lists, manifests, data files and delete files that only the `expired` snapshots need.
+    async fn unused_files(
+        &self,
+        table: &Table,
+        expired: &[SnapshotRef],
+    ) -> Result<HashSet<String>> {
+        let retained: Vec<_> = table.metadata.snapshots().cloned().collect();
+        let (old, kept) =
+            futures::try_join!(manifests_of(table, expired), manifests_of(table, &retained))?;
+        let gone: Vec<_> = old
+            .values()
+            .map(|(it, _)| it)
+            .filter(|it| !kept.contains_key(&it.manifest_path))
+            .collect();
+        let mut unused: HashSet<_> =
+            expired.iter().map(|it| it.manifest_list().to_owned()).collect();
+        let mut read = self.generated.entries(table, gone);
+        while let Some((manifest, entries)) = read.try_next().await? {
+            unused.insert(manifest.manifest_path.clone());
+            unused.extend(entries.iter().map(|entry| entry.file_path().to_owned()));
         }
-        Ok(files)
+        // No snapshot lists a file twice, so a manifest that all expired ones had lists none of these.
+        let was_in_all = |it: &ManifestFile| {
+            old.get(&it.manifest_path).is_some_and(|(_, users)| *users == expired.len())
+        };
+        let mut read = self
+            .generated
+            .entries(table, kept.values().map(|(it, _)| it).filter(|it| !was_in_all(it)));
+        while let Some((_, entries)) = read.try_next().await? {
+            entries.iter().for_each(|entry| _ = unused.remove(entry.file_path()));
+        }
+        Ok(unused)
     }
+}
+
+/// By location, the manifests of `snapshots`, each with the number of those that have it.
+async fn manifests_of(
+    table: &Table,
+    snapshots: &[SnapshotRef],
+) -> Result<HashMap<String, (ManifestFile, usize)>> {
+    let reads: Vec<_> = snapshots.iter().map(|it| table.storage.get(it.manifest_list())).collect();
+    let (mut lists, mut all) =
+        (stream::iter(reads).buffer_unordered(CONCURRENT_REQUESTS), HashMap::new());
+    while let Some(list) = lists.try_next().await? {
+        for manifest in ManifestList::parse_with_version(&list, table.metadata.format_version())?
+            .consume_entries()
+        {
+            all.entry(manifest.manifest_path.clone()).or_insert((manifest, 0)).1 += 1;
+        }
+    }
+    Ok(all)
 }

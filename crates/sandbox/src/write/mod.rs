@@ -22,7 +22,7 @@ use iceberg::spec::DataFile;
 use lakepin_lake::{CatalogConfig, Table, TableName};
 use tokio::time::{Instant, sleep_until};
 
-use self::commit::{Change, Kind};
+use self::commit::{Change, Draft, Kind};
 pub use self::layout::Layout;
 use crate::table::{GeneratedTable, frames};
 use crate::turn::Turn;
@@ -33,6 +33,7 @@ const BATCH_ROWS: usize = 4096;
 const FILE_BYTES: u64 = 512 << 20;
 /// About what a row takes in memory, apart from its vector.
 const ROW_BYTES: u64 = 500;
+/// For each writer whose turn comes earlier. None commits faster.
 const TURN_POLL_PAUSE: Duration = Duration::from_millis(20);
 
 /// The flags of `sandbox write`. The steps run in the order of their flags.
@@ -160,7 +161,7 @@ impl Writer {
             let table = self.generated.load().await?;
             let (_, new) = self.own_appends(&table, args.rows)?.next().expect("they never end");
             let added = self.write_range(&table, new.clone()).await?;
-            self.append(new, added).await?;
+            self.append(&table, new, added).await?;
         }
         if args.relabel {
             self.relabel(args.relabel_rows).await?;
@@ -199,7 +200,8 @@ impl Writer {
         while let Some(ready) = written.next().await {
             let ready: Vec<_> = ready.into_iter().map(|step| step?).collect::<Result<_>>()?;
             let new = ready[0].1.start..ready[ready.len() - 1].1.end;
-            self.append(new, ready.into_iter().flat_map(|(files, _)| files).collect()).await?;
+            self.append(&table, new, ready.into_iter().flat_map(|(files, _)| files).collect())
+                .await?;
         }
         Ok(())
     }
@@ -219,11 +221,16 @@ impl Writer {
     }
 
     /// Commits new frames, once those before them are in the table.
-    async fn append(&self, new: Range<u64>, added: Vec<DataFile>) -> Result<()> {
-        while self.args.turn.of > 1 && frames(&self.generated.load().await?)? < new.start {
-            tokio::time::sleep(TURN_POLL_PAUSE).await;
+    async fn append(&self, table: &Table, new: Range<u64>, added: Vec<DataFile>) -> Result<()> {
+        let draft = Draft::new(table, Change { kind: Kind::Append(new.clone()), added }).await?;
+        while self.args.turn.of > 1
+            && let missing @ 1.. = new.start.saturating_sub(frames(&self.generated.load().await?)?)
+        {
+            tokio::time::sleep(TURN_POLL_PAUSE * missing.div_ceil(new.end - new.start) as u32)
+                .await;
         }
-        self.commit(Change { kind: Kind::Append(new), added }).await
+        let _turn = self.turn.lock().await;
+        draft.commit(&self.generated).await
     }
 
     /// Runs one kind of upkeep at a time, since they would conflict.
@@ -277,8 +284,9 @@ impl Writer {
         files::write_data(table, self.args.layout, batches).await
     }
 
-    async fn commit(&self, change: Change) -> Result<()> {
+    async fn commit(&self, table: &Table, change: Change) -> Result<()> {
+        let draft = Draft::new(table, change).await?;
         let _turn = self.turn.lock().await;
-        commit::commit(&self.generated, change).await
+        draft.commit(&self.generated).await
     }
 }

@@ -5,13 +5,13 @@ use arrow::array::{AsArray, RecordBatch};
 use arrow::compute::interleave_record_batch;
 use arrow::datatypes::Int64Type;
 use futures::{StreamExt, TryStreamExt, stream};
-use iceberg::spec::DataFile;
+use iceberg::spec::{DataFile, ManifestFile};
 use lakepin_lake::Table;
 
 use super::commit::{Change, Kind};
 use super::files::{write_data, write_deletes};
 use super::{BATCH_ROWS, Writer};
-use crate::table::{LiveFile, read_columns};
+use crate::table::{LiveFile, files_in, holds_data, read_columns};
 use crate::world::{FRAME_ID, Stream};
 
 impl Writer {
@@ -20,9 +20,12 @@ impl Writer {
         let table = self.generated.load().await?;
         let revision = table.metadata.next_sequence_number() as u64;
         let mut rng = Stream::Relabelling.rng(revision, []);
-        let files = self.generated.current_files(&table).await?;
+        let manifests = self.generated.current_manifests(&table).await?;
+        let chosen = draw_by_files(&manifests, &mut rng);
+        let is_chosen = |it: &ManifestFile| Some(it) == chosen;
+        let files = self.generated.files_where(&table, &manifests, is_chosen, |_, _| true).await?;
         let Some(file) = rng.choice(files.into_values()) else { return Ok(()) };
-        let deleted = self.generated.deleted(&table, &file).await?;
+        let deleted = self.generated.deleted(&table, &file.deletes).await?;
         let mut ids: Vec<i64> = Vec::new();
         for batch in read_columns(&table, &file.data, |column| column == FRAME_ID).await? {
             ids.extend(batch?[FRAME_ID].as_primitive::<Int64Type>().values());
@@ -38,7 +41,8 @@ impl Writer {
             self.write_frames(&table, ids, revision),
             write_deletes(&table, &file.data, positions),
         )?;
-        self.commit(Change { kind: Kind::Relabel(file.into()), added: vec![data, deletes] }).await
+        self.commit(&table, Change { kind: Kind::Relabel(file.into()), added: vec![data, deletes] })
+            .await
     }
 
     /// Deletes each row with the probability `share`.
@@ -49,23 +53,25 @@ impl Writer {
         let files: Vec<_> = self.generated.current_files(&table).await?.into_values().collect();
         let mut added = Vec::new();
         for file in &files {
-            let deleted = self.generated.deleted(&table, file).await?;
+            let deleted = self.generated.deleted(&table, &file.deletes).await?;
             let is_chosen = |position: &u64| rng.f64() < share && !deleted.contains(*position);
             let positions: Vec<_> = (0..file.data.record_count()).filter(is_chosen).collect();
             if !positions.is_empty() {
                 added.push(write_deletes(&table, &file.data, &positions).await?);
             }
         }
-        self.commit(Change { kind: Kind::Delete(files), added }).await
+        self.commit(&table, Change { kind: Kind::Delete(files), added }).await
     }
 
     /// Rewrites small files and files with deletes, or `all` files, into full ones in a new order.
     pub(super) async fn compact(&self, all: bool) -> Result<()> {
         let table = self.generated.load().await?;
-        let is_small = |file: &LiveFile| file.data.record_count() < self.file_rows / 2;
-        let mut files: Vec<_> = self.generated.current_files(&table).await?.into_values().collect();
-        files.retain(|file| all || is_small(file) || !file.deletes.is_empty());
-        let mut groups = pack(files, self.file_rows);
+        let is_due = |data: &DataFile, deletes: &[DataFile]| {
+            all || data.record_count() < self.file_rows / 2 || !deletes.is_empty()
+        };
+        let manifests = self.generated.current_manifests(&table).await?;
+        let files = self.generated.files_where(&table, &manifests, |_| true, is_due).await?;
+        let mut groups = pack(files.into_values().collect(), self.file_rows);
         groups.retain(|group| all || group.len() > 1 || !group[0].deletes.is_empty());
         if groups.is_empty() {
             return Ok(());
@@ -74,14 +80,14 @@ impl Writer {
         let merged: Vec<_> =
             stream::iter(merges).buffered(self.args.parallel_files.get()).try_collect().await?;
         let added = merged.into_iter().flatten().collect();
-        self.commit(Change { kind: Kind::Compact(groups.concat()), added }).await
+        self.commit(&table, Change { kind: Kind::Compact(groups.concat()), added }).await
     }
 
     /// Writes the live rows of some files as one, if there are any.
     async fn merge(&self, table: &Table, files: &[LiveFile]) -> Result<Option<DataFile>> {
         let (mut batches, mut rows) = (Vec::new(), Vec::new());
-        let read = |file| async move {
-            let deleted = self.generated.deleted(table, file).await?;
+        let read = async |file: &LiveFile| {
+            let deleted = self.generated.deleted(table, &file.deletes).await?;
             let batches = read_columns(table, &file.data, |_| true).await?;
             let batches = tokio::task::spawn_blocking(|| batches.collect::<Result<Vec<_>, _>>());
             anyhow::Ok((batches.await??, deleted))
@@ -106,6 +112,19 @@ impl Writer {
         });
         write_data(table, self.args.layout, reordered).await.map(Some)
     }
+}
+
+/// The manifest of a data file that is drawn at random.
+fn draw_by_files<'a>(
+    manifests: &'a [ManifestFile],
+    rng: &mut fastrand::Rng,
+) -> Option<&'a ManifestFile> {
+    let mut of_data = manifests.iter().filter(|it| holds_data(it));
+    let (drawn, mut passed) = (rng.u64(..of_data.clone().map(files_in).sum::<u64>().max(1)), 0);
+    of_data.find(|manifest| {
+        passed += files_in(manifest);
+        passed > drawn
+    })
 }
 
 /// Keeps each episode's frames together, and puts the episodes in an order that `seed` gives.

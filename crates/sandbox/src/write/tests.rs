@@ -16,8 +16,10 @@ async fn rows_of(generated: &GeneratedTable, snapshot_id: i64) -> BTreeMap<i64, 
     let table = generated.load().await.unwrap();
     let snapshot = table.metadata.snapshot_by_id(snapshot_id).unwrap();
     let mut rows = BTreeMap::new();
-    for file in generated.live_files(&table, snapshot).await.unwrap().values() {
-        let deleted = generated.deleted(&table, file).await.unwrap();
+    let manifests = generated.manifests(&table, snapshot).await.unwrap();
+    let files = generated.files_where(&table, &manifests, |_| true, |_, _| true).await.unwrap();
+    for file in files.values() {
+        let deleted = generated.deleted(&table, &file.deletes).await.unwrap();
         let batches = read_columns(&table, &file.data, |_| true).await.unwrap().map(Result::unwrap);
         let single =
             batches.flat_map(|batch| (0..batch.num_rows()).map(move |row| batch.slice(row, 1)));
