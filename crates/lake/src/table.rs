@@ -5,11 +5,11 @@ use std::fmt;
 use std::sync::Arc;
 
 use iceberg::spec::{NameMapping, SnapshotReference, TableMetadata};
+use lakepin_storage::{TableStorages, is_within};
 
 use crate::defaults::check_initial_defaults;
 use crate::metadata::parse;
-use crate::snapshot::ParsedFiles;
-use crate::storage::{TableStorages, is_within};
+use crate::parsed::ParsedFiles;
 use crate::{Error, Loaded, Result, Storage, TableName};
 
 const NAME_MAPPING_PROPERTY: &str = "schema.name-mapping.default";

@@ -12,15 +12,13 @@ mod positions;
 mod scope;
 mod slot;
 
-use std::any::Any;
 use std::hash::Hash;
 use std::num::Wrapping;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use lakepin_blocks::to_bytes;
 use lakepin_pages::FileFacts;
-use moka::future::Cache;
 use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
 
@@ -38,7 +36,6 @@ use crate::{Error, Result, Table};
 const PARALLEL_READS: usize = 256;
 /// A pass over all manifests holds this many at a time.
 const MANIFESTS_AT_ONCE: usize = 64;
-const CACHE_BYTES: u64 = 512 << 20;
 
 /// A sum over rows, each of which counts as its file's digest. Two sets of rows of equal weight have
 /// equally many rows in each file.
@@ -207,50 +204,4 @@ fn listed_twice(location: &str) -> Error {
     Error::Unreadable(format!(
         "the snapshot lists {location} twice, so its rows have no single address"
     ))
-}
-
-/// Manifests and delete files as they were parsed. A name may be used again, so each is known by
-/// the commit that added it too.
-#[derive(Default)]
-pub(crate) struct ParsedFiles(OnceLock<Cache<u128, Weighed>>);
-
-/// A value, and the bytes of memory that it takes.
-type Weighed = (Arc<dyn Any + Send + Sync>, u32);
-
-impl ParsedFiles {
-    /// What `parse` makes of `inputs`, with concurrent calls merged. It also gives the bytes of
-    /// memory that its result takes.
-    async fn get<T: Any + Send + Sync>(
-        &self,
-        inputs: impl Hash,
-        parse: impl Future<Output = Result<(T, usize)>>,
-    ) -> Result<Arc<T>> {
-        let cache = self.0.get_or_init(|| {
-            Cache::builder().max_capacity(CACHE_BYTES).weigher(|_, &(_, bytes)| bytes).build()
-        });
-        let key = digest((std::any::TypeId::of::<T>(), inputs));
-        let erased = async {
-            let (value, bytes) = parse.await?;
-            Ok((Arc::new(value) as _, u32::try_from(bytes).unwrap_or(u32::MAX)))
-        };
-        let (value, _) =
-            cache.try_get_with(key, erased).await.map_err(Arc::<Error>::unwrap_or_clone)?;
-        Ok(value.downcast().expect("the key names the type"))
-    }
-}
-
-fn digest(inputs: impl Hash) -> u128 {
-    let mut hasher = xxhash_rust::xxh3::Xxh3::new();
-    inputs.hash(&mut hasher);
-    hasher.digest128()
-}
-
-impl From<lakepin_pages::Error> for Error {
-    fn from(error: lakepin_pages::Error) -> Self {
-        match error {
-            lakepin_pages::Error::NotFound { file } => Self::Missing(file.to_string()),
-            lakepin_pages::Error::Unavailable { .. } => Self::Store(error.to_string()),
-            _ => Self::Unreadable(error.to_string()),
-        }
-    }
 }

@@ -5,9 +5,9 @@
 
 #![allow(dead_code, deprecated)]
 
-#[path = "../../../../crates/lake/src/storage/direct/connections.rs"]
+#[path = "../../../../crates/storage/src/storage/direct/connections.rs"]
 mod connections;
-#[path = "../../../../crates/lake/src/storage/direct/signer.rs"]
+#[path = "../../../../crates/storage/src/storage/direct/signer.rs"]
 mod signer;
 
 mod storage {

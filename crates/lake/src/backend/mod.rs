@@ -1,0 +1,145 @@
+//! The kinds of catalog, behind one trait.
+
+mod config;
+mod glue;
+mod hive;
+pub(crate) mod listing;
+mod metadata_file;
+mod metastore;
+mod pointer;
+mod rest;
+mod rest_session;
+mod sql;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use iceberg::{TableCreation, TableRequirement, TableUpdate};
+use sqlx::{Postgres, Sqlite};
+
+pub use self::config::CatalogConfig;
+pub use self::hive::OwnLocks;
+use self::pointer::PointerCatalog;
+pub use self::pointer::UNLOCK_PATIENCE;
+use self::sql::Sql;
+pub use self::sql::{HOLD_LOCK, RUN_STATEMENTS, hold_lock, run_statements};
+use crate::{Error, Loaded, Result, Table, TableName};
+
+/// The longest that any call about one table takes. Its single steps have shorter limits.
+const CALL_LIMIT: Duration = Duration::from_secs(30);
+
+/// A table in a listing.
+#[derive(serde::Serialize, serde::Deserialize)]
+pub struct Listed {
+    /// Its name.
+    pub name: TableName,
+    /// Its metadata file, if the listing says.
+    pub location: Option<String>,
+}
+
+/// One kind of catalog.
+#[async_trait]
+pub trait Backend: Send + Sync {
+    /// Whether a commit replaces the metadata that we read, rather than being applied by a server.
+    fn has_races(&self) -> bool {
+        false
+    }
+
+    /// See [`Catalog::stamps_commits`](crate::Catalog::stamps_commits).
+    fn stamps_commits(&self) -> bool {
+        false
+    }
+
+    /// Whether it is known to keep every name in lower case, however that is spelled.
+    fn folds_names(&self) -> bool {
+        false
+    }
+
+    /// See [`Catalog::free_abandoned_locks`](crate::Catalog::free_abandoned_locks).
+    fn free_abandoned_locks(&self, _: &Table) {}
+
+    /// See [`Catalog::hang_up`](crate::Catalog::hang_up).
+    async fn hang_up(&self) {}
+
+    /// See [`Catalog::close`](crate::Catalog::close).
+    async fn close(&self) {}
+
+    /// For how long our commits have kept the table's writers waiting at a lock since the last call.
+    fn take_writers_wait(&self, _: &TableName) -> Duration {
+        Duration::ZERO
+    }
+
+    /// Every table, in every namespace that can be listed.
+    async fn list(&self) -> Result<Vec<Listed>>;
+
+    /// The table's present state. An earlier one, if `known`, only saves work.
+    async fn load(&self, name: &TableName, known: Option<Loaded>) -> Result<Loaded>;
+
+    /// Applies `updates` to the table's present state if that meets `requirements`, atomically.
+    async fn commit(
+        &self,
+        name: &TableName,
+        known: Option<Loaded>,
+        requirements: &[TableRequirement],
+        updates: &[TableUpdate],
+    ) -> Result<Loaded>;
+
+    /// Whether the catalog itself refuses a commit that would undo another, however late it arrives.
+    async fn checks_commits(&self, _: &TableName) -> Result<bool> {
+        Ok(true)
+    }
+
+    /// Creates a table, and its namespace if need be.
+    async fn create(&self, name: &TableName, creation: TableCreation) -> Result<Loaded>;
+
+    /// Forgets a table and leaves its files.
+    async fn drop_table(&self, name: &TableName) -> Result<()>;
+
+    /// A catalog that is a service with a quota returns itself. It is then listed piece by piece,
+    /// and asked less often about a table that is idle.
+    fn namespaces(&self) -> Option<&dyn Namespaces> {
+        None
+    }
+}
+
+/// A catalog whose listing takes requests for each namespace.
+#[async_trait]
+pub trait Namespaces: Send + Sync {
+    /// The namespaces directly in `parent`, which is empty for the top level.
+    async fn namespaces_in(&self, parent: &[String]) -> Result<Vec<Vec<String>>>;
+
+    /// The tables directly in `namespace`. Fails with [`Error::Denied`] if the catalog says that it
+    /// is closed to us. Each request has a time limit, but a large namespace takes many.
+    async fn tables_in(&self, namespace: &[String]) -> Result<Vec<Listed>>;
+}
+
+/// The catalog that `config` names.
+pub(crate) async fn connect(config: &CatalogConfig) -> Result<Arc<dyn Backend>> {
+    let scheme = config.uri.split([':', '+']).next().unwrap_or_default();
+    Ok(match scheme {
+        "sqlite" => {
+            let sqlite = Sql::<Sqlite>::open(config).await?;
+            Arc::new(PointerCatalog::new(sqlite, config))
+        }
+        "postgres" | "postgresql" => {
+            Arc::new(PointerCatalog::new(Sql::<Postgres>::open(config).await?, config))
+        }
+        "glue" => Arc::new(PointerCatalog::new(glue::Glue::new(config)?, config)),
+        "thrift" => Arc::new(PointerCatalog::new(hive::Hive::new(config)?, config)),
+        "http" | "https" => Arc::new(rest::Rest::new(config)?),
+        _ => {
+            let schemes = "sqlite:///, postgres://, http://, https://, glue:// or thrift://";
+            return Err(Error::Config(format!("a catalog's URI starts with {schemes}")));
+        }
+    })
+}
+
+/// Gives `call` its time limit, after which it fails with the error that `late` makes.
+pub(crate) async fn limited<T>(
+    call: impl Future<Output = Result<T>>,
+    late: fn(String) -> Error,
+) -> Result<T> {
+    let outcome = tokio::time::timeout(CALL_LIMIT, call).await;
+    outcome.unwrap_or_else(|_| Err(late(format!("no answer within {CALL_LIMIT:?}"))))
+}

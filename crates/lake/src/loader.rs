@@ -1,0 +1,96 @@
+//! Turns what a catalog gives into tables, and parses each state only once.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use lakepin_storage::{TableStorages, indexes_beside};
+use parking_lot::Mutex;
+
+use crate::backend::{Backend, limited};
+use crate::parsed::ParsedFiles;
+use crate::{Error, Loaded, Result, Storage, Table, TableName};
+
+/// Metadata of this size takes milliseconds to parse, so that leaves the async threads.
+const LARGE_METADATA_BYTES: usize = 128 << 10;
+
+/// A catalog's backend, with the last known state of each table and the means to reach its files.
+pub(crate) struct Loader {
+    pub backend: Arc<dyn Backend>,
+    pub storages: Arc<TableStorages>,
+    /// Reaches files with the operator's own settings.
+    pub plain: Storage,
+    index_location: Option<String>,
+    known: Mutex<HashMap<TableName, (Loaded, Table)>>,
+    parsed: Arc<ParsedFiles>,
+}
+
+/// A table's state, and whether the loader has not had it before.
+pub(crate) struct Remembered {
+    pub table: Table,
+    pub is_new: bool,
+}
+
+impl Loader {
+    pub fn new(
+        backend: Arc<dyn Backend>,
+        storages: TableStorages,
+        plain: Storage,
+        index_location: Option<&str>,
+    ) -> Self {
+        let index_location = index_location.map(|folder| folder.trim_end_matches('/').into());
+        let (known, parsed) = Default::default();
+        Self { backend, storages: storages.into(), plain, index_location, known, parsed }
+    }
+
+    pub fn has_quota(&self) -> bool {
+        self.backend.namespaces().is_some()
+    }
+
+    pub fn index_location_of(&self, location: &str) -> Option<String> {
+        self.index_location.clone().or_else(|| indexes_beside(location))
+    }
+
+    pub fn marker_of(&self, table: uuid::Uuid, location: &str) -> Option<String> {
+        Some(format!("{}/{table}.json", self.index_location_of(location)?))
+    }
+
+    pub fn known(&self, name: &TableName) -> Option<Loaded> {
+        self.known.lock().get(name).map(|(loaded, _)| loaded.clone())
+    }
+
+    pub fn knows(&self, name: &TableName) -> bool {
+        self.known.lock().contains_key(name)
+    }
+
+    /// Forgets all tables but these, which are sorted.
+    pub fn keep_only(&self, tables: &[TableName]) {
+        self.known.lock().retain(|name, _| tables.binary_search(name).is_ok());
+    }
+
+    /// The table's present state, which is neither parsed nor kept.
+    pub async fn fetch(&self, name: &TableName) -> Result<Loaded> {
+        limited(self.backend.load(name, self.known(name)), Error::Catalog).await
+    }
+
+    pub async fn remember(&self, name: &TableName, loaded: Loaded) -> Result<Remembered> {
+        if let Some((known, table)) = self.known.lock().get_mut(name)
+            && known.location == loaded.location
+            && (known.json.as_ptr() == loaded.json.as_ptr() || known.json == loaded.json)
+        {
+            self.storages.update(name, &table.metadata, &loaded);
+            *known = loaded;
+            return Ok(Remembered { table: table.clone(), is_new: false });
+        }
+        let (owned, source, parsed) = (name.clone(), loaded.clone(), self.parsed.clone());
+        let storages = self.storages.clone();
+        let parse = move || Table::parse(owned, source, parsed, &storages);
+        let table = if loaded.json.len() < LARGE_METADATA_BYTES {
+            parse()
+        } else {
+            let parsed = tokio::task::spawn_blocking(parse).await;
+            parsed.map_err(|lost| Error::unreadable(&loaded.location, lost))?
+        }?;
+        self.known.lock().insert(name.clone(), (loaded, table.clone()));
+        Ok(Remembered { table, is_new: true })
+    }
+}

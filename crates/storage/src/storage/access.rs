@@ -1,0 +1,170 @@
+//! One set of settings and credentials, with the clients that use it.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use object_store::ObjectStore;
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use super::clouds::{OnMove, Target};
+use super::grant::{Grant, Grants, Renew};
+use super::http::Transport;
+use super::location::{Bucket, Location, Service};
+use super::scope::{Purpose, Scope};
+use crate::aws::Sessions;
+use crate::error::with_causes;
+use crate::{Error, Properties, Result, settings};
+
+#[derive(Clone, Default)]
+pub(super) struct Access {
+    settings: Arc<Properties>,
+    /// Longest prefix first.
+    grants: Arc<[Grant]>,
+    /// None for a storage that is no table's.
+    pub scope: Option<Arc<Scope>>,
+    /// Until when the scope is taken to know of every other table.
+    pub assured_until: Option<Instant>,
+    transport: Arc<Mutex<Option<Transport>>>,
+    aws: Arc<Sessions>,
+    clients: Arc<Mutex<HashMap<Bucket, Clients>>>,
+}
+
+/// The clients of one bucket.
+#[derive(Default)]
+struct Clients {
+    by_use: HashMap<Use, Arc<dyn ObjectStore>>,
+    /// The region that S3 has said the bucket is in.
+    region: Option<String>,
+    /// A store that stands in for the bucket.
+    given: Option<Arc<dyn ObjectStore>>,
+}
+
+/// What sets one client of a bucket apart from another.
+#[derive(PartialEq, Eq, Hash)]
+struct Use {
+    /// The position in `grants` of the first that covers the location.
+    grant: Option<usize>,
+    prefers_own_credentials: bool,
+    stem: Option<String>,
+}
+
+impl Access {
+    pub fn with_bucket(name: &str, store: Arc<dyn ObjectStore>) -> Self {
+        let bucket = Bucket { service: Service::S3, name: name.to_owned(), account: None };
+        let clients = [(bucket, Clients { given: Some(store), ..Clients::default() })];
+        Self { clients: Arc::new(Mutex::new(clients.into())), ..Self::default() }
+    }
+
+    pub fn with_properties<'a>(
+        &self,
+        properties: impl IntoIterator<Item = (&'a String, &'a String)>,
+    ) -> Self {
+        let layer = properties.into_iter().filter(|(key, _)| settings::is_setting(key));
+        let mut merged = Properties::clone(&self.settings);
+        settings::overlay(&mut merged, layer.map(|(k, v)| (k.clone(), v.clone())).collect());
+        if merged == *self.settings {
+            return self.clone();
+        }
+        Self { settings: Arc::new(merged), clients: Arc::default(), ..self.clone() }
+    }
+
+    /// This, with those of a table's own `properties` that are followed. Its writers may ask for
+    /// encryption only where the operator and the catalog have not.
+    pub fn with_table_properties<'a>(
+        &self,
+        properties: impl IntoIterator<Item = (&'a String, &'a String)>,
+    ) -> Self {
+        let is_encrypted = self.settings.keys().any(|key| settings::is_encryption(key));
+        self.with_properties(properties.into_iter().filter(|(key, _)| {
+            settings::is_for_tables(key) && !(is_encrypted && settings::is_encryption(key))
+        }))
+    }
+
+    pub fn with_grants(&self, grants: &Grants, renew: &Renew) -> Self {
+        let mut grants: Vec<_> =
+            grants.iter().map(|(prefix, grant)| Grant::new(prefix, grant, renew)).collect();
+        grants.sort_by_key(|grant| std::cmp::Reverse(grant.prefix.len()));
+        Self { grants: grants.into(), clients: Arc::default(), ..self.clone() }
+    }
+
+    pub fn confined(self, scope: Arc<Scope>) -> Self {
+        Self { scope: Some(scope), ..self }
+    }
+
+    /// The locations that the catalog vends credentials for.
+    pub fn prefixes(&self) -> impl Iterator<Item = &str> {
+        self.grants.iter().map(|grant| &*grant.prefix)
+    }
+
+    /// Vended credentials do not count, since they renew themselves.
+    pub fn has_the_settings_of(&self, other: &Self) -> bool {
+        (&self.settings, &self.scope) == (&other.settings, &other.scope)
+            && self.prefixes().eq(other.prefixes())
+    }
+
+    /// Where `spelled` points, if that may be reached.
+    pub fn locate(&self, spelled: &str, purpose: Purpose) -> Result<Location> {
+        let location = Location::parse(spelled)?;
+        self.scope.iter().try_for_each(|scope| scope.check(&location, spelled, purpose))?;
+        Ok(location)
+    }
+
+    /// The client for the location `spelled`, which lies in `bucket` under `stem`.
+    pub fn client(
+        &self,
+        bucket: &Bucket,
+        stem: Option<&str>,
+        spelled: &str,
+        prefers_own_credentials: bool,
+    ) -> Result<Arc<dyn ObjectStore>> {
+        let grant = self.grants.iter().position(|grant| grant.covers(spelled));
+        let prefers_own_credentials = prefers_own_credentials && grant.is_some();
+        let key = Use { grant, prefers_own_credentials, stem: stem.map(str::to_owned) };
+        let mut clients = self.clients.lock();
+        let known = clients.get(bucket);
+        if let Some(client) =
+            known.and_then(|known| known.given.as_ref().or(known.by_use.get(&key)))
+        {
+            return Ok(client.clone());
+        }
+        let target = Target {
+            bucket,
+            stem,
+            settings: &self.settings,
+            grants: self.grants.iter().filter(|grant| grant.covers(spelled)).collect(),
+            prefers_own_credentials,
+            region: known.and_then(|known| known.region.clone()),
+            on_move: self.on_move(bucket.clone()),
+            transport: self.transport()?,
+            aws: &self.aws,
+        };
+        let client = target
+            .connect()
+            .map_err(|cause| Error::Config(format!("cannot reach {}: {cause}", bucket.name)))?;
+        clients.entry(bucket.clone()).or_default().by_use.insert(key, client.clone());
+        Ok(client)
+    }
+
+    fn on_move(&self, bucket: Bucket) -> OnMove {
+        let clients = Arc::downgrade(&self.clients);
+        Arc::new(move |region| {
+            let Some(clients) = clients.upgrade() else { return };
+            if let Some(known) = clients.lock().get_mut(&bucket)
+                && known.region.as_deref() != Some(region)
+            {
+                tracing::debug!(bucket = bucket.name, region, "the bucket is in another region");
+                *known = Clients { region: Some(region.to_owned()), ..Clients::default() };
+            }
+        })
+    }
+
+    fn transport(&self) -> Result<Transport> {
+        let mut shared = self.transport.lock();
+        if let Some(transport) = &*shared {
+            return Ok(transport.clone());
+        }
+        let transport = Transport::new().map_err(|error| Error::Config(with_causes(&error)))?;
+        Ok(shared.insert(transport).clone())
+    }
+}
