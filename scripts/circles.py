@@ -13,12 +13,10 @@ from pathlib import Path
 KNOWN = {
     "blocks": ["cache reads", "format object"],
     "cells": ["axes space", "codes lanes probe", "matching scan shard sieve stripe wide"],
-    "directory": ["column run"],
     "indexer": ["jobs plan site work", "machine sharing"],
     "lake": ["aws catalog snapshot storage table", "error name"],
     "lakepin": ["cli commands http settings telemetry"],
     "query": ["admission api failure limits", "coordinator leaf node"],
-    "segment": ["columns text", "row_map rows vector"],
     "serving": ["placement routing"],
 }
 

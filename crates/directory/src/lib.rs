@@ -12,6 +12,7 @@
 mod builder;
 mod column;
 mod directory;
+mod effort;
 mod hashes;
 mod postings;
 mod run;
@@ -19,5 +20,6 @@ mod terms;
 
 pub use builder::{BuiltRun, RunBuilder, Summary};
 pub use directory::{Count, Directory};
+pub use effort::Effort;
 pub use postings::{LiveRows, MOST_RUN_ROWS, Scored, Ties, Wanted};
-pub use run::{Effort, Run};
+pub use run::Run;

@@ -13,6 +13,7 @@ use lakepin_segment::{Columns, RowSet, Segment};
 use serde::{Deserialize, Serialize};
 
 use crate::column::Column;
+use crate::effort::Effort;
 use crate::terms::Terms;
 
 /// A mounted run. It numbers its segments from zero.
@@ -59,17 +60,6 @@ impl Body {
 
 fn part_of<T>(parts: &[(i32, T)], field: i32) -> Option<&T> {
     parts.iter().find(|(id, _)| *id == field).map(|(_, part)| part)
-}
-
-/// How much of a run a search may read. More rules out more segments.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Effort {
-    /// Only the outline, so it never waits.
-    Bounds,
-    /// Also the hashes of single keys.
-    Keys,
-    /// Also the lists of values and of terms.
-    Everything,
 }
 
 impl Run {

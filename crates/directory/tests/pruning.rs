@@ -11,7 +11,7 @@ use itertools::Itertools;
 use lakepin_blocks::{ObjectId, Reads, run_in_memory};
 use lakepin_directory::{Directory, Effort, Run, RunBuilder, Summary};
 use lakepin_segment::filter::Predicate;
-use lakepin_segment::text::{Analyzer, Ranking, Scope, Statistics, Term, TextQuery};
+use lakepin_segment::text::{Analyzer, Bm25Ranking, Scope, Statistics, Term, TextQuery};
 use lakepin_segment::{Columns, RowSet, Segment, SegmentBuilder, TextColumn};
 
 const FILTERS: [i32; 7] = [3, 4, 5, 6, 7, 8, 9];
@@ -254,7 +254,8 @@ fn words_counts_and_best_scores_agree_with_the_segments() {
             for (index, segment) in (0..).zip(segments) {
                 let rows = &segment.texts().matches(reads, &query).unwrap();
                 let scopes = [Scope { texts: segment.texts(), rows }];
-                let mut ranking = Ranking::new(reads, &query, &statistics, &scopes, None).unwrap();
+                let mut ranking =
+                    Bm25Ranking::new(reads, &query, &statistics, &scopes, None).unwrap();
                 let best = ranking.next().map(|tie| tie.unwrap().score);
                 let bound = bounds.iter().find(|it| it.0 == index).map(|it| it.1);
                 assert!(best <= bound, "seed {seed}: {spelled} scores {best:?} over {bound:?}");

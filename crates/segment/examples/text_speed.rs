@@ -14,7 +14,7 @@ use fastrand::Rng;
 use itertools::Itertools;
 use lakepin_blocks::{ObjectWriter, Reads, Result, UnboundedCache};
 use lakepin_segment::text::{
-    Analyzer, Ranking, Scope, Statistics, TextBuilder, TextPart, TextQuery, Texts,
+    Analyzer, Bm25Ranking, Scope, Statistics, TextBuilder, TextPart, TextQuery, Texts,
 };
 use lakepin_segment::{Numbering, RowMap, RowSet, TextColumn};
 
@@ -103,7 +103,8 @@ fn search(
         Statistics::add_columns(&mut statistics, &texts.statistics(reads, query, None)?);
         scopes.push(Scope { texts, rows });
     }
-    let (mut ranking, mut best) = (Ranking::new(reads, query, &statistics, &scopes, None)?, vec![]);
+    let (mut ranking, mut best) =
+        (Bm25Ranking::new(reads, query, &statistics, &scopes, None)?, vec![]);
     while best.iter().map(|(_, rows): &(_, RowSet)| rows.len() as usize).sum::<usize>() < LIMIT {
         let Some(tie) = ranking.next() else { break };
         best.extend(tie?.rows);

@@ -6,7 +6,7 @@ use iceberg::spec::Schema;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use crate::text::Analyzer;
+use crate::text::TextColumn;
 use crate::vector::Metric;
 
 /// The indexed columns, by Iceberg field id. One column may be in several lists.
@@ -27,15 +27,6 @@ pub struct VectorColumn {
     pub field: i32,
     /// How its distances are measured.
     pub metric: Metric,
-}
-
-/// A column that is searched by words.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct TextColumn {
-    /// Its Iceberg field id.
-    pub field: i32,
-    /// How its values, and queries on it, become terms.
-    pub analyzer: Analyzer,
 }
 
 impl Columns {

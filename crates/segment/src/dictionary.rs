@@ -46,7 +46,7 @@ impl Dictionary {
     /// The payload of `key`, if it has one.
     pub fn get(&self, reads: &Reads, object: ObjectId, key: &[u8]) -> Result<Option<Bytes>> {
         let Some(block) = self.locate(key) else { return Ok(None) };
-        let mut entries = Entries::new(reads.bytes(object, block)?);
+        let mut entries = BlockCursor::new(reads.bytes(object, block)?);
         while let Some((found, payload)) = entries.next()? {
             match found.cmp(key) {
                 Ordering::Less => {}
@@ -75,7 +75,7 @@ impl Dictionary {
         let blocks = self.locate_start(start);
         let mut found = Vec::new();
         for bytes in all(blocks.map(|block| reads.bytes(object, block)))? {
-            found.extend(Entries::starting_with(bytes, start)?);
+            found.extend(BlockCursor::starting_with(bytes, start)?);
         }
         Ok(found)
     }
@@ -87,7 +87,7 @@ impl Dictionary {
         object: ObjectId,
     ) -> impl Iterator<Item = Result<(Vec<u8>, Bytes)>> {
         let of_block =
-            move |fence: &Fence| Entries::starting_with(reads.bytes(object, fence.block)?, &[]);
+            move |fence: &Fence| BlockCursor::starting_with(reads.bytes(object, fence.block)?, &[]);
         self.fences.iter().map(of_block).flatten_ok()
     }
 
@@ -98,13 +98,13 @@ impl Dictionary {
 }
 
 /// Reads one block's entries in order.
-struct Entries {
+struct BlockCursor {
     bytes: Bytes,
     offset: usize,
     key: Vec<u8>,
 }
 
-impl Entries {
+impl BlockCursor {
     fn new(bytes: Bytes) -> Self {
         Self { bytes, offset: 0, key: Vec::new() }
     }

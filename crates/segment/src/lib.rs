@@ -10,6 +10,7 @@ mod inlined;
 mod mask;
 mod nested;
 mod packed;
+mod prefetch;
 mod row_map;
 mod rows;
 mod segment;
@@ -18,14 +19,16 @@ pub mod text;
 pub mod varint;
 pub mod vector;
 
-pub use columns::{Columns, TextColumn, VectorColumn};
+pub use columns::{Columns, VectorColumn};
 pub use dictionary::{Dictionary, DictionaryWriter};
 pub use mask::Mask;
 pub use packed::Packed;
+pub use prefetch::prefetch;
 pub use row_map::{Address, RowFinder, RowMap, Span};
 pub use rows::{Partition, RowBits, RowSet};
 pub use segment::{BuiltSegment, Segment, SegmentBuilder};
 pub use sets::Set;
+pub use text::TextColumn;
 
 /// The most rows that one segment may hold.
 pub const MAX_SEGMENT_ROWS: u32 = 1 << 24;

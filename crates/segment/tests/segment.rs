@@ -15,7 +15,7 @@ use lakepin_blocks::{
     Block, Cache, CacheKey, ObjectId, ObjectRef, ObjectWriter, Reads, Result, all, run_in_memory,
 };
 use lakepin_segment::filter::{Expression, Predicate};
-use lakepin_segment::text::{self, Analyzer, Ranking, TextQuery};
+use lakepin_segment::text::{self, Analyzer, Bm25Ranking, TextQuery};
 use lakepin_segment::vector::{self, Metric};
 use lakepin_segment::{
     Address, Columns, Mask, RowMap, RowSet, Segment, SegmentBuilder, TextColumn, VectorColumn,
@@ -138,7 +138,7 @@ impl Mounted {
         let statistics = texts.statistics(reads, &query, Some(&self.mask))?;
         let rows = &texts.matches(reads, &query)?.and_not(self.mask.dead());
         let scopes = [text::Scope { texts, rows }];
-        let ranking = Ranking::new(reads, &query, &statistics, &scopes, None)?;
+        let ranking = Bm25Ranking::new(reads, &query, &statistics, &scopes, None)?;
         all(ranking.take(ties).map(|tie| self.map.first(reads, &tie?.rows[0].1, None, 10)))
     }
 

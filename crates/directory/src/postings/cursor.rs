@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use lakepin_blocks::{Error, ObjectId, Reads, Result};
-use lakepin_segment::vector::kernels::prefetch;
+use lakepin_segment::prefetch;
 
 use super::sequence::{GROUP, Sequence, Volume};
 

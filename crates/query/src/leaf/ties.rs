@@ -75,7 +75,7 @@ impl First<'_> {
         let ranked = ranked.collect_vec();
         let ceiling = self.after.and_then(|after| after.key.score());
         let (mut ties, mut rows_beyond) = (Vec::new(), 0);
-        for tied in text::Ranking::new(reads, query, statistics, &ranked, ceiling)? {
+        for tied in text::Bm25Ranking::new(reads, query, statistics, &ranked, ceiling)? {
             let text::Tie { score, rows } = tied?;
             for (scope, rows) in rows {
                 rows_beyond += if Some(score) == ceiling { 0 } else { rows.len() as usize };

@@ -16,13 +16,13 @@ use crate::failure::Result;
 
 #[derive(Default)]
 pub struct Mounts {
-    entries: RwLock<HashMap<ObjectId, Arc<Entry>>>,
+    entries: RwLock<HashMap<ObjectId, Arc<MountSlot>>>,
     /// The entries that may have no pin. A sweep looks at these alone.
     loose: Mutex<HashSet<ObjectId>>,
 }
 
 #[derive(Default)]
-struct Entry {
+struct MountSlot {
     value: OnceCell<Arc<dyn Any + Send + Sync>>,
     pins: AtomicUsize,
     is_used: AtomicBool,
@@ -32,7 +32,7 @@ struct Entry {
 pub struct Pin {
     mounts: Arc<Mounts>,
     key: ObjectId,
-    entry: Arc<Entry>,
+    entry: Arc<MountSlot>,
 }
 
 impl Mounts {
@@ -86,7 +86,8 @@ impl Mounts {
 
     /// How many headers of one type are mounted.
     pub fn count<T: Any>(&self) -> usize {
-        let is_one = |entry: &&Arc<Entry>| entry.value.get().is_some_and(|value| value.is::<T>());
+        let is_one =
+            |entry: &&Arc<MountSlot>| entry.value.get().is_some_and(|value| value.is::<T>());
         self.entries.read().values().filter(is_one).count()
     }
 }

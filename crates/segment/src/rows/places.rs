@@ -9,11 +9,11 @@ const ENTRY_PLACES: u32 = u32::BITS;
 pub(super) struct Places {
     pub list: Vec<u32>,
     /// Empty where it would have more entries than `list`.
-    index: Vec<Entry>,
+    index: Vec<IndexWord>,
 }
 
 #[derive(Clone, Copy, Default)]
-struct Entry {
+struct IndexWord {
     /// A bit for each of its places that is listed.
     listed: u32,
     /// How many listed places come before its first.
@@ -26,10 +26,11 @@ impl Places {
         if entries > list.len() {
             return Self { list, index: Vec::new() };
         }
-        let mut index = vec![Entry::default(); entries];
+        let mut index = vec![IndexWord::default(); entries];
         for (count, &place) in (1..).zip(&list) {
             let entry = &mut index[(place / ENTRY_PLACES) as usize];
-            *entry = Entry { listed: entry.listed | 1 << (place % ENTRY_PLACES), before: count };
+            *entry =
+                IndexWord { listed: entry.listed | 1 << (place % ENTRY_PLACES), before: count };
         }
         let mut before = 0;
         for entry in &mut index {

@@ -9,7 +9,7 @@ use lakepin_blocks::{Result, Weight};
 
 use super::encoding::{bitmap, take_run};
 use super::{RowSet, WORD_ROWS, bits_below};
-use crate::vector::kernels::prefetch;
+use crate::prefetch;
 
 /// A skip passes over about this many bytes of runs at least, and under twice as many.
 const SKIPPED_BYTES: usize = 16;

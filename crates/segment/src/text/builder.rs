@@ -10,7 +10,7 @@ use lakepin_blocks::ObjectWriter;
 
 use super::analyzer::Splitter;
 use super::lengths::Lengths;
-use super::part::Entry;
+use super::part::PostingKind;
 use super::postings::{Encoded, Encoder, Occurrence};
 use super::{Analyzer, TextPart};
 use crate::dictionary::DictionaryWriter;
@@ -111,9 +111,9 @@ impl TextBuilder {
             &TermIds { tokens: &tokens, shares: &rows }.count(terms.len()),
             |id, found| {
                 let Encoded { rows, repeats, positions } = encoder.encode(found);
-                postings.push(&Entry::Rows.key(&terms[id]), &rows, out);
+                postings.push(&PostingKind::Rows.key(&terms[id]), &rows, out);
                 if !repeats.is_empty() {
-                    postings.push(&Entry::Repeats.key(&terms[id]), &repeats, out);
+                    postings.push(&PostingKind::Repeats.key(&terms[id]), &repeats, out);
                 }
                 positions_by_term.push(positions);
             },

@@ -1,11 +1,12 @@
 //! Search by words: exact matching, and exact BM25 over the live rows of a whole snapshot.
 //!
 //! [`Texts::matches`] gives a segment's matching rows. To rank them, sum
-//! [`Texts::statistics`] over all segments of the snapshot, then read a [`Ranking`].
+//! [`Texts::statistics`] over all segments of the snapshot, then read a [`Bm25Ranking`].
 
 mod analyzer;
 mod bm25;
 mod builder;
+mod column;
 mod lengths;
 mod outline;
 mod part;
@@ -24,6 +25,7 @@ mod texts;
 pub use analyzer::{Analyzer, Words};
 pub use bm25::{Bm25, Statistics};
 pub use builder::TextBuilder;
+pub use column::TextColumn;
 pub use lengths::Class;
 pub use outline::{ColumnWords, Peak, TermOutline, TextOutline};
 pub use part::TextPart;
@@ -31,5 +33,5 @@ pub use postings::Repeats;
 pub use query::{
     Condition, MAX_QUERY_BYTES, MAX_QUERY_TOKENS, Phrase, ScoredColumn, Term, TextError, TextQuery,
 };
-pub use ranking::{Ranking, Scope, Tie};
+pub use ranking::{Bm25Ranking, Scope, Tie};
 pub use texts::Texts;

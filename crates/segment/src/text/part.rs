@@ -26,7 +26,7 @@ pub struct TextPart {
     pub(super) tokens: u64,
     /// Together they hold one [`Lengths`].
     pub(super) lengths: Vec<Block>,
-    /// By [`Entry::key`].
+    /// By [`PostingKind::key`].
     pub(super) postings: Dictionary,
     /// By term.
     pub(super) positions: Dictionary,
@@ -34,12 +34,12 @@ pub struct TextPart {
 
 /// A term's entries in the postings. They are adjacent, so one request reads both.
 #[derive(Clone, Copy)]
-pub(super) enum Entry {
+pub(super) enum PostingKind {
     Rows,
     Repeats,
 }
 
-impl Entry {
+impl PostingKind {
     pub fn key(self, term: &str) -> Vec<u8> {
         [term.as_bytes(), &[self as u8]].concat()
     }
@@ -125,9 +125,10 @@ impl Reader<'_> {
 
     pub fn rows(&self, term: &Term) -> Result<RowSet> {
         self.memo(term, |it, term| match term {
-            Term::Word(word) => {
-                RowSet::decode(&it.entry(Entry::Rows, word)?.unwrap_or_default(), it.part.rows)
-            }
+            Term::Word(word) => RowSet::decode(
+                &it.entry(PostingKind::Rows, word)?.unwrap_or_default(),
+                it.part.rows,
+            ),
             Term::Prefix { start, stem } => it.prefix(start, stem).rows(),
         })
         .map(Arc::unwrap_or_clone)
@@ -136,7 +137,7 @@ impl Reader<'_> {
     pub fn repeats(&self, term: &Term) -> Result<Arc<Repeats>> {
         self.memo(term, |it, term| match term {
             Term::Word(word) => {
-                Repeats::decode(it.entry(Entry::Repeats, word)?.as_deref(), it.part.rows)
+                Repeats::decode(it.entry(PostingKind::Repeats, word)?.as_deref(), it.part.rows)
             }
             Term::Prefix { start, stem } => it.prefix(start, stem).repeats(),
         })
@@ -153,7 +154,7 @@ impl Reader<'_> {
         })
     }
 
-    fn entry(&self, entry: Entry, word: &str) -> Result<Option<Bytes>> {
+    fn entry(&self, entry: PostingKind, word: &str) -> Result<Option<Bytes>> {
         self.part.postings.get(self.reads, self.object, &entry.key(word))
     }
 
@@ -177,7 +178,10 @@ impl Reader<'_> {
         match terms {
             [Term::Word(word)] => {
                 let postings = self.memo(word, |it, word| {
-                    Postings::new(&it.entry(Entry::Rows, word)?.unwrap_or_default(), it.part.rows)
+                    Postings::new(
+                        &it.entry(PostingKind::Rows, word)?.unwrap_or_default(),
+                        it.part.rows,
+                    )
                 });
                 Ok(postings?.among(few))
             }

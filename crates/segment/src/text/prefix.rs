@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use lakepin_blocks::{Error, Result, all, go_on};
 
-use super::part::{Entry, Reader};
+use super::part::{PostingKind, Reader};
 use super::postings::{Encoder, Positions, Repeats};
 use crate::dictionary::Dictionary;
 use crate::{RowBits, RowSet};
@@ -18,9 +18,10 @@ pub(super) struct Prefix<'a> {
 
 impl Prefix<'_> {
     pub fn rows(self) -> Result<RowSet> {
-        let (part, keys) = (self.reader.part, |stem: &str| vec![Entry::Rows.key(stem)]);
+        let (part, keys) = (self.reader.part, |stem: &str| vec![PostingKind::Rows.key(stem)]);
         let (entries, mut bits) = (self.entries(&part.postings, keys)?, RowBits::new(part.rows));
-        let mut of_rows = entries.iter().filter(|(key, _)| key.ends_with(&[Entry::Rows as u8]));
+        let mut of_rows =
+            entries.iter().filter(|(key, _)| key.ends_with(&[PostingKind::Rows as u8]));
         of_rows
             .try_for_each(|(_, rows)| go_on(rows.len()).and_then(|()| bits.insert_encoded(rows)))?;
         Ok(bits.finish())
@@ -67,14 +68,14 @@ impl Prefix<'_> {
     /// One word after another, with its rows and repeats.
     pub fn words(self) -> Result<impl Iterator<Item = Result<(Vec<u8>, RowSet, Repeats)>> + use<>> {
         let (part, end) = (self.reader.part, self.reader.part.rows);
-        let keys = |stem: &str| vec![Entry::Rows.key(stem), Entry::Repeats.key(stem)];
+        let keys = |stem: &str| vec![PostingKind::Rows.key(stem), PostingKind::Repeats.key(stem)];
         let mut entries = self.entries(&part.postings, keys)?.into_iter().peekable();
         Ok(std::iter::from_fn(move || {
             let (key, rows) = entries.next()?;
-            let Some(word) = key.strip_suffix(&[Entry::Rows as u8]) else {
+            let Some(word) = key.strip_suffix(&[PostingKind::Rows as u8]) else {
                 return Some(Err(Error::corrupt("a term has repeats but no rows")));
             };
-            let repeats = entries.next_if(|(key, _)| key.ends_with(&[Entry::Repeats as u8]));
+            let repeats = entries.next_if(|(key, _)| key.ends_with(&[PostingKind::Repeats as u8]));
             let repeats = Repeats::decode(repeats.as_ref().map(|it| &it.1[..]), end);
             let rows = RowSet::decode(&rows, end);
             Some(rows.and_then(|rows| Ok((word.to_vec(), rows, repeats?))))

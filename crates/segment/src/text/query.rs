@@ -4,9 +4,9 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use super::Analyzer;
+use super::TextColumn;
 use super::analyzer::MAX_WORD_BYTES;
 use super::syntax::{self, Typed};
-use crate::TextColumn;
 use crate::nested::nested;
 
 /// The most tokens that one query may hold.

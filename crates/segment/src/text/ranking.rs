@@ -55,7 +55,7 @@ pub struct Tie {
 
 /// The rows of several segments as [`Tie`]s, by descending score. The work grows with how far it is
 /// read. It never returns [`lakepin_blocks::Error::Pending`].
-pub struct Ranking<'a> {
+pub struct Bm25Ranking<'a> {
     /// For each of the query's columns.
     bm25: Vec<Bm25>,
     /// The number of scored terms, in all columns.
@@ -93,7 +93,7 @@ enum Rows {
     Scored(Vec<(f64, u32)>),
 }
 
-impl<'a> Ranking<'a> {
+impl<'a> Bm25Ranking<'a> {
     /// Starts ranking `scopes` with a whole snapshot's `statistics` for each column, leaving out scores above
     /// `ceiling`. Takes one wave, which [`Texts::hint`] can join to an earlier one.
     pub fn new(
@@ -286,7 +286,7 @@ impl<'a> Ranking<'a> {
     }
 }
 
-impl Iterator for Ranking<'_> {
+impl Iterator for Bm25Ranking<'_> {
     type Item = Result<Tie>;
 
     fn next(&mut self) -> Option<Self::Item> {

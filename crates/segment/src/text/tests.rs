@@ -229,7 +229,7 @@ fn search(
         Ok(RowSet::from_sorted(rows.iter().filter(|&row| fixture.is_live(row) && filter(row))))
     }))?;
     let scopes = fixtures.iter().zip(&among).map(|(of, rows)| Scope { texts: of.texts(), rows });
-    let ranking = Ranking::new(reads, query, &statistics, &scopes.collect_vec(), ceiling)?;
+    let ranking = Bm25Ranking::new(reads, query, &statistics, &scopes.collect_vec(), ceiling)?;
     let ties: Vec<Tie> = ranking.try_collect()?;
     assert!(ties.is_sorted_by(|a, b| a.score > b.score), "a tie came in pieces");
     let mut hits = Vec::new();

@@ -17,9 +17,10 @@ use super::outliers;
 use super::part::{Cell, FINE_BLOCK_ROWS, Header};
 use super::points::Points;
 use super::rotation::{Rotation, width_for};
-use super::simd::{Rows, prefetch};
+use super::simd::Rows;
 use super::tours::tour;
 use super::waiting::Waiting;
+use crate::prefetch;
 
 const MAX_BATCH_ROWS: usize = 1 << 21;
 const MAX_BATCH_VALUES: usize = 1 << 29;

@@ -53,7 +53,7 @@ pub mod kernels {
     pub use super::hadamard::hadamard;
     pub use super::metric::dot;
     pub use super::ranking::indexes_between;
-    pub use super::simd::{Rows, byte_products, masked_sums, prefetch};
+    pub use super::simd::{Rows, byte_products, masked_sums};
 }
 
 pub use builder::VectorBuilder;

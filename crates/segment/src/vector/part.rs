@@ -22,7 +22,8 @@ use super::resident::Resident;
 use super::rotation::{Rotation, SHRINK, width_for};
 use super::rounds::CellId;
 use super::shelf::{SHELF_CELLS, Shelved};
-use super::simd::{Rows, prefetch};
+use super::simd::Rows;
+use crate::prefetch;
 use crate::{Partition, RowSet};
 
 /// With more, a sum of products of bytes could overflow.

@@ -5,7 +5,8 @@ use rayon::prelude::*;
 
 use super::codes;
 use super::floats::{add_bytes, quantise};
-use super::simd::{Rows, byte_product, byte_products, prefetch, vectorised};
+use super::simd::{Rows, byte_product, byte_products, vectorised};
+use crate::prefetch;
 
 /// Points are measured in a typical length, and held this near to it so that squares stay finite.
 const STEP_RANGE: (f32, f32) = (1e-15, 1e12);

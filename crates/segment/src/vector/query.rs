@@ -24,9 +24,9 @@ use super::rotation::{Rotation, SHRINK, width_for};
 use super::rounds::{CellId, Request};
 use super::segments::{Scope, Segments};
 use super::shortlist::Cuts;
-use super::simd::prefetch;
 use super::surrounding::Move;
 use crate::RowSet;
+use crate::prefetch;
 use crate::rows::Window;
 
 /// The most that rounding moves a vector on its way into a code, as a share of its length.

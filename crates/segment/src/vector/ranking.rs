@@ -19,8 +19,9 @@ use super::floats::quantise;
 use super::query::{Query, Target};
 use super::rounds::CellId;
 use super::signs::WIDE_SIGN_DEVIATIONS;
-use super::simd::{Rows, masked_sums, prefetch, vectorised};
+use super::simd::{Rows, masked_sums, vectorised};
 use super::surrounding::{Move, Surrounding};
+use crate::prefetch;
 
 /// A floor takes the centroid to be this many deviations of its signs' error nearer than it seems. That is
 /// ample for a near query, on which little of the error acts. Under dot and in a closer look all of it does, and

@@ -7,7 +7,8 @@ use itertools::Itertools;
 use rayon::prelude::*;
 
 use super::points::{POINTS_A_TASK, Points};
-use super::simd::{prefetch, vectorised};
+use super::simd::vectorised;
+use crate::prefetch;
 
 /// Longer links are left unused, so that a crowd of like streams does not become one.
 const MAX_STREAM_ROWS: u32 = 1024;
