@@ -80,6 +80,7 @@ at which it was written, even where its design is current. [The docs](../README.
 | [row-map](row-map.md) | How row maps are stored | Current |
 | [many-files](many-files.md) | Lists of files, packs and the paged ledger, for very many data files | Current |
 | [row-matching](row-matching.md) | Recognising a row after a compaction | Current |
+| [supplements](supplements.md) | Adding a column without building the others again | Current |
 | [column-signatures](column-signatures.md) | When a schema change makes a segment unusable | Current |
 
 ## Versions

@@ -233,3 +233,23 @@ def test_answers_equal_a_scan_through_alters_commits_and_kills(own_service, seed
         await_definition(service, table)
         check(service, table, columns, rng)
     service.lake.lakepin("verify", NAME)
+
+
+def test_rows_that_change_during_a_long_alter_are_read_again(own_service):
+    """Meanwhile rows are matched without the new columns, so these ones move with other values."""
+    service, rng = own_service(), random.Random(3)
+    table = create(service)
+    lake, changes = service.lake, Changes(table, rng)
+    segments = service.status(table)["segments"]
+    # One read of the last file holds up the first round for longer than a handover allows.
+    last = max(table.scan().plan_files(), key=lambda task: task.file.file_path).file.file_path
+    stall = {"fault": "stall", "stall_ms": 8000, "client": "^indexer$", "times": 1}
+    lake.store("reset")
+    lake.store("faults", [stall | {"key": last.rpartition("/")[2]}])
+    lake.lakepin("index", "alter", NAME, "--add-filter=site", "--add-text=notes")
+    eventually(lambda: lake.store_stats(client="^indexer$", key="parquet$")["requests"] >= segments)
+    for change in [changes.relabel, changes.relabel, changes.append]:
+        change()
+    await_definition(service, table)
+    check(service, table, {"site", "notes"}, rng)
+    lake.lakepin("verify", NAME)
