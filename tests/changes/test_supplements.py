@@ -240,14 +240,12 @@ def test_rows_that_change_during_a_long_alter_are_read_again(own_service):
     service, rng = own_service(), random.Random(3)
     table = create(service)
     lake, changes = service.lake, Changes(table, rng)
-    segments = service.status(table)["segments"]
-    # One read of the last file holds up the first round for longer than a handover allows.
-    last = max(table.scan().plan_files(), key=lambda task: task.file.file_path).file.file_path
-    stall = {"fault": "stall", "stall_ms": 8000, "client": "^indexer$", "times": 1}
+    # The first round then takes too long to be the last.
+    stall = {"fault": "stall", "stall_ms": 400, "client": "^indexer$", "key": "parquet$"}
     lake.store("reset")
-    lake.store("faults", [stall | {"key": last.rpartition("/")[2]}])
+    lake.store("faults", [stall])
     lake.lakepin("index", "alter", NAME, "--add-filter=site", "--add-text=notes")
-    eventually(lambda: lake.store_stats(client="^indexer$", key="parquet$")["requests"] >= segments)
+    eventually(lambda: lake.store_stats(client="^indexer$", key="parquet$")["requests"])
     for change in [changes.relabel, changes.relabel, changes.append]:
         change()
     await_definition(service, table)
