@@ -36,6 +36,8 @@ TARGET_MS = 400
 # A readiness probe every 2 s is this late on average.
 PROBE_LAG_S = 1
 DRAIN_MS = 10_000
+RATE = 130
+RESTART_MBPS = 150
 
 
 @dataclass
@@ -159,8 +161,8 @@ def doubled(cluster: Cluster, seconds: int) -> None:
 
 
 def restarted(cluster: Cluster, _: int) -> None:
-    call(f"{cluster.store_url}/_config?total_mbps=150", "POST")
-    one_copy_s = cluster.index_size()["index_bytes"] / 150e6
+    call(f"{cluster.store_url}/_config?total_mbps={RESTART_MBPS}", "POST")
+    one_copy_s = cluster.index_size()["index_bytes"] / (RESTART_MBPS * 1e6)
     cluster.phase(f"all restart ({one_copy_s:.1f} s a copy)")
     cluster.stop_nodes()
     cluster.add(*range(cluster.count))
@@ -187,7 +189,7 @@ EVENTS: dict[str, tuple[Callable[[Cluster, int], None], int]] = {
     for event, spans in {
         killed: 2,
         paused: 2,
-        replaced: 3,
+        replaced: 4,
         doubled: 2,
         restarted: 1,
         throttled: 1,
@@ -233,13 +235,14 @@ def measure(cluster: Cluster, args: argparse.Namespace, name: str) -> Json:
     def second(phase: Phase) -> int:
         return int(phase.began - cluster.phases[0].began)
 
-    if second(cluster.phases[-2]) >= duration:
+    is_cut_short = second(cluster.phases[-2]) >= duration
+    if is_cut_short:
         say(f"{name} outlasted the load: raise --seconds")
     phases = {
         phase.name: figures(phase, following, report["seconds"][second(phase) : second(following)])
         for phase, following in itertools.pairwise(cluster.phases)
     }
-    return {"phases": phases, "load": report}
+    return {"phases": phases, "load": report, "is_cut_short": is_cut_short}
 
 
 def scenario(cluster: Deployment, args: argparse.Namespace) -> Json:
@@ -260,12 +263,16 @@ def scenario(cluster: Deployment, args: argparse.Namespace) -> Json:
     return results
 
 
+def parser(description: str | None) -> argparse.ArgumentParser:
+    result = runner.parser(description)
+    result.add_argument("--rate", type=int, default=RATE, help="queries a second")
+    result.add_argument("--ingest", type=int, default=5000, help="new rows a second")
+    result.add_argument("--event", nargs="+", choices=EVENTS, default=list(EVENTS), help="in turn")
+    result.set_defaults(rows=4_000_000, file_rows=50_000, max_segment_rows=125_000, stores=1)
+    result.set_defaults(nodes=12, node_threads=1, warm_up=10, seconds=20, check=10)
+    result.set_defaults(deployment=Cluster)
+    return result
+
+
 if __name__ == "__main__":
-    parser = runner.parser(__doc__)
-    parser.add_argument("--rate", type=int, default=130, help="queries a second")
-    parser.add_argument("--ingest", type=int, default=5000, help="new rows a second")
-    parser.add_argument("--event", nargs="+", choices=EVENTS, default=list(EVENTS), help="in turn")
-    parser.set_defaults(rows=4_000_000, file_rows=50_000, max_segment_rows=125_000, stores=1)
-    parser.set_defaults(nodes=12, node_threads=1, warm_up=10, seconds=20, check=10)
-    parser.set_defaults(deployment=Cluster)
-    runner.main(parser, scenario)
+    runner.main(parser(__doc__), scenario)

@@ -35,7 +35,7 @@ impl Balancer {
         Self { client, is_healthy, _checks: checks }
     }
 
-    /// Gives the healthy nodes equal shares. A query goes to a second node if the first cannot be
+    /// Gives the healthy nodes equal shares. A query goes to another whenever its node cannot be
     /// reached, or fails a check meanwhile. A refusal stands.
     pub async fn search(
         &self,
@@ -43,24 +43,26 @@ impl Balancer {
         request: Value,
         deadline: Duration,
     ) -> (usize, Result<Answer, Failure>) {
-        let node = self.pick(number, None);
-        let mut is_healthy = self.is_healthy[node].clone();
-        tokio::select! {
-            outcome = self.client.search(node, request.clone(), deadline) => {
-                if !outcome.as_ref().is_err_and(Failure::is_of_connection) {
-                    return (node, outcome);
+        let mut tried = Vec::new();
+        while let Some(node) = self.pick(number, &tried) {
+            let mut is_healthy = self.is_healthy[node].clone();
+            tokio::select! {
+                outcome = self.client.search(node, request.clone(), deadline) => {
+                    if !outcome.as_ref().is_err_and(Failure::is_of_connection) {
+                        return (node, outcome);
+                    }
                 }
+                _ = is_healthy.wait_for(|is_healthy| !is_healthy) => {}
             }
-            _ = is_healthy.wait_for(|is_healthy| !is_healthy) => {}
+            tried.push(node);
         }
-        let node = self.pick(number, Some(node));
-        (node, self.client.search(node, request, deadline).await)
+        let any = number as usize % self.is_healthy.len();
+        (any, self.client.search(any, request, deadline).await)
     }
 
-    fn pick(&self, number: u64, except: Option<usize>) -> usize {
-        let is_fit = |node: &usize| *self.is_healthy[*node].borrow() && Some(*node) != except;
+    fn pick(&self, number: u64, tried: &[usize]) -> Option<usize> {
+        let is_fit = |node: &usize| *self.is_healthy[*node].borrow() && !tried.contains(node);
         let fit: Vec<_> = (0..self.is_healthy.len()).filter(is_fit).collect();
-        let any = number as usize % self.is_healthy.len();
-        (number as usize).checked_rem(fit.len()).map_or(any, |at| fit[at])
+        Some(fit[(number as usize).checked_rem(fit.len())?])
     }
 }

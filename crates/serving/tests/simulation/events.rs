@@ -103,7 +103,7 @@ fn the_nodes_are_doubled_and_halved_without_a_slow_second() {
 
 #[test]
 fn after_all_restart_with_empty_disks_queries_fail_for_little_longer_than_one_copy_takes() {
-    const COPY: Time = 6 * SECOND;
+    const COPY: Time = 20 * SECOND;
     let schedules = clusters(|schedule| {
         strike(schedule, Trouble::Dies, 1, 2 * SECOND..2 * SECOND + 1);
         schedule.cloud.store_bytes_per_us = Some(SHARE_BYTES * schedule.nodes as u64 / COPY);
