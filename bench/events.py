@@ -248,8 +248,8 @@ def measure(cluster: Cluster, args: argparse.Namespace, name: str) -> Json:
 def scenario(cluster: Deployment, args: argparse.Namespace) -> Json:
     assert isinstance(cluster, Cluster)
     results: Json = {}
-    cluster.further_nodes = args.nodes
     for name in args.event:
+        cluster.further_nodes = 0 if name == "restarted" else args.nodes
         if results:
             cluster.stop_nodes()
             cluster.start_nodes(args.nodes, args.cache_scale, args.node_threads)

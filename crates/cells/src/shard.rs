@@ -116,6 +116,12 @@ impl Shard {
         (0..shard.entries()).all(is_named).then_some(shard).ok_or_else(contradiction)
     }
 
+    /// The blocks of its codes and marks, which no search reads now that it is open.
+    pub fn mounted_blocks(&self) -> impl Iterator<Item = Block> {
+        let marks = self.header.marks.iter().flat_map(StoredLists::blocks);
+        self.header.layers.iter().flatten().chain(marks).copied()
+    }
+
     /// How many entries it has.
     pub fn entries(&self) -> u32 {
         self.starts[self.starts.len() - 1]

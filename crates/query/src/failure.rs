@@ -25,6 +25,9 @@ pub enum Failure {
     /// it has been away and has yet to mount their version.
     #[error("no node that could take the call has a copy of what it needs")]
     Cold(Vec<u32>),
+    /// The node declined a call, since it lacks those items and its disk has no room for them.
+    #[error("no node that could take the call has room for a copy of what it needs")]
+    NoRoom(Vec<u32>),
     /// The node declined a call, since it cannot read the store while other nodes can.
     #[error("the node cannot read the table's store")]
     NoStore,
@@ -60,7 +63,9 @@ impl Failure {
     pub fn for_client(self, named: bool) -> QueryError {
         match self {
             Self::Query(error) => error,
-            Self::Unanswered(_) | Self::Cold(_) => ErrorCode::NodeUnavailable.because(self),
+            Self::Unanswered(_) | Self::Cold(_) | Self::NoRoom(_) => {
+                ErrorCode::NodeUnavailable.because(self)
+            }
             Self::NoStore => ErrorCode::StoreUnavailable.because(self),
             Self::Corrupt(_) => ErrorCode::CorruptFile.because(self),
             Self::Vanished(cause) if named => ErrorCode::SnapshotExpired.because(cause),

@@ -19,7 +19,7 @@ use crate::spread::Spread;
 pub const OWNERS: usize = 2;
 /// A route always has this many of the nodes that rank highest for its part, if it has room.
 const STAND_INS: usize = 4;
-const LONGEST_ROUTE: usize = 7;
+pub(crate) const LONGEST_ROUTE: usize = 7;
 /// When a whole route has failed, the nodes down to this rank are asked.
 const FURTHEST_RANK: usize = 16;
 /// This many of the highest-ranking nodes are remembered for each part. When all of them are full,

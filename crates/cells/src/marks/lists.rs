@@ -36,6 +36,12 @@ pub struct StoredLists {
     pub(super) winners: Vec<Block>,
 }
 
+impl StoredLists {
+    pub(crate) fn blocks(&self) -> impl Iterator<Item = &Block> {
+        [&self.starts, &self.signs, &self.tails, &self.winners].into_iter().flatten()
+    }
+}
+
 /// The marks of one shard.
 pub struct Lists {
     pub(super) axes: usize,

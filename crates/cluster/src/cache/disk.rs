@@ -175,6 +175,10 @@ impl Disk {
         self.shared.extents.write().forget(object, range);
     }
 
+    pub fn forget_within(&self, object: ObjectId, range: Range<u64>) {
+        self.shared.extents.write().forget_within(object, range);
+    }
+
     pub fn write_unless_behind(&self, object: ObjectId, offset: u64, bytes: Bytes) {
         match self.queue_room.clone().try_acquire_many_owned(queue_share(&bytes)) {
             Ok(_queued) => {

@@ -138,6 +138,13 @@ impl NodeCache {
         self.forget_values(objects.into_iter().inspect(forget));
     }
 
+    /// Frees the disk of what lies wholly within a `range` of `object`.
+    pub fn forget_within(&self, object: ObjectId, range: Range<u64>) {
+        if let Some(disk) = &self.disk {
+            disk.forget_within(object, range);
+        }
+    }
+
     /// Frees the memory that is kept under the names of `objects`, and leaves them on the disk.
     pub fn forget_values(&self, objects: impl IntoIterator<Item = ObjectId>) {
         let objects: HashSet<ObjectId> = objects.into_iter().collect();

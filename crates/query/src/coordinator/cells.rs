@@ -1,19 +1,16 @@
 //! Carries the calls of a vector search to the segments and to the directory of cells.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use itertools::Itertools;
 use lakepin_cells::CellSearch;
-use lakepin_cluster::NodeId;
 use lakepin_nearest::{Coverage, Report, Search, Step};
 use lakepin_segment::RowSet;
 use lakepin_segment::vector::{Candidate, Found, Request};
-use lakepin_serving::placement::Placement;
-use lakepin_serving::routing::Routes;
 
 use super::aim::Aim;
 use super::query::Query;
+use super::stripe_routes::StripeRoutes;
 use crate::api::Skipped;
 use crate::failure::Result;
 use crate::mount::{CellCoverage, Kind};
@@ -92,29 +89,21 @@ impl Query<'_> {
         search: Arc<CellSearch>,
     ) -> Result<Vec<Report>> {
         let placement = self.version.placement(Kind::Stripe);
-        let (copies, owners): (Vec<u32>, Vec<NodeId>) =
-            self.choose_copies(directory, &placement).into_iter().unzip();
-        let group =
-            placement.spread().and_then(|it| self.node.router.lock().group_in(it, Instant::now()));
-        let route = |(&copy, owner)| {
-            let replica = group.and_then(|group| placement.replica(copy, group));
-            let nodes = replica.into_iter().chain([owner]).chain(placement.nodes(copy));
-            (placement.id(copy), nodes.unique().collect_vec())
-        };
-        let routes = copies.iter().zip(owners).map(route).collect_vec();
+        let me = self.node.cluster.me();
+        let routes = StripeRoutes::new(placement, &directory.copies, &self.node.router.lock(), me);
         let only =
             (segments.len() < directory.segments.len()).then(|| segments.iter().collect_vec());
         let call = |stripes: &[u32], may_decline| Call::ListCells {
             version: self.version.name.clone(),
-            copies: stripes.iter().map(|stripe| copies[*stripe as usize]).collect(),
+            copies: stripes.iter().map(|stripe| routes.first_copy(*stripe)).collect(),
             search: search.clone(),
             only: only.clone(),
             may_decline,
         };
         let stage = self.optional_stage(if search.inquiry.cells > 0 { "cells" } else { "marks" });
-        let stripes = (0..copies.len() as u32).collect_vec();
+        let stripes = (0..directory.copies.len() as u32).collect_vec();
         let never_skipped = |_, reason| Skipped { segment: None, file: None, reason };
-        match self.gather::<Vec<Report>>(stage, &routes[..], &stripes, call, never_skipped).await {
+        match self.gather::<Vec<Report>>(stage, &routes, &stripes, call, never_skipped).await {
             // In any other order, the hits could depend on who was asked.
             Ok(replies) => {
                 let reports = replies.into_iter().flat_map(|(asked, it)| asked.into_iter().zip(it));
@@ -126,27 +115,5 @@ impl Query<'_> {
                 Ok(Vec::new())
             }
         }
-    }
-
-    /// A copy of each stripe, and the owner to ask. Both owners have it in memory, so this work can go
-    /// where the segments leave room: a node's chance falls with its delay and its number of copies.
-    fn choose_copies(&self, directory: &CellCoverage, placement: &Placement) -> Vec<(u32, NodeId)> {
-        const LEAST_DELAY: Duration = Duration::from_millis(1);
-        let owners = |&copy: &u32| placement.owners(copy).map(move |node| (copy, node));
-        let held = directory.copies.iter().flatten().flat_map(owners).counts_by(|(_, node)| node);
-        let (router, now) = (self.node.router.lock(), Instant::now());
-        // Of waits that are drawn like this, each is the least with a chance in inverse to its mean.
-        let wait = |node| match node == self.node.cluster.me() {
-            true => 0.0,
-            false => {
-                let delay = router.delay(node, now).max(LEAST_DELAY).as_secs_f64();
-                delay * held[&node] as f64 * -(1.0 - fastrand::f64()).ln()
-            }
-        };
-        let choose = |copies: &Vec<u32>| {
-            let waits = copies.iter().flat_map(owners).map(|owner| (wait(owner.1), owner));
-            waits.min_by(|a, b| a.0.total_cmp(&b.0)).expect("every stripe has an owner").1
-        };
-        directory.copies.iter().map(choose).collect()
     }
 }

@@ -33,6 +33,7 @@ mod rows;
 mod scatter;
 mod shared;
 mod statistics;
+mod stripe_routes;
 mod tallies;
 mod trace;
 mod within;

@@ -178,6 +178,7 @@ fn verdict<T>(reply: &Result<T>) -> Verdict {
     match reply {
         Ok(_) => Verdict::Answered,
         Err(Failure::Cold(offsets)) => Verdict::Cold(offsets.clone()),
+        Err(Failure::NoRoom(offsets)) => Verdict::NoRoom(offsets.clone()),
         Err(Failure::NoStore) => Verdict::NoStore,
         Err(Failure::Unanswered(_)) => Verdict::Unreachable,
         Err(Failure::Query(error)) if error.code == Overloaded => Verdict::Full,

@@ -11,6 +11,7 @@ mod ranges;
 mod reading;
 mod recent;
 mod runs;
+mod searched;
 mod store_health;
 mod stripes;
 

@@ -22,7 +22,7 @@ use super::confines::Cleared;
 use super::differences::RecentRoots;
 use super::mounts::Mounts;
 use super::parts::LatestPlacements;
-use super::ranges::Ranges;
+use super::ranges::{Ranges, Reader};
 use super::store_health::StoreHealth;
 use super::{LowestAddresses, MountedSegment, OpenFile};
 use crate::api::ErrorCode;
@@ -99,6 +99,16 @@ impl Objects {
     pub async fn fetch_wave(
         self: &Arc<Self>,
         reads: &Reads,
+        wave: Wave,
+        arrived: impl Fn(ObjectId),
+    ) -> Result<()> {
+        self.fetch(Reader::Search, reads, wave, arrived).await
+    }
+
+    async fn fetch(
+        self: &Arc<Self>,
+        reader: Reader,
+        reads: &Reads,
         mut wave: Wave,
         arrived: impl Fn(ObjectId),
     ) -> Result<()> {
@@ -108,7 +118,9 @@ impl Objects {
         let (mut loads, mut awaited) = (JoinSet::new(), HashMap::<_, usize>::default());
         for (object, range) in wave {
             let ranges = self.ranges.clone();
-            loads.spawn(async move { (object, range.start, ranges.load(object, range).await) });
+            loads.spawn(
+                async move { (object, range.start, ranges.load(reader, object, range).await) },
+            );
             *awaited.entry(object).or_default() += 1;
         }
         while let Some(loaded) = loads.join_next().await {
@@ -134,13 +146,23 @@ impl Objects {
         self.shared(object, self.parse(object, parse)).await
     }
 
+    /// The same for one that is read nearly whole, so that its blocks count as a search's do.
+    pub async fn open_large<T: Any + Send + Sync>(
+        self: &Arc<Self>,
+        object: ObjectRef,
+        parse: Parse<T>,
+    ) -> Result<Arc<T>> {
+        let reads = Reads::new(self.ranges.cache.clone());
+        self.shared(object, self.parse_from(Reader::Search, reads, object, parse)).await
+    }
+
     /// An object as `parse` makes it.
     pub async fn parse<T>(
         self: &Arc<Self>,
         object: ObjectRef,
         parse: impl Fn(&Reads, ObjectRef) -> Parsed<T>,
     ) -> Result<T> {
-        self.parse_from(Reads::new(self.ranges.cache.clone()), object, parse).await
+        self.parse_from(Reader::Mount, Reads::new(self.ranges.cache.clone()), object, parse).await
     }
 
     /// Opens a small object that every node needs. Only the table's watchers read it from the store.
@@ -172,7 +194,7 @@ impl Objects {
             (&self.peers.cluster, Call::Relay { table: self.table.clone(), object, base });
         let parse = |bytes: Bytes| async move {
             let reads = Reads::of_objects([(object.id, bytes.clone())]);
-            let parsed = self.parse_from(reads, object, parse).await?;
+            let parsed = self.parse_from(Reader::Mount, reads, object, parse).await?;
             roots.inspect(|roots| roots.keep(object, bytes));
             Ok(parsed)
         };
@@ -273,7 +295,7 @@ impl Objects {
         self.damaged.send_if_modified(|damaged| damaged.insert(object));
     }
 
-    fn opened<T: Any + Send + Sync>(&self, object: ObjectId) -> Option<Arc<T>> {
+    pub(super) fn opened<T: Any + Send + Sync>(&self, object: ObjectId) -> Option<Arc<T>> {
         self.opened.lock().get(&object)?.upgrade()?.downcast().ok()
     }
 
@@ -295,11 +317,16 @@ impl Objects {
 
     async fn parse_from<T>(
         self: &Arc<Self>,
+        of_blocks: Reader,
         reads: Reads,
         object: ObjectRef,
         parse: impl Fn(&Reads, ObjectRef) -> Parsed<T>,
     ) -> Result<T> {
-        let fetch = |wave| self.store_health.observe(self.fetch_wave(&reads, wave, drop));
+        let fetch = |wave: Wave| {
+            let is_header = wave.iter().all(|(_, range)| range.start >= object.header.offset);
+            let reader = if is_header { Reader::Mount } else { of_blocks };
+            self.store_health.observe(self.fetch(reader, &reads, wave, drop))
+        };
         let parsed = reads.run(|| ready(parse(&reads, object)), fetch).await;
         parsed.inspect_err(|_| self.note_damage(&reads))
     }

@@ -152,7 +152,7 @@ impl Part {
             }
             Self::Stripe(copy) => {
                 objects.mounts.get::<MountedStripe>(copy.mount_key()).is_some()
-                    && copy.shards.iter().all(|it| objects.ranges.has_copy(*it))
+                    && copy.shards.iter().all(|it| objects.has_searched(*it))
             }
         }
     }

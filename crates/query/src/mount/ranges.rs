@@ -1,12 +1,13 @@
 //! Reads ranges of one table's index objects: for queries, and to fill the disk cache.
 //!
 //! A cold search asks for far more than a warm one reads. Queries therefore share a budget of bytes
-//! under way, so that a burst of them cannot starve the copies that would make them warm.
+//! under way and a [`Ration`], so that a burst of them cannot starve the copies that would make them warm.
 
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use bytes::Bytes;
 use foldhash::HashMap;
@@ -14,18 +15,20 @@ use futures::future::{BoxFuture, WeakShared};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use lakepin_blocks::{Cache, ObjectId, ObjectRef, Wave};
 use lakepin_cluster::NodeCache;
-use lakepin_serving::residency::Urgency;
+use lakepin_serving::residency::{READING_BYTES, Ration, Urgency};
 use lakepin_version::IndexStore;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
+use tokio::time::sleep;
 
 use crate::failure::{Failure, Result};
 
-const LOADING_KIB: u32 = 128 << 10;
+const LOADING_KIB: u32 = (READING_BYTES >> 10) as u32;
 /// A small read counts for this much, since it still takes a connection.
 const LEAST_LOAD_KIB: u32 = 32;
-/// It leaves queries an eighth of the bytes that copies have under way.
-const WEIGHT_WHILE_ALL_COPY: u64 = 32;
+/// How often the first read in line looks for its ration, and each of the others for a copy.
+const RATION_CHECK_EVERY: Duration = Duration::from_millis(5);
+const COPY_CHECK_EVERY: Duration = Duration::from_millis(50);
 /// Queries read no more than this at once of the objects that are being copied. Thousands of small
 /// reads of one object leave its copy no bandwidth, and so never end.
 const LOADS_BESIDE_COPIES: usize = 128;
@@ -41,13 +44,24 @@ const CHUNKS_OF_ONE_OBJECT: usize = 16;
 type Loaded = Result<Option<Bytes>>;
 type Load = WeakShared<BoxFuture<'static, Loaded>>;
 
+/// What a range is read for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Reader {
+    Search,
+    /// It is read once, and so needs no ration.
+    Mount,
+}
+
 pub struct Ranges {
     pub store: IndexStore,
     pub cache: Arc<NodeCache>,
     loads: Mutex<HashMap<(ObjectId, Range<u64>), Load>>,
     loading_kib: Semaphore,
-    /// Whether all nodes are making their first copies, which need all that the store can give.
+    /// Whether all nodes are making their first copies, and this one has yet to finish.
     pub are_all_copying: AtomicBool,
+    ration: Mutex<Ration>,
+    /// Of the reads that wait for their ration.
+    line: tokio::sync::Mutex<()>,
     turns_beside_copies: Semaphore,
     /// The copies under way. Each channel closes when its copy ends.
     copies: Mutex<HashMap<ObjectId, watch::Receiver<()>>>,
@@ -68,6 +82,8 @@ impl Ranges {
             loads: Mutex::default(),
             loading_kib: Semaphore::new(LOADING_KIB as usize),
             are_all_copying: AtomicBool::new(false),
+            ration: Mutex::default(),
+            line: tokio::sync::Mutex::default(),
             turns_beside_copies: Semaphore::new(LOADS_BESIDE_COPIES),
             copies: Mutex::default(),
             copy_turns: Semaphore::new(CHUNKS_AT_ONCE),
@@ -78,12 +94,17 @@ impl Ranges {
     }
 
     /// Joins or starts the read of a range. Gives none if the disk holds it by the time its turn comes.
-    pub async fn load(self: &Arc<Self>, object: ObjectId, range: Range<u64>) -> Loaded {
+    pub async fn load(
+        self: &Arc<Self>,
+        reader: Reader,
+        object: ObjectId,
+        range: Range<u64>,
+    ) -> Loaded {
         let key = (object, range);
         let load = {
             let mut loads = self.loads.lock();
             loads.get(&key).and_then(WeakShared::upgrade).unwrap_or_else(|| {
-                let load = Listed(self.clone(), key.clone()).load().boxed().shared();
+                let load = Listed(self.clone(), key.clone()).load(reader).boxed().shared();
                 loads.extend(load.downgrade().map(|load| (key, load)));
                 load
             })
@@ -96,15 +117,24 @@ impl Ranges {
         self.cache.disk_bytes_of(object.id) >= object.header.offset
     }
 
-    /// Copies to the disk cache what it lacks of an object's blocks, in chunks that `read` gives.
+    /// Copies to the disk cache what it lacks of some `ranges` of an object, in chunks that `read` gives.
     pub async fn copy<F: Future<Output = Result<Bytes>>>(
         &self,
-        object: ObjectRef,
+        object: ObjectId,
+        ranges: &[Range<u64>],
         urgency: Urgency,
         read: impl Fn(Range<u64>) -> F + Copy,
     ) -> Result<()> {
         let (_under_way, copy) = watch::channel(());
-        self.copies.lock().insert(object.id, copy.clone());
+        // A second copy of one object waits for the first, and then finds little to do.
+        loop {
+            let mut first =
+                self.copies.lock().entry(object).or_insert_with(|| copy.clone()).clone();
+            if first.same_channel(&copy) {
+                break;
+            }
+            _ = first.changed().await;
+        }
         scopeguard::defer! {
             self.copies.lock().retain(|_, other| !other.same_channel(&copy));
         }
@@ -114,17 +144,23 @@ impl Ranges {
             Urgency::Later => &self.yielding_copy_turns,
             Urgency::Spare => &self.spare_copy_turns,
         };
-        let end = object.header.offset;
-        let starts = stream::iter((0..end).step_by(COPY_CHUNK_BYTES as usize));
-        let copy_chunk = |start: u64| async move {
-            let chunk = start..end.min(start + COPY_CHUNK_BYTES);
-            if !self.cache.holds(object.id, chunk.clone()) {
+        let chunks_of = |&Range { start, end }: &Range<u64>| {
+            let starts = (start..end).step_by(COPY_CHUNK_BYTES as usize);
+            starts.map(move |start| start..end.min(start + COPY_CHUNK_BYTES))
+        };
+        let chunks = stream::iter(Vec::from_iter(ranges.iter().flat_map(chunks_of)));
+        let copy_chunk = |chunk: Range<u64>| async move {
+            if !self.cache.holds(object, chunk.clone()) {
                 let _turn = turns.acquire().await;
-                self.cache.warm(object.id, start, read(chunk).await?).await;
+                let with_all = self.are_all_copying.load(Relaxed);
+                if with_all || urgency == Urgency::Missed {
+                    self.ration.lock().earn(chunk.end - chunk.start, with_all);
+                }
+                self.cache.warm(object, chunk.start, read(chunk).await?).await;
             }
             Result::Ok(())
         };
-        starts.map(Ok).try_for_each_concurrent(CHUNKS_OF_ONE_OBJECT, copy_chunk).await
+        chunks.map(Ok).try_for_each_concurrent(CHUNKS_OF_ONE_OBJECT, copy_chunk).await
     }
 
     /// Waits for the end of a copy of one of the objects of `wave`. False if none is under way.
@@ -136,6 +172,31 @@ impl Ranges {
         let Some(mut copy) = under_way else { return false };
         _ = copy.changed().await;
         true
+    }
+
+    /// Waits until a search may read a `range`, which counts for so many `bytes`, or need not.
+    async fn await_ration(&self, object: ObjectId, range: &Range<u64>, bytes: u64) {
+        let is_rationed = || {
+            let is_missing = self.missed_copy_turns.available_permits() < MISSED_CHUNKS_AT_ONCE;
+            (is_missing || self.are_all_copying.load(Relaxed)) && !self.cache.is_disk_late()
+        };
+        let paid = async {
+            let _first_in_line = self.line.lock().await;
+            while is_rationed() && !self.ration.lock().take(bytes) {
+                sleep(RATION_CHECK_EVERY).await;
+            }
+        };
+        let copied = async {
+            while !self.cache.holds(object, range.clone()) {
+                sleep(COPY_CHECK_EVERY).await;
+            }
+        };
+        if is_rationed() {
+            tokio::select! {
+                () = paid => {}
+                () = copied => {}
+            }
+        }
     }
 
     /// One request to the store.
@@ -151,12 +212,13 @@ impl Ranges {
 }
 
 impl Listed {
-    async fn load(self) -> Loaded {
+    async fn load(self, reader: Reader) -> Loaded {
         let Self(ranges, (object, range)) = &self;
         let kib =
             ((range.end - range.start) >> 10).clamp(LEAST_LOAD_KIB.into(), LOADING_KIB.into());
-        let weight = if ranges.are_all_copying.load(Relaxed) { WEIGHT_WHILE_ALL_COPY } else { 1 };
-        let kib = (weight * kib).min(LOADING_KIB.into());
+        if reader == Reader::Search {
+            ranges.await_ration(*object, range, kib << 10).await;
+        }
         let is_being_copied = ranges.copies.lock().contains_key(object);
         let _turn_beside_copy = match is_being_copied {
             true => Some(ranges.turns_beside_copies.acquire().await),
@@ -182,7 +244,6 @@ impl Drop for Listed {
 mod tests {
     use std::pin::pin;
 
-    use lakepin_blocks::Block;
     use lakepin_lake::Storage;
     use object_store::memory::InMemory;
 
@@ -198,9 +259,12 @@ mod tests {
         let wave = vec![(other, 0..10), (id, 500..600)];
         assert!(!ranges.await_copy(&wave).await);
 
-        let object = ObjectRef { id, header: Block { offset: 1000, len: 100 } };
+        let blocks = 0..1000;
         let turn = ranges.missed_copy_turns.acquire_many(MISSED_CHUNKS_AT_ONCE as u32).await;
-        let mut copy = pin!(ranges.copy(object, Urgency::Missed, |chunk| ranges.read(id, chunk)));
+        let mut copy =
+            pin!(ranges.copy(id, std::slice::from_ref(&blocks), Urgency::Missed, |chunk| {
+                ranges.read(id, chunk)
+            }));
         assert!(futures::poll!(&mut copy).is_pending());
         assert!(!ranges.await_copy(&vec![(other, 0..10)]).await);
         let mut wait = pin!(ranges.await_copy(&wave));

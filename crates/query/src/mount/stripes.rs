@@ -101,7 +101,7 @@ async fn open_shard(
     room: &Semaphore,
 ) -> Result<Arc<Shard>> {
     let _held = room.acquire_many(shard.size().min(MOUNTING_BYTES) as u32).await;
-    objects.open(shard, |reads, shard| block_in_place(|| Shard::open(reads, shard))).await
+    objects.open_large(shard, |reads, shard| block_in_place(|| Shard::open(reads, shard))).await
 }
 
 /// What a version knows of one column's directory.

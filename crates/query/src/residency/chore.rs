@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::FutureExt;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, try_join_all};
 use lakepin_blocks::ObjectId;
 use lakepin_pages::{Fetcher, Projection};
 use lakepin_serving::residency::{Job, Lane, Role, Urgency};
@@ -32,7 +32,8 @@ pub struct Missing {
 
 #[expect(clippy::large_enum_variant, reason = "there are few chores")]
 pub enum Chore {
-    Mount(Arc<Objects>, Part),
+    /// With the copies that come first, since mounting reads most of them.
+    Mount(Arc<Objects>, Part, Vec<Wanted>),
     Copy(Arc<Objects>, Wanted, Role),
     LoadSigns(Arc<Signs>),
     /// Of these files, this many may be unmounted.
@@ -52,7 +53,7 @@ impl Missing {
     pub fn job(&self) -> Job<Key> {
         let at_once = |lane: Lane, count: &usize| lane.width().min(*count) as u64;
         let (lane, id, size) = match &self.chore {
-            Chore::Mount(_, part) => (Lane::Headers, part.mount_key(), 1),
+            Chore::Mount(_, part, _) => (Lane::Headers, part.mount_key(), 1),
             Chore::Copy(_, Wanted { object, .. }, _) => (Lane::Copies, object.id, object.size()),
             Chore::LoadSigns(signs) => {
                 (Lane::Signs, signs.entry.segment.id, signs.entry.segment.size())
@@ -72,7 +73,8 @@ impl Missing {
     pub fn start(self, fetcher: &Fetcher, sources: Arc<Sources>) -> BoxFuture<'static, Result<()>> {
         let is_short = matches!(
             self.chore,
-            Chore::Mount(_, Part::Segment(..) | Part::LiveRows { .. }) | Chore::MountPageMaps(..)
+            Chore::Mount(_, Part::Segment(..) | Part::LiveRows { .. }, _)
+                | Chore::MountPageMaps(..)
         );
         match is_short || self.urgency == Urgency::Missed {
             true => self.fetch(fetcher, sources),
@@ -83,7 +85,8 @@ impl Missing {
     fn fetch(self, fetcher: &Fetcher, sources: Arc<Sources>) -> BoxFuture<'static, Result<()>> {
         let urgency = self.urgency;
         match self.chore {
-            Chore::Mount(objects, part) => Box::pin(async move {
+            Chore::Mount(objects, part, copies) => Box::pin(async move {
+                try_join_all(copies.iter().map(|wanted| sources.copy(&objects, wanted))).await?;
                 for object in part.copied() {
                     sources.turn_to_open(&objects, object, urgency).await;
                 }

@@ -5,8 +5,9 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
-use lakepin_blocks::ObjectId;
+use lakepin_blocks::{ObjectId, ObjectRef};
 use lakepin_cluster::{NodeCache, NodeId, Stage};
+use lakepin_serving::placement::OWNERS;
 use lakepin_serving::residency::{Asked, Holding, Role, Tense, Urgency, Want};
 use lakepin_serving::routing::Routes;
 use lakepin_version::SegmentEntry;
@@ -26,6 +27,18 @@ const AWAITED_RUN_BYTES: u64 = 64 << 20;
 const MOUNTED_PERCENT: u64 = 150;
 
 type Route = Arc<[NodeId]>;
+
+/// Where this node stands on the route of a part.
+#[derive(Clone)]
+struct Stake {
+    part: Part,
+    rank: usize,
+    tense: Tense,
+    /// The nodes that may have the part's objects.
+    route: Route,
+    /// Whether the part is a stripe's copy other than the first.
+    is_further_copy: bool,
+}
 
 pub struct HeldParts {
     objects: Arc<Objects>,
@@ -61,13 +74,14 @@ impl HeldParts {
         let old_keys: HashSet<_> = old_keys.collect();
         let old_parts =
             leaving.into_iter().flat_map(|old| Kind::served().flat_map(|it| old.parts(it)));
-        let old_ids: HashSet<_> = old_parts.map(Part::id).collect();
+        let old_ids: HashSet<_> = old_parts.clone().map(Part::id).collect();
+        let old_objects: HashSet<_> = old_parts.flat_map(Part::copied).map(|it| it.id).collect();
         let versions =
             [(newest, Tense::Current)].into_iter().chain(leaving.zip(Some(Tense::Leaving)));
         let shares = versions.flat_map(|(version, tense)| share_of(version, tense));
         // When all nodes start, a copy that began again as a missed one would only take from the others.
         let is_starting = self.starts_with_all();
-        let roles = shares.filter_map(|(part, rank, tense, route)| {
+        let roles = shares.filter_map(|Stake { part, rank, tense, route, is_further_copy }| {
             let (id, is_current) = (part.id(), tense == Tense::Current);
             let is_new = is_current && leaving.is_some() && !old_keys.contains(&part.mount_key());
             let bytes = part.copied().into_iter().map(|object| object.size()).sum();
@@ -80,8 +94,11 @@ impl HeldParts {
                 true => Tense::New,
                 false => tense,
             };
-            let held: u64 = part.copied().iter().map(|it| cache.disk_bytes_of(it.id)).sum();
-            let role = Role::of(rank, tense, asked.is_some(), 2 * held > bytes)?;
+            let held = || part.copied().iter().map(|it| cache.disk_bytes_of(it.id)).sum::<u64>();
+            let role = match is_further_copy {
+                true => Role::of_further_copy(rank, tense),
+                false => Role::of(rank, tense, asked.is_some(), 2 * held() > bytes),
+            }?;
             Some((part, role, urgency, route))
         });
         let replicated = [newest].into_iter().chain(leaving).filter(|_| replicates);
@@ -92,16 +109,21 @@ impl HeldParts {
         self.parts = roles
             .sorted_by_key(|(_, role, urgency, _)| (*role != Role::WillAnswer, *role, *urgency))
             .collect();
+        let me = self.objects.peers.cluster.me();
         let is_joining = self.objects.peers.cluster.stage() == Stage::Joining;
         let objects = self.parts.iter().flat_map(|&(ref part, role, urgency, ref route)| {
             let is_slow = matches!(part, Part::Run { body, .. } if body.size() > AWAITED_RUN_BYTES);
-            let urgency =
-                if is_slow && urgency == Urgency::Awaited { Urgency::Later } else { urgency };
-            let urgency = urgency.of_copy(role, is_joining);
-            // Many nodes hold a stripe, so its copy may give way to one that is asked for more.
-            let is_one_of_many = matches!(part, Part::Stripe(_)) && urgency.yields();
-            let role = if is_one_of_many { role.max(Role::StandsIn) } else { role };
-            let wanted = move |object| (Wanted { object, urgency, route: route.clone() }, role);
+            let is_whole =
+                !matches!(part, Part::Stripe(_)) || route.iter().take(OWNERS).contains(&me);
+            let old_objects = &old_objects;
+            let wanted = move |object: ObjectRef| {
+                // A version waits only for the objects that it adds.
+                let can_wait = is_slow || old_objects.contains(&object.id);
+                let urgency =
+                    if can_wait && urgency == Urgency::Awaited { Urgency::Later } else { urgency };
+                let urgency = urgency.of_copy(role, is_joining);
+                (Wanted { object, urgency, route: route.clone(), is_whole }, role)
+            };
             part.copied().into_iter().map(wanted)
         });
         self.wanted = objects.unique_by(|(wanted, _)| wanted.object.id).collect();
@@ -110,12 +132,18 @@ impl HeldParts {
             part.copied().into_iter().map(|object| (object, asked.calls_per_second(now)))
         });
         let rates = rates.into_grouping_map().reduce(|most, _, rate| most.max(rate));
-        self.wanted.iter().map(move |&(Wanted { object, .. }, role)| {
-            let held = cache.disk_bytes_of(object.id);
-            let room = cache.disk_room_of(object.id)
-                + NodeCache::room_for(object.size().saturating_sub(held));
+        let objects = &self.objects;
+        self.wanted.iter().map(move |&(ref wanted @ Wanted { object, is_whole, .. }, role)| {
+            if !is_whole {
+                objects.keep_only_searched(object);
+            }
+            let blocks: u64 = wanted.ranges(objects).iter().map(|it| it.end - it.start).sum();
+            let (bytes, held) =
+                (blocks + object.size() - object.header.offset, cache.disk_bytes_of(object.id));
+            let room =
+                cache.disk_room_of(object.id) + NodeCache::room_for(bytes.saturating_sub(held));
             // Every mounted part has its header on the disk, and that must not outrank a copy.
-            let is_held = 2 * held > object.size();
+            let is_held = 2 * held > bytes;
             Want {
                 holding: Holding::Part,
                 role,
@@ -150,15 +178,13 @@ impl HeldParts {
                 evicted.extend((granted == 0).then_some(object.id));
             } else if granted > 0 {
                 protected.push(object.id);
-                if !self.objects.ranges.has_copy(object) {
+                if !wanted.is_held(&self.objects) {
                     let chore = Chore::Copy(self.objects.clone(), wanted.clone(), role);
                     missing.push(Missing { chore, urgency, delays_readiness: !role.is_future() });
                 }
             }
         }
-        let is_first_copy =
-            |it: &Missing| matches!(it.chore, Chore::Copy(.., role) if role <= Role::TakesOver);
-        let are_all_copying = self.starts_with_all() && missing.iter().any(is_first_copy);
+        let are_all_copying = self.starts_with_all() && !missing.is_empty();
         self.objects.ranges.are_all_copying.store(are_all_copying, Relaxed);
         self.copied.extend(&protected);
         self.objects.protect(protected);
@@ -192,12 +218,26 @@ impl HeldParts {
             let key = part.mount_key();
             let pin = known.remove(&key).unwrap_or_else(|| self.objects.mounts.pin(key));
             if !pin.is_mounted() {
-                let chore = Chore::Mount(self.objects.clone(), part.clone());
+                let chore = Chore::Mount(
+                    self.objects.clone(),
+                    part.clone(),
+                    self.copies_before(part, missing),
+                );
                 missing.push(Missing { chore, urgency, delays_readiness: !role.is_future() });
             }
             self.pins.insert(key, pin);
         }
         fits
+    }
+
+    /// Those of the `missing` copies that mounting a `part` would otherwise read once more.
+    fn copies_before(&self, part: &Part, missing: &[Missing]) -> Vec<Wanted> {
+        let Part::Stripe(stripe) = part else { return Vec::new() };
+        let copies = missing.iter().filter_map(|missing| match &missing.chore {
+            Chore::Copy(_, wanted, _) if stripe.shards.contains(&wanted.object) => Some(wanted),
+            _ => None,
+        });
+        copies.filter(|_| !self.objects.ranges.cache.is_disk_late()).cloned().collect()
     }
 
     fn starts_with_all(&self) -> bool {
@@ -225,7 +265,7 @@ impl Drop for HeldParts {
 }
 
 /// The parts on whose routes this node stands, the newest first, with its rank on each.
-fn share_of(version: &Version, tense: Tense) -> Vec<(Part, usize, Tense, Route)> {
+fn share_of(version: &Version, tense: Tense) -> Vec<Stake> {
     let is_merged =
         |part: &Part| version.root.coming.iter().any(|it| it.merged.segment.id == part.id());
     let mut share = Vec::new();
@@ -233,13 +273,17 @@ fn share_of(version: &Version, tense: Tense) -> Vec<(Part, usize, Tense, Route)>
         let placement = version.placement(kind);
         for (index, rank) in placement.share_of(version.objects.peers.cluster.me()).rev() {
             let part = version.parts(kind)[index as usize].clone();
-            let source = placement.owners(first_copy(version.parts(kind), index)).take(1);
-            let route: Route = source.chain(placement.nodes(index)).unique().collect();
+            let first = first_copy(version.parts(kind), index);
+            let (route, is_further_copy) = (placement.nodes(first).collect(), first != index);
+            let stake = Stake { part, rank, tense, route, is_further_copy };
             if Kind::served().contains(&kind) {
-                let parts = version.companions(&part).into_iter().chain([part]);
-                share.extend(parts.map(|part| (part, rank, tense, route.clone())));
-            } else if tense == Tense::Current && (kind == Kind::ComingStripe || is_merged(&part)) {
-                share.push((part, rank, Tense::Coming, route));
+                let companions = version.companions(&stake.part).into_iter();
+                share.extend(companions.map(|part| Stake { part, ..stake.clone() }));
+                share.push(stake);
+            } else if tense == Tense::Current
+                && (kind == Kind::ComingStripe || is_merged(&stake.part))
+            {
+                share.push(Stake { tense: Tense::Coming, ..stake });
             }
         }
     }
@@ -259,8 +303,8 @@ fn replicas_of(version: &Version) -> Vec<(Part, Route)> {
     for kind in Kind::served() {
         let placement = version.placement(kind);
         for index in placement.replicas_of(version.objects.peers.cluster.me()) {
-            let (part, route) =
-                (&version.parts(kind)[index as usize], Route::from_iter(placement.nodes(index)));
+            let part = &version.parts(kind)[index as usize];
+            let route = Route::from_iter(placement.nodes(first_copy(version.parts(kind), index)));
             let parts = version.companions(part).into_iter().chain([part.clone()]);
             replicas.extend(parts.map(|part| (part, route.clone())));
         }

@@ -50,16 +50,17 @@ impl Holdings {
         true
     }
 
-    /// Takes a grant for each of those wants, and some of the rooms in memory. Returns what is to be fetched.
+    /// Takes a grant for each of those wants, and some of the rooms in memory. The disk has so much room
+    /// left for what queries may come to miss. Returns what is to be fetched.
     pub fn take_up(
         &mut self,
-        grants: &mut impl Iterator<Item = u64>,
+        (grants, disk_room): (&mut impl Iterator<Item = u64>, u64),
         room_for_headers: &mut u64,
         room_for_signs: &mut u64,
     ) -> Vec<Missing> {
         let mut missing = Vec::new();
-        let fits_memory = self.parts.take_up_headers(room_for_headers, &mut missing);
         let fits_disk = self.parts.take_up(grants, &mut missing);
+        let fits_memory = self.parts.take_up_headers(room_for_headers, &mut missing);
         self.parts.take_up_signs(room_for_signs, &mut missing);
         self.files.take_up(grants, &mut missing);
         if self.share.objects.store_health.is_cut_off() {
@@ -69,7 +70,8 @@ impl Holdings {
             Chore::Copy(_, wanted, _) => Some(wanted.object.id),
             _ => None,
         });
-        *self.share.planned.lock() = Some(Planned { coming: coming.collect(), fits_disk });
+        *self.share.planned.lock() =
+            Some(Planned { coming: coming.collect(), fits_disk, disk_room });
         self.share.lacks_memory.store(!fits_memory, Relaxed);
         // A node that has yet to mount older page maps would hold back every version for them.
         let is_behind = missing.iter().any(|missing| {
@@ -79,6 +81,7 @@ impl Holdings {
         let is_awaited = |missing: &&Missing| match missing.chore {
             Chore::CopyColumns(..) => false,
             Chore::Copy(..) if is_disk_late => false,
+            Chore::Mount(.., ref copies) if copies.iter().any(|it| it.urgency.yields()) => false,
             Chore::MountPageMaps(..) if is_behind => false,
             _ => missing.urgency == Urgency::Awaited,
         };

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 use lakepin_cluster::{Cluster, NodeCache, Stage};
 use lakepin_pages::Fetcher;
 use lakepin_serving::residency::{
-    Backlog, Budgets, Holding, Lane, PLAN_EVERY, Role, Settling, Urgency, plan,
+    Backlog, Budgets, Holding, Lane, PLAN_EVERY, Role, Settling, Urgency, plan, room_left,
 };
 use tokio::sync::{Notify, mpsc};
 use tokio::task::{AbortHandle, Id, JoinError, JoinSet};
@@ -40,6 +40,8 @@ pub struct Reconciler {
     /// What each job that waits in the backlog is to fetch.
     waiting: HashMap<Key, Missing>,
     running: HashMap<Key, AbortHandle>,
+    /// The jobs that wait for another node's copy, while the whole cluster starts.
+    deferred: HashSet<Key>,
     tasks: JoinSet<Result<()>>,
     /// Whether a failure has been logged since the last sweep.
     has_warned: bool,
@@ -56,6 +58,7 @@ impl Reconciler {
             backlog: Backlog::default(),
             waiting: HashMap::default(),
             running: HashMap::default(),
+            deferred: HashSet::default(),
             tasks: JoinSet::new(),
             has_warned: false,
         }
@@ -112,7 +115,9 @@ impl Reconciler {
         self.tables.retain_mut(|table| table.want(&mut wants));
         let page_maps = self.cache.memory_capacity().max(LEAST_PAGE_MAP_BYTES);
         let budgets = Budgets { disk: self.cache.disk_capacity(), page_maps };
-        let mut grants = plan(&wants, budgets).into_iter();
+        let grants = plan(&wants, budgets);
+        let (disk_room, mut grants) =
+            (room_left(&wants, &grants, budgets.disk), grants.into_iter());
         let parts = wants.iter().zip(grants.clone()).filter(|(it, _)| it.holding == Holding::Part);
         let planned: u64 = parts.filter(|(it, _)| it.role != Role::HasCopy).map(|it| it.1).sum();
         tracing::trace!(?budgets, plan = ?wants.iter().zip(grants.clone()).collect_vec(), "planned");
@@ -121,7 +126,7 @@ impl Reconciler {
         let (mut room, tables) = (for_signs, self.tables.iter_mut());
         let mut for_headers = self.cache.memory_capacity().max(LEAST_HEADER_BYTES);
         let missing = tables
-            .flat_map(|it| it.take_up(&mut grants, &mut for_headers, &mut room))
+            .flat_map(|it| it.take_up((&mut grants, disk_room), &mut for_headers, &mut room))
             .collect_vec();
         self.cache.set_aside(for_signs - room);
         let jobs = missing.iter().map(Missing::job).collect_vec();
@@ -130,6 +135,7 @@ impl Reconciler {
         for cancelled in self.backlog.replace(jobs, Instant::now().into_std()) {
             self.running.remove(&cancelled).inspect(|task| task.abort());
         }
+        self.deferred.retain(|key| self.backlog.is_resting(key));
         let is_due = |key: &Key| !self.running.contains_key(key) && !self.backlog.is_resting(key);
         let missing = missing.into_iter().map(|missing| (missing.job().key, missing));
         self.waiting = missing.filter(|(key, _)| is_due(key)).collect();
@@ -159,14 +165,20 @@ impl Reconciler {
         {
             tracing::warn!(%error, "cannot warm up");
         }
+        let is_deferred = matches!(ended, Ok((_, Err(Failure::Cold(_)))));
+        if is_deferred && !self.cluster.members().is_serving() {
+            self.deferred.insert(key);
+        }
         let succeeded = matches!(ended, Ok((_, Ok(()))));
         self.report();
         Some(self.backlog.end(key, succeeded, Instant::now().into_std()).into())
     }
 
     fn report(&mut self) {
-        let has_ended =
-            |key: &Key| !self.running.contains_key(key) && !self.waiting.contains_key(key);
-        self.tables.iter_mut().for_each(|table| table.report(has_ended));
+        let Self { running, waiting, deferred, tables, .. } = self;
+        let has_ended = |key: &Key| {
+            !running.contains_key(key) && !waiting.contains_key(key) && !deferred.contains(key)
+        };
+        tables.iter_mut().for_each(|table| table.report(has_ended));
     }
 }

@@ -15,7 +15,7 @@ use tokio::time::Instant;
 
 use crate::api::{ErrorCode, QueryError};
 use crate::failure::{Failure, Result};
-use crate::mount::{Kind, Objects, Version};
+use crate::mount::{Kind, Objects, Part, Version};
 use crate::protocol::{FileRows, Stock};
 
 /// In a cluster that starts as a whole, a node is ready after this long, and goes on copying.
@@ -46,6 +46,8 @@ pub(super) struct Planned {
     pub coming: HashSet<ObjectId>,
     /// Whether it has room for all parts that the node is to answer for.
     pub fits_disk: bool,
+    /// How many more bytes it could take, if queries came to need them.
+    pub disk_room: u64,
 }
 
 /// The versions to hold, each with its generation.
@@ -163,7 +165,7 @@ impl Share {
         let (recent, at) = (version.recent(kind), Instant::now());
         let check = |(offset, calls): (usize, u32)| {
             let part = version.part(kind, indexes[offset])?;
-            Ok((offset, part.id(), calls, !part.is_warm(&self.objects)))
+            Ok((offset, part, calls, !part.is_warm(&self.objects)))
         };
         let parts: Vec<_> =
             recent.unchecked(indexes, at).into_iter().map(check).collect::<Result<_>>()?;
@@ -171,11 +173,15 @@ impl Share {
             self.note_asked_as_replica(at);
         }
         if may_decline {
-            self.decline(
-                parts.iter().filter_map(|(offset, .., is_cold)| is_cold.then_some(*offset)),
-            )?;
+            let cold = parts.iter().filter(|(.., is_cold)| *is_cold);
+            let roomless = cold.clone().filter(|(_, part, ..)| self.lacks_room_for(part));
+            match roomless.map(|(offset, ..)| *offset).collect_vec() {
+                none if none.is_empty() => self.decline(cold.map(|it| it.0), Failure::Cold)?,
+                offsets => self.decline(offsets.into_iter(), Failure::NoRoom)?,
+            }
         }
-        for (offset, id, calls, was_cold) in parts {
+        for (offset, part, calls, was_cold) in parts {
+            let id = part.id();
             if !was_cold {
                 recent.note_warm(indexes[offset], at);
             }
@@ -188,6 +194,15 @@ impl Share {
             }
         }
         Ok(())
+    }
+
+    fn lacks_room_for(&self, part: &Part) -> bool {
+        let lacking = part.copied().into_iter().filter(|it| !self.objects.has_searched(*it));
+        let lacking = lacking.collect_vec();
+        self.planned.lock().as_ref().is_some_and(|planned| {
+            let unplanned = lacking.iter().filter(|it| !planned.coming.contains(&it.id));
+            unplanned.map(|it| it.size()).sum::<u64>() > planned.disk_room
+        })
     }
 
     fn note_asked_as_replica(&self, at: Instant) {
@@ -204,16 +219,24 @@ impl Share {
         may_decline: bool,
     ) -> Result<()> {
         let is_cold = |rows: &FileRows| version.waves_to_file(rows.segment, &rows.file) > 0;
-        if may_decline { self.decline(files.iter().positions(is_cold)) } else { Ok(()) }
+        if may_decline {
+            self.decline(files.iter().positions(is_cold), Failure::Cold)
+        } else {
+            Ok(())
+        }
     }
 
     /// Fails if this node has lost the store, or if the items at some offsets of the call are `cold`.
-    fn decline(&self, cold: impl Iterator<Item = usize>) -> Result<()> {
+    fn decline(
+        &self,
+        cold: impl Iterator<Item = usize>,
+        as_failure: fn(Vec<u32>) -> Failure,
+    ) -> Result<()> {
         let cold = cold.map(|offset| offset as u32).collect_vec();
         let failure = match self.objects.store_health.is_cut_off() {
             true => Failure::NoStore,
             false if cold.is_empty() => return Ok(()),
-            false => Failure::Cold(cold),
+            false => as_failure(cold),
         };
         metrics::counter!("lakepin_calls_declined_total").increment(1);
         Err(failure)

@@ -42,6 +42,23 @@ pub struct Wanted {
     pub urgency: Urgency,
     /// The nodes that may have it, with its first owner first.
     pub route: Arc<[NodeId]>,
+    /// Whether the node keeps all of it, for its peers too, and not only what searches read.
+    pub is_whole: bool,
+}
+
+impl Wanted {
+    /// What the disk is to have of its blocks.
+    pub fn ranges(&self, objects: &Objects) -> Vec<Range<u64>> {
+        let searched = objects.searched_ranges(self.object).filter(|_| !self.is_whole);
+        searched.unwrap_or_else(|| Vec::from_iter(std::iter::once(0..self.object.header.offset)))
+    }
+
+    pub fn is_held(&self, objects: &Objects) -> bool {
+        match self.is_whole {
+            true => objects.ranges.has_copy(self.object),
+            false => objects.has_searched(self.object),
+        }
+    }
 }
 
 impl Sources {
@@ -85,7 +102,7 @@ impl Sources {
             self.turn_at_store(urgency).await;
             objects.store_health.observe(objects.ranges.read(object.id, chunk)).await
         };
-        objects.ranges.copy(object, urgency, read).await
+        objects.ranges.copy(object.id, &wanted.ranges(objects), urgency, read).await
     }
 
     /// The first peer to say that it has all of the object.

@@ -8,12 +8,14 @@ mod asked;
 mod backlog;
 mod pace;
 mod plan;
+mod ration;
 mod settling;
 
 pub use asked::{Asked, Replica};
 pub use backlog::{Backlog, Job, Lane, Urgency};
 pub use pace::Pace;
-pub use plan::{Budgets, Holding, Role, Tense, Want, plan};
+pub use plan::{Budgets, Holding, Role, Tense, Want, plan, room_left};
+pub use ration::{READING_BYTES, Ration};
 pub use settling::Settling;
 
 use std::time::Duration;

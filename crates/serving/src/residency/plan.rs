@@ -25,7 +25,7 @@ pub enum Role {
     TakesOver,
     /// It will be the first owner of a merge that is announced.
     WillAnswer,
-    /// Its group is being asked, since the owners have too much to do.
+    /// It shares the owners' work while it is warm, since they would have too much to do.
     Replicates,
     /// It is the second owner.
     StandsBy,
@@ -68,6 +68,12 @@ impl Role {
             (Tense::Current | Tense::New | Tense::Staying, ..OWNERS) => Some(Self::StandsBy),
             _ => has_copy.then_some(Self::HasCopy),
         }
+    }
+
+    /// The same for a further copy of a part, which has owners of its own.
+    pub fn of_further_copy(rank: usize, tense: Tense) -> Option<Self> {
+        let role = if tense == Tense::Coming { Self::WillAnswer } else { Self::Replicates };
+        (rank < OWNERS).then_some(role)
     }
 }
 
@@ -149,6 +155,12 @@ pub fn plan(wants: &[Want], budgets: Budgets) -> Vec<u64> {
         }
     }
     grants
+}
+
+/// How much more of the `disk` parts could take, if queries came to need them, beside these `grants`.
+pub fn room_left(wants: &[Want], grants: &[u64], disk: u64) -> u64 {
+    let in_use = wants.iter().zip(grants).filter(|(want, _)| want.is_part_in_use());
+    (disk / 100 * PARTS_PERCENT).saturating_sub(in_use.map(|(_, granted)| granted).sum())
 }
 
 /// The narrow columns that a node answers for come before parts, and the others after them.

@@ -7,8 +7,8 @@ use foldhash::HashMap;
 use lakepin_cluster::NodeId;
 
 use super::Routes;
-use super::router::{ABSENT, Router};
-use crate::placement::OWNERS;
+use super::router::{ABSENT, Lack, Router};
+use crate::placement::{LONGEST_ROUTE, OWNERS};
 
 /// The delay that is expected of a node that has to read an item from the store: two waves.
 pub(super) const COLD: Duration = Duration::from_millis(250);
@@ -37,7 +37,20 @@ impl View<'_> {
         match (self.router.delay(node, self.now), (self.silent_since)(node)) {
             (queue, None) => queue,
             (queue, Some(since)) if queue > BUSY && self.now < since + COLD => queue.max(COLD),
-            _ => ABSENT,
+            // However slow the store is, a cold node does better.
+            _ => ABSENT + 3 * self.router.store_lateness(self.now),
+        }
+    }
+
+    /// What reading the store adds for the node at `rank` on a route. The slower the store is, the less
+    /// it helps to share out cold calls, and the more it matters that only one node makes a copy.
+    fn cold_delay(&self, lack: Lack, rank: usize) -> Duration {
+        let lateness = self.router.store_lateness(self.now);
+        let spreading = lateness.mul_f64(rank as f64 / LONGEST_ROUTE as f64);
+        match lack {
+            Lack::Copy => COLD + lateness + spreading,
+            // It would be cold for every later query too.
+            Lack::Room => 2 * (COLD + lateness) + spreading,
         }
     }
 
@@ -57,6 +70,8 @@ pub(super) struct Choice {
     pub node: NodeId,
     /// Whether it is to take the call even if it is cold, since no other node would do better.
     pub insist: bool,
+    /// Whether it has said that it is.
+    pub is_cold: bool,
     /// Whether it will read the store for an item that it does not own, although an earlier node on
     /// the route is there to answer.
     pub stands_in: bool,
@@ -101,7 +116,7 @@ impl<'a> Chooser<'a> {
             && !limits.tried.contains(&node)
             && *self.delays.entry(node).or_insert_with(|| view.delay(node)) < COLD
         {
-            return Some(Choice { node, insist: true, stands_in: false });
+            return Some(Choice { node, insist: true, is_cold: false, stands_in: false });
         }
         let (mut best, mut to_beat) = (None, limits.to_beat);
         let replica = self.group.and_then(|group| Some((0, routes.replica(item, group)?)));
@@ -109,8 +124,13 @@ impl<'a> Chooser<'a> {
             if to_beat.is_some_and(|delay| delay <= margin) {
                 break;
             }
-            let is_cold = view.router.is_cold(node, routes.id(item), view.now);
-            let could_read = |other| routes.may_read(item, other) && !view.is_away(other);
+            let lack_of = |node| view.router.lack(node, routes.id(item), view.now);
+            let (lack, is_cold) = (lack_of(node), lack_of(node).is_some());
+            let could_read = |other| {
+                routes.may_read(item, other)
+                    && !view.is_away(other)
+                    && (lack_of(other) != Some(Lack::Room) || lack == Some(Lack::Room))
+            };
             let stands_in =
                 is_cold && rank >= OWNERS && routes.nodes(item).take(rank).any(could_read);
             if limits.tried.contains(&node)
@@ -120,11 +140,11 @@ impl<'a> Chooser<'a> {
                 continue;
             }
             let queue = *self.delays.entry(node).or_insert_with(|| view.delay(node));
-            let delay = if is_cold { COLD + COLD_WORK * queue } else { queue };
+            let delay = lack.map_or(queue, |lack| view.cold_delay(lack, rank) + COLD_WORK * queue);
             if to_beat.is_none_or(|to_beat| delay + queue + margin < to_beat) {
                 let is_alone = routes.nodes(item).nth(1).is_none();
                 let insist = is_cold || is_alone || limits.declined.contains(&node);
-                (best, to_beat) = (Some(Choice { node, insist, stands_in }), Some(delay));
+                (best, to_beat) = (Some(Choice { node, insist, is_cold, stands_in }), Some(delay));
             }
         }
         best.or_else(|| self.last_resort(routes, item))
@@ -139,6 +159,6 @@ impl<'a> Chooser<'a> {
         }
         let heard = routes.further_nodes(item).into_iter().filter(|node| !view.is_silent(*node));
         let node = heard.chain([view.router.me]).find(|node| !tried.contains(node))?;
-        Some(Choice { node, insist: true, stands_in: true })
+        Some(Choice { node, insist: true, is_cold: false, stands_in: true })
     }
 }

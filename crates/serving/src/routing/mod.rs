@@ -15,7 +15,7 @@ use lakepin_cluster::NodeId;
 
 pub use choice::View;
 pub use round::{CHECK_EVERY, Call, Outcome, Round, Verdict, Work};
-pub use router::Router;
+pub use router::{Lack, Router};
 
 use crate::spread::Spread;
 

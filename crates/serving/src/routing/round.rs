@@ -12,6 +12,7 @@ use lakepin_cluster::NodeId;
 
 use super::Routes;
 use super::choice::{COLD, COLD_WORK, Choice, Chooser, Limits, View};
+use super::router::Lack;
 use crate::placement::OWNERS;
 
 /// How often to call [`Round::check`] while a round lasts.
@@ -59,6 +60,8 @@ pub enum Verdict {
     Answered,
     /// It declined, since it lacks the items at these offsets in the call, or else their version.
     Cold(Vec<u32>),
+    /// It declined, since it lacks those items and has no room to copy them.
+    NoRoom(Vec<u32>),
     /// It declined, since it cannot read the store.
     NoStore,
     /// It could not be reached.
@@ -162,10 +165,12 @@ impl<R: Routes> Round<R> {
         let attempt = &mut self.attempts[call];
         let node = attempt.choice.node;
         match &verdict {
-            Verdict::Cold(offsets) => {
+            Verdict::Cold(offsets) | Verdict::NoRoom(offsets) => {
+                let lack =
+                    if matches!(verdict, Verdict::Cold(_)) { Lack::Copy } else { Lack::Room };
                 let named = offsets.iter().filter_map(|offset| attempt.items.get(*offset as usize));
                 for item in named.chain(attempt.items.iter().filter(|_| offsets.is_empty())) {
-                    view.router.note_cold(node, self.routes.id(*item), view.now);
+                    view.router.note_lack(node, self.routes.id(*item), lack, view.now);
                 }
             }
             Verdict::NoStore | Verdict::Unreachable => view.router.note_absence(node, view.now),
@@ -185,6 +190,10 @@ impl<R: Routes> Round<R> {
     pub fn check(&mut self, view: &mut View) {
         for call in 0..self.attempts.len() {
             let attempt = &self.attempts[call];
+            if attempt.verdict.is_none() && attempt.choice.is_cold && self.work.light {
+                let late = (view.now - attempt.sent_at).saturating_sub(STALLED_AFTER);
+                view.router.note_late_read(late, view.now);
+            }
             let has_open_backups = self.progress_of_backups(call) == Some(Progress::Open);
             if attempt.verdict.is_some() || attempt.is_split || has_open_backups {
                 continue;
@@ -239,7 +248,7 @@ impl<R: Routes> Round<R> {
         let is_backed_up = match verdict {
             Verdict::Answered | Verdict::BadRequest => return,
             // The node did none of the work, so asking another adds no load.
-            Verdict::Cold(_) | Verdict::NoStore | Verdict::Unreachable => {
+            Verdict::Cold(_) | Verdict::NoRoom(_) | Verdict::NoStore | Verdict::Unreachable => {
                 self.back_up(call, false, view)
             }
             Verdict::Unable | Verdict::Full => self.back_up(call, true, view),
@@ -385,5 +394,5 @@ impl<R: Routes> Round<R> {
 }
 
 fn is_decline(verdict: &Verdict) -> bool {
-    matches!(verdict, Verdict::Cold(_) | Verdict::NoStore)
+    matches!(verdict, Verdict::Cold(_) | Verdict::NoRoom(_) | Verdict::NoStore)
 }

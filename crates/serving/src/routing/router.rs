@@ -12,6 +12,8 @@ use crate::spread::Spread;
 pub(super) const ABSENT: Duration = Duration::from_secs(2);
 /// What a reply told is remembered for about this long, so a node that was avoided is tried again.
 const MEMORY: Duration = Duration::from_secs(1);
+/// A store that was slow is taken to be so for about this long.
+const STORE_MEMORY: Duration = Duration::from_secs(5);
 /// A reply moves an expected delay by one of these parts of the difference. A node's rises quickly and
 /// falls slowly, so a queue is left soon after it forms, and one lucky call brings no load back.
 const QUICKLY: f64 = 0.5;
@@ -38,12 +40,23 @@ pub struct Router {
     /// When each node could not be reached, or said that it cannot read the store.
     absent: HashMap<NodeId, Instant>,
     /// When each node said that it lacks a copy of an item.
-    cold: HashMap<(NodeId, ObjectId), Instant>,
+    cold: HashMap<(NodeId, ObjectId), (Instant, Lack)>,
+    /// How much longer than usual the calls that read the store have lately taken, in seconds.
+    store_lateness: Fading,
     /// The cores that this node's queries keep busy, for each table that has groups for replicas.
     loads: HashMap<ObjectId, Fading>,
     swept_at: Instant,
     /// The extra calls that can be afforded, beyond those that any node can. It may be negative.
     savings: Fading,
+}
+
+/// Why a node has declined a call about an item.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Lack {
+    /// It has no copy, but would make one if it had to answer.
+    Copy,
+    /// Its disk is full of other items that queries need.
+    Room,
 }
 
 /// A number that fades towards zero.
@@ -76,6 +89,7 @@ impl Router {
             least_delay: nothing,
             absent,
             cold,
+            store_lateness: nothing,
             loads,
             swept_at: now,
             savings: nothing,
@@ -120,12 +134,24 @@ impl Router {
         self.absent.get(&node).is_some_and(|since| now.duration_since(*since) < ABSENT)
     }
 
-    pub(super) fn is_cold(&self, node: NodeId, item: ObjectId, now: Instant) -> bool {
-        self.cold.get(&(node, item)).is_some_and(|since| now.duration_since(*since) < MEMORY)
+    /// What `node` has just said that it lacks for an `item`, if anything.
+    pub fn lack(&self, node: NodeId, item: ObjectId, now: Instant) -> Option<Lack> {
+        let (since, lack) = self.cold.get(&(node, item))?;
+        (now.duration_since(*since) < MEMORY).then_some(*lack)
     }
 
-    pub(super) fn note_cold(&mut self, node: NodeId, item: ObjectId, now: Instant) {
-        self.cold.insert((node, item), now);
+    pub(super) fn note_lack(&mut self, node: NodeId, item: ObjectId, lack: Lack, now: Instant) {
+        self.cold.insert((node, item), (now, lack));
+    }
+
+    pub(super) fn store_lateness(&self, now: Instant) -> Duration {
+        Duration::from_secs_f64(self.store_lateness.at(now, STORE_MEMORY))
+    }
+
+    /// Notes that a call which reads the store is so `late`.
+    pub(super) fn note_late_read(&mut self, late: Duration, now: Instant) {
+        self.store_lateness =
+            Fading { value: self.store_lateness(now).max(late).as_secs_f64(), since: now };
     }
 
     /// Adds what some ordinary calls earn, and forgets what has faded.
@@ -135,7 +161,7 @@ impl Router {
         if now.duration_since(self.swept_at) > 10 * MEMORY {
             self.swept_at = now;
             self.absent.retain(|_, since| now.duration_since(*since) < ABSENT);
-            self.cold.retain(|_, since| now.duration_since(*since) < MEMORY);
+            self.cold.retain(|_, (since, _)| now.duration_since(*since) < MEMORY);
             self.loads.retain(|_, load| now.duration_since(load.since) < 10 * LOAD_LASTS);
             self.delays.retain(|_, delay| now.duration_since(delay.since) < 10 * MEMORY);
         }

@@ -1,6 +1,6 @@
 //! Each node's disk and its link to the store, driven by the real plan and backlog.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Instant;
 
 use itertools::Itertools;
@@ -8,6 +8,7 @@ use lakepin_cluster::Stage;
 use lakepin_serving::residency::*;
 use lakepin_serving::routing::Routes;
 
+use crate::queries::Request;
 use crate::schedule::{Bug, MS, Time, Trouble};
 use crate::world::{NodeEvent, World, id, index};
 
@@ -34,6 +35,15 @@ pub struct Disk {
     pub has_its_share: bool,
     /// When the copies of each urgency may go on.
     resume_at: BTreeMap<Urgency, Time>,
+    ration: Ration,
+    /// What the last plan has left for segments that queries may come to miss, if there has been one.
+    room: Option<u64>,
+    /// Whether the whole cluster starts, and the last plan has found copies missing.
+    copies_with_all: bool,
+    /// What its queries have under way at a store whose speed is limited.
+    pub reading_bytes: u64,
+    /// The calls that wait for their ration.
+    pub readers: VecDeque<Request>,
 }
 
 struct Copy {
@@ -51,6 +61,15 @@ impl Disk {
 
     pub fn is_relied_on(&self, now: Instant) -> bool {
         self.asked.values().any(|asked| asked.is_relied_on(now))
+    }
+
+    /// Whether a query may read so many `bytes` now.
+    pub fn allows_read(&mut self, bytes: u64) -> bool {
+        if self.reading_bytes >= READING_BYTES {
+            return false;
+        }
+        let is_missed = |copy: &Copy| copy.urgency == Urgency::Missed;
+        !(self.copies_with_all || self.copies.values().any(is_missed)) || self.ration.take(bytes)
     }
 
     fn held(&self, segment: u32) -> u64 {
@@ -72,6 +91,11 @@ impl World {
 
     pub fn is_cold(&self, node: usize, segment: u32) -> bool {
         self.nodes[node].disk.held(segment) < self.table.sizes[segment as usize]
+    }
+
+    pub fn lacks_room(&self, node: usize, segment: u32) -> bool {
+        let (disk, bytes) = (&self.nodes[node].disk, self.table.sizes[segment as usize]);
+        !disk.protected.contains(&segment) && disk.room.is_some_and(|room| room < bytes)
     }
 
     pub fn note_asked(&mut self, node: usize, segment: u32, was_cold: bool) {
@@ -99,6 +123,7 @@ impl World {
 
     /// Each segment that the node has a use for, with its want, its urgency and its grant.
     fn plan_of(&mut self, node: usize) -> Vec<(u32, Want, Urgency, u64)> {
+        let is_starting = self.starts_with_all(node);
         let (now, it) = (self.instant(), &mut self.nodes[node]);
         it.disk.asked.retain(|_, asked| asked.is_in_use(now));
         let served = it.layout.clone();
@@ -117,7 +142,7 @@ impl World {
                 let calls_per_second = asked.map_or(0.0, |it| it.calls_per_second(now));
                 let asked =
                     asked.filter(|it| it.is_recent(now) && it.is_worth_holding(rank, bytes));
-                let is_missed = asked.is_some_and(|asked| asked.was_cold);
+                let is_missed = asked.is_some_and(|asked| asked.was_cold) && !is_starting;
                 let is_new = self.table.new_segment() == Some(segment);
                 let (urgency, holding) = (Urgency::of(is_missed, is_new), Holding::Part);
                 let want = |role| {
@@ -151,6 +176,7 @@ impl World {
         let wanted = wanted.into_iter().unique_by(|(segment, ..)| *segment).collect_vec();
         let wants = wanted.iter().map(|(_, want, _)| *want).collect_vec();
         let grants = plan(&wants, Budgets { disk: self.table.disk_bytes, page_maps: 0 });
+        it.disk.room = Some(room_left(&wants, &grants, self.table.disk_bytes));
         wanted
             .into_iter()
             .zip(grants)
@@ -165,6 +191,7 @@ impl World {
         let (planned, now) = (self.plan_of(node), self.instant());
         let (has_store, is_unpaced) =
             (!self.knows_store_is_lost(node), self.has_bug(Bug::CopiesAllAtOnce));
+        let is_starting = self.starts_with_all(node);
         let (disk, mut jobs) = (&mut self.nodes[node].disk, Vec::new());
         disk.protected.clear();
         for (key, want, urgency, granted) in planned {
@@ -177,6 +204,7 @@ impl World {
             }
         }
         disk.has_its_share |= jobs.iter().all(|job| job.urgency == Urgency::Awaited);
+        disk.copies_with_all = is_starting && !jobs.is_empty();
         if is_unpaced {
             jobs.retain(|job| !disk.is_copying(job.key));
             jobs.into_iter().for_each(|job| self.start_copy(node, job));
@@ -198,6 +226,11 @@ impl World {
         while let Some(job) = self.nodes[node].disk.backlog.start(least) {
             self.start_copy(node, job);
         }
+        self.resume_reads(node);
+    }
+
+    fn starts_with_all(&self, node: usize) -> bool {
+        self.nodes[node].stage == Stage::Joining && !self.nodes[node].members.is_serving()
     }
 
     fn start_copy(&mut self, node: usize, Job { key, urgency, .. }: Job<u32>) {
@@ -226,6 +259,9 @@ impl World {
             false => self.read_store(node, segment, bytes, true),
         };
         let (cores, it) = (self.schedule.workload.cores() as u16, &mut self.nodes[node]);
+        if urgency == Urgency::Missed || it.disk.copies_with_all {
+            it.disk.ration.earn(bytes, it.disk.copies_with_all);
+        }
         if it.members.is_serving() {
             let resume_at = it.disk.resume_at.entry(urgency).or_default();
             *resume_at =
@@ -246,7 +282,8 @@ impl World {
             *self.nodes[node].disk.held.entry(segment).or_default() += bytes;
         }
         if has_store && !is_whole {
-            return self.read_chunk(node, segment);
+            self.read_chunk(node, segment);
+            return self.resume_reads(node);
         }
         self.end_copy(node, segment, has_store);
         self.start_copies(node);

@@ -101,20 +101,37 @@ fn the_nodes_are_doubled_and_halved_without_a_slow_second() {
     check(&schedules, Some(Bug::NeverHandsOver), |record| record.bad_seconds(TARGET_MS).is_empty());
 }
 
+/// The store takes so long to give one copy of the index.
+fn slow_the_store(schedule: &mut Schedule, copy: Time) {
+    schedule.cloud.store_bytes_per_us = Some(SHARE_BYTES * schedule.nodes as u64 / copy);
+}
+
+/// Whether no query fails from so long after the event on.
+fn is_back_within(record: &Record, time: Time) -> bool {
+    record.bad_seconds(Time::MAX).iter().all(|second| *second as Time * SECOND < 2 * SECOND + time)
+}
+
 #[test]
 fn after_all_restart_with_empty_disks_queries_fail_for_little_longer_than_one_copy_takes() {
+    for (copy, bug) in [(6 * SECOND, Bug::NeverAsksPeers), (20 * SECOND, Bug::NeverRations)] {
+        let schedules = clusters(|schedule| {
+            strike(schedule, Trouble::Dies, 1, 2 * SECOND..2 * SECOND + 1);
+            slow_the_store(schedule, copy);
+            schedule.cloud.lasts = 3 * copy;
+        });
+        check(&schedules, Some(bug), |record| is_back_within(record, copy * 3 / 2));
+    }
+}
+
+#[test]
+fn a_zone_that_is_lost_beside_a_slow_store_fails_queries_for_no_longer_than_a_restart() {
     const COPY: Time = 20 * SECOND;
     let schedules = clusters(|schedule| {
-        strike(schedule, Trouble::Dies, 1, 2 * SECOND..2 * SECOND + 1);
-        schedule.cloud.store_bytes_per_us = Some(SHARE_BYTES * schedule.nodes as u64 / COPY);
-        schedule.cloud.lasts = 3 * COPY;
+        strike(schedule, Trouble::Dies, 3, 2 * SECOND..2 * COPY);
+        slow_the_store(schedule, COPY);
+        schedule.disk_shares = 1.9;
     });
-    check(&schedules, Some(Bug::NeverAsksPeers), |record| {
-        record
-            .bad_seconds(Time::MAX)
-            .iter()
-            .all(|it| *it as Time * SECOND < 2 * SECOND + COPY * 3 / 2)
-    });
+    check(&schedules, Some(Bug::NeverRations), |record| is_back_within(record, COPY * 3 / 2));
 }
 
 #[test]

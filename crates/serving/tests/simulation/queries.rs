@@ -528,9 +528,15 @@ impl World {
                 self.reply(node, request, Verdict::NoStore)
             }
             Phase::Declining => {
-                let offsets =
-                    self.cold_segments(node, request).into_iter().map(|it| it.0).collect();
-                self.reply(node, request, Verdict::Cold(offsets));
+                let cold = self.cold_segments(node, request);
+                let roomless = cold.iter().filter(|(_, segment)| self.lacks_room(node, *segment));
+                let verdict = match roomless.map(|(offset, _)| *offset).collect_vec() {
+                    offsets if offsets.is_empty() || self.has_bug(Bug::NeverLacksRoom) => {
+                        Verdict::Cold(cold.iter().map(|(offset, _)| *offset).collect())
+                    }
+                    offsets => Verdict::NoRoom(offsets),
+                };
+                self.reply(node, request, verdict);
             }
             Phase::Reading => self.start_read(node, request),
             Phase::New | Phase::Answering => self.reply(node, request, Verdict::Answered),
@@ -545,11 +551,40 @@ impl World {
         }
         self.nodes[node].disk.cold_bytes += bytes;
         request.cold = cold.len() as u16;
+        if cold.is_empty() {
+            return self.read(node, request, &cold);
+        }
+        self.nodes[node].disk.readers.push_back(request);
+        self.resume_reads(node);
+    }
+
+    /// Starts the reads that the node's ration allows, in their order.
+    pub fn resume_reads(&mut self, node: usize) {
+        while let Some(request) = self.nodes[node].disk.readers.pop_front() {
+            if self.caller_of(request).is_none() {
+                self.drop_request(node, request);
+                continue;
+            }
+            let cold = self.cold_segments(node, request);
+            let is_free = cold.is_empty() || self.has_bug(Bug::NeverRations);
+            if !is_free && !self.nodes[node].disk.allows_read(cold.len() as u64 * COLD_BYTES) {
+                return self.nodes[node].disk.readers.push_front(request);
+            }
+            self.read(node, request, &cold);
+        }
+    }
+
+    fn read(&mut self, node: usize, mut request: Request, cold: &[(u32, u32)]) {
         let warm_cpu = self.load.item_cpu(&self.queries[&request.query].script, Step::Rank);
         request.cpu += (cold.len() as u64 * warm_cpu * (COLD_CPU_FACTOR - 1)) as u32;
         let reads =
             cold.iter().map(|(_, segment)| self.read_store(node, *segment, COLD_BYTES, false));
         let delay = reads.max().unwrap_or(0) + self.random.u64(30 * MS..120 * MS);
+        if self.schedule.cloud.store_bytes_per_us.is_some() && !cold.is_empty() {
+            let bytes = cold.len() as u64 * COLD_BYTES;
+            self.nodes[node].disk.reading_bytes += bytes;
+            self.after(delay, node, NodeEvent::StoreSends { bytes });
+        }
         self.after(delay, node, NodeEvent::ReadEnds(request));
     }
 

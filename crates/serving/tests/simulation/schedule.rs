@@ -128,6 +128,10 @@ pub enum Bug {
     NeverAsksPeers,
     /// No group copies a replica.
     NeverReplicates,
+    /// Cold queries read as much as they like beside the copies.
+    NeverRations,
+    /// A cold node does not tell that its disk is full.
+    NeverLacksRoom,
 }
 
 impl Display for Schedule {

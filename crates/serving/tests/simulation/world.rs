@@ -62,6 +62,7 @@ pub enum NodeEvent {
     Stalls(Trouble),
     Resumes(Trouble),
     ReadEnds(Request),
+    StoreSends { bytes: u64 },
     Check { query: u64, stage: u8 },
     HearsOfMembers,
     Plan { is_due: bool },
@@ -236,6 +237,10 @@ impl World {
             NodeEvent::Stalls(trouble) => self.stall(node, trouble),
             NodeEvent::Resumes(trouble) => self.end_stall(node, trouble),
             NodeEvent::ReadEnds(request) => self.end_read(node, request),
+            NodeEvent::StoreSends { bytes } => {
+                self.nodes[node].disk.reading_bytes -= bytes;
+                self.resume_reads(node);
+            }
             NodeEvent::Check { query, stage } => self.check(query, stage),
             NodeEvent::HearsOfMembers => self.hear_of_members(node),
             NodeEvent::Plan { is_due } => self.plan(node, is_due),
