@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""Runs every event of `events.py`, and prints each figure beside its target. The load is half of the
-nodes' peak, and at least 130 queries a second. Each event gets its own copy of the index and ten
-cores, so that 32 cores run three side by side."""
+"""Runs every event of `events.py`, and prints each figure beside its target. The load is half of
+the nodes' peak, and at least 130 queries a second. Each event gets its own copy of the index and
+ten cores, so that 32 cores run three side by side."""
 
 import argparse
 import json
