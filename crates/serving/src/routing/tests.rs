@@ -117,6 +117,35 @@ fn a_cold_owner_that_has_no_room_leaves_the_reads_to_the_other() {
 }
 
 #[test]
+fn the_first_node_with_room_on_its_disk_reads_the_store() {
+    for (full_disks, reader) in [(2, 3), (4, 1)] {
+        let mut rig = Rig::new();
+        let some_lack_room = |sent: &Sent| match sent {
+            (node, _, true) if *node <= full_disks => Some(Verdict::NoRoom(vec![0, 1])),
+            _ => all_cold(sent),
+        };
+        assert_eq!(rig.run(LIGHT, some_lack_room).1, [reader]);
+    }
+}
+
+#[test]
+fn a_late_store_keeps_calls_on_a_busy_warm_node_but_not_on_a_silent_one() {
+    for (lateness_s, is_silent, expected) in [(0, false, 2), (4, false, 1), (4, true, 2)] {
+        let mut rig = Rig::new();
+        for (port, item) in (2..=4).cartesian_product([0, 1]) {
+            rig.router.note_lack(node(port), ObjectId::derived(item), Lack::Copy, rig.now);
+        }
+        rig.router.note_late_read(Duration::from_secs(lateness_s), rig.now);
+        match is_silent {
+            true => rig.silent.push(1),
+            false => rig.router.note_delay(node(1), Duration::from_secs(2), rig.now),
+        }
+        (0..9).for_each(|_| rig.router.note_delay(node(2), Duration::ZERO, rig.now));
+        assert_eq!(rig.asked(LIGHT, answer), [expected]);
+    }
+}
+
+#[test]
 fn a_stalled_call_is_doubled_only_if_it_is_light_and_another_node_is_warm() {
     let stalls =
         |then: fn(&Sent) -> Option<Verdict>| move |sent: &Sent| then(sent).filter(|_| sent.0 != 1);

@@ -531,7 +531,7 @@ impl World {
                 let cold = self.cold_segments(node, request);
                 let roomless = cold.iter().filter(|(_, segment)| self.lacks_room(node, *segment));
                 let verdict = match roomless.map(|(offset, _)| *offset).collect_vec() {
-                    offsets if offsets.is_empty() || self.has_bug(Bug::NeverLacksRoom) => {
+                    offsets if offsets.is_empty() => {
                         Verdict::Cold(cold.iter().map(|(offset, _)| *offset).collect())
                     }
                     offsets => Verdict::NoRoom(offsets),

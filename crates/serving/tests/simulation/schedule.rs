@@ -130,8 +130,6 @@ pub enum Bug {
     NeverReplicates,
     /// Cold queries read as much as they like beside the copies.
     NeverRations,
-    /// A cold node does not tell that its disk is full.
-    NeverLacksRoom,
 }
 
 impl Display for Schedule {
