@@ -93,7 +93,9 @@ impl Sources {
     /// wait for the first owner's, so that the bytes leave the store only once.
     pub async fn copy(&self, objects: &Objects, wanted: &Wanted) -> Result<()> {
         let Wanted { object, urgency, .. } = *wanted;
-        let holder = &Mutex::new(self.holder(objects, wanted).await?);
+        let holder = self.holder(objects, wanted).await?;
+        tracing::debug!(object = %object.id, bytes = object.size(), ?urgency, ?holder, "copying");
+        let holder = &Mutex::new(holder);
         let read = |chunk: Range<u64>| async move {
             self.turn_for(chunk.end - chunk.start, urgency).await;
             if let Some(bytes) = self.read_peer(holder, object.id, chunk.clone(), urgency).await {
@@ -110,7 +112,7 @@ impl Sources {
         let call = Call::Holds { table: objects.table.clone(), object: wanted.object };
         let mut stocks = FuturesUnordered::new();
         for &peer in wanted.route.iter().filter(|node| **node != self.peers.cluster.me()) {
-            let stock = self.ask(peer, &call);
+            let stock = self.ask(peer, &call, wanted.urgency);
             stocks.push(async move { (peer, stock.await) });
         }
         let mut outcome = Ok(None);
@@ -136,7 +138,10 @@ impl Sources {
     ) -> Option<Bytes> {
         let _turn = self.peer_turns[urgency as usize].acquire().await;
         let peer = (*holder.lock())?;
-        let bytes = self.ask::<Option<Bytes>>(peer, &Call::Chunk { object, range }).await.flatten();
+        let bytes = self
+            .ask::<Option<Bytes>>(peer, &Call::Chunk { object, range }, urgency)
+            .await
+            .flatten();
         match &bytes {
             Some(it) => {
                 metrics::counter!("lakepin_peer_read_bytes_total").increment(it.len() as u64)
@@ -146,10 +151,16 @@ impl Sources {
         bytes
     }
 
-    async fn ask<T: DeserializeOwned>(&self, peer: NodeId, call: &Call) -> Option<T> {
+    /// A peer that gives many nodes their copies may seem silent, so what can wait gives it time.
+    async fn ask<T: DeserializeOwned>(
+        &self,
+        peer: NodeId,
+        call: &Call,
+        urgency: Urgency,
+    ) -> Option<T> {
         tokio::select! {
             biased;
-            () = self.peers.cluster.suspected(peer) => None,
+            () = self.peers.cluster.suspected(peer), if !urgency.yields() => None,
             reply = self.peers.call(peer, call) => reply.ok(),
             () = sleep(PEER_WAIT) => None,
         }
