@@ -58,10 +58,11 @@ impl Scan<'_> {
         let (tree, matching, Self { ranking, sieve, .. }) =
             (self.stripe.tree, self.matching(), &self);
         let from_centre = f64::from(ranking.probe.squared_length).sqrt() * tree.space.unit;
+        let lead = self.search.inquiry.rule.bar_lead * self.goal.deviation();
+        let bar = self.unhoped_cut().map(|cut| cut + lead);
         let listing = Listing {
-            likely_cut: self
-                .unhoped_cut()
-                .map_or(f64::INFINITY, |cut| ranking.origin + f64::from(cut) * tree.space.unit),
+            likely_cut: bar
+                .map_or(f64::INFINITY, |it| ranking.origin + f64::from(it) * tree.space.unit),
             head_end,
             is_complete: sieve.found.len() == matching
                 || ranking.has_ended() && sieve.limit == f32::MAX,

@@ -30,7 +30,7 @@ fn main() -> Result<ExitCode> {
         cases.extend(CASES.iter().map(ToString::to_string));
     }
     println!(
-        "{:48} recall    marks  entries stretches   cells     rows candidates rounds looked  CPU ms",
+        "{:48} recall    marks  entries stretches   cells     rows  blocks candidates rounds looked  CPU ms",
         "kind"
     );
     let mut outcome = ExitCode::SUCCESS;
@@ -62,10 +62,10 @@ fn main() -> Result<ExitCode> {
 }
 
 fn print(Measured { kind, recall, work, cpu_ms }: &Measured) {
-    let Work { marks, entries, stretches, cells, rows, candidates, rounds, looked } = work;
+    let Work { marks, entries, stretches, cells, rows, blocks, candidates, rounds, looked } = work;
     let sign = if *recall < PROMISED_RECALL { '!' } else { ' ' };
     println!(
         "{kind:48} {recall:6.3}{sign}{marks:8.0} {entries:8.0} {stretches:9.0} {cells:7.0} {rows:8.0} \
-         {candidates:10.1} {rounds:6.2} {looked:6.2} {cpu_ms:7.2}"
+         {blocks:7.0} {candidates:10.1} {rounds:6.2} {looked:6.2} {cpu_ms:7.2}"
     );
 }

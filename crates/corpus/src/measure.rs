@@ -74,6 +74,7 @@ impl Measured {
             stretches: mean(|it| it.work.stretches),
             cells: mean(|it| it.work.cells),
             rows: mean(|it| it.work.rows),
+            blocks: mean(|it| it.work.blocks),
             candidates: mean(|it| it.work.candidates),
             rounds: mean(|it| it.work.rounds),
             looked: mean(|it| it.work.looked),

@@ -29,6 +29,8 @@ pub struct Work {
     pub cells: f64,
     /// The rows whose signs it scored.
     pub rows: f64,
+    /// The blocks of the second layer that it read.
+    pub blocks: f64,
     /// The rows whose true vectors it needs.
     pub candidates: f64,
     /// Its rounds of calls.
@@ -125,6 +127,7 @@ pub fn search(
         stretches: work.stretches as f64,
         cells: work.cells as f64,
         rows: work.rows as f64,
+        blocks: work.blocks as f64,
         candidates: candidates.len() as f64,
         rounds: work.steps.into(),
         looked: work.has_looked.into(),

@@ -70,7 +70,7 @@ pub struct Listing {
     pub unit: f64,
     /// The cells up to this key are expected to hold nearly all hits.
     pub head_end: f32,
-    /// The key, as segments measure them, at which the last hit is likely to lie.
+    /// The key, as segments measure them, within which the last hit is likely to lie.
     pub likely_cut: f64,
     /// Whether no other cell may match.
     pub is_complete: bool,

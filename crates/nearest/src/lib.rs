@@ -14,6 +14,7 @@ mod goal;
 mod leads;
 mod marks;
 mod odds;
+mod order;
 mod probes;
 mod ranking;
 mod rule;

@@ -9,7 +9,7 @@ use crate::leads::Leads;
 use crate::rule::{GROWTH, Rule};
 use crate::scans::Scans;
 use crate::stopping::{Evidence, Verdict, judge};
-use crate::{Coverage, Listing};
+use crate::{Coverage, Listing, order};
 
 /// Who ranks the cells, and by what.
 #[derive(Debug, Clone, Default, PartialEq)]
@@ -46,7 +46,7 @@ pub(crate) struct Ranking {
     head_end: f64,
     /// Whether more cells than those may be too near the query for the directory's codes.
     pub is_blurred: bool,
-    /// The key at which the directory expects the last hit.
+    /// The key within which the directory expects the last hit.
     pub likely_cut: Option<f64>,
     /// The cells that surround the query.
     pub surrounding: Leads,
@@ -86,7 +86,7 @@ impl Ranking {
             self.open = self.open.or(&coverage.covered);
         }
         ranked.retain(|(key, ..)| *key <= end);
-        ranked.sort_unstable_by(by_key);
+        let mut ranked = order::sorted(&ranked);
         surrounding.retain(|(_, cell)| !scans.has(cell));
         self.surrounding.extend(surrounding);
 
@@ -143,9 +143,13 @@ impl Ranking {
         next.into_iter().map(|(_, cell, _)| cell).collect()
     }
 
-    /// Drops the cells that were scanned as leads. Their rows are unlike those of its other cells.
-    pub fn drop_scanned(&mut self, scans: &Scans) {
-        self.dropped.extend(self.rest.extract_if(.., |it| scans.has(&it.1)).map(|it| it.1));
+    /// Drops some cells that are scanned as `leads`. Their rows are unlike those of its other cells.
+    pub fn drop_leads(&mut self, leads: &[CellId]) {
+        if !leads.is_empty() {
+            let leads: HashSet<_> = leads.iter().collect();
+            self.dropped
+                .extend(self.rest.extract_if(.., |it| leads.contains(&it.1)).map(|it| it.1));
+        }
     }
 
     /// Whether it would have led to a scanned `cell`.

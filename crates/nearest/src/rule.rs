@@ -19,6 +19,9 @@ pub struct Rule {
     pub even_gaps: f64,
     /// It is at most so many times as long.
     pub longest_tail: f64,
+    /// The first scan's bar lies so many deviations of a row behind the likely last hit. One that proves too
+    /// strict costs a round, which is as much as several hundred reads of the second layer.
+    pub bar_lead: f32,
     /// The first scan takes at least so many cells.
     pub first_cells: usize,
     /// The same after a closer look at all segments.
@@ -91,6 +94,7 @@ impl Rule {
         even_gaps: 1.3,
         longest_tail: 1.8,
         promised_hits: 3.0,
+        bar_lead: 0.6,
         first_cells: 256,
         looked_cells: 1024,
         sampled_cells: 64,

@@ -68,11 +68,16 @@ impl Scans {
 
     /// A scan of `cells`, and of those that are due again. With a `guess` of the last hit's score, it is a glance.
     pub fn round(&mut self, mut cells: Vec<CellId>, guess: Option<f64>, is_close: bool) -> Round {
+        self.cells.reserve(cells.len());
         cells.retain(|cell| self.cells.insert(*cell));
-        cells.extend(self.take_unrefined());
+        let (earlier_bar, mut again) = (self.bar, self.take_unrefined());
+        // A closer look gives rows other floors.
+        let earlier_bar = if is_close { f64::NEG_INFINITY } else { earlier_bar };
+        again.sort_unstable();
+        cells.extend(&again);
         cells.sort_unstable();
         self.bar = guess.unwrap_or(self.bar);
-        Round::Scan { cells, bar: self.bar, glances: guess.is_some(), is_close }
+        Round::Scan { cells, bar: self.bar, again, earlier_bar, glances: guess.is_some(), is_close }
     }
 
     /// Raises the bar as far as the rows so far demand, and gives the scanned cells that are then due again.
@@ -103,15 +108,18 @@ impl Scans {
         };
         let key_of = self.request.keys();
         let cells = |rows| best.iter().copied().take(rows).unique();
-        let possible = self.yields.iter().filter(|it| it.bound <= cut);
-        let radii = possible.clone().filter_map(|it| Some(key(&it.cell)? - key_of(it.bound)));
-        let (count, sum) = radii.fold((0.0, 0.0), |(count, sum), it| (count + 1.0, sum + it));
+        let (mut bests, mut radii) = (Vec::with_capacity(self.yields.len()), 0.0);
+        for found in self.yields.iter().filter(|it| it.bound <= cut) {
+            let Some(key) = key(&found.cell) else { continue };
+            bests.push((key, key_of(found.best)));
+            radii += key - key_of(found.bound);
+        }
         Evidence {
-            by_chance: sum / count / (self.request.query.values.len() as f64).sqrt(),
+            by_chance: radii / bests.len() as f64 / (self.request.query.values.len() as f64).sqrt(),
             cut: key_of(cut),
             hit_cells: cells(self.request.limit).count(),
             winners: cells(usize::MAX).map(|it| key(&it).unwrap_or(f64::NEG_INFINITY)).collect(),
-            bests: possible.filter_map(|it| Some((key(&it.cell)?, key_of(it.best)))).collect(),
+            bests,
         }
     }
 

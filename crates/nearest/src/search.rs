@@ -53,6 +53,8 @@ pub struct Work {
     pub cells: u64,
     /// The matching rows of those.
     pub rows: u64,
+    /// The blocks of their second layer that were read.
+    pub blocks: u64,
     /// Its steps.
     pub steps: u32,
     /// Whether it took the closer look.
@@ -147,6 +149,7 @@ impl Search {
         self.work.steps += 1;
         self.work.cells += found.scanned;
         self.work.rows += found.scored.rows;
+        self.work.blocks += found.scored.blocks;
         self.work.stretches += found.scored.stretches;
         let is_listed = inquiry.as_ref().is_some_and(|it| it.cells > 0);
         let listings = self.take_in(inquiry.and_then(|it| it.marks), reports);
@@ -165,7 +168,7 @@ impl Search {
         } else {
             self.go_on()
         };
-        let next = next.or_else(|| self.scan_cells(Vec::new(), None));
+        let next = next.or_else(|| self.scan_cells(0, Vec::new(), None));
         self.step = next.map(|step| self.with_marks(step));
     }
 
@@ -260,16 +263,15 @@ impl Search {
         {
             return Some(step);
         }
-        let (mut leads, verdict) =
+        let (leads, verdict) =
             (self.leads(evidence.cut), self.ranking.judge(&evidence, &self.rule));
         if !leads.is_empty() {
             // Leads can make a long scan needless, so only a short one goes with them.
-            if let Verdict::Scan(cells) = verdict
-                && cells <= GROWTH * self.rule.first_cells
-            {
-                leads.extend(self.ranking.take(cells, &self.rule));
-            }
-            return self.scan_cells(leads, None);
+            let count = match verdict {
+                Verdict::Scan(cells) if cells <= GROWTH * self.rule.first_cells => cells,
+                _ => 0,
+            };
+            return self.scan_cells(count, leads, None);
         }
         let Ranking { way, open, effort, wanted, .. } = &self.ranking;
         let first = GROWTH * self.rule.first_cells.max(self.request().limit);
@@ -376,20 +378,20 @@ impl Search {
         let guess = self.ranking.likely_cut.map(|key| self.request().score_at(key));
         let is_worth = guess.is_some() || self.coverage.covered_rows >= self.budget.glanced_rows;
         let glances = is_worth && self.scans.is_empty() && !self.request().exhaustive;
-        let mut cells = self.ranking.take(count, &self.rule);
-        let Ranking { surrounding, .. } = &mut self.ranking;
-        cells.extend(surrounding.take(self.rule.first_cells));
-        self.scan_cells(cells, glances.then(|| guess.unwrap_or(f64::NEG_INFINITY)))
+        let leads = self.ranking.surrounding.take(self.rule.first_cells);
+        self.scan_cells(count, leads, glances.then(|| guess.unwrap_or(f64::NEG_INFINITY)))
     }
 
-    /// Scans some `cells` and those that are due again, unless there are none.
-    fn scan_cells(&mut self, cells: Vec<CellId>, guess: Option<f64>) -> Option<Step> {
+    /// Scans the next `count` cells, some `leads` and the cells that are due again, unless there are none.
+    fn scan_cells(&mut self, count: usize, leads: Vec<CellId>, guess: Option<f64>) -> Option<Step> {
+        let mut cells = if count > 0 { self.ranking.take(count, &self.rule) } else { Vec::new() };
+        self.ranking.drop_leads(&leads);
+        cells.extend(leads);
         let round = self.scans.round(cells, guess, self.is_looking());
-        let segments: RowSet = round.cells().iter().map(|cell| cell.segment).collect();
+        let segments = RowSet::from_sorted(round.cells().iter().map(|cell| cell.segment));
         if segments.is_empty() {
             return None;
         }
-        self.ranking.drop_scanned(&self.scans);
         self.ranking.surrounding.retain(|cell| !self.scans.has(cell));
         Some(Step { round: Some((round, segments)), inquiry: None })
     }

@@ -179,14 +179,20 @@ impl Gaps {
 /// How much of a difference between the keys of some `cells` shows in their best scores, from none to all.
 /// It is that of the line through the medians of the outer thirds, as far as those lie apart enough to tell.
 fn slope(cells: &mut [(f64, f64)]) -> f64 {
-    cells.sort_unstable_by(|a, b| a.0.total_cmp(&b.0).then(a.1.total_cmp(&b.1)));
-    let third = cells.len() / 3;
-    let [first, last] = [&cells[..third], &cells[cells.len() - third..]].map(|cells| {
+    let by_key = |a: &(f64, f64), b: &(f64, f64)| a.0.total_cmp(&b.0).then(a.1.total_cmp(&b.1));
+    let (count, third) = (cells.len(), cells.len() / 3);
+    let (first, _, rest) = cells.select_nth_unstable_by(third, by_key);
+    let last = rest.select_nth_unstable_by(count - 2 * third - 2, by_key).2;
+    let [first, last] = [first, last].map(|cells| {
         let mut bests: Vec<f64> = cells.iter().map(|(_, best)| *best).collect();
         let [low, median, high] =
             [1, 2, 3].map(|it| *bests.select_nth_unstable_by(it * third / 4, f64::total_cmp).1);
         // On a bell curve, that is about the deviation of the median.
-        (cells[third / 2].0, median, (high - low) / (third as f64).sqrt())
+        (
+            cells.select_nth_unstable_by(third / 2, by_key).1.0,
+            median,
+            (high - low) / (third as f64).sqrt(),
+        )
     });
     let (rise, run, error) = (last.1 - first.1, last.0 - first.0, first.2.hypot(last.2));
     let trust = (1.0 + (error / run / SLOPE_DEVIATION).powi(2)).recip();

@@ -152,7 +152,14 @@ fn main() -> Result<()> {
             let reads = Reads::new(cache.clone());
             let mut call = Call::new(values, filter, text)?;
             let cells = drive(&reads, || call.best_cells(&reads, &node, cells))?;
-            call.round = Round::Scan { cells, bar: f64::INFINITY, glances: false, is_close: false };
+            call.round = Round::Scan {
+                cells,
+                bar: f64::INFINITY,
+                again: Vec::new(),
+                earlier_bar: 0.0,
+                glances: false,
+                is_close: false,
+            };
             let found = drive(&reads, || call.scan(&reads, &node, &call.open, false))?;
             // Of the best ten rows of 32 nodes, most nodes hold none or one.
             let mut best = Request { limit: 1, ..call.open.clone() };

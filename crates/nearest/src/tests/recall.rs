@@ -31,7 +31,14 @@ fn recall_of_a_scan(table: &Table, queries: &[Vec<f32>]) -> f64 {
         (0..part.cells() as u32).map(move |cell| CellId { segment, cell })
     });
     let (cells, bar) = (cells.collect(), f64::INFINITY);
-    let round = Round::Scan { cells, bar, glances: false, is_close: false };
+    let round = Round::Scan {
+        cells,
+        bar,
+        again: Vec::new(),
+        earlier_bar: bar,
+        glances: false,
+        is_close: false,
+    };
     let address = |&row: &u32| Address { file: "".into(), position: row.into() };
     let segments = Segments {
         scopes: &scopes,

@@ -1,5 +1,7 @@
 //! What a search asks of the segments in one round, and what they answer.
 
+use std::cmp::Ordering;
+
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
@@ -28,12 +30,28 @@ pub struct Request {
 }
 
 /// Names a cell within one version of an index.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct CellId {
     /// The segment's index in the version.
     pub segment: u32,
     /// The cell's index in the segment.
     pub cell: u32,
+}
+
+/// By segment, and then by cell. As one number, they sort without a branch.
+impl Ord for CellId {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        let number = |id: &Self| u64::from(id.segment) << 32 | u64::from(id.cell);
+        number(self).cmp(&number(other))
+    }
+}
+
+impl PartialOrd for CellId {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
 }
 
 impl CellId {
@@ -70,6 +88,10 @@ pub enum Round {
         cells: Vec<CellId>,
         /// Rows whose signs show them to score above this may be left out.
         bar: f64,
+        /// Those of the cells that an earlier scan had, in ascending order.
+        again: Vec<CellId>,
+        /// That scan has dealt with the rows up to this bar.
+        earlier_bar: f64,
         /// Whether the best rows by their signs alone are wanted too, whatever the bar.
         glances: bool,
         /// Whether it is part of a closer look, in which the signs rule out fewer rows.
@@ -106,13 +128,22 @@ impl Round {
     /// The part of it that concerns `segments`.
     pub fn for_segments(&self, segments: &[u32]) -> Self {
         let segments = segments.iter().sorted_unstable();
-        let own = segments.flat_map(|&it| CellId::of_segment(self.cells(), it)).copied().collect();
+        let own = |cells| {
+            segments.clone().flat_map(|&it| CellId::of_segment(cells, it)).copied().collect()
+        };
         match *self {
-            Self::Scan { bar, glances, is_close, .. } => {
-                Self::Scan { cells: own, bar, glances, is_close }
+            Self::Scan { ref cells, bar, ref again, earlier_bar, glances, is_close } => {
+                Self::Scan {
+                    cells: own(cells),
+                    bar,
+                    again: own(again),
+                    earlier_bar,
+                    glances,
+                    is_close,
+                }
             }
-            Self::Look { cells, quick_bytes_a_row, .. } => {
-                Self::Look { cells, quick_bytes_a_row, except: own }
+            Self::Look { cells, quick_bytes_a_row, ref except } => {
+                Self::Look { cells, quick_bytes_a_row, except: own(except) }
             }
             Self::Rank { .. } | Self::ScanAll => self.clone(),
         }

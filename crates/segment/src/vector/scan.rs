@@ -25,6 +25,19 @@ const FIRST_STEP_ROWS: u32 = 192;
 const ROWS_AHEAD: u32 = 64;
 const DISK_WAVE_BLOCKS: usize = 128;
 
+/// Which rows are refined. [`Round::Scan`](super::Round::Scan) says what each means.
+pub(super) struct Bars<'a> {
+    pub bar: f64,
+    pub again: &'a [CellId],
+    pub earlier_bar: f64,
+    pub glances: bool,
+}
+
+impl Bars<'_> {
+    pub const NONE: Self =
+        Self { bar: f64::INFINITY, again: &[], earlier_bar: f64::NEG_INFINITY, glances: false };
+}
+
 /// A row that its signs did not rule out.
 struct Survivor {
     floor: f64,
@@ -62,6 +75,8 @@ struct Scan<'a> {
     cut_contenders: usize,
     /// Rows whose floors lie above this are not refined.
     bar: f64,
+    /// Nor are those of these cells whose floors lie within that.
+    again: (&'a [CellId], f64),
     glimpses: Vec<Glimpse>,
     /// No row whose signs score above this is glimpsed.
     last_glimpse: f64,
@@ -80,8 +95,7 @@ pub(super) fn scan(
     reads: &Reads,
     query: &Query,
     cells: &[CellId],
-    bar: f64,
-    glances: bool,
+    Bars { bar, again, earlier_bar, glances }: Bars,
 ) -> Result<Found> {
     let mut scan = Scan {
         query,
@@ -91,6 +105,7 @@ pub(super) fn scan(
         cuts: query.cuts(std::iter::empty()),
         cut_contenders: 0,
         bar: bar / query.published(1.0),
+        again: (again, earlier_bar / query.published(1.0)),
         glimpses: Vec::new(),
         last_glimpse: if glances {
             query.request.ceiling / query.published(1.0)
@@ -157,10 +172,12 @@ impl<'a> Scan<'a> {
             rows_ahead -= visit.matches;
             self.scored.rows += u64::from(visit.matches);
             let (cell, reach) = (visit.id(), cut.min(self.bar).max(self.last_glimpse));
+            let done =
+                self.again.0.binary_search(&cell).map_or(f64::NEG_INFINITY, |_| self.again.1);
             let [best, floor] =
                 self.signs.scan(query, visit, layer, reach, |index, score, floor| {
                     let group = query.group_at(visit.target, visit.first_place() + index);
-                    if floor <= self.cuts.for_group(group).min(self.bar) {
+                    if done < floor && floor <= self.cuts.for_group(group).min(self.bar) {
                         survivors.push(Survivor { floor, cell: at as u32, index, group });
                     }
                     if score <= self.last_glimpse {

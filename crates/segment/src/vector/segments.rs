@@ -7,6 +7,7 @@ use lakepin_blocks::{ObjectId, Reads, Result, all};
 
 use super::query::{Query, Target};
 use super::rounds::{CellId, Found, Request, Round};
+use super::scan::Bars;
 use super::{VectorPart, ranking, scan};
 use crate::{Address, RowSet};
 
@@ -114,12 +115,12 @@ impl Segments<'_> {
         let segments = cells.iter().map(|cell| cell.segment).dedup();
         let scopes = segments.filter_map(|segment| self.scope_of(segment));
         let mut query = Query::new(reads, request, self, scopes)?;
-        if let &Round::Scan { bar, glances, is_close, .. } = round {
+        if let &Round::Scan { bar, ref again, earlier_bar, glances, is_close, .. } = round {
             query.has_wide_margin = is_close;
-            return scan::scan(reads, &query, cells, bar, glances);
+            return scan::scan(reads, &query, cells, Bars { bar, again, earlier_bar, glances });
         }
         (query.is_whole, query.has_wide_margin) = (true, true);
-        Ok(Found { yields: Vec::new(), ..scan::scan(reads, &query, cells, f64::INFINITY, false)? })
+        Ok(Found { yields: Vec::new(), ..scan::scan(reads, &query, cells, Bars::NONE)? })
     }
 
     /// Carries out a whole round. Under a cold cache, all its passes stay in memory.
