@@ -228,7 +228,7 @@ mod tests {
             println!(
                 "{metric}: squared offsets are {before:.3} and then {after:.3} times the whole tree's"
             );
-            assert!(before > 1.8 && after < 1.1);
+            assert!(before > 1.8 && after < 1.06);
         }
     }
 }

@@ -26,7 +26,7 @@ fn hold_with(flags: &str, case: &str, kinds: &str, limits: (u32, u32, f64)) {
 
 #[test]
 fn the_reference_mix() {
-    hold("reference", "^mix", (36_000, 300, 2.8));
+    hold("reference", "^mix", (32_000, 260, 2.7));
 }
 
 #[test]
@@ -38,7 +38,7 @@ fn hits_that_share_only_an_object() {
 #[test]
 fn other_metrics() {
     hold("scenes:l2", "^(new|like, elsewhere)$", (75_000, 430, 4.0));
-    hold("events:128:dot:lengths", "^6 frames.*(prompt|like)$", (39_000, 110, 3.2));
+    hold("events:128:dot:lengths", "^6 frames.*(prompt|like)$", (38_000, 90, 3.1));
 }
 
 #[test]
@@ -73,8 +73,8 @@ fn a_closer_look_keeps_tight_cells() {
 /// W94. Without the closer look, these go through long lists and miss hits from a million rows on.
 #[test]
 fn rows_that_lean_towards_the_centre() {
-    hold("short-exposure:l2", "^table's mean", (107_000, 920, 4.4));
-    hold("short-flicker", "^table's mean", (70_000, 600, 4.4));
+    hold("short-exposure:l2", "^table's mean", (106_000, 880, 4.4));
+    hold("short-flicker", "^table's mean", (70_000, 570, 4.4));
 }
 
 #[test]
@@ -100,7 +100,7 @@ fn the_best_row_of_each_of_a_few_groups() {
 #[test]
 fn ties_among_rows_that_lie_closer_than_a_centroid_is_rounded() {
     let flags = "--rows=500000 --seed=101 --queries=1";
-    hold_with(flags, "switch:l2", "^opposite of a row$", (580_000, 25_400, 8.8));
+    hold_with(flags, "switch:l2", "^opposite of a row$", (579_000, 25_400, 8.8));
 }
 
 /// Whether the `variable` names some outside data. CI must have all of it.
@@ -120,7 +120,7 @@ fn real_frames() {
 #[test]
 fn prompts_on_real_frames() {
     if has("LAKEPIN_TEST_DATA") && has("LAKEPIN_TEST_RESNET") {
-        hold("real", "^class", (53_000, 690, 3.4));
-        hold("blends:256", "^class", (155_000, 1910, 5.1));
+        hold("real", "^class", (52_000, 680, 3.4));
+        hold("blends:256", "^class", (153_000, 1860, 5.1));
     }
 }
