@@ -395,3 +395,34 @@ def test_a_provider_that_is_down_lets_nobody_in(lake, settings, token):
     with Service(lake, nodes=1, indexers=0, **down) as node:
         assert search(node, token("bob")).json()["error"]["code"] == "identity_unavailable"
         assert search(node, None).status_code == 401
+
+
+def test_a_subquery_needs_the_right_to_both_tables_on_every_page(service, token):
+    both, ada = token("bob", groups=["robotics"]), token("ada", groups=["robotics"])
+    sql = "frame_id IN (SELECT frame_id FROM people.reviews WHERE reviewed)"
+    answer = search(service, both, filter=sql).json()
+    inner = f"frame_id IN (SELECT frame_id FROM robots.frames WHERE {sql})"
+    for request in [
+        {"filter": sql},
+        {"filter": sql, "cursor": answer["next_cursor"]},
+        {"filter": inner},
+        {"filter": sql.replace("reviews", "absent")},
+        {"vector": {"like": f"frame_id = 1 AND (frame_id = 1 OR {sql})"}},
+        {"aggregates": {"rate": f"avg({sql})"}},
+        {"side_snapshots": answer["side_snapshots"]},
+    ]:
+        assert search(service, both, **request).ok != ("absent" in str(request))
+        assert "does not let ada search people." in search(service, ada, **request).text, request
+    assert search(service, both, filter=sql, cursor=answer["next_cursor"], node=1).ok
+    mined = (
+        call(service, it, "/v1/tables/robots.frames/mine", {"filter": inner}) for it in (both, ada)
+    )
+    assert [response.status_code for response in mined] == [200, 403]
+    path, queries = "/v1/tables/robots.frames/batch", {"queries": [{"filter": sql}]}
+    allowed, refused = (call(service, who, path, queries) for who in (both, ada))
+    assert '"hits"' in allowed.text and '"hits"' not in refused.text and "forbidden" in refused.text
+    resumed = queries | {"resume": allowed.headers["Lakepin-Resume"]}
+    assert call(service, ada, path, resumed).status_code == 403
+    eventually(
+        lambda: '"side_tables":"people.reviews"' in (service.folder / "node-0.log").read_text()
+    )

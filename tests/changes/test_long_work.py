@@ -156,6 +156,56 @@ def rows_through_expiry(service, table, snapshot):
     return len(ids(first) + ids(next(pages)))
 
 
+OF_THE_SIDE = "frame_id IN (SELECT frame_id FROM robots.frames)"
+
+
+def searched_table(service):
+    """Its subqueries read the table whose snapshots are at stake."""
+    table = service.lake.create_table("robots.searched", frames(0, 1000))
+    service.index(table, *FRAME_INDEX)
+    return table
+
+
+def test_a_cursor_pins_an_older_snapshot_of_a_subquerys_table(own_service):
+    service = own_service(**SHORT_LIVED)
+    searched, (side, older) = searched_table(service), with_older_snapshot(service)
+    request = {"filter": OF_THE_SIDE, "side_snapshots": {name_of(side): str(older.snapshot_id)}}
+    pages = service.pages(searched, **request, limit=200, deadline_ms=20_000)
+    first = next(pages)
+    assert older.snapshot_id in pins(side)
+    writer.expire(side)
+    assert len(ids(first) + ids(next(pages))) == 300
+
+
+def test_a_cursor_goes_on_with_the_next_version_of_a_subquerys_table(own_service):
+    service = own_service(**SHORT_LIVED)
+    searched, side = searched_table(service), kept_frames(service)
+    first = service.search(searched, filter=OF_THE_SIDE, limit=5)
+    lose_segments(service, side)
+    writer.append(side, frames(700, 100))
+    service.catch_up(side)
+    rest = service.search(searched, filter=OF_THE_SIDE, cursor=first["next_cursor"], limit=1000)
+    assert rest["side_snapshots"] == first["side_snapshots"]
+    assert ids(first) + ids(rest) == list(range(700))
+
+
+def test_a_batch_keeps_the_snapshot_of_a_subquerys_table(own_service):
+    service = own_service(**SHORT_LIVED | {"LAKEPIN_HOLD_SECONDS": "10"})
+    searched, side = (
+        searched_table(service),
+        service.lake.create_table("robots.frames", frames(0, 9)),
+    )
+    service.index(side, *FRAME_INDEX)
+    read = side.current_snapshot().snapshot_id
+    with held_batch(
+        service, searched, **SLOW_BATCH, side_snapshots={name_of(side): str(read)}
+    ) as lines:
+        outlast_hold(side)
+        outlast_hold(side)
+        assert read in pins(side) and not lines.done()
+    assert outcomes(lines) == [10] * 500
+
+
 @pytest.mark.parametrize("way", ["exact", "as_of"])
 def test_a_cursor_on_an_older_snapshot_outlasts_an_expiry(own_service, way):
     service = own_service(**SHORT_LIVED)

@@ -17,7 +17,7 @@ use crate::sets::{Kind, Stored};
 use crate::shard::Shard;
 use crate::supplement::ShardSupplement;
 
-/// The most blocks that one test reads. Beyond that, every entry passes it.
+/// The most blocks that one test reads, unless it is of a subquery. Beyond that, every entry passes it.
 const MOST_BLOCKS: usize = 128;
 /// A set that has more of the entries rules out too few to be worth its bitmap.
 const COMMON_SHARE: f64 = 0.8;
@@ -217,7 +217,8 @@ impl Shard {
                 let known = shard.union(sets.keyed.get(reads, sets.object, &key)?.as_slice())?;
                 Ok(RowSet::all(shard.entries()).and_not(&RowSet::from_words(known)))
             });
-        let Some(listed) = labels.part.rows_with(reads, sets.object, keys, MOST_BLOCKS)? else {
+        let most_blocks = if keys.is_of_subquery() { usize::MAX } else { MOST_BLOCKS };
+        let Some(listed) = labels.part.rows_with(reads, sets.object, keys, most_blocks)? else {
             return Ok(Holders::ALL);
         };
         let bits = self.bitmap(listed.or(&*unknown?).to_words(self.entries()));

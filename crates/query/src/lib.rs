@@ -9,6 +9,7 @@
 //! - `residency` keeps the node's share of those versions mounted and on its disk.
 //! - `mount` opens a version and reads its parts.
 //! - `encoder` calls the servers that turn prompts and pictures into vectors.
+//! - `key_lists` holds the results of subqueries, and fetches those that a call names.
 //! - `activity` lists and logs the queries under way.
 //! - `calls` carries calls between nodes, and `admission` shares the node among its clients.
 //!
@@ -24,6 +25,7 @@ mod failure;
 mod follow;
 #[cfg(test)]
 mod fuzz;
+mod key_lists;
 mod leaf;
 pub mod limits;
 mod mount;
@@ -37,7 +39,7 @@ mod watchers;
 pub use activity::{Entry, Record};
 pub use admission::cores::SPARE_WORKERS;
 pub use admission::{ClientId, Lane, Memory, Priority, Reservation, SMALL_REQUEST_BYTES, Use};
-pub use coordinator::{Arrival, Held};
+pub use coordinator::{Arrival, Held, Rights};
 pub use encoder::{EncoderSettings, Encoders};
 pub use node::Node;
 pub use sampler::smallest_segments;

@@ -30,6 +30,18 @@ pub const FACETS: usize = 64;
 pub const FACET_VALUES: usize = 100_000;
 /// Groups that one query counts: those of all matching rows, plus those of each facet value.
 pub const GROUPS: usize = 10_000_000;
+/// Expressions in `group_by`.
+pub const GROUP_BY: usize = 4;
+/// Entries in `aggregates`.
+pub const AGGREGATES: usize = 32;
+/// Groups that `group_by` forms.
+pub const AGGREGATE_GROUPS: usize = 100_000;
+/// Tables that the subqueries of a query or of a batch name.
+pub const SIDE_TABLES: usize = 16;
+/// Distinct values in the result of a subquery.
+pub const SUBQUERY_KEYS: usize = 10_000_000;
+/// Their memory, which lets each be a UUID as text.
+pub const SUBQUERY_BYTES: usize = 384 << 20;
 /// The selected fields of all hits, in memory.
 pub const ROW_BYTES: usize = 256 << 20;
 
@@ -37,6 +49,21 @@ pub const ROW_BYTES: usize = 256 << 20;
 pub(crate) const ROW_COPIES: usize = 3;
 /// Rows up to this size need no room on a node, so that large answers cannot crowd them out.
 pub(crate) const SMALL_ROW_BYTES: usize = 512 << 10;
+
+/// Refuses the result of a subquery that has these `keys`, if they are too many.
+pub(crate) fn check_subquery_keys(
+    keys: &lakepin_segment::filter::KeyList,
+) -> Result<(), crate::api::QueryError> {
+    if keys.count() <= SUBQUERY_KEYS && keys.bytes() <= SUBQUERY_BYTES {
+        return Ok(());
+    }
+    let cause = format!(
+        "it selects more than {SUBQUERY_KEYS} distinct values, or more than {} MiB of them: \
+         narrow its WHERE condition, or select a coarser key",
+        SUBQUERY_BYTES >> 20
+    );
+    Err(crate::api::ErrorCode::TooLarge.because(cause))
+}
 
 /// Refuses rows that take more than `most_bytes`, their share of [`ROW_BYTES`].
 pub(crate) fn check_row_bytes(

@@ -21,6 +21,7 @@ use crate::coordinator::{self, Listings};
 use crate::encoder::Encoders;
 use crate::failure::{Failure, Result};
 use crate::follow::Tables;
+use crate::key_lists::KeyLists;
 use crate::leaf::Searcher;
 use crate::mount::Kind;
 use crate::protocol::{Call, Stock};
@@ -39,6 +40,7 @@ pub struct Node {
     searcher: Searcher,
     pub(crate) recall: RecallSampler,
     pub(crate) listings: Listings,
+    pub(crate) key_lists: KeyLists,
     pub(crate) encoders: Encoders,
 }
 
@@ -57,6 +59,7 @@ impl Node {
         let residency = Residency::start(cluster.clone(), cache.clone(), fetcher.clone());
         let node = Arc::new(Self {
             searcher: Searcher::start(cache.clone(), admission.clone(), &fetcher),
+            key_lists: KeyLists::new(cache.clone(), admission.clone(), peers.clone()),
             admission,
             books: Books::start(),
             tables: Tables::start(catalog, peers.clone(), cache.clone(), residency),
@@ -138,6 +141,7 @@ impl Node {
                 Ok(reply(table.map_or(Stock::Coming, |table| table.share.stock_of(object))))
             }
             Call::Chunk { object, range } => Ok(chunk_for_peer(&self.cache, object, range).await),
+            Call::KeyPage { list, number } => Ok(reply(self.key_lists.page(list, number)?)),
             Call::ReadsStore { table } => {
                 Ok(reply(self.tables.table_for_peer(&table).await?.can_read_store().await))
             }
@@ -153,6 +157,7 @@ impl Node {
             Call::Search { version, segments, step, may_decline } => {
                 let (table, version) = self.tables.version_named(&version, may_decline).await?;
                 table.share.take_parts(&version, Kind::Segment, &segments, may_decline)?;
+                let _keys = self.key_lists.supply(step.predicates().collect()).await?;
                 let search = self.searcher.search_segments(&version, segments, &step);
                 version.objects.store_health.observe(search).await
             }
@@ -175,6 +180,7 @@ impl Node {
             Call::ListCells { version, copies, search, only, may_decline } => {
                 let (table, version) = self.tables.version_named(&version, may_decline).await?;
                 table.share.take_parts(&version, Kind::Stripe, &copies, may_decline)?;
+                let _keys = self.key_lists.supply(search.filter.iter().collect()).await?;
                 let list = self.searcher.list_cells(&version, &copies, &search, only.as_deref());
                 version.objects.store_health.observe(list).await
             }

@@ -16,13 +16,15 @@ use lakepin_blocks::{Block, ObjectId, ObjectRef};
 use lakepin_cells::CellSearch;
 use lakepin_cluster::NodeId;
 use lakepin_segment::Address;
-use lakepin_segment::filter::{Count, Expression, Key, Pick, Predicate};
+use lakepin_segment::filter::{
+    Count, Expression, Grouping, Key, KeyList, Pick, Predicate, Selected, Totals,
+};
 use lakepin_segment::text::{Statistics, TextQuery};
 use lakepin_segment::vector::{Approximate, Request, Round, Sweep};
 use lakepin_version::{Root, Wanted};
 use serde::{Deserialize, Serialize};
 
-use crate::limits::{FACET_VALUES, GROUPS};
+use crate::limits::{AGGREGATE_GROUPS, FACET_VALUES, GROUPS};
 use mining::MineTask;
 
 /// The last node to have read a table in its watchers' place, and the age of that read.
@@ -81,6 +83,8 @@ pub enum Call {
         most_bytes: usize,
         may_decline: bool,
     },
+    /// A `KeyPage` of the result of a subquery that the node has run.
+    KeyPage { list: ObjectId, number: u32 },
     /// How long the node's oldest read of a store has been waiting.
     StoreWait,
     /// The node's part of the `Activity`.
@@ -149,6 +153,17 @@ impl Step {
         self.light && self.task.is_light()
     }
 
+    /// All that it tests rows by.
+    pub fn predicates(&self) -> impl Iterator<Item = &Predicate> {
+        let (picks, grouping) = match &self.task {
+            Task::Example { filters, .. } => (&filters[..], None),
+            Task::Tally(counting) => (&[][..], counting.grouping.as_ref()),
+            _ => Default::default(),
+        };
+        let measured = grouping.into_iter().flat_map(Grouping::predicates);
+        self.matching.filter.iter().chain(picks.iter().filter_map(Pick::filter)).chain(measured)
+    }
+
     /// The part of it that concerns `segments`.
     pub fn for_segments(self: &Arc<Self>, segments: &[u32]) -> Arc<Self> {
         if let (Task::Tally(counting), Some(among)) = (&self.task, &self.matching.among) {
@@ -193,6 +208,8 @@ pub enum Task {
     Test { distinct_by: Option<i32> },
     /// A [`Tally`] of the matching rows.
     Tally(Counting),
+    /// The [`SelectedKeys`] of the matching rows.
+    Select(Selected),
 }
 
 impl Task {
@@ -209,13 +226,13 @@ impl Task {
             Self::Nearest { request, round, distinct_by, .. } => {
                 request.limit <= LIGHT_DEPTH && distinct_by.is_none() && round.is_short()
             }
-            Self::Within { .. } | Self::Mine(_) => false,
+            Self::Within { .. } | Self::Mine(_) | Self::Select(_) => false,
             Self::First { window: Window { depth, distinct_by, .. }, .. } => {
                 *depth <= LIGHT_DEPTH && distinct_by.is_none()
             }
             Self::Test { distinct_by } => distinct_by.is_none(),
-            Self::Tally(Counting { facets, distinct_by }) => {
-                facets.is_empty() && distinct_by.is_none()
+            Self::Tally(Counting { facets, distinct_by, grouping }) => {
+                facets.is_empty() && distinct_by.is_none() && grouping.is_none()
             }
         }
     }
@@ -250,6 +267,7 @@ impl Task {
             Self::Mine(_) => "mine",
             Self::Test { .. } => "test",
             Self::Tally(_) => "tally",
+            Self::Select(_) => "subquery",
         }
     }
 }
@@ -461,10 +479,20 @@ impl Order {
     }
 }
 
+/// What a subquery has found in some segments.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct SelectedKeys {
+    pub has_rows: bool,
+    /// Whether one of those has null.
+    pub has_null: bool,
+    pub keys: KeyList,
+}
+
 /// What a [`Tally`] counts, beside the rows.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Counting {
     pub facets: Vec<Expression>,
+    pub grouping: Option<Grouping>,
     pub distinct_by: Option<i32>,
 }
 
@@ -477,18 +505,23 @@ const GROUP_BYTES: usize = 16;
 pub struct Tally {
     pub all: Count,
     pub facets: Vec<Facet>,
+    /// Those of the groups of `group_by`.
+    pub totals: Totals,
 }
 
 pub type Facet = BTreeMap<Option<Key>, Count>;
 
 impl Tally {
     pub fn empty(counting: &Counting) -> Self {
-        Self { all: Count::default(), facets: vec![BTreeMap::new(); counting.facets.len()] }
+        let facets = vec![BTreeMap::new(); counting.facets.len()];
+        Self { all: Count::default(), facets, totals: Totals::default() }
     }
 
     /// An estimate of its memory.
     pub fn bytes(&self) -> usize {
-        self.all.groups.len() * GROUP_BYTES + self.facets.iter().map(Self::bytes_of).sum::<usize>()
+        self.totals.bytes()
+            + self.all.groups.len() * GROUP_BYTES
+            + self.facets.iter().map(Self::bytes_of).sum::<usize>()
     }
 
     pub fn bytes_of(facet: &Facet) -> usize {
@@ -513,6 +546,9 @@ impl AddAssign for Tally {
             return;
         }
         self.all += more.all;
+        if self.totals.count() <= AGGREGATE_GROUPS {
+            more.totals.into_groups().for_each(|(key, totals)| self.totals.add(key, totals));
+        }
         for (counts, more) in self.facets.iter_mut().zip(more.facets) {
             if counts.len() <= FACET_VALUES {
                 for (value, count) in more {

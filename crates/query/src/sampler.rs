@@ -66,6 +66,7 @@ impl RecallSampler {
             && request.rank.is_none()
             && request.cursor.is_none()
             && answer.skipped.is_empty()
+            && answer.side_snapshots.is_empty()
             && (1..=MAX_HITS).contains(&answer.hits.len());
         if is_suitable && let Some(wanted) = self.0.lock().take() {
             let scores = answer.hits.iter().filter_map(|hit| hit.score).collect();

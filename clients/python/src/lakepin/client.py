@@ -26,7 +26,7 @@ from .examples import Queries, queries_in
 from .export import Export, FilePath
 from .mined import Mined, Window
 from .nodes import END_OF_STREAM, ENDED_EARLY, Attempt, Node, Nodes
-from .query import SNAPSHOT_NAMES, Query, request_for, within
+from .query import NO_COUNTS, SNAPSHOT_NAMES, Query, request_for, within
 from .result import Result
 from .snapshots import Snapshot
 
@@ -105,7 +105,7 @@ class Table:
     def pages(self, **query: Unpack[Query]) -> Iterator[Result]:
         """The whole ranking from one snapshot, `limit` hits a page.
 
-        Only the first page has `count` and `facets`.
+        Only the first page has `count`, `facets` and `aggregates`.
         """
         return self._pages(query, None)
 
@@ -233,7 +233,7 @@ class Table:
         """No argument sets the size of the later pages, so they shrink until they fit."""
         pages, page_rows = [first], MAX_PAGE_ROWS
         while cursor := pages[-1].next_cursor:
-            rest: Query = {"cursor": cursor, "limit": None, "count": None, "facets": None}
+            rest: Query = {**NO_COUNTS, "cursor": cursor, "limit": None}
             try:
                 for page in self._export_pages(query | rest, page_rows):
                     pages.append(page)
@@ -262,7 +262,7 @@ class Table:
     def _pages(self, query: Query, left: int | None) -> Iterator[Result]:
         """They end once they have held the hits that are `left`."""
         page, node = self._page(query, None)
-        query = query | {"count": None, "facets": None}
+        query = query | NO_COUNTS
         # The cursor holds the snapshot, and a table that was given for one may move on.
         query = query | {"at_least": None, "snapshot": None}
         while page.next_cursor and query.get("limit") != 0:
@@ -310,7 +310,7 @@ class Table:
             try:
                 result = self._post(attempt, request | _at_least(seen))
             except (SnapshotAbandoned, SnapshotExpired):
-                if not seen:
+                if not seen or ("side_snapshots" in request and self._serves(attempt, seen)):
                     raise
                 self._seen.discard(seen)
             except IndexBehind:
@@ -322,6 +322,14 @@ class Table:
             else:
                 self._seen.add(result.snapshot, result.index_id, after=seen)
                 return result
+
+    def _serves(self, attempt: Attempt, bound: Snapshot) -> bool:
+        """Whether a refusal was about another table's snapshot than this `bound`."""
+        try:
+            self._post(attempt, PROBE | _at_least(bound))
+        except (SnapshotAbandoned, SnapshotExpired):
+            return False
+        return True
 
     def _has_left(self, attempt: Attempt, seen: Snapshot) -> bool:
         """Whether a node that has not come to `seen` never will.

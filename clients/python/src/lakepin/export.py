@@ -26,11 +26,13 @@ CUT_OFF = (
 )
 # The fields of a request that have no say in which rows are written.
 _UNRECORDED = (
+    "aggregates",
     "allow_partial",
     "count",
     "deadline_ms",
     "explain",
     "facets",
+    "group_by",
     "max_staleness_ms",
     "priority",
 )
@@ -228,5 +230,6 @@ def repeatable(query: Query, first: Result) -> dict[str, Any]:
         request.pop("snapshot", None)
     elif first.snapshot and "ref" not in request.get("snapshot", {}):
         request["snapshot"] = {"exact": str(first.snapshot.snapshot_id)}
-    fixed = {"now": first.now, "reading": first.reading}
+    sides = request_for({"side_snapshots": first.side_snapshots})
+    fixed = {"now": first.now, "reading": first.reading} | sides
     return request | {name: part for name, part in fixed.items() if part}

@@ -3,13 +3,13 @@
 import base64
 import json
 import re
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from datetime import UTC, datetime
 from typing import Any, Literal, Protocol, TypedDict, cast
 
 from .errors import BadRequest
 from .pictures import Picture, in_base64
-from .snapshots import SnapshotLike, id_of
+from .snapshots import SnapshotLike, id_of, side_choice
 
 
 class Array(Protocol):
@@ -60,6 +60,10 @@ class Query(TypedDict, total=False):
     text_weight: float | None
     count: bool | None
     facets: Sequence[str] | None
+    group_by: str | Sequence[str] | None
+    """Up to four expressions as `facets` takes them, or `floor(column / number)`."""
+    aggregates: Mapping[str, str] | None
+    """What to work out for each group, by name, as in `{"rate": "avg(outcome = 'failure')"}`."""
     exact: bool | None
     """Searches vectors exhaustively."""
     explain: bool | None
@@ -78,6 +82,9 @@ class Query(TypedDict, total=False):
     """The snapshot that was the head at this time. A time without a zone is in UTC."""
     ref: str | None
     """The snapshot that this tag or branch names."""
+    side_snapshots: Mapping[str, SnapshotLike | Mapping[str, Any] | None] | None
+    """For the tables that subqueries read: an earlier result's `side_snapshots`, or for each table
+    a snapshot, or a choice such as `{"ref": "reviewed"}`."""
 
 
 # The arguments that make up one field of the request, and their names there.
@@ -101,6 +108,8 @@ _PARTS = {
     "ref": ("snapshot", "ref"),
     "as_of": ("snapshot", "as_of"),
 }
+# What only the first page of a ranking asks for.
+NO_COUNTS: Query = {"count": None, "facets": None, "group_by": None, "aggregates": None}
 SNAPSHOT_NAMES = [name for name, (field, _) in _PARTS.items() if field == "snapshot"]
 
 
@@ -118,6 +127,8 @@ def request_for(query: Query) -> dict[str, Any]:
             continue
         if isinstance(value, datetime):
             value = value.replace(tzinfo=value.tzinfo or UTC).isoformat()
+        if name == "side_snapshots":
+            value = {table: side_choice(it) for table, it in cast(Any, value).items()}
         if name == "vector":
             value = _one_vector(value)
         if name == "image":

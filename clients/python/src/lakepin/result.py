@@ -21,6 +21,11 @@ class Result:
         about = {key.decode(): json.loads(text) for key, text in self._hits.schema.metadata.items()}
         self.snapshot: Snapshot | None = snapshots.parse(about["snapshot"])
         """None for a table that has no snapshot."""
+        self.side_snapshots: dict[str, Snapshot | None] = {
+            table: snapshots.parse(named)
+            for table, named in about.get("side_snapshots", {}).items()
+        }
+        """The same for each table that a subquery read."""
         self.staleness_ms: int | None = about.get("staleness_ms")
         """How long ago the snapshot was last known to be the head, if that may be over 60 s."""
         self.index_id: str | None = about.get("index_id")
@@ -37,6 +42,8 @@ class Result:
         self.reading: dict[str, Any] | None = about.get("reading")
         """What the query's names and words stood for."""
         self.facets: dict[str, list[dict[str, Any]]] | None = about.get("facets")
+        self.aggregates: list[dict[str, Any]] | None = about.get("aggregates")
+        """Each group's `key` and `values`, ascending by key with nulls last."""
         self.explain: dict[str, Any] | None = about.get("explain")
         self.next_cursor: str | None = about.get("next_cursor")
         self.truncated: bool = about.get("truncated", False)

@@ -1,6 +1,7 @@
 """Names for snapshots, and the memory that keeps a client from going back."""
 
 from collections import deque
+from collections.abc import Mapping
 from dataclasses import dataclass
 from datetime import datetime
 from typing import Any, Protocol, TypeAlias
@@ -50,6 +51,17 @@ def id_of(snapshot: Any) -> str | None:
     if hasattr(snapshot, "current_snapshot"):
         snapshot = snapshot.current_snapshot()
     return None if snapshot is None else str(getattr(snapshot, "snapshot_id", snapshot))
+
+
+def side_choice(snapshot: Any) -> Any:
+    """What a request's `side_snapshots` holds for one table."""
+    if isinstance(snapshot, Snapshot):
+        return {"id": str(snapshot.snapshot_id), "schema_id": snapshot.schema_id}
+    if isinstance(snapshot, Mapping):
+        return {
+            way: id_of(it) if way in ("at_least", "exact") else it for way, it in snapshot.items()
+        }
+    return id_of(snapshot)
 
 
 def parse(named: dict[str, Any] | None) -> Snapshot | None:

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use axum::Extension;
 use axum::body::Body;
 use axum::extract::{Path, State};
 use axum::http::{HeaderMap, header};
@@ -13,6 +14,7 @@ use lakepin_query::{Arrival, Record};
 use tokio::sync::oneshot;
 use tracing::{Instrument, Level};
 
+use super::access::Caller;
 use super::client::Client;
 use super::tables::{ARROW_STREAM, QUERY_ID_HEADER, TableName, query_id};
 use super::{App, ErrorBody, request};
@@ -37,6 +39,7 @@ pub(super) async fn mine(
     State(app): State<Arc<App>>,
     table: TableName,
     Client(client): Client,
+    Extension(caller): Extension<Caller>,
     headers: HeaderMap,
     body: Body,
 ) -> Result<Response, ErrorBody> {
@@ -48,7 +51,7 @@ pub(super) async fn mine(
     let begin = async {
         let (request, at, memory) =
             request::read(body, request::MAX_SEARCH_BYTES, record.client()).await?;
-        let arrival = Arrival { record: record.clone(), at };
+        let arrival = Arrival { record: record.clone(), at, rights: caller.rights() };
         Ok::<_, QueryError>((
             app.node.mine(&table, request, arrival, shows_progress).await?,
             memory,

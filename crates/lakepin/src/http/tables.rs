@@ -100,6 +100,7 @@ pub(super) async fn search(
     State(app): State<Arc<App>>,
     table: TableName,
     Client(client): Client,
+    Extension(caller): Extension<Caller>,
     headers: HeaderMap,
     body: Body,
 ) -> Response {
@@ -114,7 +115,14 @@ pub(super) async fn search(
         let (request, at, _memory) =
             request::read(body, request::MAX_SEARCH_BYTES, record.client()).await?;
         let encode = move |answer| encode(answer, encoding);
-        app.node.search(&table, request, Arrival { record: record.clone(), at }, encode).await
+        app.node
+            .search(
+                &table,
+                request,
+                Arrival { record: record.clone(), at, rights: caller.rights() },
+                encode,
+            )
+            .await
     };
     let span = tracing::span!(Level::WARN, "query", id, table);
     let outcome = without_panic(answer).instrument(span).await.inspect_err(|it| record.fail(it));
@@ -138,6 +146,7 @@ pub(super) async fn batch(
     State(app): State<Arc<App>>,
     table: TableName,
     Client(client): Client,
+    Extension(caller): Extension<Caller>,
     headers: HeaderMap,
     body: Body,
 ) -> Result<Response, ErrorBody> {
@@ -148,7 +157,7 @@ pub(super) async fn batch(
     let begin = async {
         let (request, at, memory) =
             request::read(body, request::MAX_BATCH_BYTES, record.client()).await?;
-        let arrival = Arrival { record: record.clone(), at };
+        let arrival = Arrival { record: record.clone(), at, rights: caller.rights() };
         Ok::<_, QueryError>((app.node.batch(&table, request, arrival, encoding).await?, memory))
     };
     let ((lines, resume), memory) = begin.await.inspect_err(|error| record.fail(error))?;

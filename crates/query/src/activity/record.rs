@@ -150,6 +150,8 @@ fn shape_of(request: &SearchRequest) -> String {
         ("limit", request.limit.map(|limit| limit as usize)),
         ("select", count(&request.select).filter(|_| !selects_all)),
         ("facets", count(&request.facets)),
+        ("group_by", Some(request.group_by.len()).filter(|count| *count > 0)),
+        ("aggregates", Some(request.aggregates.len()).filter(|count| *count > 0)),
     ];
     let flags = [
         ("select=*", selects_all),

@@ -38,6 +38,7 @@ impl Lanes {
     pub fn of(&self, shape: Shape, request: &SearchRequest) -> Lane {
         let is_large = request.exact
             || request.facets.is_some()
+            || request.has_aggregates()
             || request.limit > Some(MOST_LIGHT_HITS)
             || expression_bytes(request) > SMALL_REQUEST_BYTES;
         if request.is_bulk() {
@@ -73,10 +74,9 @@ impl Shape {
 
 /// The parts of a request that have to be parsed.
 pub fn expressions(request: &SearchRequest) -> impl Iterator<Item = &str> {
-    let examples = request.vector.iter().flat_map(|it| it.like.iter().chain(&it.unlike));
     let words = request.text.iter().map(|text| &text.query);
-    let facets = request.facets.iter().flatten();
-    request.filter.iter().chain(examples).chain(words).chain(facets).map(String::as_str)
+    let values = request.facets.iter().flatten().chain(&request.group_by);
+    request.conditions().chain(words.chain(values).map(String::as_str))
 }
 
 pub fn expression_bytes(request: &SearchRequest) -> usize {

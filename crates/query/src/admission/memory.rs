@@ -81,6 +81,8 @@ pub enum Use {
     Mined,
     /// The values of facets, and the groups that are counted.
     Counts,
+    /// The keys that a subquery has selected.
+    Subquery,
     /// The sort keys of the rows that may come first.
     Order,
     /// Replies of nodes, until they are sent, and until the last of their round has come.
@@ -168,6 +170,7 @@ impl Use {
             Self::Index => "uncached index: retry, or give the nodes more cache",
             Self::Rows => "rows: retry, or `select` fewer columns",
             Self::Counts => "facets and groups: retry, narrow the filter, or ask for fewer facets",
+            Self::Subquery => "a subquery's keys: retry, or narrow its WHERE condition",
             Self::Order => "sort keys: retry, lower `limit`, or order by a shorter column",
             Self::Replies => "results from other nodes: retry, or ask for less",
             Self::Json => "JSON: retry, lower `limit`, or ask for Arrow",

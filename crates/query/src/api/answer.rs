@@ -14,7 +14,9 @@ use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use utoipa::ToSchema;
 
-use super::{ErrorCode, JsonRows, QueryError, Reading, SnapshotId};
+use super::{
+    ErrorCode, JsonRows, QueryError, Reading, SideNames, SideSnapshot, SideSnapshots, SnapshotId,
+};
 use crate::admission::{Allowance, Charged, Reservation};
 use crate::limits::ROW_COPIES;
 
@@ -39,6 +41,10 @@ pub struct AnswerBody {
     pub index: Option<usize>,
     /// The snapshot that everything in this answer reflects. Null for a table that has none.
     pub snapshot: Option<SnapshotName>,
+    /// The same for each table that a subquery read. Send it back to read those snapshots again.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[schema(value_type = BTreeMap<String, super::sides::SideAnswer>)]
+    pub side_snapshots: SideNames,
     /// The snapshot was the head at most this long ago. Present if that may be over 60 s, which only
     /// `max_staleness_ms` allows.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -59,6 +65,9 @@ pub struct AnswerBody {
     /// For each column asked for, its values among the matching rows, most frequent first.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub facets: Option<BTreeMap<String, Vec<Facet>>>,
+    /// With `group_by` or `aggregates`, each group of the matching rows, ascending by key with nulls last.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub aggregates: Option<Vec<AggregateGroup>>,
     /// The model that made the vector of `prompt` or `image`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub model: Option<String>,
@@ -80,6 +89,16 @@ pub struct AnswerBody {
     /// The plan and its costs, if asked for.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub explain: Option<Explain>,
+}
+
+impl AnswerBody {
+    /// Its `side_snapshots`, as a request sends them back.
+    pub fn sides_to_repeat(&self) -> SideSnapshots {
+        let answered =
+            |it: &SnapshotName| SideSnapshot::Answered { id: it.id, schema_id: Some(it.schema_id) };
+        let sides = self.side_snapshots.iter();
+        sides.map(|(table, snapshot)| (table.clone(), snapshot.as_ref().map(answered))).collect()
+    }
 }
 
 /// A committed snapshot, and the schema that it is read with.
@@ -149,6 +168,16 @@ pub struct Facet {
     pub groups: Option<u64>,
 }
 
+/// The matching rows that have one key.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct AggregateGroup {
+    /// The value of each expression of `group_by`, written as in a row.
+    pub key: Vec<serde_json::Value>,
+    /// Each of the request's `aggregates`, by its name.
+    #[schema(value_type = BTreeMap<String, serde_json::Value>)]
+    pub values: BTreeMap<String, Box<RawValue>>,
+}
+
 /// How a query ran.
 #[derive(Debug, Clone, Default, Serialize, Deserialize, ToSchema)]
 pub struct Explain {
@@ -189,7 +218,7 @@ pub struct Explain {
 /// One step of a query: a round of calls to the nodes.
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
 pub struct Stage {
-    /// `directory`, `cells`, `example`, `prefetch`, `statistics`, `words`, `test`, `addresses`, `rank`, `scan`, `within`, `tally` or `rows`.
+    /// `subquery`, `directory`, `cells`, `example`, `prefetch`, `statistics`, `words`, `test`, `addresses`, `rank`, `scan`, `within`, `tally` or `rows`.
     pub name: String,
     /// When it began, from the query's arrival.
     pub start_ms: f64,

@@ -1,6 +1,6 @@
 //! Many queries on one snapshot: the request, and the parts of its response.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::Schema;
@@ -10,7 +10,10 @@ use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use utoipa::ToSchema;
 
-use super::{Answer, AnswerBody, QueryError, SearchRequest, SnapshotChoice, arrow_stream, fields};
+use super::{
+    Answer, AnswerBody, QueryError, SearchRequest, SideSnapshots, SnapshotChoice, arrow_stream,
+    fields, sides,
+};
 
 /// Queries that run on one snapshot, at bulk priority.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -27,6 +30,14 @@ pub struct BatchRequest {
         skip_serializing_if = "Option::is_none"
     )]
     pub snapshot: Option<SnapshotChoice>,
+    /// As in a search. All subqueries of one table read one snapshot of it.
+    #[serde(
+        default,
+        deserialize_with = "sides::snapshots",
+        skip_serializing_if = "BTreeMap::is_empty"
+    )]
+    #[schema(value_type = BTreeMap<String, sides::SideRequest>)]
+    pub side_snapshots: SideSnapshots,
     /// The snapshot was the head of `main` within this time. Default 60,000, at most a day.
     #[serde(default, deserialize_with = "fields::whole", skip_serializing_if = "Option::is_none")]
     pub max_staleness_ms: Option<u64>,

@@ -1,6 +1,7 @@
 //! Reads a request's fields as clients write them: null for an absent one, `2.0` for `2`, and a
 //! snapshot's id as a string or an integer.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::marker::PhantomData;
 
@@ -13,7 +14,7 @@ use serde_json::value::RawValue;
 use super::{
     ClipWindow, SnapshotChoice, SnapshotId, TextSearch, VectorSearch, Weights, parse_time,
 };
-use crate::limits::{BATCH_QUERIES, EXAMPLES, FACETS, SELECTED};
+use crate::limits::{AGGREGATES, BATCH_QUERIES, EXAMPLES, FACETS, GROUP_BY, SELECTED};
 
 pub(super) fn flag<'de, D: Deserializer<'de>>(field: D) -> Result<bool, D::Error> {
     Ok(Option::deserialize(field)?.unwrap_or_default())
@@ -29,7 +30,7 @@ pub(super) fn whole<'de, D: Deserializer<'de>>(field: D) -> Result<Option<u64>, 
 
 /// A number or a string. A list or an object is refused unread, since it would take many times the
 /// memory of its text.
-struct Scalar(Value);
+pub(super) struct Scalar(Value);
 
 impl<'de> Deserialize<'de> for Scalar {
     fn deserialize<D: Deserializer<'de>>(field: D) -> Result<Self, D::Error> {
@@ -74,6 +75,61 @@ pub(super) fn facets<'de, D: Deserializer<'de>>(field: D) -> Result<Option<Vec<S
         items: "columns",
         of_text: None,
     })
+}
+
+pub(super) fn group_by<'de, D: Deserializer<'de>>(field: D) -> Result<Vec<String>, D::Error> {
+    let expecting = "a list of columns";
+    let list = List { expecting, most: GROUP_BY, items: "columns", of_text: Some(String::from) };
+    Ok(field.deserialize_any(list)?.unwrap_or_default())
+}
+
+pub(super) fn aggregates<'de, D: Deserializer<'de>>(
+    field: D,
+) -> Result<BTreeMap<String, String>, D::Error> {
+    named(field, r#"names with their aggregates, such as {"rows": "count(*)"}"#, AGGREGATES)
+}
+
+/// Null, or an object with at `most` so many entries.
+pub(super) fn named<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
+    field: D,
+    expecting: &'static str,
+    most: usize,
+) -> Result<BTreeMap<String, T>, D::Error> {
+    const NAME_BYTES: usize = 1024;
+    struct Named<T>(&'static str, usize, PhantomData<T>);
+
+    impl<'de, T: Deserialize<'de>> Visitor<'de> for Named<T> {
+        type Value = BTreeMap<String, T>;
+
+        fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+            f.write_str(self.0)
+        }
+
+        fn visit_unit<E>(self) -> Result<Self::Value, E> {
+            Ok(BTreeMap::new())
+        }
+
+        fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<Self::Value, A::Error> {
+            let mut entries = BTreeMap::new();
+            while let Some(name) = map.next_key::<String>()? {
+                let fault = match name {
+                    _ if entries.len() == self.1 => format!("at most {} entries", self.1),
+                    _ if name.len() > NAME_BYTES => {
+                        format!("a name has at most {NAME_BYTES} bytes")
+                    }
+                    _ if entries.contains_key(&name) => format!("`{name}` is there twice"),
+                    _ => {
+                        entries.insert(name, map.next_value()?);
+                        continue;
+                    }
+                };
+                return Err(Error::custom(fault));
+            }
+            Ok(entries)
+        }
+    }
+
+    field.deserialize_any(Named(expecting, most, PhantomData))
 }
 
 pub(super) fn queries<'de, D: Deserializer<'de>>(field: D) -> Result<Vec<Box<RawValue>>, D::Error> {
@@ -177,7 +233,7 @@ pub(super) fn snapshot<'de, D: Deserializer<'de>>(
 }
 
 /// A float is refused, since it has lost digits.
-fn snapshot_id<E: Error>(Scalar(value): Scalar) -> Result<SnapshotId, E> {
+pub(super) fn snapshot_id<E: Error>(Scalar(value): Scalar) -> Result<SnapshotId, E> {
     match value.as_i64() {
         Some(id) => Ok(SnapshotId(id)),
         None => SnapshotId::deserialize(value).map_err(E::custom),

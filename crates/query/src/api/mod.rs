@@ -11,11 +11,14 @@ mod json;
 mod mine;
 mod reading;
 mod request;
+mod sides;
 mod status;
 mod time;
 
 pub use activity::{Activity, Cancelled, ClientUsage, RunningQuery};
-pub use answer::{Answer, AnswerBody, Explain, Facet, Hit, Skipped, SnapshotName, Stage};
+pub use answer::{
+    AggregateGroup, Answer, AnswerBody, Explain, Facet, Hit, Skipped, SnapshotName, Stage,
+};
 pub(crate) use answer::{arrow_stream, hits_as_arrow, unique_name};
 pub use batch::{BatchLine, BatchRequest, Encoding};
 pub use body::{parse_body, without_byte_order_mark};
@@ -29,6 +32,7 @@ pub use request::{
     Combine, Priority, Rank, SearchRequest, SnapshotChoice, SnapshotId, TextMode, TextSearch,
     VectorSearch, Weights,
 };
+pub use sides::{SideNames, SideSnapshot, SideSnapshots};
 pub use status::{
     ColumnStatus, IndexStatus, TableStatus, TagStatus, TextColumnStatus, VectorColumnStatus,
 };

@@ -48,6 +48,8 @@ pub enum Note {
     Window,
     /// The vector of a prompt or picture, as an [`Encoded`](super::Encoded).
     Encoded,
+    /// A table that a subquery read, with its own digests of the first two kinds.
+    Side,
 }
 
 impl Note {
@@ -55,6 +57,7 @@ impl Note {
         match self {
             Self::Columns => "columns ",
             Self::NameMapping => "name_mapping ",
+            Self::Side => "side ",
             Self::Window => "window ",
             Self::Encoded => "encoded ",
         }
@@ -77,12 +80,20 @@ impl Reading {
     }
 
     pub(crate) fn note(&self, note: Note) -> Option<&str> {
-        let mut notes = self.text.iter().filter(|it| it.field == NOTE_FIELD);
-        notes.find_map(|it| it.by.strip_prefix(note.prefix()))
+        self.notes(note).next()
     }
 
-    pub(crate) fn with_note(mut self, note: Note, value: Option<impl Display>) -> Self {
-        let by = value.map(|value| format!("{}{value}", note.prefix()));
+    pub(crate) fn notes(&self, note: Note) -> impl Iterator<Item = &str> {
+        let notes = self.text.iter().filter(|it| it.field == NOTE_FIELD);
+        notes.filter_map(move |it| it.by.strip_prefix(note.prefix()))
+    }
+
+    pub(crate) fn with_note(
+        mut self,
+        note: Note,
+        values: impl IntoIterator<Item: Display>,
+    ) -> Self {
+        let by = values.into_iter().map(|value| format!("{}{value}", note.prefix()));
         self.text.extend(by.map(|by| SearchedColumn { field: NOTE_FIELD, by }));
         self
     }

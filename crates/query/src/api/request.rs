@@ -1,5 +1,6 @@
 //! The body of a search.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 
@@ -7,7 +8,7 @@ use chrono::{DateTime, Utc};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use utoipa::ToSchema;
 
-use super::{Encoded, Reading, fields};
+use super::{Encoded, Reading, SideSnapshots, fields, sides};
 
 /// One query. Any of `vector`, `text` and `filter` may be absent.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -19,7 +20,8 @@ pub struct SearchRequest {
     /// Words that a row must hold. Without a vector, BM25 ranks.
     #[serde(default, deserialize_with = "fields::text", skip_serializing_if = "Option::is_none")]
     pub text: Option<TextSearch>,
-    /// A SQL `WHERE` expression over filter columns.
+    /// A SQL `WHERE` expression over filter columns. It may test them against another indexed table,
+    /// as in `episode_id IN (SELECT episode_id FROM robots.labels WHERE grasp = 'slip')`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub filter: Option<String>,
     /// What `now()` stands for in filters, as an ISO 8601 time with an offset. Default: the time at
@@ -44,6 +46,15 @@ pub struct SearchRequest {
         skip_serializing_if = "Option::is_none"
     )]
     pub snapshot: Option<SnapshotChoice>,
+    /// For the tables that subqueries read, an earlier answer's `side_snapshots`, or for each table an
+    /// id or what `snapshot` takes. Default: the newest indexed snapshot, or that of `as_of`.
+    #[serde(
+        default,
+        deserialize_with = "sides::snapshots",
+        skip_serializing_if = "BTreeMap::is_empty"
+    )]
+    #[schema(value_type = BTreeMap<String, sides::SideRequest>)]
+    pub side_snapshots: SideSnapshots,
     /// The snapshot was the head of `main` within this time. Default 60,000, at most a day.
     #[serde(default, deserialize_with = "fields::whole", skip_serializing_if = "Option::is_none")]
     pub max_staleness_ms: Option<u64>,
@@ -66,6 +77,18 @@ pub struct SearchRequest {
     /// such as `date_trunc('day', captured_at)`.
     #[serde(default, deserialize_with = "fields::facets", skip_serializing_if = "Option::is_none")]
     pub facets: Option<Vec<String>>,
+    /// Up to four expressions as `facets` takes them, or `floor(column / number)`, by which the rows
+    /// that `count` counts are grouped.
+    #[serde(default, deserialize_with = "fields::group_by", skip_serializing_if = "Vec::is_empty")]
+    pub group_by: Vec<String>,
+    /// What to work out for each group, by name: `count(*)`, `count`, `sum`, `avg`, `min` or `max` of a
+    /// filter column, or `sum` or `avg` of a condition.
+    #[serde(
+        default,
+        deserialize_with = "fields::aggregates",
+        skip_serializing_if = "BTreeMap::is_empty"
+    )]
+    pub aggregates: BTreeMap<String, String>,
     /// A filter column and a direction, such as `captured_at DESC`, for a query without a vector.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub order_by: Option<String>,
@@ -106,9 +129,30 @@ impl SearchRequest {
 
     /// Whether it yields to other queries. Counts and later pages within a distance always do.
     pub fn is_bulk(&self) -> bool {
-        let has_facets = self.facets.as_ref().is_some_and(|facets| !facets.is_empty());
         self.priority == Some(Priority::Bulk)
-            || self.has_max_distance() && (self.count || has_facets || self.cursor.is_some())
+            || self.has_max_distance() && (self.has_counts() || self.cursor.is_some())
+    }
+
+    /// Whether it asks for anything about all of its matching rows.
+    pub fn has_counts(&self) -> bool {
+        self.count || self.facets.as_ref().is_some_and(|it| !it.is_empty()) || self.has_aggregates()
+    }
+
+    /// Whether it has `group_by` or `aggregates`.
+    pub fn has_aggregates(&self) -> bool {
+        !self.group_by.is_empty() || !self.aggregates.is_empty()
+    }
+
+    /// The same for its hits alone, as a later page asks.
+    pub fn without_counts(self) -> Self {
+        let (group_by, aggregates) = Default::default();
+        Self { count: false, facets: None, group_by, aggregates, ..self }
+    }
+
+    /// Its SQL that may hold conditions.
+    pub fn conditions(&self) -> impl Iterator<Item = &str> {
+        let examples = self.vector.iter().flat_map(|it| it.like.iter().chain(&it.unlike));
+        self.filter.iter().chain(examples).chain(self.aggregates.values()).map(String::as_str)
     }
 }
 

@@ -27,14 +27,16 @@ use tracing::Instrument;
 
 use super::cursor::Progress;
 use super::origin::Origin;
-use super::plan::{Plan, Ranking, bad};
+use super::plan::{Plan, Ranking, bad, context_of};
 use super::prompt::{BatchPrompts, Prompts};
 use super::query::{Query, is_short};
 use super::resume::Resume;
 use super::shared::{Examples, Shared};
+use super::sides::{Side, Sides};
 use super::within::with_remedy;
 use super::{
-    Arrival, BRIEF_HITS, DEFAULT_DEADLINE_MS, deadline_of, freshness_of, names_one_snapshot,
+    Arrival, BRIEF_HITS, DEFAULT_DEADLINE_MS, deadline_of, freshness_of, named_sides,
+    names_one_snapshot, subqueries,
 };
 use crate::activity::{Asks, Record};
 use crate::admission::Reservation;
@@ -95,6 +97,8 @@ struct Batch {
     as_written: bool,
     /// That one, or the one that has taken its place.
     latest: Mutex<(Arc<Version>, Origin)>,
+    /// All that its queries name.
+    sides: Mutex<Sides>,
     now: DateTime<Utc>,
     record: Arc<Record>,
     encoding: Encoding,
@@ -111,8 +115,8 @@ impl Node {
     pub async fn batch(
         self: &Arc<Self>,
         table: &str,
-        BatchRequest { queries, snapshot, max_staleness_ms, now, resume }: BatchRequest,
-        Arrival { record, at }: Arrival,
+        BatchRequest { queries, snapshot, side_snapshots, max_staleness_ms, now, resume }: BatchRequest,
+        Arrival { record, at, rights }: Arrival,
         encoding: Encoding,
     ) -> std::result::Result<(impl Stream<Item = Bytes> + use<>, String), QueryError> {
         let done = queries.len();
@@ -144,9 +148,20 @@ impl Node {
         } else if is_named {
             table.await_pin(&self.tables, &version, deadline).await?;
         }
-        let resume = resume.unwrap_or_else(|| {
+        let mut sides = Sides::new(rights, &snapshot, freshness);
+        let earlier = resume.as_ref().map_or(Ok(&[][..]), |it| it.sides(self))?;
+        sides.begin(self, earlier, &side_snapshots, deadline).await?;
+        named_sides::pin_all(
+            self,
+            named_sides::among(&queries),
+            (&version, as_written),
+            &mut sides,
+        )
+        .await?;
+        let mut resume = resume.unwrap_or_else(|| {
             Resume::new(self, &version, snapshot, as_written, now.unwrap_or_else(Utc::now))
         });
+        resume.set_sides(self, &sides);
         let (node, now) = (self.clone(), resume.now);
         let latest =
             (version.clone(), Origin::new(&version, as_written, resume.tag.clone())).into();
@@ -158,6 +173,7 @@ impl Node {
             staleness,
             as_written,
             latest,
+            sides: sides.into(),
             now,
             record,
             encoding,
@@ -181,6 +197,7 @@ impl Batch {
             sleep(ASK_EVERY).await;
             let Some(batch) = batch.upgrade() else { return };
             batch.table.renew_pin(&batch.latest.lock().0);
+            batch.sides.lock().all().for_each(Side::renew_pin);
         }
     }
 
@@ -225,7 +242,9 @@ impl Batch {
         let filters_of = |(_, request): &Member| {
             let request =
                 request.as_ref().ok().filter(|it| is_short(it) && Instant::now() < time.end)?;
-            let plan = Plan::new(request, &self.version, self.as_written, None).ok()?;
+            let plan =
+                Plan::new(request, &self.version, self.as_written, &context_of(request, None))
+                    .ok()?;
             let (Ranking::Nearest(vector) | Ranking::Fusion(vector)) = plan.ranking else {
                 return None;
             };
@@ -370,8 +389,10 @@ impl Batch {
         let mut answer = loop {
             let (version, origin) = self.latest.lock().clone();
             let (as_written, time) = (origin.as_written, start..deadline);
-            let plan = || Query::new(node, &version, request, as_written, &progress, time);
-            let mut query = node.compute(is_short(request), plan).await?;
+            let (searched, mut sides) = ((&version, as_written), self.sides.lock().clone());
+            let mut query =
+                subqueries::planned(node, searched, request, &progress, time, &mut sides).await?;
+            query.subqueried.sides.iter().for_each(|side| self.sides.lock().replace(side));
             let is_alike = origin.root == self.version.name.root && query.as_written == as_written;
             (query.shared, query.has_origin) = (shared.filter(|_| is_alike), true);
             let successor = match query.answer().await {
@@ -385,7 +406,8 @@ impl Batch {
         if shared.is_some() && !answer.body.skipped.is_empty() {
             return Err(ErrorCode::Overloaded.because("it may be whole without company"));
         }
-        (answer.body.index, answer.body.staleness_ms) = (Some(index), self.staleness.ms());
+        (answer.body.index, answer.body.staleness_ms) =
+            (Some(index), answer.body.staleness_ms.max(self.staleness.ms()));
         let is_brief = answer.body.hits.len() <= BRIEF_HITS;
         self.node.compute(is_brief, || self.encoding.answer(answer)).await
     }
@@ -461,11 +483,12 @@ fn groups(members: impl Iterator<Item = Member>) -> Vec<Vec<Member>> {
 /// A query that may take much memory beside its rows counts for more of its group.
 fn rows_of((_, request): &Member) -> usize {
     let Ok(request) = request else { return 1 };
-    let counts_within = request.has_max_distance() && (request.count || request.facets.is_some());
+    let counts_within = request.has_max_distance() && request.has_counts();
     if request.exact || counts_within || !is_short(request) {
         return GROUP_ROWS;
     }
-    let for_facets = if request.facets.is_some() { GROUP_ROWS / 16 } else { 0 };
+    let for_facets =
+        if request.facets.is_some() || request.has_aggregates() { GROUP_ROWS / 16 } else { 0 };
     request.limit.map_or(DEFAULT_HITS, |limit| limits::HITS.min(limit as usize))
         + SPARE_ROWS
         + for_facets

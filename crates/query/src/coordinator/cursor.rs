@@ -9,13 +9,15 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::origin::Origin;
+use super::sides::SideOrigin;
 use crate::api::{Encoded, ErrorCode, QueryError, SearchRequest};
 use crate::limits;
 use crate::protocol::{Place, Ranked};
 
-const PURPOSE: &[u8] = b"cursor 2";
-/// Starts each cursor. Those of earlier releases are signed bytes in bare Base64.
-const MARK: &str = "2.";
+const PURPOSE: &[u8] = b"cursor 3";
+/// Starts each cursor. Those of earlier releases have the last mark, or are signed bytes in bare Base64.
+const MARK: &str = "3.";
+const LAST_MARK: &str = "2.";
 const FOREIGN: &str =
     "`cursor` is not a `next_cursor` of this query: send it unchanged, with the same request";
 
@@ -25,6 +27,8 @@ const FOREIGN: &str =
 pub struct Cursor {
     /// The index version of the last page.
     pub origin: Origin,
+    /// Those of the tables that its subqueries read.
+    pub sides: Vec<SideOrigin>,
     /// The last request's `snapshot`, encoded. The next may leave it out, but not ask for another.
     pub snapshot: Vec<u8>,
     pub progress: Progress,
@@ -106,7 +110,7 @@ impl Cursor {
         request: &SearchRequest,
     ) -> Result<Self, QueryError> {
         let bytes_of = |text| BASE64_URL_SAFE_NO_PAD.decode(text).unwrap_or_default();
-        if bytes_of(text.trim()).len() > TAG_BYTES {
+        if bytes_of(text.trim().trim_start_matches(LAST_MARK)).len() > TAG_BYTES {
             let cause = "the cursor is of an earlier release: start again at the first page";
             return Err(ErrorCode::SnapshotExpired.because(cause));
         }
@@ -165,6 +169,7 @@ mod tests {
                 tag: None,
                 meaning: ObjectId::derived(1),
             },
+            sides: Vec::new(),
             snapshot: to_bytes(&Some(SnapshotChoice::Exact(SnapshotId(1)))),
             progress: Progress::default().seeing([u64::MAX, 7, 1 << 40]),
             encoded: Some(Encoded { input: 7, values: vec![0.5], model: "a".into() }),
@@ -196,8 +201,10 @@ mod tests {
         let (key, request, body) = (Key::new(None), SearchRequest::default(), b"another layout");
         let tag = key.tag(&[b"cursor", b"another form of the request", body]);
         let text = BASE64_URL_SAFE_NO_PAD.encode([&body[..], tag.as_bytes()].concat());
-        let error = Cursor::decode(&text, key, "db.t", &request).unwrap_err();
-        assert_eq!(error.code, ErrorCode::SnapshotExpired);
+        for text in [format!("2.{text}"), text] {
+            let error = Cursor::decode(&text, key, "db.t", &request).unwrap_err();
+            assert_eq!(error.code, ErrorCode::SnapshotExpired);
+        }
     }
 
     /// Without a cluster key anyone can sign.

@@ -1,4 +1,4 @@
-//! `count` and `facets`, which are whole or fail.
+//! `count`, `facets` and `aggregates`, which are whole or fail.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -10,9 +10,9 @@ use lakepin_segment::filter::{Count, Key};
 use super::aim::Aim;
 use super::query::Query;
 use crate::admission::{Reservation, Use};
-use crate::api::{ErrorCode, Facet};
+use crate::api::{AggregateGroup, ErrorCode, Facet};
 use crate::failure::Result;
-use crate::limits::{FACET_VALUES, GROUPS};
+use crate::limits::{AGGREGATE_GROUPS, FACET_VALUES, GROUPS};
 use crate::protocol::{Counting, Tally};
 
 /// Tallies of this size are brief to add up.
@@ -26,13 +26,14 @@ pub struct Counted {
     pub rows: Option<u64>,
     pub groups: Option<u64>,
     pub facets: Option<BTreeMap<String, Vec<Facet>>>,
+    pub aggregates: Option<Vec<AggregateGroup>>,
     /// To be held until the answer has been sent.
     pub memory: Vec<Reservation>,
 }
 
 impl Query<'_> {
     pub fn has_counts(&self) -> bool {
-        self.request.count || !self.plan.facets.is_empty()
+        self.request.has_counts()
     }
 
     /// Counts the rows that could hit.
@@ -40,6 +41,7 @@ impl Query<'_> {
         let (request, facets) = (self.request, &self.plan.facets);
         let counting = Counting {
             facets: facets.iter().map(|(expression, _)| expression.clone()).collect(),
+            grouping: self.plan.aggregates.as_ref().map(|it| it.grouping.clone()),
             distinct_by: self.plan.distinct_by,
         };
         if !self.has_counts() {
@@ -61,6 +63,10 @@ impl Query<'_> {
             Result::Ok(())
         };
         self.node.compute(encoded_bytes <= BRIEF_BYTES, add_up).await?;
+        let aggregates = self.plan.aggregates.as_ref();
+        if let Some(aggregates) = aggregates.filter(|_| sum.totals.count() <= AGGREGATE_GROUPS) {
+            memory.covers(COPIES * sum.bytes() + sum.totals.count() * aggregates.bytes_a_group());
+        }
         let memory = memory.finish()?;
         if sum.groups() > GROUPS {
             let cause = format!(
@@ -76,7 +82,10 @@ impl Query<'_> {
                 })
                 .collect::<Result<_>>()
         });
+        let write = || aggregates.map(|it| it.groups(sum.totals)).transpose();
+        let aggregates = self.node.compute(encoded_bytes <= BRIEF_BYTES, write).await?;
         Ok(Counted {
+            aggregates,
             rows: request.count.then_some(sum.all.rows),
             groups: self.groups(&sum.all).filter(|_| request.count),
             facets: listed.transpose()?,

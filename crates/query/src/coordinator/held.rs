@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use tokio::time::{Instant, timeout_at};
 
+use super::sides::{Sides, late};
 use super::{Arrival, Attempt, deadline_of};
-use crate::api::{Answer, ErrorCode, QueryError, SearchRequest, SnapshotChoice, SnapshotId};
-use crate::follow::Staleness;
+use crate::api::{Answer, QueryError, SearchRequest, SnapshotChoice, SnapshotId};
+use crate::follow::{Freshness, Staleness};
 use crate::limits;
 use crate::mount::Version;
 use crate::node::Node;
@@ -43,6 +44,8 @@ impl Held {
     ) -> Result<Answer, QueryError> {
         let deadline = deadline_of(&request, arrival.at)?;
         self.version.check_confines().map_err(|failure| failure.for_client(true))?;
+        let mut sides = Sides::new(arrival.rights, &None, Freshness::default());
+        sides.begin(&self.node, &[], &request.side_snapshots, deadline).await?;
         let ticket = self.node.admit(&arrival.record, &self.table, &request, deadline).await?;
         let attempt = Attempt {
             staleness: Staleness::default(),
@@ -52,14 +55,11 @@ impl Held {
             as_written: true,
             tag: None,
             progress: Default::default(),
+            sides,
             time: arrival.at..deadline,
         };
         let answer = timeout_at(deadline, ticket.run(Box::pin(attempt.answer(Ok)))).await;
         let (answer, _) = answer.map_err(late)?.map_err(|failure| failure.for_client(true))?;
         Ok(answer)
     }
-}
-
-fn late(_: tokio::time::error::Elapsed) -> QueryError {
-    ErrorCode::DeadlineExceeded.because("no answer within the deadline")
 }

@@ -3,6 +3,7 @@
 //! It pins one index version, plans against it, ranks on the segments' owners and fetches the hits
 //! from the data files' owners. Every call names that version, so no other can enter the answer.
 
+mod aggregates;
 mod aim;
 mod any_example;
 mod batch;
@@ -16,6 +17,7 @@ mod held;
 mod lateness;
 mod listing;
 mod mine;
+mod named_sides;
 mod nearest;
 mod operating;
 mod ordered;
@@ -32,8 +34,10 @@ mod rounds;
 mod rows;
 mod scatter;
 mod shared;
+mod sides;
 mod statistics;
 mod stripe_routes;
+mod subqueries;
 mod tallies;
 mod trace;
 mod within;
@@ -60,8 +64,9 @@ use cursor::{Cursor, Progress};
 pub use held::Held;
 use origin::{Origin, tag_of};
 use prompt::Prompts;
-use query::{Query, is_short};
 pub(crate) use recall::start_recall_counts;
+pub use sides::Rights;
+use sides::{Side, Sides};
 pub use within::Listings;
 
 const DEFAULT_DEADLINE_MS: u64 = 5_000;
@@ -76,12 +81,14 @@ pub struct Arrival {
     pub record: Arc<Record>,
     /// When the node had all of the request.
     pub at: Instant,
+    /// Which other tables its subqueries may read.
+    pub rights: Rights,
 }
 
 impl Arrival {
-    /// A query that arrives now.
+    /// A query of the operator's own that arrives now.
     pub fn now(record: Arc<Record>) -> Self {
-        Self { record, at: Instant::now() }
+        Self { record, at: Instant::now(), rights: Rights::All }
     }
 }
 
@@ -112,7 +119,7 @@ impl Node {
         self: &Arc<Self>,
         name: &str,
         request: Arc<SearchRequest>,
-        &Arrival { ref record, at: arrived }: &Arrival,
+        &Arrival { ref record, at: arrived, ref rights }: &Arrival,
         encode: impl FnOnce(Answer) -> Result<T, QueryError> + Clone + Send + 'static,
     ) -> Result<T, QueryError> {
         let deadline = deadline_of(&request, arrived)?;
@@ -126,9 +133,12 @@ impl Node {
         let cursor = request.cursor.as_deref().map(decode).transpose()?;
         let names_snapshot = cursor.is_some() || names_one_snapshot(&request.snapshot);
         let encoded = &cursor.as_ref().and_then(|it| it.encoded.clone());
+        let mut sides = Sides::new(rights.clone(), &request.snapshot, freshness);
+        let earlier = cursor.as_ref().map_or(&[][..], |it| &it.sides);
+        sides.begin(self, earlier, &request.side_snapshots, deadline).await?;
         let (mut origin, progress) = cursor.map(|it| (it.origin, it.progress)).unzip();
         let for_client = |failure: Failure| failure.for_client(names_snapshot);
-        let (table, request, progress) = (&table, &request, &progress);
+        let (table, request, progress, sides) = (&table, &request, &progress, &sides);
         let run = |version: Arc<Version>, staleness, origin: Option<Origin>, encode| async move {
             version.check_confines()?;
             let as_written = origin.as_ref().map_or(names_snapshot, |it| it.as_written);
@@ -143,11 +153,18 @@ impl Node {
                 as_written,
                 tag: origin.map_or_else(|| tag_of(&request.snapshot), |it| it.tag),
                 progress: progress.clone().unwrap_or_default(),
+                sides: sides.clone(),
                 time: arrived..deadline,
             };
             let answer = ticket.run(Box::pin(attempt.answer(encode)));
-            let encoded = timeout_at(deadline, answer).await.map_err(|_| late())??;
-            if Instant::now() > deadline { Err(late().into()) } else { Ok(encoded) }
+            let (encoded, continued) = timeout_at(deadline, answer).await.map_err(|_| late())??;
+            if Instant::now() > deadline {
+                return Err(late().into());
+            }
+            for side in continued.iter().flatten() {
+                Box::pin(side.keep(self, deadline)).await?;
+            }
+            Ok((encoded, continued.is_some()))
         };
         while let Some(last) = origin {
             let outcome = match timeout_at(deadline, table.version(last.root)).await {
@@ -255,26 +272,30 @@ struct Attempt {
     as_written: bool,
     tag: Option<String>,
     progress: Progress,
+    sides: Sides,
     time: Range<Instant>,
 }
 
 impl Attempt {
-    /// Also says whether the answer has hits and a cursor.
+    /// If the answer has hits and a cursor, it comes with the sides that the next page will read.
     async fn answer<T>(
         self,
         encode: impl FnOnce(Answer) -> Result<T, QueryError>,
-    ) -> Result<(T, bool), Failure> {
-        let Self { node, version, staleness, request, as_written, tag, progress, time } = self;
+    ) -> Result<(T, Option<Vec<Side>>), Failure> {
+        let Self { node, version, staleness, request, as_written, tag, progress, mut sides, time } =
+            self;
         let memory = node.admission.reserve_to_plan(&request).await;
-        let plan = || Query::new(&node, &version, &request, as_written, &progress, time);
-        let mut query = node.compute(is_short(&request), plan).await?;
+        let searched = (&version, as_written);
+        let mut query =
+            subqueries::planned(&node, searched, &request, &progress, time, &mut sides).await?;
         query.tag = tag;
+        let sides = query.subqueried.sides.clone();
         let _memory = memory.map(|memory| memory.keep_share(PLAN_SHARE));
         let mut answer = query.answer().await?;
-        answer.body.staleness_ms = staleness.ms();
+        answer.body.staleness_ms = answer.body.staleness_ms.max(staleness.ms());
         node.recall.offer(&version, &request, as_written, &answer.body);
         let has_cursor = answer.body.next_cursor.is_some() && !answer.body.hits.is_empty();
         let encoded = node.compute(answer.body.hits.len() <= BRIEF_HITS, || encode(answer)).await?;
-        Ok((encoded, has_cursor))
+        Ok((encoded, has_cursor.then_some(sides)))
     }
 }

@@ -4,13 +4,14 @@ use chrono::{DateTime, Utc};
 use iceberg::spec::{Schema, Type};
 use itertools::Itertools;
 use lakepin_segment::filter::{
-    Expression, Now, Pick, Predicate, check_single_valued, resolve_column, resolve_indexed,
+    Context, Expression, Pick, Predicate, check_single_valued, resolve_column, resolve_indexed,
 };
 use lakepin_segment::text::TextQuery;
 use lakepin_segment::vector::Metric;
 use lakepin_segment::{Columns, VectorColumn};
 use lakepin_version::Root;
 
+use super::aggregates::Aggregates;
 use super::aim::example_name;
 use crate::api::{
     Combine, ErrorCode, QueryError, SearchRequest, TextMode, TextSearch, VectorSearch,
@@ -35,6 +36,7 @@ pub struct Plan {
     pub distinct_by: Option<i32>,
     /// What each facet counts by, and the type of its values.
     pub facets: Vec<(Expression, Type)>,
+    pub aggregates: Option<Aggregates>,
     /// What `now()` stands for, if a filter uses it.
     pub now: Option<DateTime<Utc>>,
 }
@@ -59,15 +61,14 @@ pub struct VectorPlan {
 }
 
 impl Plan {
-    /// `fixed_now` is what `now()` stood for on an earlier page.
+    /// It is refused while a subquery has no result in `context`.
     pub fn new(
         request: &SearchRequest,
         version: &Version,
         as_written: bool,
-        fixed_now: Option<DateTime<Utc>>,
+        context: &Context,
     ) -> Result<Self> {
-        let now = Now::new(fixed_now.or(request.now).unwrap_or_else(Utc::now));
-        let names = Names::new(version, as_written, now);
+        let names = Names::new(version, as_written, context);
         let vector = request.vector.as_ref().map(|vector| names.vector(vector)).transpose()?;
         let filter = request.filter.as_deref().filter(|filter| !filter.trim().is_empty());
         let matching = Matching {
@@ -120,7 +121,8 @@ impl Plan {
                 .map(|name| names.scalar("distinct_by", name))
                 .transpose()?,
             facets: facets.iter().map(|name| names.facet(name)).try_collect()?,
-            now: names.now.used(),
+            aggregates: Aggregates::new(request, names.schema, &names.columns.filters, context)?,
+            now: context.now.used(),
         })
     }
 
@@ -158,11 +160,11 @@ struct Names<'a> {
     declared: &'a Columns,
     /// The first of each kind serves a request that names none.
     defaults: &'a Columns,
-    now: Now,
+    context: &'a Context,
 }
 
 impl<'a> Names<'a> {
-    fn new(version: &'a Version, as_written: bool, now: Now) -> Self {
+    fn new(version: &'a Version, as_written: bool, context: &'a Context) -> Self {
         let (schema, columns) = (version.schema(as_written), version.columns(as_written));
         let declared =
             version.root.declared_as_written.as_ref().filter(|_| as_written).unwrap_or(columns);
@@ -171,7 +173,7 @@ impl<'a> Names<'a> {
             Some(defaults) => &defaults.as_served,
             None => declared,
         };
-        Self { root: &version.root, schema, columns, declared, defaults, now }
+        Self { root: &version.root, schema, columns, declared, defaults, context }
     }
 
     fn vector_column(&self, search: &VectorSearch) -> Result<VectorColumn> {
@@ -215,7 +217,7 @@ impl<'a> Names<'a> {
 
     fn examples(&self, field: &str, filters: &[String]) -> Result<Vec<Pick>> {
         let pick = |(index, sql): (usize, &String)| {
-            Pick::parse(sql, self.schema, &self.columns.filters, &self.now)
+            Pick::parse(sql, self.schema, &self.columns.filters, self.context)
                 .map_err(|cause| bad(&example_name(field, index, filters.len()), cause))
         };
         filters.iter().enumerate().map(pick).collect()
@@ -276,7 +278,7 @@ impl<'a> Names<'a> {
     }
 
     fn predicate(&self, part: &str, sql: &str) -> Result<Predicate> {
-        Predicate::parse_at(sql, self.schema, &self.columns.filters, &self.now)
+        Predicate::parse_at(sql, self.schema, &self.columns.filters, self.context)
             .map_err(|cause| bad(part, cause))
     }
 
@@ -316,7 +318,7 @@ impl<'a> Names<'a> {
     }
 
     fn facet(&self, sql: &str) -> Result<(Expression, Type)> {
-        Expression::parse(sql, self.schema, &self.columns.filters, &self.now)
+        Expression::parse(sql, self.schema, &self.columns.filters, self.context)
             .map_err(|cause| bad("facets", cause))
     }
 
@@ -380,7 +382,7 @@ pub fn vector_column(
     version: &Version,
     as_written: bool,
 ) -> Result<VectorColumn> {
-    Names::new(version, as_written, Now::new(Utc::now())).vector_column(search)
+    Names::new(version, as_written, &Context::at(Utc::now())).vector_column(search)
 }
 
 /// Says why `column` cannot be searched by `values`, if it cannot.
@@ -390,7 +392,12 @@ pub fn check_values(
     version: &Version,
     as_written: bool,
 ) -> std::result::Result<(), String> {
-    Names::new(version, as_written, Now::new(Utc::now())).check_values(values, column)
+    Names::new(version, as_written, &Context::at(Utc::now())).check_values(values, column)
+}
+
+/// `fixed_now` is what `now()` stood for on an earlier page.
+pub fn context_of(request: &SearchRequest, fixed_now: Option<DateTime<Utc>>) -> Context {
+    Context::at(fixed_now.or(request.now).unwrap_or_else(Utc::now))
 }
 
 pub fn bad(part: &str, cause: impl std::fmt::Display) -> QueryError {

@@ -9,7 +9,7 @@ use foldhash::HashMap;
 use itertools::Itertools;
 use lakepin_blocks::{Patience, Reads};
 use lakepin_cluster::NodeId;
-use lakepin_segment::filter::Predicate;
+use lakepin_segment::filter::{Context, Predicate};
 use lakepin_segment::text::TextQuery;
 use lakepin_segment::{Address, RowSet};
 use lakepin_serving::routing::Routes;
@@ -21,10 +21,12 @@ use tokio::time::Instant;
 use super::aim::Aim;
 use super::cursor::{Cursor, Progress};
 use super::origin::Origin;
-use super::plan::{Plan, Ranking};
+use super::plan::{Plan, Ranking, context_of};
 use super::reading::{is_as_written, reading_of};
 use super::scatter::{Outcome, Resuming, Stage, scatter};
 use super::shared::Shared;
+use super::sides::{Side, names_of};
+use super::subqueries::Subqueried;
 use super::trace::Trace;
 use crate::admission::{Reservation, Use, meter};
 use crate::api::{
@@ -62,6 +64,7 @@ pub struct Query<'a> {
     pub has_origin: bool,
     /// Present in a batch.
     pub shared: Option<&'a Shared>,
+    pub subqueried: Subqueried,
     /// The only segments in which vectors are ranked, for a sample of recall.
     pub sampled: Option<&'a RowSet>,
     /// By stage seed and item, the nodes that have read the store for it.
@@ -98,7 +101,22 @@ impl Rest {
 }
 
 impl<'a> Query<'a> {
+    /// It refuses a request that has a subquery.
     pub fn new(
+        node: &'a Node,
+        version: &'a Version,
+        request: &'a SearchRequest,
+        as_written: bool,
+        progress: &'a Progress,
+        time: Range<Instant>,
+    ) -> std::result::Result<Self, QueryError> {
+        let context = context_of(request, progress.now);
+        Self::within(&context, node, version, request, as_written, progress, time)
+    }
+
+    /// The same with the results of subqueries that a `context` has.
+    pub fn within(
+        context: &Context,
         node: &'a Node,
         version: &'a Version,
         request: &'a SearchRequest,
@@ -108,7 +126,7 @@ impl<'a> Query<'a> {
     ) -> std::result::Result<Self, QueryError> {
         let as_written = is_as_written(request, version, as_written)?;
         let patience = Patience::current().until(Some(time.end.into_std()));
-        let plan = patience.watch(|| Plan::new(request, version, as_written, progress.now));
+        let plan = patience.watch(|| Plan::new(request, version, as_written, context));
         if patience.is_over() {
             return Err(ErrorCode::DeadlineExceeded
                 .because("the deadline passed before the query was planned"));
@@ -132,6 +150,7 @@ impl<'a> Query<'a> {
             tag: None,
             has_origin: request.cursor.is_some(),
             shared: None,
+            subqueried: Subqueried::default(),
             sampled: None,
             readers: Mutex::default(),
             trace,
@@ -155,11 +174,14 @@ impl<'a> Query<'a> {
         memory.extend(counted.memory);
         let about = self.about();
         let Self { version, request, as_written, .. } = self;
+        let sides = &self.subqueried.sides;
         let cursor = |progress| {
             let snapshot = lakepin_blocks::to_bytes(&request.snapshot);
             let progress = Progress { now: self.plan.now, ..progress };
             let origin = Origin::new(version, as_written, self.tag.clone());
-            let cursor = Cursor { origin, snapshot, progress, encoded: request.encoded().cloned() };
+            let sides = sides.iter().map(|side| side.origin.clone()).collect();
+            let cursor =
+                Cursor { origin, sides, snapshot, progress, encoded: request.encoded().cloned() };
             cursor.encode(self.node.cluster.key(), &version.name.table, request)
         };
         let skipped = self.skipped.into_inner().into_iter();
@@ -169,6 +191,7 @@ impl<'a> Query<'a> {
             count: counted.rows,
             groups: counted.groups,
             facets: counted.facets,
+            aggregates: counted.aggregates,
             truncated: matches!(rest, Rest::Truncated),
             next_cursor: if let Rest::Next(progress) = rest {
                 Some(cursor(progress))
@@ -185,8 +208,13 @@ impl<'a> Query<'a> {
     pub fn about(&self) -> AnswerBody {
         let Self { version, request, as_written, .. } = *self;
         let window = matches!(self.plan.ranking, Ranking::Fusion(_)).then(|| self.fusion_window());
-        let reading = self.reading.clone().with_note(Note::Window, window);
+        let (reading, sides) = (self.reading.clone(), &self.subqueried.sides);
+        let reading = reading
+            .with_note(Note::Window, window)
+            .with_note(Note::Side, sides.iter().map(Side::note));
         AnswerBody {
+            side_snapshots: names_of(sides),
+            staleness_ms: sides.iter().filter_map(|side| side.staleness.ms()).max(),
             snapshot: version.snapshot_name(as_written),
             index_id: version.index_id(),
             model: request.encoded().map(|it| it.model.clone()),
@@ -299,11 +327,10 @@ pub fn is_short(request: &SearchRequest) -> bool {
     const FILTER_BYTES: usize = 1024;
     const NAMES: usize = 100;
     const TEXT_BYTES: usize = 256;
-    let examples =
-        request.vector.iter().flat_map(|vector| vector.like.iter().chain(&vector.unlike));
-    let expressions = request.filter.iter().chain(examples).chain(request.facets.iter().flatten());
+    let values = request.facets.iter().flatten().chain(&request.group_by);
+    let expressions = request.conditions().chain(values.map(String::as_str));
     request.select.as_ref().is_none_or(|names| names.len() <= NAMES)
-        && expressions.map(String::len).sum::<usize>() <= FILTER_BYTES
+        && expressions.map(str::len).sum::<usize>() <= FILTER_BYTES
         && request.text.as_ref().is_none_or(|text| text.query.len() <= TEXT_BYTES)
 }
 

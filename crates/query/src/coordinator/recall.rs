@@ -20,7 +20,7 @@ use metrics::counter;
 use tokio::time::{Instant, sleep};
 
 use super::cursor::Progress;
-use super::plan::{Plan, Ranking};
+use super::plan::{Plan, Ranking, context_of};
 use super::query::Query;
 use crate::admission::cores;
 use crate::api::{Answer, SearchRequest, VectorSearch};
@@ -82,12 +82,10 @@ impl Rerun {
         }
         let exact = SearchRequest {
             select: Some(Vec::new()),
-            facets: None,
-            count: false,
             allow_partial: false,
             exact: true,
             explain: true,
-            ..request.clone()
+            ..request.clone().without_counts()
         };
         let mut share = self.affordable_share(u64::MAX)?;
         if share < 1.0 {
@@ -153,7 +151,7 @@ impl Rerun {
     /// The vector column that the sample's query ranks by.
     fn field(&self) -> Result<Option<i32>> {
         let Sample { version, request, as_written, .. } = &self.sample;
-        Ok(match Plan::new(request, version, *as_written, None)?.ranking {
+        Ok(match Plan::new(request, version, *as_written, &context_of(request, None))?.ranking {
             Ranking::Nearest(vector) => Some(vector.column.field),
             _ => None,
         })

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use chrono::{DateTime, Utc};
+use itertools::Itertools;
 use lakepin_blocks::{ObjectId, ObjectRef, to_bytes};
 use lakepin_cluster::TAG_BYTES;
 use serde::{Deserialize, Serialize};
@@ -13,6 +14,7 @@ use tokio::time::{Instant, timeout_at};
 use super::origin::tag_of;
 use super::plan::bad;
 use super::reading::is_as_written;
+use super::sides::{SideOrigin, Sides};
 use crate::api::{ErrorCode, QueryError, Reading, SearchRequest, SnapshotChoice, SnapshotId};
 use crate::failure::{Failure, Result};
 use crate::follow::Table;
@@ -20,6 +22,7 @@ use crate::mount::Version;
 use crate::node::Node;
 
 const PURPOSE: &[u8] = b"resume";
+const SIDES_PURPOSE: &[u8] = b"sides";
 
 type Signature = [u8; TAG_BYTES];
 
@@ -35,6 +38,9 @@ pub struct Resume {
     reading: Reading,
     searched: ObjectId,
     pub now: DateTime<Utc>,
+    /// The versions that its subqueries read, and what vouches for them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    sides: Option<(Vec<SideOrigin>, Signature)>,
 }
 
 impl Resume {
@@ -48,7 +54,32 @@ impl Resume {
         let (tag, reading) = (tag_of(&choice), version.reading(as_written).clone());
         let (snapshot_id, root) = (version.snapshot_id(), version.name.root);
         let signature = signature_of(node, root).into();
-        Self { snapshot_id, root, signature, tag, reading, searched: searched(version), now }
+        Self {
+            snapshot_id,
+            root,
+            signature,
+            tag,
+            reading,
+            searched: searched(version),
+            now,
+            sides: None,
+        }
+    }
+
+    /// The versions that the batch's subqueries have read so far.
+    pub fn sides(&self, node: &Node) -> std::result::Result<&[SideOrigin], QueryError> {
+        let Some((origins, signature)) = &self.sides else { return Ok(&[]) };
+        match node.cluster.key().has_tagged(&[SIDES_PURPOSE, &to_bytes(origins)], signature) {
+            true => Ok(origins),
+            false => Err(bad("resume", "it is not this cluster's: run the batch again")),
+        }
+    }
+
+    pub fn set_sides(&mut self, node: &Node, sides: &Sides) {
+        let origins = sides.all().map(|side| side.origin.clone()).unique_by(|it| it.table.clone());
+        let origins = origins.collect_vec();
+        let signature = node.cluster.key().tag(&[SIDES_PURPOSE, &to_bytes(&origins)]).into();
+        self.sides = (!origins.is_empty()).then_some((origins, signature));
     }
 
     pub fn encode(&self) -> String {

@@ -52,6 +52,11 @@ impl Trace {
         }
     }
 
+    /// Takes in the rounds of a subquery.
+    pub fn absorb(&mut self, subquery: Self) {
+        self.rounds.extend(subquery.rounds);
+    }
+
     pub fn visit(&mut self, segments: &RowSet) {
         self.visited = self.visited.or(segments);
     }

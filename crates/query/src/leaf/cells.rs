@@ -44,6 +44,7 @@ impl Searcher {
         };
         let shards = stripes.iter().flat_map(|(stripe, _)| &stripe.shards);
         let is_brief = shards.map(|shard| u64::from(shard.entries())).sum::<u64>() <= BRIEF_ENTRIES
+            && search.filter.as_ref().is_none_or(|filter| filter.lists().is_empty())
             && search.text.as_ref().is_none_or(TextQuery::is_cheap);
         let fetch = async |wave| {
             session.admit(&wave)?;

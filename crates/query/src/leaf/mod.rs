@@ -7,6 +7,7 @@ mod mine;
 mod nearest;
 mod rows;
 mod runs;
+mod select;
 mod session;
 mod tally;
 mod ties;
@@ -134,6 +135,7 @@ impl Searcher {
                 leaf.conclude(|reads, scopes| first::with_groups(reads, scopes, distinct_by)).await
             }
             Task::Tally(counting) => leaf.tally(counting).await,
+            Task::Select(selected) => Box::pin(leaf.select(selected)).await,
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use lakepin_blocks::{Reads, all, to_bytes};
-use lakepin_segment::filter::Count;
+use lakepin_segment::filter::{Count, FilterColumns, Room, Totals};
 use parking_lot::Mutex;
 
 use super::matching::Groups;
@@ -10,7 +10,7 @@ use super::{Leaf, Scope};
 use crate::admission::{Allowance, Use};
 use crate::calls::reply;
 use crate::failure::Result;
-use crate::limits::FACET_VALUES;
+use crate::limits::{AGGREGATE_GROUPS, FACET_VALUES};
 use crate::protocol::{Counting, Facet, Reply, Tally};
 
 impl Leaf<'_> {
@@ -58,9 +58,19 @@ fn tally(
                 held_bytes += Tally::bytes_of(&counts);
                 Ok(counts)
             }));
+            let grouping =
+                counting.grouping.as_ref().filter(|_| sum.totals.count() <= AGGREGATE_GROUPS);
+            let grouped = grouping.map_or(Ok(()), |grouping| {
+                let (segment, others) = (&mounted.segment, held_bytes - sum.totals.bytes());
+                let (part_of, object) = (&|field| segment.filter(field), segment.id());
+                let columns = FilterColumns { reads, object, rows: segment.rows(), part_of };
+                let covers = &mut |bytes| memory.covers_growing(others + bytes);
+                let room = Room { most_groups: AGGREGATE_GROUPS, covers };
+                grouping.add_rows(columns, rows, &mut sum.totals, room)
+            });
             groups.transpose()?;
-            sum += Tally { all: count, facets: facets? };
-            Ok(())
+            sum += Tally { all: count, facets: facets?, totals: Totals::default() };
+            grouped
         },
     ))?;
     Ok(sum)

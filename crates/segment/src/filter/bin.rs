@@ -9,7 +9,7 @@ use lakepin_blocks::{Error, Result, from_bytes, to_bytes};
 use serde::{Deserialize, Serialize};
 
 use super::key::{Key, KeyRef, Keys};
-use super::ranges::KeyRanges;
+use super::key_set::KeySet;
 use crate::dictionary::shared_prefix_len;
 use crate::rows::{encode_sorted, for_each_encoded};
 use crate::{RowBits, RowSet, varint};
@@ -93,18 +93,8 @@ impl<'a> Entries<'a> {
     }
 
     /// The postings of its keys that are among `keys`.
-    pub fn within(&self, keys: &KeyRanges) -> Vec<Posting<'a>> {
-        let (held, mut postings, mut start) = (&self.keys, Vec::new(), 0);
-        while start < held.len() {
-            let (inside, change) = keys.at(held.get(start));
-            let end =
-                change.map_or(held.len(), |change| held.first_from(change.as_ref(), start + 1));
-            if inside {
-                postings.extend(&self.postings[start..end]);
-            }
-            start = end;
-        }
-        postings
+    pub fn within(&self, keys: KeySet) -> Vec<Posting<'a>> {
+        keys.pick(&self.keys, &self.postings)
     }
 
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = (KeyRef<'_>, Posting<'a>)> {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use lakepin_blocks::{ObjectId, Reads, Result, Stored, all};
 
 use super::expression::KeyTest;
+use super::key_list::NamedList;
 use super::part::{FilterPart, Stretch};
 use super::predicate::{Condition, Join, Predicate, Within};
 use crate::RowSet;
@@ -76,6 +77,7 @@ enum Plan<'c, 'p> {
     Null(&'p FilterPart),
     Within(&'p FilterPart, &'c Within, Vec<Stretch>),
     Scanned(&'p FilterPart, &'c Within, &'c KeyTest),
+    Listed(&'p FilterPart, &'c NamedList),
     Not(Box<Self>),
     Joined(Join, Vec<Self>),
 }
@@ -87,7 +89,7 @@ impl<'c, 'p> Plan<'c, 'p> {
             Condition::Null(field) => part_of(*field).map_or(Self::Constant(true), Self::null),
             Condition::Within(within) => {
                 let Some(part) = part_of(within.field) else { return Self::Constant(false) };
-                match part.stretches(&within.keys) {
+                match part.stretches(within.keys.as_set()) {
                     stretches if stretches.is_empty() => Self::Constant(false),
                     stretches if part.is_all_but_nulls(&stretches) => Self::null(part).negated(),
                     stretches => Self::Within(part, within, stretches),
@@ -95,6 +97,9 @@ impl<'c, 'p> Plan<'c, 'p> {
             }
             Condition::Scanned(within, test) => part_of(within.field)
                 .map_or(Self::Constant(false), |part| Self::Scanned(part, within, test)),
+            Condition::Listed(field, list) => {
+                part_of(*field).map_or(Self::Constant(false), |part| Self::Listed(part, list))
+            }
             Condition::Not(condition) => Self::new(condition, part_of).negated(),
             Condition::Joined(join, operands) => {
                 let mut open = Vec::new();
@@ -128,7 +133,8 @@ impl<'c, 'p> Plan<'c, 'p> {
 
     fn tests_only_labels(&self) -> bool {
         match self {
-            Self::Constant(_) | Self::Null(_) => true,
+            // A subquery's result is a label that is kept in another table.
+            Self::Constant(_) | Self::Null(_) | Self::Listed(..) => true,
             Self::Within(part, ..) | Self::Scanned(part, ..) => part.has_few_keys(),
             Self::Not(plan) => plan.tests_only_labels(),
             Self::Joined(_, operands) => operands.iter().all(Self::tests_only_labels),
@@ -144,6 +150,7 @@ impl<'c, 'p> Plan<'c, 'p> {
                 part.rows_within(reads, object, within, stretches)?
             }
             Self::Scanned(part, within, test) => part.rows_passing(reads, object, within, test)?,
+            Self::Listed(part, list) => part.rows_among(reads, object, list.as_set()?)?,
             Self::Not(plan) => return Ok(among.rows().and_not(&plan.run(reads, object, among)?)),
             Self::Joined(join, operands) => {
                 let run = |plan: &Self, among: Among| plan.run(reads, object, among);

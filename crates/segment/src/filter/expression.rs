@@ -7,7 +7,9 @@ use lakepin_blocks::{Result, to_bytes};
 use serde::{Deserialize, Serialize};
 
 use super::calendar::Step;
-use super::key::{Key, KeyRef};
+use super::key::{Key, KeyRef, float_of_rank, float_rank};
+use super::key_list::NamedList;
+use super::number::Exact;
 use super::pattern::Pattern;
 use super::predicate::Condition;
 use super::ranges::KeyRanges;
@@ -36,6 +38,16 @@ pub(super) enum Function {
         step: Step,
         infinity: i128,
     },
+    /// Casts an integer or a decimal of this `scale` to a double, or to a float if it `is_single`.
+    Float {
+        scale: u32,
+        is_single: bool,
+    },
+    /// `floor(value / divisor)` in doubles, or in floats if it `is_single`. The divisor is given as a key.
+    Bucket {
+        divisor: i128,
+        is_single: bool,
+    },
 }
 
 impl Expression {
@@ -53,6 +65,16 @@ impl Expression {
     pub(super) fn value(&self, key: KeyRef<'_>) -> Key {
         let Some((first, others)) = self.functions.split_first() else { return key.owned() };
         others.iter().fold(first.apply(key), |key, function| function.apply(key.as_ref()))
+    }
+
+    /// Whether its value never falls as its column's key rises.
+    pub(super) fn keeps_order(&self) -> bool {
+        self.functions.iter().all(|function| match function {
+            Function::Entry { .. } | Function::Float { .. } => true,
+            Function::Lower | Function::Upper | Function::Remainder(_) => false,
+            Function::Time { step, .. } => step.keeps_order(),
+            Function::Bucket { divisor, .. } => *divisor > 0,
+        })
     }
 
     pub(super) fn is_computed_time(&self) -> bool {
@@ -91,6 +113,15 @@ impl Expression {
         match self.preimage(&values) {
             Some(keys) => self.column_within(keys),
             None => self.scanned(self.domain(), ValueTest::Within(values)),
+        }
+    }
+
+    /// Its value is in `list`.
+    pub(super) fn listed(&self, list: NamedList) -> Condition {
+        match self.functions.is_empty() {
+            _ if list.name.pages == 0 => Condition::Constant(false),
+            true => Condition::Listed(self.field, list),
+            false => self.scanned(self.domain(), ValueTest::Listed(list)),
         }
     }
 
@@ -142,6 +173,17 @@ impl Function {
             }
             (Self::Time { step, infinity }, Key::Number(instant)) => {
                 Key::Number(step.apply(instant, *infinity))
+            }
+            (&Self::Float { scale, is_single }, Key::Number(digits)) => {
+                Key::Number(float_rank(Exact { digits, scale }.to_float(is_single)).into())
+            }
+            (&Self::Bucket { divisor, is_single }, Key::Number(rank)) => {
+                let (value, divisor) = (float_of_rank(rank), float_of_rank(divisor));
+                let quotient = match is_single {
+                    true => f64::from(value as f32 / divisor as f32),
+                    false => value / divisor,
+                };
+                Key::Number(float_rank(quotient.floor()).into())
             }
             _ => key.owned(),
         }
@@ -205,13 +247,21 @@ pub(super) struct KeyTest {
 enum ValueTest {
     Within(KeyRanges),
     Matches(Pattern),
+    Listed(NamedList),
 }
 
 impl KeyTest {
+    pub fn list(&self) -> Option<&NamedList> {
+        if let ValueTest::Listed(list) = &self.test { Some(list) } else { None }
+    }
+
     pub fn passes(&self, key: KeyRef<'_>) -> Result<bool> {
         let value = (!self.expression.functions.is_empty()).then(|| self.expression.value(key));
         match (&self.test, value.as_ref().map_or(key, Key::as_ref)) {
             (ValueTest::Within(values), value) => Ok(values.at(value).0),
+            (ValueTest::Listed(list), value) => {
+                Ok(list.keys()?.seeker().first_from(value) == Some(value))
+            }
             (ValueTest::Matches(pattern), Key::Bytes(text)) => pattern.is_match(text),
             (ValueTest::Matches(_), Key::Number(_)) => Ok(false),
         }

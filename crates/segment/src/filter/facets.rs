@@ -1,17 +1,16 @@
 //! Counts rows, and their groups, by the value of an expression.
 
-use std::ops::{AddAssign, Range};
+use std::ops::AddAssign;
 
 use foldhash::HashSet;
-use itertools::Itertools;
-use lakepin_blocks::{ObjectId, Reads, Result, all};
+use lakepin_blocks::{ObjectId, Reads, Result};
 use serde::{Deserialize, Serialize};
 
-use super::bin::{Entries, Posting};
+use super::alike::Alike;
+use super::bin::Posting;
 use super::expression::Expression;
 use super::key::Key;
-use super::part::{Bin, FilterPart, Stretch};
-use super::ranges::KeyRanges;
+use super::part::FilterPart;
 use super::values::Column;
 use crate::{RowBits, RowSet};
 
@@ -56,45 +55,26 @@ impl FilterPart {
         if among.is_empty() {
             return Ok(Facets::new());
         }
-        let domain = expression.domain();
-        let stretches = self.stretches(&domain);
-        let nulls = match expression.is_of_map() {
-            true => {
-                self.gather(reads, object, &domain, &stretches).map(|rows| among.and_not(&rows))
-            }
-            false => self.null_rows(reads, object).map(|rows| rows.and(among)),
-        };
+        let nulls = self.nulls_of(reads, object, expression, among);
         let (mut facets, mut bits) = (Facets::new(), None);
-        let mut add = |value: Key, count: Count| match facets.last_mut() {
-            _ if count.rows == 0 => {}
-            Some((Some(last), sum)) if *last == value => *sum += count,
-            _ => facets.push((Some(value), count)),
-        };
-        all(self.runs(expression, &stretches).into_iter().map(|(value, bins)| {
-            let Some(value) = value else {
-                let payload = self.inlined.bytes(reads, object, self.bins[bins.start].block)?;
-                let bits = bits.get_or_insert_with(|| RowBits::of(among, self.rows));
-                for (key, posting) in Entries::parse(&payload, self.rows)?.iter() {
-                    let count = self.count_posting(posting, bits, groups)?;
-                    if count.rows > 0 && domain.at(key).0 {
-                        add(expression.value(key), count);
-                    }
+        self.for_each_alike(reads, object, expression, |key, alike| {
+            let count = match alike {
+                Alike::Posting(posting) => {
+                    let bits = bits.get_or_insert_with(|| RowBits::of(among, self.rows));
+                    self.count_posting(posting, bits, groups)?
                 }
-                return Ok(());
+                Alike::Set(rows) if groups.is_some() => Count::of(&rows.and(among), groups),
+                Alike::Set(rows) => Count { rows: rows.and_len(among).into(), ..Count::default() },
             };
-            let rows = match &self.bins[bins.clone()] {
-                [bin @ Bin { alone: true, .. }] => self.set(reads, object, bin.block)?,
-                _ => self.gather(reads, object, &domain, &[Stretch { bins, whole: true }])?,
-            };
-            add(
-                value,
-                match groups {
-                    None => Count { rows: rows.and_len(among).into(), ..Count::default() },
-                    Some(_) => Count::of(&rows.and(among), groups),
-                },
-            );
-            Ok(())
-        }))?;
+            if count.rows > 0 {
+                let value = Some(expression.value(key));
+                match facets.last_mut() {
+                    Some((last, sum)) if *last == value => *sum += count,
+                    _ => facets.push((value, count)),
+                }
+            }
+            Ok(true)
+        })?;
         facets.sort_by(|a, b| a.0.cmp(&b.0));
         facets.dedup_by(|(value, count), (earlier, sum)| {
             let is_same = value == earlier;
@@ -106,34 +86,6 @@ impl FilterPart {
         let nulls = nulls?;
         facets.extend((!nulls.is_empty()).then(|| (None, Count::of(&nulls, groups))));
         Ok(facets)
-    }
-
-    /// The bins of `stretches` in runs whose keys all give one value, as those of one day do. A bin
-    /// whose keys may differ in value is a run of its own, without a value.
-    fn runs(
-        &self,
-        expression: &Expression,
-        stretches: &[Stretch],
-    ) -> Vec<(Option<Key>, Range<usize>)> {
-        let keeps_order = expression.preimage(&KeyRanges::all()).is_some();
-        let only_value = |bin: &Bin| {
-            let first = expression.value(bin.span.start.as_ref());
-            let is_only = match bin.span.end {
-                _ if bin.alone => true,
-                Key::Number(end) if keeps_order => {
-                    expression.value(Key::Number(end.saturating_sub(1))) == first
-                }
-                _ => false,
-            };
-            is_only.then_some(first)
-        };
-        let bins = stretches.iter().flat_map(|stretch| stretch.bins.clone());
-        let runs = bins.map(|index| (only_value(&self.bins[index]), index..index + 1));
-        runs.coalesce(|run, next| match run.0.is_some() && run.0 == next.0 {
-            true => Ok((run.0, run.1.start..next.1.end)),
-            false => Err((run, next)),
-        })
-        .collect()
     }
 
     fn count_posting(

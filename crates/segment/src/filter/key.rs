@@ -71,7 +71,12 @@ impl Key {
     }
 }
 
-impl KeyRef<'_> {
+impl<'a> KeyRef<'a> {
+    /// Those of a number are none.
+    pub(super) fn bytes(self) -> &'a [u8] {
+        if let Self::Bytes(bytes) = self { bytes } else { &[] }
+    }
+
     pub(super) fn owned(self) -> Key {
         match self {
             Self::Number(number) => Key::Number(number),
@@ -100,8 +105,10 @@ pub(super) fn float_rank(value: f64) -> i64 {
 }
 
 /// The inverse of [`float_rank`].
+#[inline]
 pub(super) fn float_of_rank(rank: i128) -> f64 {
-    f64::from_bits(rank.unsigned_abs() as u64).copysign(rank as f64)
+    let rank = rank as i64;
+    f64::from_bits(rank.unsigned_abs() | rank as u64 & 1 << 63)
 }
 
 fn number_to_json(number: i128, kind: &PrimitiveType) -> Option<Value> {
@@ -163,6 +170,11 @@ impl Keys {
 
     pub fn len(&self) -> usize {
         self.numbers.len().max(self.ends.len())
+    }
+
+    /// Their memory, without the room to grow.
+    pub fn bytes(&self) -> usize {
+        size_of_val(&self.numbers[..]) + self.bytes.len() + size_of_val(&self.ends[..])
     }
 
     #[inline]

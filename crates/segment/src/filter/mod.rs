@@ -4,27 +4,36 @@
 //! three-valued logic, and leaves ranges of [`Key`]s joined by plain set algebra. A [`FilterPart`]
 //! lists a column's keys in order, each with its rows, and finds the rows of any ranges in one wave.
 
+mod alike;
 mod bin;
 mod build;
+mod by_row;
 mod calendar;
 mod columns;
 mod evaluate;
 mod expression;
 mod facets;
+mod grouping;
 mod iso;
 mod key;
+mod key_list;
+mod key_set;
 mod keyed;
+mod measuring;
 mod nesting;
+mod number;
 mod outline;
 mod part;
 mod pattern;
 mod pick;
 mod predicate;
 mod ranges;
+mod selected;
 mod slices;
 mod sql;
 #[cfg(test)]
 mod tests;
+mod totals;
 mod values;
 mod write;
 
@@ -32,14 +41,22 @@ pub use build::FilterBuilder;
 pub use columns::{check_indexable, check_single_valued, leaves, resolve_column, resolve_indexed};
 pub use expression::Expression;
 pub use facets::Count;
+pub use grouping::{FilterColumns, Room};
 pub use key::Key;
+pub use key_list::{KeyList, KeyPage, KeyUnion, ListName, NamedList};
+pub use key_set::KeySet;
 pub use keyed::Reach;
 pub use nesting::{column_path, column_type, is_shape, shapes_of};
-pub use outline::{Extent, KeySet, Test};
+pub use outline::{Extent, Test};
 pub use part::FilterPart;
 pub use pick::Pick;
 pub use predicate::Predicate;
-pub use sql::{Now, check_syntax, parsing_bytes};
+pub use selected::Selected;
+pub use sql::{
+    BoundSubquery, Context, Now, Subquery, SubqueryResult, check_syntax, parsing_bytes,
+    tables_of_subqueries,
+};
+pub use totals::{Aggregate, GroupKey, Grouping, Total, Totals};
 pub use values::Column;
 
 /// Why a filter or a column's name is refused. The message names the part and the remedy.

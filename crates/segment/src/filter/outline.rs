@@ -8,9 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use super::bin::{Entries, Posting};
 use super::key::Key;
+use super::key_set::KeySet;
 use super::part::FilterPart;
 use super::predicate::{Condition, Join, Predicate};
-use super::ranges::KeyRanges;
 use super::write::PartWriter;
 use crate::{RowSet, Set};
 
@@ -48,31 +48,6 @@ pub enum Test<'a> {
     NullOrWithin(i32, KeySet<'a>),
 }
 
-/// A set of keys.
-#[derive(Clone, Copy, Hash)]
-pub struct KeySet<'a>(&'a KeyRanges);
-
-impl<'a> KeySet<'a> {
-    /// Whether it holds any key from `least` to `greatest`, inclusive.
-    #[inline]
-    pub fn overlaps(self, (least, greatest): &(Key, Key)) -> bool {
-        let (inside, change) = self.0.at(least.as_ref());
-        inside || change.is_some_and(|start| start <= greatest)
-    }
-
-    /// The [`Key::stable_hash`] of each of its keys, if it consists of at most `most` single keys.
-    pub fn hashes(self, most: usize) -> Option<Vec<u64>> {
-        let (false, mut next) = self.0.at(Key::LEAST.as_ref()) else { return None };
-        let mut hashes = Vec::new();
-        while let Some(start) = next {
-            let end = self.0.at(start.as_ref()).1.filter(|end| **end == start.successor())?;
-            hashes.push((hashes.len() < most).then(|| start.as_ref().stable_hash())?);
-            next = self.0.at(end.as_ref()).1;
-        }
-        Some(hashes)
-    }
-}
-
 impl Key<&[u8]> {
     /// A hash that is the same in every release, so that it can be stored.
     pub fn stable_hash(self) -> u64 {
@@ -106,13 +81,14 @@ impl Condition {
             Self::Null(field) if wanted => may_pass(Test::Null(*field)),
             Self::Null(field) => may_pass(Test::NotNull(*field)),
             Self::Within(within) | Self::Scanned(within, _) if wanted => {
-                may_pass(Test::Within(within.field, KeySet(&within.keys)))
+                may_pass(Test::Within(within.field, within.keys.as_set()))
             }
             Self::Within(within) => {
                 let others = within.keys.clone().complement();
-                may_pass(Test::NullOrWithin(within.field, KeySet(&others)))
+                may_pass(Test::NullOrWithin(within.field, others.as_set()))
             }
-            Self::Scanned(..) => Ok(groups.clone()),
+            Self::Listed(field, list) if wanted => may_pass(Test::Within(*field, list.as_set()?)),
+            Self::Scanned(..) | Self::Listed(..) => Ok(groups.clone()),
             Self::Not(condition) => condition.may_be(!wanted, groups, may_pass),
             Self::Joined(join, operands) => {
                 let sets = all(operands.iter().map(|it| it.may_be(wanted, groups, may_pass)))?;
@@ -215,14 +191,11 @@ impl FilterPart {
         keys: KeySet,
         most_blocks: usize,
     ) -> Result<Option<RowSet>> {
-        let stretches = self.stretches(keys.0);
+        let stretches = self.stretches(keys);
         if stretches.iter().map(|stretch| stretch.bins.len()).sum::<usize>() > most_blocks {
             return Ok(None);
         }
-        let rows = reads.memo((object, self, keys), |reads, (object, part, keys)| {
-            part.gather(reads, object, keys.0, &part.stretches(keys.0))
-        })?;
-        Ok(Some(RowSet::clone(&rows)))
+        self.rows_among(reads, object, keys).map(Some)
     }
 }
 

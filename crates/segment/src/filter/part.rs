@@ -4,12 +4,14 @@ use std::hash::{Hash, Hasher};
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
+use itertools::Itertools;
 use lakepin_blocks::{Block, ObjectId, Reads, Result, all, go_on};
 use serde::{Deserialize, Serialize};
 
 use super::bin::{Entries, for_each_posting};
-use super::expression::KeyTest;
+use super::expression::{Expression, KeyTest};
 use super::key::{Key, KeyRef};
+use super::key_set::{Form, KeySet};
 use super::predicate::Within;
 use super::ranges::KeyRanges;
 use super::slices::{Band, Slices};
@@ -83,9 +85,36 @@ impl FilterPart {
         }
     }
 
-    /// The bins that may hold any of `keys`. It takes a step for each range or bin, whichever are
-    /// fewer.
-    pub(super) fn stretches(&self, keys: &KeyRanges) -> Vec<Stretch> {
+    /// The rows of `among` in which `expression`, which is of this column, is null.
+    pub(super) fn nulls_of(
+        &self,
+        reads: &Reads,
+        object: ObjectId,
+        expression: &Expression,
+        among: &RowSet,
+    ) -> Result<RowSet> {
+        Ok(match expression.is_of_map() {
+            true => among.and_not(&self.rows_among(reads, object, expression.domain().as_set())?),
+            false => self.null_rows(reads, object)?.and(among),
+        })
+    }
+
+    /// The bins that may hold any of `keys`.
+    pub(super) fn stretches(&self, keys: KeySet) -> Vec<Stretch> {
+        let mut seeker = match keys.0 {
+            Form::Ranges(ranges) => return self.stretches_of_ranges(ranges),
+            Form::List(list, _) => list.seeker(),
+        };
+        let holds_any = |bin: &Bin| {
+            let first = seeker.first_from(bin.span.start.as_ref());
+            first.is_some_and(|first| first < bin.span.end.as_ref())
+        };
+        let stretch = |index| Stretch { bins: index..index + 1, whole: false };
+        self.bins.iter().positions(holds_any).map(stretch).collect()
+    }
+
+    /// It takes a step for each range or bin, whichever are fewer.
+    fn stretches_of_ranges(&self, keys: &KeyRanges) -> Vec<Stretch> {
         let (mut stretches, mut start) = (Vec::<Stretch>::new(), 0);
         while let Some(bin) = self.bins.get(start) {
             let (inside, change) = keys.at(bin.span.start.as_ref());
@@ -125,8 +154,21 @@ impl FilterPart {
         }
         let rows =
             reads.memo((object, self, within), |reads, (object, part, Within { keys, .. })| {
-                part.gather(reads, object, keys, &part.stretches(keys))
+                part.gather(reads, object, keys.as_set(), &part.stretches(keys.as_set()))
             });
+        rows.map(Arc::unwrap_or_clone)
+    }
+
+    /// The rows that have any of `keys`. They are kept in memory.
+    pub(super) fn rows_among(
+        &self,
+        reads: &Reads,
+        object: ObjectId,
+        keys: KeySet,
+    ) -> Result<RowSet> {
+        let rows = reads.memo((object, self, keys), |reads, (object, part, keys)| {
+            part.gather(reads, object, keys, &part.stretches(keys))
+        });
         rows.map(Arc::unwrap_or_clone)
     }
 
@@ -142,7 +184,8 @@ impl FilterPart {
             reads.memo((object, self, within, test), |reads, (object, part, within, test)| {
                 let passes =
                     |key: KeyRef<'_>| Result::Ok(within.keys.at(key).0 && test.passes(key)?);
-                let (stretches, mut bits) = (part.stretches(&within.keys), RowBits::new(part.rows));
+                let (stretches, mut bits) =
+                    (part.stretches(within.keys.as_set()), RowBits::new(part.rows));
                 all(stretches.into_iter().flat_map(|stretch| &part.bins[stretch.bins]).map(
                     |bin| {
                         go_on(bin.block.len as usize)?;
@@ -170,7 +213,7 @@ impl FilterPart {
         &self,
         reads: &Reads,
         object: ObjectId,
-        keys: &KeyRanges,
+        keys: KeySet,
         stretches: &[Stretch],
     ) -> Result<RowSet> {
         if let [stretch] = stretches
@@ -219,7 +262,7 @@ impl FilterPart {
         reads: &Reads,
         object: ObjectId,
         bin: &Bin,
-        keys: Option<&KeyRanges>,
+        keys: Option<KeySet>,
         bits: &mut RowBits,
     ) -> Result<()> {
         if bin.alone {

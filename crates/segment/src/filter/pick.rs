@@ -3,7 +3,7 @@
 use iceberg::spec::Schema;
 use serde::{Deserialize, Serialize};
 
-use super::{FilterError, Now, Predicate, sql};
+use super::{Context, FilterError, Predicate, sql};
 use crate::Address;
 
 /// What should pick exactly one row.
@@ -21,9 +21,9 @@ impl Pick {
         sql: &str,
         schema: &Schema,
         indexed: &[i32],
-        now: &Now,
+        context: &Context,
     ) -> Result<Self, FilterError> {
-        let condition = sql::condition(sql, schema, indexed, now, sql::Purpose::Picking);
+        let condition = sql::condition(sql, schema, indexed, context, sql::Purpose::Picking);
         match condition.and_then(Predicate::within_limit) {
             Ok(filter) => Ok(Self::Filter(filter)),
             Err(refusal) => sql::address(sql, schema).map(Self::Row).ok_or(refusal),

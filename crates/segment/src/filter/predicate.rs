@@ -8,8 +8,9 @@ use lakepin_blocks::ObjectId;
 use serde::{Deserialize, Serialize};
 
 use super::expression::KeyTest;
+use super::key_list::NamedList;
 use super::ranges::KeyRanges;
-use super::{FilterError, Now, sql};
+use super::{Context, FilterError, sql};
 use crate::nested::nested;
 
 /// The most tests that a filter may keep once those on one column are merged.
@@ -22,17 +23,17 @@ pub struct Predicate(pub(super) Condition);
 impl Predicate {
     /// Binds the SQL `WHERE` expression `sql`, which may use the `indexed` fields of `schema`.
     pub fn parse(sql: &str, schema: &Schema, indexed: &[i32]) -> Result<Self, FilterError> {
-        Self::parse_at(sql, schema, indexed, &Now::new(std::time::SystemTime::now().into()))
+        Self::parse_at(sql, schema, indexed, &Context::at(std::time::SystemTime::now().into()))
     }
 
-    /// Like [`Predicate::parse`], with a given time for `now()`.
+    /// Like [`Predicate::parse`], with the time and the subqueries' results of a `context`.
     pub fn parse_at(
         sql: &str,
         schema: &Schema,
         indexed: &[i32],
-        now: &Now,
+        context: &Context,
     ) -> Result<Self, FilterError> {
-        Self::within_limit(sql::condition(sql, schema, indexed, now, sql::Purpose::Matching)?)
+        Self::within_limit(sql::condition(sql, schema, indexed, context, sql::Purpose::Matching)?)
     }
 
     pub(super) fn within_limit(condition: Condition) -> Result<Self, FilterError> {
@@ -45,6 +46,13 @@ impl Predicate {
             )));
         }
         Ok(predicate)
+    }
+
+    /// The results of its subqueries, each of which needs its keys before it can be evaluated.
+    pub fn lists(&self) -> Vec<&NamedList> {
+        let mut lists = Vec::new();
+        self.0.add_lists(&mut lists);
+        lists
     }
 
     /// Whether it tests a column's keys one by one, which takes time in proportion to their number.
@@ -63,6 +71,8 @@ pub(super) enum Condition {
     Joined(Join, #[serde(deserialize_with = "nested")] Vec<Condition>),
     /// A key is within the ranges, and passes the test too.
     Scanned(Within, KeyTest),
+    /// The field's value is in the list.
+    Listed(i32, NamedList),
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -144,10 +154,20 @@ impl Condition {
         }
     }
 
+    fn add_lists<'a>(&'a self, lists: &mut Vec<&'a NamedList>) {
+        match self {
+            Self::Constant(_) | Self::Null(_) | Self::Within(_) => {}
+            Self::Scanned(_, test) => lists.extend(test.list()),
+            Self::Listed(_, list) => lists.push(list),
+            Self::Not(condition) => condition.add_lists(lists),
+            Self::Joined(_, operands) => operands.iter().for_each(|it| it.add_lists(lists)),
+        }
+    }
+
     fn scans_keys(&self) -> bool {
         match self {
             Self::Constant(_) | Self::Null(_) | Self::Within(_) => false,
-            Self::Scanned(..) => true,
+            Self::Scanned(..) | Self::Listed(..) => true,
             Self::Not(condition) => condition.scans_keys(),
             Self::Joined(_, operands) => operands.iter().any(Self::scans_keys),
         }
@@ -156,7 +176,7 @@ impl Condition {
     fn tests(&self) -> usize {
         match self {
             Self::Constant(_) => 0,
-            Self::Null(_) | Self::Within(_) | Self::Scanned(..) => 1,
+            Self::Null(_) | Self::Within(_) | Self::Scanned(..) | Self::Listed(..) => 1,
             Self::Not(condition) => condition.tests(),
             Self::Joined(_, operands) => operands.iter().map(Self::tests).sum(),
         }

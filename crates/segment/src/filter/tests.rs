@@ -230,7 +230,7 @@ fn functions_of_a_large_column_equal_a_scan() {
     let (groups, _) = episodes.cold(|reads| episodes.part.column(reads, episodes.object));
     let field = NestedField::optional(1, "c", PrimitiveType::Timestamptz.into());
     let schema = Schema::builder().with_fields([field.into()]).build().unwrap();
-    let now = Now::new(Default::default());
+    let now = Context::at(Default::default());
     let (hour, _) = Expression::parse("date_trunc('hour', c)", &schema, &[1], &now).unwrap();
     for hours in [1, 3, 500] {
         let time = |_| (rng.u8(..) > 9).then(|| rng.i64(-hours..hours * MICROS_PER_HOUR));

@@ -56,7 +56,7 @@ impl<'a> PartWriter<'a> {
     /// Adds a `key` above all others, with its ascending `rows`.
     pub fn push(&mut self, key: KeyRef<'a>, rows: &[u32]) {
         let common = rows.len() >= ALONE_MIN_ROWS.max(self.part.rows as usize / ALONE_FROM_ONE_IN);
-        let alone = common && bytes_of(key).len() <= HEADER_KEY_BYTES;
+        let alone = common && key.bytes().len() <= HEADER_KEY_BYTES;
         if common || self.open.is_full() {
             self.close(Some(key));
         }
@@ -112,15 +112,8 @@ impl<'a> PartWriter<'a> {
 
 /// The start of a long `key`, up to where it differs from its `neighbour`.
 fn shortened<'k>(key: KeyRef<'k>, neighbour: Option<KeyRef<'_>>) -> Option<&'k [u8]> {
-    let bytes = bytes_of(key);
-    let shared = shared_prefix_len(bytes, neighbour.map_or(&[], bytes_of));
+    let bytes = key.bytes();
+    let shared = shared_prefix_len(bytes, neighbour.map_or(&[], KeyRef::bytes));
     let len = HEADER_KEY_BYTES.max(shared + 1);
     (len < bytes.len()).then(|| &bytes[..len])
-}
-
-fn bytes_of(key: KeyRef<'_>) -> &[u8] {
-    match key {
-        Key::Number(_) => &[],
-        Key::Bytes(bytes) => bytes,
-    }
 }

@@ -181,7 +181,7 @@ impl RowSet {
     }
 
     /// Each stored word, with its place.
-    fn words(&self) -> impl Iterator<Item = (u32, u64)> + '_ {
+    pub(crate) fn words(&self) -> impl Iterator<Item = (u32, u64)> + '_ {
         self.stored_words(0..self.0.words.len())
     }
 

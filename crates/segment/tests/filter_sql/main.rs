@@ -9,7 +9,7 @@ use iceberg::spec::{NestedField, PrimitiveType, Schema};
 use itertools::Itertools;
 use lakepin_blocks::{ObjectId, ObjectWriter, Reads, UnboundedCache, from_bytes, to_bytes};
 use lakepin_segment::filter::{
-    self, Expression, FilterBuilder, FilterError, FilterPart, Key, Now, Predicate,
+    self, Context, Expression, FilterBuilder, FilterError, FilterPart, Key, Predicate,
 };
 use lakepin_segment::{Numbering, RowSet};
 use serde_json::json;
@@ -106,7 +106,7 @@ impl Table {
     /// Each value as JSON, with its number of rows.
     fn facets(&self, sql: &str) -> Vec<(serde_json::Value, u64)> {
         let (indexed, now) =
-            (self.parts.keys().copied().collect_vec(), Now::new(Default::default()));
+            (self.parts.keys().copied().collect_vec(), Context::at(Default::default()));
         let (expression, kind) = Expression::parse(sql, &self.schema, &indexed, &now).unwrap();
         let (part, all) = (&self.parts[&expression.field()], RowSet::all(self.rows));
         let facets = part.facets(&self.reads, self.object, &all, &expression, None).unwrap();
@@ -262,12 +262,12 @@ fn now_is_the_time_that_the_query_is_given() {
         ("day = '2025-02-28'", "day = today() - 1"),
         ("timestamp >= '2025-01-01'", "timestamp >= date_trunc('year', now())"),
     ] {
-        let now = Now::new("2025-03-01T09:30:00Z".parse().unwrap());
+        let now = Context::at("2025-03-01T09:30:00Z".parse().unwrap());
         let parse = |sql| Predicate::parse_at(sql, &table.schema, &indexed, &now).unwrap();
         let expected = parse(plain);
-        assert!(now.used().is_none());
+        assert!(now.now.used().is_none());
         assert_eq!(parse(other), expected, "{other}");
-        assert!(now.used().is_some());
+        assert!(now.now.used().is_some());
     }
 }
 

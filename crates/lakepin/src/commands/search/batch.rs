@@ -8,8 +8,8 @@ use arrow::ipc::reader::StreamReader;
 use bytes::Bytes;
 use indicatif::ProgressBar;
 use lakepin_query::api::{
-    AnswerBody, BatchRequest, ErrorCode, Priority, QueryError, SearchRequest, SnapshotChoice,
-    SnapshotName,
+    AnswerBody, BatchRequest, ErrorCode, Priority, QueryError, SearchRequest, SideNames,
+    SnapshotChoice, SnapshotName,
 };
 use lakepin_query::limits::BATCH_QUERIES;
 use lakepin_query::limits::DEFAULT_STALENESS_MS;
@@ -48,7 +48,7 @@ pub async fn run(
     all: bool,
     mut client: Client,
     output: Output,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<SideNames> {
     let snapshot = snapshot_of(&queries, all)?;
     // All run on one snapshot, so the strictest bound holds.
     let bounds = queries.values().map(|query| query.max_staleness_ms);
@@ -71,8 +71,14 @@ pub async fn run(
         }
     };
     progress.set_length(pending.len() as u64);
-    let request =
-        BatchRequest { queries: Vec::new(), snapshot, max_staleness_ms, now: None, resume: None };
+    let request = BatchRequest {
+        queries: Vec::new(),
+        snapshot,
+        side_snapshots: Default::default(),
+        max_staleness_ms,
+        now: None,
+        resume: None,
+    };
     let mut batch =
         Batch { queries, pending, request, all, output, progress, outcome: Outcome::default() };
 
@@ -109,6 +115,7 @@ struct Batch {
 #[derive(Default)]
 struct Outcome {
     snapshot: Option<SnapshotName>,
+    sides: SideNames,
     hits: u64,
     /// The counts, facets and plans that queries asked for.
     notes: BTreeMap<usize, Vec<String>>,
@@ -197,7 +204,8 @@ impl Batch {
             self.outcome.unfinished.insert(line);
         }
         self.outcome.notes.insert(line, summary::describe_in_batch(hits, &answer)?);
-        let AnswerBody { snapshot, skipped, .. } = answer;
+        let AnswerBody { snapshot, side_snapshots, skipped, .. } = answer;
+        self.outcome.sides.extend(side_snapshots);
         let is_same = self.outcome.snapshot.is_none() || self.outcome.snapshot == snapshot;
         ensure!(is_same, "the batch's queries were read with different snapshots or schemas");
         self.outcome.snapshot = snapshot;
@@ -215,14 +223,12 @@ impl Batch {
             limit: first.limit.or(Some(EXPORT_PAGE_HITS)),
             deadline_ms: first.deadline_ms.or(Some(EXPORT_DEADLINE_MS)),
             priority: Some(Priority::Bulk),
-            count: false,
-            facets: None,
-            ..first
+            ..first.without_counts()
         }
     }
 
-    fn finish(self) -> anyhow::Result<()> {
-        let Outcome { snapshot, hits, notes, unfinished, faults } = self.outcome;
+    fn finish(self) -> anyhow::Result<SideNames> {
+        let Outcome { snapshot, sides, hits, notes, unfinished, faults } = self.outcome;
         self.output.finish()?;
         self.progress.finish_and_clear();
         let from = snapshot.map(|it| format!(", from snapshot {} of {}", it.id, it.committed_at));
@@ -231,6 +237,7 @@ impl Batch {
             self.progress.position(),
             from.unwrap_or_default()
         );
+        summary::sides(&sides).for_each(|line| eprintln!("{line}"));
         for (line, notes) in &notes {
             notes.iter().for_each(|note| eprintln!("line {}: {note}", line + 1));
         }
@@ -245,7 +252,7 @@ impl Batch {
             faults.is_empty(),
             exit::partial(format!("queries without a whole answer: {}", faults.len()))
         );
-        Ok(())
+        Ok(sides)
     }
 }
 

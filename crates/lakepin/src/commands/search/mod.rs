@@ -24,7 +24,7 @@ use bytes::Bytes;
 use indicatif::ProgressBar;
 use lakepin_lake::{Catalog, Table, TableName};
 use lakepin_query::api::{
-    AnswerBody, ErrorCode, Priority, QueryError, Reading, SearchRequest, SnapshotChoice,
+    AnswerBody, ErrorCode, Priority, QueryError, Reading, SearchRequest, SideNames, SnapshotChoice,
     SnapshotId, SnapshotName,
 };
 use lakepin_query::limits::DEFAULT_HITS;
@@ -82,6 +82,22 @@ pub struct Args {
 }
 
 pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
+    let (name, searched) = (args.keep.clone(), args.table.to_string());
+    let mut sides = search(args, settings).await?;
+    sides.remove(&searched);
+    // Only the answers show which tables the subqueries read. Until now, their pages had those pinned.
+    for (table, snapshot) in sides {
+        let (Some(name), Some(SnapshotName { id, .. })) = (&name, snapshot) else { continue };
+        let catalog = settings.connect().await?;
+        let loaded = catalog.load(&table.parse().map_err(anyhow::Error::msg)?).await?;
+        let kept = lakepin_version::keep(&catalog, &loaded, name, Some(id.0)).await;
+        kept.with_context(|| format!("cannot keep snapshot {id} of {table}"))?;
+        eprintln!("{table}: kept snapshot {id} as {name}, for --side-snapshot {table}={name}");
+    }
+    Ok(())
+}
+
+async fn search(args: Args, settings: &Settings) -> anyhow::Result<SideNames> {
     let mut client = Client::new(&args.url, &args.table, args.retries, settings)?;
     if let Some(file) = &args.batch {
         let mut queries = batch_file::read(file, names(&args.batch_key), &args.query)?;
@@ -184,7 +200,7 @@ async fn keep_snapshot(
 ) -> anyhow::Result<Kept> {
     ensure!(request.cursor.is_none(), exit::usage("--keep cannot go with a cursor"));
     let catalog = settings.connect().await?;
-    let trial = SearchRequest { limit: Some(0), count: false, facets: None, ..request.clone() };
+    let trial = SearchRequest { limit: Some(0), ..request.clone().without_counts() };
     let (table, snapshot) = tag_served(&trial, client, &catalog, table, &name).await?;
     let (id, schema_id) = (snapshot.id.0, snapshot.schema_id);
     eprintln!("{}", super::keep::confirmation(id, &name));
@@ -228,7 +244,7 @@ async fn tag_served(
 
 /// Prints one page as a table.
 pub async fn print_table(request: SearchRequest, client: Client) -> anyhow::Result<()> {
-    write_answer(request, client, Output::create(None, None)?, Extent::Page, None).await
+    write_answer(request, client, Output::create(None, None)?, Extent::Page, None).await.map(drop)
 }
 
 /// No flag sets the size of a repeat's pages, so they shrink until they fit.
@@ -262,7 +278,7 @@ async fn write_answer(
     mut output: Output,
     extent: Extent,
     recorded: Option<repeat::Recorded>,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<SideNames> {
     let is_repeat = recorded.is_some();
     let progress = if extent != Extent::Page && !output.is_terminal() {
         super::spinner("{spinner} {human_pos} rows in {elapsed}")
@@ -289,7 +305,7 @@ async fn write_answer(
         };
         request.cursor = if left > 0 { output.next_cursor(&body)? } else { None };
         request.limit = Some(page_hits.min(left));
-        (request.count, request.facets) = (false, None);
+        request = request.without_counts();
         // The next page is fetched while this one is written.
         let media_type = output.media_type();
         let writing =
@@ -309,5 +325,5 @@ async fn write_answer(
     progress.finish_and_clear();
     eprint!("{}", summary::describe(hit_count, &whole)?);
     ensure!(whole.skipped.is_empty(), exit::partial("the answer is partial"));
-    Ok(())
+    Ok(whole.side_snapshots)
 }

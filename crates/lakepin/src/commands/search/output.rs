@@ -273,8 +273,10 @@ pub fn from_metadata<T: DeserializeOwned>(
     mut about: HashMap<String, String>,
 ) -> serde_json::Result<T> {
     about.insert("hits".into(), "[]".into());
-    let fields = about.into_iter().map(|(name, json)| Ok((name, serde_json::from_str(&json)?)));
-    serde_json::from_value(fields.collect::<serde_json::Result<serde_json::Map<_, _>>>()?.into())
+    // They stay text, since a tree of values would round a sum beyond 64 bits.
+    let fields = about.into_iter().map(|(name, json)| Ok((name, RawValue::from_string(json)?)));
+    let fields: HashMap<_, _> = fields.collect::<serde_json::Result<_>>()?;
+    serde_json::from_str(&serde_json::to_string(&fields)?)
 }
 
 /// A row's values by column: strings bare, null as `None`, and the rest as JSON, digit for digit.

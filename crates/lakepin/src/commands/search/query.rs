@@ -1,12 +1,13 @@
 //! The flags that make a request.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use chrono::{DateTime, Utc};
 use lakepin_query::api::{
-    Combine, Rank, SearchRequest, SnapshotChoice, SnapshotId, TextMode, parse_time,
+    Combine, Rank, SearchRequest, SideSnapshot, SnapshotChoice, SnapshotId, TextMode, parse_time,
 };
 use serde::de::DeserializeOwned;
 
@@ -74,6 +75,9 @@ pub struct Query {
     /// Answer from the snapshot that was the head at this ISO 8601 time, by default in UTC
     #[arg(long, value_name = "TIME", group = "when", value_parser = parse_time)]
     as_of: Option<chrono::DateTime<chrono::Utc>>,
+    /// Answer the subqueries of this table from the snapshot with this id, or of this tag. It may be repeated
+    #[arg(long, value_name = "TABLE=ID|TAG", value_parser = side_snapshot)]
+    side_snapshot: Vec<(String, SideSnapshot)>,
     /// Accept a snapshot that was the head this long ago, as in an outage [default: 60,000]
     #[arg(long, value_name = "MS")]
     max_staleness_ms: Option<u64>,
@@ -93,6 +97,12 @@ pub struct Query {
     /// as date_trunc('day', captured_at)
     #[arg(long, value_name = "COL,…")]
     facets: Option<Vec<ColumnList>>,
+    /// Group the matching rows by up to four columns or functions of one, such as floor(force / 10)
+    #[arg(long, value_name = "COL,…")]
+    group_by: Option<Vec<ColumnList>>,
+    /// Work this out for each group, such as "rate=avg(outcome = 'failure')". It may be repeated
+    #[arg(long, value_name = "[NAME=]SQL", alias = "aggregates")]
+    aggregate: Vec<String>,
     /// Order by a filter column, such as "captured_at DESC"
     #[arg(long, value_name = "ORDER")]
     order_by: Option<String>,
@@ -190,7 +200,13 @@ impl Query {
             .or(self.snapshot.map(|id| SnapshotChoice::Exact(SnapshotId(id))))
             .or(self.tag.map(SnapshotChoice::Ref))
             .or(self.as_of.map(SnapshotChoice::AsOf));
+        let mut side_snapshots = base.side_snapshots;
+        side_snapshots.extend(self.side_snapshot.into_iter().map(|(table, it)| (table, Some(it))));
+        let aggregates = Some(named_aggregates(&self.aggregate)?).filter(|it| !it.is_empty());
         Ok(SearchRequest {
+            side_snapshots,
+            group_by: names(&self.group_by).unwrap_or(base.group_by),
+            aggregates: aggregates.unwrap_or(base.aggregates),
             vector,
             text,
             filter: self.filter.or(base.filter),
@@ -214,4 +230,26 @@ impl Query {
             priority: base.priority,
         })
     }
+}
+
+fn side_snapshot(flag: &str) -> Result<(String, SideSnapshot), &'static str> {
+    let (table, name) =
+        flag.split_once('=').ok_or("write a table, = and a snapshot's id or a tag")?;
+    let choice = match name.trim().parse() {
+        Ok(id) => SnapshotChoice::Exact(SnapshotId(id)),
+        Err(_) => SnapshotChoice::Ref(name.trim().to_owned()),
+    };
+    Ok((table.trim().to_owned(), SideSnapshot::Chosen(choice)))
+}
+
+/// One without a name has its SQL for a name.
+fn named_aggregates(flags: &[String]) -> anyhow::Result<BTreeMap<String, String>> {
+    let mut named = BTreeMap::new();
+    for flag in flags {
+        let parts = flag.split_once('=').filter(|(name, _)| !name.contains('('));
+        let (name, sql) = parts.unwrap_or((flag, flag));
+        let is_new = named.insert(name.trim().to_owned(), sql.to_owned()).is_none();
+        ensure!(is_new, exit::usage(format!("--aggregate names `{name}` twice")));
+    }
+    Ok(named)
 }

@@ -25,15 +25,14 @@ impl Record {
         let answered = first.snapshot.as_ref().map(|snapshot| SnapshotChoice::Exact(snapshot.id));
         let query = SearchRequest {
             snapshot: kept.or(answered).filter(|_| query.cursor.is_none()),
+            side_snapshots: first.sides_to_repeat(),
             now: first.now,
             reading: first.reading.clone(),
             deadline_ms: None,
             max_staleness_ms: None,
             priority: None,
-            count: false,
-            facets: None,
             explain: false,
-            ..query.clone()
+            ..query.clone().without_counts()
         };
         let page_rows = page_rows.filter(|rows| *rows > 0 && is_approximate(&query));
         Self { query, snapshot: first.snapshot.clone(), page_rows }

@@ -47,7 +47,9 @@ pub async fn repeated(
     if request.snapshot != query.snapshot {
         let named = named_by(request.snapshot.clone(), client).await?;
         if named.is_none() || named != snapshot.as_ref().map(|it| it.id) {
-            return Ok((SearchRequest { reading: None, ..request }, None));
+            let side_snapshots = Default::default();
+            let unfixed = SearchRequest { reading: None, side_snapshots, ..query };
+            return Ok((flags.applied_to(unfixed)?, None));
         }
         // The flags name the export's own snapshot. Of those names, the file's is the one that
         // surely stays on it, and only another ref is worth recording.
@@ -59,10 +61,15 @@ pub async fn repeated(
         }
     }
     let (select, deadline_ms) = (request.select.clone(), request.deadline_ms);
-    let (count, facets, explain) = (request.count, request.facets.clone(), request.explain);
-    let max_staleness_ms = request.max_staleness_ms;
-    let is_same = request
-        == SearchRequest { select, deadline_ms, max_staleness_ms, count, facets, explain, ..query };
+    let (max_staleness_ms, explain) = (request.max_staleness_ms, request.explain);
+    let is_same = request.clone().without_counts()
+        == SearchRequest {
+            select,
+            deadline_ms,
+            max_staleness_ms,
+            explain,
+            ..query.without_counts()
+        };
     let is_fused = request.rank.is_some();
     let rows = is_same.then(|| Digest::of_file(file, is_fused));
     let rows = rows.transpose().with_context(unreadable)?;
@@ -222,7 +229,7 @@ pub async fn widened(
 ) -> anyhow::Result<Option<(SearchRequest, Chosen)>> {
     let is_nearest = is_approximate(request) && request.rank.is_none();
     // Counts would be those of the other search, and a cursor does not serve it.
-    let is_bound = request.count || request.facets.is_some() || request.cursor.is_some();
+    let is_bound = request.has_counts() || request.cursor.is_some();
     let Some(mut vector) = request.vector.clone().filter(|_| is_nearest && !is_bound) else {
         return Ok(None);
     };

@@ -1,6 +1,7 @@
 //! All of an answer but its hits. It goes to standard error, so that pipes get only hits.
 
-use lakepin_query::api::AnswerBody;
+use itertools::Itertools;
+use lakepin_query::api::{AggregateGroup, AnswerBody, SideNames};
 
 pub const MORE_REMAIN: &str = "raise --limit, or use --all";
 
@@ -12,6 +13,8 @@ pub fn followed_by(earlier: AnswerBody, page: AnswerBody) -> AnswerBody {
         count: earlier.count.or(page.count),
         groups: earlier.groups.or(page.groups),
         facets: earlier.facets.or(page.facets),
+        aggregates: earlier.aggregates.or(page.aggregates),
+        side_snapshots: page.side_snapshots.into_iter().chain(earlier.side_snapshots).collect(),
         ..page
     }
 }
@@ -26,6 +29,7 @@ pub fn describe(hit_count: u64, answer: &AnswerBody) -> anyhow::Result<String> {
         ),
         None => "hits: 0, since the table has no snapshot".to_owned(),
     }];
+    lines.extend(sides(&answer.side_snapshots));
     if let Some(ms) = answer.staleness_ms {
         lines.push(format!("stale: it was last known to be the head {} s ago", ms / 1000));
     }
@@ -42,6 +46,14 @@ pub fn describe(hit_count: u64, answer: &AnswerBody) -> anyhow::Result<String> {
         lines.push("more rows match, but this ranking ends at 10,000 hits".to_owned());
     }
     Ok(lines.join("\n") + "\n")
+}
+
+/// A line for each table that subqueries read.
+pub fn sides(sides: &SideNames) -> impl Iterator<Item = String> {
+    sides.iter().map(|(table, snapshot)| match snapshot {
+        Some(it) => format!("{table}: from snapshot {} of {}", it.id, it.committed_at),
+        None => format!("{table}: it has no snapshot"),
+    })
 }
 
 /// The lines for what one query of a batch asked beside its hits.
@@ -64,8 +76,15 @@ fn facets_and_plan(answer: &AnswerBody) -> anyhow::Result<Vec<String>> {
             .collect();
         lines.push(format!("{column}: {}", counts.join(", ")));
     }
+    lines.extend(answer.aggregates.iter().flatten().map(group));
     lines.extend(answer.explain.as_ref().map(serde_json::to_string_pretty).transpose()?);
     Ok(lines)
+}
+
+fn group(AggregateGroup { key, values }: &AggregateGroup) -> String {
+    let key = if key.is_empty() { "all rows".to_owned() } else { key.iter().join(", ") };
+    let values = values.iter().map(|(name, value)| format!("{name} {value}")).join(", ");
+    if values.is_empty() { key } else { format!("{key}: {values}") }
 }
 
 fn rows(count: u64, groups: Option<u64>) -> String {

@@ -7,6 +7,7 @@ mod settings;
 mod sign_in;
 mod token;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use axum::extract::{MatchedPath, RawPathParams, Request, State};
@@ -14,7 +15,10 @@ use axum::http::{HeaderMap, header};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::{RequestExt, Router};
+use itertools::Itertools;
+use lakepin_query::Rights;
 use lakepin_query::api::{ErrorCode, QueryError};
+use parking_lot::Mutex;
 use subtle::ConstantTimeEq;
 use tracing::{Instrument, Level};
 
@@ -38,28 +42,40 @@ pub enum Caller {
     /// The holder of the shared token, or a local program where there is none.
     Operator,
     /// The subject of an OIDC token, with the policy as it was when the request came.
-    Subject(Identity, Arc<Policy>),
+    Subject(Identity, Arc<Policy>, SideTables),
 }
+
+/// The tables that a request's subqueries were allowed to read.
+type SideTables = Arc<Mutex<BTreeSet<String>>>;
 
 impl Caller {
     pub fn subject(&self) -> Option<&str> {
         match self {
             Self::Operator => None,
-            Self::Subject(identity, _) => Some(&identity.subject),
+            Self::Subject(identity, ..) => Some(&identity.subject),
         }
     }
 
     pub fn may_search(&self, table: &str) -> bool {
         match self {
             Self::Operator => true,
-            Self::Subject(identity, policy) => policy.lets_search(identity, table),
+            Self::Subject(identity, policy, _) => policy.lets_search(identity, table),
         }
+    }
+
+    /// What its subqueries may read.
+    pub fn rights(self) -> Rights {
+        let Self::Subject(.., sides) = &self else { return Rights::All };
+        let sides = sides.clone();
+        Rights::Checked(Arc::new(move |table| {
+            self.check("", Some(table)).map(|()| _ = sides.lock().insert(table.to_owned()))
+        }))
     }
 
     /// Checks the route with the pattern `route`, whose path may name a `table`. A route that this
     /// does not know is closed to subjects, so a new one cannot be open by mistake.
     fn check(&self, route: &str, table: Option<&str>) -> Result<(), QueryError> {
-        let Self::Subject(identity, policy) = self else { return Ok(()) };
+        let Self::Subject(identity, policy, _) = self else { return Ok(()) };
         let (is_allowed, action) = match (route, table) {
             (_, Some(table)) => (self.may_search(table), format!("search {table}")),
             // The listing leaves out the tables that the caller may not search.
@@ -100,8 +116,8 @@ impl Access {
 
     fn under_current_policy(&self, caller: &Caller) -> Caller {
         match (caller, &self.oidc) {
-            (Caller::Subject(identity, _), Some((_, policy))) => {
-                Caller::Subject(identity.clone(), policy.current())
+            (Caller::Subject(identity, _, sides), Some((_, policy))) => {
+                Caller::Subject(identity.clone(), policy.current(), sides.clone())
             }
             _ => caller.clone(),
         }
@@ -126,7 +142,7 @@ impl Access {
             return Err(refuse("the bearer token is wrong"));
         };
         let (claims, policy) = (provider.verify(given).await?, policy.current());
-        Ok(Caller::Subject(policy.identify(&claims)?, policy))
+        Ok(Caller::Subject(policy.identify(&claims)?, policy, SideTables::default()))
     }
 }
 
@@ -141,20 +157,24 @@ async fn admit(State(access): State<Access>, mut request: Request, next: Next) -
         Err(error) => return refuse(request, error).await,
     };
     request.extensions_mut().insert(caller.clone());
-    let Some(subject) = caller.subject() else { return next.run(request).await };
+    let (Some(subject), Caller::Subject(.., sides)) = (caller.subject(), &caller) else {
+        return next.run(request).await;
+    };
 
     let parameters = request.extract_parts::<RawPathParams>().await.ok();
     let table = parameters.iter().flatten().find(|(name, _)| *name == "table").map(|(_, it)| it);
     let route = request.extensions().get::<MatchedPath>().cloned();
     let route = route.as_ref().map_or("", MatchedPath::as_str);
     // The web page asks for the listing every few seconds.
-    let mut line = (route != "/v1/tables").then(|| AccessLine::new(subject, route, table));
+    let mut line = (route != "/v1/tables").then(|| AccessLine::new(subject, route, table, sides));
     let response = match caller.check(route, table) {
         Ok(()) => {
             let span = tracing::span!(Level::WARN, "caller", subject);
             let response = next.run(request).instrument(span).await;
             // A table's files are judged by the policy of a later moment, which must allow the caller too.
-            let still_allowed = access.under_current_policy(&caller).check(route, table);
+            let (now, sides) = (access.under_current_policy(&caller), sides.lock().clone());
+            let mut tables = [table].into_iter().chain(sides.iter().map(|it| Some(it.as_str())));
+            let still_allowed = tables.try_for_each(|table| now.check(route, table));
             still_allowed.map_or_else(|error| ErrorBody::from(error).into_response(), |()| response)
         }
         Err(error) => refuse(request, error).await,
@@ -176,6 +196,7 @@ struct AccessLine<'a> {
     subject: &'a str,
     route: &'a str,
     table: Option<&'a str>,
+    sides: &'a SideTables,
     status: u16,
     id: Option<String>,
 }
@@ -184,15 +205,21 @@ impl<'a> AccessLine<'a> {
     /// The status that proxies log for a request whose client has left.
     const HUNG_UP: u16 = 499;
 
-    fn new(subject: &'a str, route: &'a str, table: Option<&'a str>) -> Self {
-        Self { subject, route, table, status: Self::HUNG_UP, id: None }
+    fn new(
+        subject: &'a str,
+        route: &'a str,
+        table: Option<&'a str>,
+        sides: &'a SideTables,
+    ) -> Self {
+        Self { subject, route, table, sides, status: Self::HUNG_UP, id: None }
     }
 }
 
 impl Drop for AccessLine<'_> {
     fn drop(&mut self) {
-        let Self { subject, route, table, status, id } = &*self;
-        tracing::info!(target: "lakepin::access", subject, route, table, status, id, "request");
+        let Self { subject, route, table, sides, status, id } = &*self;
+        let side_tables = Some(sides.lock().iter().join(",")).filter(|it| !it.is_empty());
+        tracing::info!(target: "lakepin::access", subject, route, table, side_tables, status, id, "request");
     }
 }
 
@@ -207,8 +234,10 @@ mod tests {
             let policy = Arc::new(Policy::default());
             let identity = policy.identify(&serde_json::json!({"sub": subject})).unwrap();
             let request = Request::builder().header("x-lakepin-client", name);
-            let mut request =
-                request.extension(Caller::Subject(identity, policy)).body(().into()).unwrap();
+            let mut request = request
+                .extension(Caller::Subject(identity, policy, SideTables::default()))
+                .body(().into())
+                .unwrap();
             let Ok(Client(id)) = Request::extract_parts(&mut request).await;
             id
         };

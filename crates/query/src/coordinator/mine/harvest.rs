@@ -177,7 +177,8 @@ impl Harvest {
 pub fn no_rows(query: &Query, plan: &MinePlan, staleness: Staleness) -> Result<RecordBatch> {
     let columns = Selection { fields: query.plan.select.clone(), as_written: query.as_written };
     let rows = RecordBatch::new_empty(query.version.projection(&columns)?.schema().clone());
-    let about = AnswerBody { staleness_ms: staleness.ms(), ..query.about() };
+    let about = query.about();
+    let about = AnswerBody { staleness_ms: about.staleness_ms.max(staleness.ms()), ..about };
     with_clips(hits_as_arrow(about, rows)?, plan, &[])
 }
 

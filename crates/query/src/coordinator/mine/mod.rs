@@ -20,6 +20,7 @@ use chrono::Utc;
 use futures::{Stream, StreamExt, stream};
 use lakepin_blocks::Patience;
 use lakepin_segment::Address;
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 use tracing::Instrument;
@@ -27,8 +28,10 @@ use tracing::Instrument;
 use super::cursor::Progress;
 use super::origin::{Origin, tag_of};
 use super::prompt::Prompts;
-use super::query::Query;
-use super::{Arrival, PLAN_SHARE, deadline_of, freshness_of, names_one_snapshot};
+use super::sides::{Side, Sides, late};
+use super::{
+    Arrival, PLAN_SHARE, deadline_of, freshness_of, named_sides, names_one_snapshot, subqueries,
+};
 use crate::activity::{Asks, Record};
 use crate::admission::meter::Meter;
 use crate::admission::{Lane, Priority, cores};
@@ -66,6 +69,7 @@ struct Job {
     mining: Mining,
     limit: usize,
     staleness: Staleness,
+    sides: Mutex<Sides>,
     outlet: Outlet,
 }
 
@@ -77,7 +81,7 @@ impl Node {
         self: &Arc<Self>,
         table: &str,
         MineRequest { search, mining }: MineRequest,
-        Arrival { record, at }: Arrival,
+        Arrival { record, at, rights }: Arrival,
         shows_progress: bool,
     ) -> std::result::Result<
         impl Stream<Item = std::result::Result<Bytes, QueryError>> + use<>,
@@ -101,14 +105,27 @@ impl Node {
         let prompts =
             Prompts { node: self, table: &table, version: &version, as_written: is_named };
         let search = Arc::unwrap_or_clone(prompts.encode(&search, None, deadline).await?);
+        let mut sides = Sides::new(rights, &search.snapshot, freshness);
+        sides.begin(self, &[], &search.side_snapshots, deadline).await?;
+        let named = [search.clone()].into_iter();
+        named_sides::pin_all(self, named, (&version, is_named), &mut sides).await?;
         let origin = Origin::new(&version, is_named, tag_of(&search.snapshot));
         let (priority, now) = (Some(api::Priority::Bulk), search.now.or_else(|| Some(Utc::now())));
         let search = SearchRequest { limit: None, allow_partial: false, priority, now, ..search };
         let (outlet, mut pieces) = Outlet::new(limit, shows_progress);
         let meter =
             Meter::new(Priority { client: record.client(), lane: Lane::Bulk }, Patience::default());
-        let job =
-            Job { node: self.clone(), table, record, search, mining, limit, staleness, outlet };
+        let job = Job {
+            node: self.clone(),
+            table,
+            record,
+            search,
+            mining,
+            limit,
+            staleness,
+            sides: sides.into(),
+            outlet,
+        };
         let work = cores::run(meter, Box::pin(job.run(version, origin)));
         let work = AbortOnDropHandle::new(tokio::spawn(work.in_current_span()));
 
@@ -151,6 +168,7 @@ impl Job {
                 loop {
                     sleep(ASK_EVERY).await;
                     self.table.renew_pin(&version);
+                    self.sides.lock().all().for_each(Side::renew_pin);
                 }
             };
             let outcome = tokio::select! {
@@ -166,7 +184,7 @@ impl Job {
     /// Goes on with the `harvest`, if an earlier version has left one.
     async fn on_version(
         &self,
-        version: &Version,
+        version: &Arc<Version>,
         as_written: bool,
         harvest: &mut Option<Harvest>,
     ) -> Result<()> {
@@ -174,13 +192,22 @@ impl Job {
         let Self { node, search, .. } = self;
         let (progress, time) = (Progress::default(), Instant::now()..Instant::now() + NO_DEADLINE);
         let planning = node.admission.reserve_to_plan(search).await;
-        let mut query = Query::new(node, version, search, as_written, &progress, time)?;
+        let (searched, mut sides) = ((version, as_written), self.sides.lock().clone());
+        let planned = subqueries::planned(node, searched, search, &progress, time, &mut sides);
+        let mut query =
+            timeout_at(Instant::now() + self.patience(), planned).await.map_err(late)??;
+        *self.sides.lock() = sides;
         (query.plan.limit, query.has_origin) = (self.limit, true);
         let plan = MinePlan::new(&self.mining, &query)?;
         self.outlet.describe(&harvest::no_rows(&query, &plan, self.staleness)?);
         // Only a query that holds no memory may wait for some.
         let plan_bytes = planning.map_or(0.0, |memory| memory.bytes() as f64 * PLAN_SHARE);
-        let memory = node.admission.await_room(plan_bytes as usize + plan.bytes(self.limit)).await;
+        let memory = node.admission.await_room(plan_bytes as usize + plan.bytes(self.limit));
+        // The keys of its subqueries may take the room that it waits for.
+        let wait = if query.subqueried.sides.is_empty() { NO_DEADLINE } else { self.patience() };
+        let full =
+            |_| ErrorCode::Overloaded.because("no room for the hits beside the subqueries' keys");
+        let memory = timeout_at(Instant::now() + wait, memory).await.map_err(full)?;
         let steps = Steps::new(&query, &self.record, self.patience());
         let harvest = match harvest {
             Some(harvest) => {

@@ -32,8 +32,12 @@ pub fn checked_limit(search: &SearchRequest) -> Result<usize> {
     if search.cursor.is_some() {
         return Err(bad("cursor", "`mine` gives all its hits in one stream"));
     }
-    if search.count || search.facets.as_ref().is_some_and(|facets| !facets.is_empty()) {
-        let part = if search.count { "count" } else { "facets" };
+    if search.has_counts() {
+        let part = match search {
+            _ if search.count => "count",
+            _ if search.has_aggregates() => "aggregates",
+            _ => "facets",
+        };
         return Err(bad(part, "`mine` counts nothing: send the same query to `search`"));
     }
     match search.limit.unwrap_or(DEFAULT_HITS as u64) {

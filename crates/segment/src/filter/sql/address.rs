@@ -10,7 +10,7 @@ use crate::filter::resolve_column;
 /// Reads `_file = '…' AND _position = 17`, in either order. A table's own column keeps its name,
 /// and ours then has more underscores.
 pub fn address(sql: &str, schema: &Schema) -> Option<Address> {
-    super::parsed(sql, |expr, _| Ok(address_in(expr, schema))).ok()?
+    super::parsed(super::tokenize(sql).ok()?.0, |expr| Ok(address_in(expr, schema))).ok()?
 }
 
 fn address_in(expr: &Expr, schema: &Schema) -> Option<Address> {

@@ -10,12 +10,12 @@ use itertools::Itertools;
 use sqlparser::ast::{BinaryOperator, Expr, InTarget, UnaryOperator};
 
 use super::comparison::Comparison;
-use super::function::Now;
 use super::lists::ListTest;
 use super::literal::{Kind, Literal};
 use super::long_lists::LongLists;
 use super::operand::{EqualRanges, Operand, Subject, is_condition};
-use super::{MAX_DEPTH, exact_key, too_deep, unsupported};
+use super::subquery::Context;
+use super::{MAX_DEPTH, exact_key, select, too_deep, unsupported};
 use crate::filter::predicate::{Condition, Join};
 use crate::filter::ranges::{KeyRange, KeyRanges};
 use crate::filter::{FilterError, Key, excerpt, go_on};
@@ -28,10 +28,10 @@ pub(super) type Bound = Result<Condition, FilterError>;
 pub(super) struct Binder<'a> {
     pub schema: &'a Schema,
     pub indexed: &'a [i32],
-    pub now: &'a Now,
+    pub context: &'a Context,
     /// How many patterns it has compiled.
     pub patterns: Cell<usize>,
-    pub lists: LongLists,
+    pub lists: &'a LongLists,
     pub purpose: Purpose,
 }
 
@@ -43,7 +43,17 @@ pub(in crate::filter) enum Purpose {
     Picking,
 }
 
-impl Binder<'_> {
+impl<'a> Binder<'a> {
+    pub fn new(
+        schema: &'a Schema,
+        indexed: &'a [i32],
+        context: &'a Context,
+        lists: &'a LongLists,
+        purpose: Purpose,
+    ) -> Self {
+        Self { schema, indexed, context, patterns: Cell::new(0), lists, purpose }
+    }
+
     fn equal_ranges(
         &self,
         operand: &Operand,
@@ -108,7 +118,11 @@ impl Binder<'_> {
                 self.between(expr, low, high, outcome != *negated)
             }
             Expr::In { expr, target: InTarget::List(list), negated, global: false } => {
-                self.among(&self.scalar(expr)?, &self.literals(list)?, outcome != *negated)
+                let outcome = outcome != *negated;
+                match select::text_in(list) {
+                    Some(subquery) => self.among_selected(expr, subquery, outcome),
+                    None => self.among(&self.scalar(expr)?, &self.literals(list)?, outcome),
+                }
             }
             Expr::In { .. } => Err(unsupported(test, "list the values, as in IN (1, 2, 3)")),
             Expr::Like { negated, any: false, expr, pattern, escape_char }
@@ -130,7 +144,7 @@ impl Binder<'_> {
         }
     }
 
-    fn null(&self, expr: &Expr) -> Bound {
+    pub fn null(&self, expr: &Expr) -> Bound {
         if let Some(shape) = self.container(expr)? {
             return Ok(shape.expression.is_null());
         }

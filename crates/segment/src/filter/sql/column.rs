@@ -34,6 +34,8 @@ impl FilterColumn {
     pub fn counted(self) -> Result<(Expression, Type), FilterError> {
         let shown = match self.kind {
             _ if matches!(self.shape, Shape::Map { .. }) => return Err(self.is_a_map()),
+            Kind::Float => PrimitiveType::Float,
+            Kind::Double => PrimitiveType::Double,
             Kind::Date => PrimitiveType::Date,
             Kind::Timestamp { nanos: false, zoned: false } => PrimitiveType::Timestamp,
             Kind::Timestamp { nanos: false, zoned: true } => PrimitiveType::Timestamptz,

@@ -107,7 +107,7 @@ fn is_plain_integer(text: &str) -> bool {
 mod tests {
     use serde_json::json;
 
-    use crate::filter::{Now, Pick, Predicate};
+    use crate::filter::{Context, Pick, Predicate};
 
     #[test]
     fn a_key_is_refused_if_its_cast_loses_anything() {
@@ -160,8 +160,10 @@ mod tests {
         for (kind, exact, lossy) in cases {
             let field = json!({"id": 1, "name": "k", "required": false, "type": kind});
             let schema = json!({"type": "struct", "schema-id": 0, "fields": [field]});
-            let (schema, now) =
-                (serde_json::from_str(&schema.to_string()).unwrap(), Now::new(Default::default()));
+            let (schema, now) = (
+                serde_json::from_str(&schema.to_string()).unwrap(),
+                Context::at(Default::default()),
+            );
             for key in exact.iter().chain(lossy) {
                 for sql in [format!("k = {key}"), format!("k IN ({key})")] {
                     assert!(

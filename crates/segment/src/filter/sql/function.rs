@@ -1,6 +1,7 @@
 //! Functions and arithmetic, on a column or on literals.
 
-use std::cell::Cell;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use chrono::{DateTime, Utc};
 use sqlparser::ast::{
@@ -14,10 +15,10 @@ use super::operand::Operand;
 use super::{interval, unsupported};
 use crate::filter::calendar::{Interval, Step, TimeUnit};
 use crate::filter::expression::Function;
-use crate::filter::key::{NANOS_PER_DAY, NANOS_PER_MICRO};
+use crate::filter::key::{NANOS_PER_DAY, NANOS_PER_MICRO, float_of_rank};
 use crate::filter::{FilterError, Key};
 
-pub(super) const FUNCTIONS: &str = "the functions are lower, upper, date_trunc, now, today, len, list_contains, \
+pub(super) const FUNCTIONS: &str = "the functions are lower, upper, floor, date_trunc, now, today, len, list_contains, \
     list_has_any and list_has_all";
 pub(super) const ARITHMETIC: &str =
     "an integer takes % n, and a date or timestamp takes + or - INTERVAL 7 DAY";
@@ -30,22 +31,22 @@ type Bound = Result<Operand, FilterError>;
 #[derive(Debug)]
 pub struct Now {
     time: DateTime<Utc>,
-    is_used: Cell<bool>,
+    is_used: AtomicBool,
 }
 
 impl Now {
     /// Stands for `time`, to the microsecond.
-    pub fn new(time: DateTime<Utc>) -> Self {
-        Self { time, is_used: Cell::new(false) }
+    pub(super) fn new(time: DateTime<Utc>) -> Self {
+        Self { time, is_used: false.into() }
     }
 
     /// The time, if a filter has depended on it.
     pub fn used(&self) -> Option<DateTime<Utc>> {
-        self.is_used.get().then_some(self.time)
+        self.is_used.load(Relaxed).then_some(self.time)
     }
 
     fn as_operand(&self, kind: Kind) -> Operand {
-        self.is_used.set(true);
+        self.is_used.store(true, Relaxed);
         let instant = i128::from(self.time.timestamp_micros()) * NANOS_PER_MICRO;
         Operand::Literal(Literal::Typed(kind, Key::Number(instant)))
     }
@@ -58,9 +59,9 @@ impl Binder<'_> {
         let arguments = plain_arguments(call).ok_or_else(|| refused(FUNCTIONS))?;
         let not_a_time = || refused("it takes a date or a timestamp");
         match (call.name.to_string().to_lowercase().as_str(), &arguments[..]) {
-            ("now" | "current_timestamp", []) => Ok(self.now.as_operand(ZONED)),
+            ("now" | "current_timestamp", []) => Ok(self.context.now.as_operand(ZONED)),
             ("today" | "current_date", []) => {
-                as_date(self.now.as_operand(ZONED)).ok_or_else(not_a_time)
+                as_date(self.context.now.as_operand(ZONED)).ok_or_else(not_a_time)
             }
             ("len" | "length" | "array_length", [list]) => {
                 self.length(call, list).map(Operand::Column)
@@ -87,6 +88,45 @@ impl Binder<'_> {
             }
             _ => Err(refused(FUNCTIONS)),
         }
+    }
+
+    /// `floor(value / number)`, which DuckDB works out in floats or in doubles.
+    pub fn floor(&self, quotient: &Expr, depth: usize) -> Result<Option<Operand>, FilterError> {
+        let (value, divisor) = match bare(quotient) {
+            Expr::BinaryOp { left, op: BinaryOperator::Divide, right } => {
+                (&**left, Some(self.operand_at(right, depth + 1)?))
+            }
+            value => (value, None),
+        };
+        let value = self.scalar_at(value, depth + 1)?;
+        let divisor = match (divisor, value.kind()) {
+            (Some(divisor @ Operand::Literal(_)), _) => divisor,
+            (None, Some(Kind::Float | Kind::Double)) => {
+                Operand::Literal(Literal::Typed(Kind::Exact { scale: 0 }, Key::Number(1)))
+            }
+            _ => return Ok(None),
+        };
+        let kind = match (value.kind(), divisor.kind()) {
+            (Some(Kind::Float), Some(Kind::Exact { .. })) => Kind::Float,
+            (
+                Some(Kind::Exact { .. } | Kind::Float | Kind::Double),
+                Some(Kind::Exact { .. } | Kind::Double),
+            ) => Kind::Double,
+            _ => return Ok(None),
+        };
+        let cast = |operand: Operand| match operand.kind().and_then(|own| own.cast_to_float(kind)) {
+            Some(cast) => operand.applying(cast, kind),
+            None => operand,
+        };
+        Ok(match cast(divisor) {
+            Operand::Literal(Literal::Typed(_, Key::Number(divisor)))
+                if divisor != 0 && float_of_rank(divisor).is_finite() =>
+            {
+                let bucket = Function::Bucket { divisor, is_single: kind == Kind::Float };
+                Some(cast(value).applying(bucket, kind))
+            }
+            _ => None,
+        })
     }
 
     /// `None` if filters lack this operation.

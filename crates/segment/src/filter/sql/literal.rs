@@ -6,14 +6,15 @@ use std::ops::Range;
 use iceberg::spec::PrimitiveType;
 use sqlparser::ast::{DataType, TimezoneInfo, Value};
 
-use super::number::{self, Exact};
 use super::temporal;
 use crate::filter::Key;
 use crate::filter::calendar::{INFINITE_DATE, INFINITE_MICROS, INFINITE_NANOS, INFINITY};
+use crate::filter::expression::Function;
 use crate::filter::key::{float_of_rank, float_rank};
+use crate::filter::number::{self, Exact};
 
 /// A type, as far as comparisons tell types apart.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) enum Kind {
     Boolean,
     /// An integer or a decimal.
@@ -192,10 +193,7 @@ impl Kind {
             let end = value.1.successor();
             return value.1..end;
         };
-        let cast = |exact: Exact| match common {
-            Self::Float => exact.nearest::<f32>().into(),
-            _ => exact.nearest::<f64>(),
-        };
+        let cast = |exact: Exact| exact.to_float(common == Self::Float);
         let float = || match kind.scale() {
             Some(scale) => cast(Exact { digits: number, scale }),
             None => float_of_rank(number),
@@ -214,7 +212,13 @@ impl Kind {
         Key::Number(start)..Key::Number(end)
     }
 
-    fn scale(self) -> Option<u32> {
+    /// The cast that a value of this type needs to become a `common` float or double.
+    pub fn cast_to_float(self, common: Self) -> Option<Function> {
+        let scale = self.scale().filter(|_| matches!(common, Self::Float | Self::Double))?;
+        Some(Function::Float { scale, is_single: common == Self::Float })
+    }
+
+    pub fn scale(self) -> Option<u32> {
         match self {
             Self::Boolean => Some(0),
             Self::Exact { scale } => Some(scale),

@@ -116,7 +116,7 @@ mod tests {
     use iceberg::spec::{NestedField, PrimitiveType, Schema};
     use itertools::Itertools;
 
-    use super::super::{Now, condition};
+    use super::super::{Context, condition};
     use super::*;
 
     #[test]
@@ -157,7 +157,7 @@ mod tests {
                         &sql,
                         &schema,
                         &[1],
-                        &Now::new(Default::default()),
+                        &Context::at(Default::default()),
                         crate::filter::sql::Purpose::Matching
                     )
                     .unwrap()

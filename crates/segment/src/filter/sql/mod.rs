@@ -1,6 +1,7 @@
 //! Reads a SQL `WHERE` expression as DuckDB does.
 
 mod address;
+mod aggregate;
 mod bind;
 mod column;
 mod comparison;
@@ -12,9 +13,10 @@ mod like;
 mod lists;
 mod literal;
 mod long_lists;
-mod number;
 mod operand;
+mod select;
 mod size;
+mod subquery;
 mod temporal;
 
 use iceberg::spec::{Schema, Type};
@@ -32,6 +34,7 @@ pub use function::Now;
 pub(super) use interval::length_in_nanos;
 use long_lists::LongLists;
 pub use size::parsing_bytes;
+pub use subquery::{BoundSubquery, Context, Subquery, SubqueryResult, tables_of_subqueries};
 
 /// How deep conditions may nest. A chain of `AND` or of `OR` is one level.
 const MAX_DEPTH: usize = 200;
@@ -54,12 +57,12 @@ pub(super) fn condition(
     sql: &str,
     schema: &Schema,
     indexed: &[i32],
-    now: &Now,
+    context: &Context,
     purpose: Purpose,
 ) -> Result<Condition, FilterError> {
-    let (patterns, lists) = Default::default();
-    let binder = Binder { schema, indexed, now, patterns, lists, purpose };
-    parsed(sql, |expr, lists| Binder { lists, ..binder }.when(expr, true, 0))
+    let (tokens, lists) = tokenize(sql)?;
+    let binder = Binder::new(schema, indexed, context, &lists, purpose);
+    context.settled(|| parsed(tokens, |expr| binder.when(expr, true, 0)))
 }
 
 impl Expression {
@@ -69,14 +72,14 @@ impl Expression {
         sql: &str,
         schema: &Schema,
         indexed: &[i32],
-        now: &Now,
+        context: &Context,
     ) -> Result<(Self, Type), FilterError> {
-        let (patterns, lists) = Default::default();
-        let binder = Binder { schema, indexed, now, patterns, lists, purpose: Purpose::Matching };
+        let lists = LongLists::default();
+        let binder = Binder::new(schema, indexed, context, &lists, Purpose::Matching);
         match super::resolve_column(sql, schema) {
             Ok(field) => binder.column_of(field)?.counted(),
-            Err(unknown) if !sql.contains(['(', '[', ':', '%']) => Err(unknown),
-            Err(_) => parsed(sql, |expr, _| match binder.operand(expr)? {
+            Err(unknown) if !sql.contains(['(', '[', ':', '%', '/']) => Err(unknown),
+            Err(_) => parsed(tokenize(sql)?.0, |expr| match binder.operand(expr)? {
                 operand::Operand::Column(column) => column.counted(),
                 operand::Operand::Literal(_) => Err(unsupported(expr, "name a filter column")),
             }),
@@ -86,15 +89,14 @@ impl Expression {
 
 /// Fails unless `sql` is one whole expression, which keeps its meaning as a part of another.
 pub fn check_syntax(sql: &str) -> Result<(), FilterError> {
-    parsed(sql, |_, _| Ok(()))
+    parsed(tokenize(sql)?.0, |_| Ok(()))
 }
 
-/// What `bind` makes of the one expression in `sql`.
+/// What `bind` makes of the one expression in `tokens`.
 fn parsed<T>(
-    sql: &str,
-    bind: impl FnOnce(&Expr, LongLists) -> Result<T, FilterError>,
+    mut tokens: Vec<TokenWithSpan>,
+    bind: impl FnOnce(&Expr) -> Result<T, FilterError>,
 ) -> Result<T, FilterError> {
-    let (mut tokens, lists) = tokenize(sql)?;
     free_column_names(&mut tokens);
     let stack_bytes =
         tokens.len() * STACK_BYTES_PER_TOKEN + tokens.len().min(MAX_DEPTH) * STACK_BYTES_PER_LEVEL;
@@ -119,14 +121,16 @@ fn parsed<T>(
                 span.start
             )));
         }
-        bind(&expr, lists)
+        bind(&expr)
     })
 }
 
-/// The tokens of `sql`, without spaces, comments and long lists.
+/// The tokens of `sql`, without spaces, comments, long lists and subqueries.
 fn tokenize(sql: &str) -> Result<(Vec<TokenWithSpan>, LongLists), FilterError> {
     size::checked_marks(sql)?;
-    let (tokens, lists) = LongLists::tokenize(sql).map_err(|error| syntax_error(error.into()))?;
+    let (mut tokens, lists) =
+        LongLists::tokenize(sql).map_err(|error| syntax_error(error.into()))?;
+    select::fold(&mut tokens, sql)?;
     if tokens.is_empty() {
         return Err(FilterError("the filter is empty; leave it out to match every row".into()));
     }
@@ -149,7 +153,7 @@ fn common_mistake(token: &Token, rest: &[TokenWithSpan], first: bool) -> Option<
         Token::Overlap | Token::ExclamationMark => "write AND, OR and NOT as words",
         Token::Word(word) if word.keyword == Keyword::WHERE && first => "leave that word out",
         Token::LParen if rest.first().is_some_and(|next| is_keyword(next, &[Keyword::SELECT])) => {
-            "a subquery is not supported in a filter: list the values"
+            select::FORM
         }
         Token::Word(word) if word.keyword == Keyword::IN && no_values => {
             "its list is empty: write FALSE for a test that no row passes"

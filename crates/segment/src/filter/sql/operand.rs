@@ -2,7 +2,10 @@
 
 use std::ops::Range;
 
-use sqlparser::ast::{BinaryOperator, CastKind, DataType, Expr, TypedString, UnaryOperator, Value};
+use sqlparser::ast::{
+    BinaryOperator, CastKind, CeilFloorKind, DataType, DateTimeField, Expr, TypedString,
+    UnaryOperator, Value,
+};
 
 use super::bind::{Binder, bare};
 use super::column::{FilterColumn, Shape};
@@ -81,7 +84,7 @@ impl Operand {
     }
 
     /// Where its infinity lies, if it is a date or a timestamp.
-    fn infinity(&self) -> i128 {
+    pub fn infinity(&self) -> i128 {
         match self {
             Self::Column(column) if !column.expression.is_computed_time() => {
                 column.kind.infinity().unwrap_or(INFINITY)
@@ -176,6 +179,14 @@ impl Binder<'_> {
                 Some(name) => self.column(std::slice::from_ref(name)).map(Operand::Column),
                 None => self.call(call, depth),
             },
+            Expr::Floor {
+                expr: quotient,
+                field: CeilFloorKind::DateTimeField(DateTimeField::NoDateTime),
+            } => {
+                let remedy =
+                    "divide a numeric column by a number other than 0, as in floor(force / 10)";
+                self.floor(quotient, depth)?.ok_or_else(|| unsupported(bare(expr), remedy))
+            }
             Expr::BinaryOp { left, op, right } => {
                 let value = self.arithmetic((left, op, right), depth)?;
                 let remedy = || format!("{ARITHMETIC}; a date needs quotes, as in '2026-01-01'");

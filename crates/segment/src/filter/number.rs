@@ -36,8 +36,22 @@ impl Exact {
         floor + i128::from(self.digits % factor != 0)..floor + 1
     }
 
-    /// The nearest `f32` or `f64`. Dividing the digits would round twice.
-    pub fn nearest<F: FromStr + Default>(self) -> F {
+    /// The nearest double, or the nearest float if it `is_single`.
+    pub fn to_float(self, is_single: bool) -> f64 {
+        match (self.scale, is_single) {
+            (0, true) => (self.digits as f32).into(),
+            (0, false) => self.digits as f64,
+            (_, true) => self.nearest::<f32>().into(),
+            // Both numbers are exact, so only the quotient is rounded.
+            (..=18, false) if self.digits.unsigned_abs() < 1 << f64::MANTISSA_DIGITS => {
+                self.digits as f64 / 10u64.pow(self.scale) as f64
+            }
+            _ => self.nearest(),
+        }
+    }
+
+    /// Dividing the digits would round twice.
+    fn nearest<F: FromStr + Default>(self) -> F {
         format!("{}e-{}", self.digits, self.scale).parse().unwrap_or_default()
     }
 }

@@ -1,0 +1,89 @@
+//! The snapshots of the tables that a request's subqueries read.
+
+use std::collections::BTreeMap;
+
+use serde::de::Error;
+use serde::{Deserialize, Deserializer, Serialize};
+use serde_json::value::RawValue;
+use utoipa::ToSchema;
+
+use super::fields::{self, Scalar};
+use super::{SnapshotChoice, SnapshotId, SnapshotName};
+use crate::limits::SIDE_TABLES;
+
+/// By table. Null stands for a table that had no snapshot yet.
+pub type SideSnapshots = BTreeMap<String, Option<SideSnapshot>>;
+
+/// The snapshots that an answer's subqueries read, by table.
+pub type SideNames = BTreeMap<String, Option<SnapshotName>>;
+
+/// Null for a table as it was before its first snapshot.
+#[derive(ToSchema)]
+#[expect(dead_code, reason = "it only describes the field")]
+pub(super) struct SideRequest(Option<SideSnapshot>);
+
+/// Null for a table that has no snapshot.
+#[derive(ToSchema)]
+#[expect(dead_code, reason = "it only describes the field")]
+pub(super) struct SideAnswer(Option<SnapshotName>);
+
+/// Which snapshot of a table answers its subqueries.
+#[derive(Debug, Clone, PartialEq, Serialize, ToSchema)]
+#[serde(untagged)]
+pub enum SideSnapshot {
+    /// The one that an answer named. The other fields that it had there may be sent too.
+    Answered {
+        /// Its id.
+        id: SnapshotId,
+        /// The schema that it was read with. Default: its own.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        schema_id: Option<i32>,
+    },
+    /// The one that a request's `snapshot` would choose.
+    Chosen(SnapshotChoice),
+}
+
+impl SideSnapshot {
+    /// The same without its schema.
+    pub fn choice(&self) -> SnapshotChoice {
+        match self {
+            Self::Answered { id, .. } => SnapshotChoice::Exact(*id),
+            Self::Chosen(choice) => choice.clone(),
+        }
+    }
+
+    /// The schema that it asks for.
+    pub fn schema_id(&self) -> Option<i32> {
+        if let Self::Answered { schema_id, .. } = self { *schema_id } else { None }
+    }
+}
+
+/// It also takes a bare id.
+impl<'de> Deserialize<'de> for SideSnapshot {
+    fn deserialize<D: Deserializer<'de>>(field: D) -> Result<Self, D::Error> {
+        #[derive(Deserialize)]
+        struct Answered {
+            id: Option<Scalar>,
+            schema_id: Option<i32>,
+        }
+
+        let json = Box::<RawValue>::deserialize(field)?;
+        let parsed = match json.get().starts_with('{') {
+            true => serde_json::from_str(json.get()),
+            false => serde_json::from_str(json.get()).map(|id| Answered { id, schema_id: None }),
+        };
+        match parsed.map_err(Error::custom)? {
+            Answered { id: Some(id), schema_id } => {
+                Ok(Self::Answered { id: fields::snapshot_id(id)?, schema_id })
+            }
+            _ => {
+                let choice = fields::snapshot(&*json).map_err(Error::custom)?;
+                choice.map(Self::Chosen).ok_or_else(|| Error::custom("it names no snapshot"))
+            }
+        }
+    }
+}
+
+pub(super) fn snapshots<'de, D: Deserializer<'de>>(field: D) -> Result<SideSnapshots, D::Error> {
+    fields::named(field, "an answer's `side_snapshots`", SIDE_TABLES)
+}

@@ -1,0 +1,210 @@
+//! Plans a query whose filters may hold subqueries, and runs those first.
+//!
+//! A result is kept under the side's version and the bound subquery, in which names, types and `now()`
+//! are settled. So one that is asked again costs a look-up.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use futures::future::BoxFuture;
+use lakepin_blocks::{Cache, ObjectId};
+use lakepin_segment::filter::{
+    BoundSubquery, Context, FilterError, KeyList, KeyUnion, ListName, NamedList, Subquery,
+    SubqueryResult,
+};
+use tokio::time::{Instant, timeout_at};
+
+use super::cursor::Progress;
+use super::plan::{bad, context_of};
+use super::query::{Query, is_short};
+use super::reading::is_as_written;
+use super::sides::{Searched, Side, Sides, late, of_side};
+use super::trace::Trace;
+use crate::admission::Use;
+use crate::api::{QueryError, SearchRequest};
+use crate::failure::{Failure, Result};
+use crate::key_lists::HeldList;
+use crate::limits::check_subquery_keys;
+use crate::node::Node;
+use crate::protocol::{Matching, SelectedKeys, Task};
+
+/// Replies of this size are brief to merge.
+const BRIEF_BYTES: usize = 32 << 10;
+
+/// What a query's subqueries have read and found.
+#[derive(Default)]
+pub struct Subqueried {
+    /// One for each table.
+    pub sides: Vec<Side>,
+    /// Peers fetch them from here while the query runs.
+    lists: Vec<Arc<HeldList>>,
+}
+
+/// The same as [`Query::new`], with the subqueries answered by `sides`.
+pub async fn planned<'a>(
+    node: &'a Node,
+    (version, as_written): Searched<'a>,
+    request: &'a SearchRequest,
+    progress: &'a Progress,
+    time: Range<Instant>,
+    sides: &mut Sides,
+) -> std::result::Result<Query<'a>, QueryError> {
+    let context = &context_of(request, progress.now);
+    let searched = (version, is_as_written(request, version, as_written)?);
+    let (found, traces) = Default::default();
+    let mut runner =
+        Runner { node, searched, request, context, sides, time: time.clone(), found, traces };
+    for (table, choice) in &request.side_snapshots {
+        Box::pin(runner.sides.of(node, table, searched, time.end)).await?.check(choice)?;
+    }
+    loop {
+        let plan =
+            || Query::within(context, node, version, request, as_written, progress, time.clone());
+        let open = match (node.compute(is_short(request), plan).await, context.take_open()) {
+            (Ok(mut query), _) => {
+                runner.traces.into_iter().for_each(|it| query.trace.get_mut().absorb(it));
+                query.subqueried = runner.found;
+                return Ok(query);
+            }
+            (Err(error), open) if open.is_empty() => return Err(error),
+            (Err(_), open) => open,
+        };
+        timeout_at(time.end, runner.answer_all(open)).await.map_err(late)??;
+    }
+}
+
+/// A subquery's result, as the cache keeps it.
+#[derive(Clone, Copy)]
+struct Summary {
+    has_rows: bool,
+    has_null: bool,
+    list: ListName,
+}
+
+struct Runner<'a> {
+    node: &'a Node,
+    searched: Searched<'a>,
+    request: &'a SearchRequest,
+    context: &'a Context,
+    sides: &'a mut Sides,
+    time: Range<Instant>,
+    found: Subqueried,
+    traces: Vec<Trace>,
+}
+
+impl Runner<'_> {
+    fn answer_all(
+        &mut self,
+        open: Vec<Subquery>,
+    ) -> BoxFuture<'_, std::result::Result<(), QueryError>> {
+        Box::pin(async move {
+            for subquery in open {
+                self.answer(subquery).await?;
+            }
+            Ok(())
+        })
+    }
+
+    async fn answer(&mut self, subquery: Subquery) -> std::result::Result<(), QueryError> {
+        let (node, context, deadline) = (self.node, self.context, self.time.end);
+        let is_brief = is_short(self.request);
+        let table = node.compute(is_brief, || subquery.table()).await;
+        let table = table.map_err(|cause| bad("filter", cause))?;
+        let mut side = self.sides.of(node, &table, self.searched, deadline).await?;
+        self.request.reading.as_ref().map_or(Ok(()), |earlier| side.check_reading(earlier))?;
+        let bound = loop {
+            let (version, as_written) = (&side.version, side.as_written());
+            let (schema, indexed) =
+                (version.schema(as_written), &version.columns(as_written).filters);
+            let bind = || subquery.bind(schema, indexed, context);
+            match (node.compute(is_brief, bind).await, context.take_open()) {
+                (Ok(bound), _) => break bound,
+                (Err(FilterError(cause)), open) if open.is_empty() => {
+                    return Err(bad(&format!("subquery of {table}"), cause));
+                }
+                (Err(_), open) => self.answer_all(open).await?,
+            }
+        };
+        let failed = |failure| of_side(&table, failure);
+        let (Summary { has_rows, has_null, list }, held) = loop {
+            match self.result_of(&side, &bound).await {
+                Err(Failure::IndexLost(lost)) => {
+                    side = Box::pin(side.successor(node, &lost, deadline)).await.map_err(failed)?;
+                    self.sides.replace(&side);
+                }
+                result => break result.map_err(failed)?,
+            }
+        };
+        let list = NamedList::new(list, held.keys.clone());
+        context.answer(bound, SubqueryResult { has_rows, has_null, list });
+        self.found.lists.push(held);
+        self.found.sides.retain(|known| known.origin.table != side.origin.table);
+        self.found.sides.push(side);
+        Ok(())
+    }
+
+    async fn result_of(
+        &mut self,
+        side: &Side,
+        bound: &BoundSubquery,
+    ) -> Result<(Summary, Arc<HeldList>)> {
+        let (Node { cache, key_lists, .. }, name) = (self.node, &side.version.name);
+        side.version.check_confines()?;
+        let question =
+            (&name.table, name.root, side.origin.is_empty, &bound.selected, &bound.filter);
+        let key = (ObjectId::derived(("subquery", question)), 0);
+        let kept = || {
+            let Some(summary) = cache.value(key).and_then(|it| it.downcast::<Summary>().ok())
+            else {
+                return Ok(None);
+            };
+            Result::Ok(key_lists.find(summary.list)?.map(|held| (*summary, held)))
+        };
+        if let Some(result) = kept()? {
+            return Ok(result);
+        }
+        let _turn = key_lists.turn(key.0).await;
+        if let Some(result) = kept()? {
+            return Ok(result);
+        }
+        let replies =
+            if side.origin.is_empty { Vec::new() } else { Box::pin(self.ask(side, bound)).await? };
+        let has_rows = replies.iter().any(|reply| reply.has_rows);
+        let has_null = replies.iter().any(|reply| reply.has_null);
+        let bytes: usize = replies.iter().map(|reply| reply.keys.bytes()).sum();
+        let publish = || {
+            let memory = self.node.admission.reserve(Use::Subquery, bytes)?;
+            let keys = union_of(replies)?;
+            drop(memory);
+            key_lists.publish(keys)
+        };
+        let (list, held) = self.node.compute(bytes <= BRIEF_BYTES, publish).await?;
+        let summary = Summary { has_rows, has_null, list };
+        cache.keep_value(key, Arc::new(summary), size_of::<Summary>());
+        Ok((summary, held))
+    }
+
+    /// What each node finds in its segments. It is whole or it fails, also for a partial answer.
+    async fn ask(&mut self, side: &Side, bound: &BoundSubquery) -> Result<Vec<SelectedKeys>> {
+        let (request, progress) = (SearchRequest::default(), Progress::default());
+        let (version, time) = (&side.version, self.time.clone());
+        let query = Query::new(self.node, version, &request, side.as_written(), &progress, time)?;
+        let matching = Matching { filter: bound.filter.clone(), ..Matching::default() };
+        let (segments, task) =
+            (query.segments_matching(&matching).await, Task::Select(bound.selected.clone()));
+        let replies = query.ask(fastrand::u64(..), &segments, matching, task).await?;
+        self.traces.push(query.trace.into_inner());
+        Ok(replies.into_iter().map(|(_, reply)| reply).collect())
+    }
+}
+
+fn union_of(replies: Vec<SelectedKeys>) -> Result<KeyList> {
+    let mut union = KeyUnion::default();
+    for reply in replies {
+        union.add(reply.keys)?;
+        union.known_parts().try_for_each(check_subquery_keys)?;
+    }
+    let keys = union.finish()?;
+    check_subquery_keys(&keys)?;
+    Ok(keys)
+}

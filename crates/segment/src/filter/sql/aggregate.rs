@@ -1,0 +1,142 @@
+//! `count`, `sum`, `avg`, `min` and `max`.
+
+use iceberg::spec::{PrimitiveType, Schema};
+use sqlparser::ast::{self, DataType, Expr, FunctionArg, FunctionArgExpr, FunctionArguments};
+
+use super::bind::{Binder, Purpose, bare};
+use super::column::FilterColumn;
+use super::function::plain_arguments;
+use super::literal::Kind;
+use super::operand::{Operand, is_condition};
+use super::subquery::Context;
+use super::{parsed, tokenize};
+use crate::filter::predicate::{Condition, Join, Predicate};
+use crate::filter::totals::{Aggregate, Fold, Form, Grouping, Measure};
+use crate::filter::{FilterError, excerpt};
+
+const AGGREGATES: &str = "write count(*), or count, sum, avg, min or max of a filter column, \
+    or sum or avg of a condition, as in avg(outcome = 'failure')";
+
+type Bound = Result<Aggregate, FilterError>;
+
+impl Grouping {
+    /// Binds the aggregate `sql` of the `indexed` fields of `schema`, and adds the measures that it needs.
+    pub fn measure(
+        &mut self,
+        sql: &str,
+        schema: &Schema,
+        indexed: &[i32],
+        context: &Context,
+    ) -> Bound {
+        if sql.trim().is_empty() {
+            return Err(FilterError(format!("it is empty; {AGGREGATES}")));
+        }
+        let (tokens, lists) = tokenize(sql)?;
+        let binder = Binder::new(schema, indexed, context, &lists, Purpose::Matching);
+        let bind = |expr: &Expr| match bare(expr) {
+            Expr::Function(call) => self.measure_call(&binder, call),
+            _ => Err(refused(expr, AGGREGATES)),
+        };
+        context.settled(|| parsed(tokens, bind))
+    }
+
+    fn measure_call(&mut self, binder: &Binder, call: &ast::Function) -> Bound {
+        let name = call.name.to_string().to_lowercase();
+        let argument = match plain_arguments(call).as_deref() {
+            Some(&[argument]) => without_cast(argument),
+            _ if name == "count" && is_of_all_rows(call) => {
+                return self.count(Condition::Constant(true));
+            }
+            _ => return Err(refused(call, AGGREGATES)),
+        };
+        let is_flag = is_condition(argument)
+            || binder.scalar(argument).is_ok_and(|it| it.kind() == Some(Kind::Boolean));
+        let column = || match binder.scalar(argument)? {
+            Operand::Column(column) => Ok(column),
+            Operand::Literal(_) => Err(refused(call, AGGREGATES)),
+        };
+        let is_known = || match is_flag {
+            true => {
+                let outcomes = [binder.when(argument, true, 0)?, binder.when(argument, false, 0)?];
+                Ok(Condition::joined(Join::Any, outcomes))
+            }
+            false => Ok::<_, FilterError>(binder.null(argument)?.is(false)),
+        };
+        match name.as_str() {
+            "count" => self.count(is_known()?),
+            "min" | "max" => self.extreme(column()?, name == "min"),
+            "sum" | "avg" => {
+                let (measure, decimal_scale) = match is_flag {
+                    true => (counting(binder.when(argument, true, 0)?)?, None),
+                    false => summing(column()?)?,
+                };
+                let (measure, known) =
+                    (self.place_of(measure), self.place_of(counting(is_known()?)?));
+                let form = match name.as_str() {
+                    "sum" => Form::Sum { known, decimal_scale },
+                    _ => Form::Mean { known, scale: decimal_scale.unwrap_or(0) },
+                };
+                Ok(Aggregate { measure, form })
+            }
+            _ => Err(refused(call, AGGREGATES)),
+        }
+    }
+
+    fn count(&mut self, condition: Condition) -> Bound {
+        Ok(Aggregate { measure: self.place_of(counting(condition)?), form: Form::Count })
+    }
+
+    fn extreme(&mut self, column: FilterColumn, is_least: bool) -> Bound {
+        let is_bytes = matches!(column.kind, Kind::Text | Kind::Uuid | Kind::Binary);
+        let (of, shown) = column.counted()?;
+        let measure = match is_bytes {
+            true => Measure::Bytes { is_least, of },
+            false => Measure::Numbers(if is_least { Fold::Least } else { Fold::Greatest }, of),
+        };
+        Ok(Aggregate { measure: self.place_of(measure), form: Form::Extreme(shown) })
+    }
+}
+
+fn counting(condition: Condition) -> Result<Measure, FilterError> {
+    Predicate::within_limit(condition).map(Measure::Count)
+}
+
+/// With the scale of the values, if they are decimals.
+fn summing(column: FilterColumn) -> Result<(Measure, Option<u32>), FilterError> {
+    let FilterColumn { expression, name, scalar, kind, .. } = column;
+    match kind {
+        Kind::Exact { scale } => {
+            let is_decimal = matches!(scalar, PrimitiveType::Decimal { .. });
+            Ok((Measure::Numbers(Fold::Sum, expression), is_decimal.then_some(scale)))
+        }
+        Kind::Float | Kind::Double => Ok((Measure::Numbers(Fold::SumOfFloats, expression), None)),
+        _ => Err(FilterError(format!(
+            "`{name}` is {kind}, and sum and avg take a number or a condition; use count, min or max"
+        ))),
+    }
+}
+
+/// DuckDB takes the mean of a condition only as `avg((a = b)::INT)`.
+fn without_cast(expr: &Expr) -> &Expr {
+    use DataType::{BigInt, Int, Integer};
+    match bare(expr) {
+        Expr::Cast { expr, data_type: Int(_) | Integer(_) | BigInt(_), .. }
+            if is_condition(expr) =>
+        {
+            expr
+        }
+        expr => expr,
+    }
+}
+
+/// Whether its argument is `*`, and it has nothing else.
+fn is_of_all_rows(call: &ast::Function) -> bool {
+    let mut bare_call = call.clone();
+    let FunctionArguments::List(list) = &mut bare_call.args else { return false };
+    list.args.pop_if(|last| *last == FunctionArg::Unnamed(FunctionArgExpr::Wildcard));
+    plain_arguments(&bare_call).is_some_and(|arguments| arguments.is_empty())
+}
+
+fn refused(part: impl std::fmt::Display, remedy: &str) -> FilterError {
+    FilterError(format!("`{}` is not supported as an aggregate; {remedy}", excerpt(part)))
+}

@@ -1,0 +1,185 @@
+//! Binds a subquery, and the test of a column against its result.
+//!
+//! Binding does no I/O. A filter whose subqueries have no result yet is refused, and its [`Context`]
+//! lists them. The caller runs each one, tells the context, and binds the filter again.
+
+use std::sync::Arc;
+
+use chrono::{DateTime, Utc};
+use foldhash::HashMap;
+use iceberg::spec::Schema;
+use parking_lot::Mutex;
+use sqlparser::ast::Expr;
+
+use super::bind::{Binder, Bound, Purpose};
+use super::column::FilterColumn;
+use super::function::Now;
+use super::literal::Kind;
+use super::operand::Operand;
+use super::select::{self, FORM, Select};
+use super::{parsed, tokenize, unsupported};
+use crate::filter::FilterError;
+use crate::filter::key_list::NamedList;
+use crate::filter::predicate::{Condition, Join, Predicate};
+use crate::filter::selected::{Conversion, Selected};
+
+/// What the filters of one query depend on, beside their table.
+pub struct Context {
+    /// What `now()` stands for.
+    pub now: Now,
+    /// Each with the type in which its values are compared.
+    results: Mutex<HashMap<Subquery, (Kind, SubqueryResult)>>,
+    open: Mutex<Vec<Subquery>>,
+}
+
+impl Context {
+    /// With `now` for `now()`, and no results yet.
+    pub fn at(now: DateTime<Utc>) -> Self {
+        Self { now: Now::new(now), results: Mutex::default(), open: Mutex::default() }
+    }
+
+    /// The subqueries for which the last filter was refused.
+    pub fn take_open(&self) -> Vec<Subquery> {
+        std::mem::take(&mut self.open.lock())
+    }
+
+    /// Takes in the `result` of a subquery that was `bound`.
+    pub fn answer(&self, bound: BoundSubquery, result: SubqueryResult) {
+        self.results.lock().insert(bound.subquery, (bound.common, result));
+    }
+
+    /// What `bind` gives, unless it has met a subquery without a result.
+    pub(super) fn settled<T>(
+        &self,
+        bind: impl FnOnce() -> Result<T, FilterError>,
+    ) -> Result<T, FilterError> {
+        let bound = bind().inspect_err(|_| self.open.lock().clear())?;
+        let is_settled = self.open.lock().is_empty();
+        is_settled.then_some(bound).ok_or_else(|| FilterError("a subquery cannot run here".into()))
+    }
+}
+
+/// A subquery as it was written, with the type of what its values are compared with.
+#[derive(Debug, Clone, PartialEq, Eq, Hash)]
+pub struct Subquery {
+    sql: Arc<str>,
+    compared: Compared,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Hash)]
+struct Compared {
+    name: String,
+    kind: Kind,
+    infinity: i128,
+}
+
+/// A subquery that is bound to the schema of its table.
+pub struct BoundSubquery {
+    /// Its values.
+    pub selected: Selected,
+    /// Its rows.
+    pub filter: Option<Predicate>,
+    subquery: Subquery,
+    common: Kind,
+}
+
+/// What a subquery has found.
+#[derive(Debug, Clone)]
+pub struct SubqueryResult {
+    /// Whether any row passed its filter.
+    pub has_rows: bool,
+    /// Whether one of them had null.
+    pub has_null: bool,
+    /// The values of the others.
+    pub list: NamedList,
+}
+
+impl Subquery {
+    /// The name of its table, as it was written.
+    pub fn table(&self) -> Result<String, FilterError> {
+        table_of(&self.sql)
+    }
+
+    /// Binds it to the `indexed` fields of its table's `schema`.
+    pub fn bind(
+        &self,
+        schema: &Schema,
+        indexed: &[i32],
+        context: &Context,
+    ) -> Result<BoundSubquery, FilterError> {
+        let (tokens, lists) = tokenize(&self.sql)?;
+        let select = Select::new(&tokens, &self.sql)?;
+        let binder = Binder::new(schema, indexed, context, &lists, Purpose::Matching);
+        let tokens = select.unqualified(&select.selected, schema);
+        let (selected, common) = parsed(tokens, |expr| binder.selected(expr, &self.compared))?;
+        let filter = select.condition.as_ref().map(|tokens| {
+            let bind = |expr: &Expr| binder.when(expr, true, 0);
+            let condition = context.settled(|| parsed(select.unqualified(tokens, schema), bind));
+            condition.and_then(Predicate::within_limit)
+        });
+        Ok(BoundSubquery { selected, filter: filter.transpose()?, subquery: self.clone(), common })
+    }
+}
+
+/// The tables of the subqueries of `sql`, at any depth, as far as it can be read.
+pub fn tables_of_subqueries(sql: &str) -> Vec<String> {
+    let (tokens, _) = tokenize(sql).unwrap_or_default();
+    let tables_of = |inner| table_of(inner).into_iter().chain(tables_of_subqueries(inner));
+    tokens.iter().filter_map(|token| select::text_of(&token.token)).flat_map(tables_of).collect()
+}
+
+fn table_of(subquery: &str) -> Result<String, FilterError> {
+    Ok(Select::new(&tokenize(subquery)?.0, subquery)?.table())
+}
+
+impl Binder<'_> {
+    /// The condition under which `expr IN (sql)` has the value `outcome`.
+    pub fn among_selected(&self, expr: &Expr, sql: &str, outcome: bool) -> Bound {
+        let (mut column, infinity) = self.compared(expr)?;
+        let compared = Compared { name: column.name.clone(), kind: column.kind, infinity };
+        let subquery = Subquery { sql: sql.into(), compared };
+        let Some((common, result)) = self.context.results.lock().get(&subquery).cloned() else {
+            subquery.table()?;
+            self.context.open.lock().push(subquery);
+            return Ok(Condition::Constant(false));
+        };
+        column.expression.functions.extend(column.kind.cast_to_float(common));
+        let (is_null, is_listed) =
+            (column.expression.is_null(), column.expression.listed(result.list));
+        Ok(match outcome {
+            true => is_listed,
+            false if !result.has_rows => Condition::Constant(true),
+            false if result.has_null => Condition::Constant(false),
+            false => Condition::joined(Join::All, [is_null.is(false), is_listed.is(false)]),
+        })
+    }
+
+    /// The values of `expr` as keys of what they are `compared` with, and the type of that comparison.
+    fn selected(&self, expr: &Expr, compared: &Compared) -> Result<(Selected, Kind), FilterError> {
+        let (FilterColumn { mut expression, name, kind, .. }, infinity) = self.compared(expr)?;
+        let common = kind.common_with(compared.kind).ok_or_else(|| {
+            FilterError(format!(
+                "cannot compare `{}`, which is {}, with the selected `{name}`, which is {kind}",
+                compared.name, compared.kind
+            ))
+        })?;
+        expression.functions.extend(kind.cast_to_float(common));
+        let conversion = match (kind.scale(), compared.kind.scale()) {
+            (Some(from), Some(to)) if from != to => Conversion::Scale { from, to },
+            _ if infinity != compared.infinity => {
+                Conversion::Infinity { from: infinity, to: compared.infinity }
+            }
+            _ => Conversion::None,
+        };
+        Ok((Selected { expression, conversion }, common))
+    }
+
+    /// One side of the comparison, and where its infinity lies.
+    fn compared(&self, expr: &Expr) -> Result<(FilterColumn, i128), FilterError> {
+        let operand = self.scalar(expr)?;
+        match (operand.infinity(), operand) {
+            (infinity, Operand::Column(column)) => Ok((column, infinity)),
+            (_, Operand::Literal(_)) => Err(unsupported(expr, FORM)),
+        }
+    }
+}

@@ -1,0 +1,242 @@
+"""`group_by` and `aggregates`, against DuckDB."""
+
+import json
+import math
+import random
+import re
+
+import numpy as np
+import pyarrow as pa
+import pytest
+from changes import writer
+from harness import FRAME_INDEX, Oracle, Refused, frames
+from harness.oracle import same
+from harness.typed import FLAGS, database_of, typed_rows
+from pyiceberg.types import DoubleType
+
+import lakepin
+
+COARSE = [
+    *["few", "flag", "run", "small % 3", "len(tags)", "readings['b']", "floor(id / 9000)"],
+    *["date_trunc('month', moment)", "date_trunc('year', day)", "floor(price / 77.7)"],
+]
+FINE = [
+    *["id", "small", "big", "single", "wide", "price", "exact", "day", "naive", "far", "clock"],
+    *["label", "lower(label)", "key", "blob", "readings['a']", "moment::DATE", "floor(wide)"],
+    *["floor(single / 0.7)", "floor(single / 7e-1)", "floor(wide / -0.1)", "floor(big / 3)"],
+    *["floor(exact / 0.3)", "date_trunc('week', naive)"],
+]
+NUMBERS = ["few", "small", "big", "single", "wide", "price", "exact", "readings['a']", "len(tags)"]
+CONDITIONS = [
+    *["flag", "few = 2", "few > 1 OR flag", "label LIKE 'é1%'", "wide IS NULL", "few = 9"],
+    *["list_contains(tags, 't1')", "few NOT IN (1, NULL)", "small BETWEEN 0 AND 500 AND NOT flag"],
+    "few IN (SELECT few FROM robots.typed WHERE id BETWEEN 500 AND 502)",
+]
+FILTERS = [
+    "true",
+    "few = 1",
+    "id < 9000",
+    "id % 997 = 0",
+    "false",
+    "wide > 3 OR run = 170",
+    "id = 99",
+]
+
+
+@pytest.fixture(scope="module")
+def table(lake, service):
+    table = lake.create_table("robots.typed", typed_rows(0, 30_000, 3000))
+    service.index(table, *FLAGS, "--max-segment-rows=25000")
+    table.append(typed_rows(30_000, 2000, 20))
+    table.delete("id >= 100 AND id < 400 OR few = 4 AND id > 31000")
+    service.catch_up(table)
+    return table
+
+
+def some_aggregate(rng):
+    return rng.choice(
+        [
+            "count(*)",
+            f"count({rng.choice([*FINE, 'tags', 'flag'])})",
+            f"{rng.choice(['min', 'max'])}({rng.choice([*FINE, 'flag'])})",
+            f"{rng.choice(['sum', 'avg'])}({rng.choice(NUMBERS)})",
+            f"{rng.choice(['sum', 'avg'])}(({rng.choice(CONDITIONS)}))",
+        ]
+    )
+
+
+def check(database, source, request, answer):
+    """DuckDB adds conditions only as numbers."""
+    keys, named = request.get("group_by", []), request.get("aggregates", {})
+    values = [re.sub(r"^(sum|avg)\((\(.*\))\)$", r"\1(\2::INT)", sql) for sql in named.values()]
+    places = ", ".join(str(place + 1) for place in range(len(keys)))
+    grouped = f"GROUP BY {places} ORDER BY {places}" if keys else ""
+    columns = ", ".join(f"{sql} AS c{n}" for n, sql in enumerate([*keys, *values]))
+    expected = (
+        database.sql(f"SELECT {columns} FROM {source} {grouped}").to_arrow_table().to_pylist()
+    )
+    assert len(answer["aggregates"]) == len(expected), request
+    for group, row in zip(answer["aggregates"], expected, strict=True):
+        assert group["values"].keys() == named.keys()
+        found = [*group["key"], *map(group["values"].get, named)]
+        for sql, value, wanted in zip([*keys, *values], found, row.values(), strict=True):
+            assert is_equal(sql, value, wanted), (request, group["key"], sql, value, wanted)
+
+
+def is_equal(sql, value, wanted):
+    if wanted is None or value is None:
+        return value is wanted
+    if "key" in sql and isinstance(value, str):
+        return value == str(wanted)
+    if not sql.startswith(("sum", "avg")):
+        return same(value, wanted)
+    if not isinstance(wanted, float):
+        return str(value) == f"{wanted:f}"
+    if isinstance(value, str):
+        return str(float(value)) == str(wanted)
+    # Only a sum of floats depends on the order of its rows.
+    slack = {"rel_tol": 1e-11, "abs_tol": 1e-8} if re.search("single|wide|force", sql) else {}
+    return math.isclose(value, wanted, **(slack or {"rel_tol": 5e-16}))
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_random_queries_equal_duckdb(service, table, seed):
+    rng, database = random.Random(seed), database_of(table)
+    for _ in range(50):
+        keys = rng.sample(COARSE, rng.randrange(4)) + rng.sample(FINE, rng.random() < 0.3)
+        rng.shuffle(keys)
+        count = rng.randrange(0 if keys else 1, 5)
+        aggregates = {f"a{n}": some_aggregate(rng) for n in range(count)}
+        request = {"filter": rng.choice(FILTERS), "group_by": keys, "aggregates": aggregates}
+        answer = service.search(table, **request, limit=0)
+        check(database, f"robots.typed WHERE {request['filter']}", request, answer)
+
+
+def test_each_expression_groups_and_is_measured_as_in_duckdb(service, table):
+    database, where = database_of(table), "id % 10 = 0 OR id < 2000"
+    for sql in COARSE + FINE:
+        extremes = {name: f"{name}({sql})" for name in ("min", "max", "count")}
+        for request in [
+            {"group_by": [sql], "aggregates": {"rows": "count(*)"}},
+            {"group_by": ["few"], "aggregates": extremes},
+        ]:
+            answer = service.search(table, **request, filter=where, limit=0)
+            check(database, f"robots.typed WHERE {where}", request, answer)
+
+
+def test_a_row_counts_once_for_each_element_of_its_list(service, table):
+    unnested = """(SELECT * EXCLUDE tags, unnest(coalesce(list_distinct(tags), [NULL])) AS tags
+        FROM robots.typed)"""
+    for keys in (["tags"], ["few", "tags"], ["tags", "day"]):
+        request = {"group_by": keys, "aggregates": {"rate": "avg((flag))", "total": "sum(price)"}}
+        check(database_of(table), unnested, request, service.search(table, **request, limit=0))
+
+
+@pytest.fixture(scope="module")
+def clips(lake, service):
+    table = lake.create_table("robots.clips", frames(0, 6000))
+    service.index(table, *FRAME_INDEX, "--max-segment-rows=2500")
+    [file] = writer.locations(table)
+    writer.commit(table, add=[writer.position_deletes(table, file, list(range(3, 6000, 7)))])
+    service.catch_up(table)
+    return table
+
+
+RATES = {
+    "group_by": ["model", "date_trunc('minute', captured_at)"],
+    "aggregates": {"rows": "count(*)", "rate": "avg((reviewed))", "force": "avg(force)"},
+}
+
+
+@pytest.mark.parametrize(
+    "matching",
+    [
+        {},
+        {"text": {"query": "slipped OR cup"}, "filter": "force > 0", "distinct_by": "episode_id"},
+        {"vector": {"like": "frame_id = 700"}},
+        {"vector": {"like": "frame_id = 700", "max_distance": 0.8}, "filter": "force < 1"},
+    ],
+)
+def test_they_cover_the_rows_that_count_counts(service, clips, matching):
+    oracle = Oracle.of(clips)
+    ranked = [row for row, _ in oracle.ranking(matching)]
+    oracle.sql.register("ranked", pa.table({"_row": ranked}))
+    for _ in range(4):
+        answer = service.search(clips, **matching, **RATES, count=True)
+        assert answer["count"] == len(ranked) > 200 and len(answer["hits"]) == 10
+        check(oracle.sql, "rows JOIN ranked USING (_row)", RATES, answer)
+
+
+def test_they_read_no_data_file(lake, service, clips):
+    aggregates = {"last": "max(captured_at)", "total": "sum(force)"}
+    answer = service.search(
+        clips, group_by="episode_id", aggregates=aggregates, limit=0, explain=True
+    )
+    assert "rows" not in [stage["name"] for stage in answer["explain"]["stages"] if stage["parts"]]
+    assert len(answer["aggregates"]) == 120
+
+
+def test_the_shell_python_and_batches_give_the_same(lake, service, clips, tmp_path):
+    request = {"group_by": RATES["group_by"], "aggregates": {"rate": "avg(model = 'v7')"}}
+    expected = service.search(clips, **request)["aggregates"]
+    handle = lakepin.Client(service.urls).table("robots.clips")
+    assert handle.search(**request).aggregates == expected
+    assert [it.aggregates for it in handle.batch([request, {}])] == [expected, None]
+    pages = [page.aggregates for page in handle.pages(**request, limit=3000, select=[])]
+    assert pages == [expected, None]
+    assert "group_by" not in handle.export(tmp_path / "hits.parquet", **request, limit=5).query
+    flags = [f"--url={service.urls[0]}", f"--group-by={','.join(request['group_by'])}"]
+    flags += ["--aggregate=rate=avg(model = 'v7')"]
+    done = lake.lakepin("search", "robots.clips", *flags, "--format=json")
+    assert json.loads(done.stdout)["aggregates"] == expected
+    done = lake.lakepin("search", "robots.clips", *flags, "--aggregate=count(*)", "--format=csv")
+    assert re.search(r'^"v7", "2027-\S+": count\(\*\) \d+, rate 1.0$', done.stderr, re.M), (
+        done.stderr
+    )
+
+
+def test_odd_floats_large_sums_new_columns_and_too_many_groups(lake, service):
+    count, nines = 100_001, pa.scalar(10**38 - 1, pa.decimal128(38, 0))
+    odd = np.tile([np.nan, np.inf, -np.inf, -0.0, 1.5], count)[:count]
+    rows = pa.table({"id": np.arange(count), "wide": odd, "huge": pa.repeat(nines, count)})
+    table = lake.create_table("robots.odd", rows)
+    service.index(table, "--filter=id,wide,huge", "--max-segment-rows=40000")
+    table.refresh().update_schema().add_column("force", DoubleType()).commit()
+    lake.lakepin("index", "alter", "robots.odd", "--add-filter=force", "--wait")
+    service.catch_up(table)
+    database = database_of(table)
+    aggregates = {
+        f"{f}({c})": f"{f}({c})" for f in ("sum", "avg", "min", "max") for c in ("wide", "force")
+    }
+    for keys in (["id % 5"], ["id % 2", "force"], ["floor(wide / 2)"], []):
+        request = {"group_by": keys, "aggregates": aggregates}
+        check(database, "robots.odd", request, service.search(table, **request, limit=0))
+    assert len(service.search(table, group_by=["id"], filter="id > 0")["aggregates"]) == count - 1
+    with pytest.raises(Refused, match="413 too_large: group_by: .* more than 100000 groups"):
+        service.search(table, group_by=["id"])
+    with pytest.raises(Refused, match="400 .* aggregates.total: the sum does not fit"):
+        service.search(table, aggregates={"total": "sum(huge)"})
+
+
+def test_what_has_no_meaning_is_refused(service, table):
+    for request, cause in [
+        ({"group_by": ["few"] * 5}, "at most 4"),
+        ({"group_by": ["nobody"]}, "group_by: there is no column `nobody`"),
+        ({"group_by": ["readings"]}, "is a map"),
+        ({"group_by": ["floor(few / 0)"]}, "other than 0"),
+        ({"group_by": ["floor(label / 2)"]}, "numeric column"),
+        ({"aggregates": ["count(*)"]}, "names with their aggregates"),
+        ({"aggregates": {str(n): "count(*)" for n in range(33)}}, "at most 32"),
+        ({"aggregates": {"a": ""}}, "aggregates.a: it is empty"),
+        ({"aggregates": {"a": "few"}}, "write count(*)"),
+        ({"aggregates": {"a": "median(few)"}}, "write count(*)"),
+        ({"aggregates": {"a": "count(DISTINCT few)"}}, "write count(*)"),
+        ({"aggregates": {"a": "count(*) FILTER (WHERE flag)"}}, "aggregates.a"),
+        ({"aggregates": {"a": "sum(few) OVER ()"}}, "write count(*)"),
+        ({"aggregates": {"a": "sum(few) / count(*)"}}, "write count(*)"),
+        ({"aggregates": {"a": "avg(label)"}}, "take a number or a condition"),
+        ({"aggregates": {"a": "max(tags)"}}, "is a list"),
+    ]:
+        with pytest.raises(Refused) as refusal:
+            service.search(table, **request)
+        assert refusal.value.status == 400 and cause in refusal.value.message, refusal.value
