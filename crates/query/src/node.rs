@@ -113,17 +113,17 @@ impl Node {
             Call::Cancel { id } => Ok(reply(self.books.cancel(&id))),
             Call::Tables => Ok(reply(self.tables.listed_tables()?)),
             Call::BeginTurn { node } => {
-                self.tables.begin_turn(node).await;
+                self.tables.links.begin_turn(node).await;
                 Ok(reply(()))
             }
             Call::EndTurn { node } => {
-                self.tables.end_turn(node);
+                self.tables.links.end_turn(node);
                 Ok(reply(()))
             }
             Call::Observe { table, known, stand_in, is_used } => {
                 let table = self.tables.table_for_peer(&table).await?;
-                is_used.then(|| table.uses.note_peers());
-                Ok(reply(table.report_to_peer(known, stand_in).await))
+                is_used.then(|| table.observer.uses.note_peers());
+                Ok(reply(table.observer.report_to_peer(known, stand_in).await))
             }
             Call::Served { table, generation } => {
                 self.tables.table_for_peer(&table).await?.serves(generation).await;
@@ -131,7 +131,7 @@ impl Node {
             }
             Call::Resolve { table, wanted, generation } => {
                 let table = self.tables.table_for_peer(&table).await?;
-                Ok(reply(Box::pin(table.resolve_here(&self.tables, &wanted, generation)).await?))
+                Ok(reply(Box::pin(table.observer.resolve_here(&wanted, generation)).await?))
             }
             Call::Relay { table, object, base } => Ok(reply(
                 self.tables.table_for_peer(&table).await?.objects().relay(object, base).await?,
@@ -143,7 +143,7 @@ impl Node {
             Call::Chunk { object, range } => Ok(chunk_for_peer(&self.cache, object, range).await),
             Call::KeyPage { list, number } => Ok(reply(self.key_lists.page(list, number)?)),
             Call::ReadsStore { table } => {
-                Ok(reply(self.tables.table_for_peer(&table).await?.can_read_store().await))
+                Ok(reply(self.tables.table_for_peer(&table).await?.probe.can_read_store().await))
             }
             Call::Prepare { version, generation } => {
                 let (table, version) = self.tables.version_named(&version, false).await?;

@@ -144,9 +144,9 @@ impl Node {
         let (version, staleness, as_written) =
             pinned.await.map_err(|failure| failure.for_client(is_named))?;
         if resume.is_some() {
-            table.note_page(&version);
+            table.pins.note_page(&version);
         } else if is_named {
-            table.await_pin(&self.tables, &version, deadline).await?;
+            table.pins.await_pin(&version, deadline).await?;
         }
         let mut sides = Sides::new(rights, &snapshot, freshness);
         let earlier = resume.as_ref().map_or(Ok(&[][..]), |it| it.sides(self))?;
@@ -196,7 +196,7 @@ impl Batch {
         loop {
             sleep(ASK_EVERY).await;
             let Some(batch) = batch.upgrade() else { return };
-            batch.table.renew_pin(&batch.latest.lock().0);
+            batch.table.pins.renew_pin(&batch.latest.lock().0);
             batch.sides.lock().all().for_each(Side::renew_pin);
         }
     }

@@ -19,7 +19,7 @@ impl Node {
     /// One indexed table.
     pub async fn table(self: &Arc<Self>, name: &str) -> Result<TableStatus, QueryError> {
         let table = self.tables.table_named(name).await?;
-        table.uses.note();
+        table.observer.uses.note();
         Ok(self.status_of(&table))
     }
 

@@ -162,7 +162,7 @@ impl Node {
                 return Err(late().into());
             }
             for side in continued.iter().flatten() {
-                Box::pin(side.keep(self, deadline)).await?;
+                Box::pin(side.keep(deadline)).await?;
             }
             Ok((encoded, continued.is_some()))
         };
@@ -177,7 +177,7 @@ impl Node {
                     )
                     .await;
                     page.map(|(encoded, has_cursor)| {
-                        has_cursor.then(|| table.note_page(&version));
+                        has_cursor.then(|| table.pins.note_page(&version));
                         encoded
                     })
                 }
@@ -204,7 +204,7 @@ impl Node {
                     let may_expire = names_snapshot || staleness.ms().is_some();
                     let (encoded, has_cursor) = outcome.map_err(|it| it.for_client(may_expire))?;
                     if names_snapshot && has_cursor {
-                        Box::pin(table.await_pin(&self.tables, &version, deadline)).await?;
+                        Box::pin(table.pins.await_pin(&version, deadline)).await?;
                     }
                     return Ok(encoded);
                 }

@@ -42,7 +42,7 @@ pub async fn pin_all(
         _ = sides.of(node, &table, searched, deadline()).await;
     }
     for side in sides.all().cloned().collect_vec() {
-        side.keep(node, deadline()).await?;
+        side.keep(deadline()).await?;
     }
     Ok(())
 }

@@ -45,7 +45,7 @@ impl Node {
         mut lost: Option<ObjectRef>,
         deadline: Instant,
     ) -> Result<Pinned> {
-        table.uses.note();
+        table.observer.uses.note();
         let wanted = match choice {
             None if freshness.is_strict() => {
                 return tokio::select! {
@@ -69,14 +69,14 @@ impl Node {
             return Ok((version.clone(), Staleness::default()));
         }
         let mounted = match wanted {
-            Wanted::Exact(id) if lost.is_none() => table.chosen_for(id),
+            Wanted::Exact(id) if lost.is_none() => table.mounted.chosen_for(id),
             _ => None,
         };
         let named = async {
             loop {
                 let resolution = match lost {
-                    None => table.resolve(&self.tables, &wanted).await?,
-                    Some(_) => table.resolve_anew(&self.tables, &wanted).await?,
+                    None => table.observer.resolve(&wanted).await?,
+                    Some(_) => table.observer.resolve_anew(&wanted).await?,
                 };
                 if let Some(SnapshotChoice::AsOf(time)) = choice {
                     // Only now is the table's last commit known.
@@ -88,7 +88,7 @@ impl Node {
                 match table.version(root).await {
                     Err(Failure::IndexLost(_)) if lost != Some(root) => lost = Some(root),
                     Ok(version) if !matches!(wanted, Wanted::Ref(_)) => {
-                        table.note_chosen(root);
+                        table.mounted.note_chosen(root);
                         return Ok(version);
                     }
                     version => return version,
@@ -105,7 +105,7 @@ impl Node {
     /// Has the catalog read again and again, which renews the proof of the served version.
     async fn keep_reading(&self, table: &Table) -> Infallible {
         loop {
-            _ = table.resolve(&self.tables, &Wanted::Ref(MAIN_BRANCH.to_owned())).await;
+            _ = table.observer.resolve(&Wanted::Ref(MAIN_BRANCH.to_owned())).await;
             sleep(RESOLVE_EVERY).await;
         }
     }
@@ -137,7 +137,7 @@ impl Node {
         let resolved = async {
             loop {
                 asked_at = Some(Instant::now());
-                let resolution = table.resolve(&self.tables, &wanted).await;
+                let resolution = table.observer.resolve(&wanted).await;
                 (cause, asked_at) = (None, None);
                 match resolution {
                     Ok(Resolution::Root(newest)) => {
@@ -195,7 +195,7 @@ impl Node {
             served.filter(|(it, _)| it.snapshot_id() != newest.snapshot_id)
             && let Some(to) = served.snapshot_id()
             && let Ok(Resolution::Root(_)) =
-                table.resolve(&self.tables, &Wanted::Line { from: id, to }).await
+                table.observer.resolve(&Wanted::Line { from: id, to }).await
             && state
                 .borrow()
                 .within(freshness)
@@ -223,7 +223,7 @@ async fn or_mounted(
         |failure: &Failure| failure.clone().for_client(true).code == ErrorCode::CatalogUnavailable;
     tokio::select! {
         biased;
-        _ = timeout((deadline - Instant::now()) / 2, table.catalog_silence()) => {}
+        _ = timeout((deadline - Instant::now()) / 2, table.observer.catalog_silence()) => {}
         named = named => if !named.as_ref().is_err_and(is_outage) {
             return named;
         },

@@ -231,7 +231,7 @@ impl Side {
         mut origin: SideOrigin,
         deadline: Instant,
     ) -> Result<Self> {
-        table.uses.note();
+        table.observer.uses.note();
         let mut version =
             timeout_at(deadline, table.version(origin.version.root)).await.map_err(late)?;
         if let Err(Failure::IndexLost(lost)) = version {
@@ -299,12 +299,12 @@ impl Side {
     }
 
     /// Has its snapshot kept for a cursor's next page, or for a batch.
-    pub async fn keep(&self, node: &Node, deadline: Instant) -> Outcome<()> {
+    pub async fn keep(&self, deadline: Instant) -> Outcome<()> {
         match self.found {
             Found::AsHead => {}
-            Found::ByOrigin => self.table.note_page(&self.version),
+            Found::ByOrigin => self.table.pins.note_page(&self.version),
             Found::ByName => {
-                let pinned = self.table.await_pin(&node.tables, &self.version, deadline).await;
+                let pinned = self.table.pins.await_pin(&self.version, deadline).await;
                 pinned.map_err(|error| of_side(&self.origin.table, error.into()))?;
             }
         }
@@ -313,7 +313,7 @@ impl Side {
 
     /// Asks again for its snapshot to be kept, as work that goes on does.
     pub fn renew_pin(&self) {
-        self.table.renew_pin(&self.version);
+        self.table.pins.renew_pin(&self.version);
     }
 }
 

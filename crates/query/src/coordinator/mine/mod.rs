@@ -99,7 +99,7 @@ impl Node {
             self.pin_after(&table, search.snapshot.as_ref(), freshness, None, deadline).await;
         let (version, staleness) = pinned.map_err(|failure| failure.for_client(is_named))?;
         if is_named {
-            table.await_pin(&self.tables, &version, deadline).await?;
+            table.pins.await_pin(&version, deadline).await?;
         }
         version.check_confines().map_err(|failure| failure.for_client(is_named))?;
         let prompts =
@@ -167,7 +167,7 @@ impl Job {
             let keep_snapshot = async {
                 loop {
                     sleep(ASK_EVERY).await;
-                    self.table.renew_pin(&version);
+                    self.table.pins.renew_pin(&version);
                     self.sides.lock().all().for_each(Side::renew_pin);
                 }
             };

@@ -1,23 +1,29 @@
 //! Keeps observing a table: from the catalog, or from a node that reads it.
 
 mod reader;
-mod rollbacks;
+mod resolving;
+mod stand_in;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::OptionFuture;
 use lakepin_blocks::ObjectRef;
-use lakepin_version::Progress;
-use tokio::sync::Notify;
+use lakepin_lake::TableName;
+use lakepin_version::{Index, Progress};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-pub use self::reader::Reader;
-use self::reader::failure_of;
-use super::Table;
-use super::observation::{Observation, Report};
-use super::stand_in::Heard;
+use self::reader::{Reader, failure_of};
+use self::stand_in::{Heard, StandIn};
+use super::knowledge::observation::{Observation, Report};
+use super::knowledge::sleep::slept_since;
+use super::knowledge::source::Source;
+use super::knowledge::state::{CATALOG_SILENT_AFTER, State};
+use super::knowledge::uses::Uses;
+use super::links::Links;
 use crate::failure::{Failure, Result};
-use crate::follow::Tables;
 
 const READ_EVERY: Duration = Duration::from_millis(200);
 /// That of an idle table. It is a multiple, so that the reads of all tables fall together.
@@ -26,19 +32,62 @@ const READ_IDLE_EVERY: Duration = READ_EVERY.saturating_mul(3);
 const TURNS_PER_REGISTRY_READ: u32 = 8;
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// A watcher holds a peer's call this long, unless a new version comes.
-pub(super) const OBSERVATION_HELD: Duration = Duration::from_secs(1);
+const OBSERVATION_HELD: Duration = Duration::from_secs(1);
 /// A watcher whose observation is older has lost the catalog, which this node may still reach.
-pub(super) const WATCHER_BEHIND: Duration = Duration::from_secs(5);
+const WATCHER_BEHIND: Duration = Duration::from_secs(5);
 /// A catalog that was left behind proves versions fresh until then. With [`FRESH_FOR`] and the pause
 /// between two checks, that stays within the promised 60 s.
 ///
-/// [`FRESH_FOR`]: super::observation::FRESH_FOR
+/// [`FRESH_FOR`]: super::knowledge::observation::FRESH_FOR
 const CHECK_TRUST_AFTER: Duration = Duration::from_secs(3);
 /// Once the newest version is this far behind, refusals say how far the indexers have come.
 const PROGRESS_AFTER: Duration = Duration::from_secs(3);
 
-impl Table {
-    pub(super) async fn watch(&self, tables: &Tables) {
+pub struct Observer {
+    pub name: Arc<str>,
+    pub uses: Uses,
+    pub(super) state: watch::Sender<State>,
+    links: Arc<Links>,
+    reader: tokio::sync::Mutex<Reader>,
+    /// Held by the query that reads an outdated state again.
+    catching_up: tokio::sync::Mutex<()>,
+    stand_in: Mutex<StandIn>,
+    source: Arc<Source>,
+}
+
+impl Observer {
+    /// Reads the table for the first time.
+    pub(super) async fn open(links: &Arc<Links>, name: &TableName) -> Result<Self> {
+        slept_since(Instant::now());
+        let (reader, observation) = Reader::open(links, name).await?;
+        let (uses, catching_up, stand_in) = Default::default();
+        Ok(Self {
+            name: reader.table.name.to_string().into(),
+            uses,
+            state: watch::Sender::new(State::new(observation)),
+            links: links.clone(),
+            source: reader.source.clone(),
+            reader: reader.into(),
+            catching_up,
+            stand_in,
+        })
+    }
+
+    /// The index as this node itself last read it.
+    pub(super) async fn index(&self) -> Index {
+        self.reader.lock().await.follower.latest()
+    }
+
+    /// Returns once this node has heard nothing from the catalog for a while.
+    pub async fn catalog_silence(&self) {
+        let silent_at = || self.state.borrow().observation.read_at + CATALOG_SILENT_AFTER;
+        while Instant::now() < silent_at() {
+            sleep_until(silent_at()).await;
+        }
+    }
+
+    /// Goes on observing. It calls `doubt_store` while this node's own reads are behind.
+    pub(super) async fn watch(&self, doubt_store: impl Fn()) {
         // The store is read beside the catalog, so that neither can hold the other up.
         let state_is_due = Notify::new();
         let read_state = async {
@@ -53,25 +102,26 @@ impl Table {
                     continue;
                 }
                 // The first turn makes two requests, so the second makes none.
-                if turn != 1 && self.read_store(tables, turn == 0).await.is_err() {
+                if turn != 1 && self.read_store(turn == 0).await.is_err() {
                     sleep(RETRY_AFTER).await;
                 }
                 turn = (turn + 1) % TURNS_PER_REGISTRY_READ;
             }
         };
-        let observe = self.observe(tables, &state_is_due);
-        tokio::join!(observe, read_state, self.follow_progress(), self.check_trust(tables));
+        let observe = self.observe(&state_is_due);
+        let hear = self.hear_from_other_readers(doubt_store);
+        tokio::join!(observe, hear, read_state, self.follow_progress(), self.check_trust());
     }
 
     /// Reads the table now and then, while this node takes the word of another catalog address.
-    async fn check_trust(&self, tables: &Tables) {
+    async fn check_trust(&self) {
         loop {
             sleep(RETRY_AFTER).await;
             if self.source.age_of_trust().is_some_and(|age| age > CHECK_TRUST_AFTER) {
                 let read = self.reader.lock().await.read_table().await;
                 // The loss of the catalog is no trouble to a node that hears from its peers.
                 if read.as_ref().err().is_none_or(Failure::ends_table) {
-                    _ = self.take_read(tables, read, true);
+                    _ = self.take_read(read, true);
                 }
             }
         }
@@ -96,48 +146,51 @@ impl Table {
         }
     }
 
-    async fn observe(&self, tables: &Tables, state_is_due: &Notify) {
+    async fn observe(&self, state_is_due: &Notify) {
         let mut is_read = false;
         loop {
             let has_read = std::mem::take(&mut is_read)
                 && self.state.borrow().observation.read_at.elapsed() < RETRY_AFTER;
-            if self.is_asked() || !self.hear_from_watcher(tables, has_read).await {
+            if self.is_asked() || !self.hear_from_watcher(has_read).await {
                 state_is_due.notify_one();
                 // A read that began while this node was cut off may hang long after it is back.
-                let mut members = tables.peers.cluster.watch();
+                let mut members = self.links.peers.cluster.watch();
                 let changed = async { tokio::join!(sleep(RETRY_AFTER), members.changed()) };
                 is_read = tokio::select! {
-                    is_read = self.hear_from_catalog(tables) => is_read,
+                    is_read = self.hear_from_catalog() => is_read,
                     _ = changed => false,
                 };
-                if !is_read && tables.peers.cluster.is_alone() {
+                if !is_read && self.links.peers.cluster.is_alone() {
                     self.state.send_modify(|state| state.cut_off_at = Some(Instant::now()));
                 }
             }
-            self.retire_versions();
         }
     }
 
-    async fn hear_from_catalog(&self, tables: &Tables) -> bool {
+    async fn hear_from_catalog(&self) -> bool {
         let is_resting = self.reader.lock().await.is_resting();
-        let is_read = is_resting || self.read_since(tables, Instant::now()).await.is_ok();
-        if is_read && !tables.peers.watchers(&self.name).is_empty() {
+        let is_read = is_resting || self.read_since(Instant::now()).await.is_ok();
+        if is_read && !self.links.peers.watchers(&self.name).is_empty() {
             let read_at = self.reader.lock().await.table_read_at;
-            self.stand_in.lock().note_read(tables.peers.cluster.me(), read_at);
+            self.stand_in.lock().note_read(self.links.peers.cluster.me(), read_at);
         }
         let is_idle = !self.uses.are_any() && self.reader.lock().await.is_settled();
         let (now, pause) = (Instant::now(), if is_idle { READ_IDLE_EVERY } else { READ_EVERY });
-        sleep_until(if is_read { tables.catalog.next_poll(now, pause) } else { now + RETRY_AFTER })
-            .await;
+        sleep_until(if is_read {
+            self.links.catalog.next_poll(now, pause)
+        } else {
+            now + RETRY_AFTER
+        })
+        .await;
         is_read
     }
 
     /// Returns false if this node has to read the catalog itself. One that just `has_read` it needs no turn.
-    async fn hear_from_watcher(&self, tables: &Tables, has_read: bool) -> bool {
+    async fn hear_from_watcher(&self, has_read: bool) -> bool {
         let mut has_rumour = false;
-        for watcher in tables.peers.watchers_to_ask(&self.name) {
+        for watcher in self.links.peers.watchers_to_ask(&self.name) {
             let (sent_at, known) = (Instant::now(), self.state.borrow().observation.facts.root);
-            match self.hear_from(&tables.peers, watcher, known).await {
+            match self.hear_from(watcher, known).await {
                 Heard::ReadAt(at) if at.elapsed() < WATCHER_BEHIND => {
                     if self.state.borrow().observation.facts.root == known {
                         sleep_until(sent_at + READ_EVERY).await;
@@ -152,8 +205,8 @@ impl Table {
         // Silent watchers may only be busy, and every node would turn to the catalog at once.
         let can_wait = !has_rumour
             && (self.state.borrow().observation.read_at.elapsed() < WATCHER_BEHIND
-                || !(has_read || self.may_read(tables)))
-            && !tables.peers.watchers(&self.name).is_empty();
+                || !(has_read || self.may_read()))
+            && !self.links.peers.watchers(&self.name).is_empty();
         if can_wait {
             sleep(READ_EVERY).await;
         }
@@ -161,7 +214,7 @@ impl Table {
     }
 
     /// Makes sure that a read of the table has begun after `since`.
-    pub(super) async fn read_since(&self, tables: &Tables, since: Instant) -> Result<()> {
+    async fn read_since(&self, since: Instant) -> Result<()> {
         let mut reader = self.reader.lock().await;
         if reader.table_read_at >= since {
             return Ok(());
@@ -172,14 +225,14 @@ impl Table {
         let read = reader.read_table().await;
         // The store's trouble is still to be told, if it is what keeps the observation old.
         let has_state = reader.state_known_at.elapsed() < WATCHER_BEHIND;
-        self.take_read(tables, read, has_state)
+        self.take_read(read, has_state)
     }
 
-    pub(super) async fn read_state(&self, tables: &Tables) -> Result<()> {
-        self.read_store(tables, true).await
+    async fn read_state(&self) -> Result<()> {
+        self.read_store(true).await
     }
 
-    async fn read_store(&self, tables: &Tables, with_registry: bool) -> Result<()> {
+    async fn read_store(&self, with_registry: bool) -> Result<()> {
         let (follower, began) = (self.reader.lock().await.follower.clone(), Instant::now());
         let read = match with_registry {
             true => follower.refresh_state().await,
@@ -189,22 +242,13 @@ impl Table {
             Ok(has_changed) => Ok(self.reader.lock().await.note_state_read(began, has_changed)),
             Err(error) => Err(failure_of(error)),
         };
-        self.take_read(tables, read, false)
+        self.take_read(read, false)
     }
 
-    fn take_read(
-        &self,
-        tables: &Tables,
-        read: Result<Observation>,
-        clears_error: bool,
-    ) -> Result<()> {
+    fn take_read(&self, read: Result<Observation>, clears_error: bool) -> Result<()> {
         let read = read.map(|observation| _ = self.accept(observation));
         let error = read.clone().err().map(|failure| failure.for_client(false));
         let gone = read.as_ref().is_err_and(Failure::ends_table);
-        if gone {
-            tables.by_name.write().retain(|_, table| !std::ptr::eq(&**table, self));
-            tables.spellings.forget(&self.name);
-        }
         if error.is_some() || clears_error {
             self.state
                 .send_modify(|state| (state.read_error, state.gone) = (error, state.gone || gone));
@@ -213,7 +257,7 @@ impl Table {
     }
 
     /// Takes in `observation`, unless it is about another table or index of this name.
-    pub(super) fn accept(&self, observation: Observation) -> bool {
+    fn accept(&self, observation: Observation) -> bool {
         let same = observation.facts.identity == self.state.borrow().observation.facts.identity;
         self.state.send_if_modified(|state| {
             if !same {
@@ -236,9 +280,9 @@ impl Table {
     }
 
     /// The observation for a peer, once the newest root is not the `known` one or some time has passed.
-    pub(super) async fn report_observation(&self, known: Option<ObjectRef>) -> Report {
+    async fn report_observation(&self, known: Option<ObjectRef>) -> Report {
         let asked_at = Instant::now();
-        let mut state = self.subscribe();
+        let mut state = self.state.subscribe();
         _ = timeout(
             OBSERVATION_HELD,
             state.wait_for(|state| state.observation.facts.root != known),
@@ -247,13 +291,13 @@ impl Table {
         self.report(asked_at)
     }
 
-    pub(super) fn report(&self, asked_at: Instant) -> Report {
+    fn report(&self, asked_at: Instant) -> Report {
         self.state.borrow().observation.clone().report(asked_at, self.source.describe())
     }
 
     /// The observation in a peer's reply to a call that left at `sent_at`, if the peer is known to
     /// read this node's catalog.
-    pub(super) fn believed(&self, report: Report, sent_at: Instant) -> Option<Observation> {
+    fn believed(&self, report: Report, sent_at: Instant) -> Option<Observation> {
         self.source.is_shared_with(&report.source).then(|| report.observation(sent_at))?
     }
 }

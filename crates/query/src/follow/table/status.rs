@@ -13,7 +13,7 @@ use crate::mount::Version;
 
 impl Table {
     /// Whether the node holds its share, or there is none to hold.
-    pub(super) fn is_taken_up(&self) -> bool {
+    pub(in crate::follow) fn is_taken_up(&self) -> bool {
         self.has_nothing_to_serve()
             || (self.state.borrow().served.is_some() && self.share.is_warm())
     }
@@ -21,7 +21,7 @@ impl Table {
     /// A node that starts while the index is behind a commit has seen nothing that proves its version
     /// fresh, and would refuse what the others answer. It waits for a proof, but not for long, since
     /// no node may have one.
-    pub(super) fn is_proved(&self) -> bool {
+    pub(in crate::follow) fn is_proved(&self) -> bool {
         self.has_nothing_to_serve()
             || self.share.has_had_time_to_start()
             || !self.state.borrow().is_starting()
@@ -36,7 +36,7 @@ impl Table {
     ///
     /// A node that was cut off has one until it has caught up, since its peers have let go of the
     /// segments of its version. One that has lost only the catalog hears of it from the others.
-    pub(super) fn handicap(&self) -> Option<QueryError> {
+    pub(in crate::follow) fn handicap(&self) -> Option<QueryError> {
         if self.objects().store_health.is_cut_off() {
             let cause = "other nodes can read a table's store, and this one cannot";
             return Some(ErrorCode::StoreUnavailable.because(cause));

@@ -3,15 +3,17 @@
 //! Such a node declines calls and is not ready. If no node has the store, none would do better, so
 //! all stay ready and answer what they can.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::select_ok;
 use futures::stream::{FuturesUnordered, StreamExt};
+use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use super::Table;
-use crate::calls::Peers;
+use crate::follow::knowledge::state::State;
+use crate::mount::Objects;
 use crate::protocol::Call;
 
 const PROBE_EVERY: Duration = Duration::from_secs(1);
@@ -19,19 +21,33 @@ const PROBE_EVERY: Duration = Duration::from_secs(1);
 const TRIES: u32 = 3;
 const PROBE_WAIT: Duration = Duration::from_secs(3);
 
-impl Table {
-    pub(super) async fn watch_store(&self, peers: &Peers) {
-        let health = &self.objects().store_health;
+pub struct StoreProbe {
+    table: Arc<str>,
+    objects: Arc<Objects>,
+    state: watch::Receiver<State>,
+}
+
+impl StoreProbe {
+    pub(super) fn new(
+        table: Arc<str>,
+        objects: Arc<Objects>,
+        state: watch::Receiver<State>,
+    ) -> Self {
+        Self { table, objects, state }
+    }
+
+    pub(super) async fn watch(&self) {
+        let health = &self.objects.store_health;
         loop {
             health.doubted().await;
             loop {
                 let is_readable = self.can_read_store().await;
                 // The store may have come back for all between this node's probe and its peers'.
                 let is_cut_off = !is_readable
-                    && self.can_a_peer_read_store(peers).await
+                    && self.can_a_peer_read_store().await
                     && timeout(PROBE_EVERY, self.can_read_store()).await != Ok(true);
                 if health.set_cut_off(is_cut_off) {
-                    tracing::warn!(table = %self.name, is_cut_off, "this node's access to the store changed");
+                    tracing::warn!(table = %self.table, is_cut_off, "this node's access to the store changed");
                 }
                 sleep(PROBE_EVERY).await;
                 if is_readable {
@@ -46,7 +62,7 @@ impl Table {
         let Some(root) = self.state.borrow().observation.facts.root else { return true };
         let read = async |attempt| {
             sleep(PROBE_EVERY * attempt / TRIES).await;
-            match self.objects().store().get(root.id, 0..1).await {
+            match self.objects.store().get(root.id, 0..1).await {
                 Err(error) if !error.is_loss() => Err(error),
                 _ => Ok(()),
             }
@@ -55,8 +71,9 @@ impl Table {
         timeout(PROBE_WAIT, reads).await.is_ok_and(|read| read.is_ok())
     }
 
-    async fn can_a_peer_read_store(&self, peers: &Peers) -> bool {
-        let (cluster, call) = (&peers.cluster, Call::ReadsStore { table: self.name.clone() });
+    async fn can_a_peer_read_store(&self) -> bool {
+        let peers = &self.objects.peers;
+        let (cluster, call) = (&peers.cluster, Call::ReadsStore { table: self.table.clone() });
         let others = cluster.members().ranked(fastrand::u64(..), 2 * TRIES as usize).into_iter();
         let others = others.filter(|node| *node != cluster.me() && !cluster.is_suspect(*node));
         let answers: FuturesUnordered<_> =

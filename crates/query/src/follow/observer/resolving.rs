@@ -11,10 +11,10 @@ use itertools::Itertools;
 use lakepin_version::{Index, Resolution, Wanted, request_version};
 use tokio::time::{Instant, timeout, timeout_at};
 
-use super::observation::Report;
-use super::{Table, Tables};
+use super::Observer;
 use crate::api::ErrorCode;
 use crate::failure::{Failure, Result};
+use crate::follow::knowledge::observation::Report;
 use crate::protocol::Call;
 
 /// A node that is up may have lost the catalog. The next one is asked beside it after this time.
@@ -23,34 +23,28 @@ const ASK_NEXT_AFTER: Duration = Duration::from_millis(500);
 /// node's own catalog has given none within this time.
 const OWN_CATALOG_WAIT: Duration = Duration::from_secs(1);
 
-impl Table {
+impl Observer {
     /// What the catalog now says of a snapshot.
-    pub async fn resolve(&self, tables: &Tables, wanted: &Wanted) -> Result<Resolution> {
+    pub async fn resolve(&self, wanted: &Wanted) -> Result<Resolution> {
         let generation = self.state.borrow().observation.facts.generation;
-        self.resolve_by(tables, wanted, generation).await
+        self.resolve_by(wanted, generation).await
     }
 
     /// The same by a new read of the state, since a file of the version that it named is gone.
-    pub async fn resolve_anew(&self, tables: &Tables, wanted: &Wanted) -> Result<Resolution> {
-        self.resolve_by(tables, wanted, u64::MAX).await
+    pub async fn resolve_anew(&self, wanted: &Wanted) -> Result<Resolution> {
+        self.resolve_by(wanted, u64::MAX).await
     }
 
     /// The watchers are asked first, then this node's own catalog if it may read that, and then any
     /// other node that reads it.
-    async fn resolve_by(
-        &self,
-        tables: &Tables,
-        wanted: &Wanted,
-        generation: u64,
-    ) -> Result<Resolution> {
-        let (peers, me) = (&tables.peers, tables.peers.cluster.me());
-        let others = self.other_readers(peers).into_iter();
+    async fn resolve_by(&self, wanted: &Wanted, generation: u64) -> Result<Resolution> {
+        let (peers, me) = (&self.links.peers, self.links.peers.cluster.me());
+        let others = self.other_readers().into_iter();
         let others = others.filter(|node| !peers.cluster.is_suspect(*node));
-        let myself = self.may_read(tables).then_some(me);
+        let myself = self.may_read().then_some(me);
         let nodes = peers.watchers_to_ask(&self.name).into_iter().chain(myself).chain(others);
         let mut unasked = nodes.unique().collect_vec().into_iter();
-        let own =
-            async { Ok(self.resolve_here(tables, wanted, generation).await?.0) }.boxed().shared();
+        let own = async { Ok(self.resolve_here(wanted, generation).await?.0) }.boxed().shared();
         let own_until = Instant::now() + OWN_CATALOG_WAIT;
         let ask = async |node| {
             if node == me {
@@ -86,19 +80,18 @@ impl Table {
     /// It reads the state first if its own is older than `generation`.
     pub async fn resolve_here(
         &self,
-        tables: &Tables,
         wanted: &Wanted,
         generation: u64,
     ) -> Result<(Resolution, Report)> {
         let asked_at = Instant::now();
-        self.read_since(tables, asked_at).await?;
+        self.read_since(asked_at).await?;
         let follower = self.reader.lock().await.follower.clone();
         let is_outdated = || follower.latest().state.generation < generation;
         if is_outdated() {
             // The queries that wait here share one read, since each would also load the table.
             let _turn = self.catching_up.lock().await;
             if is_outdated() && self.reader.lock().await.state_read_at < asked_at {
-                self.read_state(tables).await?;
+                self.read_state().await?;
             }
         }
         let resolve = async || {
@@ -113,7 +106,7 @@ impl Table {
         let is_polled =
             matches!(wanted, Wanted::AtLeast(_) | Wanted::Line { .. }) && resolution.is_ok();
         if !is_settled && !is_polled {
-            self.read_state(tables).await?;
+            self.read_state().await?;
             resolution = resolve().await;
         }
         if let (Ok(Resolution::NotIndexedYet(id)), false) = (&resolution, is_polled) {

@@ -5,14 +5,14 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use lakepin_blocks::ObjectRef;
-use lakepin_version::{Protection, Resolution, Wanted, request_pin};
+use lakepin_version::{IndexStore, Protection, Resolution, Wanted, request_pin};
 use parking_lot::Mutex;
 use tokio::sync::SetOnce;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use super::table::Served;
-use super::{Table, Tables};
 use crate::api::{ErrorCode, QueryError};
+use crate::follow::knowledge::state::Served;
+use crate::follow::observer::Observer;
 use crate::mount::Version;
 
 /// Most of the hold is left to a snapshot that was the head this long ago, so it needs no pin yet.
@@ -26,8 +26,9 @@ const LOOK_EVERY: Duration = Duration::from_millis(150);
 const PATIENCE: Duration = Duration::from_secs(10);
 
 /// What a node knows of the snapshots that it reads.
-#[derive(Default)]
-pub struct Keeping {
+pub struct Pins {
+    observer: Arc<Observer>,
+    store: IndexStore,
     /// When each was last known to be the head.
     heads: Mutex<HashMap<i64, Instant>>,
     asked_at: Mutex<HashMap<i64, Instant>>,
@@ -43,33 +44,35 @@ enum Outlook {
     Expired,
 }
 
-impl Keeping {
+impl Pins {
+    pub(super) fn new(observer: Arc<Observer>, store: IndexStore) -> Self {
+        let (heads, asked_at, looks, in_vain_at) = Default::default();
+        Self { observer, store, heads, asked_at, looks, in_vain_at }
+    }
+
     pub(super) fn note_replaced(&self, Served { version, proved_at, .. }: &Served) {
         let mut heads = self.heads.lock();
         heads.retain(|_, at| at.elapsed() < RECENT);
         heads.extend(version.snapshot_id().zip(*proved_at));
     }
-}
 
-impl Table {
     /// Waits for a pin that keeps `version`'s files for as long as a cursor lasts. Named snapshots are
     /// served without indexers or the catalog too, so it gives up in good time for the `deadline`.
     pub async fn await_pin(
         self: &Arc<Self>,
-        tables: &Arc<Tables>,
         version: &Arc<Version>,
         deadline: Instant,
     ) -> Result<(), QueryError> {
         let Some(id) = self.unless_recent(version) else { return Ok(()) };
         let begin = || {
             let look = Arc::new(SetOnce::new());
-            let (table, tables, version) = (self.clone(), tables.clone(), version.clone());
+            let (pins, version) = (self.clone(), version.clone());
             let found = look.clone();
-            tokio::spawn(async move { found.set(table.look(&tables, &version, id).await).ok() });
+            tokio::spawn(async move { found.set(pins.look(&version, id).await).ok() });
             look
         };
         let look = {
-            let mut looks = self.keeping.looks.lock();
+            let mut looks = self.looks.lock();
             let holds = |it: &Outlook| matches!(*it, Outlook::Settled(end) if Instant::now() < end);
             looks.retain(|_, look| look.get().is_none_or(holds));
             looks.entry(id).or_insert_with(begin).clone()
@@ -77,7 +80,7 @@ impl Table {
         let outlook = tokio::select! {
             biased;
             seen = timeout_at(deadline - (deadline - Instant::now()) / 4, look.wait()) => seen,
-            () = self.catalog_silence() => return Ok(()),
+            () = self.observer.catalog_silence() => return Ok(()),
         };
         match outlook {
             Ok(Outlook::Expired) => {
@@ -87,12 +90,12 @@ impl Table {
         }
     }
 
-    async fn look(self: &Arc<Self>, tables: &Tables, version: &Version, id: i64) -> Outlook {
+    async fn look(self: &Arc<Self>, version: &Version, id: i64) -> Outlook {
         let look = async {
             let mut is_asked = false;
             loop {
                 let trusted = Outlook::Settled(Instant::now() + TRUSTED_FOR);
-                match self.resolve(tables, &Wanted::Protected(id)).await {
+                match self.observer.resolve(&Wanted::Protected(id)).await {
                     Ok(Resolution::Expired) => return Some(Outlook::Expired),
                     Ok(Resolution::Protected(Protection::Settled)) => return Some(trusted),
                     Ok(Resolution::Protected(Protection::Coming)) if is_asked => {}
@@ -100,8 +103,8 @@ impl Table {
                         self.ask(id, version.name.root).await?;
                         is_asked = true;
                         let is_recent = |at: Instant| at.elapsed() < TRUSTED_FOR;
-                        if self.keeping.in_vain_at.lock().is_some_and(is_recent)
-                            || !self.objects().store().is_tended().await.ok()?
+                        if self.in_vain_at.lock().is_some_and(is_recent)
+                            || !self.store.is_tended().await.ok()?
                         {
                             return None;
                         }
@@ -116,8 +119,8 @@ impl Table {
             }
         };
         let found = timeout(PATIENCE, look).await.unwrap_or_else(|_| {
-            tracing::warn!(table = %self.name, snapshot_id = id, "the indexers have set no pin");
-            *self.keeping.in_vain_at.lock() = Some(Instant::now());
+            tracing::warn!(table = %self.observer.name, snapshot_id = id, "the indexers have set no pin");
+            *self.in_vain_at.lock() = Some(Instant::now());
             None
         });
         found.unwrap_or(Outlook::Settled(Instant::now() + ASK_EVERY))
@@ -133,30 +136,30 @@ impl Table {
     /// Asks for a pin on `version`'s snapshot, unless this node has just done so. It does not wait.
     pub fn renew_pin(self: &Arc<Self>, version: &Version) {
         let Some(id) = version.snapshot_id() else { return };
-        let mut asked_at = self.keeping.asked_at.lock();
+        let mut asked_at = self.asked_at.lock();
         asked_at.retain(|_, at| at.elapsed() < ASK_EVERY);
         asked_at.entry(id).or_insert_with(|| {
-            let (table, root) = (self.clone(), version.name.root);
-            tokio::spawn(async move { table.ask(id, root).await });
+            let (pins, root) = (self.clone(), version.name.root);
+            tokio::spawn(async move { pins.ask(id, root).await });
             Instant::now()
         });
     }
 
     async fn ask(&self, snapshot_id: i64, root: ObjectRef) -> Option<()> {
-        if self.state.borrow().gone {
+        if self.observer.state.borrow().gone {
             return None;
         }
-        self.keeping.asked_at.lock().entry(snapshot_id).or_insert_with(Instant::now);
-        let asked = request_pin(self.objects().store(), snapshot_id, root).await;
+        self.asked_at.lock().entry(snapshot_id).or_insert_with(Instant::now);
+        let asked = request_pin(&self.store, snapshot_id, root).await;
         asked.map_err(|error| tracing::warn!(snapshot_id, %error, "cannot ask for a pin")).ok()
     }
 
     /// The snapshot of `version`, unless it is served or was the head a moment ago.
     fn unless_recent(&self, version: &Version) -> Option<i64> {
         let id = version.snapshot_id()?;
-        let is_served = self.state.borrow().fresh().is_some_and(|it| it.snapshot_id() == Some(id));
-        let was_head =
-            || self.keeping.heads.lock().get(&id).is_some_and(|it| it.elapsed() < RECENT);
+        let is_served =
+            self.observer.state.borrow().fresh().is_some_and(|it| it.snapshot_id() == Some(id));
+        let was_head = || self.heads.lock().get(&id).is_some_and(|it| it.elapsed() < RECENT);
         (!is_served && !was_head()).then_some(id)
     }
 }

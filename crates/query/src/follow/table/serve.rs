@@ -6,10 +6,10 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::time::{sleep, timeout};
 
 use super::Table;
-use super::observation::Observation;
-use super::table::Served;
 use crate::calls::Peers;
 use crate::failure::Result;
+use crate::follow::knowledge::observation::Observation;
+use crate::follow::knowledge::state::Served;
 use crate::mount::Version;
 use crate::protocol::Call;
 
@@ -64,7 +64,7 @@ impl Table {
             _ = timeout(WARM_UP_WAIT, warm).await;
         }
         tracing::debug!(table = %self.name, snapshot = ?version.root.snapshot, "serving a new version");
-        self.note_chosen(root);
+        self.mounted.note_chosen(root);
         self.share.serve(generation, version.clone());
         self.state.send_modify(|state| {
             let observation = if state.observation.facts.root == Some(root) {
@@ -72,7 +72,7 @@ impl Table {
             } else {
                 &observation
             };
-            state.served.iter().for_each(|replaced| self.keeping.note_replaced(replaced));
+            state.served.iter().for_each(|replaced| self.pins.note_replaced(replaced));
             state.served = Some(Served {
                 version,
                 generation: observation.facts.generation,

@@ -32,12 +32,12 @@ impl Tables {
         if let Hindrance(Some(cause)) = *self.hindrance.lock() {
             return Some(ErrorCode::IndexBehind.because(cause));
         }
-        self.by_name.read().values().find_map(|it| it.handicap().or_else(|| it.share.overtaxed()))
+        self.all().iter().find_map(|it| it.handicap().or_else(|| it.share.overtaxed()))
     }
 
     /// Makes the node ready once it holds its share. Where no others serve, it does not wait long.
     pub(super) async fn join(self: Arc<Self>) {
-        let cluster = &self.peers.cluster;
+        let cluster = &self.links.peers.cluster;
         while cluster.stage() == Stage::Joining {
             sleep(CHECK_EVERY).await;
             let (is_listed, tables) = (self.listed.load(Relaxed), self.all());
@@ -65,9 +65,9 @@ impl Tables {
 
     /// Gives up the node's share, and waits until queries do without it, or no node is left to take it.
     pub async fn hand_over(&self) {
-        self.peers.cluster.reach(Stage::Leaving);
+        self.links.peers.cluster.reach(Stage::Leaving);
         let has_heirs =
-            || self.peers.cluster.members().iter().any(|(_, it)| it.stage != Stage::Leaving);
+            || self.links.peers.cluster.members().iter().any(|(_, it)| it.stage != Stage::Leaving);
         while has_heirs() && self.all().iter().any(|table| table.share.is_relied_on()) {
             sleep(CHECK_EVERY).await;
         }

@@ -1,4 +1,5 @@
-//! Keeps the nodes that are no watchers from turning to the catalog all at once.
+//! The ways by which a node learns of tables. Turns keep those that are no watchers from going to the
+//! catalog all at once.
 //!
 //! Each has to open every table itself, and queues for that at a watcher. While the watchers have
 //! lost the catalog, the others try it by the clock, since the watchers may be out of reach too.
@@ -8,17 +9,20 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use lakepin_cluster::NodeId;
+use lakepin_lake::Catalog;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::Tables;
-use super::discover::LISTING;
+use super::knowledge::source::Addresses;
+use crate::calls::Peers;
 use crate::failure::{Failure, Result};
 use crate::protocol::Call;
 use crate::watchers::WATCHERS;
 
+/// What the watchers of the list of tables are chosen by. No table has this name.
+pub const LISTING: &str = "";
 /// So many nodes may open tables at once by one watcher's leave.
 const OPENERS: usize = 4;
 /// The turn of a node that never ends it.
@@ -27,7 +31,14 @@ const LONGEST_TURN: Duration = Duration::from_secs(30);
 const TRIERS: usize = 3;
 const SHIFT: Duration = Duration::from_secs(2);
 
-pub(super) struct Turns {
+pub struct Links {
+    pub catalog: Catalog,
+    pub peers: Peers,
+    pub addresses: Addresses,
+    turns: Turns,
+}
+
+struct Turns {
     places: Arc<Semaphore>,
     /// Each task holds one of the places.
     given: Mutex<HashMap<NodeId, AbortOnDropHandle<()>>>,
@@ -53,15 +64,19 @@ impl Turns {
     }
 }
 
-impl Tables {
+impl Links {
+    pub fn new(catalog: Catalog, peers: Peers) -> Self {
+        Self { catalog, peers, addresses: Addresses::default(), turns: Turns::default() }
+    }
+
     /// Whether this node may now ask the catalog about `subject`, without queueing.
-    pub(super) fn may_try(&self, subject: &str) -> bool {
+    pub fn may_try(&self, subject: &str) -> bool {
         self.turns.is_on_shift(self.peers.cluster.members().nodes().len())
             || self.peers.watchers(subject).is_empty()
     }
 
     /// Runs `open` in this node's turn.
-    pub(super) async fn in_turn<T>(&self, open: impl Future<Output = T>) -> Result<T> {
+    pub async fn in_turn<T>(&self, open: impl Future<Output = T>) -> Result<T> {
         let (peers, node) = (&self.peers, self.peers.cluster.me());
         let Some(&watcher) = peers.watchers_to_ask(LISTING).first() else { return Ok(open.await) };
         let call = Call::BeginTurn { node };

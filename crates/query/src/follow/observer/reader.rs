@@ -10,13 +10,13 @@ use lakepin_lake::{Catalog, TableName};
 use lakepin_version::{ColumnsDigest, Follower, Index, IndexStore, Progress};
 use tokio::time::{Instant, sleep_until};
 
-use super::rollbacks::Rollbacks;
 use crate::api::{ErrorCode, SnapshotName, TagStatus};
 use crate::failure::{Failure, Result};
-use crate::follow::Tables;
-use crate::follow::heads::{Head, Heads, Indexed, Sighting};
-use crate::follow::observation::{Facts, Observation};
-use crate::follow::source::Source;
+use crate::follow::knowledge::heads::{Head, Heads, Indexed, Sighting};
+use crate::follow::knowledge::observation::{Facts, Observation};
+use crate::follow::knowledge::rollbacks::Rollbacks;
+use crate::follow::knowledge::source::Source;
+use crate::follow::links::Links;
 
 /// Queries that need a new read share one, and reads begin at least this far apart.
 const READ_SPACING: Duration = Duration::from_millis(40);
@@ -29,7 +29,7 @@ const IDLE_READ_EVERY: Duration = Duration::from_secs(10);
 /// An index that has been up to date and unchanged for this long gets no version before the next
 /// commit, but for upkeep. While nobody uses it, its state is read only every [`IDLE_STATE_EVERY`].
 const SETTLED_AFTER: Duration = Duration::from_secs(10);
-const IDLE_STATE_EVERY: Duration = Duration::from_secs(40);
+const IDLE_STATE_EVERY: Duration = Duration::from_secs(50);
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(10);
 const LISTED_TAGS: usize = 100;
 const LISTED_SNAPSHOTS: usize = 20;
@@ -59,15 +59,15 @@ pub struct Reader {
 }
 
 impl Reader {
-    pub async fn open(tables: &Tables, name: &TableName) -> Result<(Self, Observation)> {
-        let (catalog, began) = (&tables.catalog, Instant::now());
+    pub async fn open(links: &Links, name: &TableName) -> Result<(Self, Observation)> {
+        let (catalog, began) = (&links.catalog, Instant::now());
         let follower = follower_of(catalog, name).await?;
         let Index { table, store, .. } = follower.latest();
         let mut reader = Self {
             table,
             store,
             follower,
-            source: Source::new(tables.addresses.clone(), catalog.fingerprint()).into(),
+            source: Source::new(links.addresses.clone(), catalog.fingerprint()).into(),
             progress: None,
             has_quota: catalog.has_quota(),
             table_read_at: began,

@@ -13,8 +13,8 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
-use super::Table;
 use crate::api::{ErrorCode, QueryError, without_panic};
+use crate::follow::table::Table;
 
 /// A catalog's failure answers the queries of this long.
 const RETRY_AFTER: Duration = Duration::from_secs(1);

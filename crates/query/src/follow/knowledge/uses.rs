@@ -26,11 +26,11 @@ impl Uses {
         *self.peers_at.lock() = Some(Instant::now());
     }
 
-    pub(super) fn are_own(&self) -> bool {
+    pub fn are_own(&self) -> bool {
         self.own_at.lock().is_some_and(|at| at.elapsed() < LATELY)
     }
 
-    pub(super) fn are_any(&self) -> bool {
+    pub fn are_any(&self) -> bool {
         self.are_own() || self.peers_at.lock().is_some_and(|at| at.elapsed() < SAID_LATELY)
     }
 }

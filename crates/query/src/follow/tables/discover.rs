@@ -9,10 +9,11 @@ use lakepin_lake::TableName;
 use lakepin_serving::residency::Settling;
 use tokio::time::{sleep, timeout};
 
-use super::Table;
+use super::Tables;
 use crate::api::{ErrorCode, QueryError};
 use crate::failure::{Failure, Result};
-use crate::follow::Tables;
+use crate::follow::links::LISTING;
+use crate::follow::table::Table;
 use crate::mount::Version;
 use crate::protocol::{Call, VersionName};
 
@@ -24,8 +25,6 @@ const FIRST_LIST_EVERY: Duration = Duration::from_millis(250);
 const SURVEY_SPACING: Duration = Duration::from_secs(15);
 /// How long a peer's call waits for this node to open its table. The look-up goes on after that.
 const PEER_WAIT: Duration = Duration::from_millis(500);
-/// What the watchers of the list of tables are chosen by. No table has this name.
-pub(super) const LISTING: &str = "";
 
 struct Listing {
     names: Vec<Arc<str>>,
@@ -44,8 +43,9 @@ impl Tables {
                 }
                 Ok(Some(Listing { names, is_from_peer })) => {
                     let open = join_all(names.iter().map(|name| self.table_named(name)));
-                    let has_new = names.iter().any(|name| !self.by_name.read().contains_key(name));
-                    let found = if has_new { self.in_turn(open).await } else { Ok(Vec::new()) };
+                    let has_new = names.iter().any(|name| self.followed.get(name).is_none());
+                    let found =
+                        if has_new { self.links.in_turn(open).await } else { Ok(Vec::new()) };
                     let mut is_behind_peer = found.is_err();
                     let errors = found.iter().flatten().filter_map(|table| table.as_ref().err());
                     // A copy, or a table whose index was dropped, only seems to have one.
@@ -64,10 +64,10 @@ impl Tables {
     /// Waits until the members have been the same for a while. A node that knows only part of a
     /// starting cluster would take itself for a watcher.
     async fn members_settled(&self) {
-        let mut members = self.peers.cluster.watch();
+        let mut members = self.links.peers.cluster.watch();
         let settled = async {
             while timeout(Settling::QUIET, members.changed()).await.is_ok()
-                || !self.peers.cluster.joined()
+                || !self.links.peers.cluster.joined()
             {}
         };
         _ = timeout(Settling::LONGEST, settled).await;
@@ -75,20 +75,20 @@ impl Tables {
 
     /// None while the watchers have no list, and this node may not ask the catalog.
     async fn list_tables(&self) -> Result<Option<Listing>> {
-        for watcher in self.peers.watchers_to_ask(LISTING) {
-            if let Ok(names) = self.peers.call(watcher, &Call::Tables).await {
+        for watcher in self.links.peers.watchers_to_ask(LISTING) {
+            if let Ok(names) = self.links.peers.call(watcher, &Call::Tables).await {
                 return Ok(Some(Listing { names, is_from_peer: true }));
             }
         }
-        if self.listed.load(Relaxed) && !self.peers.watchers(LISTING).is_empty() {
+        if self.listed.load(Relaxed) && !self.links.peers.watchers(LISTING).is_empty() {
             return Ok(Some(Listing { names: self.listed_tables()?, is_from_peer: false }));
         }
-        if !self.may_try(LISTING) {
+        if !self.links.may_try(LISTING) {
             return Ok(None);
         }
-        let names = lakepin_version::indexed_tables(&self.catalog, SURVEY_SPACING).await?;
-        if !self.peers.watchers(LISTING).is_empty() {
-            self.catalog.hang_up().await;
+        let names = lakepin_version::indexed_tables(&self.links.catalog, SURVEY_SPACING).await?;
+        if !self.links.peers.watchers(LISTING).is_empty() {
+            self.links.catalog.hang_up().await;
         }
         let names = names.iter().map(|name| name.to_string().into()).collect();
         Ok(Some(Listing { names, is_from_peer: false }))
@@ -100,7 +100,7 @@ impl Tables {
                 .because("the catalog has not been listed yet")
                 .into());
         }
-        Ok(self.by_name.read().keys().cloned().collect())
+        Ok(self.followed.names())
     }
 
     /// The indexed table of this name. One that is new to this node is looked up in the catalog, so
@@ -109,17 +109,16 @@ impl Tables {
         self: &Arc<Self>,
         name: &str,
     ) -> std::result::Result<Arc<Table>, QueryError> {
-        if let Some(table) = self.by_name.read().get(name) {
-            return Ok(table.clone());
+        if let Some(table) = self.followed.get(name) {
+            return Ok(table);
         }
         let parsed: TableName = name.parse().map_err(|cause| ErrorCode::NotFound.because(cause))?;
-        let own_name = self.spellings.own_name(&parsed);
-        let table = match own_name.and_then(|own| self.by_name.read().get(&own).cloned()) {
+        let table = match self.followed.spelled(&parsed) {
             Some(table) => table,
             None => self.openings.share(name, || self.clone().open_table(parsed.clone())).await?,
         };
         // The caller's right was checked for the name as it was spelled.
-        let is_open = |own| self.catalog.may_stand_for(&parsed, &own);
+        let is_open = |own| self.links.catalog.may_stand_for(&parsed, &own);
         if *table.name != *name && !table.name.parse().is_ok_and(is_open) {
             let cause = format!("the access policy treats {name} unlike the table's own name");
             return Err(ErrorCode::Forbidden.because(cause));
@@ -134,7 +133,7 @@ impl Tables {
             Ok(found) => return Ok(found?),
             Err(_) => "the catalog has not answered".to_owned(),
         };
-        let me = self.peers.cluster.me();
+        let me = self.links.peers.cluster.me();
         Err(Failure::Unanswered(format!("node {me} has yet to open the table: {cause}")))
     }
 
@@ -142,16 +141,8 @@ impl Tables {
         self: Arc<Self>,
         name: TableName,
     ) -> std::result::Result<Arc<Table>, QueryError> {
-        let table = Table::open(&self, &name).await.map_err(|failure| failure.for_client(false))?;
-        if *table.name != name.to_string() {
-            self.spellings.note(name, table.name.clone());
-        }
-        let mut tables = self.by_name.write();
-        let followed = tables.entry(table.name.clone()).or_insert_with(|| {
-            tokio::spawn(table.clone().follow(self.clone()));
-            table
-        });
-        Ok(followed.clone())
+        let table = Table::open(&self.links, &self.cache, &self.residency, &name).await;
+        Ok(self.followed.add(name, table.map_err(|failure| failure.for_client(false))?))
     }
 
     /// The table and the version that a peer's call names. If the call `may_decline`, it does not
@@ -161,15 +152,13 @@ impl Tables {
         name: &VersionName,
         may_decline: bool,
     ) -> Result<(Arc<Table>, Arc<Version>)> {
-        if may_decline
-            && !self.listed.load(Relaxed)
-            && !self.by_name.read().contains_key(&name.table)
-        {
+        if may_decline && !self.listed.load(Relaxed) && self.followed.get(&name.table).is_none() {
             // A node that is only cold may be made to answer, and this one could not.
-            return Err(match self.peers.cluster.members().is_serving() {
-                true => {
-                    Failure::Unanswered(format!("node {} is starting", self.peers.cluster.me()))
-                }
+            return Err(match self.links.peers.cluster.members().is_serving() {
+                true => Failure::Unanswered(format!(
+                    "node {} is starting",
+                    self.links.peers.cluster.me()
+                )),
                 false => Failure::Cold(Vec::new()),
             });
         }

@@ -11,10 +11,8 @@ use lakepin_blocks::ObjectRef;
 use lakepin_cluster::NodeId;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::observation::Report;
-use super::watch::{OBSERVATION_HELD, WATCHER_BEHIND};
-use super::{Table, Tables};
-use crate::calls::Peers;
+use super::{OBSERVATION_HELD, Observer, WATCHER_BEHIND};
+use crate::follow::knowledge::observation::Report;
 use crate::protocol::{Call, Hint};
 
 /// A watcher whose own reads are older than this asks other nodes.
@@ -22,7 +20,7 @@ const READS_BEHIND: Duration = Duration::from_secs(1);
 
 /// What a node knows of those that stand in for a table's watchers.
 #[derive(Default)]
-pub struct StandIn {
+pub(super) struct StandIn {
     /// The last to have read the table in their place, and about when.
     latest: Option<(Instant, NodeId)>,
     /// When a peer last asked this node.
@@ -58,19 +56,20 @@ pub(super) enum Heard {
     Nothing,
 }
 
-impl Table {
+impl Observer {
     /// Whether peers rely on this node, which then has to read the catalog.
     pub(super) fn is_asked(&self) -> bool {
         self.stand_in.lock().asked_at.is_some_and(|at| at.elapsed() < WATCHER_BEHIND)
     }
 
     /// Whether this node may now read the catalog when the watchers give no answer.
-    pub(super) fn may_read(&self, tables: &Tables) -> bool {
-        self.is_asked() || self.stand_in.lock().is_on_its_own || tables.may_try(&self.name)
+    pub(super) fn may_read(&self) -> bool {
+        self.is_asked() || self.stand_in.lock().is_on_its_own || self.links.may_try(&self.name)
     }
 
     /// The other nodes that read the catalog.
-    pub(super) fn other_readers(&self, peers: &Peers) -> Vec<NodeId> {
+    pub(super) fn other_readers(&self) -> Vec<NodeId> {
+        let peers = &self.links.peers;
         let (mut readers, cluster) = (peers.other_watchers(&self.name), &peers.cluster);
         let is_other = |node: &NodeId| {
             *node != cluster.me() && cluster.members().contains(*node) && !readers.contains(node)
@@ -81,12 +80,7 @@ impl Table {
     }
 
     /// Asks `peer` for its observation, which it holds back for a while if its newest root is `known`.
-    pub(super) async fn hear_from(
-        &self,
-        peers: &Peers,
-        peer: NodeId,
-        known: Option<ObjectRef>,
-    ) -> Heard {
+    pub(super) async fn hear_from(&self, peer: NodeId, known: Option<ObjectRef>) -> Heard {
         let (sent_at, stand_in) = (Instant::now(), self.stand_in.lock().hint());
         let call = Call::Observe {
             table: self.name.clone(),
@@ -94,7 +88,7 @@ impl Table {
             stand_in,
             is_used: self.uses.are_own(),
         };
-        let reply = timeout(OBSERVATION_HELD * 2, peers.call(peer, &call)).await;
+        let reply = timeout(OBSERVATION_HELD * 2, self.links.peers.call(peer, &call)).await;
         let Ok(Ok::<(Report, Hint), _>((report, stand_in))) = reply else {
             return Heard::Nothing;
         };
@@ -120,7 +114,8 @@ impl Table {
     /// Asks all other readers while this node's observation is old, which no read of its own that hangs
     /// can hold up. A node that started while the index was behind asks too, since it has seen nothing
     /// that proves the index fresh.
-    pub(super) async fn hear_from_other_readers(&self, peers: &Peers) {
+    pub(super) async fn hear_from_other_readers(&self, doubt_store: impl Fn()) {
+        let peers = &self.links.peers;
         loop {
             let is_watcher = peers.watchers(&self.name).is_empty();
             let patience = if is_watcher { READS_BEHIND } else { WATCHER_BEHIND };
@@ -131,12 +126,12 @@ impl Table {
                 (observation.read_at.elapsed() > patience, lacks_proof)
             };
             if is_watcher && is_old {
-                self.objects().store_health.doubt();
+                doubt_store();
             }
             if is_old || (is_watcher && lacks_proof) {
-                let readers = self.other_readers(peers).into_iter();
+                let readers = self.other_readers().into_iter();
                 let to_ask = readers.filter(|reader| !peers.cluster.is_suspect(*reader));
-                join_all(to_ask.map(|reader| self.hear_from(peers, reader, None))).await;
+                join_all(to_ask.map(|reader| self.hear_from(reader, None))).await;
             }
         }
     }

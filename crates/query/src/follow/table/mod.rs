@@ -1,0 +1,135 @@
+//! One indexed table on one node.
+
+mod damage;
+mod mounted;
+mod pins;
+mod serve;
+mod status;
+mod store;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use lakepin_blocks::ObjectRef;
+use lakepin_cluster::NodeCache;
+use lakepin_lake::TableName;
+use lakepin_version::Index;
+use tokio::sync::watch;
+use tokio::time::{Instant, timeout_at};
+
+use self::mounted::Mounted;
+pub use self::pins::ASK_EVERY;
+use self::pins::Pins;
+use self::store::StoreProbe;
+use super::knowledge::state::{Served, State};
+use super::links::Links;
+use super::observer::Observer;
+use crate::failure::Result;
+use crate::mount::{Objects, Version};
+use crate::residency::{Residency, Share};
+
+/// An observation comes at least every second to a node that runs and has peers or the catalog.
+const AWAY_AFTER: Duration = Duration::from_secs(3);
+/// Time enough to hear of the snapshot that replaced a file.
+const NEWER_VERSION_WAIT: Duration = Duration::from_secs(3);
+
+pub struct Table {
+    pub name: Arc<str>,
+    pub observer: Arc<Observer>,
+    pub mounted: Mounted,
+    pub pins: Arc<Pins>,
+    pub probe: StoreProbe,
+    pub share: Arc<Share>,
+    /// The observer's, to which this adds what it serves.
+    state: watch::Sender<State>,
+    objects: Arc<Objects>,
+}
+
+impl Table {
+    pub(super) async fn open(
+        links: &Arc<Links>,
+        cache: &Arc<NodeCache>,
+        residency: &Residency,
+        name: &TableName,
+    ) -> Result<Arc<Self>> {
+        let observer = Arc::new(Observer::open(links, name).await?);
+        let (name, state) = (observer.name.clone(), observer.state.clone());
+        let Index { table, store, .. } = observer.index().await;
+        let pins = Arc::new(Pins::new(observer.clone(), store.clone()));
+        let objects =
+            Objects::new(name.clone(), store, table.storage, cache.clone(), links.peers.clone());
+        Ok(Arc::new(Self {
+            mounted: Mounted::new(name.clone(), objects.clone()),
+            probe: StoreProbe::new(name.clone(), objects.clone(), state.subscribe()),
+            share: residency.share_of(objects.clone()),
+            name,
+            observer,
+            pins,
+            state,
+            objects,
+        }))
+    }
+
+    /// Keeps up with the table until it or its index is dropped.
+    pub(super) async fn follow(&self) {
+        let mut state = self.subscribe();
+        let gone = async { state.wait_for(|state| state.gone).await.is_ok() };
+        tokio::select! {
+            _ = gone => {}
+            () = self.observer.watch(|| self.objects.store_health.doubt()) => {}
+            () = self.serve_newest(&self.objects.peers) => {}
+            () = self.mounted.retire(self.subscribe()) => {}
+            () = self.probe.watch() => {}
+            () = damage::report(&self.observer, &self.objects) => {}
+        }
+        tracing::info!(table = %self.name, "the table or its index was dropped");
+        self.share.drop_all();
+    }
+
+    pub(super) fn is_gone(&self) -> bool {
+        self.state.borrow().gone
+    }
+
+    /// The version with this root, mounted on first use.
+    pub async fn version(&self, root: ObjectRef) -> Result<Arc<Version>> {
+        self.mounted.version(root).await
+    }
+
+    pub fn objects(&self) -> &Arc<Objects> {
+        &self.objects
+    }
+
+    pub fn subscribe(&self) -> watch::Receiver<State> {
+        self.state.subscribe()
+    }
+
+    /// Whether this node is new to the table or has heard nothing of it for a while, and has not mounted `root`.
+    pub fn has_missed(&self, root: ObjectRef) -> bool {
+        let is_unheard = |served: &Served| served.heard_at.elapsed() > AWAY_AFTER;
+        self.state.borrow().served.as_ref().is_none_or(is_unheard) && !self.mounted.has(root)
+    }
+
+    /// Waits for this node to serve another version than `version`: a little, or for as long as the
+    /// table is known to have moved on.
+    pub async fn moves_on_from(&self, version: &Version, deadline: Instant) -> bool {
+        let is_other = |state: &State| {
+            state
+                .served
+                .as_ref()
+                .is_some_and(|served| served.version.name.root != version.name.root)
+        };
+        let mut state = self.subscribe();
+        loop {
+            let until = deadline.min(Instant::now() + NEWER_VERSION_WAIT);
+            if timeout_at(until, state.wait_for(is_other)).await.is_ok() {
+                return true;
+            }
+            let facts = &state.borrow().observation.facts;
+            let is_coming = facts.indexer_error.is_none()
+                && (!facts.up_to_date || facts.root != Some(version.name.root));
+            if until == deadline || !is_coming {
+                return false;
+            }
+        }
+    }
+}

@@ -1,0 +1,90 @@
+//! The versions of a table that this node has mounted.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use foldhash::HashMap;
+use lakepin_blocks::ObjectRef;
+use parking_lot::Mutex;
+use tokio::sync::{OnceCell, watch};
+use tokio::time::Instant;
+
+use crate::failure::Result;
+use crate::follow::knowledge::state::State;
+use crate::mount::{Objects, Version};
+use crate::protocol::VersionName;
+
+/// A version that is not served stays mounted this long after its last use.
+const UNUSED_VERSION_KEPT: Duration = Duration::from_secs(20);
+const MOST_VERSIONS: usize = 32;
+
+pub struct Mounted {
+    table: Arc<str>,
+    objects: Arc<Objects>,
+    versions: Mutex<HashMap<ObjectRef, Mounting>>,
+}
+
+struct Mounting {
+    used_at: Instant,
+    /// When it was last found to be the one that answers for its snapshot's id. A tag's may be another.
+    chosen_at: Option<Instant>,
+    version: Arc<OnceCell<Arc<Version>>>,
+}
+
+impl Mounted {
+    pub(super) fn new(table: Arc<str>, objects: Arc<Objects>) -> Self {
+        Self { table, objects, versions: Mutex::default() }
+    }
+
+    /// The version with this root, mounted on first use.
+    pub async fn version(&self, root: ObjectRef) -> Result<Arc<Version>> {
+        let version = {
+            let mut versions = self.versions.lock();
+            let new =
+                || Mounting { used_at: Instant::now(), chosen_at: None, version: Arc::default() };
+            let mounting = versions.entry(root).or_insert_with(new);
+            mounting.used_at = Instant::now();
+            mounting.version.clone()
+        };
+        let name = || VersionName { table: self.table.clone(), root };
+        version.get_or_try_init(|| Box::pin(Version::open(&self.objects, name()))).await.cloned()
+    }
+
+    /// Notes that the version with this root is the one that answers for its snapshot's id.
+    pub fn note_chosen(&self, root: ObjectRef) {
+        if let Some(mounting) = self.versions.lock().get_mut(&root) {
+            mounting.chosen_at = Some(Instant::now());
+        }
+    }
+
+    /// The root of the mounted version that last answered for this snapshot's id.
+    pub fn chosen_for(&self, snapshot_id: i64) -> Option<ObjectRef> {
+        let versions = self.versions.lock();
+        let chosen = versions.iter().filter_map(|(root, mounting)| {
+            let is_of_it = mounting.version.get()?.snapshot_id() == Some(snapshot_id);
+            is_of_it.then_some((mounting.chosen_at?, *root))
+        });
+        chosen.max_by_key(|(at, _)| *at).map(|(_, root)| root)
+    }
+
+    pub(super) fn has(&self, root: ObjectRef) -> bool {
+        self.versions.lock().get(&root).is_some_and(|it| it.version.initialized())
+    }
+
+    /// Keeps closing the versions that nobody has used lately. Without the catalog, none would be
+    /// found again.
+    pub(super) async fn retire(&self, mut state: watch::Receiver<State>) {
+        while state.changed().await.is_ok() {
+            let served = state.borrow().served.as_ref().map(|served| served.version.name.root);
+            let heard_at = state.borrow().observation.read_at;
+            let mut versions = self.versions.lock();
+            let mut uses: Vec<Instant> = versions.values().map(|it| it.used_at).collect();
+            uses.sort_unstable();
+            let oldest_kept = uses.get(uses.len().saturating_sub(MOST_VERSIONS)).copied();
+            versions.retain(|root, Mounting { used_at, .. }| {
+                Some(*root) == served
+                    || (heard_at - *used_at < UNUSED_VERSION_KEPT && Some(*used_at) >= oldest_kept)
+            });
+        }
+    }
+}

@@ -1,0 +1,58 @@
+//! The tables that are open, by name. One that is gone no longer counts, from the moment that a read
+//! shows it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use lakepin_lake::TableName;
+use parking_lot::RwLock;
+
+use super::spellings::Spellings;
+use crate::follow::table::Table;
+
+#[derive(Default)]
+pub struct Followed {
+    by_name: RwLock<BTreeMap<Arc<str>, Arc<Table>>>,
+    spellings: Spellings,
+}
+
+impl Followed {
+    pub fn get(&self, name: &str) -> Option<Arc<Table>> {
+        let table = self.by_name.read().get(name).cloned();
+        table.filter(|table| !table.is_gone())
+    }
+
+    /// The table that has been reached by this other spelling of its name.
+    pub fn spelled(&self, spelling: &TableName) -> Option<Arc<Table>> {
+        self.get(&self.spellings.own_name(spelling)?)
+    }
+
+    pub fn all(&self) -> Vec<Arc<Table>> {
+        self.by_name.read().values().filter(|table| !table.is_gone()).cloned().collect()
+    }
+
+    pub fn names(&self) -> Vec<Arc<str>> {
+        self.all().iter().map(|table| table.name.clone()).collect()
+    }
+
+    /// Follows a `table` that was opened as `spelling`, unless one of its name is followed already.
+    /// Returns the one that is.
+    pub fn add(self: &Arc<Self>, spelling: TableName, table: Arc<Table>) -> Arc<Table> {
+        if *table.name != spelling.to_string() {
+            self.spellings.note(spelling, table.name.clone());
+        }
+        let mut tables = self.by_name.write();
+        if let Some(followed) = tables.get(&table.name).filter(|table| !table.is_gone()) {
+            return followed.clone();
+        }
+        tables.insert(table.name.clone(), table.clone());
+        tokio::spawn(self.clone().follow(table.clone()));
+        table
+    }
+
+    async fn follow(self: Arc<Self>, table: Arc<Table>) {
+        table.follow().await;
+        self.by_name.write().retain(|_, other| !Arc::ptr_eq(other, &table));
+        self.spellings.forget(&table.name);
+    }
+}

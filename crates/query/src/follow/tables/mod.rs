@@ -1,0 +1,57 @@
+//! The indexed tables that a node follows.
+
+mod discover;
+mod followed;
+mod opening;
+mod spellings;
+mod stages;
+mod storage_settings;
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use lakepin_cluster::NodeCache;
+use lakepin_lake::Catalog;
+use parking_lot::Mutex;
+
+use self::followed::Followed;
+use self::opening::Openings;
+use self::stages::Hindrance;
+use super::links::Links;
+use super::table::Table;
+use crate::calls::Peers;
+use crate::residency::Residency;
+
+/// Those tables, and what the node needs to follow them.
+pub struct Tables {
+    pub links: Arc<Links>,
+    cache: Arc<NodeCache>,
+    residency: Residency,
+    followed: Arc<Followed>,
+    openings: Openings,
+    /// Whether `followed` has been filled from a listing of the catalog.
+    listed: AtomicBool,
+    hindrance: Mutex<Hindrance>,
+}
+
+impl Tables {
+    pub fn start(
+        catalog: Catalog,
+        peers: Peers,
+        cache: Arc<NodeCache>,
+        residency: Residency,
+    ) -> Arc<Self> {
+        let links = Arc::new(Links::new(catalog, peers));
+        let (followed, openings, listed, hindrance) = Default::default();
+        let tables =
+            Arc::new(Self { links, cache, residency, followed, openings, listed, hindrance });
+        tokio::spawn(tables.clone().discover_tables());
+        tokio::spawn(storage_settings::follow(tables.links.clone(), tables.followed.clone()));
+        tokio::spawn(tables.clone().join());
+        tables
+    }
+
+    pub fn all(&self) -> Vec<Arc<Table>> {
+        self.followed.all()
+    }
+}
