@@ -6,8 +6,10 @@ The archive is written with the release's own binary:
         tests/formats/directories/format-N.tar.gz
 """
 
+import re
 import sys
 import tempfile
+from collections import Counter
 from pathlib import Path
 from statistics import mean
 
@@ -71,6 +73,29 @@ def test_stored_directories_serve_and_are_carried_on(tmp_path, archive):
             eventually(lambda: "trained the tree" in (service.folder / "indexer-0.log").read_text())
         table.append(rows(range(SEGMENTS, SEGMENTS + 12)))
         wait_until_covered(service, table)
+        check_directories(service, table)
+        lake.lakepin("verify", TABLE)
+
+
+def test_format_4_gains_columns_without_being_built_again(tmp_path):
+    archive = Path(__file__).parent / "directories" / "format-4.tar.gz"
+    with Lake(tmp_path) as lake:
+        table = restore(lake, archive)
+        service = serve(lake, archive)
+        service.start_indexer(0, LAKEPIN_LOG="lakepin_indexer::work::exchange=debug")
+        lake.lakepin("index", "bind", TABLE)
+        lake.lakepin("index", "alter", TABLE, "--add-filter=video_uri", "--stem=notes", "--wait")
+        jobs = Counter(re.findall('job="(.*?)"', (service.folder / "indexer-0.log").read_text()))
+        assert jobs["supplement a segment"] == SEGMENTS and not jobs["build"]
+        assert jobs["supplement a run"] and jobs["supplement shards"]
+        eventually(lambda: "video_uri" in service.status(table)["index"]["filter"])
+        wait_until_covered(service, table)
+
+        oracle = Oracle(table.scan("frame_id IS NOT NULL").to_arrow())
+        request = {"filter": "video_uri = 's3://videos/7.mp4'", "count": True}
+        oracle.check(request, service.search(table, **request))
+        towels = service.search(table, text={"query": "towels"}, count=True)["count"]
+        assert towels == len(oracle.ranking({"text": {"query": "towel"}})) > 0
         check_directories(service, table)
         lake.lakepin("verify", TABLE)
 

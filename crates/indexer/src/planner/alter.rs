@@ -8,14 +8,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lakepin_lake::Table;
-use lakepin_version::{Definition, Index};
+use lakepin_version::Definition;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
 use super::base::{Base, Target};
 use super::serve::Handover;
-use super::supplementer::{Gain, Supplementer};
-use super::version::PlannedVersion;
+use super::widener::Widener;
 use super::{Backoff, Planner};
 use crate::machine::Urgency;
 use crate::plan::shape::Shape;
@@ -50,8 +49,8 @@ impl Planner {
         handovers: &mpsc::Sender<Handover>,
     ) -> Infallible {
         let (mut backoff, mut damaged) = (Backoff::default(), self.site.damaged.subscribe());
-        let mut alteration =
-            Alteration { planner: self, definition, supplementer: None, built: None };
+        let widener = Widener::new(self, definition, Urgency::Background);
+        let mut alteration = Alteration { planner: self, definition, widener, built: None };
         loop {
             if damaged.has_changed().unwrap_or(true) {
                 damaged.mark_unchanged();
@@ -83,7 +82,7 @@ impl Planner {
 struct Alteration<'a> {
     planner: &'a Arc<Planner>,
     definition: &'a Definition,
-    supplementer: Option<Supplementer>,
+    widener: Widener<'a>,
     /// The latest version that has all columns.
     built: Option<Base>,
 }
@@ -93,8 +92,10 @@ impl Alteration<'_> {
     async fn catch_up(&mut self) -> Result<Base> {
         let (planner, mut rounds) = (self.planner, Rounds::new());
         while self.built.is_none() {
-            let Some(supplemented) = self.supplement_served().await? else { break };
-            self.built = rounds.is_last().then_some(supplemented);
+            let table = planner.site.table();
+            let shape = Shape::new(&table, self.definition, table.metadata.current_schema())?;
+            let Some(widened) = self.widener.widen(&table, &shape).await? else { break };
+            self.built = rounds.is_last().then_some(widened);
         }
         let mut rounds = Rounds::new();
         loop {
@@ -108,45 +109,6 @@ impl Alteration<'_> {
                 return Ok(base);
             }
         }
-    }
-
-    /// The served version with the columns that it lacks, if there are any and it can take them.
-    async fn supplement_served(&mut self) -> Result<Option<Base>> {
-        let (planner, Index { table, state, .. }) = (self.planner, self.planner.site.index());
-        let Some(served) = state.current else { return Ok(None) };
-        let Some(mut base) = planner.load(served.root).await? else { return Ok(None) };
-        let shape = Shape::new(&table, self.definition, table.metadata.current_schema())?;
-        let (root, narrow) = (&base.version.root, shape.narrowed_to(&base.version.root));
-        if shape.lacking_in(root).is_empty() || !planner.can_reuse(&narrow, &base.version).await? {
-            return Ok(None);
-        }
-        // An alter that only undoes the last one may find the version that it asks for.
-        for entry in state.altered_away().filter(|it| it.snapshot_id == served.snapshot_id) {
-            if let Some(earlier) = planner.load(entry.root).await?
-                && planner.can_reuse(&shape, &earlier.version).await?
-            {
-                return Ok(Some(earlier));
-            }
-        }
-        // The old definition may be stuck far behind, at files that are gone or that it reads otherwise.
-        let is_retained = |id| table.metadata.snapshot_by_id(id).is_some();
-        if !(root.snapshot_id().is_none_or(is_retained)
-            && shape.reads_like(&root.schema, &root.name_mapping)
-            && root.segments.iter().all(|entry| entry.files.is_some()))
-        {
-            let head = table.metadata.current_snapshot();
-            let target = Target::new(&table, self.definition, narrow, head).await?;
-            base = planner.derive(base, &target, Urgency::Background).await?;
-        }
-        let PlannedVersion { root, contents, .. } = &base.version;
-        let (columns, indexed) = (shape.lacking_in(root), root.columns_in(&shape.schema).fields());
-        let new_fields = columns.only(|field| !indexed.contains(&field)).fields();
-        let gain = Gain { columns, new_fields };
-        self.supplementer.take_if(|it| !it.is_for(&gain, &shape));
-        let tasks = || planner.tasks(&shape, Urgency::Background, root, contents);
-        let supplementer =
-            self.supplementer.get_or_insert_with(|| Supplementer::new(gain, tasks()));
-        supplementer.supplement(base).await
     }
 }
 

@@ -34,6 +34,7 @@ mod transition;
 mod upkeep;
 mod version;
 mod way;
+mod widener;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;

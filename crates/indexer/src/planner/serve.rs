@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep};
 use super::base::{Base, Target};
 use super::pipeline::Pipeline;
 use super::publish::Older;
+use super::widener::Widener;
 use super::{Backoff, Planner};
 use crate::machine::Urgency;
 use crate::plan::shape::Shape;
@@ -143,21 +144,26 @@ impl Planner {
         let Target { table, definition, snapshot, .. } = *head;
         let mut state = self.site.state();
         let versions = Versions::load_what_is_left(&mut state, &self.site.store).await?;
-        let base = self.choose_base(head, at_hand, state.current, &versions).await?;
+        let mut base = self.choose_base(head, at_hand, state.current, &versions).await?;
 
         // If a column was dropped after the head was written, `exact` still needs it for the head.
+        let mut wide = head.clone();
         if let Some(written_with) =
             snapshot.and_then(|one| table.metadata.schema_by_id(one.schema_id()?))
         {
             let as_written = Shape::new(table, definition, written_with)?;
-            let mut wide = head.clone();
             wide.shape = head.shape.with_dropped(table, &as_written.columns)?;
-            if wide.shape.columns != head.shape.columns
-                && (base.version.root.snapshot.is_none()
-                    || self.can_reuse(&wide.shape, &base.version).await?)
-            {
-                return self.derive(base, &wide, urgency).await;
-            }
+        }
+        // An alter has tried this already, and for as long as the served version moved on.
+        if base.version.root.snapshot.is_none() && urgency == Urgency::Fresh {
+            let widened = Widener::new(self, definition, urgency).widen(table, &wide.shape).await?;
+            base = widened.unwrap_or(base);
+        }
+        if wide.shape.columns != head.shape.columns
+            && (base.version.root.snapshot.is_none()
+                || self.can_reuse(&wide.shape, &base.version).await?)
+        {
+            return self.derive(base, &wide, urgency).await;
         }
         Ok(base)
     }

@@ -80,7 +80,7 @@ async fn a_new_columns_initial_default_is_indexed_for_old_rows() {
     let lake = Lake::new().await;
     let (mut writer, _indexer) = (lake.table("t").await, lake.indexer().await);
     writer.append(0..30).await;
-    writer.checked_head().await;
+    let before = writer.checked_head().await;
     writer.upgrade_to_v3().await;
     writer.change_field(LABEL, None).await;
     let field =
@@ -88,6 +88,7 @@ async fn a_new_columns_initial_default_is_indexed_for_old_rows() {
     writer.change_field(NEW_LABEL, field).await;
     let (index, root) = head(&writer).await;
     assert_eq!(index.filter(&root, "label = 'lab'").await.len(), 30);
+    assert_eq!(segment_ids(&root), segment_ids(&before));
 }
 
 #[tokio::test(flavor = "multi_thread")]
