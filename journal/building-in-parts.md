@@ -41,4 +41,6 @@ Each row below is one segment of the reference table, with its text and eight fi
 | 16M of 32 | 4.41 GB |
 
 The slope is 267 bytes a row, which gives 5.1 GB for 16M rows of 768 dimensions. The planner's estimate is 7.7 GB, which fits in half of 16 GiB. That segment itself was not built, for want of disk.
+To build it, make `segment_rows` in `crates/indexer/src/plan/sizes.rs` return 32M, since only a table of a billion rows gets such segments, and run
+`LAKEPIN_MEMORY=16GiB bench/reference.py BINARY --rows 16000000 --dimensions 768 --nodes 1 --rate 20`. That takes about 75 GB of disk, or 30 GB if the table names hard links to one file.
 Only the first vector column goes to the file, since each column's cells must lie together.

@@ -23,6 +23,34 @@ A segment, a run and a level each gain a *supplement*: an object with the index 
 
 A supplement's task names no mask, so deletes change neither its name nor its result, and a new planner finds the outcomes of the last.
 
+## Measured
+
+Each figure is one run of `bench/alters.py BINARY --rows N --nodes 2 --stores 1`, at 256 dimensions, on four cores of a very busy machine. The new binary was built without link-time optimisation.
+A cell gives the MB of data files that were read, the MB of index that were written, and the indexer's CPU seconds.
+
+| Alter | Release | 250,000 rows | 1M | 4M |
+|---|---|---|---|---|
+| Adds a label | 0.4.0 | 557, 51, 2.0 | 2,362, 203, 7.8 | 3,988, 816, 24.7 |
+| | Now | 0.27, 0.05, 0.16 | 0.61, 0.20, 0.37 | 0.84, 0.80, 1.0 |
+| Adds a unique key | 0.4.0 | 547, 51, 1.9 | 2,368, 204, 7.9 | 3,989, 820, 24.5 |
+| | Now | 2.3, 4.5, 0.22 | 6.1, 18, 0.38 | 11, 72, 1.1 |
+| Adds a text | 0.4.0 | 549, 59, 2.6 | 2,389, 229, 11.2 | 3,977, 919, 38.0 |
+| | Now | 7.2, 12, 0.85 | 26, 41, 2.7 | 61, 185, 9.4 |
+| Stems it | 0.4.0 | 557, 59, 3.1 | 2,383, 229, 11.1 | 3,992, 919, 35.4 |
+| | Now | 7.2, 7.6, 0.76 | 26, 25, 1.8 | 61, 117, 7.9 |
+| Removes a label | Both | 0, under 0.02, 0.07 | The same | The same |
+
+The bytes written grow with the rows to the power 1.0. An alter also reads the segments' headers, which were 13 MB at 4M rows. The two nodes there copied 0.18 MB for the label, against 1,511.
+
+Nine tenths of what the key writes are its fingerprints, since a column of distinct values takes all 16 bytes a row. Query nodes never read those.
+Each segment reads the last 64 KiB of each of its files for the footer, which is most of what a label reads.
+
+## What remains
+
+- A further vector column still takes a new index, although it could have the same numbering too.
+- A segment that is full is never merged, so it keeps one supplement for each alter.
+- Nothing was run beyond 4M rows. No test reaches the path on which a run is too large for a new column and is cut into smaller ones.
+
 ## What removing a column leaves
 
 Removing a column drops the supplements that serve no other, and reads and writes nothing. A column that a segment was built with stays in it until a merge, and its hash stays in the rows' fingerprints.
@@ -31,6 +59,7 @@ the old value, so the added hashes get an offset that matches nothing.
 
 ## Found on the way
 
+- The first test of rows that move during an alter still passed when supplements ignored the row map, since its alter ended in one round. It now slows every read, and fails without that rule.
 - The owners of a stripe followed from the definition's id. So every alter, even one that only removed a column, moved the whole directory of cells to other nodes.
 - Nodes keep counts and BM25's statistics under the name of a segment's mask. That name now includes the supplements, or stemming would have left old statistics in place.
 - A run still numbers the segments that have gone. It learns nothing of their new columns, so its new outline gives them random names, and it can never cover them again.

@@ -19,6 +19,8 @@ KNOWN = {
     "query": ["admission api failure limits", "coordinator leaf node"],
     "serving": ["placement routing"],
 }
+# The modules whose own modules must be layered too.
+LAYERED = ["query/src/mount/mod.rs"]
 
 COMMENT_OR_TEXT = re.compile(
     r"""//[^\n]*|r(\#+)".*?"\1|\br"[^"]*"|"(?:\\.|[^"\\])*"|'(?:\\.|[^'\\])'""", re.DOTALL
@@ -102,8 +104,9 @@ def circles_in(imports: Imports) -> set[frozenset[str]]:
 
 def main(crates: Path) -> int:
     status = 0
-    for root in sorted([*crates.glob("*/src/lib.rs"), *crates.glob("*/src/main.rs")]):
-        crate, imports = root.parts[-3], imports_of(root)
+    roots = [*crates.glob("*/src/lib.rs"), *crates.glob("*/src/main.rs")]
+    for root in sorted(roots + [file for name in LAYERED for file in crates.glob(name)]):
+        crate, imports = root.relative_to(crates).parts[0], imports_of(root)
         for circle in circles_in(imports):
             if any(circle <= set(known.split()) for known in KNOWN.get(crate, [])):
                 continue

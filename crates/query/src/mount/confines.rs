@@ -3,57 +3,11 @@
 
 use std::sync::Arc;
 
-use foldhash::HashSet;
 use itertools::Itertools;
-use lakepin_blocks::ObjectId;
-use lakepin_lake::Confines;
 use lakepin_segment::RowMap;
-use parking_lot::Mutex;
 
 use super::{Files, Version};
-use crate::api::ErrorCode;
 use crate::failure::Result;
-
-/// The objects all of whose files lie within the confines that were last asked about.
-#[derive(Default)]
-pub(super) struct Cleared(Mutex<(Option<Confines>, HashSet<ObjectId>)>);
-
-impl Cleared {
-    /// Those `items` whose objects have yet to be judged.
-    fn others<T>(
-        &self,
-        confines: &Confines,
-        items: impl IntoIterator<Item = (ObjectId, T)>,
-    ) -> Vec<(ObjectId, T)> {
-        let (judged_by, cleared) = &mut *self.0.lock();
-        if judged_by.as_ref() != Some(confines) {
-            (*judged_by, *cleared) = (Some(confines.clone()), HashSet::default());
-        }
-        items.into_iter().filter(|(object, _)| !cleared.contains(object)).collect()
-    }
-
-    fn judge<'a>(
-        &self,
-        confines: &Confines,
-        object: ObjectId,
-        mut files: impl Iterator<Item = &'a str>,
-    ) -> Result<()> {
-        if let Some(cause) = files.find_map(|file| confines.objection_to(file)) {
-            return Err(ErrorCode::Forbidden.because(cause).into());
-        }
-        let (judged_by, cleared) = &mut *self.0.lock();
-        cleared.extend((judged_by.as_ref() == Some(confines)).then_some(object));
-        Ok(())
-    }
-
-    fn judge_list(&self, confines: &Confines, object: ObjectId, files: &Files) -> Result<()> {
-        self.judge(confines, object, files.entries.iter().map(|it| &*it.file.location))
-    }
-
-    pub fn retain(&self, is_in_use: impl FnMut(&ObjectId) -> bool) {
-        self.0.lock().1.retain(is_in_use);
-    }
-}
 
 impl Version {
     /// Judges the folders that the root names.
@@ -64,7 +18,7 @@ impl Version {
         let cleared = &self.objects.cleared;
         for (object, list) in cleared.others(&confines, lists.chain([(self.name.root.id, None)])) {
             match list {
-                Some(files) => cleared.judge_list(&confines, object, files)?,
+                Some(files) => cleared.judge(&confines, object, files.locations())?,
                 None => cleared.judge(&confines, object, self.root.folders.examples())?,
             }
         }
@@ -85,11 +39,8 @@ impl Version {
             let entry = &self.root.segments[index as usize];
             let Some(list) = entry.files.map(|it| it.object.id) else { continue };
             if !cleared.others(&confines, [(list, ())]).is_empty() {
-                cleared.judge_list(
-                    &confines,
-                    list,
-                    &*Files::of(&self.objects, entry, &[]).await?,
-                )?;
+                let files = Files::of(&self.objects, entry, &[]).await?;
+                cleared.judge(&confines, list, files.locations())?;
             }
         }
         Ok(())

@@ -10,8 +10,7 @@ use lakepin_pages::{FileFacts, FileSource, MappedFile, PageMap};
 use lakepin_segment::RowMap;
 use lakepin_version::{FileEntry, FileList, SegmentEntry};
 
-use super::{Kind, Objects, Version};
-use crate::api::ErrorCode;
+use super::Objects;
 use crate::failure::Result;
 
 /// A list of data files. Versions that share the list share this.
@@ -52,12 +51,16 @@ impl Files {
         Ok(Arc::new(Self::new(entries.cloned().collect())))
     }
 
-    fn get(&self, location: &str) -> Option<&FileEntry> {
+    pub(super) fn locations(&self) -> impl Iterator<Item = &str> {
+        self.entries.iter().map(|it| &*it.file.location)
+    }
+
+    pub(super) fn get(&self, location: &str) -> Option<&FileEntry> {
         Some(&self.entries[*self.indexes.get(location)? as usize])
     }
 }
 
-fn find<'a>(lists: &'a [Arc<Files>], location: &str) -> Option<&'a FileEntry> {
+pub(super) fn find<'a>(lists: &'a [Arc<Files>], location: &str) -> Option<&'a FileEntry> {
     lists.iter().rev().find_map(|list| list.get(location))
 }
 
@@ -93,33 +96,5 @@ impl OpenFile {
 
     pub fn mapped(&self) -> MappedFile<'_> {
         MappedFile { source: &self.source, map: &self.map, facts: &self.facts }
-    }
-}
-
-impl Version {
-    /// A data file of the segment at this index in the root. No other location can be read.
-    pub async fn file(&self, segment: u32, location: &str) -> Result<Arc<OpenFile>> {
-        self.part(Kind::Segment, segment)?;
-        let (segment, own) = (&self.root.segments[segment as usize], &mut None);
-        let entry = match segment.files {
-            Some(_) => own.insert(Files::of(&self.objects, segment, &[]).await?).get(location),
-            None => find(&self.shared_lists, location),
-        };
-        let unknown =
-            || ErrorCode::BadRequest.because(format!("the segment has no data file {location}"));
-        OpenFile::mount(&self.objects, entry.ok_or_else(unknown)?).await
-    }
-
-    /// How many waves it takes at most to open that file: for its segment's list, and its page map.
-    pub fn waves_to_file(&self, segment: u32, location: &str) -> u32 {
-        let (mounts, own) = (&self.objects.mounts, &mut None);
-        let entry = match self.root.segments.get(segment as usize).and_then(|it| it.files) {
-            Some(list) => match mounts.get::<Files>(list.object.id) {
-                Some(files) => own.insert(files).get(location),
-                None => return 2,
-            },
-            None => find(&self.shared_lists, location),
-        };
-        entry.is_some_and(|it| mounts.get::<OpenFile>(OpenFile::mount_key(it)).is_none()).into()
     }
 }

@@ -1,17 +1,24 @@
 //! An index version on one node: its root, and all that locates the bytes of the parts in use.
+//!
+//! Each of these layers uses only those before it: a table's [`Objects`]; its mounted `files`, `segments`,
+//! `runs` and `stripes`; the `parts` that have owners; and then a [`Version`], with `opening` and `confines`.
 
+mod cleared;
 mod confines;
 mod differences;
 mod files;
+mod kind;
 mod lowest;
 mod mounts;
 mod objects;
+mod opening;
 mod parts;
 mod ranges;
 mod reading;
 mod recent;
 mod runs;
 mod searched;
+mod segments;
 mod store_health;
 mod stripes;
 
@@ -34,11 +41,13 @@ use strum::{EnumCount, VariantArray};
 use tokio::sync::OnceCell;
 
 pub use files::{Files, OpenFile};
+pub use kind::Kind;
 pub use lowest::LowestAddresses;
 pub use mounts::Pin;
 pub use objects::Objects;
-pub use parts::{Kind, MountedSegment, Part};
+pub use parts::Part;
 pub use ranges::COPY_CHUNK_BYTES;
+pub use segments::MountedSegment;
 pub use stripes::CellCoverage;
 
 use crate::api::{ErrorCode, Reading, SnapshotName};

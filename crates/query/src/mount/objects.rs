@@ -18,13 +18,13 @@ use tokio::sync::{OnceCell, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
-use super::confines::Cleared;
+use super::LowestAddresses;
+use super::cleared::Cleared;
 use super::differences::RecentRoots;
+use super::kind::LatestPlacements;
 use super::mounts::Mounts;
-use super::parts::LatestPlacements;
 use super::ranges::{Ranges, Reader};
 use super::store_health::StoreHealth;
-use super::{LowestAddresses, MountedSegment, OpenFile};
 use crate::api::ErrorCode;
 use crate::calls::Peers;
 use crate::failure::{Failure, Result};
@@ -260,9 +260,6 @@ impl Objects {
     /// headers nobody holds any longer.
     pub fn unmount_unused(&self) -> Vec<ObjectId> {
         self.mounts.sweep();
-        let headers = self.mounts.count::<MountedSegment>() + self.mounts.count::<OpenFile>();
-        metrics::gauge!("lakepin_mounted_headers", "table" => self.table.clone())
-            .set(headers as f64);
         self.relayed.lock().retain(|_, (since, _)| since.elapsed() < RELAYED_KEPT);
         let mut opened = self.opened.lock();
         self.cleared.retain(|object| opened.contains_key(object));

@@ -2,39 +2,20 @@
 
 use std::sync::Arc;
 
-use futures::future::try_join_all;
 use itertools::Itertools;
-use lakepin_blocks::{ObjectId, ObjectRef, Reads};
+use lakepin_blocks::{ObjectId, ObjectRef};
 use lakepin_cluster::Members;
-use lakepin_directory::LiveRows;
-use lakepin_segment::filter::Predicate;
-use lakepin_segment::{Mask, RowMap, RowSet, Segment};
 use lakepin_serving::placement::Placement;
 use lakepin_serving::spread::Spread;
 use lakepin_version::{Root, SegmentEntry};
 use parking_lot::Mutex;
-use strum::{EnumCount, VariantArray};
 
-use super::Objects;
 use super::recent::Recent;
-use super::runs::{MountedRun, live_rows, live_rows_key, open_live_rows};
+use super::runs::MountedRun;
+use super::segments::{MountedSegment, live_rows, live_rows_key};
 use super::stripes::{MountedStripe, StripeCopy};
+use super::{Kind, Objects};
 use crate::failure::Result;
-
-/// A list of a version's parts. Each list is spread over the nodes on its own.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, EnumCount, VariantArray)]
-pub enum Kind {
-    /// The root's segments.
-    Segment,
-    /// The segments as they will be after the merges that the root announces, if it announces any.
-    AfterMerges,
-    /// The runs of the root's directory.
-    Run,
-    /// The copies of the stripes of its directories of cells.
-    Stripe,
-    /// The same for the levels that it announces.
-    ComingStripe,
-}
 
 /// Something that its owners mount and copy to their disks.
 #[derive(Clone)]
@@ -53,15 +34,6 @@ pub enum Part {
     Stripe(StripeCopy),
 }
 
-/// A segment as one version sees it.
-pub struct MountedSegment {
-    pub segment: Arc<Segment>,
-    pub row_map: Arc<RowMap>,
-    pub mask: Option<Arc<Mask>>,
-    /// What `segment` is joined from, which other versions can share for as long as it is held.
-    _headers: Vec<Arc<Segment>>,
-}
-
 /// The parts of one kind, and their placement on the members that were last asked about.
 pub(super) struct Parts {
     pub list: Vec<Part>,
@@ -69,28 +41,9 @@ pub(super) struct Parts {
     placement: Mutex<Option<Arc<Placement>>>,
 }
 
-/// The placements of a table's served version, from which later ones learn the former owners.
-#[derive(Default)]
-pub(super) struct LatestPlacements(pub Mutex<[Option<Arc<Placement>>; Kind::COUNT]>);
-
-impl Kind {
-    /// The kinds that queries ask about.
-    pub fn served() -> impl Iterator<Item = Self> + Clone {
-        Self::VARIANTS.iter().copied().filter(|kind| kind.placed_like() == *kind)
-    }
-
-    /// The served kind whose parts these mostly are.
-    pub(super) fn placed_like(self) -> Self {
-        match self {
-            Self::AfterMerges => Self::Segment,
-            Self::ComingStripe => Self::Stripe,
-            served => served,
-        }
-    }
-}
-
 impl Parts {
     pub fn of(root: &Root, index: &str, kind: Kind) -> Self {
+        let stripes = |cells| StripeCopy::of(index, cells).into_iter().map(Part::Stripe).collect();
         let list: Vec<_> = match kind {
             Kind::Segment => root.segments.iter().cloned().map(Part::Segment).collect(),
             Kind::Run => root
@@ -102,8 +55,8 @@ impl Parts {
                     supplements: it.supplements.clone(),
                 })
                 .collect(),
-            Kind::Stripe => StripeCopy::of(index, &root.cells),
-            Kind::ComingStripe => StripeCopy::of(index, &root.coming_cells),
+            Kind::Stripe => stripes(&root.cells),
+            Kind::ComingStripe => stripes(&root.coming_cells),
             Kind::AfterMerges if root.coming.is_empty() => Vec::new(),
             Kind::AfterMerges => {
                 let mut segments = root.segments.clone();
@@ -198,47 +151,6 @@ impl Part {
             Self::Run { outline, .. } => MountedRun::mount(objects, *outline).await.map(drop),
             Self::LiveRows { of, .. } => live_rows(objects, of).await.map(drop),
             Self::Stripe(copy) => MountedStripe::mount(objects, copy).await.map(drop),
-        }
-    }
-}
-
-impl MountedSegment {
-    fn mount_key(entry: &SegmentEntry) -> ObjectId {
-        let objects = entry.column_objects().chain([entry.row_map]).chain(entry.mask);
-        let key = objects.fold(0, |key, object| key ^ u128::from_le_bytes(object.id.0));
-        ObjectId(key.to_le_bytes())
-    }
-
-    pub(super) async fn mount(objects: &Arc<Objects>, entry: &SegmentEntry) -> Result<Arc<Self>> {
-        let open = async || {
-            let headers = entry.column_objects().map(|it| objects.open(it, Segment::open));
-            let (headers, LiveRows { row_map, mask }) = tokio::try_join!(
-                try_join_all(headers.collect_vec()),
-                open_live_rows(objects, entry)
-            )?;
-            let mut segment = headers[0].clone();
-            for supplement in &headers[1..] {
-                segment = Arc::new(segment.supplemented(supplement)?);
-            }
-            Ok(Self { segment, row_map, mask, _headers: headers })
-        };
-        objects.mounts.get_or_open(Self::mount_key(entry), open).await
-    }
-
-    pub fn id(&self) -> ObjectId {
-        self.segment.id()
-    }
-
-    /// The rows, dead ones too, for which `predicate` is true.
-    pub fn filter(&self, reads: &Reads, predicate: &Predicate) -> lakepin_blocks::Result<RowSet> {
-        self.segment.passing(reads, predicate)
-    }
-
-    /// Those of `rows` that the snapshot has.
-    pub fn live(&self, rows: RowSet) -> RowSet {
-        match &self.mask {
-            Some(mask) => rows.and_not(mask.dead()),
-            None => rows,
         }
     }
 }

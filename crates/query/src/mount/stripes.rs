@@ -10,14 +10,12 @@ use futures::future::try_join_all;
 use itertools::Itertools;
 use lakepin_blocks::{ObjectId, ObjectRef};
 use lakepin_cells::{Shard, ShardSupplement, Tree};
-use lakepin_nearest::Size;
 use lakepin_segment::RowSet;
 use lakepin_version::{CellDirectory, Root};
 use tokio::sync::Semaphore;
 use tokio::task::block_in_place;
 
-use super::{Kind, Objects, Part, Version};
-use crate::api::ErrorCode;
+use super::Objects;
 use crate::failure::Result;
 
 /// A directory has at least so many copies of its stripes together, if its size allows. It takes about a third
@@ -40,7 +38,7 @@ pub struct StripeCopy {
 
 impl StripeCopy {
     /// Those of the `directories` of the `index` at this location. A directory's copy `i` is of its stripe `i % stripes`.
-    pub(super) fn of(index: &str, directories: &[CellDirectory]) -> Vec<Part> {
+    pub(super) fn of(index: &str, directories: &[CellDirectory]) -> Vec<Self> {
         let of_directory = |directory: &CellDirectory| {
             let (field, tree) = (directory.column.field, directory.tree);
             let stripes = (0..directory.stripes).map(|it| {
@@ -49,7 +47,7 @@ impl StripeCopy {
             let copies = (0..copies(directory)).zip(stripes.collect_vec().into_iter().cycle());
             let copy = |(copy, (number, shards, supplements))| {
                 let id = ObjectId::derived((index, field, copy));
-                Part::Stripe(Self { id, number, tree, shards, supplements })
+                Self { id, number, tree, shards, supplements }
             };
             copies.map(copy).collect_vec()
         };
@@ -118,9 +116,9 @@ pub struct CellCoverage {
 pub struct Cells {
     /// Those that fit its columns.
     coverages: Vec<CellCoverage>,
-    index_of: HashMap<ObjectId, u32>,
+    pub(super) index_of: HashMap<ObjectId, u32>,
     /// By copy and shard, the index of each of that shard's segments.
-    indexes: Vec<OnceLock<Vec<Vec<Option<u32>>>>>,
+    pub(super) indexes: Vec<OnceLock<Vec<Vec<Option<u32>>>>>,
 }
 
 impl Cells {
@@ -151,36 +149,5 @@ impl Cells {
     /// The directory of a vector column, if it has one.
     pub fn coverage(&self, field: i32) -> Option<&CellCoverage> {
         self.coverages.iter().find(|coverage| coverage.field == field)
-    }
-}
-
-impl Version {
-    /// How many segments lack a run, or a level of a directory of cells that the table calls for.
-    pub fn uncovered_segments(&self) -> u32 {
-        let Root { segments, columns, dimensions, .. } = &*self.root;
-        let rows = segments.iter().map(|entry| u64::from(entry.rows)).sum();
-        let (all, whole) =
-            (RowSet::all(segments.len() as u32), Size { segments: segments.len() as u32, rows });
-        let uncovered = |field: &i32| match self.cells.coverage(*field) {
-            Some(coverage) => all.and_not(&coverage.segments),
-            None if whole.needs_directory() && dimensions.contains_key(field) => all.clone(),
-            None => RowSet::empty(),
-        };
-        let sets = columns.vectors.iter().map(|column| uncovered(&column.field));
-        sets.fold(self.directory.uncovered().clone(), |any, more| any.or(&more)).len()
-    }
-
-    /// The stripe of this `copy`, with the index of each segment of each of its shards.
-    pub async fn stripe(&self, copy: u32) -> Result<(Arc<MountedStripe>, &[Vec<Option<u32>>])> {
-        let Part::Stripe(part) = self.part(Kind::Stripe, copy)? else {
-            return Err(ErrorCode::Internal.because("a stripe is another part").into());
-        };
-        let stripe = MountedStripe::mount(&self.objects, part).await?;
-        let of_shard = |shard: &Arc<Shard>| {
-            shard.segments().iter().map(|id| self.cells.index_of.get(id).copied()).collect()
-        };
-        let indexes = self.cells.indexes[copy as usize]
-            .get_or_init(|| stripe.shards.iter().map(of_shard).collect());
-        Ok((stripe, indexes))
     }
 }

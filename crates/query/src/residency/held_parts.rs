@@ -17,7 +17,7 @@ use tokio::time::Instant;
 use super::chore::{Chore, Missing};
 use super::held_signs::HeldSigns;
 use super::sources::Wanted;
-use crate::mount::{Kind, Objects, Part, Pin, Version};
+use crate::mount::{Kind, MountedSegment, Objects, OpenFile, Part, Pin, Version};
 
 /// A node that answers for this many rows has enough in memory to fill huge pages.
 const HUGE_PAGES_FROM_ROWS: u64 = 250_000;
@@ -251,6 +251,9 @@ impl HeldParts {
     pub fn sweep(&mut self) {
         let Self { objects, wanted, copied, .. } = self;
         objects.ranges.cache.forget_values(objects.unmount_unused());
+        let headers = objects.mounts.count::<MountedSegment>() + objects.mounts.count::<OpenFile>();
+        metrics::gauge!("lakepin_mounted_headers", "table" => objects.table.clone())
+            .set(headers as f64);
         let wanted: HashSet<_> = wanted.iter().map(|(wanted, _)| wanted.object.id).collect();
         let unneeded = copied.extract_if(|id| !wanted.contains(id) && !objects.is_open(*id));
         objects.ranges.cache.forget_objects(unneeded);
