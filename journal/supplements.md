@@ -45,6 +45,9 @@ The bytes written grow with the rows to the power 1.0. An alter also reads the s
 Nine tenths of what the key writes are its fingerprints, since a column of distinct values takes all 16 bytes a row. Query nodes never read those.
 Each segment reads the last 64 KiB of each of its files for the footer, which is most of what a label reads.
 
+With `--rows 1000000 --rate 60 --warm-up 6 --seconds 10`, a query of the reference mix took 5.4, 6.1 and 7.0 CPU ms with three supplements, and 5.8, 7.0 and 7.1 in the runs with `--fresh` that alternated with those.
+The difference is within that machine's noise. Both had a recall of 0.997 and no wrong answer.
+
 ## What remains
 
 - A further vector column still takes a new index, although it could have the same numbering too.
