@@ -11,11 +11,12 @@ import time
 from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from functools import cache
+from functools import cache, partial
 from statistics import mean, median
 from typing import Any
 from urllib.error import HTTPError
 
+import labels
 import lakepin
 import runner
 from deployment import VECTOR, Deployment, Json, call, cpu_seconds, peak_memory_bytes, say
@@ -34,7 +35,7 @@ def features(table: Frames, client: lakepin.Table) -> dict[str, Callable[[], Jso
     rng = random.Random(1)
 
     def keys(count: int) -> Json:
-        literals = map(table.key_literal, rng.sample(range(table.rows), count))
+        literals = (repr(table.key_of(number)) for number in rng.sample(range(table.rows), count))
         return {"filter": f"{table.key} IN ({','.join(literals)})"}
 
     live = client.search(**keys(5_000), select=[table.key], limit=5_000, **PATIENT).to_list()
@@ -68,6 +69,28 @@ def features(table: Frames, client: lakepin.Table) -> dict[str, Callable[[], Jso
     now, by_day = latest[0][table.time], f"date_trunc('day', {table.time})"
     tallies = {"count": True, "facets": table.facets}
     groups = {"distinct_by": table.group}
+    by_week = [table.label, f"date_trunc('week', {table.time})"]
+    rates = {"rows": "count(*)", "rate": f"avg({table.failure})"}
+    means = {"mean": f"avg({table.measurement})"}
+    labelled = {
+        "rare": table.rare,
+        "rows": labels.slipped(table.key, "row_key"),
+        "usual": table.usual,
+        "groups": labels.slipped(table.group, "group_key"),
+    }
+
+    def counted_among(where: str) -> Json:
+        return counted(f"{where} AND {wide_range()['filter']}") | {"limit": 0}
+
+    def like_among(where: str) -> Json:
+        return like() | {"filter": where}
+
+    def of_half(**counts: object) -> Json:
+        return wide_range() | {"limit": 0} | counts
+
+    def first_subquery() -> Json:
+        where = labels.slipped(table.key, "row_key", f"group_key > {rng.randrange(20_000)}")
+        return counted(where) | {"limit": 0}
 
     return {
         "key": lambda: {"filter": like()["like"]},
@@ -107,6 +130,16 @@ def features(table: Frames, client: lakepin.Table) -> dict[str, Callable[[], Jso
         "groups, facets": lambda: wide_range() | groups | tallies,
         "facets by day": lambda: wide_range() | {"facets": [by_day]},
         "facets by day, groups": lambda: wide_range() | groups | {"facets": [by_day]},
+        "weeks, facets": lambda: of_half(facets=[*by_week, table.verdict]),
+        "weeks, rates": lambda: of_half(group_by=by_week, aggregates=rates),
+        "weeks, means": lambda: of_half(
+            group_by=by_week, aggregates={"mean": f"avg({table.measurement})"}
+        ),
+        "all labels, facets": lambda: of_half(facets=table.facets),
+        "all labels, rates": lambda: of_half(group_by=table.facets, aggregates=rates),
+        **{f"label {name}, count": partial(counted_among, it) for name, it in labelled.items()},
+        **{f"label {name}, vector": partial(like_among, it) for name, it in labelled.items()},
+        "label rows, first time": first_subquery,
         "filter, ILIKE": lambda: counted(f"{table.name_column} ILIKE '%{rng.randrange(99)}%'"),
         "filter, %": lambda: counted(f"{table.number} % {rng.randrange(7, 999)} = 0"),
         "filter, now()": lambda: (
@@ -172,6 +205,17 @@ class Ways:
         means = {name: mean(figures) for name, figures in values.items()}
         return means | medians | {"worst": max(values["HTTP ms"])}
 
+    def recall(self, make: Callable[[], Json], count: int) -> float:
+        """The share of the exact hits that `count` searches find."""
+        found = wanted = 0
+        for query in (make() | PATIENT | {"select": [self.table.key]} for _ in range(count)):
+            hits, best = (
+                set(self.client.search(**query, exact=exact).to_arrow()[0].to_pylist())
+                for exact in (False, True)
+            )
+            found, wanted = found + len(hits & best), wanted + len(best)
+        return found / max(wanted, 1)
+
     def export(self) -> Json:
         """Writes the same rows to Parquet through the CLI, and then through Python."""
         share = min(1, EXPORTED_ROWS / self.table.rows)
@@ -219,6 +263,9 @@ def time_features(ways: Ways, args: argparse.Namespace) -> Json:
     for name, make in makers.items() if args.queries else ():
         results[name] = ways.measure(make, args.queries)
         say(f"{name:<26}{''.join(f'{results[name][column]:>10.1f}' for column in COLUMNS)}")
+    for name in [it for it in results if re.fullmatch("label .*, vector", it)]:
+        results[name]["recall"] = ways.recall(makers[name], args.queries)
+        say(f"{name}: a recall of {results[name]['recall']:.3f}")
     if args.queries and re.search(args.only, "export"):
         results["export"] = ways.export()
     if args.crowd:
@@ -230,6 +277,7 @@ def time_features(ways: Ways, args: argparse.Namespace) -> Json:
 
 def scenario(table: Deployment, args: argparse.Namespace) -> Json:
     assert isinstance(table, Frames)
+    labels.create(table)
     ways = Ways(table)
     results = {"features": time_features(ways, args)}
     if args.delete:

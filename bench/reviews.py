@@ -1,16 +1,14 @@
 """A second table, which PyIceberg writes: long Zipf texts, and rows in no order at all."""
 
 import json
-import os
 import random
 from typing import Any
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
-from pyiceberg.catalog.sql import SqlCatalog
 
-from deployment import BUCKET, VECTOR, Json
+from deployment import VECTOR, Json
 from frames import Frames
 
 APPEND_ROWS = 500_000
@@ -57,25 +55,17 @@ class Reviews(Frames):
     key, label, group, time = "review_id", "stars", "product_id", "posted_at"
     facets, wide_column = ["stars", "country"], VECTOR
     name_column, number = "review_id", "product_id"
+    rare, usual = "country = 'w30'", "country = 'w1'"
+    verdict, failure, measurement = "country", "country = 'w0'", "price"
     common_words = [f"w{rank}" for rank in range(20)]
     phrases = [f"w{first} w{second}" for first in range(4) for second in range(4)]
 
-    def key_literal(self, number: int) -> str:
-        return f"'{review_id(number)}'"
+    def key_of(self, number: int) -> int | str:
+        return review_id(number)
 
     def share_of_rows(self, rng: random.Random, share: float) -> str:
         least = rng.uniform(0, 1 - share)
         return f"price BETWEEN {100 * least} AND {100 * (least + share)}"
-
-    def catalog(self) -> SqlCatalog:
-        os.environ.update(self.environment("writer"))
-        access = {"s3.access-key-id": "writer", "s3.secret-access-key": "dummy"}
-        return SqlCatalog(
-            "default",
-            uri=f"sqlite:///{self.folder / 'catalog.db'}",
-            warehouse=f"s3://{BUCKET}",
-            **access | {"s3.endpoint": self.store_url, "s3.region": "us-east-1"},
-        )
 
     def write(self, **shape: Any) -> None:
         rows, dimensions, catalog = shape["rows"], shape["dimensions"], self.catalog()

@@ -32,7 +32,13 @@ def test_the_reference_benchmark_finds_no_wrong_answer_during_ingest(tmp_path):
 def test_features_are_timed_before_and_after_deletes(table, tmp_path):
     out = tmp_path / "result.jsonl"
     shape = [f"--table={table}", "--rows=12000", "--dimensions=8", f"--data={tmp_path / 'data'}"]
-    plan = ["--only=key|facets|export", "--queries=1", "--delete", "--warm-up=0", "--nodes=1"]
+    plan = [
+        "--only=key|facets|export|weeks|label [rg]",
+        "--queries=1",
+        "--delete",
+        "--warm-up=0",
+        "--nodes=1",
+    ]
     script = [sys.executable, REPOSITORY / "bench" / "features.py", LAKEPIN, "--cache-scale=200"]
     environment = os.environ | {"PYTHONPATH": str(REPOSITORY / "clients" / "python" / "src")}
     subprocess.run([*script, *shape, *plan, f"--out={out}"], check=True, env=environment)

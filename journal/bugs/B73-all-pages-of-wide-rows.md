@@ -12,5 +12,6 @@
 
 **Test.** `test_all_pages_shrink_until_wide_rows_fit` in `tests/client/test_batches.py`.
 
-**Still open** for a fused ranking, as another model tester showed. `fused_page` fetches the selected columns of all hits down to the page's end, so smaller pages do not help. There was no time for a fix.
-`test_all_pages_of_a_fused_ranking_of_wide_rows_fit` is expected to fail.
+**The same for a fused ranking,** as another model tester showed. Each page fetched the selected columns of all rows down to its end, so smaller pages did not help.
+A later page now fuses first, and then fetches only its hits. A first page still reads all its contenders beside their vectors, which saves a wave, and does as later ones do if those are too large.
+So a later page takes one more wave where its columns are not cached. `test_all_pages_of_a_fused_ranking_of_wide_rows_fit` shows it.

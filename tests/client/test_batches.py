@@ -11,7 +11,7 @@ import pyarrow.parquet as pq
 import pytest
 from changes import writer
 from changes.checks import path_of
-from harness import FRAME_INDEX, Oracle, Refused, Service, frames, known_bug, vectors
+from harness import FRAME_INDEX, Oracle, Refused, Service, frames, vectors
 from harness.service import answer_of
 
 import lakepin
@@ -275,7 +275,6 @@ def test_all_pages_shrink_until_wide_rows_fit(lake, service):
     assert batch[0].to_arrow()["id"].to_pylist() == [*range(90)]
 
 
-@known_bug("B73")
 def test_all_pages_of_a_fused_ranking_of_wide_rows_fit(lake, service):
     rows = pa.table({"id": range(90), "scan": [bytes([n]) * 3_200_000 for n in range(90)]})
     rows = rows.append_column("notes", [["cup"] * 90])

@@ -9,7 +9,7 @@ import numpy as np
 import pandas as pd
 import pyarrow as pa
 import pytest
-from harness import known_bug, vectors
+from harness import vectors
 
 import lakepin
 
@@ -171,7 +171,6 @@ def test_a_decimal_key_is_never_rounded(lake, service, tmp_path):
     assert handle.search(filter="key = '0.129999995'").to_arrow()["id"].to_pylist() == [3]
 
 
-@known_bug("B74")
 def test_a_binary_key_comes_back_from_csv(lake, service, tmp_path):
     keys = [bytes([251, 239, n]) for n in range(6)]
     handle, shell = keyed_by(lake, service, "robots.hashed", keys)

@@ -44,6 +44,11 @@ impl Failure {
         matches!(self, Self::Query(error) if error.code == ErrorCode::Overloaded)
     }
 
+    /// Whether it was refused as past a limit.
+    pub fn is_too_large(&self) -> bool {
+        matches!(self, Self::Query(error) if error.code == ErrorCode::TooLarge)
+    }
+
     /// Whether a snapshot or a name was not found, or has expired.
     pub fn is_absence(&self) -> bool {
         matches!(self, Self::Query(error) if matches!(error.status(), 404 | 410))

@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 
+use foldhash::HashSet;
 use itertools::Itertools;
 use lakepin_segment::Address;
 
@@ -13,8 +14,8 @@ use super::aim::Aim;
 use super::cursor::{Progress, hit_id};
 use super::nearest;
 use super::query::{Page, Query, Rest, hit};
-use crate::api::Hit;
-use crate::api::Note;
+use super::rows::Located;
+use crate::api::{Hit, Note};
 use crate::failure::Result;
 use crate::limits;
 use crate::protocol::{Matching, Ranked, Window};
@@ -56,13 +57,20 @@ impl Query<'_> {
             self.first(worded, None, Window { depth, distinct_by, ..Window::default() })
         )?;
         let candidates = self.contenders(aim, candidates, depth).await?;
-        let addresses = candidates
-            .iter()
-            .map(|row| (row.address.clone(), row.cell.segment))
-            .chain(by_text.iter().map(|it| (it.place.address.clone(), it.row.segment)));
+        let ranked = (candidates.iter().map(|row| (row.address.clone(), row.cell.segment)))
+            .chain(by_text.iter().map(|it| (it.place.address.clone(), it.row.segment)))
+            .collect_vec();
+        // A first page saves a wave if it reads all rows that may hit, and those fit. Later ones rank too many.
+        let read_ahead = async {
+            match returned {
+                0 => self.fetch(ranked.clone(), self.plan.select.clone()).await.map(Some),
+                _ => Ok(None),
+            }
+            .or_else(|failure| if failure.is_too_large() { Ok(None) } else { Err(failure) })
+        };
         let (vectors, rows) = tokio::try_join!(
             self.fetch(aim.reads(&candidates), vec![aim.column.field]),
-            self.fetch(addresses.collect_vec(), self.plan.select.clone())
+            read_ahead
         )?;
 
         let by_vector = (aim.rerank(candidates, &vectors)?.into_iter()).map(|(distance, row)| {
@@ -80,10 +88,21 @@ impl Query<'_> {
         );
         fused.retain(|(id, _)| !self.progress.has_seen(*id));
         let more = fused.len() > limit;
-        let (ids, hits): (Vec<_>, _) = fused.into_iter().take(limit).unzip();
+        let (ids, hits): (Vec<_>, Vec<_>) = fused.into_iter().take(limit).unzip();
         let next = Progress { window: Some(window), ..self.progress.seeing(ids) };
+        let rows = match rows {
+            Some(rows) => rows,
+            None => self.fetch(of_hits(ranked, &hits), self.plan.select.clone()).await?,
+        };
         rows.page(hits, &self.plan.select, Rest::up_to_limit(more, next))
     }
+}
+
+/// Those of the `ranked` rows that are `hits`.
+fn of_hits(mut ranked: Vec<Located>, hits: &[Hit]) -> Vec<Located> {
+    let wanted: HashSet<_> = hits.iter().map(|hit| (&hit.file, hit.position)).collect();
+    ranked.retain(|(address, _)| wanted.contains(&(&address.file, address.position)));
+    ranked
 }
 
 /// The score of a row that has these `ranks` by vector and by text, and the ranking that gives it more.

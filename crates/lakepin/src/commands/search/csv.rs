@@ -3,8 +3,10 @@
 use std::io::Write;
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::{DataType, Schema};
+use arrow::datatypes::{DataType, Field, Schema};
+use base64::prelude::{BASE64_STANDARD, Engine};
 use itertools::Itertools;
+use lakepin_pages::UUID_EXTENSION;
 use lakepin_query::api::JsonRows;
 
 use super::output::cells;
@@ -23,11 +25,32 @@ pub fn write_rows(batch: &RecordBatch, out: &mut impl Write) -> anyhow::Result<(
         let mut line = values.map(|(value, field)| match (value, field.data_type()) {
             (None, _) => String::new(),
             (Some(value), kind) if kind.is_primitive() || *kind == DataType::Boolean => value,
+            (Some(value), _) if is_binary(field) => {
+                as_text(&escaped(&BASE64_STANDARD.decode(value).unwrap_or_default()))
+            }
             (Some(value), _) => as_text(&value),
         });
         writeln!(out, "{}", line.join(","))?;
     }
     Ok(())
+}
+
+fn is_binary(field: &Field) -> bool {
+    use DataType::{Binary, BinaryView, FixedSizeBinary, LargeBinary};
+    matches!(field.data_type(), Binary | LargeBinary | BinaryView | FixedSizeBinary(_))
+        && field.extension_type_name() != Some(UUID_EXTENSION)
+}
+
+/// As a filter or DuckDB reads a binary value from text. Base64 would be read as other bytes.
+fn escaped(bytes: &[u8]) -> String {
+    let mut text = String::new();
+    for &byte in bytes {
+        match byte.is_ascii_graphic() && !br#"\'","#.contains(&byte) {
+            true => text.push(byte.into()),
+            false => text += &format!("\\x{byte:02X}"),
+        }
+    }
+    text
 }
 
 /// The text that `cell` stands for, if it looks as though [`as_text`] had guarded it.
