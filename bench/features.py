@@ -71,7 +71,6 @@ def features(table: Frames, client: lakepin.Table) -> dict[str, Callable[[], Jso
     groups = {"distinct_by": table.group}
     by_week = [table.label, f"date_trunc('week', {table.time})"]
     rates = {"rows": "count(*)", "rate": f"avg({table.failure})"}
-    means = {"mean": f"avg({table.measurement})"}
     labelled = {
         "rare": table.rare,
         "rows": labels.slipped(table.key, "row_key"),

@@ -20,7 +20,7 @@ KNOWN = {
     "serving": ["placement routing"],
 }
 # The modules whose own modules must be layered too.
-LAYERED = ["query/src/mount/mod.rs"]
+LAYERED = ["query/src/mount/mod.rs", "segment/src/filter/mod.rs", "segment/src/filter/sql/mod.rs"]
 
 COMMENT_OR_TEXT = re.compile(
     r"""//[^\n]*|r(\#+)".*?"\1|\br"[^"]*"|"(?:\\.|[^"\\])*"|'(?:\\.|[^'\\])'""", re.DOTALL
@@ -66,15 +66,15 @@ def children(folder: Path, tokens: list[str]) -> Iterator[tuple[str, Path]]:
             yield from ((name, file) for file in files if file.exists())
 
 
-def names_from_root(file: Path, folder: Path, depth: int) -> Iterator[str]:
-    """The names that a module and those within it take from the crate's root."""
+def names_from_root(file: Path, folder: Path, depth: int, path: list[str]) -> Iterator[str]:
+    """The names that a module and those within it take from the root, which has this `path`."""
     tokens = tokens_of(file)
-    for prefix in (["crate", "::"], ["super", "::"] * depth):
+    for prefix in (path, ["super", "::"] * depth):
         for at in range(len(tokens)):
             if tokens[at : at + len(prefix)] == prefix:
                 yield from first_names(tokens, at + len(prefix))
     for name, child in children(folder, tokens):
-        yield from names_from_root(child, folder / name, depth + 1)
+        yield from names_from_root(child, folder / name, depth + 1, path)
 
 
 def imports_of(root: Path) -> Imports:
@@ -85,10 +85,10 @@ def imports_of(root: Path) -> Imports:
     for module, names in EXPORT.findall(" ".join(tokens)):
         homes |= {name: module for name in re.findall(r"\w+", names) if module in modules}
     homes |= {module: module for module in modules}
-    return {
-        module: {homes[it] for it in names_from_root(file, root.parent / module, 1) if it in homes}
-        for module, file in modules.items()
-    }
+    folders = root.parent.as_posix().rpartition("/src")[2].split("/")[1:]
+    path = [token for name in ["crate", *folders] for token in (name, "::")]
+    names = {name: names_from_root(it, root.parent / name, 1, path) for name, it in modules.items()}
+    return {module: {homes[it] for it in used if it in homes} for module, used in names.items()}
 
 
 def circles_in(imports: Imports) -> set[frozenset[str]]:

@@ -12,7 +12,8 @@ use lakepin_blocks::{ObjectWriter, to_bytes};
 
 use super::FilterPart;
 use super::expression::entry_key;
-use super::key::{Key, KeyRef, NANOS_PER_DAY, NANOS_PER_MICRO, float_rank};
+use super::calendar::{NANOS_PER_DAY, NANOS_PER_MICRO};
+use super::key::{Key, KeyRef, float_rank};
 use super::write::PartWriter;
 use crate::{BuildError, Numbering};
 

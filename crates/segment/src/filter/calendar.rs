@@ -3,7 +3,9 @@
 use chrono::{DateTime, Datelike, NaiveDate, TimeDelta};
 use serde::{Deserialize, Serialize};
 
-use super::key::{NANOS_PER_DAY, NANOS_PER_MICRO, NANOS_PER_SECOND};
+pub(super) const NANOS_PER_MICRO: i128 = 1_000;
+pub(super) const NANOS_PER_SECOND: i128 = 1_000_000_000;
+pub(super) const NANOS_PER_DAY: i128 = 86_400 * NANOS_PER_SECOND;
 
 /// DuckDB stores `infinity` as the largest value of its type, and `-infinity` as the negative of that.
 pub(super) const INFINITE_DATE: i128 = i32::MAX as i128 * NANOS_PER_DAY;

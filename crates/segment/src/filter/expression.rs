@@ -11,7 +11,6 @@ use super::key::{Key, KeyRef, float_of_rank, float_rank};
 use super::key_list::NamedList;
 use super::number::Exact;
 use super::pattern::Pattern;
-use super::predicate::Condition;
 use super::ranges::KeyRanges;
 
 /// A filter column, with the functions that are applied to it.
@@ -97,51 +96,6 @@ impl Expression {
             .iter()
             .rev()
             .try_fold(values.clone(), |keys, function| function.preimage(&keys))
-    }
-
-    pub(super) fn is_null(&self) -> Condition {
-        match self.is_of_map() {
-            true => self.column_within(self.domain()).is(false),
-            false => Condition::Null(self.field),
-        }
-    }
-
-    pub(super) fn within(&self, values: KeyRanges) -> Condition {
-        if self.functions.is_empty() {
-            return self.column_within(values);
-        }
-        match self.preimage(&values) {
-            Some(keys) => self.column_within(keys),
-            None => self.scanned(self.domain(), ValueTest::Within(values)),
-        }
-    }
-
-    /// Its value is in `list`.
-    pub(super) fn listed(&self, list: NamedList) -> Condition {
-        match self.functions.is_empty() {
-            _ if list.name.pages == 0 => Condition::Constant(false),
-            true => Condition::Listed(self.field, list),
-            false => self.scanned(self.domain(), ValueTest::Listed(list)),
-        }
-    }
-
-    /// Its value matches `pattern`, which only values among `possible` do.
-    pub(super) fn matches(&self, possible: &KeyRanges, pattern: Pattern) -> Condition {
-        let keys = self.preimage(possible).unwrap_or_else(|| self.domain());
-        self.scanned(keys, ValueTest::Matches(pattern))
-    }
-
-    fn column_within(&self, keys: KeyRanges) -> Condition {
-        Condition::within(self.field, self.is_of_map(), keys)
-    }
-
-    fn scanned(&self, keys: KeyRanges, test: ValueTest) -> Condition {
-        match self.column_within(keys) {
-            Condition::Within(within) => {
-                Condition::Scanned(within, KeyTest { expression: self.clone(), test })
-            }
-            never => never,
-        }
     }
 }
 
@@ -239,12 +193,12 @@ fn upper(letter: char) -> char {
 /// A test that each distinct key of a column has to be put to.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) struct KeyTest {
-    expression: Expression,
-    test: ValueTest,
+    pub expression: Expression,
+    pub test: ValueTest,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
-enum ValueTest {
+pub(super) enum ValueTest {
     Within(KeyRanges),
     Matches(Pattern),
     Listed(NamedList),

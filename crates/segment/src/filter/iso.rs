@@ -2,7 +2,7 @@
 //! the largest long, which many writers use for "no end".
 
 use super::calendar::Day;
-use super::key::{NANOS_PER_DAY, NANOS_PER_SECOND};
+use super::calendar::{NANOS_PER_DAY, NANOS_PER_SECOND};
 
 /// A year outside 0 to 9999 has a sign.
 pub(super) fn date(instant: i128) -> String {

@@ -9,10 +9,6 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::calendar::{INFINITE_DATE, INFINITE_MICROS, INFINITE_NANOS, INFINITY};
 use super::iso;
 
-pub(super) const NANOS_PER_MICRO: i128 = 1_000;
-pub(super) const NANOS_PER_SECOND: i128 = 1_000_000_000;
-pub(super) const NANOS_PER_DAY: i128 = 86_400 * NANOS_PER_SECOND;
-
 /// A value that is not null. Keys of one column order as SQL orders its values, and Iceberg's type
 /// promotions leave them as they are.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -3,14 +3,14 @@
 use std::collections::BTreeMap;
 use std::hash::{Hash, Hasher};
 
-use iceberg::spec::Schema;
 use lakepin_blocks::ObjectId;
 use serde::{Deserialize, Serialize};
 
-use super::expression::KeyTest;
+use super::FilterError;
+use super::expression::{Expression, KeyTest, ValueTest};
 use super::key_list::NamedList;
+use super::pattern::Pattern;
 use super::ranges::KeyRanges;
-use super::{Context, FilterError, sql};
 use crate::nested::nested;
 
 /// The most tests that a filter may keep once those on one column are merged.
@@ -21,21 +21,6 @@ const MAX_TESTS: usize = 20_000;
 pub struct Predicate(pub(super) Condition);
 
 impl Predicate {
-    /// Binds the SQL `WHERE` expression `sql`, which may use the `indexed` fields of `schema`.
-    pub fn parse(sql: &str, schema: &Schema, indexed: &[i32]) -> Result<Self, FilterError> {
-        Self::parse_at(sql, schema, indexed, &Context::at(std::time::SystemTime::now().into()))
-    }
-
-    /// Like [`Predicate::parse`], with the time and the subqueries' results of a `context`.
-    pub fn parse_at(
-        sql: &str,
-        schema: &Schema,
-        indexed: &[i32],
-        context: &Context,
-    ) -> Result<Self, FilterError> {
-        Self::within_limit(sql::condition(sql, schema, indexed, context, sql::Purpose::Matching)?)
-    }
-
     pub(super) fn within_limit(condition: Condition) -> Result<Self, FilterError> {
         let predicate = Self(condition);
         let tests = predicate.0.tests();
@@ -179,6 +164,53 @@ impl Condition {
             Self::Null(_) | Self::Within(_) | Self::Scanned(..) | Self::Listed(..) => 1,
             Self::Not(condition) => condition.tests(),
             Self::Joined(_, operands) => operands.iter().map(Self::tests).sum(),
+        }
+    }
+}
+
+impl Expression {
+    pub(super) fn is_null(&self) -> Condition {
+        match self.is_of_map() {
+            true => self.column_within(self.domain()).is(false),
+            false => Condition::Null(self.field),
+        }
+    }
+
+    pub(super) fn within(&self, values: KeyRanges) -> Condition {
+        if self.functions.is_empty() {
+            return self.column_within(values);
+        }
+        match self.preimage(&values) {
+            Some(keys) => self.column_within(keys),
+            None => self.scanned(self.domain(), ValueTest::Within(values)),
+        }
+    }
+
+    /// Its value is in `list`.
+    pub(super) fn listed(&self, list: NamedList) -> Condition {
+        match self.functions.is_empty() {
+            _ if list.name.pages == 0 => Condition::Constant(false),
+            true => Condition::Listed(self.field, list),
+            false => self.scanned(self.domain(), ValueTest::Listed(list)),
+        }
+    }
+
+    /// Its value matches `pattern`, which only values among `possible` do.
+    pub(super) fn matches(&self, possible: &KeyRanges, pattern: Pattern) -> Condition {
+        let keys = self.preimage(possible).unwrap_or_else(|| self.domain());
+        self.scanned(keys, ValueTest::Matches(pattern))
+    }
+
+    fn column_within(&self, keys: KeyRanges) -> Condition {
+        Condition::within(self.field, self.is_of_map(), keys)
+    }
+
+    fn scanned(&self, keys: KeyRanges, test: ValueTest) -> Condition {
+        match self.column_within(keys) {
+            Condition::Within(within) => {
+                Condition::Scanned(within, KeyTest { expression: self.clone(), test })
+            }
+            never => never,
         }
     }
 }

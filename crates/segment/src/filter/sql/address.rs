@@ -3,7 +3,7 @@
 use iceberg::spec::Schema;
 use sqlparser::ast::{BinaryOperator, Expr, Value};
 
-use super::bind::bare;
+use super::syntax::bare;
 use crate::Address;
 use crate::filter::resolve_column;
 

@@ -3,12 +3,11 @@
 use iceberg::spec::{PrimitiveType, Schema};
 use sqlparser::ast::{self, DataType, Expr, FunctionArg, FunctionArgExpr, FunctionArguments};
 
-use super::bind::{Binder, Purpose, bare};
-use super::column::FilterColumn;
-use super::function::plain_arguments;
+use super::binder::{Binder, Purpose};
+use super::context::Context;
 use super::literal::Kind;
-use super::operand::{Operand, is_condition};
-use super::subquery::Context;
+use super::operand::{FilterColumn, Operand};
+use super::syntax::{bare, is_condition, plain_arguments};
 use super::{parsed, tokenize};
 use crate::filter::predicate::{Condition, Join, Predicate};
 use crate::filter::totals::{Aggregate, Fold, Form, Grouping, Measure};

@@ -3,18 +3,14 @@
 //! Null makes a third outcome, so "false" is not "not true". Asking for one outcome at a time
 //! carries `NOT` down to the comparisons, where it becomes other ranges of keys.
 
-use std::cell::Cell;
-
-use iceberg::spec::Schema;
 use itertools::Itertools;
 use sqlparser::ast::{BinaryOperator, Expr, InTarget, UnaryOperator};
 
+use super::binder::{Binder, Bound, Purpose, join_for};
 use super::comparison::Comparison;
-use super::lists::ListTest;
 use super::literal::{Kind, Literal};
-use super::long_lists::LongLists;
-use super::operand::{EqualRanges, Operand, Subject, is_condition};
-use super::subquery::Context;
+use super::operand::{EqualRanges, Operand, Subject};
+use super::syntax::{ListTest, bare, is_condition};
 use super::{MAX_DEPTH, exact_key, select, too_deep, unsupported};
 use crate::filter::predicate::{Condition, Join};
 use crate::filter::ranges::{KeyRange, KeyRanges};
@@ -23,37 +19,7 @@ use crate::filter::{FilterError, Key, excerpt, go_on};
 const GRAMMAR: &str = "use comparisons of a column with a literal, BETWEEN, IN, IS NULL, \
                        LIKE, ILIKE, list_contains(column, value), AND, OR and NOT";
 
-pub(super) type Bound = Result<Condition, FilterError>;
-
-pub(super) struct Binder<'a> {
-    pub schema: &'a Schema,
-    pub indexed: &'a [i32],
-    pub context: &'a Context,
-    /// How many patterns it has compiled.
-    pub patterns: Cell<usize>,
-    pub lists: &'a LongLists,
-    pub purpose: Purpose,
-}
-
-/// What a filter is for.
-#[derive(Clone, Copy, PartialEq)]
-pub(in crate::filter) enum Purpose {
-    Matching,
-    /// It names one row, so a key that would be cast to another is refused.
-    Picking,
-}
-
-impl<'a> Binder<'a> {
-    pub fn new(
-        schema: &'a Schema,
-        indexed: &'a [i32],
-        context: &'a Context,
-        lists: &'a LongLists,
-        purpose: Purpose,
-    ) -> Self {
-        Self { schema, indexed, context, patterns: Cell::new(0), lists, purpose }
-    }
-
+impl Binder<'_> {
     fn equal_ranges(
         &self,
         operand: &Operand,
@@ -234,19 +200,6 @@ impl<'a> Binder<'a> {
 
 fn closed(range: std::ops::Range<Key>) -> KeyRange {
     (range.start, Some(range.end))
-}
-
-/// De Morgan's laws: a conjunction is false when any operand is.
-pub(super) fn join_for(conjunction: bool, outcome: bool) -> Join {
-    if conjunction == outcome { Join::All } else { Join::Any }
-}
-
-/// `expr` without its parentheses.
-pub(super) fn bare(mut expr: &Expr) -> &Expr {
-    while let Expr::Nested(inner) = expr {
-        expr = inner;
-    }
-    expr
 }
 
 /// The operands of a `chain` of `operator`, found without recursion.

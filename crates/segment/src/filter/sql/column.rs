@@ -4,50 +4,13 @@ use iceberg::spec::{PrimitiveType, Type};
 use itertools::Itertools;
 use sqlparser::ast::{self, AccessExpr, Expr, FunctionArguments, Ident, Subscript};
 
-use super::bind::Binder;
+use super::binder::Binder;
 use super::literal::Kind;
-use super::operand::{Operand, path_of};
+use super::operand::{FilterColumn, Operand, Shape};
+use super::syntax::path_of;
 use crate::filter::FilterError;
 use crate::filter::columns::{check_indexed, name_of, resolve_path, type_of};
 use crate::filter::expression::{Expression, Function};
-
-/// A filter column, or a function of one.
-pub(super) struct FilterColumn {
-    pub expression: Expression,
-    pub name: String,
-    /// The type of the column, of its list's elements or of its map's values.
-    pub scalar: PrimitiveType,
-    /// That of the expression's values.
-    pub kind: Kind,
-    pub shape: Shape,
-}
-
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Shape {
-    Scalar,
-    List,
-    Map { key: Kind },
-}
-
-impl FilterColumn {
-    /// What a facet counts by, and the type that shows its values.
-    pub fn counted(self) -> Result<(Expression, Type), FilterError> {
-        let shown = match self.kind {
-            _ if matches!(self.shape, Shape::Map { .. }) => return Err(self.is_a_map()),
-            Kind::Float => PrimitiveType::Float,
-            Kind::Double => PrimitiveType::Double,
-            Kind::Date => PrimitiveType::Date,
-            Kind::Timestamp { nanos: false, zoned: false } => PrimitiveType::Timestamp,
-            Kind::Timestamp { nanos: false, zoned: true } => PrimitiveType::Timestamptz,
-            _ => self.scalar,
-        };
-        Ok((self.expression, shown.into()))
-    }
-
-    pub fn is_a_map(&self) -> FilterError {
-        FilterError(format!("`{0}` is a map; take one of its values, as in {0}['key']", self.name))
-    }
-}
 
 impl Binder<'_> {
     /// A word such as `current_date` is parsed as a call, but a column of that name goes first.

@@ -1,21 +1,15 @@
 //! Functions and arithmetic, on a column or on literals.
 
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
+use sqlparser::ast::{self, BinaryOperator, DataType, DateTimeField, Expr, Value};
 
-use chrono::{DateTime, Utc};
-use sqlparser::ast::{
-    self, BinaryOperator, DataType, DateTimeField, Expr, FunctionArg, FunctionArgExpr,
-    FunctionArguments, Value,
-};
-
-use super::bind::{Binder, bare};
+use super::binder::Binder;
 use super::literal::{Kind, Literal};
 use super::operand::Operand;
+use super::syntax::{bare, plain_arguments};
 use super::{interval, unsupported};
-use crate::filter::calendar::{Interval, Step, TimeUnit};
+use crate::filter::calendar::{Interval, NANOS_PER_DAY, NANOS_PER_MICRO, Step, TimeUnit};
 use crate::filter::expression::Function;
-use crate::filter::key::{NANOS_PER_DAY, NANOS_PER_MICRO, float_of_rank};
+use crate::filter::key::float_of_rank;
 use crate::filter::{FilterError, Key};
 
 pub(super) const FUNCTIONS: &str = "the functions are lower, upper, floor, date_trunc, now, today, len, list_contains, \
@@ -27,31 +21,6 @@ const ZONED: Kind = Kind::Timestamp { nanos: false, zoned: true };
 
 type Bound = Result<Operand, FilterError>;
 
-/// The time that `now()` stands for in all the filters of one query.
-#[derive(Debug)]
-pub struct Now {
-    time: DateTime<Utc>,
-    is_used: AtomicBool,
-}
-
-impl Now {
-    /// Stands for `time`, to the microsecond.
-    pub(super) fn new(time: DateTime<Utc>) -> Self {
-        Self { time, is_used: false.into() }
-    }
-
-    /// The time, if a filter has depended on it.
-    pub fn used(&self) -> Option<DateTime<Utc>> {
-        self.is_used.load(Relaxed).then_some(self.time)
-    }
-
-    fn as_operand(&self, kind: Kind) -> Operand {
-        self.is_used.store(true, Relaxed);
-        let instant = i128::from(self.time.timestamp_micros()) * NANOS_PER_MICRO;
-        Operand::Literal(Literal::Typed(kind, Key::Number(instant)))
-    }
-}
-
 impl Binder<'_> {
     pub fn call(&self, call: &ast::Function, depth: usize) -> Bound {
         let refused = |remedy| unsupported(call, remedy);
@@ -59,9 +28,11 @@ impl Binder<'_> {
         let arguments = plain_arguments(call).ok_or_else(|| refused(FUNCTIONS))?;
         let not_a_time = || refused("it takes a date or a timestamp");
         match (call.name.to_string().to_lowercase().as_str(), &arguments[..]) {
-            ("now" | "current_timestamp", []) => Ok(self.context.now.as_operand(ZONED)),
+            ("now" | "current_timestamp", []) => {
+                Ok(Operand::Literal(self.context.now.as_literal(ZONED)))
+            }
             ("today" | "current_date", []) => {
-                as_date(self.context.now.as_operand(ZONED)).ok_or_else(not_a_time)
+                as_date(Operand::Literal(self.context.now.as_literal(ZONED))).ok_or_else(not_a_time)
             }
             ("len" | "length" | "array_length", [list]) => {
                 self.length(call, list).map(Operand::Column)
@@ -224,22 +195,4 @@ fn interval_text(expr: &Expr) -> Option<String> {
 fn quoted(expr: &Expr) -> Option<&str> {
     let Expr::Value(value) = bare(expr) else { return None };
     if let Value::SingleQuotedString(text) = &value.value { Some(text) } else { None }
-}
-
-/// The arguments of a call that has nothing else.
-pub(super) fn plain_arguments(function: &ast::Function) -> Option<Vec<&Expr>> {
-    let list = match &function.args {
-        FunctionArguments::None => return Some(Vec::new()),
-        FunctionArguments::List(list) => list,
-        FunctionArguments::Subquery(_) => return None,
-    };
-    let plain = function.parameters == FunctionArguments::None
-        && (function.filter.is_none() && function.over.is_none())
-        && (function.null_treatment.is_none() && function.within_group.is_empty())
-        && (list.duplicate_treatment.is_none() && list.clauses.is_empty());
-    let arguments = list.args.iter().map(|argument| match argument {
-        FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) => Some(expr),
-        _ => None,
-    });
-    arguments.collect::<Option<_>>().filter(|_| plain)
 }

@@ -5,7 +5,7 @@ use arrow::compute::kernels::cast_utils::{
 };
 
 use crate::filter::calendar::Interval;
-use crate::filter::key::{NANOS_PER_DAY, NANOS_PER_MICRO};
+use crate::filter::calendar::{NANOS_PER_DAY, NANOS_PER_MICRO};
 
 const MICROS_PER_DAY: i128 = NANOS_PER_DAY / NANOS_PER_MICRO;
 

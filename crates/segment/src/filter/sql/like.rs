@@ -2,7 +2,7 @@
 
 use sqlparser::ast::Expr;
 
-use super::bind::{Binder, Bound};
+use super::binder::{Binder, Bound};
 use super::literal::{Kind, Literal};
 use super::operand::Subject;
 use super::unsupported;

@@ -4,37 +4,16 @@ use iceberg::spec::Type;
 use itertools::Itertools;
 use sqlparser::ast::{Expr, Function};
 
-use super::bind::{Binder, Bound, bare, join_for};
-use super::column::{FilterColumn, Shape};
-use super::function::{FUNCTIONS, plain_arguments};
+use super::binder::{Binder, Bound, join_for};
+use super::function::FUNCTIONS;
 use super::literal::Literal;
-use super::operand::{Operand, path_of};
+use super::operand::{FilterColumn, Operand, Shape};
+use super::syntax::{ListTest, bare, path_of, plain_arguments};
 use super::unsupported;
 use crate::filter::FilterError;
 use crate::filter::columns::{name_of, resolve_path};
 use crate::filter::nesting::{fields_in, up_to_list};
 use crate::filter::predicate::{Condition, Join};
-
-/// What a list must hold.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum ListTest {
-    One,
-    Any,
-    All,
-}
-
-impl ListTest {
-    /// By any of DuckDB's names for it.
-    pub fn of(function: &Function) -> Option<Self> {
-        let name = function.name.to_string().to_lowercase();
-        match name.strip_prefix("list_").or(name.strip_prefix("array_"))? {
-            "contains" | "has" => Some(Self::One),
-            "has_any" => Some(Self::Any),
-            "has_all" => Some(Self::All),
-            _ => None,
-        }
-    }
-}
 
 impl Binder<'_> {
     pub fn list_test(&self, function: &Function, test: ListTest, outcome: bool) -> Bound {

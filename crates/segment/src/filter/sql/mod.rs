@@ -3,8 +3,10 @@
 mod address;
 mod aggregate;
 mod bind;
+mod binder;
 mod column;
 mod comparison;
+mod context;
 mod dialect;
 mod exact_key;
 mod function;
@@ -17,7 +19,9 @@ mod operand;
 mod select;
 mod size;
 mod subquery;
+mod syntax;
 mod temporal;
+mod value;
 
 use iceberg::spec::{Schema, Type};
 use sqlparser::ast::Expr;
@@ -25,16 +29,16 @@ use sqlparser::keywords::Keyword;
 use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::{Token, TokenWithSpan};
 
-use super::predicate::Condition;
+use super::predicate::{Condition, Predicate};
 use super::{Expression, FilterError, excerpt, go_on};
 pub(super) use address::address;
-use bind::Binder;
-pub(super) use bind::Purpose;
-pub use function::Now;
+use binder::Binder;
+pub(super) use binder::Purpose;
+pub use context::{BoundSubquery, Context, Now, Subquery, SubqueryResult};
 pub(super) use interval::length_in_nanos;
 use long_lists::LongLists;
 pub use size::parsing_bytes;
-pub use subquery::{BoundSubquery, Context, Subquery, SubqueryResult, tables_of_subqueries};
+pub use subquery::tables_of_subqueries;
 
 /// How deep conditions may nest. A chain of `AND` or of `OR` is one level.
 const MAX_DEPTH: usize = 200;
@@ -63,6 +67,23 @@ pub(super) fn condition(
     let (tokens, lists) = tokenize(sql)?;
     let binder = Binder::new(schema, indexed, context, &lists, purpose);
     context.settled(|| parsed(tokens, |expr| binder.when(expr, true, 0)))
+}
+
+impl Predicate {
+    /// Binds the SQL `WHERE` expression `sql`, which may use the `indexed` fields of `schema`.
+    pub fn parse(sql: &str, schema: &Schema, indexed: &[i32]) -> Result<Self, FilterError> {
+        Self::parse_at(sql, schema, indexed, &Context::at(std::time::SystemTime::now().into()))
+    }
+
+    /// Like [`Predicate::parse`], with the time and the subqueries' results of a `context`.
+    pub fn parse_at(
+        sql: &str,
+        schema: &Schema,
+        indexed: &[i32],
+        context: &Context,
+    ) -> Result<Self, FilterError> {
+        Self::within_limit(condition(sql, schema, indexed, context, Purpose::Matching)?)
+    }
 }
 
 impl Expression {

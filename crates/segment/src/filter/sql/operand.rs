@@ -2,30 +2,56 @@
 
 use std::ops::Range;
 
-use sqlparser::ast::{
-    BinaryOperator, CastKind, CeilFloorKind, DataType, DateTimeField, Expr, TypedString,
-    UnaryOperator, Value,
-};
+use iceberg::spec::{PrimitiveType, Type};
 
-use super::bind::{Binder, bare};
-use super::column::{FilterColumn, Shape};
-use super::comparison::Comparison;
-use super::function::{ARITHMETIC, as_date};
-use super::lists::ListTest;
 use super::literal::{Kind, Literal};
-use super::unsupported;
 use crate::filter::calendar::{INFINITY, Step};
-use crate::filter::columns::resolve_path;
 use crate::filter::expression::{Expression, Function};
 use crate::filter::predicate::Condition;
 use crate::filter::ranges::KeyRanges;
 use crate::filter::{FilterError, Key, excerpt, go_on};
 
-const MAX_FUNCTIONS: usize = 16;
-
 pub(super) enum Operand {
     Column(FilterColumn),
     Literal(Literal),
+}
+
+/// A filter column, or a function of one.
+pub(super) struct FilterColumn {
+    pub expression: Expression,
+    pub name: String,
+    /// The type of the column, of its list's elements or of its map's values.
+    pub scalar: PrimitiveType,
+    /// That of the expression's values.
+    pub kind: Kind,
+    pub shape: Shape,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Shape {
+    Scalar,
+    List,
+    Map { key: Kind },
+}
+
+impl FilterColumn {
+    /// What a facet counts by, and the type that shows its values.
+    pub fn counted(self) -> Result<(Expression, Type), FilterError> {
+        let shown = match self.kind {
+            _ if matches!(self.shape, Shape::Map { .. }) => return Err(self.is_a_map()),
+            Kind::Float => PrimitiveType::Float,
+            Kind::Double => PrimitiveType::Double,
+            Kind::Date => PrimitiveType::Date,
+            Kind::Timestamp { nanos: false, zoned: false } => PrimitiveType::Timestamp,
+            Kind::Timestamp { nanos: false, zoned: true } => PrimitiveType::Timestamptz,
+            _ => self.scalar,
+        };
+        Ok((self.expression, shown.into()))
+    }
+
+    pub fn is_a_map(&self) -> FilterError {
+        FilterError(format!("`{0}` is a map; take one of its values, as in {0}['key']", self.name))
+    }
 }
 
 /// What a comparison tests, once its type is settled.
@@ -146,160 +172,4 @@ impl Operand {
             "cannot compare {other} with {subject}; write a value such as {example}"
         ))
     }
-}
-
-impl Binder<'_> {
-    pub fn operand(&self, expr: &Expr) -> Result<Operand, FilterError> {
-        self.operand_at(expr, 0)
-    }
-
-    /// An operand that is neither a list nor a map.
-    pub fn scalar(&self, expr: &Expr) -> Result<Operand, FilterError> {
-        self.scalar_at(expr, 0)
-    }
-
-    /// An operand that lies within `depth` functions.
-    pub fn operand_at(&self, expr: &Expr, depth: usize) -> Result<Operand, FilterError> {
-        go_on()?;
-        if depth > MAX_FUNCTIONS {
-            return Err(FilterError(format!("functions nest at most {MAX_FUNCTIONS} levels deep")));
-        }
-        match bare(expr) {
-            Expr::Identifier(name) => self.column(std::slice::from_ref(name)).map(Operand::Column),
-            Expr::CompoundIdentifier(path) => self.column(path).map(Operand::Column),
-            Expr::CompoundFieldAccess { root, access_chain } => {
-                let remedy = "only a map takes brackets, as in labels['key']";
-                self.entry(root, access_chain, depth)?.ok_or_else(|| unsupported(expr, remedy))
-            }
-            _ if is_condition(expr) => Err(unsupported(
-                bare(expr),
-                "join conditions with AND, OR and NOT; a < b < c is a < b AND b < c",
-            )),
-            Expr::Function(call) => match self.column_named_like(call) {
-                Some(name) => self.column(std::slice::from_ref(name)).map(Operand::Column),
-                None => self.call(call, depth),
-            },
-            Expr::Floor {
-                expr: quotient,
-                field: CeilFloorKind::DateTimeField(DateTimeField::NoDateTime),
-            } => {
-                let remedy =
-                    "divide a numeric column by a number other than 0, as in floor(force / 10)";
-                self.floor(quotient, depth)?.ok_or_else(|| unsupported(bare(expr), remedy))
-            }
-            Expr::BinaryOp { left, op, right } => {
-                let value = self.arithmetic((left, op, right), depth)?;
-                let remedy = || format!("{ARITHMETIC}; a date needs quotes, as in '2026-01-01'");
-                value.ok_or_else(|| unsupported(bare(expr), &remedy()))
-            }
-            Expr::Cast {
-                kind: CastKind::Cast | CastKind::DoubleColon,
-                expr: time,
-                data_type,
-                ..
-            } if !matches!(bare(time), Expr::Value(_)) => {
-                let date = as_date(self.scalar_at(time, depth + 1)?);
-                let remedy = "only a timestamp can be cast, to DATE: compare the column itself";
-                date.filter(|_| *data_type == DataType::Date)
-                    .ok_or_else(|| unsupported(expr, remedy))
-            }
-            expr => literal_of(expr).map(Operand::Literal),
-        }
-    }
-
-    pub fn scalar_at(&self, expr: &Expr, depth: usize) -> Result<Operand, FilterError> {
-        match self.operand_at(expr, depth)? {
-            Operand::Column(FilterColumn { shape: Shape::List, name, .. }) => {
-                Err(FilterError(format!(
-                    "`{name}` is a list; test it with list_contains({}, value), list_has_any, len or IS NULL",
-                    excerpt(expr)
-                )))
-            }
-            Operand::Column(map @ FilterColumn { shape: Shape::Map { .. }, .. }) => {
-                Err(map.is_a_map())
-            }
-            operand => Ok(operand),
-        }
-    }
-
-    /// An operand that is compared with a column, and so must not be one.
-    pub fn literal(&self, expr: &Expr) -> Result<Literal, FilterError> {
-        let name = match path_of(expr) {
-            Some(path) if resolve_path(&path, self.schema).is_err() => {
-                let name = excerpt(path.join("."));
-                return Err(FilterError(format!(
-                    "there is no column `{name}`; write a string in single quotes: '{name}', \
-                     and a boolean as TRUE or FALSE"
-                )));
-            }
-            Some(path) => excerpt(path.join(".")),
-            None => match self.operand(expr)? {
-                Operand::Literal(literal) => return Ok(literal),
-                Operand::Column(column) => column.name,
-            },
-        };
-        Err(FilterError(format!(
-            "`{name}` is a column where a value belongs; compare one column with a literal"
-        )))
-    }
-}
-
-pub(super) fn path_of(expr: &Expr) -> Option<Vec<String>> {
-    match bare(expr) {
-        Expr::Identifier(name) => Some(vec![name.value.clone()]),
-        Expr::CompoundIdentifier(path) => {
-            Some(path.iter().map(|part| part.value.clone()).collect())
-        }
-        _ => None,
-    }
-}
-
-/// Whether `expr` is a test or joins tests, as opposed to a value.
-pub(super) fn is_condition(expr: &Expr) -> bool {
-    match bare(expr) {
-        Expr::Function(function) => ListTest::of(function).is_some(),
-        Expr::BinaryOp { op, .. } => {
-            matches!(op, BinaryOperator::And | BinaryOperator::Or) || Comparison::of(op).is_some()
-        }
-        Expr::UnaryOp { op, .. } => *op == UnaryOperator::Not,
-        Expr::In { .. } | Expr::Between { .. } | Expr::Like { .. } | Expr::ILike { .. } => true,
-        Expr::IsNull(_) | Expr::IsNotNull(_) | Expr::IsUnknown(_) | Expr::IsNotUnknown(_) => true,
-        Expr::IsTrue(_) | Expr::IsNotTrue(_) | Expr::IsFalse(_) | Expr::IsNotFalse(_) => true,
-        Expr::IsDistinctFrom(..) | Expr::IsNotDistinctFrom(..) => true,
-        _ => false,
-    }
-}
-
-fn literal_of(expr: &Expr) -> Result<Literal, FilterError> {
-    let refused = |remedy| unsupported(expr, remedy);
-    let (data_type, text) = match expr {
-        Expr::Value(value) => {
-            return Literal::of(&value.value)
-                .ok_or_else(|| refused("write a number, or a string in single quotes"));
-        }
-        Expr::UnaryOp { op: op @ (UnaryOperator::Minus | UnaryOperator::Plus), expr: inner } => {
-            let signed = literal_of(bare(inner))?.signed(*op == UnaryOperator::Minus);
-            return signed.ok_or_else(|| refused("only numbers have a sign"));
-        }
-        Expr::TypedString(TypedString { data_type, value, .. }) => (data_type, &value.value),
-        Expr::Cast {
-            kind: CastKind::Cast | CastKind::DoubleColon,
-            expr,
-            data_type,
-            format: None,
-        } if let Expr::Value(value) = bare(expr) => (data_type, &value.value),
-        _ => {
-            return Err(refused(
-                "compare the column itself with a literal, and compute values before the query",
-            ));
-        }
-    };
-    let (Some(kind), Value::SingleQuotedString(text)) = (Kind::of_sql(data_type), text) else {
-        return Err(refused("write the value without a cast"));
-    };
-    let key = kind.parse(text).ok_or_else(|| {
-        let (text, example) = (excerpt(text), kind.example());
-        FilterError(format!("'{text}' is not {kind}; write one such as {example}"))
-    })?;
-    Ok(Literal::Typed(kind, key))
 }

@@ -1,98 +1,17 @@
 //! Binds a subquery, and the test of a column against its result.
-//!
-//! Binding does no I/O. A filter whose subqueries have no result yet is refused, and its [`Context`]
-//! lists them. The caller runs each one, tells the context, and binds the filter again.
 
-use std::sync::Arc;
-
-use chrono::{DateTime, Utc};
-use foldhash::HashMap;
 use iceberg::spec::Schema;
-use parking_lot::Mutex;
 use sqlparser::ast::Expr;
 
-use super::bind::{Binder, Bound, Purpose};
-use super::column::FilterColumn;
-use super::function::Now;
+use super::binder::{Binder, Bound, Purpose};
+use super::context::{BoundSubquery, Compared, Context, Subquery};
 use super::literal::Kind;
-use super::operand::Operand;
+use super::operand::{FilterColumn, Operand};
 use super::select::{self, FORM, Select};
 use super::{parsed, tokenize, unsupported};
 use crate::filter::FilterError;
-use crate::filter::key_list::NamedList;
 use crate::filter::predicate::{Condition, Join, Predicate};
 use crate::filter::selected::{Conversion, Selected};
-
-/// What the filters of one query depend on, beside their table.
-pub struct Context {
-    /// What `now()` stands for.
-    pub now: Now,
-    /// Each with the type in which its values are compared.
-    results: Mutex<HashMap<Subquery, (Kind, SubqueryResult)>>,
-    open: Mutex<Vec<Subquery>>,
-}
-
-impl Context {
-    /// With `now` for `now()`, and no results yet.
-    pub fn at(now: DateTime<Utc>) -> Self {
-        Self { now: Now::new(now), results: Mutex::default(), open: Mutex::default() }
-    }
-
-    /// The subqueries for which the last filter was refused.
-    pub fn take_open(&self) -> Vec<Subquery> {
-        std::mem::take(&mut self.open.lock())
-    }
-
-    /// Takes in the `result` of a subquery that was `bound`.
-    pub fn answer(&self, bound: BoundSubquery, result: SubqueryResult) {
-        self.results.lock().insert(bound.subquery, (bound.common, result));
-    }
-
-    /// What `bind` gives, unless it has met a subquery without a result.
-    pub(super) fn settled<T>(
-        &self,
-        bind: impl FnOnce() -> Result<T, FilterError>,
-    ) -> Result<T, FilterError> {
-        let bound = bind().inspect_err(|_| self.open.lock().clear())?;
-        let is_settled = self.open.lock().is_empty();
-        is_settled.then_some(bound).ok_or_else(|| FilterError("a subquery cannot run here".into()))
-    }
-}
-
-/// A subquery as it was written, with the type of what its values are compared with.
-#[derive(Debug, Clone, PartialEq, Eq, Hash)]
-pub struct Subquery {
-    sql: Arc<str>,
-    compared: Compared,
-}
-
-#[derive(Debug, Clone, PartialEq, Eq, Hash)]
-struct Compared {
-    name: String,
-    kind: Kind,
-    infinity: i128,
-}
-
-/// A subquery that is bound to the schema of its table.
-pub struct BoundSubquery {
-    /// Its values.
-    pub selected: Selected,
-    /// Its rows.
-    pub filter: Option<Predicate>,
-    subquery: Subquery,
-    common: Kind,
-}
-
-/// What a subquery has found.
-#[derive(Debug, Clone)]
-pub struct SubqueryResult {
-    /// Whether any row passed its filter.
-    pub has_rows: bool,
-    /// Whether one of them had null.
-    pub has_null: bool,
-    /// The values of the others.
-    pub list: NamedList,
-}
 
 impl Subquery {
     /// The name of its table, as it was written.

@@ -6,7 +6,7 @@ use jiff::Timestamp;
 use jiff::tz::{AmbiguousOffset, Offset, TimeZoneDatabase};
 
 use crate::filter::calendar::{Day, INFINITE_DATE, INFINITE_MICROS, INFINITE_NANOS};
-use crate::filter::key::{NANOS_PER_DAY, NANOS_PER_MICRO, NANOS_PER_SECOND};
+use crate::filter::calendar::{NANOS_PER_DAY, NANOS_PER_MICRO, NANOS_PER_SECOND};
 
 /// The start of the day that `text` names. A time of day after it is dropped.
 pub(super) fn date(text: &str) -> Option<i128> {

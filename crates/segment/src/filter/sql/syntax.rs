@@ -1,0 +1,80 @@
+//! What an expression looks like, whatever its names mean.
+
+use sqlparser::ast::{
+    BinaryOperator, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, UnaryOperator,
+};
+
+use super::comparison::Comparison;
+
+/// `expr` without its parentheses.
+pub(super) fn bare(mut expr: &Expr) -> &Expr {
+    while let Expr::Nested(inner) = expr {
+        expr = inner;
+    }
+    expr
+}
+
+pub(super) fn path_of(expr: &Expr) -> Option<Vec<String>> {
+    match bare(expr) {
+        Expr::Identifier(name) => Some(vec![name.value.clone()]),
+        Expr::CompoundIdentifier(path) => {
+            Some(path.iter().map(|part| part.value.clone()).collect())
+        }
+        _ => None,
+    }
+}
+
+/// Whether `expr` is a test or joins tests, as opposed to a value.
+pub(super) fn is_condition(expr: &Expr) -> bool {
+    match bare(expr) {
+        Expr::Function(function) => ListTest::of(function).is_some(),
+        Expr::BinaryOp { op, .. } => {
+            matches!(op, BinaryOperator::And | BinaryOperator::Or) || Comparison::of(op).is_some()
+        }
+        Expr::UnaryOp { op, .. } => *op == UnaryOperator::Not,
+        Expr::In { .. } | Expr::Between { .. } | Expr::Like { .. } | Expr::ILike { .. } => true,
+        Expr::IsNull(_) | Expr::IsNotNull(_) | Expr::IsUnknown(_) | Expr::IsNotUnknown(_) => true,
+        Expr::IsTrue(_) | Expr::IsNotTrue(_) | Expr::IsFalse(_) | Expr::IsNotFalse(_) => true,
+        Expr::IsDistinctFrom(..) | Expr::IsNotDistinctFrom(..) => true,
+        _ => false,
+    }
+}
+
+/// What a list must hold.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum ListTest {
+    One,
+    Any,
+    All,
+}
+
+impl ListTest {
+    /// By any of DuckDB's names for it.
+    pub fn of(function: &Function) -> Option<Self> {
+        let name = function.name.to_string().to_lowercase();
+        match name.strip_prefix("list_").or(name.strip_prefix("array_"))? {
+            "contains" | "has" => Some(Self::One),
+            "has_any" => Some(Self::Any),
+            "has_all" => Some(Self::All),
+            _ => None,
+        }
+    }
+}
+
+/// The arguments of a call that has nothing else.
+pub(super) fn plain_arguments(function: &Function) -> Option<Vec<&Expr>> {
+    let list = match &function.args {
+        FunctionArguments::None => return Some(Vec::new()),
+        FunctionArguments::List(list) => list,
+        FunctionArguments::Subquery(_) => return None,
+    };
+    let plain = function.parameters == FunctionArguments::None
+        && (function.filter.is_none() && function.over.is_none())
+        && (function.null_treatment.is_none() && function.within_group.is_empty())
+        && (list.duplicate_treatment.is_none() && list.clauses.is_empty());
+    let arguments = list.args.iter().map(|argument| match argument {
+        FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) => Some(expr),
+        _ => None,
+    });
+    arguments.collect::<Option<_>>().filter(|_| plain)
+}
