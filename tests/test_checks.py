@@ -202,6 +202,20 @@ def test_verify_passes_a_sound_index_and_names_a_damaged_one(lake):
     assert done.returncode == 7 and segment.name in done.stdout
 
 
+def test_the_parts_of_a_verify_add_up_to_the_whole(lake):
+    table = lake.create_table("robots.frames", frames(0, 3000))
+    table.append(frames(3000, 3000))
+    index_once(lake, "robots.frames")
+    verify = ["verify", "robots.frames", f"--snapshot={table.current_snapshot().snapshot_id}"]
+    parts = [json.loads(lake.lakepin(*verify, f"--part={n}/3", "--json").stdout) for n in (1, 2, 3)]
+    assert [sum(part[count] for part in parts) for count in ("rows", "files")] == [6000, 2]
+    assert len({part["version"] for part in parts}) == 1
+
+    assert "as 3/20" in lake.lakepin(*verify, "--part=0/3", check=False).stderr
+    unknown = lake.lakepin("verify", "robots.frames", "--snapshot=-7", "--part=1/3", check=False)
+    assert "no snapshot -7" in unknown.stderr
+
+
 def test_verify_leaves_out_deleted_rows(lake):
     write = ["sandbox", "write", "robots.frames", "--location=s3://lake/robots/frames"]
     lake.lakepin(*write, "--rows=4000", "--dimensions=64", "--relabel", "--relabel-rows=2000")

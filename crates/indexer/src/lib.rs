@@ -26,5 +26,5 @@ mod work;
 
 pub use config::IndexerConfig;
 pub use error::{Error, Result};
-pub use verify::{Report, verify, verify_with_progress};
+pub use verify::{Part, Report, verify, verify_part};
 pub use watch::run;

@@ -210,6 +210,17 @@ impl Writer {
         index.check(&root, &self.state().live()).await;
         let report = lakepin_indexer::verify(&index.loaded).await.unwrap();
         assert_eq!((report.problems, report.rows), (vec![], self.state().live().len() as u64));
+        let (mut rows, mut files, mut segments) = (0, 0, 0);
+        for part in ["1/3", "2/3", "3/3"].map(|part| part.parse().unwrap()) {
+            let version = index.state.current.unwrap();
+            let part = lakepin_indexer::verify_part(&index.loaded, version, part, &|_, _| {})
+                .await
+                .unwrap();
+            assert_eq!(part.problems, [""; 0]);
+            (rows, files, segments) =
+                (rows + part.rows, files + part.files, segments + part.segments);
+        }
+        assert_eq!((rows, files, segments), (report.rows, report.files, report.segments));
         root
     }
 

@@ -66,7 +66,7 @@ impl Table {
             || deletes.iter().any(|delete| is_wanted(&delete.file.location)))
     }
 
-    async fn entries_of(&self, manifest: &Manifest) -> Result<Arc<Entries>> {
+    pub(super) async fn entries_of(&self, manifest: &Manifest) -> Result<Arc<Entries>> {
         let read = async {
             let entries = self.entries_once(manifest).await?;
             let bounds: usize = entries.files.iter().map(|(_, bounds)| bounds.bytes()).sum();

@@ -8,6 +8,7 @@ mod inventory;
 mod list;
 mod manifests;
 mod outline;
+mod passes;
 mod positions;
 mod scope;
 mod slot;
@@ -28,14 +29,12 @@ pub use self::inventory::{Differing, FileSums, Inventory, Item, StoredSlots};
 pub use self::list::Manifest;
 pub use self::manifests::Entries;
 pub use self::outline::{Extent, Outline};
-use self::scope::applying;
+pub use self::passes::Deletes;
 pub use self::scope::{Delete, DeleteIndex, Scope};
 pub use self::slot::{Listing, Slot, Slots, key_of};
 use crate::{Error, Result, Table};
 
 const PARALLEL_READS: usize = 256;
-/// A pass over all manifests holds this many at a time.
-const MANIFESTS_AT_ONCE: usize = 64;
 
 /// A sum over rows, each of which counts as its file's digest. Two sets of rows of equal weight have
 /// equally many rows in each file.
@@ -126,56 +125,6 @@ pub enum DeleteKind {
 }
 
 impl Table {
-    /// The data files of a retained snapshot, oldest first. Each has all equality deletes that are
-    /// newer and in its scope, whatever their bounds, so that it can check what the indexers do.
-    pub async fn live_files(&self, snapshot_id: i64) -> Result<Vec<LiveFile>> {
-        let list = self.manifests(snapshot_id).await?;
-        let manifests = self.entries(&list.iter().collect::<Vec<_>>()).await?;
-        let deletes: DeleteIndex = manifests.iter().flat_map(|entries| &entries.deletes).collect();
-        let mut files = Vec::new();
-        for (file, _) in manifests.iter().flat_map(|entries| &entries.files) {
-            let deletes = applying(deletes.around(file), file)?;
-            files.push(LiveFile { deletes, ..LiveFile::clone(file) });
-        }
-        files.sort_unstable_by(|a, b| a.location.cmp(&b.location));
-        if let Some([twice, _]) = files.windows(2).find(|pair| pair[0].location == pair[1].location)
-        {
-            return Err(listed_twice(&twice.location));
-        }
-        files.sort_by_key(|file| file.facts.sequence_number);
-        Ok(files)
-    }
-
-    /// Visits the data files of a retained snapshot, without their deletes, which it returns.
-    pub async fn for_each_file(
-        &self,
-        snapshot_id: Option<i64>,
-        mut visit: impl FnMut(&LiveFile),
-    ) -> Result<Deletes> {
-        let list = match snapshot_id {
-            Some(id) => self.manifests(id).await?,
-            None => Vec::new(),
-        };
-        let mut deletes = DeleteIndex::default();
-        let visit = |entries: &Entries| {
-            entries.deletes.iter().for_each(|delete| _ = deletes.insert(delete));
-            entries.files.iter().for_each(|(file, _)| visit(file));
-        };
-        self.for_each_manifest(&Vec::from_iter(&list), visit).await?;
-        Ok(Deletes(deletes))
-    }
-
-    async fn for_each_manifest(
-        &self,
-        manifests: &[&Manifest],
-        mut visit: impl FnMut(&Entries),
-    ) -> Result<()> {
-        for some in manifests.chunks(MANIFESTS_AT_ONCE) {
-            self.entries(some).await?.iter().for_each(|entries| visit(entries));
-        }
-        Ok(())
-    }
-
     /// The positions that `file.deletes` remove. With only some of a file's deletes there, such as
     /// the new ones, it gives what those remove.
     pub async fn deleted_positions(&self, file: &LiveFile) -> Result<RoaringTreemap> {
@@ -187,16 +136,6 @@ impl Table {
         let mut deleted = by_position | by_value;
         deleted.remove_range(file.rows..);
         Ok(deleted)
-    }
-}
-
-/// The delete files of a snapshot.
-pub struct Deletes(DeleteIndex);
-
-impl Deletes {
-    /// Gives a data `file` its deletes, as [`Table::live_files`] does.
-    pub fn attach(&self, file: LiveFile) -> Result<LiveFile> {
-        Ok(LiveFile { deletes: applying(self.0.around(&file), &file)?, ..file })
     }
 }
 

@@ -4,13 +4,15 @@ use std::collections::HashSet;
 
 use bytesize::ByteSize;
 use indicatif::HumanCount;
-use lakepin_lake::{LiveFile, Table};
+use lakepin_lake::{LiveFile, Manifest, Table};
 use lakepin_pages::Projection;
 use lakepin_version::{Index, Root};
 
 use super::{Check, Finding, buckets, field_ids};
 use crate::commands::published::Published;
 
+/// Of a table with more files, a sample of the manifests is read.
+const MOST_FILES: u64 = 200_000;
 const SMALL_FILE_ROWS: u64 = 10_000;
 const MANY_SMALL_FILES: usize = 200;
 const MANY_DELETE_FILES: usize = 500;
@@ -26,10 +28,10 @@ const COMPACT: &str =
 pub async fn check(table: &Table) -> Vec<Finding> {
     let check = Check("files");
     let Some(head) = table.metadata.current_snapshot_id() else { return Vec::new() };
-    let fault = match table.live_files(head).await {
-        Ok(files) => match reach(table, &files).await {
+    let fault = match sample(table, head).await {
+        Ok((files, step)) => match reach(table, &files).await {
             Ok(of_buckets) => {
-                let of_files = [sizes(check, &files), field_ids::check(table, &files).await];
+                let of_files = [sizes(check, &files, step), field_ids::check(table, &files).await];
                 return of_files.into_iter().chain(of_buckets).collect();
             }
             Err(error) => check.fault(error, "let indexers and nodes read the table's data files"),
@@ -40,6 +42,13 @@ pub async fn check(table: &Table) -> Vec<Finding> {
         }
     };
     vec![fault]
+}
+
+/// The files in one of so many manifests of a snapshot, and that number.
+async fn sample(table: &Table, snapshot: i64) -> lakepin_lake::Result<(Vec<LiveFile>, usize)> {
+    let manifests = table.manifests(snapshot).await?;
+    let step = Manifest::files_in(&manifests).div_ceil(MOST_FILES).max(1) as usize;
+    Ok((table.files_in(&Vec::from_iter(manifests.into_iter().step_by(step))).await?, step))
 }
 
 /// Checks that every file lies where the table may reach, and reads from one. Returns what its
@@ -54,11 +63,15 @@ async fn reach(table: &Table, files: &[LiveFile]) -> lakepin_lake::Result<Vec<Fi
     buckets::of_table(table, files).await
 }
 
-fn sizes(check: Check, files: &[LiveFile]) -> Finding {
+fn sizes(check: Check, files: &[LiveFile], step: usize) -> Finding {
     let small = files.iter().filter(|file| file.rows < SMALL_FILE_ROWS).count();
     let deletes: HashSet<_> = files.iter().flat_map(|file| &file.deletes).collect();
     let bytes = ByteSize(files.iter().map(|file| file.size).sum());
-    let finding = format!("{} data files of {bytes}, {} delete files", files.len(), deletes.len());
+    let mut finding =
+        format!("{} data files of {bytes}, {} delete files", files.len(), deletes.len());
+    if step > 1 {
+        finding += &format!(" in one of every {step} manifests");
+    }
     if small >= MANY_SMALL_FILES && small > files.len() / 2 {
         let rows = HumanCount(SMALL_FILE_ROWS);
         let cost = "so hits share no reads and nodes mount slowly";

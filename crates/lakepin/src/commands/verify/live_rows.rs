@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use futures::{StreamExt, TryStreamExt, stream};
-use lakepin_lake::{LiveFile, Table};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use lakepin_lake::{LiveFile, Manifest, Table};
 use lakepin_pages::{Projection, Scan, ScanOptions};
 use lakepin_segment::vector::{Metric, values};
 
@@ -13,7 +13,8 @@ const MAX_PARALLEL_FILES: usize = 16;
 /// The part of a table that is read: one vector column of one snapshot, and some other columns.
 pub struct LiveRows {
     pub table: Table,
-    pub files: Vec<LiveFile>,
+    /// Those of the snapshot.
+    pub manifests: Vec<Manifest>,
     /// The vector column comes first.
     pub projection: Projection,
     pub metric: Metric,
@@ -45,11 +46,13 @@ impl LiveRows {
     ) -> anyhow::Result<F> {
         let scan = |file: LiveFile| {
             let findings = start(&file.location);
-            tokio::spawn(self.clone().scan_file(file, findings))
+            tokio::spawn(self.clone().scan_file(file, findings)).err_into()
         };
-        let mut scans = stream::iter(self.files.clone())
-            .map(scan)
-            .buffer_unordered(crate::process::cores().min(MAX_PARALLEL_FILES));
+        let files = self.table.scan_files(&self.manifests).await?.err_into::<anyhow::Error>();
+        let files = files.map_ok(|some| stream::iter(some).map(anyhow::Ok)).try_flatten();
+        let mut scans = files
+            .map_ok(scan)
+            .try_buffer_unordered(crate::process::cores().min(MAX_PARALLEL_FILES));
         let mut overall = start("");
         while let Some(of_file) = scans.try_next().await? {
             overall.merge(of_file?);

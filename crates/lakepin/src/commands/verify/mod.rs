@@ -11,9 +11,11 @@ use std::io::Write;
 use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
 use indicatif::HumanCount;
+use lakepin_blocks::ObjectId;
+use lakepin_indexer::Part;
 use lakepin_lake::{Catalog, TableName};
 use lakepin_query::api::{ErrorCode, SnapshotId};
-use lakepin_version::{Index, Versions};
+use lakepin_version::{Index, VersionEntry, Versions};
 
 use super::published::Published;
 use super::spinner;
@@ -34,6 +36,12 @@ pub struct Args {
     /// Draws the queries
     #[arg(long, value_name = "N", default_value_t = 1)]
     seed: u64,
+    /// Check only this part of the version, such as 3/20, and not its recall
+    #[arg(long, value_name = "I/N", requires = "snapshot", conflicts_with_all = ["queries", "seed"])]
+    part: Option<Part>,
+    /// The snapshot whose version the parts check
+    #[arg(long, value_name = "ID", requires = "part", allow_negative_numbers = true)]
+    snapshot: Option<i64>,
     /// Print one JSON object
     #[arg(long)]
     json: bool,
@@ -42,6 +50,9 @@ pub struct Args {
 #[derive(serde::Serialize)]
 struct Report {
     snapshot: Option<SnapshotId>,
+    /// Names the version of which a part was checked.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    version: Option<ObjectId>,
     rows: u64,
     files: usize,
     segments: usize,
@@ -59,6 +70,22 @@ pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
 
     let progress = spinner("{spinner} {msg} ({elapsed})");
     progress.set_message("checking coverage and checksums");
+    let show = |done, all| {
+        progress.set_message(format!("checking coverage and checksums: {done} of {all} files"))
+    };
+    let (checked, version) = match args.part.zip(args.snapshot) {
+        Some((part, snapshot)) => {
+            let version = version_of(&index, snapshot).await?;
+            (
+                lakepin_indexer::verify_part(&index, version, part, &show).await?,
+                Some(version.root.id),
+            )
+        }
+        None => {
+            let whole = async |index| check(&catalog, index, &show).await;
+            (outlasting_expiry(&catalog, &args.table, whole).await?, None)
+        }
+    };
     let lakepin_indexer::Report {
         snapshot_id,
         files,
@@ -68,12 +95,9 @@ pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
         bytes,
         mut problems,
         ..
-    } = outlasting_expiry(&catalog, &args.table, async |index| {
-        check(&catalog, index, &progress).await
-    })
-    .await?;
+    } = checked;
     let mut recall = Vec::new();
-    if problems.is_empty() && args.queries > 0 {
+    if problems.is_empty() && args.queries > 0 && version.is_none() {
         progress.set_message("comparing searches with a full scan");
         let measure = async |index: Index| {
             let version = Published::open(&index).await?;
@@ -87,11 +111,24 @@ pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
     let low = recall.iter().filter(|kind| kind.recall < PROMISED_RECALL);
     problems.extend(low.map(|kind| format!("recall is under {PROMISED_RECALL}: {kind}")));
     let snapshot = snapshot_id.map(SnapshotId);
-    let report = Report { snapshot, rows, files, segments, objects, bytes, recall, problems };
+    let report =
+        Report { snapshot, version, rows, files, segments, objects, bytes, recall, problems };
     let text = if args.json { serde_json::to_string(&report)? + "\n" } else { report.to_text() };
     std::io::stdout().write_all(text.as_bytes())?;
     ensure!(report.problems.is_empty(), exit::check_failed("the index did not pass"));
     Ok(())
+}
+
+async fn version_of(index: &Index, snapshot: i64) -> anyhow::Result<VersionEntry> {
+    let is_retained = index.table.metadata.snapshot_by_id(snapshot).is_some();
+    ensure!(
+        is_retained,
+        ErrorCode::NotFound.because(format!("the table has no snapshot {snapshot}"))
+    );
+    let versions = Versions::load_what_is_left(&mut index.state.clone(), &index.store).await?;
+    let lacking =
+        || ErrorCode::IndexBehind.because(format!("snapshot {snapshot} has no version yet"));
+    versions.entry(snapshot).with_context(lacking)
 }
 
 /// Runs a `stage` on the current version, and again if it fails and that snapshot has expired.
@@ -121,22 +158,19 @@ async fn outlasting_expiry<T>(
 async fn check(
     catalog: &Catalog,
     mut index: Index,
-    progress: &indicatif::ProgressBar,
+    show: &(dyn Fn(usize, usize) + Sync),
 ) -> anyhow::Result<lakepin_indexer::Report> {
-    let show = |done, all| {
-        progress.set_message(format!("checking coverage and checksums: {done} of {all} files"))
-    };
     let mut lost_before = Vec::new();
     for _ in 0..MOST_PASSES {
-        let (checked, report) =
-            (index.state.current, lakepin_indexer::verify_with_progress(&index, &show).await?);
+        let checked = index.state.current.context("no version is published")?;
+        let report = lakepin_indexer::verify_part(&index, checked, Part::WHOLE, show).await?;
         if report.lost.is_empty() || report.lost.iter().any(|it| lost_before.contains(it)) {
             return Ok(report);
         }
         index = Index::load(catalog, &index.table.name).await?;
         let versions = Versions::load_what_is_left(&mut index.state.clone(), &index.store).await?;
         let mut kept = versions.retained(&index.table).into_iter().chain(index.state.current);
-        if kept.any(|entry| Some(entry) == checked) {
+        if kept.any(|entry| entry == checked) {
             return Ok(report);
         }
         lost_before = report.lost;
@@ -153,6 +187,7 @@ impl Report {
             ("coverage", format!("{rows} live rows of {files} files, in {segments} segments")),
             ("checksums", format!("{objects} index files of {bytes}")),
         ];
+        lines.extend(self.version.map(|version| ("version", version.to_string())));
         lines.extend(self.recall.iter().map(|kind| ("recall@10", kind.to_string())));
         lines.extend(self.problems.iter().map(|problem| ("PROBLEM", problem.clone())));
         lines.extend(self.problems.is_empty().then(|| ("passed", String::new())));

@@ -53,9 +53,9 @@ pub async fn measure(
         return Ok(Vec::new());
     }
     // The snapshot may expire during the scans, so all that takes its name comes first.
-    let (held, files) = tokio::try_join!(
+    let (held, manifests) = tokio::try_join!(
         async { Ok(lone_node(catalog).await?.hold(&table, SnapshotId(snapshot_id)).await?) },
-        async { anyhow::Ok(version.table.live_files(snapshot_id).await?) },
+        async { anyhow::Ok(version.table.manifests(snapshot_id).await?) },
     )?;
     let labels = probes::labels(root);
     let mut measured = Vec::new();
@@ -67,7 +67,7 @@ pub async fn measure(
             Projection::new(&root.snapshot_schema, &fields, root.name_mapping.as_ref())?;
         let rows = Arc::new(LiveRows {
             table: version.table.clone(),
-            files: files.clone(),
+            manifests: manifests.clone(),
             projection,
             metric: column.metric,
         });
