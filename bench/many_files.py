@@ -3,7 +3,8 @@
 files are those of one folder, to which the others are links."""
 
 import argparse
-import json
+import random
+import subprocess
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -16,10 +17,11 @@ import numpy as np
 import large_lake
 import runner
 from bulk_table import Commit, File
-from deployment import Json, call, cpu_seconds, flags, is_ready, memory_bytes, peak_memory_bytes
+from deployment import Json, cpu_seconds, flags, is_ready, memory_bytes, peak_memory_bytes
 from large_lake import Lake, Results
 
 FILES_A_MANIFEST = 1000
+OBJECTS = "store/*/*/_lakepin/**/objects/*"
 
 
 @dataclass
@@ -28,6 +30,7 @@ class Manifest:
     # Its files are those of the first folder from `first` on, in this `folder`.
     folder: str
     first: int
+    dead_rows: int = 0
 
 
 class Table:
@@ -65,12 +68,14 @@ class Table:
         return self.lake.commit(*self.writer.mirror(self.new))
 
     def expire(self, manifests: int) -> Commit:
+        self.rows += sum(one.dead_rows for one in self.manifests[:manifests])
         records, files = self.take(manifests)
         self.rows -= len(files) * self.args.file_rows
         return self.writer.commit([], records)
 
     def compact(self) -> Commit:
-        """Moves the rows of a manifest's files to other files."""
+        """Moves the rows of a manifest's files to other files, in which the dead ones live."""
+        self.rows += self.manifests[0].dead_rows
         records, files = self.take(1)
         moved = self.writer.mirror([file._replace(added_in=None) for file in files])
         return self.writer.commit(self.writer.manifests(moved), records)
@@ -81,23 +86,24 @@ class Table:
 
     def delete(self) -> Commit:
         """Deletes a row of each of up to 100 scattered files, by a delete file each."""
-        count = min(100, len(self.manifests))
-        chosen = self.writer.random.choice(len(self.manifests), count, replace=False)
-        files = [self.files_of(self.manifests[at])[-1 - self.upserted] for at in chosen]
-        self.upserted += 1
-        self.rows -= count
+        chosen = random.Random(1).sample(self.manifests, min(100, len(self.manifests)))
+        files = [self.files_of(manifest)[0] for manifest in chosen]
+        self.kill_a_row_of(chosen)
         return self.lake.commit(*(self.writer.positions_file(file, 0) for file in files))
 
     def upsert(self) -> Commit:
         """Replaces the rows that have one key, of which each folder has one."""
         self.upserted += 1
-        key = np.array([(len(self.distinct) - self.upserted) * self.args.file_rows + 1])
-        self.rows += 1 - self.copies_of_last()
+        key = np.array([len(self.distinct) * self.args.file_rows - self.upserted])
+        last = len(self.distinct) - FILES_A_MANIFEST
+        self.kill_a_row_of([one for one in self.manifests if one.first >= last])
+        self.rows += 1
         return self.lake.commit(self.writer.data_file(key), self.writer.delete_file(key))
 
-    def copies_of_last(self) -> int:
-        last = len(self.distinct) - FILES_A_MANIFEST
-        return sum(one.first >= last for one in self.manifests)
+    def kill_a_row_of(self, manifests: list[Manifest]) -> None:
+        for manifest in manifests:
+            manifest.dead_rows += 1
+        self.rows -= len(manifests)
 
 
 @contextmanager
@@ -112,26 +118,35 @@ def watching_memory(pid: int) -> Iterator[Json]:
 
 def timed(lake: Lake, commit: Callable[[], Commit]) -> Json:
     pid = lake.servers["indexer-0"].pid
-    made = commit()
-    before = lake.usage()
+    before, made = lake.usage(), commit()
     with watching_memory(pid) as report:
-        report["searchable_s"] = round(lake.await_commit(made), 1)
+        lake.await_commit(made)
+        report["searchable_s"] = round(time.monotonic() - made.at, 1)
     used = {name: round(now - before[name]) for name, now in lake.usage().items()}
     return report | {name: used[name] for name in ("indexer_cpu_ms", "indexer_requests")}
 
 
+def start_planner(lake: Lake) -> subprocess.Popen[bytes]:
+    """It has one thread, so that little of its memory is that of tasks."""
+    return lake.start_under_test("indexer-0", "indexer", "indexer", "--threads=1")
+
+
+def start_helpers(lake: Lake) -> None:
+    """Starts the indexers beside the planner."""
+    for number in range(1, lake.args.indexers):
+        settings = flags(threads=lake.args.threads)
+        lake.start_under_test(f"indexer-{number}", "indexer", "indexer", *settings)
+
+
 def first_indexing(lake: Lake, args: argparse.Namespace) -> Json:
-    """The planner has one thread, and is joined by the other indexers once it plans."""
 
     def join() -> None:
         while not any(lake.folder.glob("store/*/*/_lakepin/**/planner")):
             time.sleep(0.1)
-        for number in range(1, args.indexers):
-            settings = flags(threads=args.threads)
-            lake.start_under_test(f"indexer-{number}", "indexer", "indexer", *settings)
+        start_helpers(lake)
 
     lake.start_store(args.stores)
-    planner = lake.start_under_test("indexer-0", "indexer", "indexer", "--threads=1")
+    planner = start_planner(lake)
     started, creating = time.monotonic(), lake.create_index()
     threading.Thread(target=join, daemon=True).start()
     with lake.fast_store():
@@ -163,37 +178,38 @@ def takeover(lake: Lake, commit: Callable[[], Commit]) -> Json:
     for name in [name for name in lake.servers if name.startswith("indexer")]:
         lake.servers[name].kill()
         lake.servers.pop(name).wait()
-    waiting, settings = commit(), flags(threads=lake.args.threads)
-    planner = lake.start_under_test("indexer-0", "indexer", "indexer", *settings)
+    waiting, planner = commit(), start_planner(lake)
     seconds = round(lake.await_commit(waiting), 1)
     return {"seconds": seconds, "planner_peak_mb": peak_memory_bytes(planner.pid) >> 20}
 
 
 def warm_query(lake: Lake) -> Json:
     query = {"filter": "label = 7", "select": ["id", "notes"], "limit": 10, "explain": True}
-    answers = [lake.search(**query) for _ in range(3)]
-    return {"explain": json.dumps(answers[-1].get("explain", answers[-1]))[:600]}
+    explained = [lake.search(**query) for _ in range(3)][-1]["explain"]
+    return {name: explained[name] for name in ("waves", "cpu_ms", "segments")}
 
 
 def scenario(lake: Lake, args: argparse.Namespace) -> Results:
     table = Table(lake, args)
     yield "a first indexing", first_indexing(lake, args)
+    yield "its size", {"mb": sum(it.stat().st_size for it in lake.folder.glob(OBJECTS)) >> 20}
     for count in args.nodes:
         yield f"{count} empty nodes", start_of_nodes(lake, count, table.first)
     yield "a warm query", warm_query(lake)
     yield "a takeover", takeover(lake, lake.append)
     table.rows += 10
+    start_helpers(lake)
     with watching_memory(lake.servers["indexer-0"].pid) as memory:
         report = lake.under_load(table.append, 1)
     yield f"{args.new_files} new files a second", report | memory
     fifth = len(table.manifests) // 5
-    for name, commit in (
-        ("position deletes", table.delete),
-        ("the first upsert", table.upsert),
-        ("an upsert", table.upsert),
-    ):
-        yield name, timed(lake, commit)
-    yield "a takeover with an upsert", takeover(lake, table.upsert)
+    yield "position deletes", timed(lake, table.delete)
+    if args.upserts:
+        with lake.fast_store():
+            yield "the first upsert", timed(lake, table.upsert)
+        yield "an upsert", timed(lake, table.upsert)
+        yield "a takeover with an upsert", takeover(lake, table.upsert)
+        start_helpers(lake)
     for name, commit in (
         ("a compaction of 1,000 files", table.compact),
         ("an expiry of 1,000 files", lambda: table.expire(1)),
@@ -202,7 +218,7 @@ def scenario(lake: Lake, args: argparse.Namespace) -> Results:
     ):
         yield name, timed(lake, commit)
     lake.check_rows(table.rows)
-    yield "the index", json.loads(call(f"{lake.nodes[0].url}/v1/tables/{lake.name}"))["segments"]
+    yield "the end", {"rows": table.rows}
 
 
 def parser() -> argparse.ArgumentParser:
@@ -212,7 +228,7 @@ def parser() -> argparse.ArgumentParser:
     result.add_argument("lakepin", nargs="+", type=runner.binary, help="binaries to measure")
     sizes = {"files": 1_000_000, "file_rows": 4, "new_files": 500, "new_file_rows": 400}
     others = {"dimensions": 8, "indexers": 3, "threads": 4, "stores": 2, "seconds": 60}
-    for flag, default in (sizes | others | {"repeats": 1}).items():
+    for flag, default in (sizes | others | {"upserts": 1, "repeats": 1}).items():
         result.add_argument(f"--{flag.replace('_', '-')}", type=int, default=default, help=" ")
     result.add_argument("--nodes", type=int, nargs="+", default=[8, 1], help="sizes to start")
     result.add_argument("--out", type=Path, help="append each run's result, as a line of JSON")
@@ -221,4 +237,5 @@ def parser() -> argparse.ArgumentParser:
 
 
 if __name__ == "__main__":
+    large_lake.PATIENCE_S = 3600
     large_lake.main(parser().parse_args())
