@@ -212,3 +212,29 @@ def test_a_rebuild_that_the_previous_release_has_begun_is_finished(tmp_path, num
         check(new, table, REQUESTS)
         check_exact(new, table, kept.snapshot_id, [*REQUESTS, BY_LOST_COLUMN], ref="rewritten")
         lake.lakepin("verify", TABLE)
+
+
+def test_deletes_go_on_from_the_keys_and_delete_files_of_the_previous_release(tmp_path):
+    def delete(*frame_ids):
+        writer.commit(table, [writer.equality_deletes(table, frame_id=list(frame_ids))])
+
+    with Lake(tmp_path) as lake:
+        table = lake.create_table(TABLE, frames(0, 300))
+        (first_file,) = writer.locations(table)
+        with previous_release(), Service(lake, **BRISK) as old:
+            old.index(table, *FRAME_INDEX)
+            for start in range(300, 900, 100):
+                writer.append(table, frames(start, 100))
+                delete(start - 1, start + 1)
+                old.catch_up(table)
+            positions = writer.position_deletes(table, first_file, [5, 6])
+            writer.commit(table, [positions])
+            old.catch_up(table)
+        with Service(lake, **BRISK) as new:
+            for start in range(900, 1500, 100):
+                writer.append(table, frames(start, 100))
+                delete(*range(start // 100, start + 100, 50))
+                check(new, table)
+            writer.commit(table, remove=[positions.file_path])
+            check(new, table)
+            lake.lakepin("verify", TABLE)
