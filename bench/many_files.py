@@ -17,7 +17,7 @@ import numpy as np
 import large_lake
 import runner
 from bulk_table import Commit, File
-from deployment import Json, cpu_seconds, flags, is_ready, memory_bytes, peak_memory_bytes
+from deployment import Json, call, cpu_seconds, flags, is_ready, memory_bytes, peak_memory_bytes
 from large_lake import Lake, Results
 
 FILES_A_MANIFEST = 1000
@@ -116,8 +116,14 @@ def watching_memory(pid: int) -> Iterator[Json]:
     report["planner_mb"] = max(seen) >> 20
 
 
+def forget_requests(lake: Lake) -> None:
+    """The store counts them by key, which takes much of its memory here."""
+    call(f"{lake.store_url}/_reset", "POST")
+
+
 def timed(lake: Lake, commit: Callable[[], Commit]) -> Json:
     pid = lake.servers["indexer-0"].pid
+    forget_requests(lake)
     before, made = lake.usage(), commit()
     with watching_memory(pid) as report:
         lake.await_commit(made)
@@ -149,7 +155,7 @@ def first_indexing(lake: Lake, args: argparse.Namespace) -> Json:
     planner = start_planner(lake)
     started, creating = time.monotonic(), lake.create_index()
     threading.Thread(target=join, daemon=True).start()
-    with lake.fast_store():
+    with lake.fast_store(), large_lake.repeating(lambda: forget_requests(lake), 0.1):
         if creating.wait() != 0:
             raise RuntimeError((lake.folder / "logs" / "create.log").read_text()[-2000:])
     (lake.folder / "index.json").write_text("{}")
@@ -199,6 +205,7 @@ def scenario(lake: Lake, args: argparse.Namespace) -> Results:
     yield "a takeover", takeover(lake, lake.append)
     table.rows += 10
     start_helpers(lake)
+    forget_requests(lake)
     with watching_memory(lake.servers["indexer-0"].pid) as memory:
         report = lake.under_load(table.append, 1)
     yield f"{args.new_files} new files a second", report | memory

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
-use lakepin_blocks::{ObjectId, ObjectRef};
+use lakepin_blocks::{Block, ObjectId, ObjectRef};
 use lakepin_version::LedgerRun;
 use tokio::sync::OnceCell;
 
@@ -17,8 +17,8 @@ use crate::ledger_run::{Entry, Filed, Filing, Shard, entries_in, shards_for};
 use crate::site::Site;
 
 const PARALLEL_LOOKUPS: usize = 256;
-/// One look-up takes this many keys at most, which bounds the blocks that it holds.
-const KEYS_PER_LOOKUP: usize = 16;
+/// One look-up reads this many blocks at most.
+const BLOCKS_A_LOOKUP: usize = 16;
 
 /// Some runs, oldest first. An entry overrides those of earlier runs.
 pub struct Pages {
@@ -51,12 +51,22 @@ impl Pages {
     /// What is filed under any of `keys`.
     pub async fn find(&self, mut keys: Vec<u128>) -> Result<Filing> {
         keys.sort_unstable();
-        let mut lookups = Vec::new();
-        for LedgerRun { shards, .. } in &self.runs {
-            let shard = |key: &u128| shards[shard_of(*key, shards.len())];
+        let (mut shards, mut headers, mut lookups) = (Vec::new(), Vec::new(), Vec::new());
+        for run in &self.runs {
+            let shard = |key: &u128| run.shards[shard_of(*key, run.shards.len())];
             for keys in keys.chunk_by(|a, b| shard(a) == shard(b)) {
-                lookups
-                    .extend(keys.chunks(KEYS_PER_LOOKUP).map(|it| self.find_in(shard(&it[0]), it)));
+                shards.push((shard(&keys[0]), keys));
+                headers.push(self.header(shard(&keys[0])));
+            }
+        }
+        let headers: Vec<_> =
+            stream::iter(headers).buffered(PARALLEL_LOOKUPS).try_collect().await?;
+        for ((object, keys), header) in shards.into_iter().zip(headers) {
+            let filter = self.opened[&object.id].filter.get();
+            let passes = |key: &u128| filter.is_none_or(|filter| filter.may_hold(*key));
+            let blocks = header.blocks_with(&keys.iter().copied().filter(passes).collect_vec());
+            for blocks in blocks.chunks(BLOCKS_A_LOOKUP) {
+                lookups.push(self.find_in((object, header), blocks.to_vec(), keys));
             }
         }
         latest(stream::iter(lookups).buffered(PARALLEL_LOOKUPS).try_concat().await?)
@@ -77,10 +87,14 @@ impl Pages {
         stream::iter(reads).buffered(PARALLEL_LOOKUPS).try_concat().await
     }
 
-    async fn find_in(&self, object: ObjectRef, keys: &[u128]) -> Result<Vec<Entry>> {
-        let (header, filter) = (self.header(object).await?, &self.opened[&object.id].filter);
-        let passes = |key: &u128| filter.get().is_none_or(|filter| filter.may_hold(*key));
-        let blocks = header.blocks_with(&keys.iter().copied().filter(passes).collect_vec());
+    /// The entries in some `blocks` of a shard that have any of `keys`. Its filter comes in the same wave.
+    async fn find_in(
+        &self,
+        (object, header): (ObjectRef, &Shard),
+        blocks: Vec<Block>,
+        keys: &[u128],
+    ) -> Result<Vec<Entry>> {
+        let filter = &self.opened[&object.id].filter;
         let read_filter = || self.site.read(object, |reads| header.filter(reads, object.id));
         let (blocks, _) = tokio::try_join!(
             self.site.blocks(object, &blocks),
