@@ -80,6 +80,14 @@ def test_a_large_lake_is_kept_up_with(condition, tmp_path):
     assert reports and all(report["commits"] > 0 and report["refused"] == 0 for report in reports)
 
 
+def test_each_kind_of_commit_is_followed_in_a_table_of_many_files():
+    """This script too fails if the rows are miscounted."""
+    script = [sys.executable, REPOSITORY / "bench" / "many_files.py", LAKEPIN]
+    shape = ["--files=5000", "--new-files=5", "--new-file-rows=10"]
+    plan = ["--seconds=2", "--indexers=1", "--stores=1", "--threads=1", "--nodes=1"]
+    subprocess.run([*script, *shape, *plan], check=True)
+
+
 def test_greedy_clients_and_store_faults_leave_the_answers_right(tmp_path):
     out = tmp_path / "result.jsonl"
     table = ["--rows=20000", "--dimensions=8", f"--data={tmp_path / 'data'}", "--cache-scale=200"]

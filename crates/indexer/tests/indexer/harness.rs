@@ -210,6 +210,13 @@ impl Writer {
         index.check(&root, &self.state().live()).await;
         let report = lakepin_indexer::verify(&index.loaded).await.unwrap();
         assert_eq!((report.problems, report.rows), (vec![], self.state().live().len() as u64));
+        root
+    }
+
+    /// Checks that the parts of a `verify` of the head add up to the whole.
+    pub async fn check_parts(&self) {
+        let index = Index::at_head(&self.catalog, &self.name).await;
+        let report = lakepin_indexer::verify(&index.loaded).await.unwrap();
         let (mut rows, mut files, mut segments) = (0, 0, 0);
         for part in ["1/3", "2/3", "3/3"].map(|part| part.parse().unwrap()) {
             let version = index.state.current.unwrap();
@@ -221,7 +228,6 @@ impl Writer {
                 (rows + part.rows, files + part.files, segments + part.segments);
         }
         assert_eq!((rows, files, segments), (report.rows, report.files, report.segments));
-        root
     }
 
     /// Waits until every retained snapshot has a version, and checks each.

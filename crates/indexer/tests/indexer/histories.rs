@@ -222,6 +222,7 @@ async fn leaps_over_many_changes_lead_to_their_snapshots() {
                 history.change().await;
             }
             history.writer.checked_head().await;
+            history.writer.check_parts().await;
             indexer.stop().await;
         }
         let _indexer = lake.indexer().await;
