@@ -62,7 +62,8 @@ impl Reach {
             Some(Int | Long) => (number.and_then(|it| digits(text, it, 0)), NUMBER),
             Some(Decimal { scale, .. }) => (number.and_then(|it| digits(text, it, *scale)), NUMBER),
             Some(Date | Time | Timestamp | Timestamptz | TimestampNs | TimestamptzNs) => {
-                let nanos = length_in_nanos(text).filter(|nanos| *nanos >= 0 && number.is_none());
+                let nanos =
+                    length_in_nanos(text.trim()).filter(|nanos| *nanos >= 0 && number.is_none());
                 (
                     nanos.map(Self::Whole),
                     "a length of time with a unit of up to weeks, such as `2s` or `500ms`",
