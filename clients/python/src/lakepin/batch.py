@@ -26,6 +26,8 @@ class Batch:
         """Each answer, by its query's place among those that were given, and in that order."""
         self.errors: dict[int, Error] = {}
         """With `skip_errors`, why each of the other queries failed."""
+        self._no_hits: Result | None = None
+        """If no query was answered, a result that has the columns which theirs would have had."""
 
     @property
     def unfinished(self) -> list[int]:
@@ -37,12 +39,12 @@ class Batch:
 
         It gets more underscores if the table has a column of that name.
         """
-        name = "_query"
-        while any(name in result.to_arrow().column_names for result in self.results.values()):
+        name, results = "_query", {0: self._no_hits} if self._no_hits is not None else self.results
+        while any(name in result.to_arrow().column_names for result in results.values()):
             name = f"_{name}"
         tables = [
             result.to_arrow().append_column(name, pa.repeat(index, len(result)))
-            for index, result in self.results.items()
+            for index, result in results.items()
         ]
         hits = pa.concat_tables(tables or [pa.table({})], promote_options="default")
         return hits.replace_schema_metadata()

@@ -3,6 +3,7 @@
 import math
 import os
 from collections.abc import Callable, Iterator, Sequence
+from contextlib import suppress
 from typing import Any, Self, Unpack, cast
 from urllib.parse import quote
 
@@ -35,6 +36,8 @@ MAX_PAGE_ROWS = 10_000
 EXPORT_DEADLINE_MS = 20_000
 # Asks only which snapshot answers.
 PROBE: dict[str, Any] = {"limit": 0, "select": []}
+# Beside the snapshot, these decide the columns of a result.
+_COLUMN_ARGUMENTS = ["select", "reading", "max_staleness_ms"]
 
 
 class Client:
@@ -170,8 +173,8 @@ class Table:
     ) -> Batch:
         """Runs many queries on one snapshot, with fewer store requests than one by one.
 
-        `queries` may be a matrix with a vector a row, a table of keys with an example a row, or the
-        path of a `.npy` or `.csv` file that holds one.
+        `queries` may be a matrix or a list with a vector a row, a table of keys with an example a
+        row, or the path of a `.npy` or `.csv` file that holds one.
 
         Otherwise each is a dictionary of `search`'s arguments, which go before the `shared` ones,
         except that both filters hold. Only the shared ones may name the snapshot or its staleness.
@@ -190,6 +193,11 @@ class Table:
         of_all = {"snapshot": choice} | _staleness(request_for(shared))
         sender = Sender(f"{self._path}/batch", of_all, skip_errors, complete)
         batch = sender.run(whole, self._nodes, progress)
+        if not batch.results:
+            named: Any = {it: shared.get(it) for it in [*SNAPSHOT_NAMES, *_COLUMN_ARGUMENTS]}
+            # What is wrong with these has been listed for each query.
+            with suppress(*[Error] * bool(batch.errors)):
+                batch._no_hits = self.search(**named, limit=0)
         if newest is not None:
             self._seen.add(batch.snapshot, newest.index_id, after=newest.snapshot)
         return batch

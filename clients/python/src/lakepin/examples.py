@@ -1,7 +1,7 @@
 """Examples and queries from the forms in which people hold them."""
 
 import os
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from itertools import pairwise
 from pathlib import Path
 from typing import Any, Protocol, TypeAlias, cast
@@ -16,6 +16,10 @@ from .query import Array, Query, plain
 # In CSV, lakepin writes an apostrophe before text that starts with one of these.
 FORMULA_STARTS = tuple("=+-@\t\r")
 PANDAS_NULLS = ("nan", "NaT", "<NA>")
+_WANTED = (
+    "a batch takes dictionaries such as {'like': 'frame_id = 7'}, a vector a row, or a table of "
+    "keys that names its columns"
+)
 
 
 class Frame(Protocol):
@@ -24,7 +28,7 @@ class Frame(Protocol):
     def __arrow_c_stream__(self, requested_schema: Any = None) -> Any: ...
 
 
-Queries: TypeAlias = Iterable[Query] | Array | Frame | FilePath
+Queries: TypeAlias = Iterable[Query] | Iterable[Sequence[float] | Array] | Array | Frame | FilePath
 
 
 def example(row: Mapping[str, Any]) -> str:
@@ -52,22 +56,55 @@ def _check_unique(columns: list[str], where: object) -> None:
             raise BadRequest(f"{where} names `{key}` twice")
 
 
-def queries_in(source: Queries) -> Iterable[Query]:
+def queries_in(source: Queries) -> list[Query]:
     """A query for each vector of a matrix, or for each row of a table of keys."""
     found: Any = _read(Path(source)) if isinstance(source, str | os.PathLike) else source
-    if hasattr(found, "__arrow_c_stream__"):
-        if hasattr(found, "reset_index"):
-            found = found.reset_index(drop=True)
-        table = pa.table(found)
-        _check_unique(table.column_names, "the table of examples")
-        keys = _keys_among(table.column_names)
-        rows = zip(*table.select(keys).columns, strict=True)
-        return [{"like": example(dict(zip(keys, row, strict=True)))} for row in rows]
-    if not hasattr(found, "ndim"):
-        return cast(Iterable[Query], found)
-    if found.ndim != 2:
+    if hasattr(found, "__arrow_c_stream__") and not _is_column(found):
+        keys = _keys_of(found)
+        rows = zip(*keys.columns, strict=True)
+        return [{"like": example(dict(zip(keys.column_names, it, strict=True)))} for it in rows]
+    if getattr(found, "ndim", 1) not in (1, 2):
         raise BadRequest(f"a batch needs a vector a row, not the shape {tuple(found.shape)}")
-    return [{"vector": vector} for vector in found]
+    if isinstance(found, Mapping) or not isinstance(found, Iterable):
+        raise BadRequest(f"{_WANTED}, not a {type(found).__name__}")
+    return [_query_of(item) for item in found]
+
+
+def _is_column(found: Any) -> bool:
+    if isinstance(found, pa.ChunkedArray):
+        return not pa.types.is_struct(found.type)
+    return len(getattr(found, "shape", ())) == 1
+
+
+def _keys_of(frame: Any) -> pa.Table:
+    """Arrow may have no type for the other columns of a data frame."""
+    try:
+        if not hasattr(frame, "reset_index"):
+            frame = pa.table(frame)
+        is_arrow = isinstance(frame, pa.Table)
+        names = frame.column_names if is_arrow else [str(name) for name in frame.columns]
+        _check_unique(names, "the table of examples")
+        places = [names.index(key) for key in _keys_among(names)]
+        return (
+            frame.select(places)
+            if is_arrow
+            else pa.table(frame.iloc[:, places].reset_index(drop=True))
+        )
+    except (pa.ArrowException, ValueError) as cause:
+        raise BadRequest(f"the table of examples should hold only keys: {cause}") from cause
+
+
+def _query_of(item: Any) -> Query:
+    if isinstance(item, Mapping):
+        return cast(Query, item)
+    vector = item.as_py() if isinstance(item, pa.Scalar) else item
+    if (
+        isinstance(vector, str | bytes)
+        or not isinstance(vector, Iterable)
+        or getattr(vector, "ndim", 1) == 0
+    ):
+        raise BadRequest(f"{_WANTED}, and one of them is {item!r:.100}")
+    return cast(Query, {"vector": vector})
 
 
 def _read(path: Path) -> Any:

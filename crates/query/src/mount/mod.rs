@@ -8,6 +8,7 @@ mod confines;
 mod differences;
 mod files;
 mod kind;
+mod light_fields;
 mod lowest;
 mod mounts;
 mod objects;
@@ -27,7 +28,7 @@ use std::sync::{Arc, OnceLock};
 
 use foldhash::{HashMap, HashSet};
 use futures::future::try_join_all;
-use iceberg::spec::{PrimitiveType, Schema, Type};
+use iceberg::spec::Schema;
 use lakepin_blocks::ObjectId;
 use lakepin_cluster::{Members, NodeId};
 use lakepin_directory::{Directory, LiveRows};
@@ -35,7 +36,7 @@ use lakepin_pages::Projection;
 use lakepin_segment::{Columns, RowSet};
 use lakepin_serving::placement::Placement;
 use lakepin_serving::spread::Spread;
-use lakepin_version::{Root, is_vector};
+use lakepin_version::Root;
 use parking_lot::Mutex;
 use strum::{EnumCount, VariantArray};
 use tokio::sync::OnceCell;
@@ -132,20 +133,9 @@ impl Version {
         if as_written { &self.columns_as_written } else { &self.root.columns }
     }
 
-    /// The columns of a query that selects none: all but vectors and binary columns, variants too.
+    /// The columns of a query that selects none.
     pub fn default_fields(&self, as_written: bool) -> Vec<i32> {
-        let is_binary = |kind: &Type| {
-            matches!(
-                kind,
-                Type::Primitive(PrimitiveType::Binary | PrimitiveType::Fixed(_)) | Type::Variant(_)
-            )
-        };
-        let columns = self.schema(as_written).as_struct().fields().iter();
-        columns
-            .filter(|column| !is_vector(&column.field_type) && !is_binary(&column.field_type))
-            .map(|column| column.id)
-            .filter(|field| self.root.columns.vectors.iter().all(|vector| vector.field != *field))
-            .collect()
+        light_fields::of(self.schema(as_written).as_struct(), &self.root.columns.vectors)
     }
 
     pub fn snapshot_id(&self) -> Option<i64> {

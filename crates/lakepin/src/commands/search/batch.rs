@@ -42,10 +42,12 @@ pub fn snapshot_of(
     Ok(snapshot)
 }
 
-/// Writes each query's hits as they come: its first page, or `all` its pages.
+/// Writes each query's hits as they come: its first page, or `all` its pages. If none is answered, the
+/// output gets the `columns` of that request.
 pub async fn run(
     queries: BTreeMap<usize, SearchRequest>,
     all: bool,
+    columns: SearchRequest,
     mut client: Client,
     output: Output,
 ) -> anyhow::Result<SideNames> {
@@ -95,6 +97,14 @@ pub async fn run(
                 batch.give_up(&error);
             }
             retried => retried?,
+        }
+    }
+    if batch.outcome.notes.is_empty() && batch.output.media_type() == ARROW_STREAM {
+        match client.search(&columns, ARROW_STREAM).await {
+            Ok(body) => _ = batch.output.write_page(body, Some(0))?,
+            Err(error) if batch.outcome.faults.is_empty() => return Err(error),
+            // Each query's own error says more.
+            Err(_) => {}
         }
     }
     batch.finish()

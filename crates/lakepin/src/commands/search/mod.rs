@@ -108,7 +108,7 @@ async fn search(args: Args, settings: &Settings) -> anyhow::Result<SideNames> {
             let kept = keep_snapshot(&trial, &mut client, &args.table, name, settings).await?;
             queries.values_mut().for_each(|query| kept.apply_to(query));
         }
-        return batch::run(queries, args.all, client, output).await;
+        return batch::run(queries, args.all, args.query.columns(), client, output).await;
     }
     let (mut request, recorded) = match &args.repeat {
         Some(file) => repeat::repeated(file, &args.query, &mut client).await?,

@@ -143,12 +143,33 @@ impl Query {
             .context(exit::usage(format!("cannot read {}", file.display())))
     }
 
+    /// A request for no hits, whose answer has the columns that the flags select.
+    pub fn columns(&self) -> SearchRequest {
+        let (select, snapshot) = (names(&self.select), self.snapshot_choice());
+        let max_staleness_ms = self.max_staleness_ms;
+        SearchRequest {
+            select,
+            snapshot,
+            max_staleness_ms,
+            limit: Some(0),
+            ..SearchRequest::default()
+        }
+    }
+
+    fn snapshot_choice(&self) -> Option<SnapshotChoice> {
+        (self.at_least.map(|id| SnapshotChoice::AtLeast(SnapshotId(id))))
+            .or(self.snapshot.map(|id| SnapshotChoice::Exact(SnapshotId(id))))
+            .or(self.tag.clone().map(SnapshotChoice::Ref))
+            .or(self.as_of.map(SnapshotChoice::AsOf))
+    }
+
     /// `base` with the fields that flags replace.
     pub fn applied_to(&self, base: SearchRequest) -> anyhow::Result<SearchRequest> {
         self.clone().replace_fields(base)
     }
 
     fn replace_fields(self, base: SearchRequest) -> anyhow::Result<SearchRequest> {
+        let snapshot = self.snapshot_choice();
         let values = self.vector.as_deref().map(vector_file::read).transpose();
         let values = values.context(exit::usage("cannot read --vector"))?;
         let (mut vector, mut text) = (base.vector, base.text);
@@ -196,10 +217,6 @@ impl Query {
             let are_finite = weights.both().iter().all(|weight| weight.is_finite());
             ensure!(are_finite, exit::usage("a weight must be a finite number"));
         }
-        let snapshot = (self.at_least.map(|id| SnapshotChoice::AtLeast(SnapshotId(id))))
-            .or(self.snapshot.map(|id| SnapshotChoice::Exact(SnapshotId(id))))
-            .or(self.tag.map(SnapshotChoice::Ref))
-            .or(self.as_of.map(SnapshotChoice::AsOf));
         let mut side_snapshots = base.side_snapshots;
         side_snapshots.extend(self.side_snapshot.into_iter().map(|(table, it)| (table, Some(it))));
         let aggregates = Some(named_aggregates(&self.aggregate)?).filter(|it| !it.is_empty());
