@@ -5,6 +5,7 @@
 //! takes a look-up. For any other, a `tree` of short `sketch`es rules out nearly all kept vectors for
 //! certain. The true vectors wait on a `shelf`.
 
+mod crew;
 mod shelf;
 mod sketch;
 mod tree;
@@ -15,12 +16,16 @@ use std::io;
 use itertools::Itertools;
 use lakepin_segment::vector::Metric;
 
+pub use crew::Crew;
 pub use shelf::{Shelf, Slot};
 use sketch::{Sketch, Sketcher};
 use tree::Tree;
 
 /// Beside those of the kept vectors, there are up to so many [`Neighbours`] for each.
 const SPARE_NEIGHBOURS: usize = 3;
+/// What one thread takes at a time.
+const PROSPECTS_TOGETHER: usize = 1024;
+const SOUGHT_TOGETHER: usize = 192;
 
 /// A vector of the ranking.
 #[derive(Debug, Clone, Copy)]
@@ -34,6 +39,7 @@ pub struct Offer {
 /// The vectors that were kept so far.
 pub struct Separation {
     gauge: Gauge,
+    crew: Crew,
     /// Fitted to the vectors that wait when the first is offered.
     sketcher: Option<Sketcher>,
     tree: Tree,
@@ -45,7 +51,6 @@ struct Gauge {
     shelf: Shelf,
     metric: Metric,
     least: f64,
-    comparisons: u64,
 }
 
 /// For some places, a vector that lies near the one there.
@@ -53,12 +58,13 @@ struct Gauge {
 struct Neighbours(BTreeMap<u64, Slot>);
 
 /// What is known of an offer before those ahead of it are decided.
+#[derive(Clone, Copy, PartialEq)]
 enum Prospect {
     PassedOver,
     /// It lies near an offer ahead of it, which will probably be kept.
     Follows,
-    /// Its index among the sketches that were sought in the tree.
-    Sought(usize),
+    /// It has to be sought in the tree.
+    Leads,
 }
 
 impl Separation {
@@ -67,9 +73,9 @@ impl Separation {
 
     /// Keeps the vectors of a `shelf` at a score of `least` or more from each other. That is above
     /// zero, and the `metric` is not dot.
-    pub fn new(shelf: Shelf, metric: Metric, least: f64) -> Self {
-        let gauge = Gauge { shelf, metric, least, comparisons: 0 };
-        Self { gauge, sketcher: None, tree: Tree::default(), neighbours: Neighbours::default() }
+    pub fn new(shelf: Shelf, metric: Metric, least: f64, crew: Crew) -> Self {
+        let (tree, neighbours) = Default::default();
+        Self { gauge: Gauge { shelf, metric, least }, crew, sketcher: None, tree, neighbours }
     }
 
     /// Where vectors wait until they are offered.
@@ -77,76 +83,93 @@ impl Separation {
         &mut self.gauge.shelf
     }
 
-    /// How many pairs of true vectors it has compared.
-    pub fn comparisons(&self) -> u64 {
-        self.gauge.comparisons
-    }
-
     /// Tells which of the ranking's next `offers` are kept, and frees the slots of the others. A few
     /// thousand at a time share their search of the tree.
     pub fn keep(&mut self, offers: &[Offer]) -> io::Result<Vec<bool>> {
-        let Self { gauge, sketcher, tree, neighbours } = self;
-        let sketcher = match sketcher {
+        let prospects = self.prospects(offers)?;
+        let Self { ref gauge, crew, ref mut sketcher, ref mut tree, ref mut neighbours } = *self;
+        let sketcher = &*match sketcher {
             Some(sketcher) => sketcher,
             None => sketcher.insert(Sketcher::fit(&gauge.shelf, gauge.metric, gauge.least)?),
         };
-        let (mut prospects, mut sought, mut leaders) = (vec![], vec![], Neighbours::default());
-        for &offer in offers {
-            prospects.push(if neighbours.has_near(offer, gauge)? {
-                Prospect::PassedOver
-            } else if leaders.has_near(offer, gauge)? {
-                Prospect::Follows
-            } else {
-                leaders.0.insert(offer.place, offer.slot);
-                sought.push(sketcher.sketch(&gauge.shelf, offer.slot)?);
-                Prospect::Sought(sought.len() - 1)
-            });
-        }
-        let found = tree.find(&sought, |a, b| gauge.are_near(a, b))?;
+        let seek = |offers: &[Offer]| {
+            let sketches: Vec<_> =
+                offers.iter().map(|it| sketcher.sketch(&gauge.shelf, it.slot)).try_collect()?;
+            let found = tree.find(&sketches, |a, b| gauge.are_near(a, b))?;
+            Ok(sketches.into_iter().zip(found).collect())
+        };
+        let leaders = offers.iter().zip(&prospects).filter(|(_, it)| **it == Prospect::Leads);
+        let leaders = leaders.map(|(offer, _)| *offer).collect_vec();
+        let mut sought = crew.map(&leaders, SOUGHT_TOGETHER, seek)?.into_iter();
 
         let (mut fresh, mut verdicts) = (Tree::default(), Vec::with_capacity(offers.len()));
         for (&offer, prospect) in offers.iter().zip(prospects) {
-            let (sketch, near) = match prospect {
-                Prospect::Sought(index) => (sought[index], found[index]),
-                Prospect::Follows if !neighbours.has_near(offer, gauge)? => {
-                    let sketch = sketcher.sketch(&gauge.shelf, offer.slot)?;
-                    (sketch, tree.find(&[sketch], |a, b| gauge.are_near(a, b))?[0])
-                }
-                Prospect::PassedOver | Prospect::Follows => {
-                    verdicts.push(false);
-                    continue;
-                }
+            let found = match prospect {
+                Prospect::Leads => sought.next(),
+                Prospect::Follows if !neighbours.has_near(offer, gauge)? => seek(&[offer])?.pop(),
+                Prospect::PassedOver | Prospect::Follows => None,
             };
-            let near = match near {
-                None => fresh.find(&[sketch], |a, b| gauge.are_near(a, b))?[0],
-                near => near,
+            let Some((sketch, mut near)) = found else {
+                verdicts.push(false);
+                continue;
             };
+            if near.is_none() {
+                near = fresh.find(&[sketch], |a, b| gauge.are_near(a, b))?[0];
+            }
             if near.is_none() {
                 fresh.add(vec![sketch]);
             }
-            if near.is_none() || neighbours.0.len() < SPARE_NEIGHBOURS * (tree.len() + fresh.len())
-            {
+            let has_room = neighbours.0.len() < SPARE_NEIGHBOURS * (tree.len() + fresh.len());
+            if near.is_none() || has_room {
                 neighbours.0.insert(offer.place, near.unwrap_or(offer.slot));
             }
             verdicts.push(near.is_none());
         }
         tree.add(fresh.into_sketches());
         let passed_over = offers.iter().zip_eq(&verdicts).filter(|(_, is_kept)| !**is_kept);
-        passed_over.for_each(|(offer, _)| gauge.shelf.free(offer.slot));
+        passed_over.for_each(|(offer, _)| self.gauge.shelf.free(offer.slot));
         Ok(verdicts)
+    }
+
+    /// It takes the `offers` in the order of their places, in which neighbours find each other in the caches.
+    fn prospects(&self, offers: &[Offer]) -> io::Result<Vec<Prospect>> {
+        let Self { gauge, crew, neighbours, .. } = self;
+        let by_place =
+            (0..offers.len()).sorted_unstable_by_key(|&at| offers[at].place).collect_vec();
+        let of_lot = |lot: &[usize]| {
+            let (mut leaders, mut prospects) = (Neighbours::default(), Vec::new());
+            for at in lot.iter().copied().sorted_unstable() {
+                let offer = offers[at];
+                prospects.push(if neighbours.has_near(offer, gauge)? {
+                    (at, Prospect::PassedOver)
+                } else if leaders.has_near(offer, gauge)? {
+                    (at, Prospect::Follows)
+                } else {
+                    leaders.0.insert(offer.place, offer.slot);
+                    (at, Prospect::Leads)
+                });
+            }
+            Ok(prospects)
+        };
+        let mut prospects = vec![Prospect::Leads; offers.len()];
+        for (at, prospect) in crew.map(&by_place, PROSPECTS_TOGETHER, of_lot)? {
+            prospects[at] = prospect;
+        }
+        Ok(prospects)
     }
 }
 
 impl Gauge {
-    fn are_near(&mut self, a: Slot, b: Slot) -> io::Result<bool> {
-        self.comparisons += 1;
+    fn are_near(&self, a: Slot, b: Slot) -> io::Result<bool> {
+        #[cfg(test)]
+        tests::COMPARISONS.set(tests::COMPARISONS.get() + 1);
         Ok(self.metric.distance(&self.shelf.get(a)?, &self.shelf.get(b)?) < self.least)
     }
 }
 
 impl Neighbours {
     /// Whether the vector that is listed just before or just after an `offer` lies near it.
-    fn has_near(&self, Offer { slot, place }: Offer, gauge: &mut Gauge) -> io::Result<bool> {
+    fn has_near(&self, Offer { slot, place }: Offer, gauge: &Gauge) -> io::Result<bool> {
         let mut sides = [self.0.range(..place).next_back(), self.0.range(place..).next()];
         sides.sort_unstable_by_key(|side| side.map(|(other, _)| other.abs_diff(place)));
         for (_, &other) in sides.into_iter().flatten() {
@@ -160,9 +183,15 @@ impl Neighbours {
 
 #[cfg(test)]
 mod tests {
+    use std::cell::Cell;
+
     use fastrand::Rng;
 
     use super::*;
+
+    thread_local! {
+        pub static COMPARISONS: Cell<u64> = const { Cell::new(0) };
+    }
 
     /// Chains of near-duplicates that start anywhere within a `spread` of a far or a near centre.
     fn chains(rng: &mut Rng, rows: usize, dimensions: usize, size: f32) -> Vec<Vec<f32>> {
@@ -188,8 +217,12 @@ mod tests {
     ) -> (Vec<bool>, u64) {
         let may_grow =
             move |_| chunks_in_memory.checked_sub(1).map(|it| chunks_in_memory = it).is_some();
-        let mut separation =
-            Separation::new(Shelf::new(ranking[0].1.len(), may_grow), metric, least);
+        let mut separation = Separation::new(
+            Shelf::new(ranking[0].1.len(), may_grow),
+            metric,
+            least,
+            Crew { threads: 1, run: |_, work| work() },
+        );
         let mut verdicts = Vec::new();
         for slice in ranking.chunks(3 * block) {
             let offer = |(place, vector): &(u64, Vec<f32>)| Offer {
@@ -200,7 +233,7 @@ mod tests {
                 verdicts.extend(separation.keep(offers).unwrap());
             }
         }
-        (verdicts, separation.comparisons())
+        (verdicts, COMPARISONS.take())
     }
 
     #[test]

@@ -9,12 +9,11 @@ use crate::Slot;
 use crate::sketch::{AXES, Sketch};
 
 const LANES: usize = 64;
-/// The first axes of such a leaf stay in the nearest cache while many sketches pass by.
 const LEAF_SKETCHES: usize = 8 * LANES;
 /// Only these first axes divide the tree.
 const BOXED_AXES: usize = 32;
 /// A scan asks after so many axes whether any lane is still within reach.
-const AXES_A_STEP: usize = 8;
+const AXES_A_STEP: usize = 16;
 
 pub struct Tree {
     len: usize,
@@ -28,7 +27,7 @@ enum Shape {
     Fork { axis: usize, middle: f32, sides: Box<[Tree; 2]> },
 }
 
-/// By axis, and then by lane. An empty lane is infinitely far.
+/// By axis, and then by lane. An empty lane is infinitely far. It stays in the nearest cache while many sketches pass by.
 #[repr(align(64))]
 struct Block([[f32; LANES]; AXES]);
 
@@ -100,13 +99,12 @@ impl Tree {
                 sides.iter().try_for_each(|side| side.search(sought, &open, found, is_near))?;
             }
             Shape::Leaf { blocks, slots } => {
-                let mut within = Vec::new();
-                for at in open {
-                    within_reach(&sought[at], blocks, &mut within);
-                    for slot in within.drain(..).map(|index| slots[index]) {
-                        if is_near(sought[at].slot, slot)? {
-                            found[at] = Some(slot);
-                            break;
+                let mut pairs = Vec::new();
+                for (block, slots) in blocks.iter().zip(slots.chunks(LANES)) {
+                    within_reach(sought, &open, block, &mut pairs);
+                    for (at, lane) in pairs.drain(..) {
+                        if found[at].is_none() && is_near(sought[at].slot, slots[lane])? {
+                            found[at] = Some(slots[lane]);
                         }
                     }
                 }
@@ -188,11 +186,11 @@ vectorised! {
 }
 
 vectorised! {
-    /// Adds the indexes of the lanes that lie within the reach of `sketch`.
-    fn within_reach(sketch: &Sketch, blocks: &[Box<Block>], within: &mut Vec<usize>) {
-        let steps = sketch.coordinates.as_chunks::<AXES_A_STEP>().0;
-        'blocks: for (index, block) in blocks.iter().enumerate() {
-            let mut sums = [0.0f32; LANES];
+    /// Adds each of those `among` the `sought` with each lane that lies within its reach.
+    fn within_reach(sought: &[Sketch], among: &[usize], block: &Block, pairs: &mut Vec<(usize, usize)>) {
+        'sought: for &at in among {
+            let (Sketch { coordinates, reach, .. }, mut sums) = (&sought[at], [0.0f32; LANES]);
+            let steps = coordinates.as_chunks::<AXES_A_STEP>().0;
             for (own, others) in steps.iter().zip(block.0.as_chunks::<AXES_A_STEP>().0) {
                 for axis in 0..AXES_A_STEP {
                     for lane in 0..LANES {
@@ -201,12 +199,12 @@ vectorised! {
                     }
                 }
                 // Floats that are not negative order as their bits do, whose least takes no branch.
-                if sums.iter().map(|sum| sum.to_bits()).fold(u32::MAX, u32::min) > sketch.reach.to_bits() {
-                    continue 'blocks;
+                if sums.iter().map(|sum| sum.to_bits()).fold(u32::MAX, u32::min) > reach.to_bits() {
+                    continue 'sought;
                 }
             }
             let sums = std::hint::black_box(sums);
-            within.extend((0..LANES).filter(|&lane| sums[lane] <= sketch.reach).map(|lane| index * LANES + lane));
+            pairs.extend((0..LANES).filter(|&lane| sums[lane] <= *reach).map(|lane| (at, lane)));
         }
     }
 }

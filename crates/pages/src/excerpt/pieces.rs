@@ -5,7 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 
 use super::body::{Body, Section, Table, checksum};
-use super::zstd::Huffman;
+use super::zstd::{Coded, Huffman, decode_all};
 
 struct Piece {
     literals: Range<usize>,
@@ -65,29 +65,30 @@ impl Pieces {
 
     /// Decodes the `stored` bytes of [`Self::ranges`]. `None` if a checksum fails.
     pub fn decode(&self, stored: &[Bytes]) -> Option<Literals> {
-        let mut current: Option<(u32, Huffman)> = None;
-        let mut decoded = Vec::with_capacity(self.chosen.len());
-        for (piece, stored) in self.chosen.iter().zip(stored) {
-            let literals = match piece.table {
-                None => stored.clone(),
-                Some(index) => {
-                    if current.as_ref().is_none_or(|(known, _)| *known != index) {
-                        let description = match &self.tables[index as usize] {
-                            Table::InPage(_) => stored,
-                            Table::Held(description) => description,
-                        };
-                        current = Some((index, Huffman::parse(&mut &description[..])?));
-                    }
-                    let top = piece.bits.end - self.start(piece) * 8;
-                    current.as_ref()?.1.decode(stored, top, piece.literals.len()).into()
-                }
-            };
-            if checksum(&literals) != piece.checksum {
-                return None;
+        let pieces = || self.chosen.iter().zip(stored);
+        let tabled = || pieces().filter_map(|(piece, stored)| Some((piece.table?, piece, stored)));
+        let mut codes: Vec<(u32, Huffman)> = Vec::new();
+        for (index, _, stored) in tabled() {
+            if codes.iter().all(|(known, _)| *known != index) {
+                let description = match &self.tables[index as usize] {
+                    Table::InPage(_) => stored,
+                    Table::Held(description) => description,
+                };
+                codes.push((index, Huffman::parse(&mut &description[..])?));
             }
-            decoded.push((piece.literals.start, literals));
         }
-        Some(Literals(decoded))
+        let coded = tabled().map(|(index, piece, stream)| {
+            let (_, code) = codes.iter().rfind(|(known, _)| *known == index)?;
+            let (top, count) = (piece.bits.end - self.start(piece) * 8, piece.literals.len());
+            Some(Coded { code, stream, top, count })
+        });
+        let mut decoded = decode_all(&coded.collect::<Option<Vec<_>>>()?).into_iter();
+        let checked = pieces().map(|(piece, stored)| {
+            let literals =
+                if piece.table.is_some() { decoded.next()?.into() } else { stored.clone() };
+            (checksum(&literals) == piece.checksum).then_some((piece.literals.start, literals))
+        });
+        checked.collect::<Option<_>>().map(Literals)
     }
 
     fn start(&self, piece: &Piece) -> usize {

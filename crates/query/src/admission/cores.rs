@@ -3,9 +3,10 @@
 //! and gives it every core that is spare. A piece that waits holds no thread.
 
 use std::future::poll_fn;
+use std::panic::resume_unwind;
 use std::sync::{Arc, LazyLock};
 use std::task::Poll;
-use std::thread::available_parallelism;
+use std::thread::{ScopedJoinHandle, available_parallelism};
 use std::time::{Duration, Instant};
 
 use async_task::Runnable;
@@ -19,7 +20,7 @@ use tracing::Instrument;
 
 use super::meter::{self, Meter};
 use super::turns::Turns;
-use super::{Lane, Priority};
+use super::{Lane, Priority, thread_clock};
 
 /// A node has so many async threads beside one for each core. While searches fill the cores, calls are
 /// still read, and so wait in an order that the node chooses and not in their sockets.
@@ -147,6 +148,23 @@ pub async fn run_aside<T: Send + 'static>(work: BoxFuture<'static, T>) -> T {
 /// The same on only a few threads, for work that comes in many short pieces at once.
 pub async fn run_chore<T: Send + 'static>(work: BoxFuture<'static, T>) -> T {
     run_on(CHORE_THREADS.handle(), work).await
+}
+
+/// Calls `work` on up to so many `threads` at once, this one among them. The others get its niceness, and
+/// the running task is charged for their time.
+pub fn on_threads(threads: usize, work: &(dyn Fn() + Sync)) {
+    let help = || {
+        work();
+        thread_clock::worked()
+    };
+    let worked = std::thread::scope(|scope| {
+        let spawn = |_| std::thread::Builder::new().spawn_scoped(scope, help).ok();
+        let helpers: Vec<_> = (1..threads).filter_map(spawn).collect();
+        work();
+        let join = |it: ScopedJoinHandle<_>| it.join().unwrap_or_else(|panic| resume_unwind(panic));
+        helpers.into_iter().map(join).sum::<Duration>()
+    });
+    meter::note_worked(worked);
 }
 
 /// The runtime whose blocking threads have the lane's priority. None for the light lane.

@@ -10,7 +10,7 @@ use foldhash::fast::FixedState;
 use quick_cache::sync::Cache;
 
 use super::{ClientId, Lane, SMALL_REQUEST_BYTES};
-use crate::api::SearchRequest;
+use crate::api::{Combine, SearchRequest, VectorSearch};
 
 const SHAPES: usize = 16_384;
 /// A query is heavy if it keeps one core for longer than this.
@@ -18,6 +18,7 @@ const LONGEST_LIGHT_PIECE: Duration = Duration::from_millis(20);
 /// No query counts for a longer piece, so a few that find the caches cold do not make their shape heavy.
 const LONGEST_LEARNT_PIECE: Duration = LONGEST_LIGHT_PIECE.saturating_mul(4);
 const MOST_LIGHT_HITS: u64 = 1000;
+const MOST_LIGHT_SEARCHES: usize = 4;
 /// The latest query counts for one part in this many.
 const SMOOTHING: u32 = 8;
 
@@ -40,6 +41,7 @@ impl Lanes {
             || request.facets.is_some()
             || request.has_aggregates()
             || request.limit > Some(MOST_LIGHT_HITS)
+            || request.vector.as_ref().is_some_and(is_many_searches)
             || expression_bytes(request) > SMALL_REQUEST_BYTES;
         if request.is_bulk() {
             Lane::Bulk
@@ -70,6 +72,10 @@ impl Shape {
         let outputs = (select, facets, distinct_by, order_by, rank, count, exact);
         Self(FixedState::default().hash_one((client, table, parts, outputs, sizes.map(magnitude))))
     }
+}
+
+fn is_many_searches(vector: &VectorSearch) -> bool {
+    vector.combine == Some(Combine::Nearest) && vector.like.len() > MOST_LIGHT_SEARCHES
 }
 
 /// The parts of a request that have to be parsed.

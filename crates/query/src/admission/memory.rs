@@ -195,12 +195,6 @@ impl Allowance {
         self.held.is_ok()
     }
 
-    /// Like [`Self::covers`], but says why it was refused.
-    pub fn require(&mut self, bytes: usize) -> Result<(), QueryError> {
-        self.covers(bytes);
-        self.held.as_ref().map(drop).map_err(Clone::clone)
-    }
-
     /// Like [`Self::covers`], for what grows in small steps. It takes an eighth more than it must.
     pub fn covers_growing(&mut self, bytes: usize) -> bool {
         self.covers(if bytes > self.covered_bytes { bytes + bytes / 8 } else { bytes })

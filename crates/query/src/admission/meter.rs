@@ -140,6 +140,11 @@ pub fn charge_call(timing: Timing) {
     });
 }
 
+/// Notes that other threads worked for the running task.
+pub(super) fn note_worked(worked: Duration) {
+    update(|reading| reading.own.worked += worked);
+}
+
 /// Notes that the running task waited for a core.
 pub(super) fn note_queued(queued: Duration) {
     update(|reading| reading.own.queued += queued);

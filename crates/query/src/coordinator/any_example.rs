@@ -59,7 +59,9 @@ pub async fn candidates(
 ) -> Result<Vec<Candidate>> {
     let (mut open, mut best) =
         (alternatives.iter().map(|it| it.aim(aim)).collect_vec(), Vec::new());
-    let mut each = depth.min(FIRST_DEPTH.0 * depth / open.len() + FIRST_DEPTH.1);
+    // An exhaustive search reads the same however deep it goes.
+    let share = FIRST_DEPTH.0 * depth / open.len() + FIRST_DEPTH.1;
+    let mut each = if aim.exhaustive { depth } else { depth.min(share) };
     loop {
         let searches =
             open.iter().map(|one| query.candidates_of_one(one, each, distinct_by).boxed());

@@ -55,25 +55,47 @@ impl Huffman {
         }
         sum_of_lookups(&self.lengths, literals)
     }
+}
 
-    /// Decodes `count` literals, the first of whose codes lies just before bit `top` of `stream`.
-    pub fn decode(&self, stream: &[u8], top: usize, count: usize) -> Vec<u8> {
-        let mut bits = BackwardBits::from_bit(stream, top);
-        let mut literals = vec![0; count.next_multiple_of(CODES_A_READ)];
-        for group in literals.as_chunks_mut::<CODES_A_READ>().0 {
-            let mut window = bits.peek(56) << 8;
-            let mut used = 0;
-            for literal in group {
-                let entry = self.lookup[(window >> (64 - MAX_CODE_BITS)) as usize];
+/// Literals that are yet to be decoded.
+#[derive(Clone, Copy)]
+pub struct Coded<'a> {
+    pub code: &'a Huffman,
+    pub stream: &'a [u8],
+    /// The first code lies just before this bit.
+    pub top: usize,
+    pub count: usize,
+}
+
+/// Each code of a stream has to wait for the one before, so a few streams take turns.
+pub fn decode_all(coded: &[Coded]) -> Vec<Vec<u8>> {
+    let (fours, rest) = coded.as_chunks::<4>();
+    let (twos, rest) = rest.as_chunks::<2>();
+    let rest = twos.iter().flat_map(in_step).chain(rest.iter().flat_map(|it| in_step(&[*it])));
+    fours.iter().flat_map(in_step).chain(rest).collect()
+}
+
+/// A short stream goes on beside the longest, and what that gives is cut off.
+fn in_step<const N: usize>(coded: &[Coded; N]) -> [Vec<u8>; N] {
+    let groups = coded.iter().map(|it| it.count.div_ceil(CODES_A_READ)).fold(0, usize::max);
+    let mut bits = coded.map(|it| BackwardBits::from_bit(it.stream, it.top));
+    let mut literals = coded.map(|_| vec![[0; CODES_A_READ]; groups]);
+    let mut outs = literals.each_mut().map(|it| &mut it[..groups]);
+    for group in 0..groups {
+        for ((bits, out), Coded { code, .. }) in bits.iter_mut().zip(&mut outs).zip(coded) {
+            let (mut window, mut used) = (bits.peek(56) << 8, 0);
+            for literal in &mut out[group] {
+                let entry = code.lookup[(window >> (64 - MAX_CODE_BITS)) as usize];
                 *literal = (entry >> 8) as u8;
                 window = window.wrapping_shl(entry.into());
                 used += u32::from(entry & 0xff);
             }
             bits.skip(used);
         }
-        literals.truncate(count);
-        literals
     }
+    let mut literals = literals.map(Vec::into_flattened);
+    literals.iter_mut().zip(coded).for_each(|(literals, it)| literals.truncate(it.count));
+    literals
 }
 
 fn sum_of_lookups(table: &[u8; 256], bytes: &[u8]) -> u32 {

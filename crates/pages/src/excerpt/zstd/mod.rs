@@ -6,7 +6,7 @@ mod huffman;
 mod sequences;
 
 pub use fse::bit_len;
-pub use huffman::Huffman;
+pub use huffman::{Coded, Huffman, decode_all};
 
 use super::body::{BodyBuilder, Coding};
 use crate::format::bits::bits_at;

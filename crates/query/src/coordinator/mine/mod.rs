@@ -11,6 +11,7 @@ mod outlet;
 mod plan;
 mod rankings;
 mod steps;
+mod unread;
 
 use std::sync::Arc;
 use std::time::Duration;
