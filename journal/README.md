@@ -54,6 +54,7 @@ at which it was written, even where its design is current. [The docs](../README.
 | [repeating-an-export](repeating-an-export.md) | Getting an export's rows again | Current |
 | [cache-keys](cache-keys.md) | What the key of a cached result must hold | Current |
 | [prompts](prompts.md) | Sentences and pictures, and the servers that encode them | Current |
+| [mining](mining.md) | Deep rankings, their separation, and the nearest of several examples | Current |
 | [python-client](python-client.md) | The Python client | Current |
 
 ## Reading the table

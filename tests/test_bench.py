@@ -48,6 +48,19 @@ def test_features_are_timed_before_and_after_deletes(table, tmp_path):
     assert 7_500 < result["after deletes"]["export"]["rows"] < 8_500
 
 
+def test_mining_is_timed_through_every_interface_and_beside_the_mix(tmp_path):
+    out = tmp_path / "result.jsonl"
+    table = ["--rows=20000", "--dimensions=32", f"--data={tmp_path / 'data'}", "--cache-scale=200"]
+    plan = ["--limit=500", "--window", "--rounds=1", "--rate=20", "--warm-up=0", "--seconds=1"]
+    script = [sys.executable, REPOSITORY / "bench" / "mine.py", LAKEPIN, "--nodes=1", "--check=2"]
+    environment = os.environ | {"PYTHONPATH": str(REPOSITORY / "clients" / "python" / "src")}
+    subprocess.run([*script, *table, *plan, f"--out={out}"], check=True, env=environment)
+
+    result = json.loads(out.read_text())["separations"]["0.02"]
+    assert [run["hits"] for run in result["runs"][0].values()] == [500] * 3
+    assert result["share_of_exact"] >= 0.95 and result["mix"]["beside"]["wrong"] == 0
+
+
 def test_the_recall_benchmark_saves_queries_whose_answers_are_exact(tmp_path):
     out = tmp_path / "result.jsonl"
     case = ["--cases=cuts:l2:shuffled", "--rows=20000", "--dimensions=16", "--queries=10"]

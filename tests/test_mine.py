@@ -258,6 +258,14 @@ def test_exact_rankings_and_clips_go_on_beyond_their_pages(service, deep):
     assert pc.add(rows["frame_id"], rows["_clip"]).to_pylist() == [149_999] * 70_000
 
 
+def test_clips_of_over_ten_million_rows_are_refused(lake, service):
+    ones = pa.table({"episode": np.ones(10_000_001, np.int32)})
+    table = lake.create_table("db.endless", ones)
+    service.index(table, "--filter=episode")
+    with pytest.raises(Refused, match="413 too_large: window: .* more than 10000000 rows"):
+        mine(service, table, limit=1, window={"by": "episode", "order": "episode", "around": 0})
+
+
 @pytest.fixture
 def stalled(lake, service, tables):
     """Begins a stream whose reads of the table stall, and gives what has come of it."""

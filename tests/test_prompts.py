@@ -118,6 +118,12 @@ def batch(service, queries):
     return sorted(lines, key=lambda line: line["index"])
 
 
+def test_a_prompt_can_be_mined(service, table, stand_in):
+    handle = lakepin.Client(service.urls).table(TABLE)
+    mined, hits = handle.mine(prompt="a cup", exact=True), handle.search(prompt="a cup", exact=True)
+    assert mined.to_list() == hits.to_list() and mined.reading == hits.reading
+
+
 def test_a_batch_encodes_each_prompt_and_waits_only_once_for_a_hung_encoder(service, stand_in):
     prompts = [f"cup {number}" for number in range(300)]
     queries = [{"vector": {"prompt": prompt}, "exact": True} for prompt in ["", *prompts[:20]]]

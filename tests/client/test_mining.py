@@ -192,3 +192,8 @@ print(json.dumps(sorted(seen)))
     seen = subprocess.check_output([torch_python(), "-c", script], env=environment)
     clips = duckdb.sql("SELECT _clip, list(frame_id ORDER BY frame_id) FROM mined GROUP BY 1")
     assert json.loads(seen) == sorted(map(list, clips.fetchall()))
+
+
+def test_the_docs_show_the_dataset_as_it_is():
+    code = (REPOSITORY / "clients" / "python" / "examples" / "training_set.py").read_text()
+    assert code[code.index("class Clips") :] in (REPOSITORY / "docs" / "mining.md").read_text()

@@ -25,7 +25,8 @@ def create(
     catalog = catalog or load_catalog()
     if catalog.table_exists(name):
         raise TableAlreadyExistsError(f"{name} exists already, and was left as it is")
-    catalog.create_namespace_if_not_exists(catalog.namespace_from(name))
+    if not catalog.namespace_exists(namespace := catalog.namespace_from(name)):
+        catalog.create_namespace_if_not_exists(namespace)
     creation = catalog.create_table_transaction(name, rows.schema, properties=properties)
     table, locations = creation._table, []
     # PyIceberg's own writer would make a null list or map of structs empty.

@@ -56,7 +56,7 @@ class Mined(Result):
             origin["mined.snapshot-id"] = str(self.snapshot.snapshot_id)
         names = self._hits.column_names
         file = len(names) - 2 - ("window" in self._request)
-        # Spark cannot read a table that has a column `_file`.
+        # Iceberg reserves the name `_file` for a column of its own.
         for place, wanted in enumerate(["_source_file", "_source_position"], file):
             while wanted in names:
                 wanted = f"_{wanted}"

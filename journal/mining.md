@@ -1,0 +1,59 @@
+# Mining a training set
+
+## The problem
+
+An engineer has twenty failures, and wants 50,000 frames like any of them, no two alike. A search gives 10,000 hits a page, averages its examples,
+and fills up with neighbouring frames. The aim was 50,000 separated hits from 10M rows in 10 s.
+
+## The roofline
+
+| Work | Cost | For 10M rows and 20 examples |
+|---|---|---|
+| Score the signs of every row | 4 to 9 ns for each row and example | 1 to 2 CPU s |
+| Read the true vectors that must be ranked | Whole pages, so 8 to 11 times the vectors' bytes from the store | 1.8 GB for 230,000 rows |
+| Compare each with each kept hit, plainly | 256 products a pair | 230,000 × 25,000 pairs, or 1.5 × 10¹² products |
+
+So a sweep of all codes is cheap, and no tree of cells is needed to go deep. The vectors should be read once, in the order of the table. The comparisons must be avoided.
+
+## The choices
+
+Only the chosen options were built. The others were judged by estimate.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| How to go deep | One sweep of all codes lists up to a million rows with bounds. A 64th of the rows is swept first, to find the score at which the list ends | Pages of an ordinary search. Each begins again at the top, and its stopping rule is made for ten hits |
+| Which vectors to read | All, in a few large slices, sized by the rows that a hit has taken lately | Only those of the hits that the codes predict. That is over 50,000 scattered requests and many more waves, and would pay only beyond some 2M rows of depth |
+| How to pass over a row | Compare it with the kept row next to it in the index. That settles most rows by one comparison | A search for each row |
+| How to be sure that a row is apart | A k-d tree of 64 principal coordinates, whose distances never exceed the true ones | Hashing, which misses pairs and needs many tables. Balls and the triangle inequality, which rule out nothing in 60 and more real dimensions |
+| Where the kept vectors wait | In spare memory, and then in a temporary file | A lower `limit` for long vectors |
+| How a cut stream fails | Each piece ends with the first four bytes of the next message | Relying on HTTP. Arrow's readers take an end between two messages for the end, so a saved file would pass as whole |
+| How it shares a node | Each step is admitted to the bulk lane anew | One admission, which would hold a place for minutes |
+| What Python holds | A mapped temporary file | The live stream. It can be read only once, and a failed node could not be replaced |
+| How `to_iceberg` writes | Its own Parquet files with the table's field ids, added in the commit that creates the table | PyIceberg's `append`, which turns a null list of structs into an empty one |
+| A search by the nearest example | An ordinary search for each example, deepened only for those that turn out to have hits | The other examples' scores as a ceiling. The stopping rule's recall is not calibrated for that |
+
+## What it costs
+
+`bench/mine.py` ran three nodes with the reference caches and the slow store, on 256 dimensions, with 20 new examples for each run.
+The machine was shared and had more runnable threads than cores, so CPU time and bytes are the figures to trust.
+
+These are single runs of the first version, through HTTP:
+
+| Table | Cores | Hits | `min_separation` | Seconds | CPU s | Store requests | Store GB |
+|---|---|---|---|---|---|---|---|
+| 10M rows | 8 | 50,000 | none | 1.1 | 3.0 | | |
+| | | | 0.02, about 230,000 rows deep | 4.0 | 9.1 | 13,500 | 1.8 |
+| | | | 0.05, about 530,000 rows deep | 11.1 | 24 | 34,000 | 5.9 |
+| 2M rows of `curved` vectors | 4 | 10,000 | 0.005 | 3.3 | 5.8 | | |
+| | | | 0.02 | 4.0 | 6.3 | | |
+| | | | 0.05 | 5.5 | 9.4 | | |
+
+At 0.05, the profile had the decoding of Huffman codes at 15%, the sweep at 15%, waking threads at 12% and the tree at 9%. The separation took 4.0 s on one thread.
+Four changes followed, and were measured only together: fewer and larger slices, a separation on all cores, a tree kernel that stays in the first cache, and four Huffman streams decoded in step.
+
+## Wrong guesses, and what is left
+
+- The separation was expected to be linear with a good tree. An exact search in so many real dimensions still scans a fixed share of the kept sketches.
+  So the true comparisons are linear, at most four for each row in the test, but the scan of sketches is nearly quadratic with a small constant.
+- The slices first grew only fourfold, and counted rows that were read but could not yet be ranked. They came out too small, and each new slice read the same pages again.
+- The store sends ten times the bytes that are needed. Vectors of half precision in the index would end that, at twice the index's size, but could not give exact scores.
