@@ -50,6 +50,24 @@ These are single runs of the first version, through HTTP:
 
 At 0.05, the profile had the decoding of Huffman codes at 15%, the sweep at 15%, waking threads at 12% and the tree at 9%. The separation took 4.0 s on one thread.
 Four changes followed, and were measured only together: fewer and larger slices, a separation on all cores, a tree kernel that stays in the first cache, and four Huffman streams decoded in step.
+For 20,000 hits at 0.05 from 4M rows, they cut the CPU time from 10.3 to 8.2 s and the store's bytes from 2.4 to 1.9 GB. Those are medians of three runs, not taken in turn, and the builds differed in other changes too.
+
+These are of the second version, on 4M rows and four cores, at a load average of 280 on 32 cores. The request was for 20,000 hits at 0.02, which were exactly those of `exact`.
+
+| Request | Runs | Seconds | CPU s of the nodes |
+|---|---|---|---|
+| HTTP | 2 | 4.0, 4.7 | 3.9 |
+| The command | 2 | 6.3, 3.8 | 3.5 |
+| Python | 2 | 3.7, 3.6 | 3.3 |
+| HTTP with a window of 2 s, which gave 580,000 rows | 1 | 10.2 | 6.5 |
+
+Beside such requests without a pause, the p99 of the reference mix at 100 queries a second rose from 199 to 1,422 ms. The aim is 250 ms. That is one run, and it is not known how much of it is the machine's.
+
+| A search by the nearest of 20 examples, mean of three | CPU ms | Recall |
+|---|---|---|
+| 10 hits | 146 | 1.000 |
+| 1,000 hits | 208 | 1.000 |
+| 10,000 hits | 1,289 | 0.999 |
 
 ## Wrong guesses, and what is left
 
