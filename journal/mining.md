@@ -60,6 +60,7 @@ These are of the second version, on 4M rows and four cores, at a load average of
 | The command | 2 | 6.3, 3.8 | 3.5 |
 | Python | 2 | 3.7, 3.6 | 3.3 |
 | HTTP with a window of 2 s, which gave 580,000 rows | 1 | 10.2 | 6.5 |
+| HTTP for 1,000,000 hits without a separation. No node took over 730 MiB | 1 | 36.5 | 29.2 |
 
 Beside such requests without a pause, the p99 of the reference mix at 100 queries a second rose from 199 to 1,422 ms. The aim is 250 ms. That is one run, and it is not known how much of it is the machine's.
 
