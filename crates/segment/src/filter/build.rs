@@ -11,8 +11,8 @@ use itertools::Itertools;
 use lakepin_blocks::{ObjectWriter, to_bytes};
 
 use super::FilterPart;
-use super::expression::entry_key;
 use super::calendar::{NANOS_PER_DAY, NANOS_PER_MICRO};
+use super::expression::entry_key;
 use super::key::{Key, KeyRef, float_rank};
 use super::write::PartWriter;
 use crate::{BuildError, Numbering};
