@@ -16,7 +16,9 @@ mod reads;
 pub use cache::{Cache, CacheKey, NoCache, UnboundedCache, Weight};
 pub use format::{FORMAT_VERSION, ObjectKind};
 pub use join::Joining;
-pub use object::{Block, ObjectId, ObjectRef, ObjectWriter, from_bytes, to_bytes, to_bytes_in};
+pub use object::{
+    Block, ObjectId, ObjectRef, ObjectWriter, from_bytes, take_from_bytes, to_bytes, to_bytes_in,
+};
 pub use patience::{ITEM_STEPS, Patience, go_on};
 pub use reads::{Reads, Stored, Wave, all, run_in_memory};
 

@@ -93,11 +93,15 @@ impl Block {
 
     /// Checks this block's `stored` bytes and returns the payload.
     pub fn verify(self, object: ObjectId, mut stored: Bytes) -> Result<Bytes> {
+        self.check(object, &stored)?;
+        stored.truncate(stored.len() - CHECKSUM_BYTES);
+        Ok(stored)
+    }
+
+    /// Only checks them.
+    pub(crate) fn check(self, object: ObjectId, stored: &[u8]) -> Result<()> {
         match stored.split_last_chunk::<CHECKSUM_BYTES>() {
-            Some((payload, sum)) if *sum == checksum(object, self.offset, payload) => {
-                stored.truncate(payload.len());
-                Ok(stored)
-            }
+            Some((payload, sum)) if *sum == checksum(object, self.offset, payload) => Ok(()),
             _ => Err(Error::Corrupt(format!("bad checksum at byte {} of {object}", self.offset))),
         }
     }
@@ -196,6 +200,11 @@ impl postcard::ser_flavors::Flavor for Output {
 /// The inverse of [`to_bytes`].
 pub fn from_bytes<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T> {
     postcard::from_bytes(bytes).map_err(Error::corrupt)
+}
+
+/// The same for a value that others follow, which it returns too.
+pub fn take_from_bytes<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<(T, &'a [u8])> {
+    postcard::take_from_bytes(bytes).map_err(Error::corrupt)
 }
 
 /// Lays out a new object in memory.

@@ -66,7 +66,7 @@ impl Reads {
     /// The same with its checksum, as another node's [`Reads::supply`] takes it.
     pub fn stored(&self, object: ObjectId, block: Block) -> Result<Bytes> {
         go_on(ITEM_STEPS)?;
-        let verified = |stored: Bytes| block.verify(object, stored.clone()).map(|_| stored);
+        let verified = |stored: Bytes| block.check(object, &stored).map(|()| stored);
         if let Some(stored) = self.fetched(object, block.range()) {
             return verified(stored).inspect_err(|_| _ = self.damaged.set(object));
         }
@@ -196,7 +196,7 @@ impl Reads {
         let wave = blocks.iter().map(|(object, block)| (*object, block.range())).collect();
         let read = self.cache.read_stored(wave).await;
         for ((object, block), stored) in blocks.into_iter().zip(read) {
-            match stored.filter(|stored| block.verify(object, stored.clone()).is_ok()) {
+            match stored.filter(|stored| block.check(object, stored).is_ok()) {
                 Some(stored) => self.supply(object, block.offset, stored),
                 None => self.cache.forget_stored(object, block.range()),
             }

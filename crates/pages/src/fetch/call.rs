@@ -16,7 +16,7 @@ use super::load::{Column, Flight, KeptPages, Load, Loaded, Purpose};
 use super::tab::Tab;
 use super::want::Want;
 use super::wave::Wave;
-use super::{Cost, Fetched, Fetcher, MappedFile, Warmed};
+use super::{Cost, Fetched, Fetcher, MappedFile, Warmed, piece};
 use crate::error::{Fault, Parsed};
 use crate::format::Cells;
 use crate::map::{Chunk, Group, Pages};
@@ -205,8 +205,7 @@ impl<'a> Call<'a> {
     }
 
     fn chunk_id(&self, group: &Group, leaf: usize) -> ObjectId {
-        // The disk outlives the process, and another release may lay out its pieces differently.
-        ObjectId::derived((env!("CARGO_PKG_VERSION"), self.file.map.id, group.first_row, leaf))
+        ObjectId::derived((piece::LAYOUT, self.file.map.id, group.first_row, leaf))
     }
 
     /// The pages of a chunk that the indexer did not read. The first fetch from it streams it once.

@@ -8,28 +8,26 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 
-use bytes::Bytes;
 use lakepin_blocks::{Block, Cache, ObjectId, ObjectWriter, Reads, Weight, from_bytes, to_bytes};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::piece::{Packer, unpack};
 use crate::error::{Fault, Parsed};
-use crate::format::{Cells, Codec, Cursor, Leaf, RowReader, Run, StoredPage, Values};
+use crate::format::{Cells, Codec, Cursor, Leaf, RowReader, StoredPage};
 use crate::map::Pages;
 use crate::scan::Slices;
 
 /// A piece holds about this many bytes before compression.
-const PIECE_BYTES: usize = 2048;
+const PIECE_BYTES: usize = 4096;
 const MAX_PIECE_ROWS: usize = 1024;
 /// A page that a dictionary makes longer than this is not cut, but read from its file each time.
 const MAX_COPIED_BYTES: u64 = 16 << 20;
 /// The rows that are read to estimate their size.
 const SAMPLED_ROWS: u32 = 256;
-/// Keeping a page costs about four times what decoding it does, and on a full disk it also pushes
-/// out another. There it takes this many credits, of which each look-up of a page earns one. So a disk
-/// that mostly hits takes every missed page, and one that mostly misses takes few.
-const KEEP_CREDITS: u32 = 16;
-const MAX_CREDITS: u32 = 256 * KEEP_CREDITS;
+/// Keeping a page costs about five times what decoding it does, and on a full disk it also pushes out
+/// another. So that takes one missed page in so many, and most likely one that is often missed.
+const KEPT_ONE_IN: u32 = 16;
 /// A longer copy goes to the disk in parts of this size.
 const WRITE_BYTES: u64 = 4 << 20;
 const LENGTH_BLOCK: Block = Block { offset: 0, len: 4 + Block::OVERHEAD };
@@ -67,18 +65,17 @@ impl Weight for Pieces {
 /// The fetches' view of a node's cache.
 pub struct Shelf {
     pub cache: Arc<dyn Cache>,
-    credits: AtomicU32,
+    misses: AtomicU32,
 }
 
 impl Shelf {
     pub fn new(cache: Arc<dyn Cache>) -> Self {
-        Self { cache, credits: AtomicU32::new(0) }
+        Self { cache, misses: AtomicU32::new(0) }
     }
 
     /// Whether to keep a page that a fetch had to load.
     pub fn admits(&self) -> bool {
-        let pay = |credits: u32| credits.checked_sub(KEEP_CREDITS);
-        !self.cache.is_full() || self.credits.fetch_update(Relaxed, Relaxed, pay).is_ok()
+        !self.cache.is_full() || self.misses.fetch_add(1, Relaxed) % KEPT_ONE_IN == KEPT_ONE_IN - 1
     }
 
     /// Keeps the `rows` rows that start in the first of `pages`. Returns the size of the copy.
@@ -127,8 +124,6 @@ impl Shelf {
 
     /// The ascending `rows` of the page `id`, if it is kept and `reads` has it at hand.
     pub fn rows(&self, reads: &Reads, id: ObjectId, leaf: Leaf, rows: &[u32]) -> Option<Cells> {
-        let earn = |credits| (credits < MAX_CREDITS).then_some(credits + 1);
-        _ = self.credits.fetch_update(Relaxed, Relaxed, earn);
         let kept = self.directory::<Pieces>(reads, id)?;
         let Pieces { rows_each, bounds } = &kept.directory;
         let by_piece = rows.chunk_by(|a, b| a / rows_each == b / rows_each).map(|rows| {
@@ -140,7 +135,7 @@ impl Shelf {
         // All pieces are asked for, so that the disk reads them together.
         let (by_piece, mut cells): (Vec<_>, _) = (by_piece.collect(), Cells::default());
         for (rows, packed) in by_piece.into_iter().collect::<Option<Vec<_>>>()? {
-            let piece = unpack(&packed)?;
+            let piece = unpack(leaf, &packed).ok()?;
             read_rows(leaf, &[piece], rows.iter().map(|row| row % rows_each), &mut cells).ok()?;
         }
         Some(cells)
@@ -249,23 +244,11 @@ fn cut(
     mut next_page: impl FnMut() -> Parsed<Option<Cursor>>,
 ) -> impl Iterator<Item = Parsed<Vec<u8>>> {
     let (mut reader, mut piece) = (RowReader::new(leaf), Cells::default());
+    let mut packer = Packer::new(leaf);
     (0..rows).step_by(rows_each as usize).map(move |start| {
         piece.runs.clear();
         piece.values.clear();
         reader.read(start..rows.min(start + rows_each), &mut piece, &mut next_page)?;
-        Ok(pack(&piece))
+        packer.pack(&piece)
     })
-}
-
-fn pack(piece: &Cells) -> Vec<u8> {
-    // This is how a slice of bytes is serialised, without a call for each byte.
-    let mut plain = to_bytes(&(&piece.runs, piece.values.len()));
-    plain.extend_from_slice(&piece.values);
-    lz4_flex::compress_prepend_size(&plain)
-}
-
-fn unpack(packed: &[u8]) -> Option<Cursor> {
-    let plain = Bytes::from(lz4_flex::decompress_size_prepended(packed).ok()?);
-    let (runs, values): (Vec<Run>, &[u8]) = from_bytes(&plain).ok()?;
-    Some(Cursor::new(runs, Values::Plain(plain.slice_ref(values))))
 }

@@ -3,6 +3,7 @@
 mod call;
 mod kept;
 mod load;
+mod piece;
 mod sifts;
 mod tab;
 mod want;

@@ -1,0 +1,182 @@
+//! How a few neighbouring rows of a narrow column are stored on the cache's disk.
+//!
+//! A piece is too short for a compressor to learn much from it. So each value is first told by how it
+//! differs from the one before, which is little for ids, times and locations.
+
+use std::iter::zip;
+
+use bytes::Bytes;
+use lakepin_blocks::{take_from_bytes, to_bytes};
+
+use crate::error::{Fault, Parsed, ensure};
+use crate::format::bits::{take, take_prefixed, varint, zigzag};
+use crate::format::{Cells, Codec, Cursor, Leaf, Physical, Run, Values};
+
+/// Part of the name of every kept page, since the disk outlives the process.
+pub const LAYOUT: u32 = 2;
+/// A shorter piece is not worth a start of the decompressor.
+const COMPRESSED_FROM_BYTES: usize = 64;
+
+/// Packs one piece after another.
+pub struct Packer {
+    leaf: Leaf,
+    zstd: zstd::bulk::Compressor<'static>,
+}
+
+impl Packer {
+    pub fn new(leaf: Leaf) -> Self {
+        Self { leaf, zstd: zstd::bulk::Compressor::new(1).expect("zstd has this level") }
+    }
+
+    /// The runs and the values, after their length if they are compressed, and otherwise after a 0.
+    pub fn pack(&mut self, Cells { runs, values }: &Cells) -> Parsed<Vec<u8>> {
+        let mut body = to_bytes(&(runs, values.len()));
+        match self.leaf.physical {
+            Physical::Int32 => put_steps::<4>(values, &mut body),
+            Physical::Int64 => put_steps::<8>(values, &mut body),
+            Physical::Bytes => put_endings(values, &mut body)?,
+            _ => body.extend_from_slice(values),
+        }
+        if body.len() >= COMPRESSED_FROM_BYTES {
+            let compressed = self.zstd.compress(&body).map_err(Fault::malformed)?;
+            if compressed.len() < body.len() - body.len() / 8 {
+                return Ok([to_bytes(&body.len()), compressed].concat());
+            }
+        }
+        Ok([to_bytes(&0_usize), body].concat())
+    }
+}
+
+/// The rows of a `packed` piece.
+pub fn unpack(leaf: Leaf, packed: &Bytes) -> Parsed<Cursor> {
+    let mut rest = &**packed;
+    let body = match varint(&mut rest)? {
+        0 => packed.slice_ref(rest),
+        len => Codec::Zstd.decompress(packed.slice_ref(rest), len as usize)?,
+    };
+    let ((runs, len), rest): ((Vec<Run>, usize), _) =
+        take_from_bytes(&body).map_err(Fault::malformed)?;
+    let plain = match leaf.physical {
+        Physical::Int32 => take_steps::<4>(rest, len)?.into(),
+        Physical::Int64 => take_steps::<8>(rest, len)?.into(),
+        Physical::Bytes => take_endings(rest, len)?.into(),
+        _ => body.slice_ref(rest),
+    };
+    Ok(Cursor::new(runs, Values::Plain(plain)))
+}
+
+fn put_varint(mut value: u64, out: &mut Vec<u8>) {
+    while value >= 0x80 {
+        out.push(value as u8 | 0x80);
+        value >>= 7;
+    }
+    out.push(value as u8);
+}
+
+/// Each integer of `WIDTH` bytes, less the one before.
+fn put_steps<const WIDTH: usize>(plain: &[u8], out: &mut Vec<u8>) {
+    let mut last = 0_i64;
+    for bytes in plain.as_chunks::<WIDTH>().0 {
+        let mut high = [0; 8];
+        high[8 - WIDTH..].copy_from_slice(bytes);
+        let value = i64::from_le_bytes(high) >> (8 * (8 - WIDTH));
+        let step = value.wrapping_sub(std::mem::replace(&mut last, value));
+        put_varint((step << 1 ^ step >> 63) as u64, out);
+    }
+}
+
+fn take_steps<const WIDTH: usize>(mut steps: &[u8], len: usize) -> Parsed<Vec<u8>> {
+    let (mut plain, mut value) = (Vec::with_capacity(len), 0_i64);
+    while !steps.is_empty() {
+        value = value.wrapping_add(zigzag(&mut steps)?);
+        plain.extend_from_slice(&value.to_le_bytes()[..WIDTH]);
+    }
+    Ok(plain)
+}
+
+/// For each byte array, how many first bytes it shares with the one before, and the others.
+fn put_endings(mut plain: &[u8], out: &mut Vec<u8>) -> Parsed<()> {
+    let mut last: &[u8] = &[];
+    while !plain.is_empty() {
+        let value = take_prefixed(&mut plain)?;
+        let shared = shared_start(value, last);
+        put_varint(shared as u64, out);
+        put_varint((value.len() - shared) as u64, out);
+        out.extend_from_slice(&value[shared..]);
+        last = value;
+    }
+    Ok(())
+}
+
+fn shared_start(one: &[u8], other: &[u8]) -> usize {
+    let words = zip(one.as_chunks::<8>().0, other.as_chunks::<8>().0);
+    let from = 8 * words.take_while(|(a, b)| a == b).count();
+    from + zip(&one[from..], &other[from..]).take_while(|(a, b)| a == b).count()
+}
+
+fn take_endings(mut endings: &[u8], len: usize) -> Parsed<Vec<u8>> {
+    let (mut plain, mut last) = (Vec::with_capacity(len), 0..0);
+    while !endings.is_empty() {
+        let (shared, own) = (varint(&mut endings)? as usize, varint(&mut endings)? as usize);
+        let ending = take(&mut endings, own)?;
+        ensure!(shared <= last.len(), "a kept value starts with more than the one before has");
+        plain.extend(((shared + own) as u32).to_le_bytes());
+        let start = plain.len();
+        plain.extend_from_within(last.start..last.start + shared);
+        plain.extend_from_slice(ending);
+        last = start..plain.len();
+    }
+    Ok(plain)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::format::{Meaning, RowReader};
+
+    /// Checks that the `values` come back, and returns their packed size.
+    fn round_trip(physical: Physical, values: Vec<Vec<u8>>) -> usize {
+        let leaf = Leaf { physical, meaning: Meaning::Plain, max_repetition: 0, max_definition: 0 };
+        let prefixed = |value: &Vec<u8>| match physical {
+            Physical::Bytes => [&(value.len() as u32).to_le_bytes(), &value[..]].concat(),
+            _ => value.clone(),
+        };
+        let count = values.len() as u32;
+        let runs = vec![Run { repetition: 0, definition: 0, count }];
+        let cells = Cells { runs, values: values.iter().flat_map(prefixed).collect() };
+        let packed = Bytes::from(Packer::new(leaf).pack(&cells).unwrap());
+        let (mut piece, mut read) = (Some(unpack(leaf, &packed).unwrap()), Cells::default());
+        RowReader::new(leaf).read(0..count, &mut read, || Ok(piece.take())).unwrap();
+        assert_eq!(read, cells);
+        packed.len()
+    }
+
+    #[test]
+    fn any_values_come_back() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        for count in 1..500 {
+            let physical = [Physical::Int32, Physical::Int64, Physical::Double, Physical::Bytes];
+            let physical = physical[rng.usize(..4)];
+            let value = |_| {
+                let len = match physical {
+                    Physical::Int32 => 4,
+                    Physical::Bytes => [0, 3, 5, 300][rng.usize(..4)],
+                    _ => 8,
+                };
+                let (usual, odd_one_in) = ([0, 0x7f, 0x80, 0xff][rng.usize(..4)], rng.u32(1..500));
+                (0..len)
+                    .map(|_| if rng.u32(..odd_one_in) == 0 { rng.u8(..) } else { usual })
+                    .collect()
+            };
+            round_trip(physical, (0..count).map(value).collect());
+        }
+    }
+
+    #[test]
+    fn steady_times_and_numbered_locations_take_little_room() {
+        let time = |row: i64| (1_767_000_000_000_000 + 33_333 * row).to_le_bytes().to_vec();
+        assert!(round_trip(Physical::Int64, (0..512).map(time).collect()) < 64);
+        let location = |row| format!("s3://videos/episode-44833.mp4#frame={row}").into_bytes();
+        assert!(round_trip(Physical::Bytes, (0..80).map(location).collect()) < 3 * 80);
+    }
+}
