@@ -7,7 +7,8 @@ COPY Cargo.toml Cargo.lock ./
 COPY crates crates
 RUN --mount=type=cache,target=/usr/local/cargo/registry \
     --mount=type=cache,target=/source/target \
-    cargo build --release --locked --package lakepin && cp target/release/lakepin /lakepin
+    cargo build --release --locked --package lakepin --config crates/lakepin/.cargo/config.toml && \
+    cp target/release/lakepin /lakepin
 
 # The binary needs glibc, libgcc and the system's certificate authorities.
 FROM gcr.io/distroless/cc-debian12:nonroot

@@ -109,6 +109,8 @@ at which it was written, even where its design is current. [The docs](../README.
 | [stampede](stampede.md) | Bringing a new version to a thousand nodes | Its second design is current |
 | [peer-calls](peer-calls.md) | The protocol between nodes | Current |
 | [call-cost](call-cost.md) | The CPU time of a call | Current |
+| [cold-code](cold-code.md) | How the program is linked, since most of a query's code runs on cold caches | Current |
+| [narrow-pieces](narrow-pieces.md) | How narrow columns lie on the cache's disk, and when a full one takes a page | Current |
 | [cpu-a-query](cpu-a-query.md) | Where a query's CPU time goes, once no pass is left | Current |
 | [overload](overload.md) | Lanes and fair shares | Current, but [admission-on-many-nodes](admission-on-many-nodes.md) replaces its signal of overload |
 | [admission-on-many-nodes](admission-on-many-nodes.md) | Admission when every query visits every node | Current |
