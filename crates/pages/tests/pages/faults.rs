@@ -124,13 +124,16 @@ async fn errors_tell_denied_from_gone_from_misused() {
 async fn a_corrupt_cache_is_read_around() {
     let (file, map, projection, expected) = numbers().await;
     let all: Vec<u64> = (0..1000).collect();
-    for at in [0, 9, 100, 2000] {
+    for at in 0.. {
         let cache = Arc::<UnboundedCache>::default();
         let fetcher = Fetcher::new(cache.clone());
         fetcher.warm(file.mapped(&map), &projection).await.unwrap();
+        if cache.disk.read().values().all(|kept| kept.len() <= at) {
+            return assert!(at > 0, "nothing was kept");
+        }
         for kept in cache.disk.write().values_mut() {
             let mut bytes = kept.to_vec();
-            bytes[at] ^= 1;
+            bytes[at % kept.len()] ^= 1;
             *kept = bytes.into();
         }
         assert_eq!(
