@@ -26,7 +26,7 @@ fn hold_with(flags: &str, case: &str, kinds: &str, limits: (u32, u32, f64)) {
 
 #[test]
 fn the_reference_mix() {
-    hold("reference", "^mix", (32_000, 260, 2.7));
+    hold("reference", "^mix", (32_000, 260, 2.6));
 }
 
 #[test]
@@ -38,7 +38,7 @@ fn hits_that_share_only_an_object() {
 #[test]
 fn other_metrics() {
     hold("scenes:l2", "^(new|like, elsewhere)$", (75_000, 430, 4.0));
-    hold("events:128:dot:lengths", "^6 frames.*(prompt|like)$", (38_000, 90, 3.1));
+    hold("events:128:dot:lengths", "^6 frames.*(prompt|like)$", (38_000, 90, 2.9));
 }
 
 #[test]
@@ -74,7 +74,7 @@ fn a_closer_look_keeps_tight_cells() {
 #[test]
 fn rows_that_lean_towards_the_centre() {
     hold("short-exposure:l2", "^table's mean", (106_000, 880, 4.4));
-    hold("short-flicker", "^table's mean", (70_000, 570, 4.4));
+    hold("short-flicker", "^table's mean", (69_000, 570, 4.4));
 }
 
 #[test]

@@ -109,16 +109,21 @@ impl Scans {
         let key_of = self.request.keys();
         let cells = |rows| best.iter().copied().take(rows).unique();
         let (mut bests, mut radii) = (Vec::with_capacity(self.yields.len()), 0.0);
+        let mut last_in_reach = f64::NEG_INFINITY;
         for found in self.yields.iter().filter(|it| it.bound <= cut) {
             let Some(key) = key(&found.cell) else { continue };
             bests.push((key, key_of(found.best)));
             radii += key - key_of(found.bound);
+            if key.midpoint(key_of(found.bound)) <= key_of(cut) {
+                last_in_reach = key.max(last_in_reach);
+            }
         }
         Evidence {
             by_chance: radii / bests.len() as f64 / (self.request.query.values.len() as f64).sqrt(),
             cut: key_of(cut),
             hit_cells: cells(self.request.limit).count(),
             winners: cells(usize::MAX).map(|it| key(&it).unwrap_or(f64::NEG_INFINITY)).collect(),
+            last_in_reach,
             bests,
         }
     }

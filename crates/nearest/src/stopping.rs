@@ -40,6 +40,8 @@ pub(crate) struct Evidence {
     pub winners: Vec<f64>,
     /// How many of those cells hold the very best.
     pub hit_cells: usize,
+    /// The last key among the cells in which a row could beat the cut by going half of the way from its key to its bound.
+    pub last_in_reach: f64,
     /// The key and the best score of each scanned cell that had a row to score.
     pub bests: Vec<(f64, f64)>,
 }
@@ -76,8 +78,7 @@ pub(crate) fn judge(
         // Cells may have had no row to score for lack of matches, which says nothing of later ones.
         let is_hopeless = rest.first().or(scanned.last()).is_some_and(|key| evidence.cut < *key);
         // A few wide cells are too few for a fit, but others like them may follow.
-        let middle = scanned.get(scanned.len() / 2);
-        let are_ruled_out = evidence.bests.iter().all(|(key, _)| Some(key) < middle);
+        let are_ruled_out = Some(&evidence.last_in_reach) < scanned.get(scanned.len() / 2);
         return if are_early && is_hopeless && are_ruled_out {
             Verdict::Stop
         } else {
@@ -222,7 +223,14 @@ mod tests {
             let bests = keys[..1024].iter().map(|key| (*key, 0.01 * bell())).collect_vec();
             let best = bests.iter().k_smallest_by(10, |a, b| a.1.total_cmp(&b.1)).collect_vec();
             let (cut, winners) = (best[9].1, best.iter().map(|it| it.0).collect());
-            let evidence = Evidence { cut, winners, hit_cells: 10, by_chance: 1.0, bests };
+            let evidence = Evidence {
+                cut,
+                winners,
+                hit_cells: 10,
+                by_chance: 1.0,
+                last_in_reach: f64::INFINITY,
+                bests,
+            };
             assert_eq!(
                 judge(&keys[..1024], &[], false, &evidence, &Rule::USUAL),
                 Verdict::RankMore
@@ -258,6 +266,7 @@ mod tests {
                         winners: winners.iter().map(|it| it.0).collect(),
                         hit_cells: winners.len(),
                         by_chance: noise,
+                        last_in_reach: bests.last().map_or(f64::NEG_INFINITY, |it| it.0),
                         bests,
                     };
                     match judge(

@@ -55,7 +55,7 @@ impl EntriesBuilder {
         ordinary: f32,
         unit: f32,
     ) {
-        let stretches = stretches::cut(points, rows, ordinary, ordinary);
+        let stretches = stretches::cut(points, rows, (ordinary, 1.0), ordinary);
         let (means, width) = (points.means(&stretches), centroid.0.len());
         let (mut offset, mut code) = (vec![0.0; width], vec![0; coarse_bytes(width)]);
         let mut widest = 0.0;

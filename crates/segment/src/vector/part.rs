@@ -112,6 +112,8 @@ pub struct VectorPart {
     pub(super) typical_length: f32,
     /// About three rows in four lie within this of their centroids.
     pub(super) ordinary_radius: f32,
+    /// About half of the rows lie in cells that have more.
+    pub(super) usual_cell_rows: u16,
     /// The places of each cell's rows.
     pub(super) partition: Partition,
     /// Where each cell starts in the object, and then where the last ends.
@@ -200,6 +202,8 @@ impl VectorPart {
         let typical_length =
             if cells.is_empty() { 0.0 } else { median(sampled.clone().map(length_at).collect()) };
         let typical_length = typical_length.max(1e-35);
+        let rows = sampled.clone().map(|place| cells[partition.part_of(place) as usize].rows);
+        let usual_cell_rows = rows.clone().sorted_unstable().nth(rows.count() / 2).unwrap_or(0);
         let radii = sampled.map(|place| cells[partition.part_of(place) as usize].ordinary_radius());
         let radii = radii.sorted_by(f32::total_cmp).collect_vec();
         let ordinary_radius = radii.get(radii.len() * 3 / 4).copied().unwrap_or(0.0);
@@ -208,6 +212,7 @@ impl VectorPart {
             centre_length,
             typical_length,
             ordinary_radius,
+            usual_cell_rows,
             header,
             width,
             partition,

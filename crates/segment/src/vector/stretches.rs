@@ -19,6 +19,11 @@ const JUMP: f32 = 1.8;
 const FAR: f32 = 1.5;
 /// Neither ends it within this share of an ordinary row's squared radius.
 const NEGLIGIBLE: f32 = 0.2;
+/// Cells of whole episodes have at least so many rows. Those of shorter clips are cut as if they drifted on for
+/// that long, or for so many times their length.
+const FULL_CELL: (f32, f32) = (100.0, 3.0);
+/// So much of a usual step's square is the noise of one row, which does not add up.
+const NOISE: f32 = 0.6;
 /// An outlier's cell follows the cell that it left within so many.
 const HOST_REACH: u32 = 8;
 
@@ -74,12 +79,19 @@ fn split(offset: &mut [f32], background: &[f32], squared_length: f64) -> f32 {
 }
 
 /// Cuts a cell's `rows` where they jump, and where they get further from the first of their stretch
-/// than the root of `far`. Most rows are within the root of `ordinary` from their centroids.
-pub(super) fn cut<'a>(points: &Points, rows: &'a [u32], far: f32, ordinary: f32) -> Vec<&'a [u32]> {
+/// than the root of `far`, of which the drift counts so many `times`. Most rows are within the root of
+/// `ordinary` from their centroids.
+pub(super) fn cut<'a>(
+    points: &Points,
+    rows: &'a [u32],
+    (far, times): (f32, f32),
+    ordinary: f32,
+) -> Vec<&'a [u32]> {
     let distance = |from: usize, to: usize| points.distance(rows[from], points, rows[to]);
     let steps = (1..rows.len()).map(|index| distance(index - 1, index)).collect_vec();
     let usual = if steps.is_empty() { 0.0 } else { median(steps.clone()) };
     let jump = (JUMP * usual).max(NEGLIGIBLE * ordinary);
+    let far = far + (times - 1.0) * (far - NOISE * usual).max(0.0);
     let (mut stretches, mut first) = (Vec::new(), 0);
     for (index, step) in (1..).zip(steps) {
         if step > jump || distance(first, index) > far {
@@ -104,6 +116,7 @@ impl VectorPart {
         let rows = tour(&points, (0..points.len() as u32).collect());
         let ordinary = (self.ordinary_radius / unit).powi(2);
         let far = (FAR * mean_square(&points, &rows)).max(NEGLIGIBLE * ordinary).min(ordinary);
+        let times = (FULL_CELL.0 / self.usual_cell_rows as f32).clamp(1.0, FULL_CELL.1);
         let stretch = |rows: &[u32]| {
             let mut residual = vec![0.0; self.width];
             for (bytes, step) in rows.iter().map(|row| points.get(*row)) {
@@ -113,8 +126,9 @@ impl VectorPart {
             Stretch { along, residual, radius: mean_square(&points, rows).sqrt() * unit }
         };
         // The mean of a cell's only stretch is the centroid.
-        let stretches =
-            cut(&points, &rows, far, ordinary).into_iter().filter(|it| it.len() < rows.len());
+        let stretches = cut(&points, &rows, (far, times), ordinary)
+            .into_iter()
+            .filter(|it| it.len() < rows.len());
         let stretches = stretches.map(stretch).collect();
         let host = self.host(cell).map(|host| self.rotated_centroid(host));
         Ok(Outline { centroid, radius: self.radii(cell)[0], stretches, host })
