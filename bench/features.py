@@ -27,7 +27,17 @@ from reviews import Reviews
 TABLES = {"frames": Frames, "reviews": Reviews}
 PATIENT: Any = {"deadline_ms": 60_000}
 EXPORTED_ROWS = 500_000
-COLUMNS = ["HTTP ms", "worst", "CLI ms", "Python ms", "CPU ms", "search ms", "waves", "requests"]
+COLUMNS = [
+    "HTTP ms",
+    "worst",
+    "CLI ms",
+    "Python ms",
+    "CPU ms",
+    "usual",
+    "search ms",
+    "waves",
+    "requests",
+]
 
 
 def features(table: Frames, client: lakepin.Table) -> dict[str, Callable[[], Json]]:
@@ -192,7 +202,7 @@ class Ways:
         )
 
     def measure(self, make: Callable[[], Json], count: int) -> Json:
-        """Median times, and the means of the costs. Each way has queries of its own."""
+        """Median times, mean costs and the median CPU time. Each way has queries of its own."""
         runs = [
             self.http(self.turned(make()))
             | {"CLI ms": elapsed_ms(self.cli, self.turned(make()))}
@@ -202,7 +212,9 @@ class Ways:
         values = {name: [run[name] for run in runs] for name in runs[0]}
         medians = {name: median(values[name]) for name in ("HTTP ms", "CLI ms", "Python ms")}
         means = {name: mean(figures) for name, figures in values.items()}
-        return means | medians | {"worst": max(values["HTTP ms"])}
+        return (
+            means | medians | {"worst": max(values["HTTP ms"]), "usual": median(values["CPU ms"])}
+        )
 
     def recall(self, make: Callable[[], Json], count: int) -> float:
         """The share of the exact hits that `count` searches find."""

@@ -547,7 +547,7 @@ impl AddAssign for Tally {
         }
         self.all += more.all;
         if self.totals.count() <= AGGREGATE_GROUPS {
-            more.totals.into_groups().for_each(|(key, totals)| self.totals.add(key, totals));
+            self.totals += more.totals;
         }
         for (counts, more) in self.facets.iter_mut().zip(more.facets) {
             if counts.len() <= FACET_VALUES {

@@ -67,7 +67,8 @@ pub struct AnswerBody {
     pub facets: Option<BTreeMap<String, Vec<Facet>>>,
     /// With `group_by` or `aggregates`, each group of the matching rows, ascending by key with nulls last.
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub aggregates: Option<Vec<AggregateGroup>>,
+    #[schema(value_type = Option<Vec<AggregateGroup>>)]
+    pub aggregates: Option<Box<RawValue>>,
     /// The model that made the vector of `prompt` or `image`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub model: Option<String>,

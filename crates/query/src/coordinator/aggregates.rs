@@ -4,10 +4,12 @@ use std::cmp::Ordering;
 
 use iceberg::spec::{Schema, Type};
 use itertools::Itertools;
-use lakepin_segment::filter::{Aggregate, Context, Expression, GroupKey, Grouping, Total, Totals};
-use serde_json::value::RawValue;
+use lakepin_segment::filter::{Aggregate, Context, Expression, Grouping, Key, Total, Totals};
+use serde::ser::{Error, SerializeMap};
+use serde::{Serialize, Serializer};
+use serde_json::value::{RawValue, to_raw_value};
 
-use crate::api::{AggregateGroup, ErrorCode, QueryError, SearchRequest};
+use crate::api::{ErrorCode, QueryError, SearchRequest};
 use crate::limits::AGGREGATE_GROUPS;
 
 /// A request's `group_by` and `aggregates`, bound to a schema.
@@ -45,47 +47,64 @@ impl Aggregates {
         Ok(Some(Self { grouping, key_types, named }))
     }
 
-    /// Ascending by key, with nulls last. Without `group_by` there is one, even of no rows.
-    pub fn groups(&self, mut totals: Totals) -> Result<Vec<AggregateGroup>, QueryError> {
+    /// A list of [`AggregateGroup`](crate::api::AggregateGroup), ascending by key with nulls last. Without
+    /// `group_by` there is one, even of no rows. As text, it takes a tenth of the time and the memory.
+    pub fn to_json(&self, totals: &Totals) -> Result<Box<RawValue>, QueryError> {
         if totals.count() > AGGREGATE_GROUPS {
             return Err(ErrorCode::TooLarge.because(format!(
                 "group_by: the matching rows form more than {AGGREGATE_GROUPS} groups: narrow the \
                  filter, or group more coarsely, as with date_trunc or floor(column / number)"
             )));
         }
-        if self.grouping.by.is_empty() {
-            totals.add(Vec::new(), self.grouping.zeros());
+        let (mut groups, zeros) = (totals.groups().collect_vec(), self.grouping.zeros());
+        if self.grouping.by.is_empty() && groups.is_empty() {
+            groups.push((&[], &zeros));
         }
-        let groups = totals.into_groups().sorted_unstable_by(|a, b| nulls_last(&a.0, &b.0));
-        groups.map(|(key, totals)| self.group(&key, &totals)).collect()
+        groups.sort_unstable_by(|a, b| nulls_last(a.0, b.0));
+        let groups = groups
+            .into_iter()
+            .map(|(key, totals)| Group { key: (self, key), values: (self, totals) });
+        to_raw_value(&groups.collect_vec()).map_err(|cause| ErrorCode::BadRequest.because(cause))
     }
 
-    /// About the memory of the answer's group, beside its texts.
+    /// About the memory of a group's JSON, which grows by doubling and is then copied, beside its texts.
     pub fn bytes_a_group(&self) -> usize {
-        const MAP_BYTES: usize = 512;
-        const VALUE_BYTES: usize = 160;
-        MAP_BYTES + self.named.iter().map(|(name, _)| 2 * name.len() + VALUE_BYTES).sum::<usize>()
-    }
-
-    fn group(&self, key: &GroupKey, totals: &[Total]) -> Result<AggregateGroup, QueryError> {
-        let parts = key.iter().zip(&self.key_types);
-        let key =
-            parts.map(|(part, kind)| part.as_ref().map(|it| it.to_json(kind)).unwrap_or_default());
-        let value = |(name, aggregate): &(String, Aggregate)| {
-            let json = aggregate.to_json(totals).and_then(|json| RawValue::from_string(json).ok());
-            Ok((
-                name.clone(),
-                json.ok_or_else(|| refused(name, "the sum does not fit in 128 bits"))?,
-            ))
-        };
-        Ok(AggregateGroup {
-            key: key.collect(),
-            values: self.named.iter().map(value).try_collect()?,
-        })
+        const VALUE_BYTES: usize = 32;
+        let names = self.named.iter().map(|(name, _)| name.len()).sum::<usize>();
+        3 * (names + VALUE_BYTES * (1 + self.key_types.len() + self.named.len()))
     }
 }
 
-fn nulls_last(a: &GroupKey, b: &GroupKey) -> Ordering {
+#[derive(Serialize)]
+struct Group<'a> {
+    #[serde(serialize_with = "write_key")]
+    key: (&'a Aggregates, &'a [Option<Key>]),
+    #[serde(serialize_with = "write_values")]
+    values: (&'a Aggregates, &'a [Total]),
+}
+
+fn write_key<S: Serializer>(
+    (of, key): &(&Aggregates, &[Option<Key>]),
+    to: S,
+) -> Result<S::Ok, S::Error> {
+    to.collect_seq(
+        key.iter().zip(&of.key_types).map(|(part, kind)| Some(part.as_ref()?.to_json(kind))),
+    )
+}
+
+fn write_values<S: Serializer>(
+    (of, totals): &(&Aggregates, &[Total]),
+    to: S,
+) -> Result<S::Ok, S::Error> {
+    let mut values = to.serialize_map(Some(of.named.len()))?;
+    for (name, aggregate) in &of.named {
+        let overflow = || S::Error::custom(refused(name, "the sum does not fit in 128 bits"));
+        values.serialize_entry(name, &aggregate.value(totals).ok_or_else(overflow)?)?;
+    }
+    values.end()
+}
+
+fn nulls_last(a: &[Option<Key>], b: &[Option<Key>]) -> Ordering {
     a.iter().map(|it| (it.is_none(), it)).cmp(b.iter().map(|it| (it.is_none(), it)))
 }
 

@@ -6,11 +6,12 @@ use std::collections::BTreeMap;
 use iceberg::spec::Type;
 use itertools::Itertools;
 use lakepin_segment::filter::{Count, Key};
+use serde_json::value::RawValue;
 
 use super::aim::Aim;
 use super::query::Query;
 use crate::admission::{Reservation, Use};
-use crate::api::{AggregateGroup, ErrorCode, Facet};
+use crate::api::{ErrorCode, Facet};
 use crate::failure::Result;
 use crate::limits::{AGGREGATE_GROUPS, FACET_VALUES, GROUPS};
 use crate::protocol::{Counting, Tally};
@@ -26,7 +27,7 @@ pub struct Counted {
     pub rows: Option<u64>,
     pub groups: Option<u64>,
     pub facets: Option<BTreeMap<String, Vec<Facet>>>,
-    pub aggregates: Option<Vec<AggregateGroup>>,
+    pub aggregates: Option<Box<RawValue>>,
     /// To be held until the answer has been sent.
     pub memory: Vec<Reservation>,
 }
@@ -82,7 +83,7 @@ impl Query<'_> {
                 })
                 .collect::<Result<_>>()
         });
-        let write = || aggregates.map(|it| it.groups(sum.totals)).transpose();
+        let write = || aggregates.map(|it| it.to_json(&sum.totals)).transpose();
         let aggregates = self.node.compute(encoded_bytes <= BRIEF_BYTES, write).await?;
         Ok(Counted {
             aggregates,

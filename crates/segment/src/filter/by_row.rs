@@ -227,8 +227,8 @@ impl Runs {
         self.values.len() + 1
     }
 
-    pub fn value(&self, rank: u32) -> Option<Key> {
-        rank.checked_sub(1).map(|index| self.values.get(index as usize)).map(KeyRef::owned)
+    pub fn value(&self, rank: u32) -> Option<KeyRef<'_>> {
+        rank.checked_sub(1).map(|index| self.values.get(index as usize))
     }
 }
 

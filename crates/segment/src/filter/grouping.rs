@@ -12,9 +12,10 @@ use multiversion::multiversion;
 
 use super::by_row::{Runs, Sets, WORD_ROWS};
 use super::expression::Expression;
+use super::key::{Key, KeyRef};
 use super::measuring::{Gauge, Piece, Source};
 use super::part::FilterPart;
-use super::totals::{GroupKey, Grouping, Measure, Total, Totals};
+use super::totals::{Grouping, Measure, Total, Totals};
 use crate::RowSet;
 
 /// A piece costs as much as intersecting this many words.
@@ -84,13 +85,15 @@ impl Grouping {
         }
         by_sets.sort_by_key(|(_, sets)| sets.values.len());
         let (by_runs, gauges) = (all(by_runs)?, gauges?);
+        let by_runs = by_runs.iter().map(|(at, runs)| (*at, &**runs)).collect_vec();
         let (key, zeros, keys) = (vec![None; self.by.len()], self.zeros(), Vec::new());
-        let mut splitter = Splitter { rows, gauges, zeros, key, keys, room, held_bytes };
+        let mut splitter = Splitter { rows, gauges, zeros, key, keys, groups: 0, room, held_bytes };
         splitter.split(among, &by_sets, &by_runs)?;
-        let mut measured =
-            splitter.gauges.into_iter().map(|it| it.totals.into_iter()).collect_vec();
-        for key in splitter.keys {
-            totals.add(key, measured.iter_mut().filter_map(Iterator::next).collect());
+        let Splitter { gauges, keys, groups, .. } = splitter;
+        let mut measured = gauges.into_iter().map(|it| it.totals.into_iter()).collect_vec();
+        for group in 0..groups {
+            let key = &keys[group * self.by.len()..][..self.by.len()];
+            totals.add(key, measured.iter_mut().filter_map(Iterator::next));
         }
         Ok(())
     }
@@ -152,23 +155,29 @@ impl Measure {
 
 /// Values by which rows are split, with their place in a group's key.
 type BySets<'a> = (usize, &'a Sets);
-type ByRuns = (usize, Arc<Runs>);
+type ByRuns<'a> = (usize, &'a Runs);
 
-struct Splitter<'a> {
+struct Splitter<'a, 'r> {
     rows: u32,
     gauges: Vec<Gauge>,
     zeros: Vec<Total>,
     /// The values that have been chosen so far.
-    key: GroupKey,
-    /// That of each group.
-    keys: Vec<GroupKey>,
-    room: Room<'a>,
+    key: Vec<Option<KeyRef<'a>>>,
+    /// Those of one group after those of another.
+    keys: Vec<Option<KeyRef<'a>>>,
+    groups: usize,
+    room: Room<'r>,
     /// Beside the groups.
     held_bytes: usize,
 }
 
-impl Splitter<'_> {
-    fn split(&mut self, rows: &RowSet, by_sets: &[BySets], by_runs: &[ByRuns]) -> Result<()> {
+impl<'a> Splitter<'a, '_> {
+    fn split(
+        &mut self,
+        rows: &RowSet,
+        by_sets: &[BySets<'a>],
+        by_runs: &[ByRuns<'a>],
+    ) -> Result<()> {
         let only_counts = self.gauges.iter().all(|gauge| matches!(gauge.source, Source::Rows));
         match by_sets {
             _ if rows.is_empty() => Ok(()),
@@ -178,22 +187,22 @@ impl Splitter<'_> {
                 if !self.goes_on(rows)? {
                     return Ok(());
                 }
-                self.key[*at].clone_from(value);
+                self.key[*at] = value.as_ref().map(Key::as_ref);
                 self.split(&rows.and(set), others, by_runs)
             }),
         }
     }
 
     /// To count, it need not make each group's set.
-    fn count_by(&mut self, rows: &RowSet, (at, sets): BySets) -> Result<()> {
+    fn count_by(&mut self, rows: &RowSet, (at, sets): BySets<'a>) -> Result<()> {
         let passing = self.gauges.iter().map(|gauge| Some(rows.and(gauge.among.as_ref()?)));
         let passing = passing.collect_vec();
         for (value, set) in &sets.values {
             let all @ 1.. = (if self.goes_on(rows)? { rows.and_len(set) } else { 0 }) else {
                 continue;
             };
-            self.key[at].clone_from(value);
-            self.keys.push(self.key.clone());
+            self.key[at] = value.as_ref().map(Key::as_ref);
+            self.open_group();
             for (gauge, passing) in self.gauges.iter_mut().zip(&passing) {
                 let count = passing.as_ref().map_or(all, |passing| passing.and_len(set));
                 gauge.totals.push(Total::Sum(Some(count.into())));
@@ -202,8 +211,8 @@ impl Splitter<'_> {
         Ok(())
     }
 
-    fn split_by_runs(&mut self, rows: &RowSet, by_runs: &[ByRuns]) -> Result<()> {
-        let runs = by_runs.iter().map(|(_, runs)| &**runs).collect_vec();
+    fn split_by_runs(&mut self, rows: &RowSet, by_runs: &[ByRuns<'a>]) -> Result<()> {
+        let runs = by_runs.iter().map(|(_, runs)| *runs).collect_vec();
         let codes: u128 = runs.iter().map(|runs| runs.ranks() as u128).product();
         let dense_codes = codes.min(MOST_DENSE_CODES).min(rows.len().into()) as usize;
         let mut groups = GroupOfCode { dense: vec![0; dense_codes], sparse: HashMap::default() };
@@ -220,14 +229,20 @@ impl Splitter<'_> {
                 for (at, runs) in by_runs {
                     self.key[*at] = runs.value(runs.rank_at(place, bit));
                 }
-                self.keys.push(self.key.clone());
-                self.keys.len() as u32
+                self.open_group()
             });
             for (gauge, zero) in self.gauges.iter_mut().zip(&self.zeros) {
-                gauge.totals.resize(self.keys.len(), zero.clone());
+                gauge.totals.resize(self.groups, zero.clone());
                 gauge.add(&pieces, self.rows);
             }
         }
+    }
+
+    /// Begins the group of the chosen values, and gives its number from 1.
+    fn open_group(&mut self) -> u32 {
+        self.keys.extend(&self.key);
+        self.groups += 1;
+        self.groups as u32
     }
 
     /// Counts the work of an intersection with `rows`, and tells whether that should be done.
@@ -236,10 +251,11 @@ impl Splitter<'_> {
     }
 
     fn has_room(&mut self) -> bool {
-        let texts = self.key.iter().flatten().map(|key| key.as_ref().bytes().len()).sum::<usize>();
-        let bytes_a_group = texts + Totals::bytes_a_group(self.key.len() + self.gauges.len());
-        self.keys.len() <= self.room.most_groups
-            && (self.room.covers)(self.held_bytes + 2 * bytes_a_group * self.keys.len())
+        let texts = self.key.iter().flatten().map(|key| key.bytes().len()).sum::<usize>();
+        // A group is in memory here, and then among the totals.
+        let bytes_a_group = texts + 2 * Totals::bytes_of(self.key.len() + self.gauges.len());
+        self.groups <= self.room.most_groups
+            && (self.room.covers)(self.held_bytes + bytes_a_group * self.groups)
     }
 }
 

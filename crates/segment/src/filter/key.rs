@@ -113,6 +113,7 @@ fn number_to_json(number: i128, kind: &PrimitiveType) -> Option<Value> {
     Some(match kind {
         PrimitiveType::Boolean => (number != 0).into(),
         PrimitiveType::Float => float_to_json((float_of_rank(number) as f32).to_string()),
+        PrimitiveType::Double if float_of_rank(number).is_finite() => float_of_rank(number).into(),
         PrimitiveType::Double => float_to_json(float_of_rank(number).to_string()),
         PrimitiveType::Decimal { scale: 0, .. } => number.to_string().into(),
         PrimitiveType::Decimal { scale, .. } => {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use multiversion::multiversion;
 
 use super::by_row::{Numbers, Runs, WORD_ROWS, bits_of};
-use super::key::{Key, float_of_rank};
+use super::key::{Key, KeyRef, float_of_rank};
 use super::totals::{Fold, Total};
 use crate::RowSet;
 
@@ -63,20 +63,20 @@ fn add_pieces(source: &Source, pieces: &[Piece], among: Option<&[u64]>, totals: 
             _ if bits == 0 => {}
             (Source::Numbers(fold, numbers), total) => {
                 let first = (place * WORD_ROWS) as usize;
-                *total += match &**numbers {
-                    Numbers::Narrow(all) => {
-                        folded(*fold, bits_of(bits).map(|it| all[first + it as usize]))
-                    }
-                    Numbers::Wide(all) => {
-                        folded(*fold, bits_of(bits).map(|it| all[first + it as usize]))
-                    }
-                };
+                match &**numbers {
+                    Numbers::Narrow(all) => add_numbers(total, *fold, &all[first..], bits),
+                    Numbers::Wide(all) => add_numbers(total, *fold, &all[first..], bits),
+                }
             }
             (&Source::Bytes { is_least, ref runs }, total) => {
                 let ranks = bits_of(bits).map(|bit| runs.rank_at(place, bit));
                 *total += match is_least {
-                    true => Total::Least(ranks.min().and_then(|rank| runs.value(rank))),
-                    false => Total::Greatest(ranks.max().and_then(|rank| runs.value(rank))),
+                    true => Total::Least(
+                        ranks.min().and_then(|rank| runs.value(rank)).map(KeyRef::owned),
+                    ),
+                    false => Total::Greatest(
+                        ranks.max().and_then(|rank| runs.value(rank)).map(KeyRef::owned),
+                    ),
                 };
             }
             (Source::Rows | Source::Nothing, _) => {}
@@ -84,10 +84,25 @@ fn add_pieces(source: &Source, pieces: &[Piece], among: Option<&[u64]>, totals: 
     }
 }
 
+/// Adds those of the `keys` of a word of rows that `bits` choose.
+#[inline(always)]
+fn add_numbers<N: Into<i128> + Ord + Copy>(total: &mut Total, fold: Fold, keys: &[N], bits: u64) {
+    let (first, end) = (bits.trailing_zeros(), WORD_ROWS - bits.leading_zeros());
+    // Neighbours need no look at their bits, which takes most of the time.
+    *total += match end - first == bits.count_ones() {
+        true => folded(fold, keys[first as usize..end as usize].iter().copied()),
+        false => folded(fold, bits_of(bits).map(|bit| keys[bit as usize])),
+    };
+}
+
 #[inline(always)]
 fn folded<N: Into<i128> + Ord>(fold: Fold, mut keys: impl Iterator<Item = N>) -> Total {
     let key = |number: N| Key::Number(number.into());
     match fold {
+        // A word of such keys cannot overflow.
+        Fold::Sum if size_of::<N>() < size_of::<i128>() => {
+            Total::Sum(Some(keys.map(N::into).sum()))
+        }
         Fold::Sum => Total::Sum(keys.try_fold(0i128, |sum, it| sum.checked_add(it.into()))),
         Fold::SumOfFloats => Total::SumOfFloats(keys.map(|it| float_of_rank(it.into())).sum()),
         Fold::Least => Total::Least(keys.min().map(key)),

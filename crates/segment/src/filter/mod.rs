@@ -56,7 +56,7 @@ pub use sql::{
     BoundSubquery, Context, Now, Subquery, SubqueryResult, check_syntax, parsing_bytes,
     tables_of_subqueries,
 };
-pub use totals::{Aggregate, GroupKey, Grouping, Total, Totals};
+pub use totals::{Aggregate, Figure, Grouping, Total, Totals};
 pub use values::Column;
 
 /// Why a filter or a column's name is refused. The message names the part and the remedy.

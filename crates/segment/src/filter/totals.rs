@@ -1,13 +1,17 @@
 //! What is measured of each group of rows, in a form that adds up over segments and nodes.
 
-use std::ops::AddAssign;
+use std::hash::{BuildHasher, Hash, Hasher};
+use std::ops::{AddAssign, Range};
+use std::sync::LazyLock;
 
-use foldhash::HashMap;
+use foldhash::fast::RandomState;
+use hashbrown::HashTable;
 use iceberg::spec::{PrimitiveType, Type};
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 
 use super::expression::Expression;
-use super::key::{Key, float_rank};
+use super::key::{Key, KeyRef, float_rank};
 use super::predicate::Predicate;
 
 /// What a query groups by, and what it measures of each group.
@@ -49,15 +53,22 @@ pub enum Total {
     Greatest(Option<Key>),
 }
 
-/// The values by which rows are grouped.
-pub type GroupKey = Vec<Option<Key>>;
+/// The values by which a row is grouped.
+pub(super) type GroupKey<'a> = [Option<KeyRef<'a>>];
 
-/// Each group that has rows, with its total of each measure.
+/// Each group that has rows, with its total of each measure. A group takes no allocation of its own.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct Totals {
-    groups: HashMap<GroupKey, Vec<Total>>,
-    /// An estimate of their memory.
-    bytes: usize,
+    count: usize,
+    /// Those of one group after those of another.
+    keys: Vec<Option<Key>>,
+    /// Likewise.
+    totals: Vec<Total>,
+    /// The length of the texts among those.
+    text_bytes: usize,
+    /// The numbers of the groups by their keys, once any has been added here.
+    #[serde(skip)]
+    numbers: HashTable<usize>,
 }
 
 /// How one of a query's aggregates follows from the totals of a group.
@@ -137,54 +148,96 @@ impl AddAssign for Total {
 impl Totals {
     /// The number of groups.
     pub fn count(&self) -> usize {
-        self.groups.len()
+        self.count
     }
 
     /// An estimate of its memory.
     pub fn bytes(&self) -> usize {
-        self.bytes
+        Self::bytes_of(self.keys.len() + self.totals.len() + self.count) + self.text_bytes
+    }
+
+    /// That of so many keys and totals in lists that grow, without their texts.
+    pub(super) fn bytes_of(cells: usize) -> usize {
+        2 * cells * size_of::<Total>()
+    }
+
+    /// The key and the totals of each group, in any order.
+    pub fn groups(&self) -> impl Iterator<Item = (&[Option<Key>], &[Total])> {
+        let (keys, totals, count) = (&self.keys, &self.totals, self.count);
+        (0..count).map(move |it| (&keys[cells(keys, count, it)], &totals[cells(totals, count, it)]))
     }
 
     /// Adds the `totals` of some rows of the group `key`.
-    pub fn add(&mut self, key: GroupKey, totals: Vec<Total>) {
-        if let Some(sums) = self.groups.get_mut(&key) {
-            return sums.iter_mut().zip(totals).for_each(|(sum, more)| *sum += more);
+    pub(super) fn add(&mut self, key: &GroupKey, totals: impl Iterator<Item = Total>) {
+        let Self { count, keys, numbers, .. } = self;
+        let key_of = |group: usize| keys[group * key.len()..][..key.len()].iter().map(borrowed);
+        let hash = |group: &usize| hash_of(key_of(*group));
+        while numbers.len() < *count {
+            numbers.insert_unique(hash(&numbers.len()), numbers.len(), hash);
         }
-        let extremes = totals.iter().filter_map(|total| match total {
-            Total::Least(key) | Total::Greatest(key) => key.as_ref(),
-            _ => None,
-        });
-        let keys = key.iter().flatten().chain(extremes);
-        self.bytes += Self::bytes_a_group(key.len() + totals.len());
-        self.bytes += keys.map(|key| key.as_ref().bytes().len()).sum::<usize>();
-        self.groups.insert(key, totals);
-    }
-
-    /// The memory of a group with so many keys and totals, without their texts.
-    pub(super) fn bytes_a_group(cells: usize) -> usize {
-        2 * size_of::<(GroupKey, Vec<Total>)>() + cells * size_of::<Total>()
-    }
-
-    /// Its groups, in any order.
-    pub fn into_groups(self) -> impl Iterator<Item = (GroupKey, Vec<Total>)> {
-        self.groups.into_iter()
+        let is_its = |group: &usize| key_of(*group).eq(key.iter().copied());
+        let group =
+            *numbers.entry(hash_of(key.iter().copied()), is_its, hash).or_insert(*count).get();
+        if group < self.count {
+            let own = cells(&self.totals, self.count, group);
+            return self.totals[own].iter_mut().zip(totals).for_each(|(sum, more)| *sum += more);
+        }
+        self.count += 1;
+        self.text_bytes += key.iter().flatten().map(|it| it.bytes().len()).sum::<usize>();
+        self.keys.extend(key.iter().map(|it| it.map(KeyRef::owned)));
+        self.totals.extend(totals.inspect(|total| {
+            if let Total::Least(Some(key)) | Total::Greatest(Some(key)) = total {
+                self.text_bytes += key.as_ref().bytes().len();
+            }
+        }));
     }
 }
 
+impl AddAssign for Totals {
+    fn add_assign(&mut self, more: Self) {
+        if self.count == 0 {
+            *self = more;
+            return;
+        }
+        let mut key = Vec::new();
+        for (own, totals) in more.groups() {
+            key.clear();
+            key.extend(own.iter().map(borrowed));
+            self.add(&key, totals.iter().cloned());
+        }
+    }
+}
+
+/// Where those of a `group` lie among `all` that so many `groups` have.
+fn cells<T>(all: &[T], groups: usize, group: usize) -> Range<usize> {
+    let each = all.len() / groups;
+    group * each..(group + 1) * each
+}
+
+fn borrowed(key: &Option<Key>) -> Option<KeyRef<'_>> {
+    key.as_ref().map(Key::as_ref)
+}
+
+fn hash_of<'a>(key: impl Iterator<Item = Option<KeyRef<'a>>>) -> u64 {
+    static SEED: LazyLock<RandomState> = LazyLock::new(RandomState::default);
+    let mut hasher = SEED.build_hasher();
+    key.for_each(|part| part.hash(&mut hasher));
+    hasher.finish()
+}
+
 impl Aggregate {
-    /// Its value in a group with these `totals`, as the JSON of a row would have it. It is text, since
-    /// a sum may have 128 bits. There is none if that has overflowed.
-    pub fn to_json(&self, totals: &[Total]) -> Option<String> {
+    /// Its value in a group with these `totals`. There is none if its sum has overflowed.
+    pub fn value(&self, totals: &[Total]) -> Option<Figure> {
         let count_at = |place: usize| match totals.get(place) {
             Some(Total::Sum(count)) => count.unwrap_or(0),
             _ => 0,
         };
         let double = |value: f64| {
-            Key::Number(float_rank(value).into()).to_json(&PrimitiveType::Double.into()).to_string()
+            Key::Number(float_rank(value).into()).to_json(&PrimitiveType::Double.into())
         };
-        Some(match (&self.form, totals.get(self.measure)?) {
+        Some(Figure::Other(match (&self.form, totals.get(self.measure)?) {
             (Form::Sum { known, .. } | Form::Mean { known, .. }, _) if count_at(*known) == 0 => {
-                "null".into()
+                Value::Null
             }
             (&Form::Mean { known, scale }, Total::Sum(sum)) => {
                 double((*sum)? as f64 / (count_at(known) as f64 * 10f64.powi(scale as i32)))
@@ -193,15 +246,25 @@ impl Aggregate {
                 double(sum / count_at(known) as f64)
             }
             (&Form::Sum { decimal_scale: Some(scale), .. }, Total::Sum(sum)) => {
-                let kind = PrimitiveType::Decimal { precision: 38, scale };
-                Key::Number((*sum)?).to_json(&kind.into()).to_string()
+                Key::Number((*sum)?)
+                    .to_json(&PrimitiveType::Decimal { precision: 38, scale }.into())
             }
-            (_, Total::Sum(sum)) => (*sum)?.to_string(),
+            (_, Total::Sum(sum)) => return sum.map(Figure::Whole),
             (_, Total::SumOfFloats(sum)) => double(*sum),
             (Form::Extreme(kind), Total::Least(Some(key)) | Total::Greatest(Some(key))) => {
-                key.to_json(kind).to_string()
+                key.to_json(kind)
             }
-            (_, Total::Least(_) | Total::Greatest(_)) => "null".into(),
-        })
+            (_, Total::Least(_) | Total::Greatest(_)) => Value::Null,
+        }))
     }
+}
+
+/// The value of an aggregate, as the JSON of a row would have it.
+#[derive(Serialize)]
+#[serde(untagged)]
+pub enum Figure {
+    /// A sum may have more digits than any other number.
+    Whole(i128),
+    /// Anything else.
+    Other(Value),
 }

@@ -76,7 +76,9 @@ fn facets_and_plan(answer: &AnswerBody) -> anyhow::Result<Vec<String>> {
             .collect();
         lines.push(format!("{column}: {}", counts.join(", ")));
     }
-    lines.extend(answer.aggregates.iter().flatten().map(group));
+    if let Some(json) = &answer.aggregates {
+        lines.extend(serde_json::from_str::<Vec<_>>(json.get())?.iter().map(group));
+    }
     lines.extend(answer.explain.as_ref().map(serde_json::to_string_pretty).transpose()?);
     Ok(lines)
 }
