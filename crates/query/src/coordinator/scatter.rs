@@ -122,7 +122,10 @@ pub async fn scatter<T: DeserializeOwned>(
                 // The other lanes are meant to wait, so their delays say nothing of a node.
                 let timing = timing.filter(|_| meter::priority().lane == Lane::Light);
                 with_view(peers, router, |view| {
-                    timing.inspect(|timing| view.router.note_delay(node, timing.delay(), view.now));
+                    if let Some(timing) = timing {
+                        view.router.note_delay(node, timing.delay(), view.now);
+                        view.router.note_hold_up(node, timing.held_up, view.now);
+                    }
                     round.end_call(id, verdict(&reply), view);
                 });
                 replies[id] = Some(reply);

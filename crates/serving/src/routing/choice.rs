@@ -95,7 +95,8 @@ pub(super) struct Chooser<'a> {
     limits: &'a Limits,
     margin: Duration,
     group: Option<usize>,
-    delays: HashMap<NodeId, Duration>,
+    /// Each node's queue, and its unsteadiness.
+    delays: HashMap<NodeId, (Duration, Duration)>,
 }
 
 impl<'a> Chooser<'a> {
@@ -114,7 +115,7 @@ impl<'a> Chooser<'a> {
         if let Some(node) = routes.resumed_at(item)
             && limits.to_beat.is_none()
             && !limits.tried.contains(&node)
-            && *self.delays.entry(node).or_insert_with(|| view.delay(node)) < COLD
+            && self.delays_of(node).0 < COLD
         {
             return Some(Choice { node, insist: true, is_cold: false, stands_in: false });
         }
@@ -139,8 +140,10 @@ impl<'a> Chooser<'a> {
             {
                 continue;
             }
-            let queue = *self.delays.entry(node).or_insert_with(|| view.delay(node));
-            let delay = lack.map_or(queue, |lack| view.cold_delay(lack, rank) + COLD_WORK * queue);
+            let (queue, unsteadiness) = self.delays_of(node);
+            let delay = lack.map_or(queue.max(unsteadiness), |lack| {
+                view.cold_delay(lack, rank) + COLD_WORK * queue
+            });
             if to_beat.is_none_or(|to_beat| delay + queue + margin < to_beat) {
                 let is_alone = routes.nodes(item).nth(1).is_none();
                 let insist = is_cold || is_alone || limits.declined.contains(&node);
@@ -148,6 +151,12 @@ impl<'a> Chooser<'a> {
             }
         }
         best.or_else(|| self.last_resort(routes, item))
+    }
+
+    fn delays_of(&mut self, node: NodeId) -> (Duration, Duration) {
+        let View { router, now, .. } = self.view;
+        let look_up = || (self.view.delay(node), router.unsteadiness(node, *now));
+        *self.delays.entry(node).or_insert_with(look_up)
     }
 
     /// The next node in rank once the whole route has failed, so that all coordinators turn to the same

@@ -5,6 +5,7 @@
 //! to their answers.
 
 mod choice;
+mod fading;
 mod round;
 mod router;
 #[cfg(test)]

@@ -6,6 +6,7 @@ use foldhash::HashMap;
 use lakepin_blocks::ObjectId;
 use lakepin_cluster::NodeId;
 
+use super::fading::{Fading, FadingMean};
 use crate::spread::Spread;
 
 /// The delay that is expected of a node that is silent, refuses connections or cannot read the store.
@@ -18,6 +19,13 @@ const STORE_MEMORY: Duration = Duration::from_secs(5);
 /// falls slowly, so a queue is left soon after it forms, and one lucky call brings no load back.
 const QUICKLY: f64 = 0.5;
 const SLOWLY: f64 = 0.1;
+
+/// A host that stops its node in bursts keeps doing so, and a lucky call says nothing of that.
+const HOLD_UP_MEMORY: Duration = Duration::from_secs(10);
+/// A round waits for its unluckiest call, which is held up for many times the mean.
+const WORST_PER_MEAN_HOLD_UP: f64 = 8.0;
+/// It is far less than a cold node would take.
+const MOST_UNSTEADINESS: Duration = Duration::from_millis(80);
 
 /// Each ordinary call earns this part of an extra one.
 const EXTRA_PER_CALL: f64 = 0.2;
@@ -37,6 +45,9 @@ pub struct Router {
     /// The delay of the quickest peers. It includes the queues of this node, which its calls to
     /// itself mostly skip, and it stands for the nodes that have not been asked lately.
     least_delay: Fading,
+    /// How long each peer's host, link and disk have held up its calls, in seconds, and those of all.
+    hold_ups: HashMap<NodeId, FadingMean>,
+    usual_hold_up: FadingMean,
     /// When each node could not be reached, or said that it cannot read the store.
     absent: HashMap<NodeId, Instant>,
     /// When each node said that it lacks a copy of an item.
@@ -59,34 +70,24 @@ pub enum Lack {
     Room,
 }
 
-/// A number that fades towards zero.
-#[derive(Clone, Copy)]
-struct Fading {
-    value: f64,
-    since: Instant,
-}
-
 impl Fading {
     fn move_towards(&mut self, sample: f64, now: Instant, [up, down]: [f64; 2]) {
         let value = self.at(now, MEMORY);
         let weight = if sample > value { up } else { down };
         *self = Self { value: value + weight * (sample - value), since: now };
     }
-
-    fn at(self, now: Instant, lifetime: Duration) -> f64 {
-        self.value * (-now.duration_since(self.since).div_duration_f64(lifetime)).exp()
-    }
 }
 
 impl Router {
     /// The router of the node `me`, which knows nothing yet.
     pub fn new(me: NodeId, now: Instant) -> Self {
-        let (nothing, (delays, absent, cold, loads)) =
-            (Fading { value: 0.0, since: now }, Default::default());
+        let (nothing, (delays, absent, cold, loads)) = (Fading::zero(now), Default::default());
         Self {
             me,
             delays,
             least_delay: nothing,
+            hold_ups: HashMap::default(),
+            usual_hold_up: FadingMean::new(now),
             absent,
             cold,
             store_lateness: nothing,
@@ -105,11 +106,28 @@ impl Router {
     /// Notes that a call to `node` waited in queues for so long.
     pub fn note_delay(&mut self, node: NodeId, queued: Duration, now: Instant) {
         let queued = queued.min(ABSENT).as_secs_f64();
-        let delay = self.delays.entry(node).or_insert(Fading { value: 0.0, since: now });
+        let delay = self.delays.entry(node).or_insert(Fading::zero(now));
         delay.move_towards(queued, now, [QUICKLY, SLOWLY]);
         if node != self.me {
             self.least_delay.move_towards(queued, now, [SLOWLY, QUICKLY]);
         }
+    }
+
+    /// Notes that something other than its queue held up a call to `node` for so long.
+    pub fn note_hold_up(&mut self, node: NodeId, held_up: Duration, now: Instant) {
+        if node != self.me {
+            let own = self.hold_ups.entry(node).or_insert(FadingMean::new(now));
+            for mean in [own, &mut self.usual_hold_up] {
+                mean.add(held_up.min(MOST_UNSTEADINESS).as_secs_f64(), now, HOLD_UP_MEMORY);
+            }
+        }
+    }
+
+    /// How much longer than others `node` may hold up a round, although its last calls were prompt.
+    pub(super) fn unsteadiness(&self, node: NodeId, now: Instant) -> Duration {
+        let own = self.hold_ups.get(&node).map_or(0.0, |mean| mean.at(now, HOLD_UP_MEMORY));
+        let excess = (own - self.usual_hold_up.at(now, HOLD_UP_MEMORY)).max(0.0);
+        Duration::from_secs_f64(WORST_PER_MEAN_HOLD_UP * excess).min(MOST_UNSTEADINESS)
     }
 
     /// Notes that some calls about a `table` took so much CPU time.
@@ -163,6 +181,7 @@ impl Router {
             self.absent.retain(|_, since| now.duration_since(*since) < ABSENT);
             self.cold.retain(|_, (since, _)| now.duration_since(*since) < MEMORY);
             self.loads.retain(|_, load| now.duration_since(load.since) < 10 * LOAD_LASTS);
+            self.hold_ups.retain(|_, it| now.duration_since(it.count.since) < 10 * HOLD_UP_MEMORY);
             self.delays.retain(|_, delay| now.duration_since(delay.since) < 10 * MEMORY);
         }
     }

@@ -7,8 +7,12 @@ use crate::schedule::{MS, Time, Trouble};
 use crate::world::{NodeEvent, World};
 
 /// A trouble that stops all of a node's cores now and then, with the mean stop and the mean time between.
-const STALLS: [(Trouble, Time, Time); 2] =
-    [(Trouble::IsStolenFrom, 15 * MS, 45 * MS), (Trouble::HasChores, 100 * MS, 3000 * MS)];
+const STALLS: [(Trouble, Time, Time); 4] = [
+    (Trouble::IsStolenFrom, 15 * MS, 45 * MS),
+    (Trouble::HasChores, 100 * MS, 3000 * MS),
+    (Trouble::IsHaltedOften, 20 * MS, 30 * MS),
+    (Trouble::IsHaltedLong, 60 * MS, 90 * MS),
+];
 
 pub struct Cores {
     count: usize,
@@ -46,7 +50,11 @@ impl Cores {
 
     /// How long a call that comes now would wait.
     pub fn delay(&self, now: Time) -> Time {
-        self.lag() + self.stalled_until.saturating_sub(now)
+        self.lag() + self.stall_left(now)
+    }
+
+    pub fn stall_left(&self, now: Time) -> Time {
+        self.stalled_until.saturating_sub(now)
     }
 }
 

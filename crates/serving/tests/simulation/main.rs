@@ -41,10 +41,9 @@ fn memory_and_reads_stay_bounded_and_service_comes_back() {
             println!("{schedule}\n{}", record.timeline());
         }
         let violations = record.violations();
-        (
-            record.figures(),
-            (!violations.is_empty()).then(|| format!("seed {seed}, {schedule}: {violations:?}")),
-        )
+        let failure =
+            (!violations.is_empty()).then(|| format!("seed {seed}, {schedule}: {violations:?}"));
+        (record.figures(), failure.inspect(|failure| println!("{failure}")))
     };
     let (figures, failures): (Vec<_>, Vec<_>) = seeds.into_par_iter().map(judge).unzip();
     for (figure, (name, _, bound)) in figures[0].iter().enumerate() {
@@ -95,6 +94,20 @@ fn nodes_that_stall_or_are_slow_refuse_nothing_while_the_others_have_cores_to_sp
         let (failed, p99_ms) = (record.failed(), record.p99_ms_in(1..21));
         println!("{faults:?}: {failed} failed, p99 {p99_ms} ms");
         assert!(failed == 0 && p99_ms < 600, "{faults:?}");
+    });
+}
+
+#[test]
+fn nodes_that_lose_two_fifths_of_their_time_in_bursts_are_avoided() {
+    use Trouble::*;
+    let cases = [(IsHaltedOften, 3, 200), (IsHaltedLong, 3, 240), (IsHaltedOften, 8, 265)];
+    cases.into_par_iter().for_each(|(trouble, nodes, bound_ms)| {
+        let halted = Schedule { load: 0.35, ..Schedule::of_a_billion_rows(&[(trouble, 0..nodes)]) };
+        let [sound, forgetful] =
+            [None, Some(Bug::ForgetsStalls)].map(|bug| run(&Schedule { bug, ..halted.clone() }));
+        let p99s_ms = [&sound, &forgetful].map(|record| record.p99_ms_in(3..21));
+        println!("{trouble:?} {nodes}: p99 {p99s_ms:?} ms");
+        assert!(sound.failed() == 0 && p99s_ms[0] < bound_ms && p99s_ms[1] > bound_ms);
     });
 }
 

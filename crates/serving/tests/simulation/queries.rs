@@ -55,6 +55,8 @@ struct SentCall {
     has_arrived: bool,
     has_ended: bool,
     timing: Timing,
+    /// How long a stall of its callee kept it from being read.
+    unread: Time,
     /// The reply, while it is on its way.
     reply: Option<Verdict>,
 }
@@ -238,6 +240,7 @@ impl World {
                 has_arrived: false,
                 has_ended: false,
                 timing: Timing::default(),
+                unread: 0,
                 reply: None,
             };
             query.calls.push(call);
@@ -402,6 +405,7 @@ impl World {
         let Some(caller) = self.caller_of(request) else { return };
         let call = self.call_of(request);
         let (node, verdict) = (call.node, call.reply.take().expect("it was sent"));
+        let held_up = call.timing.held_up + Duration::from_micros(call.unread);
         let mut timing =
             Timing { worked: Duration::from_micros(request.cpu.into()), ..call.timing };
         if self.has_bug(Bug::TransitIsQueue) {
@@ -412,6 +416,10 @@ impl World {
         if let Some(table) = query.layout.placement.spread().map(Spread::table) {
             let now = self.instant();
             self.nodes[caller].router.note_work(table, timing.worked, now);
+        }
+        if !self.has_bug(Bug::ForgetsStalls) {
+            let now = self.instant();
+            self.nodes[caller].router.note_hold_up(id(node), held_up, now);
         }
         // A node's calls to itself skip most of the queues that the others pass through.
         let seen = if caller == node { timing.delay() / 4 } else { timing.delay() };
@@ -428,6 +436,7 @@ impl World {
 impl World {
     pub fn receive_call(&mut self, node: usize, request: Request) {
         if self.caller_of(request).is_some() {
+            self.call_of(request).unread = self.nodes[node].cores.stall_left(self.now);
             self.nodes[node].calls += 1;
             self.record.note_held_calls(self.nodes[node].calls);
             self.enqueue(node, request);

@@ -99,6 +99,10 @@ pub enum Trouble {
     IsStolenFrom,
     /// Other work stops it for some 100 ms, every few seconds.
     HasChores,
+    /// Its host takes two fifths of its time, in stops of some 20 ms.
+    IsHaltedOften,
+    /// The same in stops of some 60 ms.
+    IsHaltedLong,
 }
 
 /// A mistake in how the policies are wired together, which the judge has to notice.
@@ -130,6 +134,8 @@ pub enum Bug {
     NeverReplicates,
     /// Cold queries read as much as they like beside the copies.
     NeverRations,
+    /// A router goes by a node's last few calls alone.
+    ForgetsStalls,
 }
 
 impl Display for Schedule {

@@ -305,7 +305,7 @@ impl World {
                 Trouble::Dies => self.restart(node),
                 Trouble::DiskShrinks => self.make_room(node, 0),
                 Trouble::Pauses if !begins => self.wake(node),
-                Trouble::IsStolenFrom | Trouble::HasChores if begins => {
+                _ if begins => {
                     self.end_stall(node, struck.trouble);
                 }
                 _ => {}

@@ -1,0 +1,48 @@
+//! Numbers that a router forgets by degrees.
+
+use std::time::{Duration, Instant};
+
+/// A number that fades towards zero.
+#[derive(Clone, Copy)]
+pub(super) struct Fading {
+    pub value: f64,
+    pub since: Instant,
+}
+
+impl Fading {
+    pub fn zero(now: Instant) -> Self {
+        Self { value: 0.0, since: now }
+    }
+
+    pub fn at(self, now: Instant, lifetime: Duration) -> f64 {
+        self.value * (-now.duration_since(self.since).div_duration_f64(lifetime)).exp()
+    }
+}
+
+/// The mean of the samples of about one lifetime, and of one more sample of zero.
+#[derive(Clone, Copy)]
+pub(super) struct FadingMean {
+    sum: f64,
+    pub count: Fading,
+}
+
+impl FadingMean {
+    pub fn new(now: Instant) -> Self {
+        Self { sum: 0.0, count: Fading::zero(now) }
+    }
+
+    pub fn add(&mut self, sample: f64, now: Instant, lifetime: Duration) {
+        let (sum, count) = self.faded(now, lifetime);
+        *self = Self { sum: sum + sample, count: Fading { value: count + 1.0, since: now } };
+    }
+
+    pub fn at(self, now: Instant, lifetime: Duration) -> f64 {
+        let (sum, count) = self.faded(now, lifetime);
+        sum / (count + 1.0)
+    }
+
+    fn faded(self, now: Instant, lifetime: Duration) -> (f64, f64) {
+        let share = Fading { value: 1.0, ..self.count }.at(now, lifetime);
+        (share * self.sum, share * self.count.value)
+    }
+}
