@@ -172,7 +172,9 @@ impl Sources {
             let turn = {
                 let next = &mut self.resume_at.lock()[urgency as usize];
                 let turn = Instant::now().max(*next);
-                *next = turn + urgency.least_time(bytes, self.peers.cluster.size().cores);
+                let cluster = &self.peers.cluster;
+                let (cores, members) = (cluster.size().cores, cluster.members());
+                *next = turn + urgency.least_time(bytes, cores, cluster.stage(), &members);
                 turn
             };
             sleep_until(turn).await;

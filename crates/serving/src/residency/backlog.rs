@@ -5,6 +5,7 @@ use std::hash::Hash;
 use std::time::{Duration, Instant};
 
 use foldhash::{HashMap, HashSet};
+use lakepin_cluster::{Members, Stage};
 
 use super::Role;
 
@@ -83,9 +84,14 @@ impl Urgency {
 
     /// The least time that a node with so many `cores` takes for so many `bytes` of such copies.
     /// Copying takes CPU time, and the node that a spare copy replaces may soon be back.
-    pub fn least_time(self, bytes: u64, cores: u16) -> Duration {
+    ///
+    /// A node that is joining has cores to spare, and its peers may be overloaded until it is warm. So
+    /// it goes twice as fast, if the `members` have two to send for each that joins.
+    pub fn least_time(self, bytes: u64, cores: u16, stage: Stage, members: &Members) -> Duration {
+        let has_two_senders = || 3 * members.count(Stage::Joining) <= members.iter().count();
         let per_core_second = match self {
             Self::Missed | Self::Awaited => return Duration::ZERO,
+            Self::Later if stage == Stage::Joining && has_two_senders() => 128e6,
             Self::Later => 64e6,
             Self::Spare => 16e6,
         };

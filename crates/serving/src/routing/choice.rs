@@ -126,7 +126,8 @@ impl<'a> Chooser<'a> {
                 break;
             }
             let lack_of = |node| view.router.lack(node, routes.id(item), view.now);
-            let (lack, is_cold) = (lack_of(node), lack_of(node).is_some());
+            let lack = lack_of(node);
+            let is_cold = lack.is_some();
             let could_read = |other| {
                 routes.may_read(item, other)
                     && !view.is_away(other)

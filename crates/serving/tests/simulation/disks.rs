@@ -264,8 +264,8 @@ impl World {
         }
         if it.members.is_serving() {
             let resume_at = it.disk.resume_at.entry(urgency).or_default();
-            *resume_at =
-                self.now.max(*resume_at) + urgency.least_time(bytes, cores).as_micros() as Time;
+            *resume_at = self.now.max(*resume_at)
+                + urgency.least_time(bytes, cores, it.stage, &it.members).as_micros() as Time;
             delay = delay.max(*resume_at - self.now);
         }
         self.after(delay, node, NodeEvent::ChunkArrives { segment, copy });
