@@ -241,7 +241,9 @@ impl<R: Routes> Round<R> {
         };
         // An item that was only declined has not failed yet, even if it is alone.
         let (verdict, may_split) = (verdict.clone(), items.len() > 1 || is_decline(verdict));
-        if *is_split || self.progress_of_backups(call) == Some(Progress::Open) {
+        let has_open_backups = self.progress_of_backups(call) == Some(Progress::Open);
+        // While the call was open, its backups asked only the nodes that would have been quicker.
+        if *is_split || (has_open_backups && !self.has_stuck_backup(call)) {
             return;
         }
         self.attempts[call].backups = 0..0;
@@ -372,6 +374,16 @@ impl<R: Routes> Round<R> {
 
     fn progress_of_backups(&self, call: usize) -> Option<Progress> {
         self.attempts[self.attempts[call].backups.clone()].iter().map(|it| it.progress).max()
+    }
+
+    /// Whether some item of `call` will get no answer from its backups, even if others are open.
+    fn has_stuck_backup(&self, call: usize) -> bool {
+        self.attempts[call].backups.clone().any(|backup| match &self.attempts[backup] {
+            Attempt { progress: Progress::Open, verdict: Some(_), .. } => {
+                self.has_stuck_backup(backup)
+            }
+            Attempt { progress, .. } => *progress == Progress::Stuck,
+        })
     }
 
     /// Whether the reply to `call` can still become part of an outcome.

@@ -146,6 +146,26 @@ fn a_late_store_keeps_calls_on_a_busy_warm_node_but_not_on_a_silent_one() {
 }
 
 #[test]
+fn a_call_that_is_declined_after_a_hedge_was_half_declined_is_asked_again() {
+    let mut rig = Rig::new();
+    let routes = [0, 1].map(|item| (ObjectId::derived(item), [1, 2 + item].map(node).to_vec()));
+    let mut round = rig.with_view(|view| Round::start(&routes[..], &[0, 1], LIGHT, view));
+    rig.now += Duration::from_secs(1);
+    rig.with_view(|view| round.check(view));
+    let asked = std::iter::from_fn(|| round.next_call().map(|call| call.node.0.port()));
+    assert_eq!(asked.collect_vec(), [1, 2, 3]);
+    for (call, verdict) in
+        [(1, Verdict::Cold(vec![0])), (0, Verdict::Cold(vec![1])), (2, Verdict::Answered)]
+    {
+        rig.with_view(|view| round.end_call(call, verdict, view));
+    }
+    while let Some(id) = round.next_call().map(|call| call.id) {
+        rig.with_view(|view| round.end_call(id, Verdict::Answered, view));
+    }
+    assert!(round.is_answered());
+}
+
+#[test]
 fn a_stalled_call_is_doubled_only_if_it_is_light_and_another_node_is_warm() {
     let stalls =
         |then: fn(&Sent) -> Option<Verdict>| move |sent: &Sent| then(sent).filter(|_| sent.0 != 1);

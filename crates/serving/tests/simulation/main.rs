@@ -40,12 +40,15 @@ fn memory_and_reads_stay_bounded_and_service_comes_back() {
         if variable("SEED").is_some() {
             println!("{schedule}\n{}", record.timeline());
         }
+        if seed % 500 == 499 {
+            println!("at seed {seed}");
+        }
         let violations = record.violations();
         let failure =
             (!violations.is_empty()).then(|| format!("seed {seed}, {schedule}: {violations:?}"));
         (record.figures(), failure.inspect(|failure| println!("{failure}")))
     };
-    let (figures, failures): (Vec<_>, Vec<_>) = seeds.into_par_iter().map(judge).unzip();
+    let (figures, failures): (Vec<_>, Vec<_>) = seeds.par_bridge().map(judge).unzip();
     for (figure, (name, _, bound)) in figures[0].iter().enumerate() {
         let values = figures.iter().map(|it| it[figure].1).sorted_by(f64::total_cmp).collect_vec();
         let [median, p99, worst] =
@@ -154,6 +157,14 @@ fn the_p99_is_within_its_bound_in_a_burst_of_costly_queries() {
 #[test]
 fn the_p99_after_recovery_is_within_its_bound() {
     assert_eq!(run(&Schedule::new(9845)).violations(), [""; 0]);
+}
+
+#[test]
+fn no_query_fails_after_recovery() {
+    // The first has a restarted node that its peers need soon, and the second has declined hedges.
+    [8858, 9469].into_par_iter().for_each(|seed| {
+        assert_eq!(run(&Schedule::new(seed)).violations(), [""; 0], "seed {seed}");
+    });
 }
 
 #[test]
