@@ -24,7 +24,9 @@ def cpu(nodes: list[Node]) -> float:
 def footprint(nodes: list[Node]) -> Json:
     pids = [node.process.pid for node in nodes]
     threads = sum(len(list(Path(f"/proc/{pid}/task").iterdir())) for pid in pids)
+    files = sum(len(list(Path(f"/proc/{pid}/fd").iterdir())) for pid in pids)
     return {
+        "open files a node": files / len(pids),
         "MB a node": sum(memory_bytes(pid, "RssAnon") for pid in pids) / len(pids) / 1e6,
         "threads a node": threads / len(pids),
     }

@@ -151,6 +151,13 @@ impl Cluster {
         batch.next().await.reply
     }
 
+    /// Connects to `node` ahead of any call, and keeps the connection for a minute or two.
+    pub fn keep_linked(&self, node: NodeId) {
+        if node != self.me {
+            self.caller.keep_linked(node);
+        }
+    }
+
     /// Whether `node` refused a connection or left calls and pings unanswered for 125 to 150 ms.
     /// It is probed in the background, and cleared when it answers.
     pub fn is_suspect(&self, node: NodeId) -> bool {

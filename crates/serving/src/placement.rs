@@ -118,6 +118,11 @@ impl Placement {
         self.spread.members()
     }
 
+    /// The nodes that the parts are placed on.
+    pub fn home(&self) -> &[NodeId] {
+        self.members.nodes()
+    }
+
     /// How many nodes the parts are placed on.
     pub fn width(&self) -> usize {
         self.spread.width()

@@ -81,6 +81,10 @@ impl Caller {
         self.links.read().get(&node).inspect(|link| link.cancel(call));
     }
 
+    pub fn keep_linked(self: &Arc<Self>, node: NodeId) {
+        self.with_link(node, Link::note_use);
+    }
+
     pub fn suspect_since(&self, node: NodeId) -> Option<Instant> {
         self.links.read().get(&node)?.suspect_since()
     }
@@ -115,6 +119,7 @@ impl Caller {
             self.start_clock();
             let retired = async {
                 while link.take_used() || !self.retire(&link) {
+                    link.ping();
                     sleep(IDLE_LIMIT).await;
                 }
             };

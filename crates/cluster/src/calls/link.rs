@@ -87,6 +87,18 @@ impl Link {
         !self.state.lock().waiting.is_empty()
     }
 
+    /// Counts as a call does, so that the link stays.
+    pub fn note_use(&self) {
+        self.state.lock().is_used = true;
+    }
+
+    /// Shows the callee that this node has not vanished.
+    pub fn ping(&self) {
+        if let Some(wire) = &mut self.state.lock().wire {
+            wire.send(Message::empty(Kind::Ping, 0));
+        }
+    }
+
     /// Whether a call has been made since this was last asked.
     pub fn take_used(&self) -> bool {
         std::mem::take(&mut self.state.lock().is_used)

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use foldhash::HashSet;
+use lakepin_cluster::NodeId;
 use lakepin_serving::residency::{Urgency, Want};
 use tokio::time::Instant;
 
@@ -11,6 +12,7 @@ use super::chore::{Chore, Key, Missing};
 use super::held_files::HeldFiles;
 use super::held_parts::HeldParts;
 use super::share::{Planned, Share, Versions};
+use crate::mount::Kind;
 
 pub struct Holdings {
     share: Arc<Share>,
@@ -102,6 +104,16 @@ impl Holdings {
             first_jobs.retain(|key| !have_ended(key));
             share.is_warm.store(first_jobs.is_empty(), Relaxed);
         }
+    }
+
+    /// The table's home, if the cluster has other nodes too.
+    pub fn narrow_home(&self) -> Vec<NodeId> {
+        let Some((_, served)) = self.share.versions.lock().served.clone() else {
+            return Vec::new();
+        };
+        let placement = served.placement(Kind::Segment);
+        let is_narrow = placement.width() < placement.members().nodes().len();
+        if is_narrow { placement.home().to_vec() } else { Vec::new() }
     }
 
     pub fn sweep(&mut self) {

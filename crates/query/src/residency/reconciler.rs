@@ -29,6 +29,8 @@ const LEAST_PAGE_MAP_BYTES: u64 = 256 << 20;
 const LEAST_HEADER_BYTES: u64 = 1 << 30;
 /// How much of the memory cache the signs of whole segments may take.
 const SIGNS_PERCENT: u64 = 60;
+/// A node stays connected to at most so many peers that it is not calling.
+const MOST_KEPT_LINKS: usize = 64;
 
 pub struct Reconciler {
     cluster: Arc<Cluster>,
@@ -80,6 +82,9 @@ impl Reconciler {
             if now >= plan_at {
                 self.tables.extend(std::iter::from_fn(|| added.try_recv().ok()).map(Holdings::new));
                 self.plan();
+                if settles_at.is_none() && self.cluster.stage() == Stage::Serving {
+                    self.link_to_homes();
+                }
                 plan_at = settles_at.into_iter().fold(now + PLAN_EVERY, Instant::min);
             }
             if now >= sweep_at {
@@ -140,6 +145,13 @@ impl Reconciler {
         let missing = missing.into_iter().map(|missing| (missing.job().key, missing));
         self.waiting = missing.filter(|(key, _)| is_due(key)).collect();
         self.report();
+    }
+
+    /// Among many nodes each coordinates few queries, and opening a query's connections would cost
+    /// as much as answering it.
+    fn link_to_homes(&self) {
+        let homes = self.tables.iter().flat_map(Holdings::narrow_home).unique();
+        homes.take(MOST_KEPT_LINKS).for_each(|node| self.cluster.keep_linked(node));
     }
 
     fn start_jobs(&mut self, least: Urgency) {
