@@ -48,6 +48,8 @@ pub struct HeldParts {
     wanted: Vec<(Wanted, Role)>,
     /// By the names under which the parts are mounted.
     pins: HashMap<ObjectId, Pin>,
+    /// The objects that the last plan has room for.
+    granted: HashSet<ObjectId>,
     /// The objects that some plan has put on the disk.
     copied: HashSet<ObjectId>,
     signs: HeldSigns,
@@ -55,8 +57,8 @@ pub struct HeldParts {
 
 impl HeldParts {
     pub fn new(objects: Arc<Objects>) -> Self {
-        let (pins, copied, signs) = Default::default();
-        Self { objects, parts: Vec::new(), wanted: Vec::new(), pins, copied, signs }
+        let (pins, granted, copied, signs) = Default::default();
+        Self { objects, parts: Vec::new(), wanted: Vec::new(), pins, granted, copied, signs }
     }
 
     /// What the node has a use for of the `newest` version, and of the one that queries are `leaving`.
@@ -187,6 +189,7 @@ impl HeldParts {
         let are_all_copying = self.starts_with_all() && !missing.is_empty();
         self.objects.ranges.are_all_copying.store(are_all_copying, Relaxed);
         self.copied.extend(&protected);
+        self.granted = protected.iter().copied().collect();
         self.objects.protect(protected);
         self.objects.ranges.cache.forget_objects(evicted);
         fits
@@ -217,7 +220,10 @@ impl HeldParts {
             *room_bytes = left;
             let key = part.mount_key();
             let pin = known.remove(&key).unwrap_or_else(|| self.objects.mounts.pin(key));
-            if !pin.is_mounted() {
+            // A replica is asked only while it is warm.
+            let is_of_use = role != Role::Replicates
+                || part.copied().iter().all(|object| self.granted.contains(&object.id));
+            if !pin.is_mounted() && is_of_use {
                 let chore = Chore::Mount(
                     self.objects.clone(),
                     part.clone(),
