@@ -100,7 +100,8 @@ impl Holdings {
         if awaited.is_empty() {
             share.prepared.send_if_modified(|it| std::mem::replace(it, *generation) != *generation);
         }
-        if !share.is_warm() {
+        // A node that has lost the store has no jobs, and yet may lack its share.
+        if !share.is_warm() && !share.objects.store_health.is_cut_off() {
             first_jobs.retain(|key| !have_ended(key));
             share.is_warm.store(first_jobs.is_empty(), Relaxed);
         }

@@ -203,7 +203,7 @@ impl World {
                 jobs.extend((disk.held(key) < want.bytes && has_store).then_some(job));
             }
         }
-        disk.has_its_share |= jobs.iter().all(|job| job.urgency == Urgency::Awaited);
+        disk.has_its_share |= has_store && jobs.iter().all(|job| job.urgency == Urgency::Awaited);
         disk.copies_with_all = is_starting && !jobs.is_empty();
         if is_unpaced {
             jobs.retain(|job| !disk.is_copying(job.key));
