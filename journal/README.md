@@ -104,6 +104,8 @@ at which it was written, even where its design is current. [The docs](../README.
 | [serving](serving.md) | One model for routing, and one plan for residency | Current |
 | [placement](placement.md) | Which node owns a segment | Its hashing is current, and its routing is replaced by [serving](serving.md) |
 | [handovers](handovers.md) | Zones, and nodes that join and leave | Current |
+| [room-and-rations](room-and-rations.md) | A lost zone on full disks, and cold queries on a slow store | Current |
+| [unsteady-nodes](unsteady-nodes.md) | Nodes that lose time in bursts | Current |
 | [homes](homes.md) | A table on only some of a thousand nodes | Current |
 | [membership](membership.md) | How nodes find each other | Current, but [placement](placement.md) replaces its bound on load |
 | [stampede](stampede.md) | Bringing a new version to a thousand nodes | Its second design is current |

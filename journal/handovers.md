@@ -75,6 +75,7 @@ This is one run of a development build like 4cd2a38a, at only 60 queries a secon
 
 ## What is left
 
-- A whole cluster is ready after 10 s although its copies may take minutes. Queries then get an eighth of its reads, and will fail under a heavy load.
+- A whole cluster is ready after 10 s although its copies may take minutes. Queries then get few of its reads, and will fail under a heavy load.
 - A node's headers come from the store, and not from peers.
-- In the simulation, abandoned reads keep their turn at a limited store, and a restart whose copy took 20 s never recovered. Its schedule has a copy of 6 s, as the benchmark has.
+
+[A later entry](room-and-rations.md) has the causes of the slow zone and of the restart that never recovered in the simulation.

@@ -36,6 +36,19 @@ That is 4.1 times the CPU time, and the target is three. Each coordinator gets a
 
 Two findings came from forty nodes. The TLS library's first choice of key exchange was P-384, which took about a fifth of the CPU time, so peers now use X25519. And over half of a starting node's 44 threads were for its copies, which now share four.
 
+## What grew with the nodes
+
+Eighty nodes each coordinated one query in turn, five times over. This is one run of an optimised build without LTO, on 32 cores with a load of about 230.
+
+| A node's query | First | Second | Third to fifth |
+|---|---|---|---|
+| CPU ms on all nodes, beyond idling | 36 | 18 | 15 to 20 |
+| Connections opened | 10.3 | 1.3 | 0.4 at most |
+| Page faults | 210 | 30 | 25 to 35 |
+
+So the connections were half of the cost, and among a thousand nodes they ended after a minute or two, before the node's next query. A node now keeps them to its tables' homes.
+Passing a query on to a node of the home would also have saved the coordinator's cold caches. It was not built, since every answer would cross the network twice, and two nodes would admit and record each query.
+
 ## What is left
 
 A sudden load falls on the home until a group has copied its replica, which takes minutes for a large table. One heavy query or batch uses the cores of one group only.

@@ -134,6 +134,16 @@ The next thing to try is thus fresher news for routing. A real node does not kno
 
 Seed 9845 passes since the changes for [handovers](../handovers.md). None of them aims at bursts, so that is probably its new random stream, and the 10,000 were not run again.
 
-**Tests.** In `crates/serving/tests/simulation`: `most_queries_are_answered_while_both_owners_of_a_segment_are_away`, `small_disks_keep_the_only_copy_of_a_segment`, `the_p99_is_within_its_bound_in_a_burst_of_costly_queries`, and `the_p99_after_recovery_is_within_its_bound`.
+## After the handovers
+
+RUN
+
+| Seeds | Miss | Cause | Fix |
+|---|---|---|---|
+| 8858 | 53 queries failed after recovery | One of three nodes had restarted. At the new pace its share took 12.5 s to copy, and the two others were overloaded meanwhile | A node that joins goes twice as fast, if it has two senders |
+| 1054 | 5 did | The same, but the node had also lost the store. It had no jobs, and so counted as having its share | It stays a joining node |
+| 9469 | 2 did | A call was hedged, part of the hedge was declined, and no quicker node was left. Then the call itself was declined while the rest of the hedge was open, so nobody was asked again | The round asks again. This fault was in earlier releases too |
+
+**Tests.** In `crates/serving/tests/simulation`: `no_query_fails_after_recovery`, `most_queries_are_answered_while_both_owners_of_a_segment_are_away`, `small_disks_keep_the_only_copy_of_a_segment`, `the_p99_is_within_its_bound_in_a_burst_of_costly_queries`, and `the_p99_after_recovery_is_within_its_bound`.
 In `crates/query`: `while_searches_fill_the_cores_calls_are_read_and_the_oldest_query_goes_next`.
 In `crates/serving/src`: two in `residency/plan.rs`, `nodes_that_were_cut_off_agree_on_who_reads_the_store_once_they_are_back` and `a_short_queue_before_a_lull_leaves_room_for_the_usual_load`.
