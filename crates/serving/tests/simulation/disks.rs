@@ -192,6 +192,8 @@ impl World {
         let (has_store, is_unpaced) =
             (!self.knows_store_is_lost(node), self.has_bug(Bug::CopiesAllAtOnce));
         let is_starting = self.starts_with_all(node);
+        // A real node always counts itself, and so has a share before its peers have heard of it.
+        let is_member = self.nodes[node].members.contains(id(node));
         let (disk, mut jobs) = (&mut self.nodes[node].disk, Vec::new());
         disk.protected.clear();
         for (key, want, urgency, granted) in planned {
@@ -203,7 +205,8 @@ impl World {
                 jobs.extend((disk.held(key) < want.bytes && has_store).then_some(job));
             }
         }
-        disk.has_its_share |= has_store && jobs.iter().all(|job| job.urgency == Urgency::Awaited);
+        disk.has_its_share |=
+            is_member && has_store && jobs.iter().all(|job| job.urgency == Urgency::Awaited);
         disk.copies_with_all = is_starting && !jobs.is_empty();
         if is_unpaced {
             jobs.retain(|job| !disk.is_copying(job.key));

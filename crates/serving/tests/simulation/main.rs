@@ -161,8 +161,8 @@ fn the_p99_after_recovery_is_within_its_bound() {
 
 #[test]
 fn no_query_fails_after_recovery() {
-    // The first two have a restarted node that its peers need soon, and the last has declined hedges.
-    [1054, 8858, 9469].into_par_iter().for_each(|seed| {
+    // The first three have a restarted node that its peers need soon, and the last has declined hedges.
+    [1054, 2255, 8858, 9469].into_par_iter().for_each(|seed| {
         assert_eq!(run(&Schedule::new(seed)).violations(), [""; 0], "seed {seed}");
     });
 }
