@@ -52,6 +52,7 @@ struct Copy {
     /// How far it has read.
     offset: u64,
     chunk: u64,
+    is_from_peer: bool,
 }
 
 impl Disk {
@@ -246,18 +247,26 @@ impl World {
         }
         let disk = &mut self.nodes[node].disk;
         disk.copies_begun += 1;
-        let copy = Copy { number: disk.copies_begun, urgency, offset: disk.held(key), chunk: 0 };
+        let copy = Copy {
+            number: disk.copies_begun,
+            urgency,
+            offset: disk.held(key),
+            chunk: 0,
+            is_from_peer: false,
+        };
         disk.copies.insert(key, copy);
         self.record.note_copies(disk.copies.len());
         self.read_chunk(node, key);
     }
 
     fn read_chunk(&mut self, node: usize, segment: u32) {
+        let is_from_peer = self.has_holder(node, segment);
         let Some(copy) = self.nodes[node].disk.copies.get_mut(&segment) else { return };
+        copy.is_from_peer = is_from_peer;
         let at_once = if copy.urgency == Urgency::Missed { 160 << 20 } else { 32 << 20 };
         copy.chunk = (self.table.sizes[segment as usize] - copy.offset).min(at_once);
         let (bytes, urgency, copy) = (copy.chunk, copy.urgency, copy.number);
-        let mut delay = match self.has_holder(node, segment) {
+        let mut delay = match is_from_peer {
             true => self.read_peer(node, segment, bytes),
             false => self.read_store(node, segment, bytes, true),
         };
@@ -278,17 +287,18 @@ impl World {
         let has_store = !self.nodes[node].has(Trouble::LosesStore);
         let copy = self.nodes[node].disk.copies.get_mut(&segment);
         let Some(copy) = copy.filter(|copy| copy.number == number) else { return };
+        let has_come = has_store || copy.is_from_peer;
         copy.offset += copy.chunk;
         let (bytes, is_whole) = (copy.chunk, copy.offset == self.table.sizes[segment as usize]);
-        if has_store {
+        if has_come {
             self.make_room(node, bytes);
             *self.nodes[node].disk.held.entry(segment).or_default() += bytes;
         }
-        if has_store && !is_whole {
+        if has_come && !is_whole {
             self.read_chunk(node, segment);
             return self.resume_reads(node);
         }
-        self.end_copy(node, segment, has_store);
+        self.end_copy(node, segment, has_come);
         self.start_copies(node);
     }
 

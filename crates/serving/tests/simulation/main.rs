@@ -167,6 +167,13 @@ fn no_query_fails_after_recovery() {
     });
 }
 
+/// Known bug H16.
+#[test]
+#[should_panic(expected = "p99 after recovery")]
+fn the_p99_is_within_its_bound_in_a_burst_on_disks_that_lack_second_copies() {
+    assert_eq!(run(&Schedule::new(2763)).violations(), [""; 0]);
+}
+
 #[test]
 fn a_seed_replays() {
     for schedule in (0..4).map(Schedule::new) {
