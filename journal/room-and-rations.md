@@ -41,9 +41,23 @@ With that alone the restart passed. A new schedule then lost a zone beside such 
 The trace showed a loop. Calls piled up behind a copy, and filled the cores when it ended. Warm owners then seemed slower than the 250 ms that a cold node was taken to need, so up to five nodes read and copied each segment.
 That schedule was written with a bound of 20 s, and has that of the restart, 30 s. Without the ration it does not pass.
 
+## A version that comes while nodes leave
+
+Other random streams then gave three schedules of events a slow second. In each, the owners of a new segment changed while its version waited for them. The route forgot the nodes that had copied it, since only served segments had former owners, and the version went ahead cold.
+A new segment now also has the owners from before nodes began to join and leave. One of them copies it, and the version waits for that one too. Letting only a copy that had begun go on was tried first, but it missed nodes that hear of a change at different times.
+
 ## Figures
 
-FIGURES
+These are single runs of `bench/events.py` on optimised builds without LTO, on 32 cores that others kept at a load of 35 to 135. So the counts mean more than the times. None has the last changes.
+
+| Event | Before | After |
+|---|---|---|
+| A zone is killed: slow seconds | Six of the first seven, at 100 q/s | The first and the thirteenth, at 200 q/s, just after the index had been built again |
+| The same: MB of rows read for a query, 8 s later | About 1.0 | About 0.3 |
+| All restart: the last second with a failure | 12, with half of the queries sent to addresses without a node | 11, with all sent to the nodes |
+| The same: MB of the index read | 1,496 | 1,363 |
+
+The restart thus still missed its 9.7 s. Two causes were removed after that run, and were not measured: peers that seemed silent while they sent copies, and stripes that were mounted without room.
 
 ## Has the simulation become easier?
 

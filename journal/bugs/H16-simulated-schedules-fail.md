@@ -136,12 +136,13 @@ Seed 9845 passes since the changes for [handovers](../handovers.md). None of the
 
 ## After the handovers
 
-RUN
+The 10,000 take 195 CPU minutes, and the machine had no time for all. About 2,700 ran from seed 0 on, and a few hundred later ones. After the fixes for 8858, 1054 and 2255, 4,500 ran in the order of their nodes, from three to twelve, and only 2763 failed.
+So most schedules of over twelve nodes have not been run since the handovers. [One later change](../room-and-rations.md#a-version-that-comes-while-nodes-leave) has met only the hundred that the tests run.
 
 | Seeds | Miss | Cause | Fix |
 |---|---|---|---|
 | 8858 | 53 queries failed after recovery | One of three nodes had restarted. At the new pace its share took 12.5 s to copy, and the two others were overloaded meanwhile | A node that joins goes twice as fast, if it has two senders |
-| 1054 | 5 did | The same, but the node had also lost the store. It had no jobs, and so counted as having its share | It stays a joining node |
+| 1054, 2728 | 5 and 4 did | The same, but the node had also lost the store. It had no jobs, and so counted as having its share | It stays a joining node |
 | 2255 | 2 did | The same, but the node planned before it was a member in its own view, which no real node does | The model now waits for that |
 | 2689 | The index was copied 5.6 times | The store was down, and the model dropped chunks that came from peers too | The model keeps them, as real nodes do |
 | 2763 | A p99 of 486 ms, and two refusals | Nothing was cold, so it is taken for a burst on disks that hold few second copies | None. Its test is expected to panic |

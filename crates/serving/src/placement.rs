@@ -59,31 +59,35 @@ impl Placement {
     ///
     /// The `previous` placement changes no owner. It names the former owners, which are still warm.
     /// On the same members it also saves ranking its parts again, which takes time for each node.
-    /// A node that has none takes the owners from before the present nodes began to join and leave.
+    /// A part that it lacks takes the owners from before the present nodes began to join and leave.
     pub fn on(spread: Arc<Spread>, parts: &[(ObjectId, u64)], previous: Option<&Self>) -> Self {
-        if previous.is_none()
-            && let Some(established) = spread.established()
-        {
-            return Self::on(spread, parts, Some(&Self::on(established, parts, None)));
-        }
         let members = spread.home();
         let known: HashMap<_, _> =
             previous.iter().flat_map(|it| &it.parts).map(|part| (part.id, part)).collect();
         let before = previous.map_or(members, |previous| &previous.members);
         let are_same_members = before.ranks_like(members);
-        let still_member = |node: &u32| match are_same_members {
-            true => Some(*node),
-            false => Some(members.index_of(before.node(*node as usize))? as u32),
-        };
+        let has_new_parts = parts.iter().any(|(id, _)| !known.contains_key(id));
+        let established = has_new_parts.then(|| spread.established()).flatten();
+        let established = established.map(|spread| Self::on(spread, parts, None));
         let mut loads = Loads::new(members, parts.iter().map(|(_, weight)| *weight).sum());
-        let place = |&(id, weight): &(ObjectId, u64)| {
+        let place = |(index, &(id, weight)): (usize, &(ObjectId, u64))| {
             let known = known.get(&id);
             let ranking = match known {
                 Some(known) if are_same_members => known.ranking.clone(),
                 _ => members.ranking(id, RANKING_LENGTH).map(|node| node as u32).collect(),
             };
             let mut route = Nodes::from_iter(loads.assign(id, weight.max(1) as f64, &ranking));
-            let former = known.map_or(&[][..], |known| &known.route[..known.ever_owners]);
+            let (former, then) = match (known, &established) {
+                (Some(known), _) => (&known.route[..known.ever_owners], before),
+                (None, Some(it)) => {
+                    (&it.parts[index].route[..it.parts[index].ever_owners], &it.members)
+                }
+                (None, None) => (&[][..], members),
+            };
+            let still_member = |node: &u32| match are_same_members && known.is_some() {
+                true => Some(*node),
+                false => Some(members.index_of(then.node(*node as usize))? as u32),
+            };
             // Nodes that join together own many parts for a moment, and would crowd out the warm ones.
             let former = former.iter().filter_map(still_member);
             let former =
@@ -102,7 +106,7 @@ impl Placement {
         });
         Self {
             members: members.clone(),
-            parts: parts.iter().map(place).collect(),
+            parts: parts.iter().enumerate().map(place).collect(),
             on_seats,
             spread,
         }
@@ -146,6 +150,12 @@ impl Placement {
     /// The owners of the part at `index`, the first owner first.
     pub fn owners(&self, index: u32) -> impl Iterator<Item = NodeId> {
         self.nodes(index).take(OWNERS)
+    }
+
+    /// Those that copy the part at `index` if it is new: its owners, and one of those that it would
+    /// have had before nodes began to join and leave. Others may not have heard of that yet.
+    pub fn receivers(&self, index: u32) -> impl Iterator<Item = NodeId> {
+        self.nodes(index).take(self.parts[index as usize].ever_owners.min(OWNERS + 1))
     }
 
     /// Where `node` stands on the route of the part at `index`. The first owner stands at 0.
@@ -471,10 +481,13 @@ mod tests {
         };
         let staged = |(number, (node, it))| (node, Profile { stage: stage(number), ..it });
         let changing: Arc<Members> = Arc::new(members(24).iter().enumerate().map(staged).collect());
-        let placement = Placement::new(&changing, &items, None);
-        for (index, former) in (0..).zip(place(&members(12), &items)) {
-            assert!(placement.owners(index).all(|node| changing.contains(node)));
-            assert!(former.iter().all(|node| placement.rank_of(*node, index).is_some()));
+        // A part that is new to a node with history is like any part to one without.
+        for previous in [None, Some(&Placement::new(&changing, &[], None))] {
+            let placement = Placement::new(&changing, &items, previous);
+            for (index, former) in (0..).zip(place(&members(12), &items)) {
+                assert!(placement.owners(index).all(|node| changing.contains(node)));
+                assert!(former.iter().all(|node| placement.rank_of(*node, index).is_some()));
+            }
         }
     }
 }

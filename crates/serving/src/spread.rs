@@ -91,6 +91,9 @@ impl Spread {
 
     /// The spread from before the present nodes began to join and to leave, if any do and others do not.
     pub(crate) fn established(&self) -> Option<Arc<Self>> {
+        if self.members.iter().all(|(_, profile)| profile.stage == Stage::Serving) {
+            return None;
+        }
         let warm = self.members.iter().filter(|(_, profile)| profile.stage != Stage::Joining);
         let serving = |(node, profile)| (node, Profile { stage: Stage::Serving, ..profile });
         let members = Arc::new(Members::from_iter(warm.map(serving)));

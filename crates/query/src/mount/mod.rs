@@ -209,7 +209,7 @@ impl Version {
             let (old, placement) = (old.collect::<HashSet<_>>(), self.placement(kind));
             let is_new = |part: &Part| self.mount_keys(part).any(|key| !old.contains(&key));
             let new = (0..).zip(self.parts(kind)).filter(|(_, part)| is_new(part));
-            owners.extend(new.flat_map(|(index, _)| placement.owners(index)));
+            owners.extend(new.flat_map(|(index, _)| placement.receivers(index)));
         }
         owners
     }

@@ -38,6 +38,8 @@ struct Stake {
     route: Route,
     /// Whether the part is a stripe's copy other than the first.
     is_further_copy: bool,
+    /// Whether the node is to copy it, if it is new.
+    is_receiver: bool,
 }
 
 pub struct HeldParts {
@@ -83,7 +85,8 @@ impl HeldParts {
         let shares = versions.flat_map(|(version, tense)| share_of(version, tense));
         // When all nodes start, a copy that began again as a missed one would only take from the others.
         let is_starting = self.starts_with_all();
-        let roles = shares.filter_map(|Stake { part, rank, tense, route, is_further_copy }| {
+        let roles = shares.filter_map(|stake| {
+            let Stake { part, rank, tense, route, is_further_copy, is_receiver } = stake;
             let (id, is_current) = (part.id(), tense == Tense::Current);
             let is_new = is_current && leaving.is_some() && !old_keys.contains(&part.mount_key());
             let bytes = part.copied().into_iter().map(|object| object.size()).sum();
@@ -100,7 +103,8 @@ impl HeldParts {
             let role = match is_further_copy {
                 true => Role::of_further_copy(rank, tense),
                 false => Role::of(rank, tense, asked.is_some(), 2 * held() > bytes),
-            }?;
+            };
+            let role = Role::of_receiver(role, tense, is_receiver)?;
             Some((part, role, urgency, route))
         });
         let replicated = [newest].into_iter().chain(leaving).filter(|_| replicates);
@@ -284,7 +288,8 @@ fn share_of(version: &Version, tense: Tense) -> Vec<Stake> {
             let part = version.parts(kind)[index as usize].clone();
             let first = first_copy(version.parts(kind), index);
             let (route, is_further_copy) = (placement.nodes(first).collect(), first != index);
-            let stake = Stake { part, rank, tense, route, is_further_copy };
+            let is_receiver = !is_further_copy && rank < placement.receivers(index).count();
+            let stake = Stake { part, rank, tense, route, is_further_copy, is_receiver };
             if Kind::served().contains(&kind) {
                 let companions = version.companions(&stake.part).into_iter();
                 share.extend(companions.map(|part| Stake { part, ..stake.clone() }));

@@ -70,7 +70,13 @@ impl Role {
         }
     }
 
-    /// The same for a further copy of a part, which has owners of its own.
+    /// A node's `role`, but at least a second owner's if it `is_receiver` of a new part.
+    pub fn of_receiver(role: Option<Self>, tense: Tense, is_receiver: bool) -> Option<Self> {
+        let least = (is_receiver && tense == Tense::New).then_some(Self::StandsBy);
+        role.into_iter().chain(least).min()
+    }
+
+    /// The role for a further copy of a part, which has owners of its own.
     pub fn of_further_copy(rank: usize, tense: Tense) -> Option<Self> {
         let role = if tense == Tense::Coming { Self::WillAnswer } else { Self::Replicates };
         (rank < OWNERS).then_some(role)

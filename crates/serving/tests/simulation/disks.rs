@@ -156,7 +156,9 @@ impl World {
                     false => tense,
                 };
                 let has_copy = 2 * it.disk.held(segment) > bytes;
-                wanted.extend(Role::of(rank, tense, asked.is_some(), has_copy).map(want));
+                let role = Role::of(rank, tense, asked.is_some(), has_copy);
+                let is_receiver = is_new && layout.receivers(segment).contains(&id(node));
+                wanted.extend(Role::of_receiver(role, tense, is_receiver).map(want));
             }
             let replicas =
                 it.disk.replica.is_needed(now).then(|| layout.placement.replicas_of(id(node)));

@@ -7,7 +7,7 @@ use fastrand::Rng;
 use foldhash::HashMap;
 use itertools::Itertools;
 use lakepin_blocks::ObjectId;
-use lakepin_cluster::Members;
+use lakepin_cluster::{Members, NodeId};
 use lakepin_serving::placement::Placement;
 use lakepin_serving::routing::Routes;
 use lakepin_serving::spread::Spread;
@@ -43,6 +43,13 @@ pub struct Layout {
     pub placement: Placement,
     /// For each node, the segments on whose routes it stands and its ranks there, newest first.
     pub shares: Vec<Vec<(u32, usize)>>,
+}
+
+impl Layout {
+    pub fn receivers(&self, segment: u32) -> impl Iterator<Item = NodeId> {
+        let item = self.segments.iter().rposition(|other| *other == segment);
+        item.into_iter().flat_map(|item| self.placement.receivers(item as u32))
+    }
 }
 
 impl Table {
@@ -168,6 +175,7 @@ impl World {
         let is_copying = |node: usize| {
             self.table.new_segment().is_some_and(|it| self.nodes[node].disk.is_copying(it))
         };
-        (0..self.nodes.len()).any(|node| is_copying(node) && self.members.contains(id(node)))
+        (0..self.nodes.len())
+            .any(|node| is_copying(node) && self.members.index_of(id(node)).is_some())
     }
 }
