@@ -82,7 +82,7 @@ def test_verify_takes_no_cleaned_up_version_for_a_damaged_one(lake):
     verify = lake.start("verify", [LAKEPIN, "verify", TABLE], AWS_ACCESS_KEY_ID="slow")
     eventually(lambda: lake.store_stats(client="slow", key="objects/")["requests"])
     verify.send_signal(signal.SIGSTOP)
-    lake.lakepin("index", "alter", TABLE, "--stem=notes", "--wait")
+    lake.lakepin("index", "alter", TABLE, "--metric=l2", "--wait")
     eventually(lambda: not any(path.exists() for path in old))
     lake.store("faults", [])
     verify.send_signal(signal.SIGCONT)
