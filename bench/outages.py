@@ -31,8 +31,10 @@ class Run:
         self.writer: subprocess.Popen[bytes] | None = None
 
     def start_writer(self) -> None:
-        """It expires nothing, since no pin keeps a stale snapshot."""
         changes = {"commit_every": "2s", "relabel_every": "10s", "compact_every": "30s"}
+        # No pin keeps a stale snapshot.
+        if not {"stale", "exact"} & set(self.args.clients):
+            changes["expire_every"] = "30s"
         rows = {"rate": self.args.ingest, "file_rows": self.args.file_rows}
         write = self.cluster.sandbox_command("write", **rows, **changes)
         self.writer = self.cluster.start("writer", write, "sandbox")
@@ -150,7 +152,8 @@ def scenario(cluster: Deployment, args: argparse.Namespace) -> Json:
     event, run = EVENTS[args.event], Run(cluster, args)
     cluster.further_nodes = args.nodes if args.event == "release" else 0
     duration = BEFORE_S + event.is_outage * args.down + args.seconds
-    clients = {client: fields_of(client, run) for client in args.clients or event.clients}
+    args.clients = args.clients or event.clients
+    clients = {client: fields_of(client, run) for client in args.clients}
     cluster.load(True, rate=args.rate, duration=f"{args.warm_up}s", check=0, balance=True)
     load = {"rate": max(1, args.rate // len(clients)), "duration": f"{duration}s", "balance": True}
     reports, began = {}, {}
