@@ -37,7 +37,9 @@ def test_doctor_warns_of_reads_that_each_call_kms(tmp_path):
 
 def test_an_archived_file_is_not_taken_for_an_outage(tmp_path):
     with moto() as endpoint, Lake(tmp_path, endpoint=endpoint) as lake:
-        table, service = lake.create_table("robots.frames", frames(0, 10)), Service(lake, nodes=1)
+        # A node with caches loads small pages ahead, and would not miss the file.
+        service = Service(lake, nodes=1, memory="0", disk="0")
+        table = lake.create_table("robots.frames", frames(0, 10))
         table.append(frames(10, 10))
         service.index(table, *FRAME_INDEX)
         store_again(endpoint, table, StorageClass="GLACIER")

@@ -24,4 +24,4 @@ pub use format::decode_footer;
 pub use map::PageMap;
 pub use project::{Constant, FileFacts, Projection, Signature, UUID_EXTENSION};
 pub use scan::{PlannedScan, Scan, ScanOptions, has_partial_ids};
-pub use source::{FileSource, FindStore, is_past_the_end};
+pub use source::{FileSource, FindStore};

@@ -83,9 +83,8 @@ fn is_archived(error: &object_store::Error) -> bool {
     ["InvalidObjectState", "BlobArchived"].iter().any(|code| reply.contains(code))
 }
 
-/// Whether a range was refused since it starts past its file's end. `object_store` has no kind of error
-/// for that, over HTTP or for a local file.
-pub fn is_past_the_end(error: &object_store::Error) -> bool {
+/// `object_store` has no kind of error for it, over HTTP or for a local file.
+fn is_past_the_end(error: &object_store::Error) -> bool {
     let message = error.to_string();
     // The reply's body follows its status, and may say anything.
     match message.split_once("status code: ") {

@@ -23,7 +23,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use lakepin_pages::{FileSource, FindStore, is_past_the_end};
+use lakepin_pages::{FileSource, FindStore};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::{GetOptions, ObjectStore, ObjectStoreExt, PutMode};
@@ -37,6 +37,7 @@ pub use self::conditional::{Found, Revision};
 pub use self::grant::{Grants, Renew};
 pub use self::habits::Habits;
 pub use self::homes::{Doubt, Home, Neighbours};
+use self::http::pace::Throttled;
 pub use self::http::pace::store_throttles;
 pub use self::http::waits::longest_store_wait;
 use self::location::Location;
@@ -51,7 +52,7 @@ use crate::{Error, Properties, Result};
 const PARALLEL_PARTS: usize = 8;
 const CREATE_TRIES: usize = 3;
 const MAX_JSON_BYTES: u64 = 1 << 30;
-/// How long a read whose range was refused waits to learn whether the file is really too short.
+/// How long a failed read waits to learn whether the file is merely too short.
 const SIZE_CHECK_LIMIT: std::time::Duration = std::time::Duration::from_secs(1);
 const GZIP_MAGIC: [u8; 2] = [0x1f, 0x8b];
 
@@ -174,13 +175,16 @@ impl Storage {
     pub async fn get_range(&self, location: &str, range: Range<u64>) -> Result<Bytes> {
         let (store, path) = self.resolve(location)?;
         let read = store.get_range(&path, range.clone()).await;
-        if read.as_ref().is_err_and(is_past_the_end)
+        let read = read.map_err(|error| Error::of_store(location, error));
+        // Stores refuse a range that starts past the end, with an error like any other. One that
+        // throttles is spared the question.
+        if matches!(&read, Err(Error::Store(cause)) if !cause.contains(&Throttled.to_string()))
             && let Ok(Ok(file)) = tokio::time::timeout(SIZE_CHECK_LIMIT, store.head(&path)).await
             && file.size <= range.start
         {
             return Ok(Bytes::new());
         }
-        read.map_err(|error| Error::of_store(location, error))
+        read
     }
 
     /// A whole JSON file, unpacked if it is gzip.
