@@ -158,7 +158,9 @@ def test_a_store_too_slow_for_a_locked_commit_does_not_turn_the_tags_off(own_ser
     check(service, table)
 
 
-def test_a_query_that_no_pin_protects_waits_for_the_next_version(own_lake, own_service):
+@pytest.mark.parametrize("idle_s", [0, 4])
+def test_a_query_that_no_pin_protects_waits_for_the_next_version(own_lake, own_service, idle_s):
+    """H66: an idle table is read only every 10 s."""
     table = own_lake.create_table("robots.frames", frames(0, 300))
     catalog = Limited(own_lake.catalog)
     catalog.refusal = ForbiddenError
@@ -167,6 +169,7 @@ def test_a_query_that_no_pin_protects_waits_for_the_next_version(own_lake, own_s
         service = own_service(memory="0", disk="0")
         service.index(table, *FRAME_INDEX)
         service.indexers[0].send_signal(signal.SIGSTOP)
+        time.sleep(idle_s)
         with held_query(service, table, **EVERY_ROW) as answer:
             head = writer.compact(table)
             assert writer.expire(table)

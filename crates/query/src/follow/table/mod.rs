@@ -7,13 +7,16 @@ mod serve;
 mod status;
 mod store;
 
+use std::convert::Infallible;
+use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
+use iceberg::spec::MAIN_BRANCH;
 use lakepin_blocks::ObjectRef;
 use lakepin_cluster::NodeCache;
 use lakepin_lake::TableName;
-use lakepin_version::Index;
+use lakepin_version::{Index, Wanted};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 
@@ -118,10 +121,20 @@ impl Table {
                 .as_ref()
                 .is_some_and(|served| served.version.name.root != version.name.root)
         };
-        let mut state = self.subscribe();
+        // An idle table may not be read for longer than that.
+        let read_table = async {
+            _ = self.observer.resolve(&Wanted::Ref(MAIN_BRANCH.to_owned())).await;
+            pending::<Infallible>().await
+        };
+        let (mut state, mut read_table) = (self.subscribe(), Box::pin(read_table));
         loop {
             let until = deadline.min(Instant::now() + NEWER_VERSION_WAIT);
-            if timeout_at(until, state.wait_for(is_other)).await.is_ok() {
+            let has_moved = tokio::select! {
+                biased;
+                moved = timeout_at(until, state.wait_for(is_other)) => moved.is_ok(),
+                never = &mut read_table => match never {},
+            };
+            if has_moved {
                 return true;
             }
             let facts = &state.borrow().observation.facts;
