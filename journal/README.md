@@ -14,6 +14,7 @@ at which it was written, even where its design is current. [The docs](../README.
 | [vector-clustering](vector-clustering.md) | How rows are clustered into cells, and how streams are found | Current |
 | [searching-by-marks](searching-by-marks.md) | Probes in place of the closer look, and today's stopping rule | Current |
 | [recall-by-construction](recall-by-construction.md) | Cells for outliers, stretches and the stopping rule by gaps | Current |
+| [cost-of-the-vector-stages](cost-of-the-vector-stages.md) | Rounds, bars and blocks at 40M and 100M rows, and the corpus on fresh seeds | Current |
 | [closer-look](closer-look.md) | Which queries took the closer look | Replaced by [searching-by-marks](searching-by-marks.md) |
 | [crowded-vectors](crowded-vectors.md) | Rows that their codes cannot tell apart | Current |
 | [second-layer](second-layer.md) | Which rows are worth their second layer on a large table | Current |

@@ -42,7 +42,7 @@ Segments then keep their format, and a stored index gains marks by training its 
 | The same in segments of 20,000 | 1.8 | 24.4 | 3.8 |
 | Shuffled within segments of 2M rows | 7.0 | 6.2 | 2.0 |
 
-The whole index of 3M rows in order grew from 20.0% to 20.6% of the raw bytes. That of 4M rows of 6,667 streams, whose segments have only 250,000 rows, grew from 23.7% to 25.3%, and so misses the target of 25%.
+The whole index of 3M rows in order grew from 20.0% to 20.6% of the raw bytes. That of 4M rows of 6,667 streams, whose segments have only 250,000 rows, grew from 23.7% to 25.3%, and so missed the target of 25% until [short clips were cut like their episodes](cost-of-the-vector-stages.md#interleaved-streams).
 
 The options below are from `corpus --rows 2000000 --queries 30 --seed 2`.
 

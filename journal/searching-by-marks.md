@@ -115,7 +115,7 @@ At 150,000 rows, a probe reads much of all marks, and the look was cheap. These 
 | Small commits | 41,000 | 46,000 |
 | Prompts on blended real frames | 120,000 | 155,000 |
 
-`vector-own` took 3.2 rounds in the run with three stripes, and 2.05 before tuning in one with a single stripe. The cause is not known.
+`vector-own` took 3.2 rounds in the run with three stripes, and 2.05 before tuning in one with a single stripe. [Another entry](cost-of-the-vector-stages.md) has the cause.
 
 ## What stays linear
 

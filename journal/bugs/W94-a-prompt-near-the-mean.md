@@ -15,7 +15,7 @@ The test's table has a recall of 0.99 if its rows are not scaled.
 which was a third of the row's. Marks cannot find such rows either: each cell has its own way to the centre, so no one direction suits them. Every query that happened to take the closer look found its rows.
 
 **Fix.** A mark now says whether it is *inward*, and each shard counts those. They are 8 to 11% of the marks of these tables, and under 0.002% of those of the reference table or of real frames.
-Where they are over 0.1%, a search takes the closer look as soon as its last hit lies at 0.85 of the centre's distance or beyond. That also spares it the ever longer lists that it used to ask for.
+Where they are over 0.8%, a search takes the closer look as soon as its last hit lies at 0.85 of the centre's distance or beyond. That also spares it the ever longer lists that it used to ask for.
 
 | `corpus --rows 1200000 --segment-rows 50000 --ranker cheapest`, 50 queries | Recall before | After | Rounds before, in the mean of six kinds | After |
 |---|---|---|---|---|
@@ -26,6 +26,8 @@ Where they are over 0.1%, a search takes the closer look as soon as its last hit
 |---|---|
 | Judging by the scanned cells how far their best rows get from their keys towards their bounds | The median was 0.03 to 0.21 on these tables, and as much on easy ones. The first cells are mostly single outliers |
 | The look for remote queries alone | With a prompt of 0.6, the query mostly did not count as remote, since some short rows lie nearer to it than the centre does |
+| A share of 0.1% | `reference:l2:lengths`, whose lengths differ by a tenth, has 0.4%. There 97% of the new rows took the look, and no kind has under 0.973 without it |
+| Counting only stretches that have gone a quarter of the way to the centre | That table had 0.1%, but `flicker` had even less |
 | The look in place of the longer tail of [W92](W92-a-flickering-dimension.md) | 0.950. The look's own keys err alike, so it needs that tail too |
 
 The corpus did not show the bug at first. Its episodes have 200 frames, which are cut into a cell of short rows and one of long rows.

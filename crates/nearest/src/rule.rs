@@ -117,7 +117,7 @@ impl Rule {
         margin: 3.0,
         alike: 3.5,
         recurring: 0.02,
-        inward_marks: 0.001,
+        inward_marks: 0.008,
         inward_reach: 0.85,
         clearness: 0.6,
         fair_chance: 0.5,
