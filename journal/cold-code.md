@@ -30,6 +30,19 @@ and marks the call so that the linker may not shorten it. Thin link-time optimis
 `-C relro-level=partial` makes them direct, and the linker's `-z now` then gives the same protection as before. `-C relocation-model=static` would do too, but gives up address randomisation.
 Stable Cargo has no flags for one profile. So they lie in `crates/lakepin/.cargo`, where `cargo install --path` finds them and the tests' builds do not.
 
+## Against 0.4.0
+
+Both were release builds, and ran side by side under a load average of about 300. The new one also has [smaller pieces](narrow-pieces.md) and the marks. **The targets, a quarter for the mix and half for a key, are missed.**
+
+| CPU ms a query | 0.4.0 | With direct calls |
+|---|---|---|
+| The mix at 6M rows of 256 dimensions, 100 q/s | 12.2, 10.4 and 11.2 | 7.7, 7.9 and 7.9 |
+| A key there | 2.07, 1.88 and 1.89 | 1.73, 1.63 and 1.61 |
+| The mix at 10M rows of 64 dimensions, 60 q/s | 27.7, 29.8 and 32.1 | 13.7, 14.7 and 15.6 |
+
+`bench/sizes.py` puts the mix's limit at 0.37 ms for the first table, and a key's at 0.03. Each stage takes 12 to 35 times its limit, whatever it does, which points to cold caches and a busy machine more than to any one algorithm.
+At 800 queries a second the mix took 8.4 and 6.4 ms, against 9.4 and 8.5 at 100, and a key 1.5 and 1.1 against 1.8. A quarter of 0.4.0 would be 2.8 ms there, and the work outside the vector stages alone takes over 4.
+
 ## What is left
 
 These are shares of whole call stacks, at 6M rows of 256 dimensions. The mix took 8.4 ms and a key 2.2.

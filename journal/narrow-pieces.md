@@ -36,4 +36,4 @@ Two clusters of four nodes ran side by side at 50 queries a second, twice for 8 
 ## A full disk
 
 A full disk took one missed page for every 16 that queries looked up, so one that nearly fits took them all. Each only pushed out another, and packing was then 8% of the profile, against 2% for decoding the missed pages.
-Some of that was still the first copy. It now takes one missed page in 16, whatever the hits. A page that is often missed is the likeliest to be that one.
+Some of that was still the first copy. It now takes one missed page in 16, whatever the hits. A page that is often missed is the likeliest to be that one. This change was not timed.
