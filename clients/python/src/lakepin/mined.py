@@ -37,7 +37,8 @@ class Mined(Result):
     def __init__(self, rows: pa.Table, table: str, query: Query, mining: dict[str, Any]) -> None:
         super().__init__(rows)
         self.table = table
-        self._request = export.repeatable(query, self) | mining
+        # A ref may move, so the request names the snapshot itself.
+        self._request = export.repeatable(query | {"ref": None}, self) | mining
 
     @property
     def query(self) -> dict[str, Any]:

@@ -41,8 +41,8 @@ use super::{
 use crate::activity::{Asks, Record};
 use crate::admission::Reservation;
 use crate::api::{
-    BatchLine, BatchRequest, Encoding, ErrorCode, Priority, QueryError, SearchRequest, parse_body,
-    without_panic,
+    BatchLine, BatchRequest, Encoding, ErrorCode, Priority, QueryError, SearchRequest,
+    SnapshotChoice, parse_body, without_panic,
 };
 use crate::failure::{Failure, Result};
 use crate::follow::{ASK_EVERY, Staleness, Table};
@@ -148,6 +148,7 @@ impl Node {
         } else if is_named {
             table.pins.await_pin(&version, deadline).await?;
         }
+        let snapshot = resume.as_ref().map_or(snapshot, |it| it.as_of.map(SnapshotChoice::AsOf));
         let mut sides = Sides::new(rights, &snapshot, freshness);
         let earlier = resume.as_ref().map_or(Ok(&[][..]), |it| it.sides(self))?;
         sides.begin(self, earlier, &side_snapshots, deadline).await?;

@@ -35,6 +35,9 @@ pub struct Resume {
     signature: Signature,
     /// A kept name also keeps its index's definition, which the snapshot's id does not.
     pub tag: Option<String>,
+    /// The time at which a subquery reads a table that no earlier request has pinned.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub as_of: Option<DateTime<Utc>>,
     reading: Reading,
     searched: ObjectId,
     pub now: DateTime<Utc>,
@@ -54,11 +57,13 @@ impl Resume {
         let (tag, reading) = (tag_of(&choice), version.reading(as_written).clone());
         let (snapshot_id, root) = (version.snapshot_id(), version.name.root);
         let signature = signature_of(node, root).into();
+        let as_of = if let Some(SnapshotChoice::AsOf(time)) = choice { Some(time) } else { None };
         Self {
             snapshot_id,
             root,
             signature,
             tag,
+            as_of,
             reading,
             searched: searched(version),
             now,

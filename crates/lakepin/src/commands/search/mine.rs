@@ -9,7 +9,7 @@ use arrow::ipc::root_as_message;
 use indicatif::ProgressBar;
 use lakepin_lake::TableName;
 use lakepin_query::api::{
-    AnswerBody, ClipWindow, ErrorCode, MineProgress, MineRequest, QueryError,
+    AnswerBody, ClipWindow, ErrorCode, MineProgress, MineRequest, QueryError, SearchRequest,
 };
 use tokio::task::block_in_place;
 
@@ -141,7 +141,9 @@ fn write(
         StreamReader::try_new(Tapped { body, message: Vec::new() }, None).map_err(cut_off)?;
     batches.get_mut().take_note();
     let mut about: AnswerBody = from_metadata(batches.schema().metadata.clone())?;
-    let search = Record::new(&request.search, None, &about).query;
+    // A ref may move, so the record names the snapshot itself.
+    let unnamed = SearchRequest { snapshot: None, ..request.search.clone() };
+    let search = Record::new(&unnamed, None, &about).query;
     let recorded = vec![
         ("snapshot".to_owned(), serde_json::to_string(&about.snapshot)?),
         ("mine".to_owned(), serde_json::to_string(&MineRequest { search, ..request.clone() })?),
