@@ -9,4 +9,4 @@
 
 **Fix.** None was tried. The file should record each name beside its id, and a repeat should use the name while it has not moved, as it does for the searched table.
 
-**Test.** `test_a_kept_export_is_repeated_after_its_subquerys_column_is_removed` in `tests/test_subqueries_again.py` is expected to fail.
+**Test.** `test_a_kept_export_is_repeated_after_its_subquerys_column_is_removed` in `tests/test_asking_again.py` is expected to fail.

@@ -22,7 +22,6 @@ use crate::{BuildError, Columns, MAX_SEGMENT_ROWS, Numbering, RowSet};
 #[derive(Debug, Clone)]
 pub struct Segment {
     id: ObjectId,
-    /// Names it together with its supplements, for what is kept of several parts at once.
     parts_id: ObjectId,
     rows: u32,
     vectors: Arc<[(i32, VectorPart)]>,
@@ -82,6 +81,11 @@ impl Segment {
     /// The name of the object that it was built as.
     pub fn id(&self) -> ObjectId {
         self.id
+    }
+
+    /// Names it together with its supplements, for what is kept of several parts at once.
+    pub fn parts_id(&self) -> ObjectId {
+        self.parts_id
     }
 
     /// How many rows it numbers, dead ones included.

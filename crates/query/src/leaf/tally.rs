@@ -62,7 +62,7 @@ fn tally(
                 counting.grouping.as_ref().filter(|_| sum.totals.count() <= AGGREGATE_GROUPS);
             let grouped = grouping.map_or(Ok(()), |grouping| {
                 let (segment, others) = (&mounted.segment, held_bytes - sum.totals.bytes());
-                let (part_of, object) = (&|field| segment.filter(field), segment.id());
+                let (part_of, object) = (&|field| segment.filter(field), segment.parts_id());
                 let columns = FilterColumns { reads, object, rows: segment.rows(), part_of };
                 let covers = &mut |bytes| memory.covers_growing(others + bytes);
                 let room = Room { most_groups: AGGREGATE_GROUPS, covers };

@@ -30,7 +30,7 @@ const MOST_DENSE_CODES: u128 = 1 << 20;
 pub struct FilterColumns<'a> {
     /// Gives their blocks.
     pub reads: &'a Reads,
-    /// The segment.
+    /// The segment's [`parts_id`](crate::Segment::parts_id).
     pub object: ObjectId,
     /// Its number of rows.
     pub rows: u32,

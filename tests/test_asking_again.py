@@ -1,4 +1,4 @@
-"""A query that is resumed or repeated reads what it read before."""
+"""A query that is asked again reads what it read before, or all that has changed since."""
 
 import json
 from datetime import UTC, datetime
@@ -63,3 +63,32 @@ def test_a_kept_export_is_repeated_after_its_subquerys_column_is_removed(lake, s
     eventually(lambda: "grasp" not in service.status(labels)["index"]["filter"])
     lake.lakepin(*shell, f"--repeat={first}", "-o", tmp_path / "again.parquet")
     assert pq.read_table(tmp_path / "again.parquet")["id"].to_pylist() == [1]
+
+
+def test_a_rate_follows_labels_that_changed_while_they_were_not_indexed(lake, service):
+    def rows(slipped):
+        grasps = [None if n >= 90 else "slip" if n < slipped else "firm" for n in range(100)]
+        return pa.table({"id": range(100), "grasp": grasps})
+
+    def alter(flag, is_indexed):
+        lake.lakepin("index", "alter", "rated.frames", flag, "--wait")
+        for node in service.nodes:
+            eventually(
+                lambda it=node: (
+                    ("grasp" in service.status(table, it)["index"]["filter"]) == is_indexed
+                )
+            )
+
+    def slipped():
+        aggregates = {"slips": "sum(grasp = 'slip' OR grasp IS NULL)"}
+        answers = [service.search(table, node=it, aggregates=aggregates) for it in service.nodes]
+        return {answer["aggregates"][0]["values"]["slips"] for answer in answers}
+
+    service.index(table := lake.create_table("rated.frames", rows(5)), "--filter=id")
+    alter("--add-filter=grasp", True)
+    assert slipped() == {15}
+    alter("--remove=grasp", False)
+    writer.commit(table, [writer.data_file(table, rows(60))], writer.locations(table))
+    service.catch_up(table)
+    alter("--add-filter=grasp", True)
+    assert slipped() == {70}
