@@ -19,15 +19,14 @@ A listing for clean-up would have taken 100 minutes. With any number of files, e
 | How records are stored | The latest 16,384 in the ledger's chunks, and the others in sorted runs that tasks merge | A tree that is copied on write. Hashes scatter, so each new file would rewrite a page |
 | The sum that proves coverage | Modulo 2¹²⁸ | Modulo a prime. Errors of under 2⁴⁰ rows a file already cancel with a chance of at most 2⁻⁸⁸ |
 | How roots shrink | A watcher compresses a root with the caller's last one as zstd's prefix | A stored base and differences. Clean-up and every reader would have to follow them |
-| A first indexing | Transitions to ever longer starts of the list of manifests, with one file for each 8 KiB of `--memory` | Tasks that read ranges of manifests. That is still the better design, but steps needed no new kind of task |
-| Format 4 | The planner restores the records from the row maps, as it does for a lost ledger. Lists then name the old page maps, which tasks pack later | A second path through the old counts of deaths, which would not read whole row maps |
+| Format 4 | The planner restores the records from the row maps. Lists then name the old page maps, which tasks pack later | A second path through the old counts of deaths, which would not read whole row maps |
 
 Nodes used to judge every file against the table's confines. Now a root names up to 32 folders with an example from each, which every node judges. Whoever searches a segment, or ranks its rows in a run, judges
 each of its files. So where a forbidden file hides among more than 32 folders, only the queries that reach its segment are refused.
 
-## Measured
+## The first measurements
 
-Each figure is one run of `bench/large_lake.py files BINARY --files N --snapshots 5 --seconds 10 --single-commits 2`. Up to four runs shared four cores of a very busy machine, and the new binary
+These are from before the leaps below. Each figure is one run of `bench/large_lake.py files BINARY --files N --snapshots 5 --seconds 10 --single-commits 2`. Up to four runs shared four cores of a very busy machine, and the new binary
 was a development build, so CPU times do not compare. Release 0.4.0 was not run again at 600,000 files.
 
 | | 50,000 files | 200,000 | 600,000 | Bytes a further file |
@@ -54,15 +53,64 @@ With 20,000 files (`upserts --files 20000 --file-rows 20 --delete-files 50`), an
 - The first plan left a segment's list alone when a file went. But a node would then go on copying the columns of an expired file, and a forbidden file would shut its table for good.
 - File lists and the ledger were to change in two steps. That needed a stored format in between, so they changed together, and neither was measured alone.
 
+- A first indexing first took steps through ever longer starts of the list of manifests, since that needed no new kind of task. But the planner still held each step's files, each step waited for its last task,
+  and a new planner went through all steps again.
+
+## Leaps
+
+After that the planner still held all files in several cases. One of them is not rare at all: while 80M files are first indexed, millions more arrive, and the next transition held all of those.
+Now any difference that is too large is found by tasks, and applied in steps (`planner/way.rs`). Only the chosen options were built.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| A first indexing | One pass of tasks sums up the manifests, and a second indexes ranges of them. The proof of coverage then has sums that the builds did not make | A sliding window in the planner. A thousand tasks under way would be 20M files |
+| Where the ranges are cut | Afresh at manifests that their digests choose, about every 16 tasks | Evenly. One rewritten manifest would shift all later tasks, and a new planner could reuse none |
+| Finding a large difference | Tasks sort both sides into runs, and compare them shard by shard | A pass for each range of hashes, which is quadratic. All digests in the planner, which takes 1.3 GB and one process's time. Sums by bucket, which all differ after a minute of ingest |
+| The order of the steps | Known files by their lots, then new ones by age and partition | By hash. Each step would write every segment's list again, and new segments would mix all days |
+| Delete files | Those that name one data file lie in its record | Paging the wide ones too. Every engine must hold those, so tables keep them few |
+| Which files have keys | A run lists its files by sequence number, in blocks. The ledger has a note for each manifest | A digest for each file in memory. That fits 40 bytes, but a new planner would read 1.6 GB and every manifest. A mark in the record, which costs a scattered read for each file of a merged manifest |
+| Very small files | A segment has at most 65,536 | No limit. Ten million files of four rows would make lists of 100 MB |
+| Dividing `verify` | Parts that the operator starts, by ranges of segments | Tasks for the indexers. It must work without them, and trusts none of their work |
+| Dividing clean-up | Not done. A million files have a few hundred objects | |
+
+Each column below is one run of `bench/many_files.py BINARY --files N`, with one to four indexers, with an optimised build without LTO, on a machine whose load was between 40 and 350 on 32 cores. So times are upper bounds.
+In the first indexing the planner has one thread and 2 GiB, and its memory includes the tasks that it runs. Files have four rows, and new ones 400. First indexings and first upserts had a store without delays.
+
+| | 1M files, before the leaps | 100,000 | 1M | 5M |
+|---|---|---|---|---|
+| The planner's peak in a first indexing | 1,370 MiB | 210 | 507 | 547 |
+| The index's size then | | | 1.1 GiB | 6.2 GiB |
+| A new planner's peak | 76 MiB | 73 | 68 | 72 |
+| Until it has a commit served | 3.3 s | 3.2 | 3.5 | 3.5 |
+| The same with an upsert | | 4.2 s | 4.7 | |
+| A lone empty node's start | 5.1 s | 1.6 | 6.5 | 5.9 |
+| Its peak soon after | 973 MiB | 341 | 1,010 | 2,512 |
+| A warm query's waves | 0 | 0 | 0 | 1 |
+| The slowest of 21 to 61 commits of 500 files, one a second | 6.4 s | 4.8 | 6.8 | 4.6 |
+| The first upsert, which reads all files | A quarter done after 600 s | 68 s | 274 s | |
+| A hundred position deletes | | | | 2.1 s |
+| A compaction, and an expiry, of 1,000 files | | | | 6.5 and 2.8 s |
+| A fifth of the manifests are merged | | | | 4.1 s |
+| A fifth of the files expire | | | 73 s | 60 s, in 738 MiB |
+
+From 1M to 5M files, a further file adds 10 bytes to the peak of a first indexing. From 100,000 on it adds 72, because the tasks of so small a table are smaller.
+Eight nodes took 517 to 650 MiB each for the million files that took one node 973. Those files were only 19 segments, each with two owners.
+
+The first upserts in the first two columns had the slow store and one indexer of four threads, so their times do not compare with the third.
+
+- The expiry of 200,000 files took 61,000 requests, because files were looked up 16 at a time, however few blocks they lay in. Look-ups now go by blocks. That was not measured again.
+- A tiny file costs an indexer about 0.6 ms, half of it in the kernel's switches between threads. A real file's 400 rows cost twenty times as much, so that was left alone.
+- The expiry of 1M files began with four steps, and 11 s later began again with two, which is what an indexer with twice the memory would take. So the planner probably lost its lease,
+  because a step computes for seconds on the one thread that also sends its heartbeats. That has not been confirmed.
+- The first test run found that a leap merges the runs of the ledger that a background merge is still working on. That merge is now dropped when it ends.
+
 ## What remains
 
-1. **Runs of keys** still name their files in headers that the planner holds, so its memory grows with the files that equality deletes may reach. It also holds every delete file. Name files by digest there, and put a file's deletes into its record.
-2. **Some rare paths hold all files:** a comparison whose old manifests have expired, a lost ledger, the upgrade from format 4, and one commit that adds or restates nearly all files. The removal of a delete file that names
-   no single data file reads every manifest. Divide these by ranges of hashes, as `Files::scan` does.
-3. **A first indexing** waits for each step's last task, and a step may have fewer segments than there are indexers. A new planner goes through the steps again, and loses the outcomes that it has not asked for within two minutes.
-4. **Look-ups** read a block of each run for each new file, and two for each file that loses rows. A filter for each shard and a small cache of blocks would save most of that.
-5. **Removing one file** writes its segment's whole list again, which is about 7 MB at 40,000 files. Each version also stores a whole root.
+1. **Ten million files and more have not been run,** for want of disk and cores. Nor have upserts beyond 1M files, a lost ledger of more than a test's few, or `verify` in several turns.
+2. **The planner holds the wide delete files,** at about 450 bytes each by arithmetic, and all files while it upgrades an index of format 4. That release held them all in every process.
+3. **The steps of a leap** run one after another, and later commits wait. A new planner takes them all again. The planner itself writes the lists of restated files. A compaction that spans steps indexes its rows again.
+4. **The first upsert** with keys that bounds cannot rule out reads every file, and then looks its keys up in a run for each 2M rows until those have merged.
+5. **Removing one file** writes its segment's whole list again, which is at most about 13 MB. Each version also stores a whole root.
 6. **Nodes** copy the narrow columns of whole files, so a file that many segments share is copied by the owners of all. The owners of a run mount the row maps of its segments, which name their files.
    A node that has mounted nothing needs three waves for a row, where it needed two.
-7. **`verify`** is one process. Its check of coverage holds 20 bytes a file, but its test of recall holds the list of all files. **Clean-up** is not divided, since a version now has few objects.
-8. **Nothing has been run** beyond the sizes above, or with 500 new files a second.
+7. **Each part of `verify`,** and each turn of 2M files within it, reads all manifests and lists. Its test of recall cannot be divided.
