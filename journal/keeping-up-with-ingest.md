@@ -75,3 +75,9 @@ commits of 200,000 rows, and from 2.2 to 1.4 with commits of random sizes. The p
 
 Every object has a random name, so two tasks cannot write one key. The sandbox's store copies the parts when an upload is completed. If that takes over 10 s, the client
 tries again, and the first try then removes the parts under the second. That is the only way to this error that reading the store showed. It now gives a repeated completion the first one's answer.
+
+## The cost with marks and the ledger
+
+`bench/freshness.py --rows 2000000 --ingest 50000 --indexers 2 --indexer-threads 3 --node-threads 2 --cache-scale 3 --seconds 80` was run once at 256 dimensions, at a load of about 60.
+The indexers took 131 CPU s for 4.5M rows, with relabelling, compaction and merges. By proportion, 200,000 rows a second take six cores, and more on a large table, whose rows are merged more often.
+Commit to searchable took 3.3 s at the median and 6.1 s at the p99. The full rate was not run.

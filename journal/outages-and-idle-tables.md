@@ -57,3 +57,20 @@ A slower bell would keep a first page on a named snapshot from getting its pin w
 The 61 were counted from 80 to 160 s after the indexes were made. The seven above the sum were not traced. A table that is searched does not rest on the nodes, and a REST catalog is asked as often as before.
 
 Under ingest, four nodes served a small commit after 1.5, 1.7 and 2.4 s at the median, in three runs of twelve commits. Beside them, 0.4.0 took 2.3 s each time.
+
+Counted by key, the seven were the first clean-up of each index, and the steady rate was 54.4 and 54.9. Watchers now read a resting index every 50 s in place of 40, and 53.9 were counted from 130 to 280 s, with the last clean-ups among them.
+
+## A backlog
+
+The indexers were down for 180 s beside 100,000 rows a second, and three nodes on two cores got 8 queries a second. The machine's load was 50 in the first run, and over 300 in the others.
+
+| Run | Refusals end after | Failures since | The last of them |
+|---|---|---|---|
+| By mistake, with disks for under half of the index | 37 s | 274 | 150 s, when the load ended |
+| With the disks of the run on 0.4.0 | 39 s | 20 | 51 s |
+| The same, and a version that ends an outage waits for its owners until it is 30 s old | 37 s | 26 | 50 s |
+
+The backlog comes as one version of about 110 segments, and queries move to it after 5 s, when the nodes have copied only a part. They then read the store beside the copies.
+
+The longer wait was dropped. It gained nothing, probably since that version is of the head at the indexers' return, and so already over 30 s old. A wait without that bound would only turn slow answers into refusals.
+The nodes idle while the backlog is built. The next thing to try is to announce each finished segment as coming, as a merge does, so that they copy meanwhile.

@@ -14,7 +14,6 @@ KNOWN = {
     "blocks": ["cache reads", "format object"],
     "cells": ["axes space", "codes lanes probe", "matching scan shard sieve stripe wide"],
     "indexer": ["jobs plan site work", "machine sharing"],
-    "lake": ["aws catalog snapshot storage table", "error name"],
     "lakepin": ["cli commands http settings telemetry"],
     "query": ["admission api failure limits", "coordinator leaf node"],
     "serving": ["placement routing"],
