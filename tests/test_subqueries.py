@@ -429,3 +429,12 @@ def test_a_node_that_is_killed_causes_no_wrong_answer(lake, many):
             is_over.append(True)
     assert not any(client.result() for client in clients)
     assert all(found == count for found, count in answered)
+
+
+def test_ten_million_keys_are_the_most(lake, service, many):
+    table = lake.create_table("many.most", pa.table({"id": np.arange(10_000_001)}))
+    service.index(table, "--filter=id")
+    sql = "id IN (SELECT id FROM many.most WHERE id > 0)"
+    assert service.search("many.keys", filter=sql, count=True)["count"] == 9
+    with pytest.raises(Refused, match="413 too_large: subquery of many.most: .* than 10000000"):
+        service.search("many.keys", filter=sql.replace(">", ">="))
