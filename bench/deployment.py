@@ -266,8 +266,13 @@ class Deployment(ExitStack):
 
     def wait_for_directory(self) -> None:
         """Waits until every node serves a version whose directory covers nearly all segments."""
-        table = f"/v1/tables/{self.name}"
-        self.wait_for(lambda url: json.loads(call(url + table)).get("uncovered_segments", 0) <= 1)
+
+        def is_covered(url: str) -> bool:
+            status = json.loads(call(f"{url}/v1/tables/{self.name}"))
+            # A table of under four segments gets no directory.
+            return bool(status.get("uncovered_segments", 0) <= 1 or status["segments"] < 4)
+
+        self.wait_for(is_covered)
 
     def stop_nodes(self) -> None:
         for node in self.nodes:

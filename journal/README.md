@@ -48,6 +48,8 @@ at which it was written, even where its design is current. [The docs](../README.
 | [bm25-in-runs](bm25-in-runs.md) | BM25 over many segments at once | Current |
 | [filter-index](filter-index.md) | Bins and slices of filter columns | Current |
 | [filter-semantics](filter-semantics.md) | Giving the same results as DuckDB | Current |
+| [subqueries](subqueries.md) | Labels in another table | Current |
+| [aggregates](aggregates.md) | Grouping, rates and means from the filter index | Current |
 | [nested-filters](nested-filters.md) | List lengths, null structs and lists of structs | Current |
 | [row-sets](row-sets.md) | How sets of rows are represented | Current |
 | [paging-groups](paging-groups.md) | Pages with `distinct_by` | Current |
