@@ -80,4 +80,6 @@ tries again, and the first try then removes the parts under the second. That is 
 
 `bench/freshness.py --rows 2000000 --ingest 50000 --indexers 2 --indexer-threads 3 --node-threads 2 --cache-scale 3 --seconds 80` was run once at 256 dimensions, at a load of about 60.
 The indexers took 131 CPU s for 4.5M rows, with relabelling, compaction and merges. By proportion, 200,000 rows a second take six cores, and more on a large table, whose rows are merged more often.
-Commit to searchable took 3.3 s at the median and 6.1 s at the p99. The full rate was not run.
+Commit to searchable took 3.3 s at the median and 6.1 s at the p99.
+
+The full rate was run only for 22 s, on a table of 1M rows and before any compaction. The p99 of 25 commits was 5.2 s, and three indexers took 55 CPU s.
