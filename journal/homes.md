@@ -46,7 +46,7 @@ Eighty nodes each coordinated one query in turn, five times over. This is one ru
 | Connections opened | 10.3 | 1.3 | 0.4 at most |
 | Page faults | 210 | 30 | 25 to 35 |
 
-So the connections were half of the cost, and among a thousand nodes they ended after a minute or two, before the node's next query. A node now keeps them to its tables' homes.
+So the connections were half of the cost, and among a thousand nodes they ended after a minute or two, before the node's next query. A node now keeps them to its tables' homes. On sixty nodes and 400 segments, a first query then opened 0.1 connections and took 9 CPU ms, and later ones 11 to 20.
 Passing a query on to a node of the home would also have saved the coordinator's cold caches. It was not built, since every answer would cross the network twice, and two nodes would admit and record each query.
 
 ## What is left

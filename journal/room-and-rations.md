@@ -48,16 +48,17 @@ A new segment now also has the owners from before nodes began to join and leave.
 
 ## Figures
 
-These are single runs of `bench/events.py` on optimised builds without LTO, on 32 cores that others kept at a load of 35 to 135. So the counts mean more than the times. None has the last changes.
+These are single runs of `bench/events.py`, on 32 cores that others kept at a load of 35 to 135. So the counts mean more than the times. The builds are optimised without LTO, except in the last line.
 
-| Event | Before | After |
+| Event | Code | Result |
 |---|---|---|
-| A zone is killed: slow seconds | Six of the first seven, at 100 q/s | The first and the thirteenth, at 200 q/s, just after the index had been built again |
-| The same: MB of rows read for a query, 8 s later | About 1.0 | About 0.3 |
-| All restart: the last second with a failure | 12, with half of the queries sent to addresses without a node | 11, with all sent to the nodes |
-| The same: MB of the index read | 1,496 | 1,363 |
-
-The restart thus still missed its 9.7 s. Two causes were removed after that run, and were not measured: peers that seemed silent while they sent copies, and stripes that were mounted without room.
+| A zone is killed, at 100 q/s | Before | Six of the first seven seconds are slow. A query then reads 1.0 MB of rows |
+| At 200 q/s | Room and smaller stripes | The first second is slow, and the thirteenth. A query reads 0.3 MB |
+| At 250 q/s | Nearly all changes | Only the first second is slow, until the members are dropped in the seventh. Then 64 queries are refused in 8 s, while the nodes use 3 to 5.7 cores |
+| A zone is paused, at 130 q/s | The same | None fails, and 7 of 12 seconds are slow. Two other events ran beside it, and they were not traced |
+| All restart, at 130 q/s | Before | Failures for 12 s, and 1,496 MB of the index are read |
+| | All but the last cause above | 13 s and 1,592 MB |
+| | All changes, in a development build | 9 s and 1,206 MB |
 
 ## Has the simulation become easier?
 
@@ -73,6 +74,8 @@ The schedules of events are mild. Their disks hold no directory and no columns, 
 
 ## What is left
 
+- When a lost zone's members are dropped, segments move among the survivors, which then decline, copy and fetch columns again. Near their limit that overloads them. A segment should stay with the node that already answers for it.
+- With five seeds, one of twenty schedules that replace every node still has a slow second. It was not traced.
 - Narrow columns go before second copies, so at the reference caches some segments have one copy. After a loss those are cold until they are copied, which takes longer for large segments.
 - Every owner of a stripe reads a new level from the store, since the version waits for it.
 - A node that starts needs a proof that its version is fresh, and the indexer that gives it shares the slow store.
