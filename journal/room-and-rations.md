@@ -48,14 +48,15 @@ A new segment now also has the owners from before nodes began to join and leave.
 
 ## Figures
 
-These are single runs of `bench/events.py`, on 32 cores that others kept at a load of 35 to 135. So the counts mean more than the times. The builds are optimised without LTO, except in the last line.
+These are single runs of `bench/events.py`, on 32 cores that others kept at a load of 35 to 135. So the counts mean more than the times. The builds are optimised without LTO, unless a line says otherwise.
 
 | Event | Code | Result |
 |---|---|---|
 | A zone is killed, at 100 q/s | Before | Six of the first seven seconds are slow. A query then reads 1.0 MB of rows |
 | At 200 q/s | Room and smaller stripes | The first second is slow, and the thirteenth. A query reads 0.3 MB |
 | At 250 q/s | Nearly all changes | Only the first second is slow, until the members are dropped in the seventh. Then 64 queries are refused in 8 s, while the nodes use 3 to 5.7 cores |
-| A zone is paused, at 130 q/s | The same | None fails, and 7 of 12 seconds are slow. Two other events ran beside it, and they were not traced |
+| At 130 q/s | All changes, in a development build | None fails. Only the second in which the kill falls is slow, with 419 ms |
+| A zone is paused, at 130 q/s | Nearly all changes | None fails, and 7 of 12 seconds are slow. Two other events ran beside it, and they were not traced |
 | All restart, at 130 q/s | Before | Failures for 12 s, and 1,496 MB of the index are read |
 | | All but the last cause above | 13 s and 1,592 MB |
 | | All changes, in a development build | 9 s and 1,206 MB |
