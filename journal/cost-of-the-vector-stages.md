@@ -72,7 +72,7 @@ Their drift is now cut as if it went on for 100 rows, or three times as long. Th
 ## Other tables and queries
 
 All 83 cases of the corpus were run at 500,000 rows, with 30 queries a kind and 4 on `switch:l2`. Seed 101 found [W99](bugs/W99-tight-cells-behind-wide-ones.md), [W100](bugs/W100-near-ties-within-groups.md) and
-[W101](bugs/W101-the-luckiest-of-many-ties.md). On seed 102, the lowest recall of about 2,760 kinds was 0.970. A field below gives the thousand records that a query scores.
+[W101](bugs/W101-the-luckiest-of-many-ties.md). On seed 102, the lowest recall of about 2,760 kinds was 0.970. Seed 103, with `--ranker cheapest --stripes 2`, found [W111](bugs/W111-tight-cells-on-small-tables.md). A field below gives the thousand records that a query scores.
 
 | The reference table | Lowest recall | Typical | A new frame | A prompt |
 |---|---|---|---|---|

@@ -89,6 +89,13 @@ fn tight_cells_behind_wide_ones() {
     hold_with(flags, "common-mean:commits", "^opposite of a row$", (615_000, 6500, 6.6));
 }
 
+/// W111.
+#[test]
+fn the_same_where_segments_rank_their_own_cells() {
+    let flags = "--rows=500000 --seed=103 --queries=30 --ranker=cheapest --stripes=2";
+    hold_with(flags, "common-mean:l2:commits", "^random direction$", (174_000, 1680, 4.4));
+}
+
 /// W100.
 #[test]
 fn the_best_row_of_each_of_a_few_groups() {

@@ -253,7 +253,11 @@ impl Search {
             return Some(self.scan_all());
         }
         let evidence = self.scans.evidence(|cell| self.ranking.key(cell));
-        if matches!(&self.marks, Marks::Probed(trail) if trail.misses_inward_rows(evidence.cut))
+        // Only a stripe names the tight cells that wide ones have pushed off a ranking.
+        let is_crowded = self.ranking.surrounding.due(evidence.cut) > self.rule.first_cells;
+        if let Marks::Probed(trail) = &self.marks
+            && (trail.misses_inward_rows(evidence.cut)
+                || (is_crowded || trail.is_remote()) && self.work.entries == 0)
             && self.may_look()
         {
             return Some(self.look(self.ranking.open.clone()));
