@@ -1,0 +1,13 @@
+# W106: older snapshots change their definition
+
+**Found by** a model tester, on real processes.
+
+**How it shows.** There are three ways, which break invariant 4 of [versions](../../docs/versions.md#invariants) or the rule that older snapshots keep their definition. Tags that have a note are not affected.
+
+- After an alter, `main` is rolled back and then set forward again. The snapshots in between get the new definition, and the old one again once the index's folder is lost.
+- An alter takes over beside a writer that never pauses. The snapshot just before the takeover's is served with the new definition, and with the old one once the folder is lost. In one run, that happened at two of three alters.
+- A pending alter takes over while a restored and renamed table borrows the index. Once the original is back and the folder is lost, its older snapshots get the new definition.
+
+**Cause.** The pipeline gives every snapshot on its way a version of the serving definition, and `add_entry` lets that replace the snapshot's own. But `note_takeovers` lists only the version that becomes current, and the snapshots on top of it. In the third case, `Since::followers` compares the original's sequence numbers with those that the borrower has given out again.
+
+**Tests.** `test_a_rollback_that_is_undone_changes_no_snapshot_in_between` and `test_a_borrowers_takeover_changes_no_snapshot_of_the_original`. The second way is a race, and has no test.

@@ -1,0 +1,217 @@
+"""Open bugs that give a snapshot or a tag another definition. Each test has a case without the
+trigger, which passes."""
+
+import shutil
+
+import pyarrow as pa
+import pytest
+from changes import writer
+from changes.catalogs import NAME, await_record, outlast_the_log, point_at, stop
+from changes.checks import index_folder, outcome
+from harness import eventually, known_bug
+from harness.rest import RestCatalog
+
+
+def with_and_without(trigger, bug):
+    return pytest.mark.parametrize(trigger, [False, pytest.param(True, marks=known_bug(bug))])
+
+
+class Story:
+    """A table whose definitions differ in how many of its two text columns are stemmed."""
+
+    def __init__(self, service):
+        self.service, self.lake = service, service.lake
+        rows = pa.table({"a": ["towel", "cup"], "b": ["cup", "towel"]})
+        self.table = self.lake.create_table(NAME, rows)
+        service.index(self.table, "--text=a,b")
+        self.first = self.table.metadata.current_snapshot_id
+
+    def stemmed(self, **snapshot):
+        request = {"text": {"query": "towels", "columns": ["a", "b"]}, "count": True}
+        request |= {"snapshot": snapshot} if snapshot else {}
+        eventually(lambda: outcome(self.service, self.table, **request) == "ok")
+        return self.service.search(self.table, **request)["count"]
+
+    def exact(self, *snapshots):
+        return [self.stemmed(exact=str(snapshot)) for snapshot in snapshots]
+
+    def stem(self, *columns):
+        self.lake.lakepin("index", "alter", NAME, f"--stem={','.join(columns)}", "--wait")
+        eventually(lambda: self.stemmed() == len(columns))
+
+    def append(self):
+        return writer.append(self.table, pa.table({"a": ["cup"], "b": ["cup"]}))
+
+    def commit(self):
+        snapshot = self.append()
+        self.service.catch_up(self.table)
+        return snapshot
+
+    def go_to(self, snapshot):
+        self.table.refresh().manage_snapshots().set_current_snapshot(snapshot).commit()
+        self.service.catch_up(self.table)
+
+    def lose_the_folder(self):
+        """The record lists the latest versions, so ten commits come first."""
+        for _ in range(10):
+            self.commit()
+        await_record(self.lake, self.table)
+        folder = index_folder(self.lake, self.table)
+        stop(self.service.indexers[0])
+        shutil.rmtree(folder)
+        self.service.restart_node(0)
+        self.service.start_indexer(0)
+
+
+@pytest.fixture
+def story(own_service):
+    return Story(own_service(nodes=1, memory="0", disk="0"))
+
+
+@with_and_without("is_kept_again", "W105")
+def test_a_restore_brings_back_the_definition_of_a_name_that_was_kept_again(story, is_kept_again):
+    story.lake.lakepin("keep", NAME, "paper")
+    backup = story.table.refresh().metadata_location
+    story.lake.lakepin("keep", NAME, "paper", "--release")
+    story.stem("a")
+    if is_kept_again:
+        story.lake.lakepin("keep", NAME, "paper")
+    point_at(story.table, backup)
+    story.service.restart_node(0)
+    assert story.stemmed(ref="paper") == 0
+
+
+@with_and_without("is_rolled_back", "W106")
+def test_a_rollback_that_is_undone_changes_no_snapshot_in_between(story, is_rolled_back):
+    between, head = story.commit(), story.commit()
+    story.stem("a")
+    if is_rolled_back:
+        story.go_to(story.first)
+        story.go_to(head)
+    assert story.exact(between) == [0]
+
+
+@with_and_without("is_altered", "W106")
+def test_a_borrowers_takeover_changes_no_snapshot_of_the_original(story, is_altered):
+    lake, backup = story.lake, story.table.refresh().metadata_location
+    older = [story.commit() for _ in range(4)][:-1]
+    stop(story.service.indexers[0])
+    if is_altered:
+        lake.lakepin("index", "alter", NAME, "--stem=a")
+    newest = story.table.refresh().metadata_location
+    point_at(story.table, backup)
+    story.table = lake.catalog.rename_table(NAME, "robots.renamed")
+    story.append()
+    story.service.start_indexer(0)
+    story.service.catch_up(story.table)
+    eventually(lambda: story.stemmed() == is_altered)
+    stop(story.service.indexers[0])
+    story.table = lake.catalog.register_table(NAME, newest)
+    story.service.start_indexer(0)
+    story.commit()
+    before = story.exact(*older)
+    story.lose_the_folder()
+    assert story.exact(*older) == before
+
+
+@with_and_without("dies_midway", "W107")
+def test_an_alter_that_was_called_off_defines_no_later_tag(story, dies_midway):
+    lake, indexer = story.lake, story.service.indexers[0]
+    await_record(lake, story.table)
+    registry = next(lake.objects.rglob("_lakepin/*.json"))
+    if dies_midway:
+        lake.store("faults", [{"fault": "unavailable", "key": "state.json$", "methods": ["PUT"]}])
+    else:
+        stop(indexer)
+    lake.lakepin("index", "alter", NAME, "--stem=a")
+    eventually(lambda: registry.read_text().count('"snapshot_ids"') == 1 + dies_midway)
+    indexer.kill()
+    indexer.wait()
+    lake.store("faults", [])
+    lake.lakepin("index", "alter", NAME, "--stem=")
+    lake.lakepin("keep", NAME, "paper", f"--snapshot={story.append()}")
+    story.service.start_indexer(0)
+    assert story.stemmed(ref="paper") == 0
+
+
+# The order of two repairs decides it, so the bug does not show in every run.
+@pytest.mark.parametrize(
+    "is_kept", [False, pytest.param(True, marks=known_bug("W108")(strict=False))]
+)
+def test_a_snapshot_that_is_built_again_does_not_take_its_tags_definition(story, is_kept):
+    second = story.commit()
+    if is_kept:
+        story.lake.lakepin("keep", NAME, "paper")
+    story.stem("a")
+    story.commit()
+    story.stem("a", "b")
+    before = story.exact(story.first, second)
+    story.lose_the_folder()
+    assert story.exact(story.first, second) == before
+
+
+@with_and_without("is_unseen", "W109")
+def test_a_tag_that_an_engine_sets_anew_gets_the_new_definition(story, is_unseen):
+    story.lake.lakepin("keep", NAME, "paper")
+    story.stem("a")
+    stop(story.service.indexers[0])
+    if is_unseen:
+        story.table.refresh().manage_snapshots().remove_tag("paper").commit()
+    else:
+        story.lake.lakepin("keep", NAME, "paper", "--release")
+    story.table.refresh().manage_snapshots().create_tag(story.first, "paper").commit()
+    story.service.start_indexer(0)
+    story.commit()
+    assert story.stemmed(ref="paper") == 1
+
+
+@pytest.fixture
+def unbound(own_lake):
+    """Another address of the same catalog."""
+    with RestCatalog(own_lake.catalog).serving() as uri:
+        yield uri
+
+
+@with_and_without("is_forgotten", "W110")
+def test_a_tag_that_follows_a_release_at_an_unbound_address_never_has_the_old_definition(
+    story, unbound, is_forgotten
+):
+    lake, table = story.lake, story.table
+    lake.lakepin("keep", NAME, "paper")
+    story.stem("a")
+    stop(story.service.indexers[0])
+    lake.lakepin("keep", NAME, "paper", "--release", f"--catalog={unbound}")
+    table.refresh().manage_snapshots().create_tag(story.first, "paper").commit()
+    if is_forgotten:
+        outlast_the_log(table)
+    story.service.start_indexer(0)
+    story.commit()
+    is_refused = outcome(story.service, table, snapshot={"ref": "paper"}) == "not_found"
+    assert is_refused or story.stemmed(ref="paper") == 1
+
+
+@with_and_without("is_unbound", "W112")
+@pytest.mark.parametrize("past", ["released", "kept"])
+def test_what_an_unbound_address_did_to_a_name_does_not_spoil_a_later_keep(
+    story, unbound, past, is_unbound
+):
+    lake, address = story.lake, unbound if is_unbound else story.lake.catalog_uri
+    story.service.restart_node(0, LAKEPIN_CATALOG=address)
+    lake.lakepin("keep", NAME, "paper")
+    story.stem("a")
+    stop(story.service.indexers[0])
+    lake.lakepin("keep", NAME, "paper", "--release", f"--catalog={address}")
+    if past == "kept":
+        lake.lakepin("keep", NAME, "paper", f"--catalog={address}")
+        lake.lakepin("keep", NAME, "paper", "--release")
+    outlast_the_log(story.table)
+    if past == "released":
+        lake.lakepin("keep", NAME, "paper")
+    story.service.start_indexer(0)
+    story.stem("a", "b")
+    if past == "kept":
+        lake.lakepin("keep", NAME, "paper")
+    story.commit()
+    request = {"text": {"query": "towels", "columns": ["a", "b"]}, "count": True}
+    answer = story.service.search(NAME, snapshot={"ref": "paper"}, **request)
+    assert answer["count"] == (2 if past == "kept" else 1)
