@@ -22,6 +22,17 @@ The vector adds 4 kB to a cursor and to an answer at 768 dimensions.
 
 Infinity fetches a picture that is given as an address. So a node decodes each picture, checks its first bytes, and builds the `data:` address itself.
 
+## What it costs
+
+These are medians of 30 queries, in ms, of a development build on 20,000 rows, with all-MiniLM-L6-v2 on two threads and other work on the machine. Pictures were not timed.
+
+| Words in the prompt | The encoder alone | HTTP, by values and by prompt | Python | CLI |
+|---|---|---|---|---|
+| 5 | 23 | 9 and 31 | 8 and 28 | 37 and 51 |
+| 200 | 66 | 8 and 79 | 8 and 90 | 37 and 114 |
+
+So a prompt adds about its encoder's time.
+
 ## Wrong guess
 
 The demo first showed its prompt with one hit an episode. At its size nearly every scene has a single episode, so only the first hit showed the object.

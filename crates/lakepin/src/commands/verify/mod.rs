@@ -24,6 +24,8 @@ use crate::settings::Settings;
 use recall::Recall;
 
 const PROMISED_RECALL: f64 = 0.95;
+/// Fewer cannot fail an index, since the promise is a mean and one query may miss a hit.
+const USUAL_QUERIES: u16 = 30;
 const MOST_PASSES: usize = 3;
 
 #[derive(clap::Args)]
@@ -31,7 +33,7 @@ pub struct Args {
     /// namespace.table
     table: TableName,
     /// Queries of each kind on each vector column. 0 leaves recall out
-    #[arg(long, value_name = "N", default_value_t = 30, value_parser = clap::value_parser!(u16).range(..=1000))]
+    #[arg(long, value_name = "N", default_value_t = USUAL_QUERIES, value_parser = clap::value_parser!(u16).range(..=1000))]
     queries: u16,
     /// Draws the queries
     #[arg(long, value_name = "N", default_value_t = 1)]
@@ -99,12 +101,18 @@ pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
     let mut recall = Vec::new();
     if problems.is_empty() && args.queries > 0 && version.is_none() {
         progress.set_message("comparing searches with a full scan");
-        let measure = async |index: Index| {
-            let version = Published::open(&index).await?;
-            let version = version.with_context(unpublished)?;
-            recall::measure(catalog.clone(), &version, args.queries.into(), args.seed).await
+        let measure = async |queries: u16| {
+            let stage = async |index: Index| {
+                let version = Published::open(&index).await?;
+                let version = version.with_context(unpublished)?;
+                recall::measure(catalog.clone(), &version, queries.into(), args.seed).await
+            };
+            outlasting_expiry(&catalog, &args.table, stage).await
         };
-        recall = outlasting_expiry(&catalog, &args.table, measure).await?;
+        recall = measure(args.queries).await?;
+        if args.queries < USUAL_QUERIES && recall.iter().any(|it| it.recall < PROMISED_RECALL) {
+            recall = measure(USUAL_QUERIES).await?;
+        }
     }
     progress.finish_and_clear();
 
