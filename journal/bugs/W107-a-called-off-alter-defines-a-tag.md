@@ -4,6 +4,10 @@
 
 **How it shows.** The planner is killed after it has noted a takeover, and before it publishes. The user calls the alter off, commits, and keeps that snapshot before an indexer is back. The tag is searched with the definition that never served. So are the other snapshots of that time, once the index's folder is lost.
 
-**Cause.** The registry's last takeover counts for every later snapshot, although it never took effect, and `note_for` believes it for a snapshot without a version. The next planner corrects only the snapshots that it serves as the head.
+**Cause.** The registry's last takeover counted for every later snapshot, although it never took effect, and `note_for` believed it for a snapshot without a version. The next planner corrected only the snapshots that it served as the head.
 
-**Tests.** `test_an_alter_that_was_called_off_defines_no_later_tag`.
+**Fix.** An alter that calls off or replaces a pending definition withdraws that one's takeover, in the same write of the registry. It appends a takeover that gives the same snapshots back to the serving definition, since a record would bring back one that was removed.
+
+**Limits.** A snapshot that is kept while the alter is still pending gets the pending definition, and keeps it. A state that was written again from a record older than a takeover looks like one that never had it, so an alter during that rebuild withdraws a takeover that did serve.
+
+**Tests.** `test_an_alter_that_was_called_off_defines_no_later_tag` and `an_alter_withdraws_the_takeover_that_was_cut_short`.

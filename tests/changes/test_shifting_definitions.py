@@ -114,7 +114,7 @@ def test_a_borrowers_takeover_changes_no_snapshot_of_the_original(story, is_alte
     assert story.exact(*older) == before
 
 
-@with_and_without("dies_midway", "W107")
+@pytest.mark.parametrize("dies_midway", [False, True])
 def test_an_alter_that_was_called_off_defines_no_later_tag(story, dies_midway):
     lake, indexer = story.lake, story.service.indexers[0]
     await_record(lake, story.table)

@@ -70,6 +70,15 @@ impl Index {
         id.and_then(|id| self.known(id)).unwrap_or_else(|| self.definition())
     }
 
+    /// The last takeovers, as far as they are of the pending definition, and so have not taken effect.
+    /// A state that stands in for a lost one may only have missed that.
+    pub(crate) fn cut_short_takeovers(&self) -> &[Takeover] {
+        let takeovers = &self.registration.notes.takeovers;
+        let pending = self.pending().filter(|_| self.file.is_whole).map(|it| it.id);
+        let cut_short = takeovers.iter().rev().take_while(|it| Some(it.definition) == pending);
+        &takeovers[takeovers.len() - cut_short.count()..]
+    }
+
     /// The versions that retained snapshots and their tags lack. A snapshot gets its own first.
     pub fn lacking(&self, log: &Versions) -> Vec<Lacking<'_>> {
         let unserved = |tag: KeptTag| {

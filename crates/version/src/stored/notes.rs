@@ -185,6 +185,15 @@ impl Notes {
         takeover.map(|takeover| takeover.definition)
     }
 
+    /// If these are still the `last` takeovers, gives all that they claim back to the `serving` definition.
+    /// They stay in the list, since a record would bring them back.
+    pub(crate) fn withdraw(&mut self, last: &[Takeover], serving: ObjectId) {
+        if self.takeovers.ends_with(last) {
+            let given_back = |it: &Takeover| Takeover { definition: serving, ..it.clone() };
+            self.takeovers.extend(last.iter().map(given_back));
+        }
+    }
+
     /// These, with those that only `other` has.
     pub(crate) fn with_those_of(&self, other: &Self) -> Self {
         let mut all = self.clone();

@@ -81,3 +81,26 @@ async fn a_takeover_that_was_cut_short_changes_no_snapshots_definition() {
         scene.assert_rebuilt_alike();
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_alter_withdraws_the_takeover_that_was_cut_short() {
+    let mut withdrawn = 0;
+    for step in 0..30 {
+        let mut scene = Scene::indexed(World::new(9)).await;
+        scene.publish_append().await;
+        let altered = scene.alter(&["notes"]).await;
+        let process = scene.fallible(1);
+        let mut dying = process.planner().await;
+        process.strike(step, Fault::Loss);
+        dying.step(false).await.ok();
+        let serving = scene.index().definition().id;
+        let last = scene.index().registration.notes.takeovers.last().unwrap().definition;
+        withdrawn += usize::from(last == altered.id && serving != altered.id);
+        scene.alter(&[]).await;
+        let head = scene.world.append();
+        let index = scene.index();
+        let snapshot = index.table.metadata.snapshot_by_id(head).unwrap();
+        assert_eq!(index.definition_at(snapshot).id, serving);
+    }
+    assert!(withdrawn > 0);
+}
