@@ -134,10 +134,7 @@ def test_an_alter_that_was_called_off_defines_no_later_tag(story, dies_midway):
     assert story.stemmed(ref="paper") == 0
 
 
-# The order of two repairs decides it, so the bug does not show in every run.
-@pytest.mark.parametrize(
-    "is_kept", [False, pytest.param(True, marks=known_bug("W108")(strict=False))]
-)
+@pytest.mark.parametrize("is_kept", [False, True])
 def test_a_snapshot_that_is_built_again_does_not_take_its_tags_definition(story, is_kept):
     second = story.commit()
     if is_kept:

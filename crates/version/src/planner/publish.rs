@@ -276,7 +276,8 @@ fn make_current(base: &Index, next: &mut IndexState, entry: VersionEntry) {
 }
 
 /// Adds `entry` to `next` and to its `log`, unless its snapshot has expired. It becomes that snapshot's own
-/// version, unless it was built for a tag. The one that it replaces is kept, in case a tag needs it.
+/// version, unless it was built for a tag. Only a current version changes a snapshot's definition. The one
+/// that it replaces is kept, in case a tag needs it.
 fn add_entry(
     base: &Index,
     next: &mut IndexState,
@@ -285,9 +286,10 @@ fn add_entry(
     repaired: &[ObjectRef],
 ) {
     let metadata = &base.table.metadata;
-    let Some(id) = entry.snapshot_id.filter(|&id| metadata.snapshot_by_id(id).is_some()) else {
+    let Some(snapshot) = entry.snapshot_id.and_then(|id| metadata.snapshot_by_id(id)) else {
         return;
     };
+    let id = snapshot.snapshot_id();
     let is_repaired = |old: &VersionEntry| {
         (old.snapshot_id, old.definition) == (Some(id), entry.definition)
             && repaired.contains(&old.root)
@@ -301,8 +303,15 @@ fn add_entry(
     };
     let (own, is_served) =
         (log.entry(id), next.current.is_some_and(|it| it.snapshot_id == Some(id)));
+    let has_its_definition = || {
+        own.is_some_and(|it| {
+            it.definition == entry.definition || base.known(it.definition).is_none()
+        }) || base.definition_at(snapshot).id == entry.definition
+    };
     if next.current == Some(entry)
-        || (!is_served && own.is_none_or(|it| is_repaired(&it) || is_newer()))
+        || (!is_served
+            && own.is_none_or(|it| is_repaired(&it) || is_newer())
+            && has_its_definition())
     {
         next.log.add_own(entry, own);
     } else {
