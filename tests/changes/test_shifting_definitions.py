@@ -1,5 +1,5 @@
-"""Open bugs that give a snapshot or a tag another definition. Each test has a case without the
-trigger, which passes."""
+"""Histories that could give a snapshot or a tag another definition. Each test also has a case
+without the trigger."""
 
 import shutil
 
@@ -81,7 +81,7 @@ def test_a_restore_brings_back_the_definition_of_a_name_that_was_kept_again(stor
     assert story.stemmed(ref="paper") == 0
 
 
-@with_and_without("is_rolled_back", "W106")
+@pytest.mark.parametrize("is_rolled_back", [False, True])
 def test_a_rollback_that_is_undone_changes_no_snapshot_in_between(story, is_rolled_back):
     between, head = story.commit(), story.commit()
     story.stem("a")
@@ -91,7 +91,7 @@ def test_a_rollback_that_is_undone_changes_no_snapshot_in_between(story, is_roll
     assert story.exact(between) == [0]
 
 
-@with_and_without("is_altered", "W106")
+@pytest.mark.parametrize("is_altered", [False, True])
 def test_a_borrowers_takeover_changes_no_snapshot_of_the_original(story, is_altered):
     lake, backup = story.lake, story.table.refresh().metadata_location
     older = [story.commit() for _ in range(4)][:-1]

@@ -75,7 +75,7 @@ fn by_ref(index: &Index, lineage: Lineage<'_>, name: &str) -> Resolution {
     }
     // A planner notes a takeover before it looks for the tags that have to keep their definition.
     let may_be_missed = |it: VersionEntry| {
-        notes.takeovers.last().is_some_and(|last| last.definition != it.definition)
+        notes.last_takeover().is_some_and(|last| last.definition != it.definition)
     };
     match (index.tag(name, id), exact(index, lineage, id)) {
         (_, refusal @ (Resolution::Expired | Resolution::Unknown)) => refusal,

@@ -75,8 +75,9 @@ impl Index {
     pub(crate) fn cut_short_takeovers(&self) -> &[Takeover] {
         let takeovers = &self.registration.notes.takeovers;
         let pending = self.pending().filter(|_| self.file.is_whole).map(|it| it.id);
-        let cut_short = takeovers.iter().rev().take_while(|it| Some(it.definition) == pending);
-        &takeovers[takeovers.len() - cut_short.count()..]
+        let last = takeovers.iter().enumerate().rev().filter(|(_, it)| it.since != Since::NEVER);
+        let first = last.take_while(|(_, it)| Some(it.definition) == pending).last();
+        first.map_or(&[], |(at, _)| &takeovers[at..])
     }
 
     /// The versions that retained snapshots and their tags lack. A snapshot gets its own first.
@@ -151,7 +152,7 @@ impl Index {
         let (metadata, definition) = (&self.table.metadata, coming.definition);
         // The table may have gone back, and a definition that goes on serving must not reach back with it.
         let note = |notes: &mut Notes, definition, snapshot_ids| {
-            let last = notes.takeovers.last().filter(|last| last.definition == definition);
+            let last = notes.last_takeover().filter(|last| last.definition == definition);
             let since = last.map_or_else(|| Since::of(metadata), |last| last.since);
             notes.takeovers.push(Takeover { definition, snapshot_ids, since });
         };
@@ -166,7 +167,7 @@ impl Index {
         {
             note(notes, definition, vec![id]);
         }
-        if notes.takeovers.last().is_none_or(|last| last.definition != definition)
+        if notes.last_takeover().is_none_or(|last| last.definition != definition)
             || coming.snapshot_id().is_some_and(|id| lacks(notes, id, definition))
         {
             let lineage = Lineage { table: metadata, log };
@@ -177,6 +178,13 @@ impl Index {
             let snapshot_ids = on_top.chain(coming.snapshot_id()).collect();
             note(notes, definition, snapshot_ids);
         }
+        // A takeover in another history, which gave out the same sequence numbers, may claim any snapshot.
+        let heads = [coming.snapshot_id(), self.state.current.and_then(|it| it.snapshot_id)];
+        let others = metadata.snapshots().filter(|it| !heads.contains(&Some(it.snapshot_id())));
+        let served = others.filter_map(|it| {
+            Some((&**it, self.known(log.entry(it.snapshot_id())?.definition)?.id))
+        });
+        notes.correct(metadata, served);
     }
 
     /// A tag's schema is noted once its version has a later one than its snapshot, or is about to be

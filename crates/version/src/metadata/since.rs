@@ -16,6 +16,10 @@ pub(crate) struct Since {
 }
 
 impl Since {
+    /// The moment that no snapshot follows.
+    pub const NEVER: Self =
+        Self { head: None, last_sequence_number: i64::MAX, last_commit_ms: i64::MAX };
+
     pub fn of(table: &TableMetadata) -> Self {
         Self {
             head: table.current_snapshot_id(),

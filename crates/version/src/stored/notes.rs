@@ -1,10 +1,11 @@
 //! What `keep` and the planners write into the registry, so that every version can be built again as it
 //! was. A note is no decision: it comes from any address, and the first one holds while its tag does.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
 
 use iceberg::spec::{Snapshot, TableMetadata};
+use itertools::Itertools;
 use lakepin_blocks::ObjectId;
 use serde::{Deserialize, Serialize};
 
@@ -79,7 +80,7 @@ pub struct Takeover {
     /// The snapshots from before that moment that it serves: that of its version, and those that `main`
     /// had by then put on top.
     pub snapshot_ids: Vec<i64>,
-    /// The table at that moment.
+    /// The table at that moment, or [`Since::NEVER`] if it is only a correction for those snapshots.
     pub(crate) since: Since,
 }
 
@@ -185,11 +186,44 @@ impl Notes {
         takeover.map(|takeover| takeover.definition)
     }
 
+    /// The last takeover that is no mere correction.
+    pub(crate) fn last_takeover(&self) -> Option<&Takeover> {
+        self.takeovers.iter().rfind(|it| it.since != Since::NEVER)
+    }
+
+    /// Makes [`Self::definition_at`] give these snapshots the definitions that they are `served` with.
+    pub(crate) fn correct<'a>(
+        &mut self,
+        table: &TableMetadata,
+        served: impl Iterator<Item = (&'a Snapshot, ObjectId)>,
+    ) {
+        let [first, later @ ..] = &self.takeovers[..] else { return };
+        if later.is_empty() {
+            return;
+        }
+        let (mut open, mut wrong) = (served.collect_vec(), Vec::new());
+        for Takeover { definition, snapshot_ids, since } in later.iter().rev() {
+            let (listed, follows) = (HashSet::<_>::from_iter(snapshot_ids), since.followers(table));
+            let claimed =
+                open.extract_if(.., |(it, _)| listed.contains(&it.snapshot_id()) || follows(it));
+            wrong.extend(claimed.filter(|(_, served)| served != definition));
+        }
+        wrong.extend(open.into_iter().filter(|(_, served)| *served != first.definition));
+        let wrong = wrong.into_iter().map(|(it, served)| (served, it.snapshot_id())).sorted();
+        for (definition, group) in &wrong.chunk_by(|(served, _)| *served) {
+            let snapshot_ids = group.map(|(_, id)| id).collect();
+            self.takeovers.push(Takeover { definition, snapshot_ids, since: Since::NEVER });
+        }
+    }
+
     /// If these are still the `last` takeovers, gives all that they claim back to the `serving` definition.
     /// They stay in the list, since a record would bring them back.
     pub(crate) fn withdraw(&mut self, last: &[Takeover], serving: ObjectId) {
         if self.takeovers.ends_with(last) {
-            let given_back = |it: &Takeover| Takeover { definition: serving, ..it.clone() };
+            let given_back = |it: &Takeover| match it.since {
+                Since::NEVER => it.clone(),
+                _ => Takeover { definition: serving, ..it.clone() },
+            };
             self.takeovers.extend(last.iter().map(given_back));
         }
     }
