@@ -1,8 +1,10 @@
 """A command that names no snapshot does not fail because the one that it chose has expired."""
 
 import signal
+from contextlib import suppress
 
 import pytest
+from catalogs.test_pauses import can_run
 from changes import writer
 from harness import Lake, Service, eventually, frames
 from harness.processes import LAKEPIN
@@ -23,6 +25,15 @@ def expire(table, snapshot):
 
     eventually(lambda: not is_tagged())
     table.maintenance.expire_snapshots().by_id(snapshot).commit()
+
+
+def pause_between_statements(lake, command):
+    """A command that is paused within a statement of SQLite stops every writer (H49)."""
+    command.send_signal(signal.SIGSTOP)
+    with suppress(TimeoutError):
+        return eventually(lambda: can_run(lake, "BEGIN EXCLUSIVE"), timeout=1)
+    command.send_signal(signal.SIGCONT)
+    return False
 
 
 def test_search_keeps_the_next_snapshot_if_the_served_one_has_expired(lake):
@@ -64,7 +75,7 @@ def test_verify_outlasts_the_expiry_of_the_snapshot_that_it_reads(lake):
         "verify", [LAKEPIN, "verify", TABLE, "--queries=1"], AWS_ACCESS_KEY_ID="slow"
     )
     eventually(lambda: reads() > 2 * of_first_stage)
-    verify.send_signal(signal.SIGSTOP)
+    eventually(lambda: pause_between_statements(lake, verify), every=0.01)
     read = table.refresh().current_snapshot().snapshot_id
     writer.append(table, frames(100, 100))
     service.catch_up(table)

@@ -138,7 +138,8 @@ impl Node {
             )),
             Call::Holds { table, object } => {
                 let table = self.tables.all().into_iter().find(|it| it.name == table);
-                Ok(reply(table.map_or(Stock::Coming, |table| table.share.stock_of(object))))
+                let unopened = if self.tables.is_stuck() { Stock::Lacking } else { Stock::Coming };
+                Ok(reply(table.map_or(unopened, |table| table.share.stock_of(object))))
             }
             Call::Chunk { object, range } => Ok(chunk_for_peer(&self.cache, object, range).await),
             Call::KeyPage { list, number } => Ok(reply(self.key_lists.page(list, number)?)),

@@ -133,8 +133,14 @@ impl Tables {
             Ok(found) => return Ok(found?),
             Err(_) => "the catalog has not answered".to_owned(),
         };
+        self.has_failed_peer.store(true, Relaxed);
         let me = self.links.peers.cluster.me();
         Err(Failure::Unanswered(format!("node {me} has yet to open the table: {cause}")))
+    }
+
+    /// Whether it cannot get started, so that peers should not count on it for a table that it lacks.
+    pub fn is_stuck(&self) -> bool {
+        self.has_failed_peer.load(Relaxed) && !self.listed.load(Relaxed)
     }
 
     async fn open_table(
@@ -154,7 +160,7 @@ impl Tables {
     ) -> Result<(Arc<Table>, Arc<Version>)> {
         if may_decline && !self.listed.load(Relaxed) && self.followed.get(&name.table).is_none() {
             // A node that is only cold may be made to answer, and this one could not.
-            return Err(match self.links.peers.cluster.members().is_serving() {
+            return Err(match self.is_stuck() || self.links.peers.cluster.members().is_serving() {
                 true => Failure::Unanswered(format!(
                     "node {} is starting",
                     self.links.peers.cluster.me()

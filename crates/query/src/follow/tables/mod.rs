@@ -31,6 +31,8 @@ pub struct Tables {
     openings: Openings,
     /// Whether `followed` has been filled from a listing of the catalog.
     listed: AtomicBool,
+    /// Whether a peer has waited in vain for it to open a table.
+    has_failed_peer: AtomicBool,
     hindrance: Mutex<Hindrance>,
 }
 
@@ -42,9 +44,17 @@ impl Tables {
         residency: Residency,
     ) -> Arc<Self> {
         let links = Arc::new(Links::new(catalog, peers));
-        let (followed, openings, listed, hindrance) = Default::default();
-        let tables =
-            Arc::new(Self { links, cache, residency, followed, openings, listed, hindrance });
+        let (followed, openings, listed, has_failed_peer, hindrance) = Default::default();
+        let tables = Arc::new(Self {
+            links,
+            cache,
+            residency,
+            followed,
+            openings,
+            listed,
+            has_failed_peer,
+            hindrance,
+        });
         tokio::spawn(tables.clone().discover_tables());
         tokio::spawn(storage_settings::follow(tables.links.clone(), tables.followed.clone()));
         tokio::spawn(tables.clone().join());
