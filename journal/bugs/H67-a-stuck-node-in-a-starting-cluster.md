@@ -4,8 +4,9 @@
 
 **How it showed.** Heavy queries timed out for as long as one node of four could not reach the catalog.
 
-**Cause,** by reading. While most nodes are joining, one that has no table open calls itself cold, and tells its peers that its copies are coming. They waited for those and so never ceased to be joining. Coordinators kept making the stuck node answer, which took half a second to fail each time.
+**Cause,** by reading. While most nodes are joining, one that has no table open calls itself cold, and tells its peers that its copies are coming. They waited for those and so never ceased to be joining. Where exactly the queries waited was not traced.
 
-**Fix.** Once a peer has waited in vain for it to open a table, a node that has not listed the tables refuses calls at once and promises no copies.
+**Fix.** A node that has not listed the tables two seconds after its start refuses calls at once, and promises no copies.
+The first try waited for a peer's call to fail instead. That could take ten seconds, and one run of 28 still failed.
 
 **Test.** The same test. It meets the case only if the node is killed before the others have their shares.

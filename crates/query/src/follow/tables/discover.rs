@@ -25,6 +25,8 @@ const FIRST_LIST_EVERY: Duration = Duration::from_millis(250);
 const SURVEY_SPACING: Duration = Duration::from_secs(15);
 /// How long a peer's call waits for this node to open its table. The look-up goes on after that.
 const PEER_WAIT: Duration = Duration::from_millis(500);
+/// Nodes that start together wait this long for each other, so that only one reads the store.
+const USUAL_START: Duration = Duration::from_secs(2);
 
 struct Listing {
     names: Vec<Arc<str>>,
@@ -133,14 +135,13 @@ impl Tables {
             Ok(found) => return Ok(found?),
             Err(_) => "the catalog has not answered".to_owned(),
         };
-        self.has_failed_peer.store(true, Relaxed);
         let me = self.links.peers.cluster.me();
         Err(Failure::Unanswered(format!("node {me} has yet to open the table: {cause}")))
     }
 
     /// Whether it cannot get started, so that peers should not count on it for a table that it lacks.
     pub fn is_stuck(&self) -> bool {
-        self.has_failed_peer.load(Relaxed) && !self.listed.load(Relaxed)
+        !self.listed.load(Relaxed) && self.started_at.elapsed() > USUAL_START
     }
 
     async fn open_table(

@@ -31,8 +31,7 @@ pub struct Tables {
     openings: Openings,
     /// Whether `followed` has been filled from a listing of the catalog.
     listed: AtomicBool,
-    /// Whether a peer has waited in vain for it to open a table.
-    has_failed_peer: AtomicBool,
+    started_at: tokio::time::Instant,
     hindrance: Mutex<Hindrance>,
 }
 
@@ -44,7 +43,8 @@ impl Tables {
         residency: Residency,
     ) -> Arc<Self> {
         let links = Arc::new(Links::new(catalog, peers));
-        let (followed, openings, listed, has_failed_peer, hindrance) = Default::default();
+        let (followed, openings, listed, hindrance) = Default::default();
+        let started_at = tokio::time::Instant::now();
         let tables = Arc::new(Self {
             links,
             cache,
@@ -52,7 +52,7 @@ impl Tables {
             followed,
             openings,
             listed,
-            has_failed_peer,
+            started_at,
             hindrance,
         });
         tokio::spawn(tables.clone().discover_tables());
