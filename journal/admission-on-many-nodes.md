@@ -69,3 +69,50 @@ These are p99s in ms, of one seed. The gain is a tenth at most, and the model fl
 
 The chores themselves are worth more: 152 ms without them, and 337 with. Opening a stripe, loading signs and copying ran on the async threads, where a call behind them waits. They now run on the
 heavy lane's threads, unless queries are missing what they fetch. That change was not measured by itself.
+
+## In detail, as of commit 6fa6e016
+
+### Admission
+
+Each query runs in one of three *lanes*: light, heavy or bulk. Its lane and its client decide its priority on every node. Each lane has a *window*, which is the number of queries that
+may run at once. The window narrows when calls wait too long for a core on average, and widens otherwise.
+
+Queries beyond the window wait on their coordinator, and the client that uses the least CPU time goes first. If the waiting line is full and a client already has its share of it,
+that client's next query is refused on arrival. Heavy and bulk work runs on threads of lower priority, and
+a query's memory is charged to its client. [Sharing a cluster](../docs/load.md) has the rules.
+
+When light searches fill a node's cores, the call of the query that came first goes first. So a query waits for a backlog once, and not in each of its rounds.
+A node has one more async thread than it runs such searches, which reads the calls that come meanwhile.
+
+### Lanes
+
+Each query runs in one of three lanes, on every node that it reaches. A lane gets the capacity that the lanes above it leave.
+
+| Lane | Queries | Runs on |
+|---|---|---|
+| Light | All others | The node's async threads |
+| Heavy | `exact`, facets, aggregates, a `limit` over 1,000, the nearest of over four examples, or over 64 KiB of filters and words. Also a query whose shape usually keeps one core busy for over 20 ms in one call | Threads of its own, at niceness 10 |
+| Bulk | `"priority": "bulk"`, which exports and batches set, and `mine`. Also counts, facets, aggregates and later pages within `max_distance` | Threads of its own, at niceness 13 |
+
+A query's shape is its client, its table and its request without the values. The shape decides only the lane.
+Only Linux gives threads a niceness. Each of those two lanes has up to 48 threads beside one for each core, and work that waits holds none.
+
+### Waiting and refusals
+
+Each lane has a window, which is the number of queries that may run at once. Every reply between nodes says how long its call waited for a
+core, beyond the time that it worked. Time on the network or waiting for a disk does not count. A query's *queue* is the mean of its calls' waits, or
+its coordinator's own wait if that is longer. A queue of over 25 ms narrows the window, and a shorter one widens it. So a few nodes that stall or
+are slow refuse nothing: [routing](../docs/architecture.md#routing) moves their work, and admission acts only if it cannot.
+
+Queries beyond the window wait in line on the node that received them. The client that takes the least CPU time goes first, as counted by
+what its last queries took. The heavy and bulk lanes narrow their windows before the light lane has to. If their queries take over 250 ms of CPU each, they start hardly any while the light lane finds the cores full.
+
+| A query gets 429 `overloaded` | When |
+|---|---|
+| At once | The cores are full, the line holds a whole window and at least 16 light or 64 heavy queries, and the client has its share of it. Bulk queries are exempt |
+| At once | The line holds 2,048 queries, for whatever reason, and the client has its share of it |
+| After waiting | It has spent half of its deadline in line |
+| Before it is read | Its body is over 64 KiB, and has waited 2.5 s for memory |
+| While it runs | It needs more [memory](../docs/operations.md#memory) than its client may hold |
+
+A node never refuses a peer's call for lack of CPU time, since the work of the query's other nodes would be lost.

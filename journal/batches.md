@@ -66,3 +66,22 @@ So scattered examples no longer halve the requests. No rule can give both, since
 
 The recipe asks with `exact`, which gives each query a group of its own. Leaving that out kept the same rows, but took 60 s against 42 s for
 10,000 rows, in one run each on the overloaded machine. It stays as it is.
+
+## A batch against single queries
+
+`bench/batch.py` sends searches by example as one batch, and one by one from 32 clients. The table has 3M rows of 256 dimensions and the reference
+caches. Each figure is for one query, from one run of a development build on an overloaded machine, so compare CPU times only within a row.
+
+```sh
+bench/batch.py target/debug/lakepin --clients 32 --rows 3000000 --node-threads 3 --rounds 1    # and --per-episode 10, --examples 1500, --likes 5
+```
+
+| Queries | CPU ms: one by one | batch | Store requests: one by one | batch | KB read: one by one | batch |
+|---|--:|--:|--:|--:|--:|--:|
+| 5,000, ten to an episode | 11.0 | 7.9 | 1.29 | 0.33 | 64 | 30 |
+| 5,000 scattered | 11.3 | 8.3 | 1.24 | 0.76 | 54 | 66 |
+| 1,500 scattered, as sparse as 5,000 in 10M rows | 10.4 | 8.4 | 1.09 | 0.93 | 35 | 62 |
+| 1,000 with five scattered examples each | 26.5 | 25.2 | 8.59 | 7.62 | 122 | 147 |
+
+The target is half the store requests, and **only examples that lie close together meet it**. To save requests, bulk work reads the narrowest gaps between
+rows, until that has doubled the bytes. Each query of a batch still searches the index by itself, so it saves little CPU time.

@@ -95,3 +95,31 @@ the indexer, is the next thing to try.
 
 Dealing a segment's postings into lists takes about 1 µs a row, and merging runs 45 to 60 ns. Inputs and output both stay packed, so the planner allows twice their
 bytes, which is 240M rows in 4 GiB. A version does not wait for the copy of a run of over 64 MiB, or each large merge would delay fresh rows by 5 s.
+
+## In detail, as of commit 6fa6e016
+
+### How a ranking is found
+
+The [runs](../docs/directory.md) of a table rank many segments at once. A score depends only on a row's length and its count of each word. So a run
+holds one posting list for each combination of a word, a range of lengths and a count, and each list has an upper bound on its rows' scores. The run searches the lists with the highest bounds first, and stops when no
+remaining bound can beat its last hit. A run's owners also hold the masks and row maps of its segments, so they return only live rows, in their exact order.
+
+| Stage in `explain` | Asks | For |
+|---|---|---|
+| `statistics` | Runs' owners | The live counts of segments with deleted rows. They are kept until the segment's mask changes |
+| `words` | Each run's owner | Its best rows. Each run is asked for little more than its share of the hits, and is asked for more if all that it returned are hits |
+| `test` | The owners of those rows' segments | Which of them hold a phrase or pass the filter, and their groups for `distinct_by`. If too few do, the runs are asked for more |
+| `rank` | Segments' owners | The best rows of the segments that the runs did not rank |
+
+Segments rank their own rows in these cases. The hits are the same, but the cost grows with the number of segments.
+
+- No run covers them yet, or no owner has the run on its disk. So a cold query takes no more waves than it would without runs.
+- The query has a prefix or several columns, or it matches rows that hold none of its words.
+- A filter leaves 32 segments or fewer, or passes so few rows that the hits are not found after testing eight candidates for each segment.
+- The run has already spent about as much work on the search as the segments would need. That happens with an `OR` of many words.
+- One score is shared by more than 65,536 separate ranges of a run's rows.
+
+After deletes, the first query for a word makes a run's owner count that word's dead rows. This takes time in proportion to the
+word's rows in the segments whose masks have changed.
+
+The lists take about 8 bytes a row for the sandbox's notes of 15 words.

@@ -84,3 +84,37 @@ silently drops tags, and Hive has no such request. So for a table with no index,
 
 A cookie would need its own defence against other sites, and can be too small for a token with many groups. A token in the address lands in the
 browser's history. So the page keeps the flow's state in its tab, and the node only builds the provider's address and exchanges the code.
+
+## In detail, as of commit 6fa6e016
+
+### One table's files in another
+
+A table's writer can add any file to it, and chooses its folder. Every table is [confined to its own folder](../docs/catalogs.md#where-a-tables-files-may-lie),
+and a policy narrows that to the files that are not another table's. Indexers do not index other files, and nodes answer 403 `forbidden` for a snapshot that has any, even
+if it was indexed before the policy. A change of the policy applies to tokens and to files at the same moment, and also to requests that have no reply yet. `doctor` names the file and the other table.
+
+Another table's folders are all those that its metadata names: its location, its earlier locations in the metadata log and the snapshots, its `write.data.path`
+and its `write.metadata.path`. A folder that is named after it, such as `people/pay` or `people.db/pay`, counts too, since the table may have moved from there.
+
+Two of these count only while the other table's manifests list a file there: a folder that merely bears its name, and a write path into the folder that is named after your table.
+Every process reads those manifests, and looks for new ones every 15 s. The folder counts until they have been read, and after a minute in which they could not be.
+
+| A file lies | It belongs to |
+|---|---|
+| In the `data/` or `metadata/` of one table, or under its write path, even inside another's folder | That table |
+| In a `data/` or `metadata/` further down | The table that is or was there, and never the one around it |
+| Elsewhere in the folders of two tables, or in one folder that both have | Neither |
+| In the folder of a table and of a copy that was registered from it | Neither, since a table that was renamed looks just like a copy of one that has taken its old name |
+
+A table may use the files of another that the policy opens to all its readers, so one team's tables can share a folder. If a backup or another team's table
+shuts yours, a rule that lets your readers search that table opens yours again. An `--allow-location` that names a table's
+folder, or one inside it, opens those files to every table. One that lies around tables, such as their bucket, opens none of theirs.
+
+### Learning where tables lie
+
+Every process lists the whole catalog before it takes up a table, and again 15 s after each listing has ended. On REST, Glue and Hive that pause is one second for each namespace,
+if that is longer. A table that is new or renamed counts from the next listing on. Each listing also loads up to 32 known tables again, to see their new folders, and on REST whether a name has passed to another table.
+
+A listing or a load that fails is repeated, and until then the node keeps what it knew. It answers 503 `catalog_unavailable` if it has never had the answer, or has had
+only failures for 45 s. Its log names the table or the namespace. That stops only the tables whose readers may not see that one, so a rule can
+set a broken namespace aside by opening it to them.

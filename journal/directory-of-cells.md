@@ -94,3 +94,92 @@ The nodes used only 41 to 46 of 128 cores, and refused the rest as overloaded. A
 - New segments waited for a run inside a merge of large runs, so up to 66 had none. They now get a run of their own at once. That change was not measured at this size.
 - The host took up to a quarter of some machines' time. Nearly every query visits every node, and a query that meets a queue on any node narrows its coordinator's window.
   So one slow node probably throttles all. At the smallest window, a node admits two such queries at a time. This was not confirmed.
+
+## In detail, as of commit 6fa6e016
+
+### What it holds
+
+| Name | What it is | At a billion rows |
+|---|---|---|
+| Tree | A clustering of the centroids in two steps: into *regions*, and each region into *groups*. All levels share it | About 650 regions and 90,000 groups |
+| Entry | The record of one cell, filed under its nearest group: a code of its centroid, its median and greatest radius, and its segment | 10M of 88 bytes at 256 dimensions, or of 152 at 768 |
+| Set | The entries whose cells hold one term, or one value of a column that has few, with the number of such rows | 3.5 bytes a row |
+| Mark | The record of one stretch, filed by the direction of its residual | 120M of 43 bytes, or of 19 at 64 dimensions |
+| Level | The entries, sets and marks of some of the segments. Levels are merged as in an LSM tree | Up to five |
+| Stripe | A partition of the directory, which has a share of every region's groups. One node searches a stripe, in all levels together. Their number grows with the root of the entries' and marks' size | Six, of 1 GB each |
+| Shard | One object: a level's entries, sets and marks for a range of one stripe's groups | Up to 384 MiB each |
+
+The code of a group or an entry has two layers, each with one bit a dimension. A search scans the entries' first layers, and reads the second only for those that come near the
+top. An *outlier* is an entry that lies far from its group, or whose cell has very few rows. A rare event mostly has such a cell.
+A *wide* entry's cell has a radius that exceeds its distance from its group, or the usual such distance. Its rows may then lie nearer to other groups than to its own.
+The entry of a [mixed cell](../docs/vectors.md#cells-that-surround-the-query) has a bit that says so, and counts as wide too.
+
+For vectors of 512 dimensions or more, the first layer covers only the first 256 or 512 principal axes, provided that those hold 70% of the variance. The second layer then refines those axes and adds the signs of all others.
+
+### A search
+
+The coordinator asks one node for each stripe, and each of those nodes does the following.
+
+1. It ranks all groups of its stripe by their distance from the query.
+2. Starting with the best group, it scans the entries that may match the filter and the words. It works in steps, and each step raises the number of scanned groups by a factor of √2.
+3. After each step it estimates how many hits each entry's cell holds. The estimate uses the entry's distance, the likely number of matching rows in
+   the cell, and how far a sample of rows lie from their centroids in the query's direction. The scan stops when the later half of its work has found at most 5% of the expected hits.
+4. It also scans the outliers of all other groups.
+5. It tests the matching wide entries of all groups, and names those whose cells [surround the query](../docs/vectors.md#cells-that-surround-the-query).
+   It names the tight cells too whose centroids alone may reach the last hit, since wider cells can push those far back.
+6. It returns a ranked list of the cells that hold nearly all expected hits. It marks the *head* of the list, which is the first part and holds most of those hits.
+   If few rows of each cell match, cells are cheap to scan, so the list and its head are made longer.
+
+The best cells of a [remote query](../docs/vectors.md#how-a-search-chooses-cells) may lie in any group, because a cell's own offset towards the query outweighs the differences between groups.
+For such a query the node scans about seven times as many groups at least, and reads more second layers.
+
+The coordinator merges the stripes' lists and has the head [scanned](../docs/vectors.md#how-a-search-chooses-cells). It goes further down the list if the rows that it finds call for that.
+
+### Building
+
+Indexers build the directory in the background from the segments alone, so no commit waits for it and no data file is read again. Marks are made from the rows' codes. A segment that it does not
+cover yet ranks its own cells. `uncovered_segments` in a table's status counts those segments.
+
+- One task trains the tree on a sample of cells. If that sample does not fit its memory, it trains fewer groups, and many tasks add the others in eight rounds.
+- Many tasks then assign the segments' cells to groups and make their marks, and one task writes each shard. Each stays within half of its indexer's `--memory`.
+- New segments become a level of their own every few seconds. A level is merged with the smaller ones once it has at most twice their rows.
+- The tree is trained again once as many rows have been added as the table had at its last training. That reads all segments' codes. A directory of release 0.4.0 gains its marks in this way, and serves without them until then.
+- A level of which a node needs over 128 MiB is announced before it is used, so that its owners have mounted it by then.
+- A filter or text column that is added later gets its sets in [supplements](../docs/index-format.md#supplements), and the entries and marks stay as they are.
+- The directory stays valid after deletes and compaction. A level is rewritten once the segments that hold most of its rows are gone.
+
+### Serving
+
+Every vector query needs every stripe, so stripes are replicated to spread the load. There are at least 16 copies in all, such as three each of six stripes, and each copy has two owners.
+There are fewer, down to one of each stripe, if all owners together would otherwise hold over 8 GiB and over 48 bytes a row.
+Owners keep the entries and marks in memory, outside `--cache-memory`, and the sets on disk. Only the first copy's owners keep all of it on disk. The other owners mount it from them, and are asked only while they are warm.
+A coordinator that owns a stripe searches it without a call. Otherwise it picks an owner
+at random, and gives a lower chance to one that is slow or owns many copies. If a stripe cannot be read, the query asks the
+segments instead, and the indexers build a damaged level again.
+
+### Limits
+
+- A filter on a column with many values in a segment, such as a float or a UUID, rules out only whole segments, through [the runs](../docs/directory.md). If it passes few rows, the search
+  asks for longer and longer lists. Once it would cost less to have the segments rank their own cells, it does that instead.
+- Where one dimension dwarfs the others, or hundreds of cells hold near copies of the query, the centroids are too coarse to be ranked here. Such a query asks every segment.
+  So does one in a tight scene that is far from all groups, until the tree is trained again.
+- Each condition of a filter, and each word, is tested separately. So `slipped` with the filter `reviewed` lists a cell in which one row has the word and another is reviewed.
+- Every query ranks all groups and tests all outliers and wide entries, which grow with the table. A remote one may scan all entries.
+  In a table of shuffled rows, most entries are wide.
+- Under `dot`, the first layer has a bit for every dimension however many there are, so an entry of 768 dimensions takes 216 bytes.
+- Up to 32 nodes read each new shard from the store.
+
+### Tree and shard
+
+The tree of [a directory of cells](../docs/cell-directory.md) holds both layers of its groups' codes, in blocks of 4 MiB. Its header has the table's centre, any principal axes, each region at a byte a value, a sample of residuals,
+and what [marks](../docs/cell-directory.md#marks) are made with: the whitening, the tiers' limits and each stripe's rotations. In format 4 the codes lie in the header, and neither tree nor shard has anything of marks.
+A group is coded relative to its region, and an entry relative to its group. A code holds the signs of the point's offset from its decoded parent, a scale factor, a radius and a bias.
+
+A shard numbers its entries from zero, in the order of their groups. Its header holds each group's number of entries, the segments' names and the set of outliers.
+
+| Piece of a shard | Holds |
+|---|---|
+| Sets | A dictionary from each term to its cells' entries, as a bitmap or as 16-bit gaps, with its number of rows. Two more sets for each filter column tell which entries have their values listed |
+| Labels | For each column with few values, a filter part in which each entry is a row, with the list of its cell's values. The header has the number of table rows for each of the column's 64 commonest values |
+| Codes | Both layers of all entries, in blocks of 4 MiB. The second also names the entry's segment and cell. The top byte of the cell's word is 1 plus the ratio of the cell's greatest radius to its median one, in sixteenths of a doubling |
+| Marks | Where each list starts, and three arrays in the order of the lists: the marks' signs, their entries and scales in 11 bytes, and 6 bytes from which a merge works out their hashes. Query nodes do not read the last |

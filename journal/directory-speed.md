@@ -111,3 +111,82 @@ The mix takes 3.7 times its limit. On this busy machine a plain loop streamed 17
 - The stripes that lack a frame's scene scan about 130,000 entries each for hits that cannot win. They hold the whole tree, and could see that another stripe has a much nearer group. That is safe only without a filter.
 - Concurrent remote queries could share one pass.
 - On the curved generator, one new frame in 64 had all its hits in a cell that ranked behind 10,000 others, with all groups scanned. A cell's key cannot see rows that lie on a line towards the query.
+
+## Speed and recall in release 0.3.0
+
+One command measures the directory alone, with the product's trainer, writer and search:
+
+```sh
+cargo run --release -p lakepin-cells --example directory_cost -- /dev/shm/billion --rows 1000000000 --half 2 --threads 4
+```
+
+It cuts the sandbox's episodes into cells as the builder does, and takes each centroid from eight frames. To find the true hits, it scores the real rows of every cell that may hold one,
+going by the cell's exact centroid. That misses a row only if its offset towards the query is over five standard deviations. The first run takes about an hour of CPU time and keeps 4 GB in the folder, and later ones take seconds.
+`--vectors curved` and `--dimensions` choose another table, and `--unseen` draws the queries from scenes that the table lacks.
+
+The figures are those of release 0.3.0. The times are CPU ms for all stripes together, with the sets in memory, on a virtual AMD EPYC (Zen 5) that other work kept busy. They vary by a fifth from run to run.
+The column "Limit" is the least time that the hardware allows. It counts the memory that a stage must read, at 1.7 ns for a streamed line of 64 bytes and 6.5 ns for a scattered one.
+The mix weighs each kind by its share of the reference mix, and counts nothing for queries that do not use the directory.
+
+### A billion rows of 256 dimensions
+
+The directory has four stripes and three levels. Each kind has 100 queries. The last two columns give the share of the true top ten whose cells are in the head and in the whole list.
+
+| Kind | CPU ms | Limit | Thousand entries | Cells in the head | Cells listed | Hits in the head | Hits listed |
+|---|---|---|---|---|---|---|---|
+| `typical-like` | 5.0 | 1.5 | 74 | 3,200 | 10,000 | 0.985 | 0.991 |
+| `typical-values` | 5.4 | 1.6 | 100 | 3,600 | 11,000 | 0.985 | 0.991 |
+| `vector-own` | 5.3 | 1.1 | 441 | 260 | 1,500 | 1.000 | 1.000 |
+| `vector-new` | 5.8 | 1.2 | 496 | 620 | 4,200 | 0.997 | 0.999 |
+| `broad-filter` | 6.3 | 1.8 | 424 | 1,000 | 6,000 | 0.988 | 0.992 |
+| `narrow-filter` | 3.2 | 0.6 | 21 | 430 | 2,700 | 0.995 | 1.000 |
+| `correlated` | 3.8 | 0.9 | 145 | 440 | 2,700 | 0.997 | 0.998 |
+| `anti-correlated` | 7.6 | 2.4 | 393 | 1,600 | 6,600 | 0.965 | 0.990 |
+| `prompt` | 48.2 | 12.1 | 9,961 | 1,300 | 19,000 | 0.989 | 1.000 |
+| `time-window` | 4.6 | 0.7 | 73 | 600 | 3,200 | 0.988 | 0.988 |
+| `rare-prompt` | 48.7 | 12.5 | 9,961 | 300 | 14,000 | 0.997 | 0.998 |
+| `rare-like` | 31.7 | 7.8 | 6,188 | 270 | 6,800 | 0.997 | 1.000 |
+| **The mix** | 6.7 | 1.8 | 688 | 1,900 | 7,100 | 0.987 | 0.993 |
+
+| Stage of the mix | CPU ms | Limit |
+|---|---|---|
+| Combining the sets | 0.34 | 0.03 |
+| Ranking the groups | 0.88 | 0.17 |
+| Picking the matching entries of the best groups | 1.34 | 0.36 |
+| First layers | 3.13 | 1.03 |
+| Second layers | 0.67 | 0.23 |
+| Tallies and the list | 0.38 | None |
+
+With `--vectors curved --deviations 7 --queries 64`, the mix took 6.0 ms. The lists held 0.967 of the true hits of new frames, and at least 0.984 of every other kind's.
+With 40M rows in one stripe it took 0.6 ms, and the lists held at least 0.998.
+With 880M rows of 768 dimensions in one stripe and 48 queries of each kind, it took 5.9 ms, and the lists held at least 0.985.
+
+### Thirty billion rows of 768 dimensions
+
+Such a table has 34 stripes. Only the equivalent of one was built: 880M rows, with 8.8M entries. It is searched as one of 34, with queries that are drawn for the whole table, and its costs are multiplied by 34.
+
+```sh
+cargo run --release -p lakepin-cells --example directory_cost -- /dev/shm/stripe --rows 880000000 --times 34 \
+  --dimensions 768 --segment-rows 1000000 --queries 48 --stripes 1 --levels 2 --shards 2 --threads 4
+```
+
+| Kind | CPU ms | Limit | Million entries | Cells in the head | Cells listed |
+|---|---|---|---|---|---|
+| `typical-like` | 110 | 25 | 1.3 | 22,000 | 52,000 |
+| `typical-values` | 97 | 20 | 0.4 | 26,000 | 53,000 |
+| `vector-own` | 150 | 32 | 12.4 | 26,000 | 120,000 |
+| `vector-new` | 110 | 22 | 4.0 | 33,000 | 140,000 |
+| `broad-filter` | 140 | 30 | 9.1 | 43,000 | 130,000 |
+| `narrow-filter` | 120 | 33 | 0.2 | 4,500 | 14,000 |
+| `correlated` | 92 | 16 | 1.3 | 14,000 | 54,000 |
+| `anti-correlated` | 200 | 56 | 8.5 | 18,000 | 68,000 |
+| `prompt` | 1,700 | 410 | 298.1 | 4,700 | 49,000 |
+| `rare-prompt` | 1,900 | 500 | 298.1 | 260 | 16,000 |
+| `rare-like` | 1,300 | 300 | 230.8 | 44,000 | 250,000 |
+| **The mix** | 190 | 44 | 19.1 | 19,000 | 56,000 |
+
+The directory alone thus misses the target of 100 ms for a whole query. Remote queries take about half of the mix's time, and ranking 3M groups a quarter.
+
+- For nearly every query, the scene that it was drawn from lies in one of the stripes that were not built. A real coordinator would cut the head short on that stripe's reply, so the heads of unfiltered queries are far too long here.
+- For the same reason, recall at this size is not known. The sample's best row, which ranks about 34th in the whole table, was in the list for 0.73 to 1.0 of the queries of a kind.
+- A real stripe has about six times the regions to rank, and about one query in twenty would also scan the outliers. Time windows were not timed.

@@ -297,3 +297,94 @@ The last runs were on a release build of 8a2d1bd, beside the test suite, at a lo
 - A model tester's own checker found no wrong row in 7,712 requests under faults, but failed the run on two errors. One export exited with 3 and `snapshot_abandoned`, probably where `search --keep` waits for a head that a rollback then abandons.
   Two expired snapshots got `not_found`. Neither was reproduced.
 - The long history of `docs/promises.md` was not run on 0.4.0.
+
+## In detail, as of commit 6fa6e016
+
+### While nodes fail
+
+`tests/history` runs four query nodes, three indexers, the sandbox's store and a REST catalog as real processes. Clients send
+queries of every kind and batches open-loop, and wait up to 12 s between pages. The Python client and the command line export rows
+and repeat each other's exports. PyIceberg changes the table, and a seeded schedule inflicts faults. All that the clients sent and received
+is recorded, and checked afterwards.
+
+| Promise | What the checker requires |
+|---|---|
+| 1 | The named snapshot was committed, and is the one that `exact`, `ref`, `as_of` or the cursor asks for. A batch has one snapshot. Each hit's file, position, fields and score are that snapshot's, in the named schema |
+| 2 | That snapshot and schema were the head at some moment from 60 s before the request was sent. It descends from `at_least` |
+| 3 | Hits, their order, pages, counts, facets and exports equal a full scan, also within `max_distance`. Mean recall is at least 0.95 for each kind of vector query, and for its answers from the directory of cells |
+| 4 | Counts of the whole table are right. After the faults, every retained snapshot lists all its rows |
+| 5 | There are `min(limit, matching rows)` hits unless `skipped` lists something, and it does only with `allow_partial`. A batch answers each query once |
+| Expiry | No batch loses its snapshot. With the full hold, no cursor or export gets `snapshot_expired` within 70 s. Later, or with a shorter hold, its snapshot must have expired or its columns changed. Clients retry a page for that long, and it must come once its node is well. An export may run out of retries only during a fault of 55 s |
+| Repeats | A repeat has the export's snapshot, schema and rows. Otherwise that snapshot has expired, or the columns have changed and the refusal says so |
+| Errors | Each has a documented status and code, and one that is not worth a retry is true. A node that is up always replies |
+| Deadlines | A node that is up replies at most 2 s after the deadline, which allows for a busy machine. `deadline_exceeded` never comes early |
+| Refusals | At most 1% of the queries are refused while their node, all its peers but one, an indexer, the store and the catalog are well. A fault counts for up to 10 s after its end. Queries that shorten their deadline or name a snapshot are left out, except for `at_least` one that has been served |
+| Recovery | No process crashes. After the faults every node serves the head and knows all its peers, unaided |
+
+| Who | Faults |
+|---|---|
+| Query nodes | Killed, stopped, paused. Cut off from peers (also one way), the store or the catalog. Restarted with an empty, old, corrupt or full disk, or given one while running. Wall clocks wrong by up to 400 days |
+| Indexers | Killed, stopped, paused beyond their lease, cut off, given wrong clocks. Two planners at once |
+| Store | Killed, paused, throttling, stalling, resetting, losing replies and cutting them short |
+| Catalog | Down, throttling, committing or replying late, losing the replies to commits |
+| The table | Appends, copy-on-write deletes and updates, reordering compaction, rollbacks, tags, schema changes, and expiry that deletes files |
+
+Every 100 s one fault lasts 70 s, which outlasts the bound on freshness. The seed fixes the schedule and the random choices,
+but not the timing. It needs Linux, and libfaketime for the wrong clocks.
+
+```sh
+.venv/bin/pytest tests/history    # two short runs, one of five minutes at the full hold, one with 70 s of no indexer, and 51 bugs planted in a record, each of which must be caught
+cargo build --release && cd tests
+TEST_BINARY=../target/release/lakepin ../.venv/bin/python -m history /tmp/history --seconds 1380 --queries 1020000 --faults 520 --seed 20270106
+```
+
+| Flag | Effect |
+|---|---|
+| `--retained-seconds 0` | Expiry spares only tagged snapshots, and follows each compaction at once |
+| `--hold-seconds 130` | The full hold, so that cursors must last. The default of 15 makes clean-up run more often |
+| `--until-clean-up 1` | Only nodes have faults, so that one planner lives for two holds, and the run lasts until clean-up has deleted files |
+| `--first-long-fault 1` | The faults of 70 s begin with the second of their list, which pauses an indexer |
+| `--rows 160000` | The table is large enough for vector searches to go through the directory of cells. The report counts the answers that did, and those that the runs ranked by BM25 |
+
+It exits with 1 if a promise was broken. That includes [known issue](../README.md#known-issues) B3, which the runs of `pytest` let pass: a named snapshot that expired without a reader's pin, within 15 s of the work's start, beside a fault, or after a user's tag had gone. The folder keeps the record, the logs and `violations.json`, and running
+the command on it again only checks it.
+
+The long run above was last made at commit 841de3e, where it broke no promise in 1,091,496 queries and 520 faults, but was not judged on refusals or deadlines.
+These shorter runs had `--retained-seconds 0`, on a busy 32-core EPYC. None had a wrong row or a late reply, and the lowest recall of any kind was 0.993.
+
+| Commit | `--seconds`, `--queries`, `--faults`, `--seed` | `--hold-seconds` | Checked | Refused in good health | Verdict |
+|---|---|--:|--:|--:|---|
+| dd25df3 | 240, 48000, 90, 61207 | 130 | 59,663 | 1 of 6,931 | Passed |
+| dd25df3 | 300, 24000, 110, 90412, with `--rows 160000` | 130 | 30,952 | 15 of 3,196 | Passed |
+| dd25df3 | 300, 90000, 115, 33871 | 15 | 112,709 | 5 of 8,996 | Passed, once the checker had a rule for batches that outlive the hold |
+| b3271ff | 300, 45000, 115, 75219 | 15 | 56,331 | 0 of 5,518 | Passed |
+| 91b58d4 | 420, 210000, 160, 20270106, at a load of about 60 | 130 | 256,495 | 130 of 6,708 | **Failed** on those refusals, which were all `overloaded` |
+| 11cb9e4 | The same, with cores to spare | 130 | 259,105 | 0 of 6,700 | Passed |
+
+The tests in `tests/faults` reach what random schedules seldom do. Their records go through the same checker.
+
+| File | Holds that | Promises |
+|---|---|---|
+| `test_stale_index.py` | With no indexer, nodes refuse within 60 s and recover. `at_least` outlives history that expired meanwhile. Two planners publish only whole versions. A backlog is not served with a later schema | 1, 2, 4 |
+| `test_staleness.py` | With `max_staleness_ms`, or `exact` on a mounted snapshot, queries outlast the catalog and the indexers, and get no snapshot that was rolled back | 1, 2 |
+| `test_cut_off.py` | Without the catalog, nodes refuse within 60 s and recover. A node that was isolated or paused never answers from the past | 2 |
+| `test_partial.py` | An unreadable or stalled file or segment fails the query, or is the only thing that `skipped` lists. Deadlines end queries. A lost or corrupt index is rebuilt | 4, 5 |
+| `test_under_load.py` | Overload gets 429. A rolling restart fails no query. 2,500 segments work with caches of 2 MiB | all |
+
+### On large tables and several machines
+
+`tests/audit` is a second recorder and checker, which shares no judging code with the first. Its table has 300,000 rows, a vector
+column for each metric and over 40 segments, and the caches are too small for it. The writer adds position and equality deletes,
+compacts, rolls back, tags and expires, on a SQL catalog. Every answer is compared with a full scan, fused scores too, and clients
+wait up to 62 s between pages. It does not change schemas, or judge how many queries are refused.
+
+```sh
+cd tests && export TEST_BINARY=../target/release/lakepin
+../.venv/bin/python -m audit /tmp/audit    # four nodes and two indexers here, which it kills, stops and pauses
+../.venv/bin/python -m audit /tmp/audit --nodes URL,… --store URL --catalog URI    # your machines, and your faults
+```
+
+At commit 841de3e it found no broken promise in 12,742 and 13,376 requests on one machine (`--seconds 150 --rate 50`, seeds 7 and 48213).
+Nor did it at 30b85b3, in 15,821 on nine (`--seconds 170 --rate 55 --seed 8`). Those went through a partition, a pause, a destroyed node, and power losses on a query node,
+the indexers, the store and the catalog. The store's machine was too small for that load, so only 48% of them were answered.
+[The journal](fault-testing.md) has every run.

@@ -35,3 +35,35 @@ Bins are parsed for each search and never kept. A parsed bin is several times it
 repeat, so the cache keeps the resulting rows instead.
 
 Unique strings are the weak case: 0.7 µs a row to build, since each is hashed, copied and then sorted through a pointer.
+
+## The cost of each kind of filter
+
+A filter takes one wave of reads. A segment whose range of values settles the answer takes none.
+
+Comparisons of `::DATE`, `date_trunc`, a map's value or a time plus days become ranges of the column's values, and so does
+`LIKE 'prefix%'`. They cost what a plain comparison does. `lower`, `upper`, `floor`, `%`, a column plus months, `ILIKE` and other patterns
+test each distinct value of the column. That is quick for a label, but it reads the whole index of a column of unique values.
+
+A vector search tests its filter and its words on the rows of the cells that it scans, and on no others. That takes about 2 µs a segment and 0.25 µs a cell,
+by the example `cell_cost` on a busy EPYC. A range, a list or a pattern is found once for each segment, and then kept in memory.
+
+These figures come from `cargo run --release -p lakepin-segment --example filter_speed`: ten segments of a million
+generated rows in 200-frame episodes, on one thread of a busy 32-core Xeon, with the index's bytes in memory.
+
+| Column | Bytes a row | Build, ns a row |
+|---|---|---|
+| A label or flag that is set by episode | 0.03 to 0.12 | 50 |
+| Ascending id | 1.1 | 50 |
+| Timestamp with jitter | 4.1 | 55 |
+| Random float, double | 5.2, 9.3 | 90, 110 |
+| Unique URI | 8.3 | 715 |
+
+| Query, parsing included | ms |
+|---|---|
+| `model = 'v7' AND reviewed`, seen before | 0.01 |
+| One id, one URI | 0.03, 0.2 |
+| A new time window of 1% or 30% of the rows | 0.2 to 0.4 |
+| A new threshold on a random float | 1.7 to 2.4 |
+| `IN` with 1,000 or 100,000 scattered ids | 14, 250 |
+| Facets of 8 values, of 50,000 | 0.7 to 1.2, 3.5 |
+| The newest ten of all rows, of 100 scattered rows | 0.13, 5 |

@@ -26,3 +26,15 @@ that is up to about six minutes, by the weights. The count also grows with the i
 
 Slow reads also let a node miss a head that lasted only a moment, such as a new schema just before an append. Such a version has no proof of
 freshness, so it no longer replaces one that has.
+
+## In detail, as of commit 6fa6e016
+
+### Listings and rests
+
+A process lists the whole catalog when it starts, and a query always finds its own table. After that, a SQL catalog is listed every second or two. A REST catalog gets one such request every 2 s from each indexer,
+and every 15 s from three of the nodes. So a new table takes up to six minutes among 100 namespaces, while a new index on a known table shows within seconds, through its registry.
+
+A process reads all its tables from a SQL catalog with one statement. An index rests once it has had nothing to do for 10 s: its state and registry are then read every 30 s by indexers, and every 50 s by watchers
+if no node has had a query for a minute. A commit ends the rest at once, an alter or a drop within 2 s for the planner, and a query within 2 s for the nodes.
+
+An idle table on a REST catalog is loaded once a second by its planner, every 5 s by other indexers and every 10 s by three nodes. A process honours `Retry-After` for up to ten minutes.

@@ -47,3 +47,33 @@ The default `select` takes every column, so ten rows are 15,000 cells in as many
 
 In the first row the cost is Parquet's: a cell cannot be had without its page. In the second, a cell costs 7 µs, of which the two system calls and finding its place on the disk are over half.
 Keeping a file's narrow columns by rows would make that one read a row. It would also change how pages are warmed, admitted and evicted, and was not built.
+
+## In detail, as of commit 6fa6e016
+
+### The page map
+
+While it scans a data file, the indexer records the file's schema and, for every column, each page's byte range, first
+row and checksum. The owner keeps this map in memory, so a fetch never reads a footer.
+
+| Column | A fetch reads | The owner caches |
+|---|---|---|
+| Narrow: under 256 bytes a row, or 2 KiB for text | the page, and its dictionary if it uses one | the page on disk, in compressed pieces of about 4 KiB of values. Owners load these ahead of queries. A disk that lacks room for all gets only those that store up to 64 bytes a row |
+| Vectors | a piece of the page, 4 to 8 KiB | hot rows, in memory |
+| Other wide columns | the page | hot rows, in memory |
+
+The indexer does not download a binary column that stores over 64 bytes a row and 64 KiB a row group. It takes the pages
+from the file's offset index. Such a page is checked by the CRC in its header, which Spark writes. Without one, no reader can tell a damaged value, so a node caches only the hot rows of such a column, and for one minute. PyIceberg writes no offset index: there, the first query that selects the
+column streams that row group's chunk once, and the owner keeps its map.
+
+A fetch that finds damage starts again once, and makes such maps anew. If it finds damage again, the query gets `corrupt_file`.
+
+PyIceberg puts up to 20,000 pictures in one page. A page of strings or binary values, or of lists of them, is decompressed a little at a time if it then takes over 32 MiB.
+Only the wanted rows are kept, and each pass over the page serves all the fetches that wait for it. A narrow column's page is still cached if it has no dictionary, is stored in up to 64 MiB and takes up to 128 MiB.
+A node reads one such page of over 64 MiB at a time, and one of 520 MB takes about 2 s. With Snappy, LZ4 or a delta encoding, the page is held whole.
+
+Ranges within 64 KiB of each other share a request, and concurrent fetches share the load of a page. A read that stalls
+is [sent again](../docs/load.md), like any other. A fetch of more than 32 MiB from one file
+takes several waves. A node's waves hold at most 256 MiB of stored bytes at once, and decode one page a core.
+
+Caching a narrow page costs about five times as much CPU as decoding it. Once the disk cache is full, it therefore admits one missed page in 16,
+which favours the pages that are missed often.

@@ -52,3 +52,21 @@ Passing a query on to a node of the home would also have saved the coordinator's
 ## What is left
 
 A sudden load falls on the home until a group has copied its replica, which takes minutes for a large table. One heavy query or batch uses the cores of one group only.
+
+## In detail, as of commit 6fa6e016
+
+### Placement
+
+Nodes tell each other their name, zone, caches and cores, and whether they are joining, serving or leaving. Each computes the same placement from that and the version.
+
+A table lies on its *home*: at least 16 nodes, and as many as it takes for their disk caches to hold three times the index and their memory caches half of it.
+Within the home, rendezvous hashing of the nodes' names gives two *owners* to each segment, run and copy of a [stripe](../docs/cell-directory.md#serving). The owners cache that item and answer calls about it.
+They lie in different zones, unless one zone has over two thirds of the nodes. A node that already owns its share is passed over. When a node joins or leaves, little more than its own share moves.
+A segment's owners also fetch its rows.
+
+An item's *route* is the list of nodes that may be asked about it: its owners, then its former owners, and then the nodes that rank next in the hashing.
+A former owner keeps its copy and answers until the new one is warm, also while it is leaving. While nodes join or leave, a new segment is also copied by one of the owners that it would have had before.
+
+The other nodes form *groups* of the home's size. A coordinator takes its own load on a table for that of every node. If that would keep over a quarter of the home's cores busy, some coordinators ask a group first.
+A group that is asked for two seconds copies one replica from the owners, and keeps it until it has not been asked for ten minutes. Until it is warm, the home bears the whole load.
+Nodes stay connected to the homes of their tables, up to 64 peers, so that a query opens no connections.

@@ -143,3 +143,47 @@ their scans will hold fit. `bench/fleet_table.py large_files --seconds 6 --dimen
 |---|---|---|---|---|
 | Before | 4.5 s | 4.6 s | 54.6 s | 55.6 s |
 | After | 2.6 s | 4.1 s | 4.1 s | 6.1 s |
+
+## In detail, as of commit 6fa6e016
+
+### Sharing the work
+
+| Setting | Default | Meaning |
+|---|---|---|
+| `--threads` | all cores | An indexer runs this many tasks and one more |
+| `--memory` | 1 GiB a thread, at least 2 GiB | The most that its tasks' estimates add up to |
+
+Tasks come in three kinds. The limit on the number of tasks applies to each kind separately, so background work cannot hold up a commit. One task of each kind may always run, whatever memory it needs.
+
+| Kind | Share of `--memory` | Thread priority on Linux | First to be taken |
+|---|---|---|---|
+| What a commit waits for | All | Normal | That of the oldest commit |
+| Runs and levels of new segments, and their merges of up to 32M rows | Half | Normal | The smallest |
+| Other merges, skipped snapshots and altered definitions | Half | Lowest | The smallest |
+
+Tables that wait for the same indexer get equal shares of it. A table with less than its share does not wait for another's tasks to end: it starts its own beside them, up to twice the usual number in all.
+If memory is short and a commit has waited for 3 s, the table that has the most stops its youngest task, and runs that again later. A table's oldest task is never stopped.
+
+The planner runs a short task itself while its cores are free. It offers the others, and each indexer
+waits in proportion to its load before it claims one, so the least loaded gets it. Indexers find the offers by listing
+a folder. While commits are arriving, the idle indexers together list it about 20 times a second, however many they are.
+
+A task's name is a hash of its inputs, and its outcome is stored until the version is published. So a first
+indexing resumes after a kill, and a task that runs twice wastes only time.
+
+Eight indexers of one core are about six times as fast as one on work that would take a single indexer 90 s or more
+([figures of release 0.1.0](earlier-figures.md#targets)). About 2 s of a first indexing cannot be divided among them.
+
+### When something fails
+
+| Failure | What happens |
+|---|---|
+| The planner stops cleanly | It deletes its lease, and another indexer takes over when it next lists the folder. |
+| The planner dies, pauses or is cut off | While work is waiting, the planner writes a heartbeat five times a second. Another takes over after 1 s without one, by its own monotonic clock, and plans the same tasks, so it reuses the results of those that are done. For 30 s after a takeover or a stall, the limit is 3 s. It is always 3 s on Google's store, which takes one write a second to an object. Of two planners only one can publish. |
+| A worker dies or pauses | Its tasks are offered again after 1 s. Background tasks and those of over 4M rows get 3 s. |
+| A task fails, as when the store stalls | It is offered to all again, unless the planner has room to run it at once. |
+| An indexer's `TMPDIR` is full, missing or hangs | A task that needs it fails with that reason, and a planner steps down after five such failures. After a write there has hung for 10 s, the indexer's heartbeats stop, so others take its tasks and the planning. |
+| Only the planner's commits to the catalog fail, or its reads of data files hang | After 20 s of such commits its heartbeats stop, so another indexer takes over. It steps down once failed reads have recurred for 15 s. |
+| Only one indexer's uploads of index files hang | An upload that lasts 2 s calls for a probe of 1 MiB. Once no probe has got through for 5 s, the indexer's heartbeats stop, so others take its tasks and the planning. |
+| The table cannot be indexed, such as for a corrupt file | The reason is recorded, and `index status` and refused queries name it. The planner tries again, at most 10 s apart. Other tables go on. |
+| An index file is lost or corrupt | Query nodes and `verify` report it, and clean-up lists all files every 130 s. The planner checks the report and indexes the affected rows again, for every retained version. |

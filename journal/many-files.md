@@ -114,3 +114,28 @@ The first upserts in the first two columns had the slow store and one indexer of
 6. **Nodes** copy the narrow columns of whole files, so a file that many segments share is copied by the owners of all. The owners of a run mount the row maps of its segments, which name their files.
    A node that has mounted nothing needs three waves for a row, where it needed two.
 7. **Each part of `verify`,** and each turn of 2M files within it, reads all manifests and lists. Its test of recall cannot be divided.
+
+## In detail, as of commit 6fa6e016
+
+### Data files
+
+Each segment has a *file list*, which says of each of its data files what the manifest says, and where the page map lies. It is written again when one of those files goes.
+Page maps lie in *packs* of about 32 MiB at most. Each task writes its own, and a merge copies the maps that it needs into new ones.
+
+No merge makes a segment of over 65,536 files.
+
+Each new segment gets a number, its *lot*, and a merged segment holds the lots of its inputs. The ledger's record of a file has its number of live rows and its lots, so no merge changes it.
+The delete files that name only that file, such as its deletion vector, lie beside the record. The others are called *wide*.
+
+A row's *weight* is the 128-bit digest of its file. A version is published only if the weights of its segments' live rows and of the ledger's dead rows add up to that of the manifests' rows.
+So a row that is lost in one file cannot cancel a row that is doubled in another.
+
+### What the indexers keep in a version
+
+| Object | Holds | Written again |
+|---|---|---|
+| Chunk of the ledger | Changes to the snapshot's manifests and wide delete files, to the segments' lots, to the notes on the runs of keys, and to the records of up to 16,384 recent data files. Each manifest comes with its files' lowest sequence number and partitions | A new chunk is merged with those before it that are at most twice its size |
+| Run of the ledger | The records of the other data files by the hashes of their locations, in blocks of 128 and shards of about 131,072 at most. Each shard has a Bloom filter of 2 bytes a file | Tasks merge a run with all later ones once those are as large together |
+| Run of keys, for [equality deletes](../docs/indexing.md#equality-deletes) | A list of data files by sequence number, in blocks of 256, then shards of sorted 128-bit entries: 96 bits of a key's hash, and the row's ordinal among those files | Four or more runs of like size merge, and drop the files that are gone |
+
+The notes say which files of each manifest no run of keys holds yet, and which files of each run are gone. So a new planner reads no old manifest.

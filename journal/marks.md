@@ -95,3 +95,23 @@ At first, marks made indexing 40M rows 10% dearer on a quiet machine. These chan
 On a quiet AMD EPYC with AVX2, at 64 dimensions, the two were level: 87,700 and 101,500 rows a CPU second at 10M and 100M rows, against 88,600 and 99,400 for 0.4.0.
 That misses the aim of a fifth less. The profile is now flat, apart from Zstandard's 17%. Two pairs of runs of `bench/indexing.py` had the new build 13% dearer for each commit, but their writers made between 8 and 12 commits, so the work differed.
 On six shared cores, neither build kept up with 200,000 rows a second: commit to searchable had a median of 29 to 30 s in both.
+
+## In detail, as of commit 6fa6e016
+
+### What a mark holds
+
+A frame that shares an object with the query, but not its scene, lies in a cell whose centroid is far from the query. Its residual, however, points the same way as the query's. Marks find such rows.
+
+- A mark records the residual of one [stretch](../docs/vectors.md#what-the-index-holds). Each cell also has a mark for its *offset* from its group, which shows things that stay in view. A cell of outliers has a third, for its offset from the cell that its rows left.
+- Residuals are *whitened*, which gives all directions the same variance. Otherwise the few directions in which frames drift would make most residuals alike. A mark keeps the signs of up to 256 whitened axes, and three numbers from which its rows' scores can be estimated.
+- Marks are divided into five *tiers* by their whitened length: the longest 1/256 of the stretches, the rest of their longest 1/16, their *bulk*, the longest 1/16 of the offsets, and the other offsets.
+- A mark is *inward* if its rows lie mostly towards the table's centre from their centroid, as the short ones among rows of uneven length do. No probe finds those, so each shard counts them.
+- In each shard, a tier is cut into lists of 8 to 32 marks on average, by a hash that like directions tend to share. A *probe* reads the best lists for one direction.
+
+| Rows of 256 dimensions | Rows a mark | Memory, bytes a row | CPU µs a row to make |
+|---|---|---|---|
+| Episodes in order, or 6,667 interleaved streams in segments of 2M rows | 8.1 | 5.3 | 0.6 |
+| Those streams in commits of 250,000 rows, until they are merged | 8.4 | 5.1 | Not timed |
+| Frames that are shuffled within segments of 2M rows | 7.0 | 6.2 | 2.0 |
+
+A probe takes about 6 ns a mark with AVX-512 and 7 with AVX2, on an Intel Xeon (Sapphire Rapids) whose memory allows 4. These figures come from `cargo run --release --example mark_cost`.

@@ -42,3 +42,30 @@ segments; the true bound is three times the table over the limit, plus seven a t
 
 The match runs in the background. If the inputs change again meanwhile, the second match runs between two
 steps and delays them, since otherwise it might never win.
+
+## In detail, as of commit 6fa6e016
+
+### Segment sizes
+
+| Segments from | Rows |
+|---|---|
+| A first indexing | Half of the limit, up to the limit |
+| A commit | Up to 250,000, and more if the commit has over 32M rows |
+| A merge | Those of eight segments of similar size, or of at least three that together reach the limit |
+
+A segment that has a third of the limit counts as full, and is not merged again until the limit grows. In a table of many segments, up to 64 wait for a merge if that one merge then makes a full segment.
+A segment in which over half of the rows are deleted is rewritten alone.
+
+The limit on a segment's rows starts at 62,500 and doubles as the table grows: 1M for 10M rows, 4M for 100M, and 16M from a billion on. It is lower if
+`--max-segment-rows` says so, or if one such build would take more than half of the planner's `--memory`:
+1M rows of 256 dimensions need 1 GB, and 16M of 768 need 7.7 GB. Merges read the rows again from the table's files.
+After a compaction that sorts rows across many segments, each merge therefore reads every file that its rows went to. Give all indexers the same `--memory`:
+if a planner's limit is over three times the size of the segments, it merges them all.
+
+Long texts make segments smaller. A build starts another segment once its text takes 128 MiB of memory, or 200 bytes a row if that is more.
+What its filter columns take beyond 150 bytes a row counts as text, so long strings, lists and maps do the same.
+PyIceberg puts up to 20,000 texts in one page, which a scan holds whole. Files whose pages take over 64 MiB wait their turn for a quarter of `--memory`, and one of them may always be read.
+Each segment records what its text took, and a merge takes only as many as fit in half of `--memory`.
+
+Runs of [the directory](../docs/directory.md#building) and levels of [the directory of cells](../docs/cell-directory.md#building) are built from the segments
+within seconds, and no commit waits for them.

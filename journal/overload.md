@@ -191,3 +191,42 @@ bodies refused at once. Both were changed because of the misses below, which hav
 In 4 s at twice the peak, 1,198 q/s were answered, some of them from the line after the load had ended, and refusals had a p99 of 53 ms. The targets are 90% of the peak and 100 ms.
 
 No node aborted.
+
+## In detail, as of commit 6fa6e016
+
+### The limits on memory
+
+Give a query node **`--cache-memory`, plus about 11 bytes for each row that it owns, plus 3 GiB**. Ordinary load uses a tenth of the
+3 GiB. Limits enforce 2.5 GiB of it with one table, and the rest is an allowance for each query's working sets and the allocator. Freed pages that the allocator keeps add about 256 MiB to the peak at most.
+A container, `ulimit -d` or `ulimit -v` may enforce that bound. The last two count addresses, so a process that starts under either unmaps the memory that it gives back.
+
+A node mounts headers ahead of time only up to `--cache-memory`, or 1 GiB if that is more. One that has lost all its peers refuses queries rather than go beyond that.
+
+A node that owns a stripe of [the directory of cells](../docs/cell-directory.md#serving) also holds its entries and marks. At a billion frames of 256 dimensions,
+each of the six stripes takes about 1 GB, and twice that while its largest level is replaced. Rows without near-duplicates, such as texts, take 45 bytes each on at least two nodes.
+
+For a table of very many data files, add about 630 bytes for each file of the segments that the node owns, and their page maps. Those take at most as much as
+`--cache-memory`, or 256 MiB if that is more.
+
+| In flight | Limit | Past it |
+|---|---|---|
+| Index blocks from the store, lists of the rows within a distance, what `mine` holds, parsed filters over 64 KiB, the lines of a batch that wait for its reader, and any of these over 512 KiB: facets and counted groups, sort keys, replies between nodes, and rows. Until the answer has been sent, rows count three times, and more if their JSON outgrows that | 1.5 GiB together | 429, but a filter or a batch waits |
+| Parquet pages from the store | 256 MiB for light queries, and 128 MiB each for the [heavy and bulk lanes](../docs/load.md#lanes) | Waits |
+| Request bodies over 64 KiB | 256 MiB | 429 |
+| Writes to the disk cache, and copies on their way to it | 64 MiB, and 240 MiB a table, of which 160 are for segments that queries are missing | Drops or waits |
+
+Of the first and the third, one client may hold three times what is still free, in all lanes together. It thus gets at most three quarters, and never the last byte. Its heavy and bulk queries leave 25 MiB of that to its light ones.
+
+The highest peak of resident memory among three nodes on 8 cores, at 10M rows:
+
+| Load | `--cache-memory` | Peak |
+|---|---|---|
+| The reference mix at 800 q/s | 325 MB | 522 MB |
+| The same at 600 q/s, with 200,000 new rows a second | 325 MB | 618 MB |
+| [Every feature](../docs/feature-speed.md), one query at a time | 325 MB | 793 MB |
+| Every feature, from 256 clients without a pause | 325 MB | 1,383 MB |
+| The same, on long texts that the disk cannot hold | 113 MB | 1,999 MB |
+| The same, with no caches | 0 | 2,213 MB |
+
+`bench/features.py target/release/lakepin --queries 0 --crowd 256` sends that crowd, which also asks for exact searches and for
+10,000 vectors at a time.

@@ -63,3 +63,61 @@ vector. A checksum of the stored bytes would let decoding stop at the row's end,
 - "Level 3" does not predict the layout. Spark 3.5 bundles libzstd 1.5.5, whose blocks at that level are full-sized.
 - Vectors that were once 16-bit floats never leave the dictionary, and their indices are in no order, so the splice
   does not apply. They needed a third kind of recipe: entry points into the bit-packed indices, and the small dictionary read whole.
+
+## In detail, as of commit 6fa6e016
+
+### Part of a page
+
+Floats barely repeat, so zstd finds few matches in them, and stores nearly all their bytes as Huffman-coded literals. Decoding those can start at any symbol whose
+bit offset is known. The page map therefore divides such a page into *pieces*. It holds each piece's bit offset and a checksum of its decoded bytes. It also holds the Huffman tables that lie far
+from their pieces, and the few bytes that came from matches. This also covers Snappy, uncompressed pages, data pages v1 and
+v2, null vectors, exact duplicates and dictionary-encoded pages.
+
+A fetch reads the whole page instead when:
+
+- the page is under 32 KiB, or the fetch wants about a third of it;
+- the codec is gzip, Brotli or LZ4, or the values are byte-stream-split;
+- the page has so many matches that describing it would take over 1/64 of its size;
+- the row spans two pages, holds a null, or overlaps a long run of one value, such as zeros;
+- a piece fails its checksum. The page's own checksum then tells whether the file has changed.
+
+`lakepin doctor` finds vector columns that are read whole, and names the setting that helps. This is what a query reads for ten vectors of 256 dimensions
+(`bench/fleet_table.py odd_vectors --dimensions 256 --layout …`):
+
+| Vectors | In pages of 1 MiB | In pages of 16 KiB, with dictionaries of 4 KiB |
+|---|---|---|
+| Floats, zstd | 0.04 MB | |
+| Floats, gzip | 7.4 MB | 0.15 MB |
+| Floats, byte-stream-split | 7.2 MB | 0.15 MB |
+| Doubles that were floats | 6.3 MB | 0.09 MB |
+
+### Cost
+
+One random vector from a file of 100,000 rows, uncached, with the file in memory. CPU time is the median of three runs
+on a shared Intel Xeon with AVX-512, and leaves out the HTTP client.
+
+| Writer | Vectors | Read | CPU | Scan and map, CPU a row | Map, memory a row |
+|---|---|---|---|---|---|
+| pyarrow 27, PyIceberg's settings | 256, synthetic | 3.8 KB | 23 µs | 2.2 µs | 2.5 bytes |
+| | 768, synthetic | 12.6 KB | 44 µs | 6.1 µs | 4.3 bytes |
+| | 384, all-MiniLM-L6-v2 | 8.4 KB | 46 µs | 4.2 µs | 3.1 bytes |
+| | 256, once 16-bit floats | 81 KB in 2 requests | 94 µs | 1.7 µs | 1.3 bytes |
+| the same, a file of 5,000 rows | 256, synthetic | 6.2 KB | 31 µs | 4.6 µs | 5.4 bytes |
+| the same, 16 KiB pages | 256, synthetic | 15 KB | 33 µs | 1.8 µs | 1.6 bytes |
+| Spark 3.5, zstd | 256, synthetic | 6.5 KB | 27 µs | 2.7 µs | 2.4 bytes |
+| | 768, synthetic | 14.6 KB | 47 µs | 5.4 µs | 4.3 bytes |
+| `parquet` crate 58, zstd level 3 | 256, synthetic | 14.7 KB | 28 µs | 2.3 µs | 2.8 bytes |
+| | 768, synthetic | 15.8 KB | 42 µs | 6.4 µs | 7.6 bytes |
+
+A cached narrow value costs one read of the cache's disk. The reference table's narrow columns take about as much of that disk as of their Parquet files. A page whose repeated texts come to over 16 MiB is not cached, but read from the store each time.
+
+A query pays for each column that it selects, and by default it selects every narrow column. On a table of 1,500 columns, ten rows take over 100 CPU ms if the disk holds
+the columns, and over 200 MB from the store if it does not (`bench/fleet_table.py many_columns --rows 100000 --rate 2`, with and without `--roomy`). Name the columns that you need in `select`.
+
+```sh
+python crates/pages/examples/row_fetch_files.py /tmp/files    # needs numpy and pyarrow
+cargo run --release -p lakepin-pages --example row_fetch -- /tmp/files/*.parquet
+cargo run --release -p lakepin-pages --example row_fetch -- --rewrite /tmp/files/256-pyiceberg.parquet
+```
+
+The script also takes real embeddings as a `.npy` file. Spark's files are its `level3` files, read and written again by Spark.

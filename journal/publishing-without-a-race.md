@@ -93,3 +93,44 @@ indexers' folder, which they list anyway, and the wait was 2 to 3 s. Part of tha
 
 Each round listed the folder and walked every kept root, partly under the publisher's lock. It now counts references, reads only the roots and
 lists that came and went, and lists a large folder in one round for each 20,000 objects. This was not timed at 500,000 files.
+
+## In detail, as of commit 6fa6e016
+
+### Publishing
+
+The registry and the state file change only by conditional writes, which S3, GCS, Azure and MinIO support and `doctor` checks. On local files, a lock and a rename do the same.
+A process reads the file and then the table, decides, and writes with `If-Match`. If that fails, it starts again. A command writes the registry before the table, so its decision holds if it dies in between.
+
+Only the planner writes the state file, at most once a second. The current version moves to an older snapshot only after a rollback or a restore.
+If the file is lost or an older one is put back, the planner writes it again from memory or from the table's properties. A lost object or chunk of the log gives 503 until it is rebuilt.
+
+### Which version a query gets
+
+| Request | State of snapshot S | Answer |
+|---|---|---|
+| `at_least` | On `main`, retained or not | The current version once it is S or later. Until then the query waits |
+| | Unknown, staged, only on another branch, or expired without a trace | The query waits, and then gets `index_behind` with that reason |
+| | Undone by a rollback, cherry-picked as another snapshot, or on a dropped branch | `snapshot_abandoned`, with that reason |
+| | Cut off from the head by snapshots that expired before an indexer saw them | The query waits while the indexer recovers them from the metadata log. If it cannot: `snapshot_expired` |
+| `exact`, `ref`, `as_of` | Retained, with a version | That version |
+| | Retained, but its version is not built yet | `index_behind`, and the indexers build it next |
+| | Older than the index | `not_found` |
+| | Expired | `snapshot_expired` |
+
+`as_of` looks S up in the table's snapshot log, whose times come from the writers' clocks. Expiry leaves gaps there, so lakepin uses an entry only if a parent or an earlier metadata file shows that the next one followed it directly.
+The planner copies these times into the index's log, where they outlast the table's.
+
+After `index alter` the head gets a new version. That snapshot and all later ones have the new definition, as has one that a rollback makes the head. Older snapshots keep theirs, and a tag keeps that of its note.
+`keep` writes the note before the tag. A tag that is set anew after its removal gets a new note, and one that a restore brings back has its old one. Where the two would differ and neither the metadata log nor the record tells which it is, the tag gets `not_found` until you keep it or set it again.
+On an index that has been altered, an engine's tag may get `index_behind` until the planner has noted it.
+
+### Clean-up
+
+The index keeps a version for each retained snapshot, so its size follows the table's expiry. Every 130 s the planner deletes the objects that the state has listed as *condemned* for a whole hold, and condemns those that no version needs.
+A version is published only if its new objects exist and are not condemned. Condemning one would fail that conditional write, so no pause lets an indexer publish a deleted file.
+The hold is the 60 s bound on staleness, the longest deadline and some slack. It runs on monotonic clocks, so a restart or a wrong wall clock can only lengthen it.
+
+A snapshot counts as expired only if it is missing from a descendant of a table that had it. When the index follows an older table, another history or another address, its versions are set aside for 15 to 30 days.
+A tag's note goes 30 days after its snapshot.
+
+Objects that were never published or are lost show only in a listing of the folder, which is made in one round for each 20,000 objects.

@@ -27,3 +27,16 @@ cost more than plain HTTP. CPU µs for 10 hits of 13 columns:
 
 The guess was that parsing Arrow's schema would be the gap. It is the smallest part. pandas' Arrow types were faster still (417), but
 would hand users unfamiliar column types. Dropping urllib3 would save 150 µs, and cost a connection pool of our own.
+
+## The CPU time of a call
+
+The client's median CPU time a call, in ms, beside `http.client` and `json`. From `bench/python_client.py` on a generated table of
+1M rows and 256 dimensions, on a busy 32-core Xeon.
+
+| Answer | Plain HTTP | `to_arrow` | `to_pandas` | `to_list` |
+|---|---|---|---|---|
+| 10 hits by filter | 0.6 | 1.2 | 2.7 | 1.3 |
+| 10,000 hits | 53 | 5.2 | 6.8 | 55 |
+| 10,000 hits with their vectors | 705 | 9.8 | 16 | 310 |
+
+An export of all 1M rows, without vectors and pictures, takes the client 1.6 CPU s.

@@ -74,3 +74,58 @@ The first search began at 400 q/s and halved after a failure. On two busy cores,
 out just under the last rate that had failed on the way down (48 after 50, 193 after 200), for Lance and
 for lakepin alike, which suggests that an overload spoils the next trial. The search now starts low, and
 an unmeasured trial at a safe rate follows each failure.
+
+## In detail, as of commit 6fa6e016
+
+### The table
+
+`sandbox write` makes an Iceberg v2 table of robot frames. Each row follows from the seed and its
+`frame_id`.
+
+| Column | Holds |
+|---|---|
+| `frame_id`, `episode_id`, `captured_at` | Episodes of 100 to 300 frames, at 30 frames a second |
+| `embedding` | Unit vectors. Neighbouring frames are near-duplicates, and so are the episodes of a scene |
+| `site`, `robot_id` | 20 sites whose scenes look alike, with 25 robots each |
+| `model`, `outcome`, `reviewed` | Labels that 1 to 50% of the rows have. `outcome` may be null |
+| `notes` | The episode's instruction, then Zipf words of the episode and of the frame. 2 to 3% say "slipped" |
+| `video_uri`, `thumbnail` | Not indexed. The thumbnail is a 32 × 24 PNG. The video exists only in `lakepin demo`, which serves it and passes its address as `--videos` |
+
+`--streams 6667` makes a new table whose rows arrive as a fleet sends them: that many episodes are under way at a time, on average, and each
+sends its next frame in turn. The rows are the same as without it, except that the last episodes are unfinished. The table remembers the number,
+so that later appends go on with those. Queries take their examples from the finished ones, so give the table over 300 rows for each stream.
+
+`--vectors` chooses how the embeddings are made. The table remembers the choice.
+
+| `--vectors` | A frame is | Scenes | Rare events |
+|---|---|---|---|
+| `gaussian`, the default | A sum of random directions for its site, scene, episode and motion, with the distances of real robot clips | 5,000, and one for each 100 episodes once there are more than 100M rows | Yes |
+| `curved` | A point on a smooth path in 32 dimensions, which sines bend into a curved sheet. Scenes overlap | The same | Yes |
+| `plain` | As with `gaussian` | Always 5,000 | No |
+
+A rare event is something unusual that is in view for a moment. One frame in 1,000 shows one. All
+events of a kind move their frames in the same direction, and a kind occurs in about twelve unrelated
+episodes, however large the table is. Depending on its kind, an event lasts from 1 to 40 frames, and
+adds a step of length 0.25 to 1.5 to a frame of length 1.
+
+`--layout` cuts Parquet pages as PyIceberg does (the default), as Spark does, or small. `--rate` keeps
+appending. `--relabel-every`, `--compact-every` and `--expire-every` add position deletes, compaction
+that reorders rows, and expiry that honours tags and deletes files. `--delete-share` deletes rows at random.
+Every commit prints a line of JSON.
+
+### The load
+
+`sandbox load TABLE --node URL,…` sends Poisson arrivals and prints a table by kind of query.
+`--help` lists the kinds. `like-unlike` (examples with counter-examples) and `one-an-episode` (`distinct_by`) are sent
+only if `--kind` names them. Half of the queries are the typical one: a vector, a word, a model and
+`reviewed`. Where the table has rare events, 2% of the queries seek one, either by a text prompt's vector
+or by an example frame from another episode. 30% come from a fixed popular set, by Zipf's law, and over 60% never repeat.
+
+Afterwards it checks about 100 answers of each kind against a full scan of the snapshot that each
+names. The scan has its own code for manifests, deletes, tokens, BM25, predicates and distances. An
+answer is wrong if it has too few or too many hits, a dead or unmatching row, a wrong field or score,
+or the wrong order. Recall counts a tie with the tenth row as found. Answers whose snapshot has
+expired by then are reported as unchecked.
+
+While the table changes, it also times each snapshot from its timestamp until a node answers from it.
+`sandbox queries` prints the same queries, with exact answers, for measuring other systems.

@@ -53,3 +53,62 @@ Those are the prototype's numbers. It found two flaws in the first draft:
 - An objection first ended when the table got another stamp. A clone that dropped the index and declared a new one had the original's planner stamp that, and could then purge the first.
 - The design was expected to delete about 3,300 lines and add 1,000. The guesses are gone, but the table above, the consent to commits and the migration take as much as they did.
   `crates/version/src` had 9,463 lines in release 0.4.0 and 9,712 with the registry, beside 1,351 in `crates/migrate`. Its division into layers and later fixes took it to 10,517.
+
+## In detail, as of commit 6fa6e016
+
+### What is stored
+
+The index lies in `<parent of the table's folder>/_lakepin/`, or under `--index-location`. Engines would remove it from inside the table's folder.
+
+| Where | What | Holds |
+|---|---|---|
+| `<uuid>.json` | The *registry* | Each index of the table and its copies, with its definitions, its binding and a *note* of each tag's definition and schema. It is never deleted |
+| `<table>-<uuid>/<index id>/state.json` | The *state file* | The newest versions, the chunks of the *log*, which lists the older ones and the history of `main`, and what clean-up may delete |
+| `…/objects/`, `…/work/5/` | | The immutable objects, and the indexers' lease, tasks and reports |
+| `lakepin.index` in the table's properties | The *stamp* | The index's folder, which ends with its id |
+| `lakepin.record`, and `…/record.json` | The *record* | A copy of the index's entry in the registry |
+| Other `lakepin.*` properties | | A copy of the state, and the indexer's last error. Values of over 4,000 bytes are split, for Hive |
+
+| Tag | Points at | Removed | Maximum age |
+|---|---|---|---|
+| `lakepin-head-…`, the *guard*. Its name is a stamp too | The head at lakepin's last commit | By its next commit | A day, renewed after half |
+| `lakepin-pin-…`, a *pin* | A snapshot whose files a later commit removed | After the hold, and after 13 minutes in any case | About 12 minutes |
+| `lakepin-pin-read-…`, a *reader's pin* | A snapshot that a cursor or a batch is reading | Three to ten minutes after its last reader | About six hours |
+
+The maximum age matters only when no indexer runs. Spark's expiry honours it and PyIceberg's does not.
+
+### The five rules
+
+Iceberg gives a table no identity, since a renamed table and a registered copy both keep the UUID and the metadata. So each index has a *binding*: one table name, and the addresses of its catalog.
+An address is the catalog's URI without the password, its name, and whatever else chooses it: PostgreSQL's user and options, SQLite's absolute path, Glue's region, endpoint and id, or REST's warehouse and prefix.
+
+1. **Candidate.** A table's candidate is the live index that its stamp names, or else the one that is bound to its name and address. An index that cannot be stamped goes by its name at any address, and follows a rename that changes only the case, or any if no copy of the table has had an index. A replica in another folder has no candidate.
+   Once `bind` has put one index in another's place, the old stamp counts for nothing. Where several indexes are live, a stamp that a replace has removed is read from the metadata log.
+2. **Search.** The candidate serves the table unless another table with this UUID has the bound name.
+3. **Rename.** While the bound name is vacant, indexers follow the one table that has the newest indexed snapshot, or if none has, an earlier name of the index. At a bound address they record the rename.
+   A table that has neither, but is the only one, *borrows* the index. It is indexed without commits until the index's own table returns.
+4. **Decide.** `index alter` and `index drop` need a table that indexers follow, a bound address and the newest indexed snapshot.
+5. **Heal.** A record that is newer than the registry stands in for it, and a bound address writes it back.
+
+Every refusal names [`lakepin index bind`](../docs/cli.md#index), which binds the index to a table and an address without a rebuild.
+
+| After | You need |
+|---|---|
+| A rename, a new location or a `CREATE OR REPLACE` | Nothing, but the earlier folders must be in [`--allow-location`](../docs/catalogs.md#where-a-tables-files-may-lie). Trino's replace makes a new folder by default |
+| A restore | Nothing. Indexers take the older table for a lagging replica for 30 s, and then follow it |
+| A restore to before an indexed column was added | `index alter`, if `index status` names the column as missing. A column that gets its field id is never searched in its place |
+| A new address of the catalog | `bind` before the next alter or drop. With `--add` the old addresses stay bound |
+| A restore and a rename together | `bind`, for pins, `keep`, an alter or a drop |
+| A rename beside an equally fresh copy | `bind`, for indexing to go on |
+| A copy has taken the table's name | `bind` on the renamed table, unless an indexer saw the rename first or the copy should have the index |
+| The table has lost its stamp together with its name or address | `bind` |
+| A table comes back under a name that a copy's own index has taken from it | `bind --index`, to choose between the two |
+| A copy or a replica | `index create`, for an index of its own. `index drop` removes only what it has inherited |
+| A clone of the catalog | `index create --index-location` with a folder of its own. Until then it shares the index, and its indexers plan only while the original's do not |
+
+#### A clone at the same address
+
+Such a clone differs from the original only in what its table shows. So an alter or a drop first commits a random value and asks the running planner whether its own table shows that. If not, the command is refused.
+Where no planner replies within 5 s, or the command can make no commit, the command goes through. A second alter or `bind` then undoes it without a rebuild. `--purge` deletes nothing while an indexer of the original runs and reaches its catalog.
+An indexer of such a clone can become the planner. It then delays indexing, can cost a rebuild, and lets the clone's commands through. Such a clone also has the original's consent to commits.
+So give a clone another address, or at least turn `write.metadata.delete-after-commit.enabled` off in it.

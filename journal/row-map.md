@@ -27,3 +27,19 @@ still knows where to stop, takes one wave, and reads one block of a map whose ro
 | Every row shuffled | 2.54 | 85 µs |
 
 The worst case seen was 0.1 to 0.5 ms, for the large ties of 10M rows drawn from 198,431 sentences.
+
+## In detail, as of commit 6fa6e016
+
+### The layout of a row map
+
+A row map gives each of a segment's row numbers an address: a data file and a position. Compaction writes a new one.
+
+The header lists the files in sorted order. A row's *ordinal* is its position if those files are laid end to end, so it is one integer that sorts as
+the address does. A block covers 1,024 row numbers, and stores them as spans of consecutive ordinals. It holds the set of rows at which a span
+starts, and a packed list with one value for each span. A deleted row may have no address.
+
+The header also holds each block's lowest and highest ordinal. Ties and unranked queries are ordered by address, and use these bounds
+to visit blocks in order and stop early.
+
+A row map of 8,192 spans or more also lists them in the order of their ordinals, in blocks of 2,048. The indexer finds a
+deleted row there with one read.

@@ -47,3 +47,28 @@ nodes that started together [overloaded nine owners](stampede.md#one-machine-at-
 | A random first pause, longer in a larger cluster | Not built. A node that has waited stays ready, so all would sample when queries resume after a quiet night |
 | Only the watchers sample | Not built. It sees nothing if clients use other nodes |
 | In each period a node has the turn with a chance of one in the number of nodes, and loses it if no query comes | Chosen. An earned pause is multiplied by that number too |
+
+## In detail, as of commit 6fa6e016
+
+### Which queries are sampled
+
+About every 30 s (`--recall-every-ms`), one node of the cluster takes the next vector query of up to 100 hits that it answers,
+and runs it again with `exact` on the same version, in the heavy lane. `found` over `expected`, summed over the nodes, is then the recall of live traffic.
+Fusion, later pages and partial answers are not sampled.
+
+Live queries may seldom aim at the rows that were added or changed last. So each sample also searches with the vector of a row of one of the eight smallest segments.
+`new_found` over `new_expected` is the share of that segment's true hits that those searches found.
+
+The turn falls to any node, so there are fewer samples if clients use only some. A costly sample delays that node's next. Once each node has
+had its first, the whole cluster thus spends at most 0.2% of one core on samples, and reads 100 kB a second for them.
+
+A large table is searched again only in some of its segments, drawn at random, and the hits and misses there stand for all. They hold at most a million
+matching rows in all (at 256 dimensions), and codes for a quarter of the memory caches. Of an index that exceeds half of the disk caches, they hold 16 MiB.
+Such a figure needs more samples to settle, and errs on the low side.
+
+| `outcome` | The query was |
+|---|---|
+| `measured` | Counted |
+| `busy` | Left out, since the node's cores were full |
+| `too_large` | Left out, since one segment exceeds those bounds, or since it has `distinct_by` and the whole table does |
+| `failed` | Left out, since the second run failed |

@@ -123,3 +123,73 @@ At 150,000 rows, a probe reads much of all marks, and the look was cheap. These 
 - Near the centre of a table with varied lengths, a search [takes the look](bugs/W94-a-prompt-near-the-mean.md).
 - Rows without near-duplicates are mostly scanned whole.
 - At 64 dimensions, groups tell little. A new row scans half of the entries at 30M rows.
+
+## In detail, as of commit 6fa6e016
+
+### How a search chooses cells
+
+The node that coordinates a query decides for the whole table which cells are scanned. It stops once all that it has not read is expected to hold only a small share of the hits.
+Where there are several ways to go on, it takes the one that needs the least time. `crates/nearest/src/rule.rs` has the numbers.
+
+1. **Few matches.** If scanning all matching rows takes about a millisecond, the search scans them all. That holds up to about 100,000 rows of 256 dimensions.
+2. **Rank the cells.** Otherwise [the directory of cells](../docs/cell-directory.md) ranks the cells that may hold a match, by their centroids and radii.
+   Segments rank their own cells if the directory does not cover them yet, or if that costs less, as it does for a short window of time.
+3. **Scan the best cells.** Their segments' owners test the filter, the words and the mask on those cells' rows alone, and estimate the scores of the matches.
+   They read the second layer only for rows that may beat a guess at the last hit. If that guess was too strict, the few cells concerned are scanned again.
+4. **Probe the marks,** in the same round. That finds [the rows that their centroids hide](../docs/vectors.md#rows-that-their-centroids-hide).
+5. **Stop or go on.** Each scanned cell shows how far its best row lay from what the ranking predicted. From those gaps, the search estimates each unscanned cell's chance of holding a hit.
+   It scans further until those cells together should hold at most 3% of the hits. Where the gaps are wider than chance explains, it allows for rarer and larger ones. On data without clusters, it scans all cells.
+
+A query is *remote* if it belongs to no cell, as a text prompt, a difference of rows or the table's mean does. Remote queries have much in common, so a cell that one misses is lost to most of them.
+They may therefore leave only about a seventh as many hits unread.
+
+A cell is never scanned if its radius proves that it holds no better row. Probes read nothing but memory and the sets that the ranking used. Each further scan takes one wave if it must read from the store.
+
+#### Rows that their centroids hide
+
+A frame that shares an object with the query, but not its scene, lies in a cell that ranks badly. Its residual, however, points the same way as the query's, and [its mark](../docs/cell-directory.md#marks) is filed by that direction.
+
+- The search **probes** with the query's residuals from its own cell and from its nearest group. Of the marks that agree, it takes those whose cells may match the filter and the words, and scans the cells that may hold a hit.
+- A hit or a near miss that a probe found with the chance p stands for (1 − p) / p that it missed. While those exceed 1% of the hits, the search **follows** them.
+  It probes with the sum of the marks that show the same thing, and reads as many lists as it takes.
+- Where ordinary residuals recur in other episodes, as those of real video do, the first probes go deep enough to find a thing of which nothing has been seen yet.
+
+#### The closer look
+
+The *closer look* ranks all matching cells again by the means of their stretches, and scans the rows that have no stretches. It leaves out the cells that their radii rule out. It stands in for the marks in five cases:
+
+- The segments have no marks. That holds for those that the directory does not cover yet, and for an index of release 0.4.0 until its directory has been built again.
+- It takes less time than the probes or the scans that are needed, as it does with few matches.
+- No probe could find enough of what was missed. This mostly concerns a remote query without clear hits, on a table whose residuals recur.
+- The segments are so few that they rank their own cells, and the query is remote or is surrounded by hundreds of cells.
+- The table has many [inward marks](../docs/cell-directory.md#marks), and its centre is about as near to the query as the last hit is. The short rows of any cell may then be hits.
+
+#### Cells that surround the query
+
+Small commits, scattered relabels and many short streams make wide cells of unrelated rows. Such a cell's centroid is far from each of its rows, so the cell ranks badly even for a
+query that is one of them. A cell *surrounds* a query that lies within √2 times its radius. A search scans every such cell in which a row that is kin to the query would be a hit, wherever the cell ranks.
+
+A query may also be a row that was *moved*: away from `unlike` rows, towards other `like` rows, or outwards from the table's centre. The reach then grows by the length of the move.
+Cells of shuffled or interleaved episodes are *mixed*, which means that they overlap their neighbours. A search passes over such a cell only if its radius rules it out.
+
+#### Exact scores
+
+Every row that the codes cannot rule out has its true vector read. That is usually a few more than `limit`. The codes cannot tell rows apart if the distances between them are about
+a thousandth of their distance from the table's centre, as with map coordinates in one town. Thousands of candidates may then be left, and they are read in further
+waves, 32 MiB of vectors at a time. Of exact copies that were clustered together, only `limit` are read.
+
+### Limits
+
+No budget ends a search with a worse answer. A search goes on until its rules are met, or fails at its deadline. So these queries cost time in proportion to the rows that they match:
+
+| Query | CPU time at 256 dimensions |
+|---|---|
+| One that takes the closer look, among frames that form stretches | About 3 ms for each million frames |
+| One among rows without near-duplicates or clear clusters, such as texts | Up to 10 ms for each million rows |
+| A remote query, for its part of the directory's entries | Up to 15 ms for each 100 million frames |
+| One with several examples, or far outside the table's rows, for the cells that its move may have left. Those can be all cells of its scenes | At most about as much as the closer look |
+| Any query, for the wide cells that surround it. Rows that were relabelled one by one lie in such cells until merges gather them with their like | About 10 ms for each million such rows |
+
+These times are estimates from the bytes that are scanned. A node that must read more stretches from the store than its memory for queries holds refuses the query as `overloaded`. A filter or words make such queries cheaper.
+
+Data can be made on which any search short of a full scan misses rows. `lakepin verify` measures recall on your own table, for new rows, outlying rows and differences of rows too.

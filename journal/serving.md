@@ -144,3 +144,94 @@ then had 132 MB. No node passed 197 MB or 256 open files.
 - The memory of unmounted page maps is reused but hardly returned, probably because those that stay lie among them. Before small files were left out, a node with 100,000 mounted went from 295 to 289 MB
   when five others joined it.
 - A plan does not know when the file system has less room than `--cache-disk`.
+
+## In detail, as of commit 6fa6e016
+
+### Routing
+
+A coordinator asks the node on the route that it expects to answer soonest. It estimates each node's delay from that node's replies of the last few seconds.
+
+| What it knows of a node | Expected delay |
+|---|---|
+| How long its recent calls there spent in queues and on the network | That time, and at least that of the quickest peers |
+| Over the last 10 s, its host, link or disk have held up calls for longer than other nodes' have | Eight times the difference of the means, up to 80 ms, if that is more |
+| The node had no memory for a call | As if that call had waited 250 ms |
+| The node has declined a call because it is *cold*: it lacks a copy of the segment, or the file's page map | For that item, 250 ms plus eight times the node's queueing time. The 250 ms count double if its disk has no room for the segment |
+| The node has been silent for 125 ms, refuses connections, or has declined because it cannot read the store | 2 s. But a silent node that had a queue may only be busy, and gets at least 250 ms for as long again |
+
+A node further along the route has less of the item in memory. It is therefore chosen only if it would be 10 to 30 ms quicker even if its queueing
+time doubled. So work moves away from a slow node, but does not move when all nodes are equally busy. Former owners answer until the new owners have their copies,
+but are never made to read the store, since each node remembers different ones.
+If a node has declined a call because it is cold and is still the best choice, the coordinator sends the call again and requires an answer. That node then reads the store and copies the segment.
+If such calls take over 500 ms, every cold node counts as that much slower for some seconds, and a later one on the route as slower still. So a slow store gets fewer readers.
+When every node on a segment's route has failed, coordinators try further nodes in the order of the hashing, so they all pick the same one.
+A coordinator reads the store itself only after the first 16 nodes have failed.
+
+A call that fails goes to the next best node. A call that is overdue is hedged: it is also sent to a node that is expected to answer sooner. A call is overdue when its node's
+expected delay reaches 250 ms, or when it is a light call and has taken 500 ms. These extra calls share one budget with cold reads by nodes
+that are not owners. The budget is a fifth of the coordinator's ordinary calls, plus 10 a second, and a cold read counts as eight calls. A node that is *away* does no work: it cannot be reached,
+has lost the store, or is silent without having had a queue. A call in its place is not charged, and neither is a cold read for which all earlier nodes on the route are away.
+
+When a node's read of the store fails or hangs, it probes the store. If the probe fails too while a peer's succeeds, the node declines calls and
+is not ready. If no node can read the store, all stay ready and answer what they can.
+
+### Residency
+
+*Residency* is the choice of what a node keeps in memory and on disk. One task on each node lists the objects that the node needs, divides the disk and the memory among them,
+and fetches those that are missing. It makes a new plan for each version, when the cluster's membership has settled, when a query finds the node cold, and every 2 s.
+
+Downloads that the new plan does not include are cancelled. To *mount* an object is to load its header into memory, and a header
+that is neither planned nor used is unmounted within 24 s. For 10 s after a node has lost most of its peers, it fetches only what its queries miss. Copies and large mounts run on threads of low priority, unless queries already need them.
+
+A copy comes from a node on the route that has one, and otherwise from the store. A second owner waits for the first one's copy, unless a query or a new version is waiting.
+Copies that nothing waits for yield to queries. They move 64 MB a second for each of the node's cores, and a serving node's second copies a quarter of that. A joining node goes twice as fast, unless over a third of the nodes are joining. Their reads of the store start at 16 a second and speed up,
+and they rest and slow down whenever the store throttles the node. While the cluster starts as a whole, only throttling slows them.
+
+While a node copies something that its queries miss, they may read as many bytes of the index from the store as those copies do. While the cluster starts as a whole, they may read a sixteenth as many.
+So cold queries cannot starve the copies that end them, however slow the store is.
+
+Disk space is given out in this order. A node "owns first" the items for which it is the first of the two owners.
+
+1. The narrow columns of the files of the segments that the node owns first, up to a quarter of the disk. They come after the next item if two thirds of that fit. Where they do not fit, long texts are left out.
+2. The segments that it owns first, if it has them or they are waited for, and then any others that it is being asked about. A second owner starts such a copy only once the calls have lasted about as long as the copy takes, since the first owner may just have paused.
+   Of those others, the most asked about go first, and one that the node has counts double.
+3. The segments that are moving to it, the merged segments that it is about to own first, its part of a replica, further copies of stripes, the segments that it owns second, and the merged ones that it is about to own second.
+4. The narrow columns of the files of the segments that it owns second, and then the segments that it used to own.
+
+Where only some segments of one kind fit, those that the node was asked about in the last ten minutes go first, whatever their table, and then those that it already has.
+
+| Tier | Holds | Bound |
+|---|---|---|
+| Mounted | What locates a segment's bytes: centroids, dictionary indexes and masks | With the next two, as much as `--cache-memory` and at least 1 GiB ahead of time. Others are mounted when a query needs them |
+| | The trees, entries and marks of the stripes that the node owns | Grows with the table |
+| | Every run's outline. For the runs that the node owns, their lists of terms and values, and their segments' row maps and masks | Grows with the table |
+| | Page maps, those of the newest files first. Others are mounted when a query needs them | As much as `--cache-memory`, and at least 256 MiB |
+| Memory | The signs (1-bit codes) of the segments that the node owns first, loaded ahead of time | 60% of `--cache-memory` |
+| | Postings, the signs of other cells, and hot vectors | The rest of `--cache-memory` |
+| Disk | Segments, runs, shards of the directory of cells, and narrow columns | `--cache-disk` |
+
+The disk cache is one file, filled in pages of 4 KiB. Segments in the plan are never evicted from it, and everything else is evicted by the CLOCK algorithm.
+A query reads data that is in the kernel's page cache directly. Its other disk reads are batched and carried out by dedicated threads, with io_uring where that is
+allowed. A slow disk therefore delays only the queries that need it, and those still end at their deadline. If a read makes no progress for a second, the node reads the store instead until that read ends.
+
+A node preloads the segments that it owns first into the page cache, and drops large segments that it owns second from there. If the disk refuses a write, the cache shrinks to its
+present size, and the plan shrinks to fit. The node retries that write every 10 s.
+
+### The serving simulation
+
+`crates/serving/tests/simulation` runs the real admission, placement, routing and residency of 3 to 1,000 nodes on a virtual clock, at 80% of
+their peak load and under commits. Nodes die and restart empty, pause, slow down tenfold, lose the store or their peers, get a slower network, or lose half of their
+disks, and hosts or chores stall them. A tenth of the schedules have 100 nodes or more. A quarter have the rounds of the directory of cells, with a cost for each call
+and a few very costly queries. The network, the cores, the disks, the store and membership are models, and a node's share of the index is 800 MiB.
+
+A schedule passes if no query fails and the p99 is under 400 ms from 10 s after its last fault, and if the calls that a node holds, its copies
+under way and the reads of the store stay within the bounds in `judge.rs`. While faults strike at most a quarter of the nodes, the others must answer half of their queries.
+Another test plants seven bugs, and each must break a bound. About [one schedule in 5,000 misses the bound on the p99](bugs/H16-simulated-schedules-fail.md), so the long run may fail.
+
+Further schedules, in `events.rs`, run nodes in three zones at half of their peak. A zone is lost, also beside a slow store, all nodes are replaced in turn, they are doubled and halved, all restart on a slow store, or the load calls for replicas.
+
+| Command | Runs |
+|---|---|
+| `cargo test -p lakepin-serving` | 100 schedules |
+| `SCHEDULES=10000 cargo test --release -p lakepin-serving memory -- --nocapture` | That many, and prints the worst figures |
+| `SEED=7 cargo test -p lakepin-serving memory -- --nocapture` | One again, and prints each second of it |

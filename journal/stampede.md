@@ -124,3 +124,39 @@ where every node was past its 30 s when the load began. Neither could be run aga
   settle, and the start took longer, so some nodes probably act on part of the list.
 - Each starting node reads the catalog once, so that neither a peer nor a client can tell it where a table lies. That read
   does grow with the nodes.
+
+## In detail, as of commit 6fa6e016
+
+### A commit
+
+1. One indexer is the table's *planner*. It reads the manifests in which the new snapshot differs from the last version.
+2. The indexers build segments and page maps for the new data files, and record deleted rows in masks. Rows that a compaction moved are not
+   indexed again: their segments only get new row maps, which hold the rows' new addresses.
+3. The planner [proves by one sum](../docs/index-format.md#data-files) that the version covers each file of the snapshot. It then publishes the root by one conditional
+   write of the state file. Only `lakepin verify` checks each row.
+4. Three query nodes, the *watchers*, poll the catalog and the state file. The other nodes get their news from those three, and each root as its difference from the last.
+5. The nodes that own the new segments copy them to disk. Queries move to the new version when the copies are complete, or after 5 s. They wait only 1 s for a last node if all others are done, and not for a disk that has left a write unfinished for 1 s.
+   A merged segment of over 128 MiB is *announced* first: the root names it, but queries do not use it for as long as a copy would take
+   at 100 MB/s. Its owners have cached it by then.
+6. A few seconds later, the indexers add the new segments to [the directory](../docs/directory.md) and to [the directory of cells](../docs/cell-directory.md).
+   Until then, every query asks those segments directly.
+
+### Freshness
+
+A node serves a version only if it can prove that its snapshot was the table's head within the last 55 s. Otherwise it refuses queries. The rest of the promised 60 s is for the query itself.
+The proof uses only the node's monotonic clock. Two kinds of catalog read show that a snapshot was the head at the time of the read or later: one that
+showed it as the head, and one that was made before it was committed. If the machine is suspended, the node discards all its proofs.
+
+Most nodes do not read the catalog, but ask a watcher. The watcher says how old each of its reads is, and the receiver counts that age back from the moment at which it sent its call.
+A delay on the network can therefore only make a proof look older than it is.
+
+A node takes another's word only if both read the same catalog: they name it alike, or both have seen one commit appear at their addresses. Until then it reads the catalog
+itself, every 5 s and whenever a watcher shows something new. A node on a clone, or on a catalog that was left behind, therefore changes no other node's answers, unless its address is spelled the same.
+
+A query that names a snapshot asks one more watcher every half second, and then its own node's catalog. A node that has yet to open a table refuses its peers' calls after half a second.
+
+A watcher whose own reads are over a second old asks the other watchers. When all watchers are 5 s behind, the other nodes try the
+catalog themselves, about three of them in each 2 s. A node that reaches it stands in for the watchers, so one node with access to the catalog keeps the whole cluster fresh. However many
+queries are waiting, a node has at most one read of a table under way, and starts at most five a second while they fail.
+
+Each node opens every table itself, since no peer may say where a table lies. The watchers let twelve nodes do so at a time, and each then closes its connection to a SQL catalog.

@@ -40,3 +40,24 @@ retried at once, and each request's back-off began again at 20 ms.
 | Longer back-off in `object_store` | A store that refuses connections would take 3 s to fail on each owner, and the client would hear `deadline_exceeded` and not the cause |
 | Reject requests locally in proportion to recent failures, as Google's SRE book describes | One object that always fails would fail reads of others |
 | Pause each retry by the share of the process's recent replies that were throttled, and stop retrying reads above 80% | Chosen. A lone 503 is retried at once, and in a lasting one each read is sent once |
+
+## In detail, as of commit 6fa6e016
+
+### A store that stalls or throttles
+
+A read whose reply has not begun after 1.4 times the usual time is sent again, up to four times at once, and the first reply wins. The
+usual time is the 80th percentile of recent reads, kept between 80 and 700 ms. Such hedges add at most a fifth to the reads.
+
+When the store answers 503 (`SlowDown`) or 429, the retry waits up to 0.6 s: the longer, the more of the process's recent requests were
+throttled. While over 80% are, reads are not retried, and queries fail with `store_unavailable`.
+
+### Time limits
+
+| Call | Limit |
+|---|---|
+| A read from the store | Sent again after 1 s without a reply, and [a query's](../docs/row-fetch.md) sooner; retried after 3 s without a byte; no new try after 15 s |
+| A write or a listing | 10 s, plus 2 s for each MB |
+| A SQL statement | 8 s. PostgreSQL ends it after 7 s |
+| A request to a REST catalog or Glue | 10 s |
+| A call to Hive, or the wait for its lock | 10 s |
+| A catalog call about one table, in all, except a command's commit | 30 s |

@@ -31,3 +31,49 @@ A result of 10M integers took 2.1 CPU s the first time, on three nodes together,
 - Every node that takes part fetches the whole list, although its segments may overlap few pages. On hundreds of nodes, the first query on a large result would be limited by its coordinator's network. That was not run.
 - `NOT IN` and a function of the outer column rule out no segment or cell beforehand.
 - The sampler of recall leaves out queries that have a subquery.
+
+## In detail, as of commit 6fa6e016
+
+### Cost
+
+The first query on a snapshot of the labels asks their segments for the keys, in the stage `subquery`. Its node keeps them in `--cache-memory`, at up to 8 bytes for an integer.
+Calls carry only a digest of the keys. Another node fetches them once, and keeps the matching rows of each segment. Those outlast any commit that leaves the keys as they are.
+A subquery with `now()` runs each time, unless the request fixes `now`. [The speed of each feature](../docs/feature-speed.md#subqueries-and-aggregates) has the figures.
+
+| What | Limit |
+|---|---|
+| Distinct values that a subquery selects | 10,000,000, in 384 MiB |
+| Subqueries in a filter | 16 |
+| Tables that the subqueries of a query or of a batch name | 16 |
+
+### Subqueries and aggregates
+
+Each figure is the median of nine queries, in ms, on three nodes that shared 4 cores of an overloaded machine. So compare CPU times, and only within a column.
+Counts and groups cover half of the rows. Each subquery selects 100,000 keys, and has been asked before unless the row says otherwise. Its share of the rows is that of the label for 10M frames.
+
+```sh
+bench='bench/features.py target/release/lakepin --cores 24-27 --seed 7 --queries 9 --only weeks|label'
+$bench --dimensions 16 --max-segment-rows 2000000 --cache-scale 8
+$bench --rows 100000 --max-segment-rows 10000 --cache-scale 100
+$bench --table reviews --rows 2000000 --dimensions 16 --cache-scale 8
+```
+
+| Feature | 10M frames: HTTP | CLI | Python | CPU | 100,000 frames: HTTP | CPU | 2M reviews: HTTP | CPU |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Facets of a label, the week and the outcome | 6.6 | 39 | 9.3 | 6.7 | 5.7 | 4.4 | 58 | 113 |
+| The failure rate by that label and the week | 6.8 | 40 | 8.3 | 5.9 | 6.9 | 3.3 | 21 | 30 |
+| The mean of a column by the same | 18 | 56 | 20 | 21 | 6.0 | 3.5 | 26 | 34 |
+| Facets of all labels | 14 | 61 | 15 | 12 | 6.9 | 3.7 | 5.8 | 6.7 |
+| The rate by all of them: 4,100 groups of frames, 200 of reviews | 28 | 90 | 47 | 27 | 11 | 4.6 | 12 | 20 |
+| `count`, a label of an eighth of the rows | 4.5 | 35 | 7.7 | 3.0 | 6.2 | 2.9 | 4.6 | 3.5 |
+| The same by a subquery of episodes or products | 3.9 | 31 | 6.2 | 2.8 | 4.6 | 2.5 | 4.3 | 3.9 |
+| `count`, a label of a hundredth | 4.2 | 35 | 5.0 | 2.6 | 4.0 | 1.5 | 4.1 | 4.1 |
+| The same by a subquery of single rows | 3.7 | 26 | 5.7 | 3.7 | 10 | 3.0 | 5.1 | 4.5 |
+| That subquery when it is new | 70 | 138 | 81 | 157 | 27 | 28 | 79 | 238 |
+| Vector, a label of an eighth | 122 | 166 | 128 | 32 | 117 | 11 | 192 | 180 |
+| The same by the subquery of episodes or products | 136 | 176 | 131 | 34 | 108 | 11 | 195 | 172 |
+| Vector, a label of a hundredth | 130 | 166 | 121 | 37 | 107 | 7.5 | 178 | 173 |
+| The same by the subquery of single rows | 178 | 224 | 174 | 109 | 69 | 9.1 | 202 | 195 |
+
+Every vector search had all ten hits of an exact one. The targets are twice the CPU of the facets, and twice that of the label.
+**They are missed for a mean of a column, and for groups that far outnumber the facets' values.** A vector search among single frames misses it too, since those are scattered and a label's frames lie together.

@@ -66,3 +66,18 @@ the old value, so the added hashes get an offset that matches nothing.
 - The owners of a stripe followed from the definition's id. So every alter, even one that only removed a column, moved the whole directory of cells to other nodes.
 - Nodes keep counts and BM25's statistics under the name of a segment's mask. That name now includes the supplements, or stemming would have left old statistics in place.
 - A run still numbers the segments that have gone. It learns nothing of their new columns, so its new outline gives them random names, and it can never cover them again.
+
+## In detail, as of commit 6fa6e016
+
+### The layout of supplements
+
+The filter and text columns that one `index alter` adds or changes lie in *supplements*. A later supplement overrides what was built for its columns before. The root names each with the
+columns that it still serves, and drops it with the last of those. A merge writes all columns into one object again.
+
+| Of a | A supplement is |
+|---|---|
+| Segment | An object in a segment's format, with the same numbering of rows and no vector part. Each new field also gets an object with what it adds to the rows' fingerprints |
+| Run | A further body. The run gets a new outline, which names all its bodies |
+| Shard | An object with the sets and labels of those columns, over the shard's entries |
+
+Supplements have the owners of what they supplement, and their headers are read in the same wave.

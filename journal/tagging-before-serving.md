@@ -151,3 +151,43 @@ These are dev builds on 32 cores at a load of 120 to 170, with `--faults 80 --se
 | 240 | 15,668 | A node whose clock was behind refused 5 past times of `as_of` as future ones. 25 of 1,728 queries were refused in good health. A node ended by SIGHUP, whose sender was not found |
 | 200 | 12,903 | The same refusal of `as_of`, 3 times |
 | 240, once the table's last commit counted as a clock | 15,261 | 142 replies came over 2 s late, and 351 of 1,696 queries were refused in good health. The load is the likely cause, but that was not shown |
+
+## In detail, as of commit 6fa6e016
+
+### Commits to the table
+
+A version becomes current only while lakepin's tags protect the files of its snapshot and of the one that it supersedes. So expiry cannot break a query during the hold, even straight after a compaction.
+The guard is enough unless a commit has removed files. While lakepin's commits fail, new versions wait, and after 60 s queries get `index_behind`.
+But once they have been denied, or have lost every race on REST or Glue, for 32 s, versions go without tags. That is [known issue](../README.md#known-issues) B2.
+
+A writer that meets a commit of lakepin's has to start again, so the planner commits seldom.
+
+| The table | When lakepin commits |
+|---|---|
+| Is written less often than every 4 s | As soon as the planner sees a commit |
+| Is busier | Up to four times without a pause, and then every 4 s, just after a writer's commit |
+| Needs only a newer record, or a pin removed | With the next tag, once the writers are idle, or else within 32 to 130 s. On REST only within 45 s of the newest snapshot, since Java's server refuses a snapshot that was staged a minute before the last commit |
+
+Each commit requires the guard and replaces it, so a late commit cannot land. On a SQL catalog lakepin edits the metadata's JSON in place, which keeps unknown fields, and advances `last-updated-ms` by only 1 ms, since its clock may be wrong.
+
+On a SQL catalog or Hive, a commit that lost a race is retried under the catalog's lock, for at most 4 s. lakepin then waits 24 times as long as it blocked the writers, so they lose about 4% of their time.
+It waits less if new rows would stay unsearchable for over 50 s. If reading and writing the metadata take over 4 s, new rows wait until the writers pause.
+
+| Catalog | If lakepin stops while it holds the lock |
+|---|---|
+| PostgreSQL | The server releases it after 4 s |
+| SQLite | Child processes run the statements of nodes and indexers, and release it after 4 s unless they are paused too |
+| Hive | A process that is told to stop waits up to 15 s to unlock. Any indexer frees within 20 s a lock that another indexer has not renewed for 12 s |
+
+### Snapshots that are being read
+
+The hold does not cover long work, or work on an older snapshot. For those a node asks the planner, whose next commit sets a reader's pin.
+
+| Work | When it asks |
+|---|---|
+| A batch | Every 4 s while it runs |
+| A later page of a cursor | If its snapshot has not been the head for 10 s |
+| A batch, or a first page with a cursor, on `exact`, `ref` or `as_of` | At once, if files have been removed since its snapshot. It waits for the pin, which takes 1 to 4 s, for up to three quarters of its deadline |
+
+Anyone who may search is a reader, so their cost is bounded. At most 256 snapshots are pinned, each for six hours by one planner. Beyond the commits that are due anyway, all readers together get one for each 130 s, or three in a row after a time with none.
+On REST they get none over 45 s after the newest snapshot, or if the table deletes its metadata files. Work without a pin runs all the same, and an expiry can end it with `snapshot_expired`. That is [known issue](../README.md#known-issues) B3.

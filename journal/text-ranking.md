@@ -56,3 +56,35 @@ On the reference table's BM25 queries, a third of which are an `OR` of three wor
 splits 10%. The budget counted the terms' rows, but not the sweep's passes over every row of the segment, so ranking gave
 up early. With those counted, no sweep shows in the profile and splits take 18%. A query went from 10.1 CPU ms to 5.1 and
 7.8, in alternating runs at 10M rows on a busy machine.
+
+## The cost of each kind of query
+
+This is the cost of ranking in the segments. With nothing cached, matching and scoring take one wave of reads. Warm, they take the CPU
+time below: milliseconds on one core to match, find the top 10 and order its ties, over ten segments, without the row fetch. Query words are drawn
+from the texts, so common words such as "the" are asked most.
+
+| | Notes | Distinct | Instructions | Long |
+|---|---|---|---|---|
+| Rows | 10M | 10M | 10M | 300,000 |
+| One word | 0.12 | 0.13 | 0.30 | 0.06 |
+| Two words | 0.29 | 0.73 | 1.4 | 0.15 |
+| Three words | 0.25 | 0.65 | 2.9 | 0.32 |
+| Phrase of two words | 0.17 | 0.43 | 0.95 | 0.21 |
+| The same, the first time that it is asked | 5.8 | 8.7 | 20 | 10 |
+| `OR` of 2 words | 0.58 | 1.9 | 1.8 | 0.29 |
+| `OR` of 4 | 1.1 | 9.3 | 6.4 | 0.82 |
+| `OR` of 12 | 1.6 | 120 | 190 | 9.0 |
+| `OR` of 100 | 270 | 450 | 710 | 100 |
+| Index bytes a row | 10 | 31 | 17 | 1,005 |
+| Build, µs a row | 0.46 | 1.3 | 0.76 | 40 |
+
+- **Notes:** about 15 words, Zipf over 20,000. An episode of 200 rows shares 11 of them, and the rest change every 10 rows.
+- **Distinct:** the same words, drawn afresh for every row. **Long:** likewise, with about 500 a row.
+- **Instructions:** the 198,431 sentences of [ALFRED](https://github.com/askforalfred/alfred), drawn at random.
+
+Each figure is the median of three runs' means, on a busy 32-core Xeon virtual machine. The slowest run took up to 1.9
+times as long. To repeat them:
+
+```sh
+cargo run --release -p lakepin-segment --example text_speed -- notes   # or distinct, long, or a file of lines
+```

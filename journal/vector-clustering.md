@@ -86,3 +86,29 @@ One cell for a whole episode would halve the directory, but the search then miss
 | 128 | 22,017 | 0.060 | 0.996 | 0.980 | 0.969 |
 
 On the sandbox's frames, the search also scanned as many cells of 176 rows as it had of 96. Halving a cell only where that makes it much tighter was tried too, and became needless at 160.
+
+## In detail, as of commit 6fa6e016
+
+### Columns
+
+| | |
+|---|---|
+| Types | Lists of floats, doubles or integers, with 1 to 65,536 values. Doubles and integers are rounded to floats, also for scores. |
+| Metrics | `cosine` is `1 - cos`, `l2` is the squared distance, and `dot` is the negative inner product. |
+| Never hit | Null and empty vectors, those that hold a null or a non-finite value, zero vectors under cosine, and vectors whose length differs from that of most rows. Their rows still match other queries. |
+| Index size | 5 bits a dimension, with dimensions rounded up to 64, and 16 bytes. With centroids and stretches, a row of 256 dimensions takes 183 bytes. |
+| Mounted memory | About 3.5 bytes a row at 256 dimensions, for the centroids. Each copy of [the directory of cells](../docs/cell-directory.md#marks) takes about 6 more for frames, and 45 for rows without near-duplicates. |
+| Building | Unless episodes arrive one after another, rows wait in a temporary file in `TMPDIR`, of up to 2 GiB a segment. So do a segment's codes, once they exceed 256 MiB. |
+
+### What the index holds
+
+- **Cells.** A cell is a small cluster of similar rows. It has a *centroid*, and a *radius* that bounds its rows' distance from that centroid.
+  Rows that form a chain of near-duplicates, as the frames of a video do, are a *stream*, in whatever order they arrived. A stream is cut into cells of 16 to 160 rows.
+  Other rows are clustered into cells of about 128. A segment numbers its rows cell by cell, so a cell is one contiguous range both in the file and in every set of rows.
+- **Cells for outliers.** A row that lies much further from its centroid than the others of its cell moves to a new cell, together
+  with the rows that are like it. So do up to eight consecutive rows of a stream that jump away from their neighbours and back. A few frames that show a rare event therefore have a centroid of their own.
+- **Codes.** A row's *residual* is its vector minus its cell's centroid. The residual is quantised in two layers. The first layer is the *signs*, one bit a dimension, which are
+  scanned in memory. The *second layer* has four more bits a dimension. It is read from disk, and only for the few rows that the signs do not rule out.
+- **Stretches.** A stretch is a few consecutive rows of a cell that lie close together, and the index holds the mean of each. A stretch ends where the vectors
+  jump, so even a single odd frame has its own. Shuffled rows are first put in an order in which neighbours are alike. Rows without near-duplicates in their segment form no stretches.
+- **Marks.** The directory of cells files each stretch of the table, or each row that is in none, by [the direction of its residual](../docs/cell-directory.md#marks).

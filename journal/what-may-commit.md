@@ -50,3 +50,32 @@ The recipes in `clients/python/examples` write through PyIceberg, in single comm
 - `index create` left a guard on a metastore where no indexer would ever move it.
 - `doctor` made trial commits to a metastore that cannot check them.
 - The metadata log was written back as parsed. It is now copied as it stands.
+
+## In detail, as of commit 6fa6e016
+
+### What a commit may do
+
+On a SQL catalog, Glue and Hive, lakepin writes the table's next metadata file and swaps the catalog's pointer to it. It deletes no file that a catalog may have seen, so a swap
+that was sent and failed leaves a file for the table's orphan removal. It also leaves older files and their log to the writers' next commit.
+Writers copy the table's properties into its entry in Glue or Hive, and each commit of lakepin's removes its own from there.
+
+#### Hive without HIVE-26882
+
+A metastore with that fix, such as Hive 2.3.10 or 4, refuses a commit that rests on an outdated table. Any other applies it, however late it arrives, and so would undo the writers'
+commits. No version number tells the two apart. So on each connection that it commits through, lakepin first sends a change that every version of Hive refuses, and reads
+the reason. The metastore logs that as an error.
+
+| Who commits | With the fix | Without it |
+|---|---|---|
+| Indexers | As on any catalog | Never, so [no tag protects running queries](../docs/versions.md#catalogs-that-take-no-tags-or-no-commits). `doctor` warns of that |
+| `index create`, `index drop` and `keep` | As on any catalog | Under the table's lock, as an engine does, and with an engine's risk: do not suspend the command, or rename or drop the table while it runs |
+
+Without the fix, a command that gets no reply renews its lock and waits for up to five minutes. If it still cannot tell whether its commit will land, it leaves the lock, and writers wait until the metastore lets that lapse.
+
+#### With `write.metadata.delete-after-commit.enabled`
+
+A metadata file is then deleted when a commit pushes it off the table's log. A registered copy or a cloned catalog shares those files with its original, and may look just like an original.
+Its own writers delete them once the log is full, and lakepin's commits fill it sooner, so turn the property off on every copy.
+
+lakepin makes no commit to such a table until you give `--allow-commits` to `index create` or `index bind`. By that you say that no other table shares its metadata files.
+The consent holds only for the bound name and catalog addresses, so no copy inherits it, and a renamed table needs it again. Without it the table is indexed and searched, but [has no pins](../docs/versions.md#catalogs-that-take-no-tags-or-no-commits), and `keep` is refused.
