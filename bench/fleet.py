@@ -5,11 +5,16 @@ The steps, in order: `catalog` on the driver; `store` on the store machines; `ga
 others; `create` on the driver; `write` and `indexer` on the query machines; `declare` on the
 driver; `serve` on the query machines; and then `load` or `kinds` on the driver. A load that checks
 its answers needs `scan` on the query machines. While `count` runs there, loads also give system
-calls and context switches. Further arguments go to the command behind a step.
+calls and context switches. `ingest` adds rows from the writers' machines, and `metrics PATTERN`
+sums up the nodes' metrics.
+
+Servers stay in the background until `stop` or `kill` names them, and all other steps return when
+they are done. Further arguments go to the command behind a step.
 """
 
 import argparse
 import json
+import math
 import os
 import random
 import resource
@@ -17,21 +22,24 @@ import select
 import signal
 import subprocess
 import sys
-import tempfile
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from dataclasses import asdict, dataclass
 from pathlib import Path
 
+import fleet_meter
 import kernel_counts
 import limits
 import stages
 from deployment import BUCKET, FILTERS, TABLE, TEXT, VECTOR, call, flags
 
-GATEWAY, STORE_PORT, COUNTS_PORT, NODE_PORT = "http://127.0.0.1:9400", 9401, 9402, 7470
+GATEWAY_PORT, STORE_PORT, COUNTS_PORT, NODE_PORT = 9400, 9401, 9402, 7470
 HOME = Path(os.environ.get("FLEET_HOME", "/var/lakepin"))
+ANYWHERE = "0.0.0.0"
 IDLE_S = 3
+ZONES = "abc"
 
 
 @dataclass
@@ -41,33 +49,44 @@ class Fleet:
     driver: str
     nodes: list[str]
     stores: list[str]
+    writers: list[str]
     logs: str
+    per_machine: int
+    address: str | None
+
+    @property
+    def gateway(self) -> str:
+        return f"{self.address or '127.0.0.1'}:{GATEWAY_PORT}"
+
+    def listen(self, port: int) -> str:
+        return f"{self.address or ANYWHERE}:{port}"
 
     @property
     def urls(self) -> list[str]:
-        return [f"http://{node}:{NODE_PORT}" for node in self.nodes]
+        ports = range(NODE_PORT, NODE_PORT + self.per_machine)
+        return [f"http://{node}:{port}" for port in ports for node in self.nodes]
 
-    @property
-    def turn(self) -> str:
-        return f"--turn={self.nodes.index(self.me)}/{len(self.nodes)}"
+    def turn(self, among: list[str]) -> str:
+        return f"--turn={among.index(self.me)}/{len(among)}"
 
     def enter(self) -> None:
         """The secrets only keep the test's own processes apart from strangers' mistakes."""
         most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
         resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
         os.environ |= {
-            "AWS_ENDPOINT_URL": GATEWAY,
+            "AWS_ENDPOINT_URL": f"http://{self.gateway}",
             "AWS_REGION": "us-east-1",
             "AWS_ACCESS_KEY_ID": "other",
             "AWS_SECRET_ACCESS_KEY": "dummy",
             "AWS_EC2_METADATA_DISABLED": "true",
+            "LAKEPIN_ALLOW_LOCATION": f"s3://{BUCKET}/scan",
             "LAKEPIN_TOKEN": "fleet-test-token",
             "LAKEPIN_CLUSTER_KEY": "fleet-test-key-0123456789",
             "LAKEPIN_CATALOG": f"postgres://postgres@{self.driver}/postgres",
         }
 
     def run(self, *arguments: str) -> None:
-        subprocess.run([self.lakepin, *arguments], check=True)
+        os.execv(self.lakepin, [self.lakepin, *arguments])
 
     def start(self, name: str, *arguments: str, program: str = "") -> None:
         with Path(self.logs, f"{name}.log").open("ab") as log:
@@ -75,6 +94,20 @@ class Fleet:
                 [program or self.lakepin, *arguments], stdout=log, stderr=log
             )
         (HOME / f"{name}.pid").write_text(str(process.pid))
+
+    def serve(self, more: list[str]) -> None:
+        """Starts those of this machine's nodes that are not running."""
+        os.environ["AWS_ACCESS_KEY_ID"] = "query"
+        for number in range(self.per_machine):
+            settings = flags(
+                listen=self.listen(NODE_PORT + number),
+                advertise=f"{self.me}:{NODE_PORT + number}",
+                zone=ZONES[self.nodes.index(self.me) % len(ZONES)],
+                join=[f"{node}:{NODE_PORT}" for node in self.nodes[: len(ZONES)]],
+                cache_dir=HOME / f"cache{number}",
+            )
+            if not (HOME / f"serve{number}.pid").exists():
+                self.start(f"serve{number}", "serve", *settings, *more)
 
     def kernel_counts(self) -> Counter[str]:
         """Nothing, unless `count` runs on every query machine."""
@@ -89,7 +122,7 @@ class Fleet:
             return Counter()
 
     def load_command(self, *more: str) -> list[str]:
-        settings = flags(node=self.urls, store=GATEWAY, store_client="^query$")
+        settings = flags(node=self.urls, store=f"http://{self.gateway}", store_client="^query$")
         seed = [] if any("--query-seed" in it for it in more) else [f"--query-seed={new_seed()}"]
         return [self.lakepin, "sandbox", "load", TABLE, *settings, *seed, *more]
 
@@ -98,59 +131,65 @@ def new_seed() -> int:
     return random.getrandbits(31)
 
 
-def stop(pid_file: Path) -> None:
-    """Lets the process end by itself, so that a node keeps its disk cache."""
-    process = os.pidfd_open(int(pid_file.read_text()))
-    signal.pidfd_send_signal(process, signal.SIGTERM)
-    select.select([process], [], [])
-    pid_file.unlink()
+def pid_files(*names: str) -> list[Path]:
+    return [file for name in names for file in HOME.glob(f"{name}*.pid")]
 
 
-def start_catalog(subnet: str) -> None:
+def end(names: list[str], how: signal.Signals) -> None:
+    processes = []
+    for file in pid_files(*names):
+        with suppress(ProcessLookupError):
+            processes.append(os.pidfd_open(int(file.read_text())))
+            signal.pidfd_send_signal(processes[-1], how)
+        file.unlink()
+    for process in processes:
+        select.select([process], [], [])
+
+
+def start_catalog(address: str, subnet: str) -> None:
     [programs] = Path("/usr/lib/postgresql").glob("*/bin")
     data = Path("/var/lib/postgresql/fleet")
     subprocess.run(["su", "postgres", "-c", f"{programs}/initdb -A trust {data}"], check=True)
     with (data / "pg_hba.conf").open("a") as rules:
         print(f"host all all {subnet} trust", file=rules)
-    start = f"{programs}/pg_ctl -D {data} -l {data}/log -o '-h 0.0.0.0 -N 3000' start"
+    start = f"{programs}/pg_ctl -D {data} -l {data}/log -o '-h {address} -N 3000' start"
     subprocess.run(["su", "postgres", "-c", start], check=True)
 
 
 def measured_load(fleet: Fleet, more: list[str], quiet: bool = False) -> tuple[float, str]:
     """Sends a load. Gives the nodes' CPU ms a query after the warm-up, and a summary."""
-    with tempfile.NamedTemporaryFile() as file:
-        command = fleet.load_command(f"--json={file.name}", *more)
-        output = subprocess.DEVNULL if quiet else None
-        with subprocess.Popen(command, stdout=output, stderr=subprocess.PIPE, text=True) as load:
-            assert load.stderr
-            said = load.stderr.readline()
-            started, before = time.monotonic(), stages.node_cpu_seconds(fleet.urls)
+    file = Path(fleet.logs, f"load-{time.time_ns() // 10**6}.json")
+    command = fleet.load_command(f"--json={file}", *more)
+    output = subprocess.DEVNULL if quiet else None
+    with subprocess.Popen(command, stdout=output, stderr=subprocess.PIPE, text=True) as load:
+        assert load.stderr
+        said = load.stderr.readline()
+        with fleet_meter.metering(fleet.urls) as readings:
             counts_before = fleet.kernel_counts()
             said += load.stderr.readline()
-            seconds, after = time.monotonic() - started, stages.node_cpu_seconds(fleet.urls)
-            counts = fleet.kernel_counts() - counts_before
-            said += load.stderr.read()
-        if load.returncode != 0:
-            raise SystemExit(said)
-        report = json.loads(Path(file.name).read_text())
-    with Path(fleet.logs, "loads.jsonl").open("a") as loads:
-        print(json.dumps(report | {"command": more}), file=loads)
-    used, figures = [end - start for start, end in zip(before, after, strict=True)], report["all"]
-    worst = max(second["p99_ms"] or float("inf") for second in report["seconds"])
+        counts = fleet.kernel_counts() - counts_before
+        file.with_suffix(".cpu.json").write_text(json.dumps(readings))
+        said += load.stderr.read()
+    if load.returncode != 0:
+        raise SystemExit(said)
+    report = json.loads(file.read_text())
+    used, figures = fleet_meter.used_seconds(readings), report["all"]
+    worst = max(second["p99_ms"] or math.inf for second in report["seconds"])
     cpu_ms = 1000 * sum(used) / figures["count"]
     return cpu_ms, (
-        f"{cpu_ms:6.1f} CPU ms, p99 {figures['p99_ms'] or 0:4.0f} ms,"
+        f"{cpu_ms:6.1f} CPU ms, p99 {figures['p99_ms'] or math.inf:4.0f} ms,"
         f" worst second {worst:4.0f} ms, {sum(figures['errors'].values())} failed,"
-        f" {sum(used) / seconds:.1f} cores, busiest node {max(used) * len(used) / sum(used):.1f}x"
+        f" {sum(used) / (readings[-1][0] - readings[0][0]):.1f} cores,"
+        f" busiest node {max(used) * len(used) / sum(used):.1f}x"
         f"{stages.per_query(counts, figures['count'])}"
     )
 
 
 def kinds(fleet: Fleet, rate: str, *chosen: str) -> None:
     """Each kind alone for a few seconds, and then its stages beside this machine's limits."""
-    before = sum(stages.node_cpu_seconds(fleet.urls))
-    time.sleep(IDLE_S)
-    print(f"idle: {(sum(stages.node_cpu_seconds(fleet.urls)) - before) / IDLE_S:.2f} cores")
+    with fleet_meter.metering(fleet.urls) as readings:
+        time.sleep(IDLE_S)
+    print(f"idle: {sum(fleet_meter.used_seconds(readings)) / IDLE_S:.2f} cores")
     print(best := limits.measure())
     for kind in chosen or stages.KINDS:
         settings = flags(kind=stages.chosen(kind), rate=rate, duration="4s", check=0)
@@ -164,37 +203,35 @@ def kinds(fleet: Fleet, rate: str, *chosen: str) -> None:
 def carry_out(fleet: Fleet, step: str, more: list[str]) -> None:
     match step:
         case "catalog":
-            start_catalog(*more)
+            start_catalog(fleet.address or ANYWHERE, *more)
         case "store":
-            settings = flags(dir=HOME / "store", bucket=BUCKET, listen=f"0.0.0.0:{STORE_PORT}")
+            settings = flags(dir=HOME / "store", bucket=BUCKET, listen=fleet.listen(STORE_PORT))
             fleet.start(step, "sandbox", "store", *settings, *more)
         case "gateway":
             stores = [f"http://{store}:{STORE_PORT}" for store in fleet.stores]
-            fleet.start(step, "sandbox", "gateway", *flags(store=stores))
+            settings = flags(store=stores, listen=fleet.gateway)
+            fleet.start(step, "sandbox", "gateway", *settings, *more)
         case "create":
             fleet.run("sandbox", "write", TABLE, f"--location=s3://{BUCKET}/robots/frames", *more)
         case "write" | "scan":
-            fleet.start(step, "sandbox", step, TABLE, fleet.turn, *more)
+            fleet.run("sandbox", step, TABLE, fleet.turn(fleet.nodes), *more)
+        case "ingest":
+            fleet.run("sandbox", "write", TABLE, fleet.turn(fleet.writers), *more)
         case "indexer":
             fleet.start(step, "indexer", *more)
         case "declare":
             columns = flags(vector=VECTOR, metric="cosine", text=TEXT, filter=FILTERS)
             fleet.run("index", "create", TABLE, *columns, *more)
         case "serve":
-            os.environ["AWS_ACCESS_KEY_ID"] = "query"
-            settings = flags(
-                listen=f"0.0.0.0:{NODE_PORT}",
-                advertise=f"{fleet.me}:{NODE_PORT}",
-                join=[f"{node}:{NODE_PORT}" for node in fleet.nodes[:3]],
-                cache_dir=HOME / "cache",
-            )
-            fleet.start(step, "serve", *settings, *more)
+            fleet.serve(more)
         case "count":
-            arguments = [kernel_counts.__file__, str(COUNTS_PORT), (HOME / "serve.pid").read_text()]
+            pids = [file.read_text() for file in pid_files("serve")]
+            arguments = [kernel_counts.__file__, str(COUNTS_PORT), *pids]
             fleet.start(step, *arguments, program=sys.executable)
-        case "stop":
-            for name in more:
-                stop(HOME / f"{name}.pid")
+        case "stop" | "kill":
+            end(more, signal.SIGTERM if step == "stop" else signal.SIGKILL)
+        case "metrics":
+            print(*fleet_meter.spread(fleet.urls, *more), sep="\n")
         case "load":
             print(measured_load(fleet, more)[1])
         case "kinds":
@@ -205,9 +242,7 @@ def carry_out(fleet: Fleet, step: str, more: list[str]) -> None:
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
-    parser.add_argument(
-        "step", help="`setup`, one of the steps above, `stop`, or any lakepin command"
-    )
+    parser.add_argument("step", help="`setup`, one of the steps above, or any lakepin command")
     parser.add_argument("more", nargs=argparse.REMAINDER)
     args, file = parser.parse_args(), HOME / "fleet.json"
     if args.step == "setup":
@@ -216,6 +251,9 @@ if __name__ == "__main__":
             setup.add_argument(f"--{name}", required=True)
         for name in ["nodes", "stores"]:
             setup.add_argument(f"--{name}", required=True, nargs="+")
+        setup.add_argument("--writers", nargs="+", default=[], help="the machines for `ingest`")
+        setup.add_argument("--per-machine", type=int, default=1, help="nodes on a query machine")
+        setup.add_argument("--address", help="listen only here, as in a rehearsal on one machine")
         HOME.mkdir(parents=True, exist_ok=True)
         file.write_text(json.dumps(asdict(Fleet(**vars(setup.parse_args(args.more))))))
     else:

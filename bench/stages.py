@@ -52,15 +52,6 @@ def chosen(kind: str) -> str | None:
     return None if kind == "mix" else kind
 
 
-def node_cpu_seconds(urls: list[str]) -> list[float]:
-    def of_node(url: str) -> float:
-        lines = call(f"{url}/metrics").decode().splitlines()
-        return next(float(it.split()[1]) for it in lines if it.startswith("process_cpu_seconds"))
-
-    with ThreadPoolExecutor(CLIENTS) as clients:
-        return list(clients.map(of_node, urls))
-
-
 def explained(urls: list[str], queries: Iterable[bytes]) -> list[Json]:
     """Sends the lines of `sandbox queries`, and gives each answer's `explain`."""
 
