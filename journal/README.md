@@ -1,7 +1,7 @@
 # Journal
 
 Each entry records one design decision: the problem, the options that were tried, and their numbers. An entry's figures and constants are those of the time
-at which it was written, even where its design is current. [The docs](../README.md#docs) describe today's product, and [the glossary](../docs/glossary.md) defines the terms.
+at which it was written, even where its design is current. [The docs](../README.md#docs) describe today's product, and [the glossary](glossary.md) defines the terms that these entries use.
 
 [bugs/](bugs) has one entry for each bug since release 0.3.0, by its id: `L` is lost data, `S` security, `W` a wrong answer, `H` a crash, hang or outage, and `B` another broken promise.
 [cost-of-0.4.0](cost-of-0.4.0.md) has what their fixes cost together.
@@ -51,6 +51,7 @@ at which it was written, even where its design is current. [The docs](../README.
 | [subqueries](subqueries.md) | Labels in another table | Current |
 | [aggregates](aggregates.md) | Grouping, rates and means from the filter index | Current |
 | [nested-filters](nested-filters.md) | List lengths, null structs and lists of structs | Current |
+| [segment-layout](segment-layout.md) | How a segment's parts are stored | Current |
 | [row-sets](row-sets.md) | How sets of rows are represented | Current |
 | [paging-groups](paging-groups.md) | Pages with `distinct_by` | Current |
 | [batches](batches.md) | Many searches in one request | Current |

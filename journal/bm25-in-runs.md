@@ -100,7 +100,7 @@ bytes, which is 240M rows in 4 GiB. A version does not wait for the copy of a ru
 
 ### How a ranking is found
 
-The [runs](../docs/directory.md) of a table rank many segments at once. A score depends only on a row's length and its count of each word. So a run
+The [runs](directory-runs.md#runs) of a table rank many segments at once. A score depends only on a row's length and its count of each word. So a run
 holds one posting list for each combination of a word, a range of lengths and a count, and each list has an upper bound on its rows' scores. The run searches the lists with the highest bounds first, and stops when no
 remaining bound can beat its last hit. A run's owners also hold the masks and row maps of its segments, so they return only live rows, in their exact order.
 

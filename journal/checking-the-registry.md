@@ -52,7 +52,7 @@ Each ran once, after the fixes.
 
 ### The protocol's simulation
 
-`crates/version/tests/protocol` runs [the protocol](../docs/versions.md) against a catalog and a store in memory, on a virtual clock. Two planners publish and clean up while engines and an operator change the table and the index.
+`crates/version/tests/protocol` runs [the protocol](../docs/architecture.md) against a catalog and a store in memory, on a virtual clock. Two planners publish and clean up while engines and an operator change the table and the index.
 For half of the seeds the catalog limits lakepin's tags or commits. At any step a process may crash or pause for up to ten minutes, or a message may be lost. A second simulation has catalogs that lag or are restored, and requests that land twice or late.
 
 After each change, no version may lack an object or go back, no tag may change its definition, and the files of a superseded version must last for the hold. At the end the index must have caught up, with no pin or unused object left.
@@ -60,7 +60,7 @@ Five planted bugs must each be caught: a store that ignores the condition, a com
 
 A third simulation interrupts commands from the table's owner, from another spelling of its name and from clones of its catalog, while an indexer runs. No confirmed decision and no needed file may be lost.
 
-`crates/version/tests/identity` checks [the five rules](../docs/versions.md#which-index-a-table-has) against 13 promises, in every history of up to six events. Each of nine mutants of the rules must break one.
+`crates/version/tests/identity` checks [the five rules](registry.md#the-five-rules) against 13 promises, in every history of up to six events. Each of nine mutants of the rules must break one.
 
 ```sh
 LAKEPIN_DEPTH=5 cargo test -p lakepin-version --test identity -- --nocapture  # shorter histories

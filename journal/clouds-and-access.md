@@ -118,3 +118,18 @@ if that is longer. A table that is new or renamed counts from the next listing o
 A listing or a load that fails is repeated, and until then the node keeps what it knew. It answers 503 `catalog_unavailable` if it has never had the answer, or has had
 only failures for 45 s. Its log names the table or the namespace. That stops only the tables whose readers may not see that one, so a rule can
 set a broken namespace aside by opening it to them.
+
+### Where a table's files may lie
+
+A table's writers choose its properties and every location in its metadata, and lakepin would follow them with its own credentials. So only the
+catalog and the operator decide where lakepin goes.
+
+- Of a table's own properties, only S3 keys, `s3.anonymous` and encryption are followed. An endpoint, region, role or profile there is ignored,
+  and so is its encryption if the operator or the catalog has set one.
+- A commit writes its metadata file only beside the one that the catalog names.
+- The table's files must lie in its own folder, in a folder that the catalog vends credentials for, or in one that `--allow-location` names.
+  Its own folder is the one whose `metadata/` holds the metadata file that the catalog names. A local file counts as lying where its symbolic links lead.
+- Rows are read from its own folder only if that is also the table's `location`. They must lie in its `data/`, unless the folder goes with the table's name:
+  it bears that name, as `external/frames` does for `robots.frames`, or it lies directly in the namespace's folder, `robots` or `robots.db`.
+- Its index may also lie in the `_lakepin` folder beside it, in the `--index-location`, or in a folder whose name holds the table's UUID. No rows are read from these.
+  The last may lie in any `_lakepin` of a bucket that the table uses. Without `--allow-location none` and an [access policy](../docs/access.md), it may lie anywhere in the table's own bucket.

@@ -113,14 +113,14 @@ These are the stages of a search, by their names in `explain`. A *wave* is a bat
 
 | Stage | Asks | For | Waves when cold |
 |---|---|---|---|
-| `subquery` | The owners of another table's segments | The keys of [a subquery](../docs/labels.md#cost), unless this node has them in memory | 2 |
+| `subquery` | The owners of another table's segments | The keys of [a subquery](subqueries.md#cost), unless this node has them in memory | 2 |
 | `directory` | Runs' owners | The segments that hold a term, a value or a key, unless this node has them in memory | 0, or 1 for a random key |
 | `addresses`, for exact rankings | Segments' owners | Each segment's lowest address, which bounds ties, unless this node already knows it | None once the row maps are mounted |
 | `example`, with `like` | Segments' owners | The example row's stored code. If they are cold, a `prefetch` reads the postings meanwhile | 2 |
 | `statistics`, for BM25 | Runs' owners, or else segments' | The live counts that neither the runs' outlines nor this node's memory have | 1 |
-| `words` and `test`, for BM25 | Runs' owners, then a few segments' | [The best rows](../docs/text.md#how-a-ranking-is-found), and which of them pass a phrase or a filter | None: a cold run leaves it to `rank` |
+| `words` and `test`, for BM25 | Runs' owners, then a few segments' | [The best rows](bm25-in-runs.md#how-a-ranking-is-found), and which of them pass a phrase or a filter | None: a cold run leaves it to `rank` |
 | `cells`, for a vector | Stripes' owners | The best cells of the whole table that may hold a match | 1 with a filter or words |
-| `marks`, beside the first `scan` | Stripes' owners | The cells with [rows that their centroids hide](../docs/vectors.md#rows-that-their-centroids-hide) | None beyond that of `scan` |
+| `marks`, beside the first `scan` | Stripes' owners | The cells with [rows that their centroids hide](searching-by-marks.md#rows-that-their-centroids-hide) | None beyond that of `scan` |
 | `scan`, for a vector | Segments' owners | The best matching rows of the listed cells, with addresses | 1 |
 | `rank`, for what no directory ranks | Segments' owners | The matching rows, then the best of them or of their cells | 2, or 1 after a stage above |
 | `within`, for counts and deep pages under `max_distance` | Segments' owners | Every row that may lie within the limit, with certain bounds on its score | 1, and 1 for each 64 MiB of cells |

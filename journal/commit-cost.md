@@ -89,7 +89,7 @@ only chooses which length queries use.
 The work of indexing a commit depends on what the commit changed, and not on how many files the table has. Each version remembers its snapshot's
 manifests. To reach another snapshot, the planner reads that snapshot's list of manifests, and then only the manifests
 that are in one of the two snapshots but not in both. It relies neither on a snapshot's `operation` nor on the snapshots in between, so it catches up
-after any expiry. If a manifest that it needs has been deleted, it compares all files instead, which for a large table is [shared among the indexers](../docs/indexing.md#very-many-files).
+after any expiry. If a manifest that it needs has been deleted, it compares all files instead, which for a large table is [shared among the indexers](#very-many-files).
 
 Three things are still read whole on each commit, because Iceberg writes them whole: the table's metadata file, the
 list of manifests, and any manifests that the writer merged. Expiring snapshots and merging manifests keeps them small.
@@ -98,18 +98,18 @@ list of manifests, and any manifests that the writer merged. Expiring snapshots 
 |---|---|
 | New files | New segments. They start building when the commit is seen, while earlier ones still build. |
 | Position deletes and deletion vectors | New masks. Only the new delete files are read. |
-| Equality deletes | New masks. The deleted keys are looked up in [an index of the key](../docs/indexing.md#equality-deletes). |
+| Equality deletes | New masks. The deleted keys are looked up in [an index of the key](#equality-deletes). |
 | Removed files | New masks. A segment with no live row is dropped. |
 | Compaction, copy-on-write | The new files are read once, and each row is matched to an indexed row by a 128-bit *fingerprint* of its indexed values. Matched rows get new row maps, and only the others are indexed. |
 | A rewrite of every vector | A rewrite of over 2M rows is sampled first. If the sample has no row that is indexed already, the files are indexed like new ones, without matching. |
 | A file is added under the name of one that was removed | It is handled like a compaction, since it may have been written anew. A file is known by its name and by the snapshot that added it. |
 | Rollback | The older snapshot's version is reused. Without one, it is handled like a compaction. |
 | A column is renamed, promoted or dropped | A new root. The first compaction after an indexed column is dropped indexes its rows again. |
-| An indexed column is dropped and added again | The new column that has the dropped one's most recent name is indexed in its place if its type allows, and is null in old rows. The definition records that, so it outlasts the old schemas. With an initial default, [that column](../docs/indexing.md#changing-the-columns) is indexed. |
-| A column is renamed to a dropped indexed one's name | [That column](../docs/indexing.md#changing-the-columns) is indexed in the dropped one's place, with its own options if it had any. Tags that were set before the rename keep their columns. |
-| An indexed column gets a type that is no promotion, or its initial default comes to mean another value | [That column](../docs/indexing.md#changing-the-columns) is indexed again. Until the next commit, the head can be filtered by the column's earlier values only through the tags that it already had. |
+| An indexed column is dropped and added again | The new column that has the dropped one's most recent name is indexed in its place if its type allows, and is null in old rows. The definition records that, so it outlasts the old schemas. With an initial default, [that column](#changing-the-columns) is indexed. |
+| A column is renamed to a dropped indexed one's name | [That column](#changing-the-columns) is indexed in the dropped one's place, with its own options if it had any. Tags that were set before the rename keep their columns. |
+| An indexed column gets a type that is no promotion, or its initial default comes to mean another value | [That column](#changing-the-columns) is indexed again. Until the next commit, the head can be filtered by the column's earlier values only through the tags that it already had. |
 | The name mapping gives an indexed column other names | Each file's page map is read. The table is indexed again only if the column is now found elsewhere in some file without field ids. |
-| `index alter` | [Only the columns that change](../docs/indexing.md#changing-the-columns), unless they are vector columns. |
+| `index alter` | [Only the columns that change](#changing-the-columns), unless they are vector columns. |
 
 A version is published only if two checks hold. The digests of its data files must add up to the same sum as those of the
 files in its snapshot's manifests, and its segments must hold as many live rows as those files do. `lakepin verify`
@@ -130,7 +130,7 @@ An altered definition is built in the background, while the old one is served an
 
 | `index alter` | Work |
 |---|---|
-| Adds a filter or text column, or changes a text column's words | Only that column of the data files is read, with their footers. Its index is written as [supplements](../docs/index-format.md#supplements) of the segments, runs and levels, and nodes copy only those. A segment whose rows move meanwhile is read once more. |
+| Adds a filter or text column, or changes a text column's words | Only that column of the data files is read, with their footers. Its index is written as [supplements](supplements.md#the-layout-of-supplements) of the segments, runs and levels, and nodes copy only those. A segment whose rows move meanwhile is read once more. |
 | Removes a column | None. If a segment was built with the column, it keeps those bytes until it is merged, and the next compaction of its rows indexes them again. |
 | Adds a vector column, changes a metric, or lowers `--max-segment-rows` below a segment's size | A new index. So does a column whose values for one segment take over half of the planner's `--memory`, since that needs smaller segments. |
 
@@ -144,7 +144,7 @@ deleted key in each of a few sorted runs, which merge in the background. These r
 reads the run only for keys that the filter passes. The filters take 2 bytes a row, and go to the smallest runs of each table until they fill an eighth of `--memory`.
 So a planner with 8 GiB filters about 500M rows, and each larger run still costs a read for each key.
 
-A data file is added to that index when the key bounds in the manifests first show that a delete may apply to it. Where those manifests list [very many files](../docs/indexing.md#very-many-files), all of them are added. So the first
+A data file is added to that index when the key bounds in the manifests first show that a delete may apply to it. Where those manifests list [very many files](#very-many-files), all of them are added. So the first
 upsert of random keys reads the whole key column once, with all indexers sharing the work, and queries may be refused
 meanwhile on a large table. The index takes 16 bytes for each row that it holds. A table without equality deletes has none.
 
@@ -185,7 +185,7 @@ A planner holds one data file for each 8 KiB of its `--memory` at a time, and 65
 | A commit that adds, removes or restates more files than a planner holds, or rewrites their manifests. Catching up with as many | Tasks sort the manifests' files and compare them with the index. The planner then takes the differences in steps, removals first. If there are several steps, rows that a compaction has moved may be indexed again |
 | The indexers' own records of the files are lost | Tasks make them again from the segments, and no data file is indexed again |
 
-Later commits wait for such a change, and queries are refused if that takes over a minute. So expire or rewrite a large table a part at a time. [Sizing](../docs/sizing.md#very-many-data-files) has the figures.
+Later commits wait for such a change, and queries are refused if that takes over a minute. So expire or rewrite a large table a part at a time. [Sizing](../docs/performance.md#very-many-data-files) has the figures.
 
 #### Vectors of another length
 

@@ -21,7 +21,7 @@ A prototype searched generated entries on one stripe, with no cells, calls or ro
 In it, prefetching gained 2.6 times and huge pages 1.5 times. A second layer cut the cells 2 to 6 times. Entering a cell in two groups lost, and so did
 opening only the nearest regions. Stop settings that were chosen by hand for each kind did not carry over to new queries.
 
-[The product](../docs/cell-directory.md) differs in three ways. Stripes stop alone, so the directory takes one round and not six. Codes use all dimensions
+[The product](#what-it-holds) differs in three ways. Stripes stop alone, so the directory takes one round and not six. Codes use all dimensions
 and not 256 principal axes, so the prototype's figures for 768 dimensions do not hold for it. The coordinator judges by the rows that it has seen.
 [A later entry](directory-speed.md) adds the principal axes, and finds where prompts lost their hits.
 
@@ -112,7 +112,7 @@ The nodes used only 41 to 46 of 128 cores, and refused the rest as overloaded. A
 The code of a group or an entry has two layers, each with one bit a dimension. A search scans the entries' first layers, and reads the second only for those that come near the
 top. An *outlier* is an entry that lies far from its group, or whose cell has very few rows. A rare event mostly has such a cell.
 A *wide* entry's cell has a radius that exceeds its distance from its group, or the usual such distance. Its rows may then lie nearer to other groups than to its own.
-The entry of a [mixed cell](../docs/vectors.md#cells-that-surround-the-query) has a bit that says so, and counts as wide too.
+The entry of a [mixed cell](searching-by-marks.md#cells-that-surround-the-query) has a bit that says so, and counts as wide too.
 
 For vectors of 512 dimensions or more, the first layer covers only the first 256 or 512 principal axes, provided that those hold 70% of the variance. The second layer then refines those axes and adds the signs of all others.
 
@@ -125,15 +125,15 @@ The coordinator asks one node for each stripe, and each of those nodes does the 
 3. After each step it estimates how many hits each entry's cell holds. The estimate uses the entry's distance, the likely number of matching rows in
    the cell, and how far a sample of rows lie from their centroids in the query's direction. The scan stops when the later half of its work has found at most 5% of the expected hits.
 4. It also scans the outliers of all other groups.
-5. It tests the matching wide entries of all groups, and names those whose cells [surround the query](../docs/vectors.md#cells-that-surround-the-query).
+5. It tests the matching wide entries of all groups, and names those whose cells [surround the query](searching-by-marks.md#cells-that-surround-the-query).
    It names the tight cells too whose centroids alone may reach the last hit, since wider cells can push those far back.
 6. It returns a ranked list of the cells that hold nearly all expected hits. It marks the *head* of the list, which is the first part and holds most of those hits.
    If few rows of each cell match, cells are cheap to scan, so the list and its head are made longer.
 
-The best cells of a [remote query](../docs/vectors.md#how-a-search-chooses-cells) may lie in any group, because a cell's own offset towards the query outweighs the differences between groups.
+The best cells of a [remote query](searching-by-marks.md#how-a-search-chooses-cells) may lie in any group, because a cell's own offset towards the query outweighs the differences between groups.
 For such a query the node scans about seven times as many groups at least, and reads more second layers.
 
-The coordinator merges the stripes' lists and has the head [scanned](../docs/vectors.md#how-a-search-chooses-cells). It goes further down the list if the rows that it finds call for that.
+The coordinator merges the stripes' lists and has the head [scanned](searching-by-marks.md#how-a-search-chooses-cells). It goes further down the list if the rows that it finds call for that.
 
 ### Building
 
@@ -145,7 +145,7 @@ cover yet ranks its own cells. `uncovered_segments` in a table's status counts t
 - New segments become a level of their own every few seconds. A level is merged with the smaller ones once it has at most twice their rows.
 - The tree is trained again once as many rows have been added as the table had at its last training. That reads all segments' codes. A directory of release 0.4.0 gains its marks in this way, and serves without them until then.
 - A level of which a node needs over 128 MiB is announced before it is used, so that its owners have mounted it by then.
-- A filter or text column that is added later gets its sets in [supplements](../docs/index-format.md#supplements), and the entries and marks stay as they are.
+- A filter or text column that is added later gets its sets in [supplements](supplements.md#the-layout-of-supplements), and the entries and marks stay as they are.
 - The directory stays valid after deletes and compaction. A level is rewritten once the segments that hold most of its rows are gone.
 
 ### Serving
@@ -159,7 +159,7 @@ segments instead, and the indexers build a damaged level again.
 
 ### Limits
 
-- A filter on a column with many values in a segment, such as a float or a UUID, rules out only whole segments, through [the runs](../docs/directory.md). If it passes few rows, the search
+- A filter on a column with many values in a segment, such as a float or a UUID, rules out only whole segments, through [the runs](directory-runs.md#runs). If it passes few rows, the search
   asks for longer and longer lists. Once it would cost less to have the segments rank their own cells, it does that instead.
 - Where one dimension dwarfs the others, or hundreds of cells hold near copies of the query, the centroids are too coarse to be ranked here. Such a query asks every segment.
   So does one in a tight scene that is far from all groups, until the tree is trained again.
@@ -171,8 +171,8 @@ segments instead, and the indexers build a damaged level again.
 
 ### Tree and shard
 
-The tree of [a directory of cells](../docs/cell-directory.md) holds both layers of its groups' codes, in blocks of 4 MiB. Its header has the table's centre, any principal axes, each region at a byte a value, a sample of residuals,
-and what [marks](../docs/cell-directory.md#marks) are made with: the whitening, the tiers' limits and each stripe's rotations. In format 4 the codes lie in the header, and neither tree nor shard has anything of marks.
+The tree of [a directory of cells](#what-it-holds) holds both layers of its groups' codes, in blocks of 4 MiB. Its header has the table's centre, any principal axes, each region at a byte a value, a sample of residuals,
+and what [marks](marks.md#what-a-mark-holds) are made with: the whitening, the tiers' limits and each stripe's rotations. In format 4 the codes lie in the header, and neither tree nor shard has anything of marks.
 A group is coded relative to its region, and an entry relative to its group. A code holds the signs of the point's offset from its decoded parent, a scale factor, a radius and a bias.
 
 A shard numbers its entries from zero, in the order of their groups. Its header holds each group's number of entries, the segments' names and the set of outliers.

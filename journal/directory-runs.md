@@ -84,7 +84,7 @@ root names its runs.
 | Column with few values in a segment | The segments that have each value | Labels, also under `NOT` |
 | Column with many | 36 bits of each value's hash, with its segment | Look-ups by a random key, such as a UUID |
 | Term | The segments that hold it, with its number of rows and the pairs of term frequency and text length that could score best | Words, BM25's statistics, and bounds on BM25 |
-| Term, length class and count | A posting list of the rows themselves. A *length class* is a range of text lengths | [Ranking by BM25](../docs/text.md#how-a-ranking-is-found) |
+| Term, length class and count | A posting list of the rows themselves. A *length class* is a range of text lengths | [Ranking by BM25](bm25-in-runs.md#how-a-ranking-is-found) |
 
 A column has few values in a segment if it has at most 64 distinct ones, or one for each 64 rows. Floats and times are not hashed. Integers that fill most of
 their range need neither a list nor hashes.
@@ -101,11 +101,11 @@ Indexers build runs in the background, so no commit waits for one. A segment tha
 level of the directory of cells.
 
 - A table gets runs once it has four segments. New segments get a run of their own every 3 s, unless there is only one and it has under 100,000 rows.
-  Every indexer [reserves capacity](../docs/indexing.md#sharing-the-work) for that work, so it never waits for a merge. A large merged segment gets its run before queries start to use it.
+  Every indexer [reserves capacity](indexer-coordination.md#sharing-the-work) for that work, so it never waits for a merge. A large merged segment gets its run before queries start to use it.
 - A run is merged with all smaller ones once it has at most twice their rows, so there are few runs. It
   stops growing when building it would take half of an indexer's `--memory`, or when it reaches 2³⁰ rows or 2 GiB of posting lists.
 - A run describes the rows that its segments were built with, so it stays valid after deletes and compaction. It is rewritten once the segments that hold most of its rows are gone.
-- A column that is added later gets [a body of its own](../docs/index-format.md#supplements). If that would outgrow the same memory, the run is built again as smaller ones.
+- A column that is added later gets [a body of its own](supplements.md#the-layout-of-supplements). If that would outgrow the same memory, the run is built again as smaller ones.
 - A query that cannot read a run asks that run's segments directly, and the indexers build a damaged run again.
 
 ### What queries do with it
@@ -136,7 +136,7 @@ If one round of calls had to read the store, the next round asks all segments th
 
 ### A run's objects
 
-A run of [the directory](../docs/directory.md) numbers its segments from zero. Its outline is an object with nothing but a header, which holds the segments' names, each filter column's bounds and each
+A run of [the directory](#runs) numbers its segments from zero. Its outline is an object with nothing but a header, which holds the segments' names, each filter column's bounds and each
 text column's totals by segment, and what locates the blocks of its body.
 
 | Piece of the body | Holds |

@@ -5,7 +5,7 @@
 At a billion rows [the directory of cells](directory-of-cells.md) took about 16 CPU ms of a query, where its prototype had taken 4.5. Prompts reached a recall of only 0.943 to 0.957.
 A cluster showed neither the directory's stages nor which stage lost the hits.
 
-All times here are CPU ms from [`directory_cost`](../docs/cell-directory.md#speed-and-recall), on a machine with 32 virtual cores and a load of 60 to 200. Equal runs differed by a fifth and more,
+All times here are CPU ms from [`directory_cost`](#speed-and-recall-in-release-030), on a machine with 32 virtual cores and a load of 60 to 200. Equal runs differed by a fifth and more,
 so small gains are judged by their stage and by the entries counted. The table is the gaussian one of a billion rows and 256 dimensions, in four stripes and three levels, unless a line says otherwise.
 
 ## The benchmark

@@ -16,7 +16,7 @@ that were not pinned, so both lakepin and Lance may be understated. Trials last 
 |---|---|---|---|
 | Reference mix at 800 q/s | p99 ≤ 140 ms, and 3.5 CPU ms a query | See [below](#the-reference-mix) | **missed** |
 | The same, 3M rows of 768 dimensions | p99 ≤ 200 ms | 134 ms (`30b85b3`) | met |
-| Recall@10 of each kind of query | ≥ 0.95 | See [below](#the-reference-mix), and [its limits](../docs/vectors.md#limits) | met |
+| Recall@10 of each kind of query | ≥ 0.95 | See [below](#the-reference-mix), and [its limits](searching-by-marks.md#limits) | met |
 | The same, 3M × 768 | ≥ 0.95 | ≥ 0.992, with none of 363 wrong (`30b85b3`) | met |
 | One of four nodes killed; the other three | p99 < 400 ms, no failure | 138 to 209 ms and none, in three runs on 3M rows | met |
 | One paused for 5 s | the same | 215 to 317 ms and none | met |
@@ -29,7 +29,7 @@ that were not pinned, so both lakepin and Lance may be understated. Trials last 
 | First query with empty caches | ≥ 4× sooner than Lance | 32×, and 28× at `841de3e`; 18× at 3M × 768 | met |
 | Rows indexed per CPU-second | ≥ 3× Lance | 6.7×, and 7.3× at `841de3e`; 4.6× at 3M × 768 | met |
 | Index size | ≤ 25% of the raw bytes | See [below](#the-reference-mix) | met |
-| Twice the peak load | answers ≥ 90% of the peak | See [sharing a cluster](../docs/load.md#measured) | met |
+| Twice the peak load | answers ≥ 90% of the peak | See [sharing a cluster](figures-of-0.3.0.md#overload) | met |
 | The same | refusals have a p99 under 100 ms | The same page, which also has greedy clients and a store that stalls | met |
 | Nothing cached, 2,000 segments | p99 < 400 ms (500 with `like`), at most 400 reads | See [the runs](directory-runs.md) | **missed** |
 | Mounted memory | ≤ 8 bytes a row | 8.1, plus 17 MB (`62270d9`) | **missed** |
@@ -156,7 +156,7 @@ Upserts on 160M rows and a commit of 100M rows, which are the script's defaults,
 The machines were virtual AMD EPYC ones, whose speed varies by up to a factor of two. Their network went through a tunnel
 that moves 230 to 640 MB/s a machine, and their disk caches fitted in the page cache. The table is [the sandbox's](../docs/sandbox.md),
 with 256 dimensions, and a store read takes 30 to 120 ms. Queries are the reference mix. Each figure is one run, of commit 5e208d7
-unless it names another. [The sandbox](../docs/sandbox.md#several-machines) has the commands.
+unless it names another. [The sandbox](../bench/README.md#the-sandbox-on-several-machines) has the commands.
 
 ### Ten minutes of ingest and failures
 
@@ -219,7 +219,7 @@ and let nodes read the store in place of busy owners. Release 0.1.0 does neither
 
 ## Extrapolated: 30 billion rows of 768 dimensions
 
-The load is 800 queries and 200,000 new rows a second. The vector part takes [503 bytes a row](../docs/vectors.md) instead of 178.
+The load is 800 queries and 200,000 new rows a second. The vector part takes [503 bytes a row](vector-clustering.md#columns) instead of 178.
 CPU at 768 dimensions was not measured on a cluster, so it is given as a range from one to three times that at 256.
 
 | What | Estimate | From |
@@ -278,7 +278,7 @@ lasts one frame, and its strength is how far it moves that frame. Neighbouring f
 The table has 1,004,800,000 rows. Its index has 503 segments and takes 232 GB, with a directory of cells of 4.7 GB in four stripes. Thirty-two query nodes have 4 virtual cores,
 16 GB, `--cache-memory 3GB` and `--cache-disk 20GB` each, and 72 machines of one core are the store. That is a quarter more disk than the reference
 caches allow, and the caches were warm. The hosts were shared, and in the later runs they took up to a quarter of some machines' time.
-[Sizing](../docs/sizing.md#repeating-the-run-on-a-billion-rows) has the commands.
+[Sizing](../bench/README.md#a-billion-rows) has the commands.
 
 | Code and table | Runs at 800 q/s | CPU ms a query | p99 | Failed |
 |---|---|---|---|---|
@@ -287,7 +287,7 @@ caches allow, and the caches were warm. The hosts were shared, and in the later 
 | `bc57490`, grown to 1,047.8M rows in 527 segments | 20 s, three times | 66.4, 66.4, 66.6 | 469, 410, 415 ms | None |
 | `bc57490`, with 66 new segments not yet covered by the directory | Three | | | 4 to 6%, as overloaded |
 
-`bc57490` scans a few more cells, for the sake of recall. The present search also takes [its closer look](../docs/vectors.md#how-a-search-chooses-cells) at five times as many rows, which no figure on this page includes. How much of the rise comes from the code, the table's state or the hosts is not known.
+`bc57490` scans a few more cells, for the sake of recall. The present search also takes [its closer look](searching-by-marks.md#how-a-search-chooses-cells) at five times as many rows, which no figure on this page includes. How much of the rise comes from the code, the table's state or the hosts is not known.
 In the first row the median was 152 ms. The busiest node used 1.3 to 1.6 times the mean CPU time there, and 1.4 times in the third. The highest possible rate was not measured.
 
 With disk caches of 16 GB, release 0.2.0 took 1,600 CPU ms a query on such a table, and a quarter of its queries failed at 40 q/s. Release 0.1.0 took 355 CPU ms, and 7% failed at 200 q/s.

@@ -17,24 +17,24 @@ The sections below have the figures.
 | | No node uses over twice the mean CPU time | Met |
 | | A peak of 5,000 q/s | **Missed** |
 | | Recall@10 ≥ 0.95 for each kind | Met, also with `distinct_by` and with counter-examples, but only just for anti-correlated filters |
-| [The same with 200,000 new rows a second](../docs/performance.md#while-rows-arrive-and-nodes-fail) | At most 1.25 times the CPU time | Met |
+| [The same with 200,000 new rows a second](#while-rows-arrive-and-nodes-fail) | At most 1.25 times the CPU time | Met |
 | | No query fails, and searchable within 10 s | **Missed** |
 | | With faults, no second has a p99 over 400 ms | **Missed** |
-| [10M rows](../docs/performance.md#ten-million-rows) at 800 q/s | p99 ≤ 140 ms | **Missed** |
+| [10M rows](#ten-million-rows) at 800 q/s | p99 ≤ 140 ms | **Missed** |
 | | No more than release 0.1.0's 4.8 CPU ms, and later 3.5 | **Missed** |
 | | Recall@10 ≥ 0.95 for each kind | Met |
 | | An index within 25% of the raw bytes | Met |
-| [4M and 40M rows](../docs/performance.md#ten-times-the-rows) | At most twice the CPU time for ten times the rows | Met |
+| [4M and 40M rows](#ten-times-the-rows) | At most twice the CPU time for ten times the rows | Met |
 | | At most 10 CPU ms a query | Met at 4M rows, and **missed** at 40M, on a busy machine |
-| [2,000 segments, nothing cached](../docs/performance.md#nothing-cached) | p99 < 400 ms (500 with `like`), in three waves | **Missed** |
+| [2,000 segments, nothing cached](#nothing-cached) | p99 < 400 ms (500 with `like`), in three waves | **Missed** |
 
-[Some other targets](../docs/performance.md#not-measured-on-this-release) were not measured on this release.
+[Some other targets](#not-measured-on-this-release) were not measured on this release.
 
 ## A billion rows
 
 The table has 1,049,800,000 rows, of which the last 45M arrived by ingest. Its index has 532 segments and takes 242 GB, with a directory of cells in four stripes. Thirty-two query nodes have
 4 virtual cores, 16 GB and `--cache-memory 3GB` each, and 72 machines of one core are the store. The binary is a plain release build of `db2194b`.
-[Sizing](../docs/sizing.md#repeating-the-run-on-a-billion-rows) has the commands.
+[Sizing](../bench/README.md#a-billion-rows) has the commands.
 
 The hosts were shared. Each of three times that it was looked at, the worst query machine had lost 33 to 45% of its time to others, and it was another one each time. The machines also take back
 page cache that lies idle, so second layers mostly came from the disk.
@@ -52,7 +52,7 @@ at 40 a second. Release 0.1.0 took 355 CPU ms, and 7% failed at 200 a second.
 
 ### Recall
 
-In the second run of [the last section](../docs/performance.md#while-rows-arrive-and-nodes-fail), 1,334 answers were checked against a full scan, 59 to 102 of each kind. None had a wrong row, field or score. That run was of `3278abb`,
+In the second run of [the last section](#while-rows-arrive-and-nodes-fail), 1,334 answers were checked against a full scan, 59 to 102 of each kind. None had a wrong row, field or score. That run was of `3278abb`,
 whose directory stopped a little sooner. [The sandbox](../docs/sandbox.md) describes the kinds.
 
 | Kind | Recall@10 | Kind | Recall@10 |
@@ -107,14 +107,14 @@ Size the disks and the memory by the rows, and the cores by the queries. Count o
 |---|---|---|
 | `--cache-disk` | All disks together hold two copies of the index. Give them 2.5 times, for merges and uneven shares | The index has 232 GB, so the rule gives 18 GB a node |
 | `--cache-memory` | 60% of it holds the signs of the node's share of the rows, which take one bit a dimension | The signs take 1 GB a node, and the nodes had 3 GB |
-| Stripes | A node keeps the entries and marks of each [stripe](../docs/cell-directory.md#serving) that it owns in memory, outside `--cache-memory` | A stripe takes about 1 GB, and a node owns one stripe on average |
+| Stripes | A node keeps the entries and marks of each [stripe](directory-of-cells.md#serving) that it owns in memory, outside `--cache-memory` | A stripe takes about 1 GB, and a node owns one stripe on average |
 | Other memory | [11 bytes for each row that the node owns, and 3 GiB](../docs/operations.md#memory) | About 3.6 GB |
 | Page cache | What is left holds the node's share of one copy of the index, so that queries seldom wait for the disk | That share is 7.3 GB, and the nodes had 16 GB in all |
 | Cores | Queries a second times the [CPU time of a query](../docs/performance.md#a-billion-rows), and at least twice as many again for bursts and failures | The nodes had 4 each, of which a third to two fifths were busy |
 
 The last column is worked out from the measured sizes of the index, which has 503 segments and a directory of 11 GB in six stripes.
 
-- **A table uses only [as many nodes as it needs](../docs/architecture.md#placement),** and at least 16. Others help once its load has lasted long enough for them to copy it.
+- **A table uses only [as many nodes as it needs](homes.md#placement),** and at least 16. Others help once its load has lasted long enough for them to copy it.
 - **With less disk,** some segments have one warm copy. When that one's node fails, queries wait while another copies it. If the disks cannot hold
   even one copy, queries read the store, and each such wave adds the store's latency.
 - **With less memory,** the signs that do not fit are read through the caches like any other block, which costs more CPU time.
@@ -124,7 +124,7 @@ The last column is worked out from the measured sizes of the index, which has 50
 ## Indexing the billion rows
 
 Thirty-two indexers of 4 threads indexed the billion rows in about 4.5 minutes, and built the directory of cells in about 1.5 more. Queries are answered
-meanwhile, but cost more until `uncovered_segments` in the table's status has fallen to a few. [Indexing](../docs/indexing.md) says what `--memory` bounds.
+meanwhile, but cost more until `uncovered_segments` in the table's status has fallen to a few. [Indexing](../docs/architecture.md#a-commit) says what `--memory` bounds.
 
 ## Ten million rows
 
@@ -196,8 +196,8 @@ The commands are in `bench/`, and take the binary after their first word.
 | 500,000 files, 5,000 snapshots and eight writers | Searchable with p99 ≤ 10 s | 6.5 s | `publishing.py starvation --files 500000 --snapshots 5000 --delay-ms 0 --threads 4` |
 | A small commit there, against one in 2,000 files | At most twice the CPU and bytes | 1.2 times the CPU on the indexer, and 1.5 on the node. Both move the same bytes, nearly all of them the table's metadata. Without that, the indexer moves 9 times as many (545 KB) and the node 1.6 | `large_lake.py files --threads 8`, and with `--files 2000` |
 | A new planner, and an empty node, at 500,000 files | Working within 15 s | 7.5 s and 13.9 s | The same |
-| Eight writers, and a slow catalog | p99 ≤ 20 s | **Missed** on SQL catalogs. [Versions](../docs/versions.md#measured) has the figures | `publishing.py starvation` |
-| Writers beside lakepin | At least 95% of their commits | 94.5 to 102%, [likewise](../docs/versions.md#measured) | `publishing.py writers` |
+| Eight writers, and a slow catalog | p99 ≤ 20 s | **Missed** on SQL catalogs. [Versions](#beside-other-writers) has the figures | `publishing.py starvation` |
+| Writers beside lakepin | At least 95% of their commits | 94.5 to 102%, [likewise](#beside-other-writers) | `publishing.py writers` |
 | An upsert of 100 keys a second, with 10,000 files and 5,000 delete files | p99 ≤ 10 s | 4.0 s. Not run on 160M rows | `large_lake.py upserts --files 10000 --file-rows 100` |
 | A commit of 100M rows | Shared by all indexers, and no refusal if it is staged | Run with 2M rows only. Both of two indexers took part, and no query was refused | `large_lake.py backfill --files 16 --indexers 2 --threads 2` |
 | Fifty idle tables on PostgreSQL, with twelve nodes and two indexers | 54 store requests and 62 transactions a second | 53.9, from two minutes after indexing, and 40 | `IDLE_TABLES=50 IDLE_NODES=12 IDLE_SECONDS=80 pytest -s tests/test_idle_tables.py` |
@@ -293,4 +293,4 @@ These targets have figures of [earlier releases](earlier-figures.md) only, or no
 | Compaction under load | At most 25% of indexing's CPU time | **Missed** by 0.1.0, with 38% |
 | 2,000 segments on 96 nodes, against 4 nodes | At most 3 times the CPU time | **Missed** by 0.2.0, with 6.7 times |
 | 1,000 machines that all hold segments, at 800 q/s | p99 < 400 ms | **Missed** before 0.1.0, and not run since |
-| 30 billion rows of 768 dimensions | At most 100 CPU ms a query | Never run. By one of its 34 stripes, [the directory of cells](../docs/cell-directory.md#thirty-billion-rows-of-768-dimensions) alone takes about 190 |
+| 30 billion rows of 768 dimensions | At most 100 CPU ms a query | Never run. By one of its 34 stripes, [the directory of cells](directory-speed.md#thirty-billion-rows-of-768-dimensions) alone takes about 190 |

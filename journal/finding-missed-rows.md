@@ -65,3 +65,19 @@ A fourth version looks at all entries for nearly any query with one hit an episo
 
 One kind keeps its recall but costs too much: a query for one axis of sparse features (`activations:dot`) took 11 CPU seconds in the first version.
 Ordinary filtered queries on `documents` pass narrowly: 0.965 to 0.974 over 250 queries a kind, though one run of 40 queries gave 0.948.
+
+## The queries of `lakepin verify`
+
+| Kind | The query is |
+|---|---|
+| At a row | The vector of a random row |
+| At a new or changed row | The vector of a row of one of the eight smallest segments, which hold the rows that were added or changed last |
+| Between rows | The mean of four unrelated rows |
+| Filtered | A row's vector, under a filter that another row meets |
+| A row minus its surroundings | What sets a row apart from the mean of 64 rows that were written next to it |
+| A row minus a nearby row | The change over 30 rows |
+| An outlying row minus its surroundings | What is unusual about one of the rows that lie farthest from their surroundings. It stands for a prompt that seeks a rare event |
+| At an outlying row, in other groups | Such a row's vector, under a filter that excludes its own group. The groups are the values of the filter column that most looks like an episode's id |
+
+Outlying rows are found by the order in which rows were written. In a table whose rows are in random order, they are merely the rows
+that lie farthest from the overall mean.

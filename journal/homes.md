@@ -60,7 +60,7 @@ A sudden load falls on the home until a group has copied its replica, which take
 Nodes tell each other their name, zone, caches and cores, and whether they are joining, serving or leaving. Each computes the same placement from that and the version.
 
 A table lies on its *home*: at least 16 nodes, and as many as it takes for their disk caches to hold three times the index and their memory caches half of it.
-Within the home, rendezvous hashing of the nodes' names gives two *owners* to each segment, run and copy of a [stripe](../docs/cell-directory.md#serving). The owners cache that item and answer calls about it.
+Within the home, rendezvous hashing of the nodes' names gives two *owners* to each segment, run and copy of a [stripe](directory-of-cells.md#serving). The owners cache that item and answer calls about it.
 They lie in different zones, unless one zone has over two thirds of the nodes. A node that already owns its share is passed over. When a node joins or leaves, little more than its own share moves.
 A segment's owners also fetch its rows.
 

@@ -8,7 +8,7 @@ A listing for clean-up would have taken 100 minutes. With any number of files, e
 
 ## The design
 
-[The format](../docs/index-format.md#data-files) has the result. These were the choices. Only the chosen options were built, so the figures for the others are arithmetic.
+[The format](#data-files) has the result. These were the choices. Only the chosen options were built, so the figures for the others are arithmetic.
 
 | Question | Chosen | Rejected, and why |
 |---|---|---|
@@ -136,6 +136,6 @@ So a row that is lost in one file cannot cancel a row that is doubled in another
 |---|---|---|
 | Chunk of the ledger | Changes to the snapshot's manifests and wide delete files, to the segments' lots, to the notes on the runs of keys, and to the records of up to 16,384 recent data files. Each manifest comes with its files' lowest sequence number and partitions | A new chunk is merged with those before it that are at most twice its size |
 | Run of the ledger | The records of the other data files by the hashes of their locations, in blocks of 128 and shards of about 131,072 at most. Each shard has a Bloom filter of 2 bytes a file | Tasks merge a run with all later ones once those are as large together |
-| Run of keys, for [equality deletes](../docs/indexing.md#equality-deletes) | A list of data files by sequence number, in blocks of 256, then shards of sorted 128-bit entries: 96 bits of a key's hash, and the row's ordinal among those files | Four or more runs of like size merge, and drop the files that are gone |
+| Run of keys, for [equality deletes](commit-cost.md#equality-deletes) | A list of data files by sequence number, in blocks of 256, then shards of sorted 128-bit entries: 96 bits of a key's hash, and the row's ordinal among those files | Four or more runs of like size merge, and drop the files that are gone |
 
 The notes say which files of each manifest no run of keys holds yet, and which files of each run are gone. So a new planner reads no old manifest.

@@ -102,7 +102,7 @@ On six shared cores, neither build kept up with 200,000 rows a second: commit to
 
 A frame that shares an object with the query, but not its scene, lies in a cell whose centroid is far from the query. Its residual, however, points the same way as the query's. Marks find such rows.
 
-- A mark records the residual of one [stretch](../docs/vectors.md#what-the-index-holds). Each cell also has a mark for its *offset* from its group, which shows things that stay in view. A cell of outliers has a third, for its offset from the cell that its rows left.
+- A mark records the residual of one [stretch](vector-clustering.md#what-the-index-holds). Each cell also has a mark for its *offset* from its group, which shows things that stay in view. A cell of outliers has a third, for its offset from the cell that its rows left.
 - Residuals are *whitened*, which gives all directions the same variance. Otherwise the few directions in which frames drift would make most residuals alike. A mark keeps the signs of up to 256 whitened axes, and three numbers from which its rows' scores can be estimated.
 - Marks are divided into five *tiers* by their whitened length: the longest 1/256 of the stretches, the rest of their longest 1/16, their *bulk*, the longest 1/16 of the offsets, and the other offsets.
 - A mark is *inward* if its rows lie mostly towards the table's centre from their centroid, as the short ones among rows of uneven length do. No probe finds those, so each shard counts them.

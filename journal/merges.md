@@ -67,5 +67,5 @@ What its filter columns take beyond 150 bytes a row counts as text, so long stri
 PyIceberg puts up to 20,000 texts in one page, which a scan holds whole. Files whose pages take over 64 MiB wait their turn for a quarter of `--memory`, and one of them may always be read.
 Each segment records what its text took, and a merge takes only as many as fit in half of `--memory`.
 
-Runs of [the directory](../docs/directory.md#building) and levels of [the directory of cells](../docs/cell-directory.md#building) are built from the segments
+Runs of [the directory](directory-runs.md#building) and levels of [the directory of cells](directory-of-cells.md#building) are built from the segments
 within seconds, and no commit waits for them.

@@ -28,3 +28,31 @@ It was tested on 40,000 rows, and not compared with a full scan at size.
 
 A node reserves a tally's memory as it grows. The coordinator could not do so before decoding, and 32 replies of 100,000 values each take 500 MB a facet. So tallies now travel and are
 cached encoded, and are decoded one at a time. That replaces the copy that adding them up made before. One facet of one segment is still counted before it is reserved.
+
+## The checks of `doctor`, as of commit 6fa6e016
+
+| Check | Fault | Warning |
+|---|---|---|
+| `indexer` | It is failing, has published nothing, or is over 60 s behind | Over 15 s behind. No index. |
+| `binding` | | The index is not bound to this name, this catalog address or that of its indexers |
+| `kept` | | The table has lost a kept tag with its snapshot |
+| `location` | The index lies inside the table's folder, where orphan removal deletes it | |
+| `vectors` | | Some have another length than most. Over a tenth of the rows have no usable vector. As in `index status`, this counts the newest 512 segments at most |
+| `orphans` | | An index beside this table's belongs to a table that is gone |
+| `catalog` | | A load takes over 1 s |
+| `s3 tables` | | The table is in S3 Tables, where nothing can be pinned |
+| `listing` | The catalog does not list the table for these credentials, so no indexer would find it | |
+| `commits` | A trial commit fails for another reason than a refusal | The catalog takes no tags, or no commits, from these credentials. The table needs `--allow-commits`. A Hive metastore lacks HIVE-26882 |
+| `properties` | | The table's properties name an endpoint, a region or a role, which lakepin ignores |
+| `snapshots` | | Over 2,000 are retained |
+| `tags` | Stale tags hold expiry back | No tag protects running queries, or the catalog drops tags' maximum ages |
+| `store` | It cannot be read | A small read takes over 130 ms |
+| `writes` | A new index's folder could not be written, read, listed or emptied. The store refuses conditions that hold, or the bucket has Object Lock | An existing index's folder refuses these credentials. The store ignores conditional writes |
+| `buckets` | One of 32 sampled data files is archived | [A setting](../docs/operations.md#the-store) costs money or files: versioning, SSE-KMS without Bucket Keys, a rule that expires files, or none that aborts unfinished uploads |
+| `files` | The manifests or a data file cannot be read, or they name files that lakepin refuses, such as another table's under an access policy | 200 files, and most, have under 10,000 rows. 500 delete files |
+| `field ids` | | Only some columns of a data file have [field ids](../docs/catalogs.md#tables). It reads up to 2,000 footers: first of the files that no engine has named, and then of the newest |
+| `index` | The current version cannot be read | 100 segments have under 100,000 rows |
+| `pages` | | A sampled vector costs a read of over 128 KiB, since its page is read whole |
+
+`writes` puts one small file in the index's folder and removes it. While the table has no index, `commits` sets a property and a tag
+named `lakepin-doctor…` in one commit, and removes them in another. It makes no commit to a copy, or [where one could do harm](what-may-commit.md#what-a-commit-may-do). `indexer` compares the writer's clock with this machine's.

@@ -202,7 +202,7 @@ A container, `ulimit -d` or `ulimit -v` may enforce that bound. The last two cou
 
 A node mounts headers ahead of time only up to `--cache-memory`, or 1 GiB if that is more. One that has lost all its peers refuses queries rather than go beyond that.
 
-A node that owns a stripe of [the directory of cells](../docs/cell-directory.md#serving) also holds its entries and marks. At a billion frames of 256 dimensions,
+A node that owns a stripe of [the directory of cells](directory-of-cells.md#serving) also holds its entries and marks. At a billion frames of 256 dimensions,
 each of the six stripes takes about 1 GB, and twice that while its largest level is replaced. Rows without near-duplicates, such as texts, take 45 bytes each on at least two nodes.
 
 For a table of very many data files, add about 630 bytes for each file of the segments that the node owns, and their page maps. Those take at most as much as
@@ -223,7 +223,7 @@ The highest peak of resident memory among three nodes on 8 cores, at 10M rows:
 |---|---|---|
 | The reference mix at 800 q/s | 325 MB | 522 MB |
 | The same at 600 q/s, with 200,000 new rows a second | 325 MB | 618 MB |
-| [Every feature](../docs/feature-speed.md), one query at a time | 325 MB | 793 MB |
+| [Every feature](feature-speed.md), one query at a time | 325 MB | 793 MB |
 | Every feature, from 256 clients without a pause | 325 MB | 1,383 MB |
 | The same, on long texts that the disk cannot hold | 113 MB | 1,999 MB |
 | The same, with no caches | 0 | 2,213 MB |

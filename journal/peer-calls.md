@@ -42,7 +42,7 @@ at 16 at once. `bench/calls.py` compares a small search on eight nodes with the 
 
 Calls that are ready at the same moment share one write, one TLS record and one wake-up, in both directions. Holding a call back for company was not built.
 At 800 queries a second on three nodes, a link carries a call about every millisecond, so a batch of three would add 2 ms each way to each of three rounds. On 100 nodes a link carries one every
-50 ms, and no tolerable delay finds it company. What helps there is making fewer calls, as [the directory](../docs/directory.md) does.
+50 ms, and no tolerable delay finds it company. What helps there is making fewer calls, as [the directory](directory-runs.md#runs) does.
 
 ## A wrong guess
 

@@ -9,7 +9,7 @@ Three runs collapsed, and [the fourth](#run-4-ten-minutes-met) met the target fo
 Virtual AMD EPYC machines, 3 ms or less apart. Their speed varies by up to a factor of two, and their network goes through a
 tunnel on one core, which moved 230 MB/s on one connection and 640 MB/s on many. The catalog was PostgreSQL. The store was 18 to
 36 `sandbox store` machines, with a `sandbox gateway` beside each client, so that a body crosses the network once. One
-object lies on one machine, which is harsher than S3. [The sandbox](../docs/sandbox.md#several-machines) has the commands:
+object lies on one machine, which is harsher than S3. [The sandbox](../bench/README.md#the-sandbox-on-several-machines) has the commands:
 
 ```sh
 lakepin sandbox write robots.frames --rate 200000 --file-rows 50000 --turn 0/3    # and 1/3, 2/3

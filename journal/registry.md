@@ -23,7 +23,7 @@ Only the last was built. The others were judged against the scenarios in `tests/
 | Bind an index to a name for the deployment | A clone copies its configuration, and the name with it |
 | Let any table read any version whose digests match | Digests prove the rows, but not which metric or words were wanted. A copy also has no pins |
 | Accept a rebuild after a wrong guess | At 30 billion rows that is about 100 CPU hours, in which queries are refused |
-| **A registry that only commands change,** with [five rules](../docs/versions.md#which-index-a-table-has) in one pure function, and `index bind` where they cannot tell | It costs users one command after a move of the catalog |
+| **A registry that only commands change,** with [five rules](#the-five-rules) in one pure function, and `index bind` where they cannot tell | It costs users one command after a move of the catalog |
 
 ## The prototype
 
@@ -90,7 +90,7 @@ An address is the catalog's URI without the password, its name, and whatever els
 4. **Decide.** `index alter` and `index drop` need a table that indexers follow, a bound address and the newest indexed snapshot.
 5. **Heal.** A record that is newer than the registry stands in for it, and a bound address writes it back.
 
-Every refusal names [`lakepin index bind`](../docs/cli.md#index), which binds the index to a table and an address without a rebuild.
+Every refusal names [`lakepin index bind`](../docs/indexes.md), which binds the index to a table and an address without a rebuild.
 
 | After | You need |
 |---|---|

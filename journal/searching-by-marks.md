@@ -1,7 +1,7 @@
 # Searching by marks
 
 Release 0.4.0 kept its recall by a guess. If a query's hits seemed weak, it took the closer look, a pass over all matching stretches. Three fixes of that guess sent most of the mix through the table, and it still failed on a hundred cameras ([W67](bugs/W67-far-rows-make-weak-hits-strong.md)).
-Now every search probes the directory's [marks](../docs/cell-directory.md#marks), and nothing asks whether hits are weak.
+Now every search probes the directory's [marks](marks.md#what-a-mark-holds), and nothing asks whether hits are weak.
 
 Figures come from `corpus` unless they say otherwise, on a machine whose load was 40 to 200. So counts are given where they can be. Seeds 1 to 5 were used for tuning.
 
@@ -132,11 +132,11 @@ The node that coordinates a query decides for the whole table which cells are sc
 Where there are several ways to go on, it takes the one that needs the least time. `crates/nearest/src/rule.rs` has the numbers.
 
 1. **Few matches.** If scanning all matching rows takes about a millisecond, the search scans them all. That holds up to about 100,000 rows of 256 dimensions.
-2. **Rank the cells.** Otherwise [the directory of cells](../docs/cell-directory.md) ranks the cells that may hold a match, by their centroids and radii.
+2. **Rank the cells.** Otherwise [the directory of cells](directory-of-cells.md#what-it-holds) ranks the cells that may hold a match, by their centroids and radii.
    Segments rank their own cells if the directory does not cover them yet, or if that costs less, as it does for a short window of time.
 3. **Scan the best cells.** Their segments' owners test the filter, the words and the mask on those cells' rows alone, and estimate the scores of the matches.
    They read the second layer only for rows that may beat a guess at the last hit. If that guess was too strict, the few cells concerned are scanned again.
-4. **Probe the marks,** in the same round. That finds [the rows that their centroids hide](../docs/vectors.md#rows-that-their-centroids-hide).
+4. **Probe the marks,** in the same round. That finds [the rows that their centroids hide](#rows-that-their-centroids-hide).
 5. **Stop or go on.** Each scanned cell shows how far its best row lay from what the ranking predicted. From those gaps, the search estimates each unscanned cell's chance of holding a hit.
    It scans further until those cells together should hold at most 3% of the hits. Where the gaps are wider than chance explains, it allows for rarer and larger ones. On data without clusters, it scans all cells.
 
@@ -147,7 +147,7 @@ A cell is never scanned if its radius proves that it holds no better row. Probes
 
 #### Rows that their centroids hide
 
-A frame that shares an object with the query, but not its scene, lies in a cell that ranks badly. Its residual, however, points the same way as the query's, and [its mark](../docs/cell-directory.md#marks) is filed by that direction.
+A frame that shares an object with the query, but not its scene, lies in a cell that ranks badly. Its residual, however, points the same way as the query's, and [its mark](marks.md#what-a-mark-holds) is filed by that direction.
 
 - The search **probes** with the query's residuals from its own cell and from its nearest group. Of the marks that agree, it takes those whose cells may match the filter and the words, and scans the cells that may hold a hit.
 - A hit or a near miss that a probe found with the chance p stands for (1 − p) / p that it missed. While those exceed 1% of the hits, the search **follows** them.
@@ -162,7 +162,7 @@ The *closer look* ranks all matching cells again by the means of their stretches
 - It takes less time than the probes or the scans that are needed, as it does with few matches.
 - No probe could find enough of what was missed. This mostly concerns a remote query without clear hits, on a table whose residuals recur.
 - The segments are so few that they rank their own cells, and the query is remote or is surrounded by hundreds of cells.
-- The table has many [inward marks](../docs/cell-directory.md#marks), and its centre is about as near to the query as the last hit is. The short rows of any cell may then be hits.
+- The table has many [inward marks](marks.md#what-a-mark-holds), and its centre is about as near to the query as the last hit is. The short rows of any cell may then be hits.
 
 #### Cells that surround the query
 

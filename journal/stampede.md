@@ -132,13 +132,13 @@ where every node was past its 30 s when the load began. Neither could be run aga
 1. One indexer is the table's *planner*. It reads the manifests in which the new snapshot differs from the last version.
 2. The indexers build segments and page maps for the new data files, and record deleted rows in masks. Rows that a compaction moved are not
    indexed again: their segments only get new row maps, which hold the rows' new addresses.
-3. The planner [proves by one sum](../docs/index-format.md#data-files) that the version covers each file of the snapshot. It then publishes the root by one conditional
+3. The planner [proves by one sum](many-files.md#data-files) that the version covers each file of the snapshot. It then publishes the root by one conditional
    write of the state file. Only `lakepin verify` checks each row.
 4. Three query nodes, the *watchers*, poll the catalog and the state file. The other nodes get their news from those three, and each root as its difference from the last.
 5. The nodes that own the new segments copy them to disk. Queries move to the new version when the copies are complete, or after 5 s. They wait only 1 s for a last node if all others are done, and not for a disk that has left a write unfinished for 1 s.
    A merged segment of over 128 MiB is *announced* first: the root names it, but queries do not use it for as long as a copy would take
    at 100 MB/s. Its owners have cached it by then.
-6. A few seconds later, the indexers add the new segments to [the directory](../docs/directory.md) and to [the directory of cells](../docs/cell-directory.md).
+6. A few seconds later, the indexers add the new segments to [the directory](directory-runs.md#runs) and to [the directory of cells](directory-of-cells.md#what-it-holds).
    Until then, every query asks those segments directly.
 
 ### Freshness

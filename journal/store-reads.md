@@ -55,7 +55,7 @@ throttled. While over 80% are, reads are not retried, and queries fail with `sto
 
 | Call | Limit |
 |---|---|
-| A read from the store | Sent again after 1 s without a reply, and [a query's](../docs/row-fetch.md) sooner; retried after 3 s without a byte; no new try after 15 s |
+| A read from the store | Sent again after 1 s without a reply, and [a query's](fleet-row-fetch.md#the-page-map) sooner; retried after 3 s without a byte; no new try after 15 s |
 | A write or a listing | 10 s, plus 2 s for each MB |
 | A SQL statement | 8 s. PostgreSQL ends it after 7 s |
 | A request to a REST catalog or Glue | 10 s |

@@ -19,7 +19,7 @@ A batch reads its queries once beforehand, if their JSON holds `from`, since the
 
 ## Figures
 
-[The docs](../docs/feature-speed.md#subqueries-and-aggregates) have the table. On 10M frames, a repeated subquery costs 0.9 to 1.4 times a label in a count, and 1.1 times in a vector search by episodes.
+[The docs](#subqueries-and-aggregates) have the table. On 10M frames, a repeated subquery costs 0.9 to 1.4 times a label in a count, and 1.1 times in a vector search by episodes.
 
 **The miss:** with 100,000 single frames that are scattered over the table, a vector search takes 2.9 times what it does under a label of whole episodes with as many rows.
 The cause is the scatter and not the subquery. The search scanned 14,176 cells, against 446 under the label, and 17,802 under `frame_id % 100 = 0`, which took at least as long. On the reviews, whose labels are scattered too, the factor is 1.1.
@@ -38,7 +38,7 @@ A result of 10M integers took 2.1 CPU s the first time, on three nodes together,
 
 The first query on a snapshot of the labels asks their segments for the keys, in the stage `subquery`. Its node keeps them in `--cache-memory`, at up to 8 bytes for an integer.
 Calls carry only a digest of the keys. Another node fetches them once, and keeps the matching rows of each segment. Those outlast any commit that leaves the keys as they are.
-A subquery with `now()` runs each time, unless the request fixes `now`. [The speed of each feature](../docs/feature-speed.md#subqueries-and-aggregates) has the figures.
+A subquery with `now()` runs each time, unless the request fixes `now`. [The speed of each feature](#subqueries-and-aggregates) has the figures.
 
 | What | Limit |
 |---|---|

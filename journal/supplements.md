@@ -8,7 +8,7 @@ At 30 billion rows that is over 100 CPU hours, and every node copies its share a
 ## The design
 
 A segment, a run and a level each gain a *supplement*: an object with the index of the columns that one alter adds, which overrides whatever they had for those columns.
-[The format](../docs/index-format.md#supplements) has the result. Only the chosen options were built, so the figures for the others are arithmetic.
+[The format](#the-layout-of-supplements) has the result. Only the chosen options were built, so the figures for the others are arithmetic.
 
 | Question | Chosen | Rejected, and why |
 |---|---|---|

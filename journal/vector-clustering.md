@@ -97,7 +97,7 @@ On the sandbox's frames, the search also scanned as many cells of 176 rows as it
 | Metrics | `cosine` is `1 - cos`, `l2` is the squared distance, and `dot` is the negative inner product. |
 | Never hit | Null and empty vectors, those that hold a null or a non-finite value, zero vectors under cosine, and vectors whose length differs from that of most rows. Their rows still match other queries. |
 | Index size | 5 bits a dimension, with dimensions rounded up to 64, and 16 bytes. With centroids and stretches, a row of 256 dimensions takes 183 bytes. |
-| Mounted memory | About 3.5 bytes a row at 256 dimensions, for the centroids. Each copy of [the directory of cells](../docs/cell-directory.md#marks) takes about 6 more for frames, and 45 for rows without near-duplicates. |
+| Mounted memory | About 3.5 bytes a row at 256 dimensions, for the centroids. Each copy of [the directory of cells](marks.md#what-a-mark-holds) takes about 6 more for frames, and 45 for rows without near-duplicates. |
 | Building | Unless episodes arrive one after another, rows wait in a temporary file in `TMPDIR`, of up to 2 GiB a segment. So do a segment's codes, once they exceed 256 MiB. |
 
 ### What the index holds
@@ -111,4 +111,4 @@ On the sandbox's frames, the search also scanned as many cells of 176 rows as it
   scanned in memory. The *second layer* has four more bits a dimension. It is read from disk, and only for the few rows that the signs do not rule out.
 - **Stretches.** A stretch is a few consecutive rows of a cell that lie close together, and the index holds the mean of each. A stretch ends where the vectors
   jump, so even a single odd frame has its own. Shuffled rows are first put in an order in which neighbours are alike. Rows without near-duplicates in their segment form no stretches.
-- **Marks.** The directory of cells files each stretch of the table, or each row that is in none, by [the direction of its residual](../docs/cell-directory.md#marks).
+- **Marks.** The directory of cells files each stretch of the table, or each row that is in none, by [the direction of its residual](marks.md#what-a-mark-holds).

@@ -5,7 +5,7 @@ This rule was replaced: see [recall by construction](recall-by-construction.md).
 Recall@10 has to be 0.95 for each kind of query, on data that nobody tuned for. The cells that this takes run from a dozen
 to all of them. A cold search must also choose its cells before it has seen one.
 
-All figures are from the `vector_recall` example (see [docs/vectors.md](../docs/vectors.md)): mean recall, and mean cells scanned.
+All figures are from the `vector_recall` example (see [docs/vectors.md](vector-clustering.md#columns)): mean recall, and mean cells scanned.
 Runs have 100 to 400 queries and one seed. The constants were chosen on these same data sets.
 
 ## Earlier rules

@@ -1,5 +1,7 @@
 # B2: one refusal turned the tags off
 
+**What users can still meet.** Versions are served without tags after 32 s in which all of lakepin's commits lose races on REST or Glue or are denied, and for one version if an engine removes the tags. An immediate expiry can then end a cursor.
+
 **Found by** two model testers, and in the project's own documents.
 
 **How it showed.** After one 400, a 403 from the store or a read-only failover of 3 s, versions were served without tags for up to 40 s. An expiry then ended cursors that were opened after the fault.

@@ -1,5 +1,7 @@
 # B45: a kept name on the head refused a decimal whose scale had grown (fixed for tags, open for `exact`)
 
+**What users can still meet.** After PyIceberg changes a decimal's scale, `exact`, `as_of`, branches and later tags refuse to filter the head by that column, until shortly after the next commit of data. So they refuse a dropped column after a rollback to a snapshot that had no version yet. An export that is kept in that time cannot be repeated after that commit. Tags that were set earlier are served.
+
 **Found by** a model tester.
 
 **How it showed.** After `keep`, PyIceberg changed a decimal(9,2) to (12,4) and wrote nothing. A filter by it on `ref`, and `--repeat`, got 400 "not a filter column" until shortly after the next commit of data. No row was wrong.

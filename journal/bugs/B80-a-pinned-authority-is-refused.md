@@ -1,5 +1,7 @@
 # B80: a pinned server certificate with `CA:TRUE` is refused
 
+**What users can still meet.** Under `verify-ca` and `verify-full`, a PostgreSQL server's own certificate is refused if it has `CA:TRUE`, even if `sslrootcert` holds it. `openssl req -x509` makes such ones by default. Add `-addext basicConstraints=CA:FALSE`.
+
 **Found by** a model tester. It is open.
 
 **How it showed.** A PostgreSQL server showed a self-signed certificate with `CA:TRUE`, and `sslrootcert` held it. libpq connects, and lakepin refuses.

@@ -1,5 +1,7 @@
 # H15: one client or one table took more than its share
 
+**What users can still meet.** A client that sends `exact` searches or very long `IN` lists on hundreds of connections can get other clients' queries refused, if the machines are busy.
+
 **Found by** a model tester under stress, at release 0.3.0. The last part was in the documents' own measurements.
 
 ## One bulk query made light ones time out

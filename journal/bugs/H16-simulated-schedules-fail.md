@@ -1,5 +1,7 @@
 # H16: simulated serving schedules miss their bounds (partly open)
 
+**What users can still meet.** At 80% of the peak load, a burst of costly queries can lift the p99 over 400 ms for a few seconds, and have a few queries refused. About one simulated schedule in 5,000 does.
+
 **Found by** the serving simulation, before release 0.3.0.
 
 **How it showed.** Seeds 1987, 3678 and 4761 failed 51, 65 and 55% of the bystanders' queries for 3 s. Seeds 629 and 1188 had a p99 of 413 and 606 ms after recovery. In seed 9009, 24 nodes read one segment.

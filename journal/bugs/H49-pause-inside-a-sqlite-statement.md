@@ -1,5 +1,7 @@
 # H49: a paused node or indexer locked SQLite's writers out (partly open)
 
+**What users can still meet.** On SQLite, a command that is paused just while it runs a statement, as by Ctrl-Z, fails every writer until it goes on or ends. So does a node or an indexer that is paused together with its child processes, as in a frozen container.
+
 **Found by** a model tester of the operator's tools, after [H7](H7-lakepin-stops-the-writers.md).
 
 **How it showed.** Of random pauses, 7 in 629 of a query node and 7 in 75 of an indexer held SQLite's lock for their whole length. PyIceberg's appends failed with "database is locked".

@@ -6,6 +6,6 @@
 
 **Cause.** A table without properties may be the index's own after a replace, so `holder` lets it keep the index from the renamed one. The copy cannot claim the index either, since nothing shows a replace.
 
-**Fix.** In [the registry](../../docs/versions.md#which-index-a-table-has), the table under the bound name has the index, with or without a stamp. Which of the two is the original is the question of [W81](W81-a-copy-takes-the-index-in-a-swap.md), and `index bind` answers it.
+**Fix.** In [the registry](../registry.md#the-five-rules), the table under the bound name has the index, with or without a stamp. Which of the two is the original is the question of [W81](W81-a-copy-takes-the-index-in-a-swap.md), and `index bind` answers it.
 
 **Test.** `test_after_a_swap_the_name_has_the_index_and_bind_moves_it`.

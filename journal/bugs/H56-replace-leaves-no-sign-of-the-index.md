@@ -7,6 +7,6 @@
 
 **Cause.** Neither the guard nor the log points at the index, and a name does not count for an index that has had a guard.
 
-**Fix.** In [the registry](../../docs/versions.md#which-index-a-table-has), a table whose stamp names no live index has the one that is bound to its name and address. An indexer there stamps it again.
+**Fix.** In [the registry](../registry.md#the-five-rules), a table whose stamp names no live index has the one that is bound to its name and address. An indexer there stamps it again.
 
 **Tests.** `test_a_new_index_outlives_a_replace_that_began_before_the_last_was_dropped` and `test_a_replace_and_another_loss_together_end_no_index`.

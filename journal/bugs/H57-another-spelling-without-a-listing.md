@@ -6,6 +6,6 @@
 
 **Cause.** If neither spelling was listed, lakepin refused to say whether they are one table.
 
-**Fix.** The rules of [the registry](../../docs/versions.md#which-index-a-table-has) load the bound name. If that fails to exist, the change of case is a rename. If it gives the same metadata file, the other spelling may search.
+**Fix.** The rules of [the registry](../registry.md#the-five-rules) load the bound name. If that fails to exist, the change of case is a rename. If it gives the same metadata file, the other spelling may search.
 
 **Test.** `test_a_rename_of_case_keeps_the_index_without_a_listing` in `tests/catalogs/test_unlisted_spellings.py`.

@@ -1,5 +1,7 @@
 # H7: lakepin stopped the lake's writers
 
+**What users can still meet.** On Hive, a command that is killed during its commit, as by SIGKILL or by the two SIGTERMs that GNU `timeout` sends, leaves writers waiting until its lock lapses. A commit of lakepin's can fail a writer's commit that is not retried, such as Spark's `ALTER TABLE`, or on REST a transaction that stays open for over a minute. The writer gets an error, and must run it again.
+
 **Found by** three model testers, and in the project's own documents. It had six ways. Five are fixed, and the slow transaction only in its usual case.
 
 | How it showed | Cause | Fix | Test in `tests/catalogs` |

@@ -5,7 +5,7 @@
 **How it showed.** A rehearsal of an upgrade, an alter or a drop in a clone of the catalog changed or deleted the original's index. Release 0.4.0 closed that for other addresses, with marks in the table and a state for each catalog.
 It stayed open for a clone at the original's address, or at an earlier one.
 
-**Fix.** With [the registry](../../docs/versions.md#which-index-a-table-has), only a bound address decides, and `index bind` retires an earlier one. At the same address:
+**Fix.** With [the registry](../registry.md#the-five-rules), only a bound address decides, and `index bind` retires an earlier one. At the same address:
 
 | The clone | Outcome |
 |---|---|

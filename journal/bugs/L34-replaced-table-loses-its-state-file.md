@@ -8,6 +8,6 @@
 
 **The first fix** copied each state to a second file while the table had no record. There was no copy if nothing had been written since the replace.
 
-**Fix.** The definition and the tags' notes are in [the registry](../../docs/versions.md#which-index-a-table-has), so the loss of the state file costs at most a rebuild.
+**Fix.** The definition and the tags' notes are in [the registry](../registry.md#the-five-rules), so the loss of the state file costs at most a rebuild.
 
 **Test.** `test_a_replace_and_another_loss_together_end_no_index`.

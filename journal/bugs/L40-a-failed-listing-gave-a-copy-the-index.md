@@ -8,6 +8,6 @@
 
 **The first fix** refused the command if no spelling was listed. It failed where the names differed in their namespaces, since the copy's was then listed, and it caused [H57](H57-another-spelling-without-a-listing.md).
 
-**Fix.** No rule of [the registry](../../docs/versions.md#which-index-a-table-has) takes a missing name in a listing for proof. While the bound name loads, no other spelling may alter or drop.
+**Fix.** No rule of [the registry](../registry.md#the-five-rules) takes a missing name in a listing for proof. While the bound name loads, no other spelling may alter or drop.
 
 **Tests.** `test_a_copy_in_a_namespace_of_like_name_takes_no_index` and `test_two_spellings_are_not_taken_for_one_while_neither_is_listed` in `tests/catalogs`.

@@ -2,7 +2,7 @@
 
 **Found by** a model tester, on real processes.
 
-**How it shows.** A user keeps the head as `paper`, and the catalog is backed up. The name is released, the index is altered, and the same head is kept as `paper` again. After a restore of the backup, the tag is searched with the new definition. That breaks invariant 3 of [versions](../../docs/versions.md#invariants).
+**How it shows.** A user keeps the head as `paper`, and the catalog is backed up. The name is released, the index is altered, and the same head is kept as `paper` again. After a restore of the backup, the tag is searched with the new definition. That breaks invariant 3 of [versions](../../docs/architecture.md#invariants).
 
 **Cause.** At a bound address, `put_note` replaces the only note of that name and snapshot. The restored table's record has the old note, but counts only if it is newer than the registry or the tag has no note.
 

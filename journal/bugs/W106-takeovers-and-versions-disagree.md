@@ -2,7 +2,7 @@
 
 **Found by** a model tester, on real processes.
 
-**How it shows.** There are three ways, which break invariant 4 of [versions](../../docs/versions.md#invariants) or the rule that older snapshots keep their definition. Tags that have a note are not affected.
+**How it shows.** There are three ways, which break invariant 4 of [versions](../../docs/architecture.md#invariants) or the rule that older snapshots keep their definition. Tags that have a note are not affected.
 
 - After an alter, `main` is rolled back and then set forward again. The snapshots in between get the new definition, and the old one again once the index's folder is lost.
 - An alter takes over beside a writer that never pauses. The snapshot just before the takeover's is served with the new definition, and with the old one once the folder is lost. In one run, that happened at two of three alters.

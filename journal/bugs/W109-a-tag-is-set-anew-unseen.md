@@ -2,7 +2,7 @@
 
 **Found by** a model tester, on real processes.
 
-**How it shows.** A tag is noted and the index is altered. While no indexer runs, an engine removes the tag and sets it again on the same snapshot. It is searched with the old definition, although [versions](../../docs/versions.md#which-version-a-query-gets) promises a new note or `not_found`.
+**How it shows.** A tag is noted and the index is altered. While no indexer runs, an engine removes the tag and sets it again on the same snapshot. It is searched with the old definition, although [versions](../publishing-without-a-race.md#which-version-a-query-gets) promises a new note or `not_found`.
 
 **Cause.** Only a release, or a planner that misses the tag, notes a removal. The metadata file without the tag would show it for as long as the metadata log lists that file, but nothing reads it. Beyond the log, nothing tells this table from one that never lost the tag, and the old definition is then the safer one.
 

@@ -9,7 +9,7 @@
 
 **The first fix** told a restore by the record's generation, and copied the definitions to a second file in the index's folder. The loss of the whole folder still undid each alter since the last `keep`.
 
-**Fix.** The definitions, and a note for each tag and snapshot, are in [the registry](../../docs/versions.md#which-index-a-table-has), outside the folder. A note outlasts its tag by 30 days, so a restore finds it.
+**Fix.** The definitions, and a note for each tag and snapshot, are in [the registry](../registry.md#the-five-rules), outside the folder. A note outlasts its tag by 30 days, so a restore finds it.
 If the registry is lost too, the table's last record heals it.
 
 **Tests.** `test_a_tag_that_a_restore_brings_back_has_its_definition` and the two that end in `where_indexers_cannot_record_it` in `tests/changes/test_kept_readings.py`.

@@ -9,6 +9,6 @@ And even a prompt write leaves a moment in which the node knows the tag and not 
 
 **The first fix** had the planner write the state after the first commit that followed such a move. With no commit at all, the old address still missed the alter.
 
-**Fix.** Nodes at every address read [the registry](../../docs/versions.md#which-index-a-table-has), and there is only one state.
+**Fix.** Nodes at every address read [the registry](../registry.md#the-five-rules), and there is only one state.
 
 **Test.** `test_an_alter_holds_at_every_address_although_the_table_never_changes`.

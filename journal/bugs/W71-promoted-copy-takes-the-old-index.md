@@ -19,7 +19,7 @@ Reading the earlier metadata files would be exact, but also ends with the log, a
 - `index drop` just after a rename removed an index that a copy of the renamed table had as good a claim to. Now each gives up only its own claim.
 - After a restore to before one index, the drop of a second brought the first back, since the drop seemed to have come late. That now takes a logged commit, or an index without a guard.
 
-**Today** the stamp goes before the name in [the registry](../../docs/versions.md#which-index-a-table-has), and no rule reads the metadata log. A table without a stamp has the index that is bound to its name. The README states that as a limit.
+**Today** the stamp goes before the name in [the registry](../registry.md#the-five-rules), and no rule reads the metadata log. A table without a stamp has the index that is bound to its name. The README states that as a limit.
 
 **Why the rest cannot be fixed.** An unindexed copy that takes its vanished original's name has the same bytes as that original after a restore from before its index, which must keep it.
 

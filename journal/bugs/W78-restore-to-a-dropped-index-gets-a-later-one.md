@@ -5,7 +5,7 @@
 **How it shows.** A table's index is dropped, and the table is restored to before the drop. A copy has its name for a while, gets an index, and is dropped. The table then has the copy's index, with the copy's definition.
 If the later index is the table's own, it does not continue the restored table, so a rename or a replace before an indexer has followed loses it again.
 
-**Fix for the second half.** In [the registry](../../docs/versions.md#which-index-a-table-has), a table with a dropped index's stamp has the index that is bound to its name, also after a replace. After a rename that no indexer has seen, it needs `index bind`.
+**Fix for the second half.** In [the registry](../registry.md#the-five-rules), a table with a dropped index's stamp has the index that is bound to its name, also after a replace. After a rename that no indexer has seen, it needs `index bind`.
 
 **Why the first cannot be fixed.** Let the table itself get that index, and be restored to the same backup again. The catalog and the store then hold the same bytes, and the table must keep its index, as in [H56](H56-replace-leaves-no-sign-of-the-index.md).
 The README states the rule as a limit. `index status` shows the index's id and definition, and `index bind --index` chooses another.

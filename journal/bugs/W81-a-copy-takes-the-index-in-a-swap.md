@@ -9,7 +9,7 @@
 **The attempt to refute that** was made by a model that wrote none of the registry. If the original has later commits than the copy, the freshest table could win. But a user who registers the table under another name and then restores it leaves those bytes too.
 A catalog's own id or time of creation could show which row was renamed. But moving a broken table aside and giving its name to a backup is the very same two renames, and there the user wants the index to stay. Only the user knows, so the proof stands.
 
-**The safest behaviour.** In [the registry](../../docs/versions.md#which-index-a-table-has) the index stays with its name, so that name's clients go on getting right answers. The other table's refusal names `index bind`, which moves the index with its kept snapshots and rebuilds nothing. The README states that as a limit.
+**The safest behaviour.** In [the registry](../registry.md#the-five-rules) the index stays with its name, so that name's clients go on getting right answers. The other table's refusal names `index bind`, which moves the index with its kept snapshots and rebuilds nothing. The README states that as a limit.
 
 **A model tester tried again to refute the proof.** Serving both names would spare the renamed table its 404, but only until either table commits, since one index follows one history. Going by the table that is written to next would let one stray write to a backup take the index. The proof stands.
 

@@ -3,8 +3,8 @@
 //! A version is a [`Root`] in the [`IndexStore`]. One small file says which versions exist
 //! ([`IndexState`]), and a [`Follower`] keeps up with it and with the table. A [`Publisher`] changes
 //! it by conditional writes, and later records it in the table's metadata. [`resolve`] finds the
-//! version for a query, and a [`Collector`] removes what no version needs. `docs/versions.md` gives
-//! the protocol and why it is safe.
+//! version for a query, and a [`Collector`] removes what no version needs. `docs/architecture.md`
+//! gives the protocol and why it is safe.
 //!
 //! Each of these layers uses only those before it: `metadata`, `stored`, `rules`, `storage`, `index`,
 //! and then `planner` and `commands`.

@@ -16,7 +16,7 @@ use tracing::{Instrument, Level};
 
 use super::access::Caller;
 use super::client::Client;
-use super::tables::{ARROW_STREAM, QUERY_ID_HEADER, TableName, query_id};
+use super::tables::{ARROW_STREAM, ArrowStream, QUERY_ID_HEADER, TableName, query_id};
 use super::{App, ErrorBody, request};
 
 /// Asks for a stream that begins at once, and tells how far it has come.
@@ -31,7 +31,7 @@ pub const PROGRESS_HEADER: &str = "lakepin-progress";
     request_body = MineRequest,
     responses(
         (status = 200, description = "One Arrow stream. If it is cut short, it is malformed",
-            content((String = "application/vnd.apache.arrow.stream"))),
+            content((ArrowStream = "application/vnd.apache.arrow.stream"))),
         (status = "default", description = "An error. 429, 503 and 504 are worth a retry", body = ErrorBody),
     ),
 )]

@@ -35,7 +35,7 @@ pub struct RunningQuery {
     pub elapsed_ms: u64,
     /// The CPU time of its calls that have ended, and its coordinator's.
     pub cpu_ms: u64,
-    /// What those calls read from the store.
+    /// What its calls that have ended read from the store.
     pub store_bytes: u64,
 }
 
@@ -46,11 +46,11 @@ pub struct ClientUsage {
     pub client: String,
     /// Its queries and batches, those under way included.
     pub queries: u64,
-    /// Those of them that got no answer.
+    /// Its queries that got no answer.
     pub failed: u64,
-    /// On all nodes together.
+    /// Its CPU time on all nodes together.
     pub cpu_ms: f64,
-    /// What they read from the store.
+    /// What its queries read from the store.
     pub store_bytes: u64,
 }
 

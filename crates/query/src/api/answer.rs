@@ -41,7 +41,7 @@ pub struct AnswerBody {
     pub index: Option<usize>,
     /// The snapshot that everything in this answer reflects. Null for a table that has none.
     pub snapshot: Option<SnapshotName>,
-    /// The same for each table that a subquery read. Send it back to read those snapshots again.
+    /// The snapshot of each table that a subquery read. Send it back to read those snapshots again.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     #[schema(value_type = BTreeMap<String, super::sides::SideAnswer>)]
     pub side_snapshots: SideNames,
@@ -190,9 +190,9 @@ pub struct Explain {
     pub segments_visited: usize,
     /// The entries that the directory of cells scanned to rank a vector search's cells.
     pub entries_scanned: u64,
-    /// The marks that its probes read there.
+    /// The marks that a vector search read in the directory of cells.
     pub marks_scanned: u64,
-    /// The cells that the search then had scanned.
+    /// The cells that a vector search scanned.
     pub cells_scanned: u64,
     /// The nodes that worked on it.
     pub nodes: usize,
@@ -204,22 +204,22 @@ pub struct Explain {
     pub store_bytes: u64,
     /// Calls to other nodes.
     pub calls: usize,
-    /// The bytes of those calls and their replies.
+    /// The bytes of calls to other nodes and their replies.
     pub call_bytes: usize,
     /// CPU time on all nodes, but for reading sockets and writing replies and the answer.
     pub cpu_ms: f64,
-    /// The part of it that went to coordinating.
+    /// The part of `cpu_ms` that went to coordinating.
     pub coordinator_cpu_ms: f64,
     /// Time from arrival to answer.
     pub elapsed_ms: f64,
-    /// The same, step by step.
+    /// The costs of each stage.
     pub stages: Vec<Stage>,
 }
 
 /// One step of a query: a round of calls to the nodes.
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
 pub struct Stage {
-    /// `subquery`, `directory`, `cells`, `example`, `prefetch`, `statistics`, `words`, `test`, `addresses`, `rank`, `scan`, `within`, `tally` or `rows`.
+    /// `subquery`, `directory`, `cells`, `marks`, `example`, `prefetch`, `statistics`, `words`, `test`, `addresses`, `rank`, `scan`, `within`, `tally` or `rows`.
     pub name: String,
     /// When it began, from the query's arrival.
     pub start_ms: f64,
@@ -227,9 +227,9 @@ pub struct Stage {
     pub elapsed_ms: f64,
     /// The nodes that answered.
     pub nodes: usize,
-    /// The segments, runs or data files that they were asked about.
+    /// The segments, runs or data files that the nodes were asked about.
     pub parts: usize,
-    /// The most waves that any of them needed.
+    /// The most waves that any node needed.
     pub waves: u32,
     /// Requests to the object store.
     pub store_requests: u64,
@@ -237,11 +237,11 @@ pub struct Stage {
     pub store_bytes: u64,
     /// Time that the nodes spent searching, summed.
     pub search_ms: f64,
-    /// The listed cells that they scanned.
+    /// The listed cells that the nodes scanned.
     pub cells: usize,
     /// Calls to other nodes, with those that were declined or repeated.
     pub calls: usize,
-    /// The bytes of those calls and their replies.
+    /// The bytes of calls to other nodes and their replies.
     pub call_bytes: usize,
     /// The CPU time of the nodes that answered, summed.
     pub cpu_ms: f64,

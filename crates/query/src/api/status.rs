@@ -38,7 +38,7 @@ pub struct TableStatus {
     pub rows: u64,
     /// The served version's segments.
     pub segments: usize,
-    /// Those of them that the directories do not cover yet, so that every query asks them.
+    /// The segments that the directories do not cover yet, so that every query asks them.
     pub uncovered_segments: usize,
     /// The size of all of the served version's index files.
     pub index_bytes: u64,
