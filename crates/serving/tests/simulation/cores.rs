@@ -2,7 +2,7 @@
 
 use lakepin_serving::admission::RunQueue;
 
-use crate::queries::Request;
+use crate::queries::{Request, SILENT_AFTER};
 use crate::schedule::{MS, Time, Trouble};
 use crate::world::{NodeEvent, World};
 
@@ -24,6 +24,8 @@ pub struct Cores {
     /// All stalls so far, to the end of the last.
     pub stolen: Time,
     stalled_until: Time,
+    /// The last time that a call would not have waited for long.
+    prompt_at: Time,
 }
 
 impl Cores {
@@ -35,6 +37,7 @@ impl Cores {
             backlog: 0,
             stolen: 0,
             stalled_until: 0,
+            prompt_at: 0,
         }
     }
 
@@ -56,6 +59,26 @@ impl Cores {
     pub fn stall_left(&self, now: Time) -> Time {
         self.stalled_until.saturating_sub(now)
     }
+
+    /// To be called before the delay grows.
+    pub fn note_delay(&mut self, now: Time) {
+        if self.delay(now) <= SILENT_AFTER {
+            self.prompt_at = now;
+        }
+    }
+
+    /// For how long it has seemed silent, if it does. No ping waits for longer than a call.
+    pub fn silent_for(&self, now: Time) -> Option<Time> {
+        (self.delay(now) > SILENT_AFTER).then(|| self.delay(now).min(now - self.prompt_at))
+    }
+
+    /// Stops all cores for some more `time`. Returns how long they then stand still.
+    fn stop(&mut self, time: Time, now: Time) -> Time {
+        self.note_delay(now);
+        self.stalled_until = self.stalled_until.max(now) + time;
+        self.stolen += time;
+        self.stall_left(now)
+    }
 }
 
 impl World {
@@ -72,10 +95,17 @@ impl World {
         let stall = STALLS.iter().find(|it| it.0 == trouble && self.nodes[node].has(trouble));
         let Some((_, mean, _)) = stall else { return };
         let time = self.exponential(*mean as f64);
-        let cores = &mut self.nodes[node].cores;
-        cores.stalled_until = cores.stalled_until.max(self.now) + time;
-        cores.stolen += time;
-        let delay = cores.stalled_until - self.now;
+        let delay = self.nodes[node].cores.stop(time, self.now);
         self.after(delay, node, NodeEvent::Resumes(trouble));
+    }
+
+    /// Takes `cpu` time from the node's calls, for a thread that waits in no queue but shares the
+    /// cores equally with them. Returns how long that takes.
+    pub fn interrupt(&mut self, node: usize, cpu: Time) -> Time {
+        let it = &mut self.nodes[node];
+        let time = cpu * it.slowness() / it.cores.count as Time;
+        let delay = it.cores.stop(time, self.now);
+        self.after(delay, node, NodeEvent::InterruptionEnds);
+        2 * delay
     }
 }

@@ -6,14 +6,12 @@ use std::time::Instant;
 use itertools::Itertools;
 use lakepin_cluster::Stage;
 use lakepin_serving::residency::*;
-use lakepin_serving::routing::Routes;
 
 use crate::queries::Request;
 use crate::schedule::{Bug, MS, Time, Trouble};
-use crate::world::{NodeEvent, World, id, index};
+use crate::sources::{LINK_BYTES_PER_US, REQUEST_BYTES};
+use crate::world::{NodeEvent, World, id};
 
-/// A node reads this fast for its queries, and as fast again for its copies.
-const LINK_BYTES_PER_US: u64 = 600;
 /// One object lies on one machine of the store, which is harsher than S3.
 const OBJECT_BYTES_PER_US: u64 = 1000;
 
@@ -27,8 +25,9 @@ pub struct Disk {
     /// Each copy under way, with its number and the bytes of the chunk that it is reading.
     copies: BTreeMap<u32, Copy>,
     copies_begun: u32,
-    /// When its link is next free, for queries and for copies.
-    link_free_at: [Time; 2],
+    /// When its link is next free, for queries, for copies and for what it sends.
+    pub link_free_at: [Time; 3],
+    pub pace: Option<Pace>,
     /// The bytes that its queries have asked of the store and still hold.
     pub cold_bytes: u64,
     /// Whether some plan has found nothing missing but what the next version adds.
@@ -52,7 +51,8 @@ struct Copy {
     /// How far it has read.
     offset: u64,
     chunk: u64,
-    is_from_peer: bool,
+    /// The peer that sends it. Once that has failed, the rest comes from the store.
+    holder: Option<usize>,
 }
 
 impl Disk {
@@ -244,33 +244,46 @@ impl World {
         let is_coming = |first: &usize| {
             self.reaches(node, *first) && self.nodes[*first].disk.protected.contains(&key)
         };
-        if urgency.yields() && !self.has_holder(node, key) && route.first().is_some_and(is_coming) {
+        let holders = route.iter().filter(|peer| self.would_send((**peer, node), key, urgency));
+        let holder = holders.copied().min_by_key(|peer| self.nodes[*peer].cores.delay(self.now));
+        if urgency.yields() && holder.is_none() && route.first().is_some_and(is_coming) {
             return self.end_copy(node, key, false);
         }
+        let in_vain = route.iter().map(|peer| self.time_in_vain((*peer, node), urgency));
+        let asking = in_vain.max().filter(|_| holder.is_none()).unwrap_or(0);
         let disk = &mut self.nodes[node].disk;
         disk.copies_begun += 1;
-        let copy = Copy {
-            number: disk.copies_begun,
-            urgency,
-            offset: disk.held(key),
-            chunk: 0,
-            is_from_peer: false,
-        };
+        let copy =
+            Copy { number: disk.copies_begun, urgency, offset: disk.held(key), chunk: 0, holder };
         disk.copies.insert(key, copy);
         self.record.note_copies(disk.copies.len());
-        self.read_chunk(node, key);
+        self.pause_copy(node, key, asking);
+    }
+
+    fn pause_copy(&mut self, node: usize, segment: u32, time: Time) {
+        let copy = self.nodes[node].disk.copies.get_mut(&segment).expect("it is under way");
+        copy.chunk = 0;
+        let copy = copy.number;
+        self.after(time, node, NodeEvent::ChunkArrives { segment, copy });
     }
 
     fn read_chunk(&mut self, node: usize, segment: u32) {
-        let is_from_peer = self.has_holder(node, segment);
         let Some(copy) = self.nodes[node].disk.copies.get_mut(&segment) else { return };
-        copy.is_from_peer = is_from_peer;
-        let at_once = if copy.urgency == Urgency::Missed { 160 << 20 } else { 32 << 20 };
-        copy.chunk = (self.table.sizes[segment as usize] - copy.offset).min(at_once);
-        let (bytes, urgency, copy) = (copy.chunk, copy.urgency, copy.number);
-        let mut delay = match is_from_peer {
-            true => self.read_peer(node, segment, bytes),
-            false => self.read_store(node, segment, bytes, true),
+        let requests = match (copy.holder, copy.urgency) {
+            (Some(_), _) => 1,
+            (None, Urgency::Missed) => 40,
+            (None, Urgency::Spare) => 4,
+            (None, _) => 8,
+        };
+        let left = self.table.sizes[segment as usize] - copy.offset;
+        copy.chunk = left.min(requests * REQUEST_BYTES);
+        let Copy { chunk: bytes, urgency, number: copy, holder, .. } = *copy;
+        let mut delay = match holder {
+            Some(peer) => self.read_peer((peer, node), segment, bytes),
+            None => {
+                let turns = if urgency.yields() { self.take_turns(node, bytes) } else { 0 };
+                turns + self.read_store(node, segment, bytes, true)
+            }
         };
         let (cores, it) = (self.schedule.workload.cores() as u16, &mut self.nodes[node]);
         if urgency == Urgency::Missed || it.disk.copies_with_all {
@@ -287,9 +300,17 @@ impl World {
 
     pub fn store_chunk(&mut self, node: usize, segment: u32, number: u32) {
         let has_store = !self.nodes[node].has(Trouble::LosesStore);
-        let copy = self.nodes[node].disk.copies.get_mut(&segment);
-        let Some(copy) = copy.filter(|copy| copy.number == number) else { return };
-        let has_come = has_store || copy.is_from_peer;
+        let copy = self.nodes[node].disk.copies.get(&segment);
+        let Some(&Copy { holder, urgency, .. }) = copy.filter(|copy| copy.number == number) else {
+            return;
+        };
+        let lost = holder.filter(|peer| !self.would_send((*peer, node), segment, urgency));
+        let copy = self.nodes[node].disk.copies.get_mut(&segment).expect("it is under way");
+        if let Some(peer) = lost {
+            copy.holder = None;
+            return self.pause_copy(node, segment, self.time_in_vain((peer, node), urgency));
+        }
+        let has_come = has_store || holder.is_some();
         copy.offset += copy.chunk;
         let (bytes, is_whole) = (copy.chunk, copy.offset == self.table.sizes[segment as usize]);
         if has_come {
@@ -311,31 +332,6 @@ impl World {
         if rest < PLAN_EVERY {
             self.after(rest.as_micros() as Time, node, NodeEvent::Plan { is_due: false });
         }
-    }
-
-    fn route_of(&self, node: usize, segment: u32) -> Vec<usize> {
-        let layout = &self.nodes[node].layout;
-        let item = layout.segments.iter().position(|other| *other == segment);
-        item.into_iter().flat_map(|item| layout.placement.nodes(item as u32)).map(index).collect()
-    }
-
-    fn has_holder(&self, node: usize, segment: u32) -> bool {
-        let mut route = self.route_of(node, segment).into_iter();
-        route.any(|peer| self.reaches(node, peer) && !self.is_cold(peer, segment))
-    }
-
-    fn reaches(&self, node: usize, peer: usize) -> bool {
-        node != peer
-            && ![node, peer].iter().any(|it| self.nodes[*it].is_away())
-            && !self.has_bug(Bug::NeverAsksPeers)
-    }
-
-    /// The judge counts such a read like one of the store.
-    fn read_peer(&mut self, node: usize, segment: u32, bytes: u64) -> Time {
-        self.record.note_read((node, false), segment, bytes, true);
-        let free_at = &mut self.nodes[node].disk.link_free_at[1];
-        *free_at = self.now.max(*free_at) + bytes / LINK_BYTES_PER_US;
-        *free_at - self.now
     }
 
     /// Evicts what is not protected, and then anything, until `bytes` more fit.

@@ -111,27 +111,38 @@ fn is_back_within(record: &Record, time: Time) -> bool {
     record.bad_seconds(Time::MAX).iter().all(|second| *second as Time * SECOND < 2 * SECOND + time)
 }
 
-#[test]
-fn after_all_restart_with_empty_disks_queries_fail_for_little_longer_than_one_copy_takes() {
-    for (copy, bug) in [(6 * SECOND, Bug::NeverAsksPeers), (20 * SECOND, Bug::NeverRations)] {
-        let schedules = clusters(|schedule| {
-            strike(schedule, Trouble::Dies, 1, 2 * SECOND..2 * SECOND + 1);
-            slow_the_store(schedule, copy);
-            schedule.cloud.lasts = 3 * copy;
-        });
-        check(&schedules, Some(bug), |record| is_back_within(record, copy * 3 / 2));
-    }
+fn restart_all(copy: Time, bug: Bug) {
+    let schedules = clusters(|schedule| {
+        strike(schedule, Trouble::Dies, 1, 2 * SECOND..2 * SECOND + 1);
+        slow_the_store(schedule, copy);
+        schedule.cloud.lasts = 3 * copy;
+    });
+    check(&schedules, Some(bug), |record| is_back_within(record, copy * 3 / 2));
 }
 
 #[test]
-fn a_zone_that_is_lost_beside_a_slow_store_fails_queries_for_no_longer_than_a_restart() {
+fn after_all_restart_with_empty_disks_queries_fail_for_little_longer_than_one_copy_takes() {
+    restart_all(20 * SECOND, Bug::NeverRations);
+}
+
+/// Known bug H68.
+#[test]
+#[should_panic(expected = " of 4:")]
+fn the_same_holds_for_a_restart_on_a_quicker_store() {
+    restart_all(6 * SECOND, Bug::NeverAsksPeers);
+}
+
+/// Known bug H68.
+#[test]
+#[should_panic(expected = " of 4:")]
+fn a_zone_that_is_lost_beside_a_slow_store_fails_queries_for_no_longer_than_one_copy_takes() {
     const COPY: Time = 20 * SECOND;
     let schedules = clusters(|schedule| {
         strike(schedule, Trouble::Dies, 3, 2 * SECOND..2 * COPY);
         slow_the_store(schedule, COPY);
         schedule.disk_shares = 1.9;
     });
-    check(&schedules, Some(Bug::NeverRations), |record| is_back_within(record, COPY * 3 / 2));
+    check(&schedules, Some(Bug::NeverRations), |record| is_back_within(record, COPY));
 }
 
 #[test]

@@ -24,7 +24,7 @@ const DECLINE_CPU: Time = 20;
 const COLD_BYTES: u64 = 2 << 20;
 const COLD_CPU_FACTOR: u64 = 6;
 const ROOM_BYTES: u64 = 1 << 30;
-const SILENT_AFTER: Time = 110 * MS;
+pub const SILENT_AFTER: Time = 110 * MS;
 
 pub struct Query {
     node: usize,
@@ -288,10 +288,10 @@ impl World {
         }
         let silent_since = &|peer: NodeId| {
             let (peer, owed_since) = (index(peer), &self.nodes[node].owed_since);
-            let is_swamped = self.nodes[peer].cores.delay(self.now) > SILENT_AFTER;
+            let swamped_for = self.nodes[peer].cores.silent_for(self.now);
             let silent_for =
                 owed_since.get(&peer).and_then(|at| self.now.checked_sub(at + SILENT_AFTER));
-            let silent_for = silent_for.or(is_swamped.then_some(0)).filter(|_| peer != node)?;
+            let silent_for = silent_for.or(swamped_for).filter(|_| peer != node)?;
             Some(now - Duration::from_micros(silent_for))
         };
         let outcome = act(&mut View { router: &mut router, silent_since, now });
@@ -455,6 +455,7 @@ impl World {
             request.cpu = self.load.call_cpu(&query.script, query.step(), items) as u32;
         }
         let cores = &mut self.nodes[node].cores;
+        cores.note_delay(self.now);
         cores.queue.push(self.epoch + Duration::from_micros(query.due), (request, self.now));
         cores.backlog += Time::from(request.cpu);
         self.start_work(node);
@@ -474,7 +475,7 @@ impl World {
                 if request.phase == Phase::New { self.take(node, request) } else { request };
             let cpu =
                 if request.phase == Phase::Answering { request.cpu.into() } else { DECLINE_CPU };
-            let slowness = if self.nodes[node].has(Trouble::Slows) { 10 } else { 1 };
+            let slowness = self.nodes[node].slowness();
             let cores = &mut self.nodes[node].cores;
             cores.free -= 1;
             let stolen = cores.stolen;

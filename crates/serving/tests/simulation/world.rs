@@ -61,6 +61,7 @@ pub enum NodeEvent {
     WorkEnds { request: Request, stolen: Time },
     Stalls(Trouble),
     Resumes(Trouble),
+    InterruptionEnds,
     ReadEnds(Request),
     StoreSends { bytes: u64 },
     Check { query: u64, stage: u8 },
@@ -153,6 +154,11 @@ impl Node {
         self.troubles.iter().any(|(other, since)| *other == trouble && *since < time)
     }
 
+    /// Its work takes this many times as long.
+    pub fn slowness(&self) -> Time {
+        if self.has(Trouble::Slows) { 10 } else { 1 }
+    }
+
     pub fn is_away(&self) -> bool {
         [Trouble::Dies, Trouble::Pauses, Trouble::LosesPeers].iter().any(|it| self.has(*it))
     }
@@ -236,6 +242,7 @@ impl World {
             NodeEvent::WorkEnds { request, stolen } => self.end_work(node, request, stolen),
             NodeEvent::Stalls(trouble) => self.stall(node, trouble),
             NodeEvent::Resumes(trouble) => self.end_stall(node, trouble),
+            NodeEvent::InterruptionEnds => self.start_work(node),
             NodeEvent::ReadEnds(request) => self.end_read(node, request),
             NodeEvent::StoreSends { bytes } => {
                 self.nodes[node].disk.reading_bytes -= bytes;
