@@ -7,14 +7,17 @@ use serde_json::Value;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
-use super::client::{Answer, Client, Failure};
+use super::client::{Answer, Client, Failure, Health};
 
 const CHECK_PAUSE: Duration = Duration::from_millis(50);
 const CHECK_LIMIT: Duration = Duration::from_millis(150);
 
+/// The node that had a query last, and what came of it.
+type Outcome = (usize, Result<Answer, Failure>);
+
 pub struct Balancer {
     client: Arc<Client>,
-    is_healthy: Vec<watch::Receiver<bool>>,
+    health: Vec<watch::Receiver<Health>>,
     _checks: JoinSet<()>,
 }
 
@@ -22,47 +25,65 @@ impl Balancer {
     pub fn start(client: Arc<Client>) -> Self {
         let mut checks = JoinSet::new();
         let start_checking = |node| {
-            let (client, (verdict, is_healthy)) = (client.clone(), watch::channel(true));
+            let (client, (verdict, health)) = (client.clone(), watch::channel(Health::Ready));
             checks.spawn(async move {
                 loop {
-                    verdict.send_replace(client.is_ready(node, CHECK_LIMIT).await);
+                    verdict.send_replace(client.health(node, CHECK_LIMIT).await);
                     tokio::time::sleep(CHECK_PAUSE).await;
                 }
             });
-            is_healthy
+            health
         };
-        let is_healthy = (0..client.nodes()).map(start_checking).collect();
-        Self { client, is_healthy, _checks: checks }
+        let health = (0..client.nodes()).map(start_checking).collect();
+        Self { client, health, _checks: checks }
     }
 
-    /// Gives the healthy nodes equal shares. A query goes to another whenever its node cannot be
-    /// reached, or fails a check meanwhile. A refusal stands.
-    pub async fn search(
-        &self,
-        number: u64,
-        request: Value,
-        deadline: Duration,
-    ) -> (usize, Result<Answer, Failure>) {
-        let mut tried = Vec::new();
-        while let Some(node) = self.pick(number, &tried) {
-            let mut is_healthy = self.is_healthy[node].clone();
-            tokio::select! {
-                outcome = self.client.search(node, request.clone(), deadline) => {
-                    if !outcome.as_ref().is_err_and(Failure::is_of_connection) {
-                        return (node, outcome);
-                    }
+    /// Gives the ready nodes equal shares. A query is sent once more, and only once, if its node
+    /// cannot be reached or falls silent. A refusal stands.
+    pub async fn search(&self, number: u64, request: Value, deadline: Duration) -> Outcome {
+        let Some(node) = self.pick(number, &[]) else {
+            return self.search_anywhere(number, request, deadline).await;
+        };
+        let mut health = self.health[node].clone();
+        tokio::select! {
+            outcome = self.client.search(node, request.clone(), deadline) => {
+                if !outcome.as_ref().is_err_and(Failure::is_of_connection) {
+                    return (node, outcome);
                 }
-                _ = is_healthy.wait_for(|is_healthy| !is_healthy) => {}
             }
-            tried.push(node);
+            _ = health.wait_for(|health| *health == Health::Silent) => {}
         }
-        let any = number as usize % self.is_healthy.len();
-        (any, self.client.search(any, request, deadline).await)
+        // Nodes fail together, and the checks of the others may not have shown it yet.
+        let mut failed = vec![node];
+        while let Some(node) = self.pick(number, &failed) {
+            if self.client.health(node, CHECK_LIMIT).await == Health::Ready {
+                return (node, self.client.search(node, request, deadline).await);
+            }
+            failed.push(node);
+        }
+        self.search_anywhere(number, request, deadline).await
     }
 
-    fn pick(&self, number: u64, tried: &[usize]) -> Option<usize> {
-        let is_fit = |node: &usize| *self.is_healthy[*node].borrow() && !tried.contains(node);
-        let fit: Vec<_> = (0..self.is_healthy.len()).filter(is_fit).collect();
+    /// While no node is ready, some balancers refuse queries and others send them to any node. So
+    /// such a query both loads a node and counts as failed.
+    async fn search_anywhere(&self, number: u64, request: Value, deadline: Duration) -> Outcome {
+        let is_refused = self.health.iter().all(|health| *health.borrow() == Health::Unready);
+        let node = number as usize % self.health.len();
+        let outcome = self.client.search(node, request, deadline).await;
+        (
+            node,
+            if is_refused {
+                Err(Failure::new("no_ready_node", "all fail /readyz"))
+            } else {
+                outcome
+            },
+        )
+    }
+
+    fn pick(&self, number: u64, except: &[usize]) -> Option<usize> {
+        let is_fit =
+            |node: &usize| *self.health[*node].borrow() == Health::Ready && !except.contains(node);
+        let fit: Vec<_> = (0..self.health.len()).filter(is_fit).collect();
         Some(fit[(number as usize).checked_rem(fit.len())?])
     }
 }

@@ -44,7 +44,7 @@ pub struct Failure {
 }
 
 impl Failure {
-    fn new(code: &str, message: impl ToString) -> Self {
+    pub fn new(code: &str, message: impl ToString) -> Self {
         Self { code: code.into(), message: message.to_string() }
     }
 
@@ -58,6 +58,14 @@ impl From<reqwest::Error> for Failure {
         let code = if error.is_timeout() { "no_answer" } else { CONNECTION };
         Self::new(code, format!("{:#}", anyhow::Error::from(error)))
     }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Health {
+    Ready,
+    /// It says so, or refuses connections.
+    Unready,
+    Silent,
 }
 
 pub struct Client {
@@ -77,9 +85,13 @@ impl Client {
         self.search_urls.len()
     }
 
-    pub async fn is_ready(&self, node: usize, limit: Duration) -> bool {
+    pub async fn health(&self, node: usize, limit: Duration) -> Health {
         let url = self.search_urls[node].join("/readyz").expect("a valid path");
-        self.http.get(url).timeout(limit).send().await.is_ok_and(|r| r.status().is_success())
+        match self.http.get(url).timeout(limit).send().await {
+            Ok(response) if response.status().is_success() => Health::Ready,
+            Err(error) if error.is_timeout() => Health::Silent,
+            _ => Health::Unready,
+        }
     }
 
     pub async fn search(
