@@ -388,3 +388,33 @@ At commit 841de3e it found no broken promise in 12,742 and 13,376 requests on on
 Nor did it at 30b85b3, in 15,821 on nine (`--seconds 170 --rate 55 --seed 8`). Those went through a partition, a pause, a destroyed node, and power losses on a query node,
 the indexers, the store and the catalog. The store's machine was too small for that load, so only 48% of them were answered.
 [The journal](fault-testing.md) has every run.
+
+## The tests that changed after release 0.4.0
+
+A model that wrote none of these changes checked them. Its own repairs to the simulation and the balancer are in the last column.
+
+| Change | Verdict | Now |
+|---|---|---|
+| The balancer resent a query at every failed check | **Easier.** A query could visit every node. The first form was wrong too, since it resent to nodes that had failed together with the first | One resend, to a node that has just passed a check, and none from a node that only drains. The scripts of 0.4.0 allowed two |
+| The restart's load goes only to nodes that exist | Harder, since half of it had gone to unused addresses. But both forms were **easier** than the scripts of 0.4.0, which failed every query until a node was ready | Such a query is sent, and counts as failed |
+| The slow store's bound went from 20 to 30 s | **Easier** | 20 s |
+| Simulated copies from peers were free, and outlived their sender | **Easier**, and it hid [H68](bugs/H68-copies-overload-their-senders.md) | They take the sender's link and its measured CPU time. A sender that fails costs the real wait, and the rest comes from the store |
+| A swamped node had always just fallen silent | **Easier** | It is silent for as long as it has been swamped, up to the length of its queue |
+| Copies that yield took no turns at the store | **Easier** | They go through the real `Pace`. The model's store still never throttles |
+| Seed 9845 passed by a new random stream | It shows nothing, and nor does 2763 | H16's expected failure tries a hundred streams |
+| A simulated node waits to be a member before it has its share | As strict. A real node always counts itself | |
+| Chunks from peers arrive while the store is lost | As strict. Real ones do | |
+| The 10,000 schedules, their load and the judge | Unchanged | |
+| The test of replicas loaded the one coordinator that turns first | **Easier** | Six coordinators again. It passed at a load of about 70, and needs over a core for its nodes |
+| `verify` is paused between SQLite's statements | As strict, as H49 has tests of its own | It also asserts that the command still runs at the expiry |
+| `a_corrupt_cache_is_read_around` | Stricter: every byte in place of four | |
+| The idle case of `no_pin_protects` | Stricter: the old case stays | |
+| The port to the paged ledger | **Easier** in one place: the random histories lost the cramped indexer without paging | They run both |
+| The port to paged deletes | As strict, with one more assertion | |
+| The marks of offsets were excused from the check of their direction | **Easier**, and needlessly | None is excused |
+| The assertion on stills, the grown tree's bound, and the corpus's limits on work | **Easier** | The first two are back as expected failures. See [B92](bugs/B92-limits-on-work-gave-way.md) |
+| The history's checker knows `max_staleness_ms` | As strict. No client of it sends that yet | |
+| `test_random_schemas` waits for the nodes after an alter | As strict. That delay was documented in 0.4.0 | |
+| `test_copies` waits for the head's version | As strict. It had meant to, and a rename beside an equally fresh copy is another case | |
+| `test_peers` waits for every node's log | The wait is as strict. But with one segment only its owners read rows, which was **easier** | The table has thirty segments |
+| `test_verify_sample` searched for a seed that misses a hit | It depended on chance | A unit test gives the miss, and the command must pass on 45 fixed seeds |

@@ -39,7 +39,7 @@ With that alone the restart passed. A new schedule then lost a zone beside such 
 | That, routing learns that the store is late, and the model bounds reads as real nodes do | 0 of 24. With other random streams, one failed for 21 s |
 
 The trace showed a loop. Calls piled up behind a copy, and filled the cores when it ended. Warm owners then seemed slower than the 250 ms that a cold node was taken to need, so up to five nodes read and copied each segment.
-That schedule was written with a bound of 20 s, and has that of the restart, 30 s. Without the ration it does not pass.
+That schedule was written with a bound of 20 s, had that of the restart, 30 s, for a while, and has 20 again. Without the ration it does not pass.
 
 ## A version that comes while nodes leave
 
@@ -63,7 +63,7 @@ These are single runs of `bench/events.py`, on 32 cores that others kept at a lo
 
 ## Has the simulation become easier?
 
-A model that had written none of it compared the simulation with that of 8ee7dcd. The 10,000 schedules, their load and the judge's bounds are unchanged. The model is easier in four ways.
+A model that had written none of it compared the simulation with that of 8ee7dcd. The 10,000 schedules, their load and the judge's bounds are unchanged. The model was easier in four ways, which [a later check](fault-testing.md#the-tests-that-changed-after-release-040) undid.
 
 - A copy from a peer costs the sender no CPU time and no bandwidth, and arrives even if the sender dies. Such copies used to queue at the store.
 - A node whose cores are swamped always seems to have just fallen silent. So the rule that takes it for absent after 250 ms never meets an overload.

@@ -80,5 +80,6 @@ def test_verify_outlasts_the_expiry_of_the_snapshot_that_it_reads(lake):
     writer.append(table, frames(100, 100))
     service.catch_up(table)
     expire(table, read)
+    assert verify.poll() is None
     verify.send_signal(signal.SIGCONT)
     assert verify.wait(timeout=60) == 0

@@ -70,10 +70,10 @@ def test_new_keys_in_a_tables_properties_reach_every_running_process(tmp_path):
         for first in range(100, 3000, 100):
             table.append(frames(first, 100))
         use_key("old")
-        service.index(table, *FRAME_INDEX)
+        service.index(table, *FRAME_INDEX, "--max-segment-rows=100")
         assert keys_in_use() == ({"old"}, {"old"})
         use_key("new")
-        # Only a segment's owner reads rows, so the searches say nothing of the other nodes.
+        # Only a segment's owner reads rows, and the hits may miss all segments of some node.
         logs = list(tmp_path.glob("service-*/node-*.log"))
         assert len(logs) == 5
         eventually(lambda: all("storage settings have changed" in it.read_text() for it in logs))

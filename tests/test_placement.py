@@ -146,14 +146,10 @@ def test_a_small_table_lies_on_sixteen_nodes_until_its_load_calls_for_replicas(l
         first = service.search(table, explain=True, **exact)
         assert max(stage["nodes"] for stage in first["explain"]["stages"]) <= 16
         eventually(lambda: holders() <= 16)
-        # The ninth node is the first to turn to a group, so even a busy machine loads it enough.
-        by_address = sorted(service.nodes, key=lambda n: int(service.urls[n].rpartition(":")[2]))
         with ThreadPoolExecutor(6) as pool:
 
             def spreads_under_load():
-                answers = pool.map(
-                    lambda n: service.search(table, n, **exact), by_address[8:9] * 30
-                )
+                answers = pool.map(lambda n: service.search(table, n, **exact), [*range(6)] * 5)
                 assert all(answer["hits"] == first["hits"] for answer in answers)
                 return holders() > 20
 

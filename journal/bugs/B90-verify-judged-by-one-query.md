@@ -6,4 +6,4 @@
 
 **Fix.** If fewer than the usual 30 queries show a low recall, `verify` measures again with 30, and judges by those.
 
-**Test.** `test_verify_does_not_fail_a_sound_index_on_one_query`.
+**Test.** `a_miss_among_few_queries_is_measured_again`, and `test_verify_does_not_fail_a_sound_index_on_one_query`.

@@ -147,9 +147,11 @@ So most schedules of over twelve nodes have not been run since the handovers. [O
 | 1054, 2728 | 5 and 4 did | The same, but the node had also lost the store. It had no jobs, and so counted as having its share | It stays a joining node |
 | 2255 | 2 did | The same, but the node planned before it was a member in its own view, which no real node does | The model now waits for that |
 | 2689 | The index was copied 5.6 times | The store was down, and the model dropped chunks that came from peers too | The model keeps them, as real nodes do |
-| 2763 | A p99 of 486 ms, and two refusals | Nothing was cold, so it is taken for a burst on disks that hold few second copies | None. Its test is expected to panic |
+| 2763 | A p99 of 486 ms, and two refusals | Nothing was cold, so it is taken for a burst on disks that hold few second copies | None. It passes with a later random stream |
 | 9469 | 2 did | A call was hedged, part of the hedge was declined, and no quicker node was left. Then the call itself was declined while the rest of the hedge was open, so nobody was asked again | The round asks again. This fault was in earlier releases too |
 
-**Tests.** In `crates/serving/tests/simulation`: `no_query_fails_after_recovery`, `most_queries_are_answered_while_both_owners_of_a_segment_are_away`, `small_disks_keep_the_only_copy_of_a_segment`, `the_p99_is_within_its_bound_in_a_burst_of_costly_queries`, and `the_p99_after_recovery_is_within_its_bound`.
+Single seeds come and go with their random streams. On the cluster of seed 9845, without any fault, 6 of 100 simulated minutes have 3 s with a p99 over 400 ms, and the worst has 514.
+
+**Tests.** In `crates/serving/tests/simulation`: `the_p99_is_within_its_bound_in_every_burst`, which is expected to fail, `no_query_fails_after_recovery`, `most_queries_are_answered_while_both_owners_of_a_segment_are_away`, `small_disks_keep_the_only_copy_of_a_segment`, `the_p99_is_within_its_bound_in_a_burst_of_costly_queries`, and `the_p99_after_recovery_is_within_its_bound`.
 In `crates/query`: `while_searches_fill_the_cores_calls_are_read_and_the_oldest_query_goes_next`.
 In `crates/serving/src`: two in `residency/plan.rs`, `nodes_that_were_cut_off_agree_on_who_reads_the_store_once_they_are_back` and `a_short_queue_before_a_lull_leaves_room_for_the_usual_load`.

@@ -209,6 +209,17 @@ mod tests {
 
     #[test]
     fn a_tree_that_grew_in_parts_fits_about_as_well_as_one_that_was_trained_whole() {
+        assert_misfit_under(1.06);
+    }
+
+    /// Known bug B92.
+    #[test]
+    #[should_panic(expected = "after < bound")]
+    fn it_fits_within_a_twentieth() {
+        assert_misfit_under(1.05);
+    }
+
+    fn assert_misfit_under(bound: f64) {
         let rng = &mut Rng::with_seed(1);
         let segments = (0..SEGMENTS).map(|_| segment(rng)).collect_vec();
         let misfit = |tree: &Tree| -> f64 {
@@ -228,7 +239,7 @@ mod tests {
             println!(
                 "{metric}: squared offsets are {before:.3} and then {after:.3} times the whole tree's"
             );
-            assert!(before > 1.8 && after < 1.06);
+            assert!(before > 1.8 && after < bound);
         }
     }
 }

@@ -218,8 +218,7 @@ fn a_rows_residual_leads_to_its_thing_in_other_scenes() {
                 let piece = fixture.piece_of(cell, values);
                 wanted += 1;
                 if let Some(mark) = found.iter().find(|it| (it.cell, it.piece) == (cell, piece)) {
-                    let cosine = || fixture.direction(cell, piece).cosine_with(&mark.signs);
-                    assert!(piece == Piece::Offset || cosine() > 0.85);
+                    assert!(fixture.direction(cell, piece).cosine_with(&mark.signs) > 0.85);
                     let key = fixture.key(query, values);
                     errors.push((mark.key - key).abs() / f64::from(mark.error));
                 }

@@ -158,15 +158,18 @@ pub fn seeds() -> std::ops::Range<u64> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn every_version_equals_its_snapshot() {
-    for seeds in seeds().collect::<Vec<_>>().chunks(8) {
+    let run_all = async |seeds: &[u64], files_in_memory| {
         let mut lake = Lake::new().await;
         let roomy = lake.indexer().await;
-        // This one hands most tasks out, matches moved rows in several rounds, and pages its ledger.
+        // This one hands most tasks out, matches moved rows in several rounds, and may page its ledger.
         lake.config.memory_bytes = 10_000;
-        lake.config.files_in_memory = Some(2);
+        lake.config.files_in_memory = files_in_memory;
         let cramped = lake.indexer().await;
         join_all(seeds.iter().map(|seed| run(&lake, *seed))).await;
         tokio::join!(roomy.stop(), cramped.stop());
+    };
+    for seeds in seeds().collect::<Vec<_>>().chunks(8) {
+        tokio::join!(run_all(seeds, None), run_all(seeds, Some(2)));
     }
 }
 

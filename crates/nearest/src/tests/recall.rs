@@ -219,6 +219,25 @@ fn rows_that_hide_in_the_noise_are_found_by_the_closer_look() {
     }
 }
 
+/// Known bug B92.
+#[test]
+#[should_panic(expected = "cells, over")]
+fn near_hits_among_noisy_stills_take_only_the_first_scan() {
+    let mut rng = Rng::with_seed(12);
+    let events = (0..10).map(|_| bell(&mut rng, 256, 0.35)).collect_vec();
+    let rows = stills_with(&mut rng, &events, 1, 0.7);
+    let rows = rows.iter().map(|row| plus(row, &[1.5; 256])).collect_vec();
+    let between = plus(&rows[5], &rows[6]).iter().map(|sum| sum / 2.0).collect_vec();
+    let Rule { first_cells, sampled_cells, plainest_cells, .. } = Rule::USUAL;
+    let first_scan = first_cells + sampled_cells + plainest_cells;
+    let cells = [(Metric::Cosine, &rows[5]), (Metric::Dot, &between)].map(|(metric, query)| {
+        let table = Table::new(metric, &rows, 80_000);
+        let (matches, budget) = (table.filter(|_| true), Budget { looks: true, ..NO_BUDGET });
+        table.search(&Ask { budget, ..table.ask(query, 10) }, &matches).cells as usize
+    });
+    assert!(cells.iter().all(|it| *it <= first_scan), "{cells:?} cells, over {first_scan}");
+}
+
 #[test]
 fn near_hits_leave_the_closer_look_few_cells() {
     let rows = walks(&mut Rng::with_seed(22), 120_000, 64);

@@ -21,11 +21,8 @@ use super::published::Published;
 use super::spinner;
 use crate::exit;
 use crate::settings::Settings;
-use recall::Recall;
+use recall::{PROMISED_RECALL, Recall, USUAL_QUERIES};
 
-const PROMISED_RECALL: f64 = 0.95;
-/// Fewer cannot fail an index, since the promise is a mean and one query may miss a hit.
-const USUAL_QUERIES: u16 = 30;
 const MOST_PASSES: usize = 3;
 
 #[derive(clap::Args)]
@@ -109,10 +106,7 @@ pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
             };
             outlasting_expiry(&catalog, &args.table, stage).await
         };
-        recall = measure(args.queries).await?;
-        if args.queries < USUAL_QUERIES && recall.iter().any(|it| it.recall < PROMISED_RECALL) {
-            recall = measure(USUAL_QUERIES).await?;
-        }
+        recall = recall::of_enough_queries(args.queries, measure).await?;
     }
     progress.finish_and_clear();
 

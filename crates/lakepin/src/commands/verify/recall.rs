@@ -21,6 +21,9 @@ use super::probes::{self, Probe};
 use super::survey;
 use crate::commands::published::Published;
 
+pub const PROMISED_RECALL: f64 = 0.95;
+/// Fewer cannot fail an index, since the promise is a mean and one query may miss a hit.
+pub const USUAL_QUERIES: u16 = 30;
 const CACHE_BYTES: u64 = 256 << 20;
 /// Fewer than a node ever sheds.
 const PARALLEL_QUERIES: usize = 8;
@@ -39,6 +42,18 @@ impl fmt::Display for Recall {
         let Self { column, kind, queries, recall } = self;
         write!(f, "{recall:.3} on {column}, {kind} ({queries} queries)")
     }
+}
+
+/// What `measure` gives for so many `queries`, unless those are few and miss the promise.
+pub async fn of_enough_queries(
+    queries: u16,
+    measure: impl AsyncFn(u16) -> anyhow::Result<Vec<Recall>>,
+) -> anyhow::Result<Vec<Recall>> {
+    let measured = measure(queries).await?;
+    if queries < USUAL_QUERIES && measured.iter().any(|it| it.recall < PROMISED_RECALL) {
+        return measure(USUAL_QUERIES).await;
+    }
+    Ok(measured)
 }
 
 pub async fn measure(
@@ -148,4 +163,22 @@ fn share_found(hits: &[Hit], Nearest(exact): &Nearest) -> f64 {
             || exact.iter().any(|(_, row)| (&row.file, row.position) == (&hit.file, hit.position))
     };
     hits.iter().filter(is_right).count() as f64 / exact.len().max(hits.len()) as f64
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// B90.
+    #[tokio::test]
+    async fn a_miss_among_few_queries_is_measured_again() {
+        for (asked, recall, judged) in [(1, 0.9, 30), (29, 0.94, 30), (1, 1.0, 1), (50, 0.9, 50)] {
+            let measure = async |queries: u16| {
+                let queries = queries.into();
+                let kind = |recall| Recall { column: String::new(), kind: "", queries, recall };
+                Ok(vec![kind(1.0), kind(recall)])
+            };
+            assert_eq!(of_enough_queries(asked, measure).await.unwrap()[1].queries, judged);
+        }
+    }
 }
