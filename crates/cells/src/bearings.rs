@@ -18,6 +18,8 @@ const NEAR_CENTROIDS: usize = 8;
 /// entries that each has in a shard.
 const NEAR_GROUPS: usize = 3;
 const NEAR_ENTRIES: usize = 256;
+/// A query within this share of the rows' distance from the table's centre is much like all others there.
+const CENTRAL: f64 = 0.5;
 
 impl Stripe<'_> {
     /// Where to probe for a `rotated` query, unless some entries have no marks. It may know its `background`.
@@ -56,13 +58,13 @@ impl Stripe<'_> {
             reach: largest.map(|lists| self.reach(lists, Tier::Bulk)).unwrap_or_default(),
             matching_share: matches.iter().map(|it| it.count as f32).sum::<f32>()
                 / entries.max(1) as f32,
-            is_remote: residual_length > reach_of_cells,
+            is_remote: residual_length > reach_of_cells || length(&point) < CENTRAL,
             of_product: seed(whitening.colour(&direction(&from_group), 1.0)),
             from_cell: seed(whitening.whiten(&from_cell, space.unit)),
             from_group: seed(whitening.whiten(&from_group, space.unit)),
             residual_length,
             group_length,
-            from_centre: dot(&point, &point).sqrt() * space.unit,
+            from_centre: length(&point) * space.unit,
         })
     }
 

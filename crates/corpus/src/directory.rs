@@ -1,25 +1,39 @@
 //! The directory of an index's segments, built as the indexers build it.
 
 use anyhow::Context;
+use bytes::Bytes;
 use itertools::Itertools;
-use lakepin_blocks::{ObjectId, Reads, Result};
+use lakepin_blocks::{ObjectId, ObjectRef, Reads, Result};
 use lakepin_cells::{CellSearch, Member, Shard, Source, Stripe, Trainer, Tree, write_shards};
 use lakepin_nearest::Report;
 use rayon::prelude::*;
 
 use crate::index::{Index, Mounted};
+use crate::kept::Kept;
 use crate::labels::VECTOR;
 
-/// One shard for each stripe.
+/// How a directory is divided.
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct Shape {
+    /// The stripes of the directory
+    #[arg(long, default_value_t = 1)]
+    stripes: u32,
+    /// The shards of each stripe
+    #[arg(long, default_value_t = 1)]
+    shards: u32,
+}
+
+/// It has one level.
 pub struct Directory {
     tree: Tree,
     shards: Vec<Shard>,
     indexes: Vec<Option<u32>>,
 }
 
-impl Directory {
-    /// Its tree is trained on so many `early` segments.
-    pub fn build(index: &Index, early: usize, stripes: u32) -> anyhow::Result<Self> {
+impl Shape {
+    /// The tree's object, and then the shards'. It is trained on so many `early` segments.
+    fn write(self, index: &Index, early: usize) -> anyhow::Result<Vec<(ObjectRef, Bytes)>> {
+        let Self { stripes, shards } = self;
         let (reads, early) = (index.reads(), &index.segments[..early]);
         let dimensions = early[0].part().dimensions().context("the table has no vectors")?;
         let cells = early.iter().map(|it| it.part().cells() as u64).sum();
@@ -35,11 +49,22 @@ impl Directory {
             Source::of_segment(&reads, &tree, &it.segment)?.with_marks(&reads, &tree, it.part())
         };
         let sources = index.segments.par_iter().map(enter).collect::<Result<Vec<_>>>()?;
-        let mut shards = Vec::new();
-        for (object, bytes) in write_shards(&tree, &sources, 1, 0..tree.stripes())? {
-            index.cache.disk.write().insert(object.id, bytes);
-            shards.push(Shard::open(&reads, object)?);
-        }
+        let shards = write_shards(&tree, &sources, shards, 0..stripes * shards)?;
+        Ok([tree.write()].into_iter().chain(shards).collect())
+    }
+}
+
+impl Directory {
+    pub fn build(index: &Index, early: usize, shape: Shape, kept: &Kept) -> anyhow::Result<Self> {
+        let (objects, mut bytes) = kept.with_bytes(&format!("{shape:?}"), || {
+            let (objects, bytes): (Vec<_>, Vec<_>) = shape.write(index, early)?.into_iter().unzip();
+            Ok((objects, bytes.concat().into()))
+        })?;
+        let stored = objects.iter().map(|it| (it.id, bytes.split_to(it.size() as usize)));
+        index.cache.disk.write().extend(stored);
+        let tree = Tree::open(&index.reads(), objects[0])?;
+        let open = |object: &ObjectRef| Shard::open(&index.reads(), *object);
+        let shards = objects[1..].par_iter().map(open).collect::<Result<Vec<_>>>()?;
         let index_of = |id: &ObjectId| {
             Some(index.segments.iter().position(|it| it.segment.id() == *id)? as u32)
         };
@@ -48,8 +73,9 @@ impl Directory {
     }
 
     pub fn stripes(&self) -> impl Iterator<Item = Stripe<'_>> {
-        (0..).zip(&self.shards).map(|(number, shard)| {
-            let members = vec![Member::new(shard, &self.indexes)];
+        let each = self.shards.len() / self.tree.stripes() as usize;
+        (0..).zip(self.shards.chunks(each)).map(|(number, shards)| {
+            let members = shards.iter().map(|it| Member::new(it, &self.indexes)).collect();
             Stripe { tree: &self.tree, number, members }
         })
     }

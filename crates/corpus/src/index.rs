@@ -3,14 +3,16 @@
 use std::sync::Arc;
 
 use anyhow::Context;
+use bytes::Bytes;
 use itertools::Itertools;
-use lakepin_blocks::{Reads, Result, UnboundedCache};
+use lakepin_blocks::{ObjectRef, Reads, Result, UnboundedCache};
 use lakepin_segment::filter::{Column, Predicate};
 use lakepin_segment::text::TextQuery;
 use lakepin_segment::vector::{Approximate, FirstLayer, Metric, Request, VectorPart};
 use lakepin_segment::{BuiltSegment, RowSet, Segment, SegmentBuilder};
 use rayon::prelude::*;
 
+use crate::kept::Kept;
 use crate::labels::{self, SCHEMA, VECTOR};
 use crate::layout::Layout;
 use crate::query::Query;
@@ -56,15 +58,22 @@ pub struct Prepared {
 }
 
 impl Index {
-    pub fn build(table: &Table, layout: &Layout, metric: Metric) -> anyhow::Result<Self> {
+    pub fn build(
+        table: &Table,
+        layout: &Layout,
+        metric: Metric,
+        kept: &Kept,
+    ) -> anyhow::Result<Self> {
         let cache = Arc::new(UnboundedCache::default());
         // A worker that waited for a build's own parallel work would start further builds meanwhile.
-        let build_alone = |rows: &Vec<usize>| {
+        let build_alone = |rows: &[usize]| {
             let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build()?;
-            let build = || pool.install(|| build(table, rows, metric, &cache));
+            let build = || pool.install(|| build(table, rows, metric));
             std::thread::scope(|scope| scope.spawn(build).join().expect("the build ends"))
         };
-        let built = layout.segments.par_iter().with_max_len(1).map(build_alone);
+        let built = layout.segments.par_iter().enumerate().with_max_len(1).map(|(number, rows)| {
+            mount(kept.with_bytes(&format!("segment {number}"), || build_alone(rows))?, &cache)
+        });
         let mut segments = built.collect::<anyhow::Result<Vec<_>>>()?;
         let (mut places, mut dead) = (vec![None; table.rows()], vec![Vec::new(); segments.len()]);
         for (segment, mounted) in (0..).zip(&segments) {
@@ -154,27 +163,25 @@ impl Index {
     }
 }
 
-fn build(
-    table: &Table,
-    rows: &[usize],
-    metric: Metric,
-    cache: &Arc<UnboundedCache>,
-) -> anyhow::Result<Mounted> {
+/// A segment's object and the table's row for each of its numbers, and then its bytes.
+type Built = ((ObjectRef, Vec<u32>), Bytes);
+
+fn build(table: &Table, rows: &[usize], metric: Metric) -> anyhow::Result<Built> {
     let mut builder = SegmentBuilder::new(&labels::columns(metric), &SCHEMA)?;
     for rows in rows.chunks(BATCH_ROWS) {
         builder.push(&labels::batch(table, rows))?;
     }
     let BuiltSegment { object, bytes, numbering } = builder.finish()?;
+    let rows = numbering.arrival_of.iter().map(|arrival| rows[*arrival as usize] as u32);
+    Ok(((object, rows.collect()), bytes))
+}
+
+fn mount(((object, rows), bytes): Built, cache: &Arc<UnboundedCache>) -> anyhow::Result<Mounted> {
     cache.disk.write().insert(object.id, bytes);
     let reads = Reads::new(cache.clone());
     let segment = Segment::open(&reads, object)?;
     let part = segment.vector(VECTOR).context("the segment has no vectors")?;
     let mut signs = FirstLayer::new(part);
     signs.extend(&reads, object.id, part, u64::MAX)?;
-    Ok(Mounted {
-        _signs: signs.share_with(part),
-        rows: numbering.arrival_of.iter().map(|arrival| rows[*arrival as usize] as u32).collect(),
-        live: RowSet::all(segment.rows()),
-        segment,
-    })
+    Ok(Mounted { _signs: signs.share_with(part), rows, live: RowSet::all(segment.rows()), segment })
 }

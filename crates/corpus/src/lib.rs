@@ -8,6 +8,7 @@
 mod case;
 mod directory;
 mod index;
+mod kept;
 mod kinds;
 mod labels;
 mod layout;
@@ -19,7 +20,8 @@ mod search;
 mod table;
 mod tables;
 mod truth;
+mod work;
 
 pub use case::{CASES, Case};
 pub use measure::{Measured, PROMISED_RECALL, Report, Settings, measure};
-pub use search::Work;
+pub use work::Work;

@@ -29,10 +29,8 @@ fn main() -> Result<ExitCode> {
     if cases.is_empty() {
         cases.extend(CASES.iter().map(ToString::to_string));
     }
-    println!(
-        "{:48} recall    marks  entries stretches   cells     rows  blocks candidates rounds looked  CPU ms",
-        "kind"
-    );
+    let titles = Work::COLUMNS.iter().map(|(title, _)| format!("{title:>7}"));
+    println!("{:40} recall {}", "kind", titles.format(" "));
     let mut outcome = ExitCode::SUCCESS;
     for name in &cases {
         let Report { rows, segments, cells, bytes, ways } =
@@ -56,16 +54,15 @@ fn main() -> Result<ExitCode> {
                 }
             }
             print(&Measured::mean("(mean)", kinds));
+            Measured::of_mix(kinds).iter().for_each(print);
         }
     }
     Ok(outcome)
 }
 
-fn print(Measured { kind, recall, work, cpu_ms }: &Measured) {
-    let Work { marks, entries, stretches, cells, rows, blocks, candidates, rounds, looked } = work;
+fn print(Measured { kind, recall, work }: &Measured) {
     let sign = if *recall < PROMISED_RECALL { '!' } else { ' ' };
-    println!(
-        "{kind:48} {recall:6.3}{sign}{marks:8.0} {entries:8.0} {stretches:9.0} {cells:7.0} {rows:8.0} \
-         {blocks:7.0} {candidates:10.1} {rounds:6.2} {looked:6.2} {cpu_ms:7.2}"
-    );
+    let values = work.values().into_iter().zip(Work::COLUMNS);
+    let values = values.map(|(value, (_, places))| format!("{value:7.places$}"));
+    println!("{kind:40} {recall:6.3}{sign}{}", values.format(" "));
 }

@@ -1,25 +1,30 @@
 //! Measures one case.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
+use clap::ValueEnum;
 use itertools::Itertools;
+use lakepin_sandbox::mix::{Kind, MixArgs};
+use lakepin_sandbox::world::{Vectors, World};
 use lakepin_segment::vector::Metric;
 use rayon::prelude::*;
 use regex::Regex;
-use rustix::time::{ClockId, clock_gettime};
 
 use crate::case::{Case, Order};
-use crate::directory::Directory;
+use crate::directory::{Directory, Shape};
 use crate::index::{Index, Prepared};
+use crate::kept::Kept;
 use crate::kinds::Aim;
 use crate::layout::Layout;
 use crate::math::scale;
 use crate::query::Query;
 use crate::random::Seed;
-use crate::search::{Way, Ways, Work, search};
+use crate::search::{Way, Ways, search};
 use crate::table::Table;
 use crate::truth::Best;
+use crate::work::{Work, timed};
 use crate::{tables, truth};
 
 /// Each kind of query must have this recall.
@@ -44,9 +49,11 @@ pub struct Settings {
     /// The rows of a segment [default: a tenth of the table, and 2,000,000 at most]
     #[arg(long)]
     pub segment_rows: Option<usize>,
-    /// The stripes of the directory
-    #[arg(long, default_value_t = 1)]
-    pub stripes: u32,
+    /// Where the index and the right hits are kept between runs. Empty it when their code changes
+    #[arg(long)]
+    pub keep: Option<PathBuf>,
+    #[command(flatten)]
+    shape: Shape,
     #[command(flatten)]
     ways: Ways,
 }
@@ -60,26 +67,32 @@ pub struct Measured {
     pub recall: f64,
     /// What the searches counted.
     pub work: Work,
-    /// Of the search alone, with all that it needs in memory.
-    pub cpu_ms: f64,
 }
 
 impl Measured {
     /// The mean of `all`, under a new name.
     pub fn mean(kind: &str, all: &[Self]) -> Self {
-        let mean = |of: fn(&Self) -> f64| all.iter().map(of).sum::<f64>() / all.len() as f64;
-        let work = Work {
-            marks: mean(|it| it.work.marks),
-            entries: mean(|it| it.work.entries),
-            stretches: mean(|it| it.work.stretches),
-            cells: mean(|it| it.work.cells),
-            rows: mean(|it| it.work.rows),
-            blocks: mean(|it| it.work.blocks),
-            candidates: mean(|it| it.work.candidates),
-            rounds: mean(|it| it.work.rounds),
-            looked: mean(|it| it.work.looked),
-        };
-        Self { kind: kind.into(), recall: mean(|it| it.recall), work, cpu_ms: mean(|it| it.cpu_ms) }
+        Self::weighed(kind, all.iter().map(|it| ((all.len() as f64).recip(), it)))
+    }
+
+    /// That of the reference mix's queries that have a vector, if `all` has any of their kinds.
+    pub fn of_mix(all: &[Self]) -> Option<Self> {
+        let world = World::new(0, 1, Vectors::Gaussian);
+        let shares = all.iter().filter_map(|it| {
+            let kind = Kind::from_str(it.kind.strip_prefix("mix: ")?, false).ok()?;
+            Some((MixArgs { kinds: Vec::new(), query_seed: 0 }.share(&world, kind), it))
+        });
+        let whole: f64 = shares.clone().map(|(share, _)| share).sum();
+        (whole > 0.0).then(|| Self::weighed("(the mix)", shares.map(|it| (it.0 / whole, it.1))))
+    }
+
+    fn weighed<'a>(kind: &str, shares: impl Iterator<Item = (f64, &'a Self)>) -> Self {
+        let (mut recall, mut work) = (0.0, Work::default());
+        for (share, one) in shares {
+            (recall, work) = (recall + share * one.recall, work.plus(share, one.work));
+        }
+        // A sum's rounding must not decide whether it keeps the promise.
+        Self { kind: kind.into(), recall: (recall * 1e9).round() / 1e9, work }
     }
 }
 
@@ -102,8 +115,11 @@ pub fn measure(case: &Case, settings: &Settings) -> Result<Report> {
     ensure!(settings.rows >= LEAST_ROWS, "a table needs at least {LEAST_ROWS} rows");
     ensure!(settings.queries > 0, "each kind needs a query");
     let (table, layout) = table_of(case, settings)?;
-    let index = Index::build(&table, &layout, case.metric)?;
-    let directory = Directory::build(&index, layout.early, settings.stripes)?;
+    let name = format!("{case:?}{:?}", (settings.rows, settings.seed, settings.segment_rows));
+    let name = xxhash_rust::xxh3::xxh3_64(name.as_bytes()).to_string();
+    let kept = Kept(settings.keep.as_ref().map(|folder| folder.join(name)));
+    let index = Index::build(&table, &layout, case.metric, &kept)?;
+    let directory = Directory::build(&index, layout.early, settings.shape, &kept)?;
     drop(layout);
 
     let kinds = table.kinds.iter().filter(|(name, _)| settings.kinds.is_match(name)).collect_vec();
@@ -114,15 +130,17 @@ pub fn measure(case: &Case, settings: &Settings) -> Result<Report> {
     };
     let numbers = (0..kinds.len() * settings.queries).into_par_iter();
     let queries = numbers.map(prepare).collect::<Result<Vec<_>>>()?;
-    let right = truth::right_hits(&table, &index, &queries)?;
+    let names = kinds.iter().map(|(name, _)| format!("{} of {name}", settings.queries));
+    let by_kind = names.zip(queries.chunks(settings.queries)).collect_vec();
+    let right = right_hits(&table, &index, &by_kind, &kept)?;
 
     let run = |way: &Way| {
         let run_one = |((query, prepared), right): (&(Query, Prepared), &Best)| {
-            let started = thread_cpu_ms();
-            let (candidates, work) = search(&index, &directory, prepared, way)?;
-            let cpu_ms = thread_cpu_ms() - started;
+            let mut cpu_ms = 0.0;
+            let (candidates, work) =
+                timed(&mut cpu_ms, || search(&index, &directory, prepared, way))?;
             let recall = right.recall(&table, case.metric, query, &candidates);
-            Ok(Measured { kind: String::new(), recall, work, cpu_ms })
+            Ok(Measured { kind: String::new(), recall, work: Work { cpu_ms, ..work } })
         };
         let measured = queries.par_iter().zip(&right).with_max_len(1).map(run_one);
         let measured = measured.collect::<Result<Vec<_>>>()?;
@@ -139,6 +157,26 @@ pub fn measure(case: &Case, settings: &Settings) -> Result<Report> {
         bytes: index.cache.disk.read().values().map(|object| object.len()).sum(),
         ways: settings.ways.each().iter().map(run).collect::<Result<_>>()?,
     })
+}
+
+/// Those of each query of some named `kinds`. One pass finds all that were not kept.
+fn right_hits(
+    table: &Table,
+    index: &Index,
+    kinds: &[(String, &[(Query, Prepared)])],
+    kept: &Kept,
+) -> Result<Vec<Best>> {
+    let new = kinds.iter().filter(|(name, _)| kept.get::<Vec<Best>>(name).is_none());
+    let new = new.flat_map(|(_, queries)| *queries).collect_vec();
+    let found = (!new.is_empty()).then(|| truth::right_hits(table, index, &new)).transpose()?;
+    let (mut found, mut all) = (found.into_iter().flatten(), Vec::new());
+    for (name, queries) in kinds {
+        let own =
+            kept.get(name).unwrap_or_else(|| found.by_ref().take(queries.len()).collect_vec());
+        kept.put(name, &own)?;
+        all.extend(own);
+    }
+    Ok(all)
 }
 
 fn table_of(case: &Case, settings: &Settings) -> Result<(Table, Layout)> {
@@ -183,9 +221,4 @@ fn with_varied_lengths(table: Table) -> Table {
             scale(row, rare * (of_episode + 0.1 * rng.normal()).exp());
         }
     })
-}
-
-fn thread_cpu_ms() -> f64 {
-    let time = clock_gettime(ClockId::ThreadCPUTime);
-    time.tv_sec as f64 * 1e3 + time.tv_nsec as f64 / 1e6
 }

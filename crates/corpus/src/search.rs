@@ -1,5 +1,6 @@
 //! Carries out the rounds of a search as the nodes would, and counts its work.
 
+use std::num::NonZeroU32;
 use std::sync::Arc;
 
 use anyhow::Context;
@@ -12,32 +13,10 @@ use lakepin_segment::{Address, RowSet};
 
 use crate::directory::Directory;
 use crate::index::{Index, Prepared};
+use crate::work::{Work, timed};
 
 /// A table counts as having so many rows, where the directory is to rank its cells.
 const LARGE_TABLE_ROWS: u64 = 100_000_000;
-
-/// What one search did, or the mean of several.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Work {
-    /// The marks that it read in the directory.
-    pub marks: f64,
-    /// The entries that it scored there.
-    pub entries: f64,
-    /// The stretches that it scored in the segments.
-    pub stretches: f64,
-    /// The cells that it scanned.
-    pub cells: f64,
-    /// The rows whose signs it scored.
-    pub rows: f64,
-    /// The blocks of the second layer that it read.
-    pub blocks: f64,
-    /// The rows whose true vectors it needs.
-    pub candidates: f64,
-    /// Its rounds of calls.
-    pub rounds: f64,
-    /// 1 if it took the closer look.
-    pub looked: f64,
-}
 
 /// The flags that say how to search.
 #[derive(Clone, clap::Args)]
@@ -48,6 +27,9 @@ pub struct Ways {
     /// Changes to the usual rule, such as `aim=0.5,first_cells=64`. Each that is given is measured
     #[arg(long, value_parser = changed_rule, default_value = "")]
     rule: Vec<(String, Rule)>,
+    /// To how many holders the segments are dealt
+    #[arg(long, default_value = "1")]
+    nodes: NonZeroU32,
 }
 
 fn changed_rule(changes: &str) -> anyhow::Result<(String, Rule)> {
@@ -73,6 +55,7 @@ enum Ranker {
 pub struct Way {
     ranker: Ranker,
     rule: (String, Rule),
+    nodes: NonZeroU32,
 }
 
 impl std::fmt::Debug for Way {
@@ -84,7 +67,7 @@ impl std::fmt::Debug for Way {
 impl Ways {
     pub fn each(&self) -> Vec<Way> {
         let pairs = self.ranker.iter().cartesian_product(&self.rule);
-        pairs.map(|(&ranker, rule)| Way { ranker, rule: rule.clone() }).collect()
+        pairs.map(|(&ranker, rule)| Way { ranker, rule: rule.clone(), nodes: self.nodes }).collect()
     }
 }
 
@@ -107,30 +90,46 @@ pub fn search(
     };
     let mut search =
         Search::by(way.rule.1, prepared.request.clone(), prepared.background.clone(), coverage);
-    let reads = index.reads();
+    let (reads, mut work) = (index.reads(), Work::default());
     while let Some(Step { round, inquiry }) = search.step().cloned() {
-        let request = search.request();
-        let found = round.map(|(round, segments)| {
-            in_segments(index, &reads, prepared, &segments.iter().collect_vec(), request, &round)
-        });
-        let reports = inquiry.map(|inquiry| {
+        let (request, mut found, mut reports) = (search.request(), Vec::new(), Vec::new());
+        if let Some((round, segments)) = round {
+            let held = segments.iter().into_group_map_by(|segment| *segment % way.nodes);
+            for own in held.into_values().sorted() {
+                let round = round.for_segments(&own);
+                let run = || in_segments(index, &reads, prepared, &own, request, &round);
+                found.push(timed(&mut work.scan_ms, run)?);
+            }
+            work.visits += f64::from(segments.len());
+            if let Round::Scan { cells, .. } = &round {
+                work.named += cells.len() as f64;
+            }
+        }
+        if let Some(inquiry) = inquiry {
             let (filter, text) = (prepared.filter.clone(), prepared.text.clone());
             let (request, is_distinct) = (request.clone(), prepared.groups.is_some());
-            directory.answer(&reads, &CellSearch { filter, text, request, is_distinct, inquiry })
-        });
-        search.advance(found.transpose()?, reports.transpose()?.unwrap_or_default());
+            let ms = if inquiry.cells > 0 { &mut work.list_ms } else { &mut work.probe_ms };
+            let asked = CellSearch { filter, text, request, is_distinct, inquiry };
+            reports = timed(ms, || directory.answer(&reads, &asked))?;
+            let listings = reports.iter().flat_map(|it| &it.listing);
+            work.listed +=
+                listings.map(|it| it.cells.len() + it.surrounding.len()).sum::<usize>() as f64;
+        }
+        work.calls += (found.len() + reports.len()) as f64;
+        search.advance(found, reports);
     }
-    let (work, candidates) = (search.work(), search.finish());
+    let (counted, candidates) = (search.work(), search.finish());
     let work = Work {
-        marks: work.marks as f64,
-        entries: work.entries as f64,
-        stretches: work.stretches as f64,
-        cells: work.cells as f64,
-        rows: work.rows as f64,
-        blocks: work.blocks as f64,
+        marks: counted.marks as f64,
+        entries: counted.entries as f64,
+        stretches: counted.stretches as f64,
+        cells: counted.cells as f64,
+        rows: counted.rows as f64,
+        blocks: counted.blocks as f64,
         candidates: candidates.len() as f64,
-        rounds: work.steps.into(),
-        looked: work.has_looked.into(),
+        rounds: counted.steps.into(),
+        looked: counted.has_looked.into(),
+        ..work
     };
     Ok((candidates, work))
 }

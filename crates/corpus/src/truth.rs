@@ -16,7 +16,7 @@ const BLOCK_ROWS: usize = 2000;
 const ROUNDING: f32 = 1e-5;
 
 /// The best scores so far, in ascending order, each with its row or group.
-#[derive(Clone)]
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
 pub struct Best {
     limit: usize,
     hits: Vec<(f64, u64)>,
@@ -72,7 +72,7 @@ struct Seeker<'a> {
 pub fn right_hits(
     table: &Table,
     index: &Index,
-    queries: &[(Query, Prepared)],
+    queries: &[&(Query, Prepared)],
 ) -> Result<Vec<Best>> {
     let seekers = queries.par_iter().map(|(Query { values, .. }, prepared)| {
         let (reads, segments) = (index.reads(), 0..index.segments.len() as u32);

@@ -96,6 +96,13 @@ fn the_same_where_segments_rank_their_own_cells() {
     hold_with(flags, "common-mean:l2:commits", "^random direction$", (174_000, 1680, 4.4));
 }
 
+/// W114.
+#[test]
+fn a_mean_of_rows_near_a_cell_of_unrelated_ones() {
+    let flags = "--rows=500000 --seed=201 --queries=26 --stripes=3";
+    hold_with(flags, "common-mean:dot:commits", "^mean of 20 rows$", (208_000, 1960, 3.4));
+}
+
 /// W100.
 #[test]
 fn the_best_row_of_each_of_a_few_groups() {

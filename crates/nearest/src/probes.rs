@@ -81,7 +81,7 @@ pub struct Bearings {
     /// The residual that has the greatest product with it.
     pub of_product: Seed,
     /// Whether it belongs to no cell, as a prompt does. It then lies further from all than from the table's
-    /// centre, or than rows do from that.
+    /// centre, or than rows do from that. Or it lies near that centre, where only a cell of unrelated rows has its centroid.
     pub is_remote: bool,
 }
 
