@@ -103,6 +103,13 @@ fn a_mean_of_rows_near_a_cell_of_unrelated_ones() {
     hold_with(flags, "common-mean:dot:commits", "^mean of 20 rows$", (208_000, 1960, 3.4));
 }
 
+/// W115.
+#[test]
+fn faint_things_in_wide_stretches() {
+    let flags = "--rows=500000 --seed=202 --queries=20 --ranker=cheapest";
+    hold_with(flags, "concepts:dot:shuffled", "^rare: prompt$", (900_000, 14_300, 6.2));
+}
+
 /// W100.
 #[test]
 fn the_best_row_of_each_of_a_few_groups() {

@@ -101,7 +101,7 @@ impl Scans {
 
     /// What the cells that have a `key` have shown. Whether a cell that its radius rules out was scanned
     /// depends on its holder, so none counts.
-    pub fn evidence(&self, key: impl Fn(&CellId) -> Option<f64>) -> Evidence {
+    pub fn evidence(&self, is_close: bool, key: impl Fn(&CellId) -> Option<f64>) -> Evidence {
         let (cut, best) = match self.guessed_too_low() {
             Some(glance) => (self.request.ceiling.min(glance.bar), glance.cells.clone()),
             None => (self.request.ceiling, self.candidates.iter().map(|it| it.cell).collect()),
@@ -120,6 +120,7 @@ impl Scans {
         }
         Evidence {
             by_chance: radii / bests.len() as f64 / (self.request.query.values.len() as f64).sqrt(),
+            is_close,
             cut: key_of(cut),
             hit_cells: cells(self.request.limit).count(),
             winners: cells(usize::MAX).map(|it| key(&it).unwrap_or(f64::NEG_INFINITY)).collect(),

@@ -252,7 +252,7 @@ impl Search {
         } else if self.request().exhaustive {
             return Some(self.scan_all());
         }
-        let evidence = self.scans.evidence(|cell| self.ranking.key(cell));
+        let evidence = self.scans.evidence(self.is_looking(), |cell| self.ranking.key(cell));
         // Only a stripe names the tight cells that wide ones have pushed off a ranking.
         let is_crowded = self.ranking.surrounding.due(evidence.cut) > self.rule.first_cells;
         if let Marks::Probed(trail) = &self.marks

@@ -36,6 +36,8 @@ pub(crate) struct Evidence {
     pub cut: f64,
     /// How far a row would usually lie from its key, if rows spread evenly along all axes.
     pub by_chance: f64,
+    /// Whether the keys are those of stretches.
+    pub is_close: bool,
     /// The keys of the cells whose rows may be among the best.
     pub winners: Vec<f64>,
     /// How many of those cells hold the very best.
@@ -165,6 +167,7 @@ impl Gaps {
         let deviation = for_fewness * deviations.fold(f64::MIN_POSITIVE, f64::max);
         let tail =
             (deviation / evidence.by_chance / rule.even_gaps).max(1.0).min(rule.longest_tail);
+        let tail = if evidence.is_close { rule.looked_tail } else { tail };
         Some(Self { share: count as f64 / cells.max(count) as f64, slope, median, deviation, tail })
     }
 
@@ -228,6 +231,7 @@ mod tests {
                 winners,
                 hit_cells: 10,
                 by_chance: 1.0,
+                is_close: false,
                 last_in_reach: f64::INFINITY,
                 bests,
             };
@@ -266,6 +270,7 @@ mod tests {
                         winners: winners.iter().map(|it| it.0).collect(),
                         hit_cells: winners.len(),
                         by_chance: noise,
+                        is_close: false,
                         last_in_reach: bests.last().map_or(f64::NEG_INFINITY, |it| it.0),
                         bests,
                     };
