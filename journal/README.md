@@ -96,7 +96,7 @@ at which it was written, even where its design is current. [The docs](../README.
 | [tagging-before-serving](tagging-before-serving.md) | Tagging a snapshot before it is served | Current |
 | [registry](registry.md) | Which index a table has, among copies, clones and restores | Current |
 | [checking-the-registry](checking-the-registry.md) | What a model and a simulation found in the registry | Current |
-| [definitions](definitions.md) | Recording the definition of a snapshot or a tag once | Not built |
+| [definitions](definitions.md) | Which definition a snapshot or a tag has | A kept tag bears its definition, and a takeover is confirmed |
 | [whose-index](whose-index.md) | Telling copies and clones apart by their traces | Replaced by [registry](registry.md) |
 | [migration](migration.md) | Bringing the indexes of earlier releases to format 5 | Current |
 | [what-may-delete](what-may-delete.md) | Every deletion and overwrite of an index's files, and what authorises it | Current |

@@ -1,33 +1,70 @@
-# Recording a definition once
-
-**This design is not built.** It was judged only by reading the code and the tests.
+# Which definition a snapshot or a tag has
 
 ## The problem
 
-Which definition a snapshot or a tag has is worked out afresh from several traces: the versions in the state, the takeovers, the tags' notes, their removals, the record and the metadata log.
-Each fix added a trace or a rule, and each was followed by new cases: [W95](bugs/W95-a-kept-snapshot-gets-another-definition.md) to W97, and then W105 to W110 and W112. They have two causes.
+A snapshot has the definition with which it was last served as the head. A tag has the one that its snapshot had when the tag was set.
+Both were worked out from several traces. Each fix added a trace or a rule, and new cases followed: [W95](bugs/W95-a-kept-snapshot-gets-another-definition.md) to W97, W105 to W110, W112 and W113. They had two causes.
 
-- A takeover names a moment, and "after that moment" means nothing once a restore has given the table two histories. That was W106 and W107. The takeovers now decide for every version but the current one, and are corrected where they differ from what is served.
-- A tag has no identity. Its name and snapshot can stand for several tags in turn, and the registry, which no restore takes back, has to guess which one a table shows. That is W105, W109, W110 and W112, which are open.
+- **A tag has no identity.** A name on a snapshot can be several tags in turn. No restore takes the registry back, so it had to guess which one a table shows, from removals, successors and addresses.
+- **A takeover is two writes,** to the registry and to the state. Nothing said afterwards whether the second had happened.
 
-## The options
+## The options for tags
 
-| Option | What it would fix | What it costs |
+| Option | What it fixes | What it costs |
 |---|---|---|
 | More rules about removals | Each case that is known | It is what bred these cases |
-| A name and a snapshot have one definition for ever. `keep` refuses to reuse the pair after an alter, and advises another name | All four. Removals, successors and doubts go, and with them `index/retagged.rs` | A tag that an engine sets anew has its old definition, so the promise changes. W109 and W110 end only by that change |
-| `keep` writes the definition into the table's properties, in the commit that sets the tag, and a release removes both | W105, W110 and W112, since a restore or a clone takes the tag and its definition along together | It says nothing of an engine's tags. A replace removes the properties, so the registry must still hold a copy |
-| Each snapshot's definition is listed, and none is inferred from a moment | The takeovers' moments, and their corrections | A write of the registry with each publication, and a record that grows with the table's history |
+| A name on a snapshot has one definition for ever | All cases | A weaker promise: a tag that is set anew has the old definition |
+| `keep` writes the definition into the table's properties, in the commit that sets the tag | W105, W110 and W112 | A replace removes the properties and leaves the tag. An engine removes the tag and leaves the properties. A planner's late commit overwrites them |
+| **`keep` writes it into the tag** | All cases of kept tags, without the metadata log, an address or the registry's note | A kept tag's age is no longer exactly 2⁶³ − 1 |
+| The planner does so for engines' tags too | All cases, where it may commit | It would change when the user's tags expire |
+| **An engine's tag is traced through the metadata log** | Its cases, for as long as the log lasts | Reads of metadata files, where the answer depends on them |
 
-## The choice
+The two in bold are built. The others were judged by reading.
 
-Take the third option, with a refusal in place of every guess.
+## The model for tags
 
-1. The registry lists each definition that a name has had on a snapshot, and never replaces one.
-2. If the table's property names one of them, the tag has that.
-3. Otherwise, if the list has just one, the tag has that.
-4. Otherwise the tag gets `not_found` until it is kept again.
+A tag has one field that its writer may choose, its maximum age. `keep` sets that to 2⁶³ − 1 ms less the *mark*, a 40-bit digest of the name, the snapshot, the definition and the later schema.
+That is still 292 million years. The mark goes wherever the tag goes and ends with it. The tags that 0.4.0 kept have the mark 0, which the migration notes.
 
-A release, or a planner that misses the tag, adds the definition that a new tag would get to the list. Nothing then depends on addresses or on the metadata log.
-W109 stays, because a tag that is removed and set again unseen leaves the same table. Only the metadata log could show it, for a while.
-The price is more refusals for engines' tags that are reused across an alter, and for any reused name on a table without commits.
+The registry has a note for each tag that a name has been on a snapshot, and no note replaces another. `rules/tags.rs` chooses among them.
+
+1. A mark decides alone.
+2. If all notes agree with what a new tag would get, there is nothing to decide. That holds unless the snapshot was the head at an alter or a change of columns, after the name was first set.
+3. Otherwise the metadata log is read backwards, to a file in which a planner saw the tag or to one that lacks it. In the second case the tag gets the definition of the time when it was set.
+4. If the log ends first, it is the tag that was seen last. But it gets `not_found` if it was missed since, or if it may be a tag with another definition and the table's record does not confirm the last one. `keep` then gives it today's.
+
+Under rule 3 the planner renews its sighting every 16 commits, or after half the log. So a node reads at most about 16 metadata files for its first query of such a tag, and each later file once.
+
+## The model for takeovers
+
+The planner *announces* a takeover in the registry, publishes its version, and then *confirms* it. An announced one counts only while the state's current version is its own, so one that was cut short never does, and an alter has nothing to withdraw.
+The confirmation notes the state's generation. An older state, from the table's record or a backup, counts as lost, because its versions would undo the takeover. That costs a rebuild where the folder is lost in the minutes before the table records an alter.
+
+A takeover names a moment, which means little once a restore has given the table two histories. So each publication still corrects the takeovers where they differ from what is served.
+Listing every snapshot's definition instead would take a write of the registry for each publication.
+
+## What cannot be known
+
+Take a table with an engine's tag, and an index that was altered since. The indexers stop. In one history an engine removes the tag and sets it again on the same snapshot. In the other it makes two commits that change nothing.
+In both, more commits follow than the metadata log holds. The two tables then differ only in the random names of their files, the index's files are the same, and the metadata files that differed may be deleted.
+Any reader gives both the same answer. The second history is an ordinary outage, in which the tag must keep its definition, so it keeps it in both.
+
+The same holds for a tag that no indexer ever saw: once the log has forgotten its setting, nothing says whether that was before an alter. It gets the definition that its snapshot has when it is first seen.
+Between two histories of a table, only the times and numbers of their metadata files say what came first. None of this applies to a tag of `keep`.
+
+Two files cannot be written at once. If the planner dies between publishing and confirming, and the state is lost before another planner or the table's record has it, no trace of that takeover is left. The alter is then carried out again.
+
+## How it was checked
+
+`scenarios/tag_histories.rs` runs the real code through random histories of 40 events: tags, removals, `keep`, releases, alters, backups, restores, resets of the properties, an overflowing log, and planners at three addresses, one of them a clone's.
+A third of the tables take no commits. After each event, four addresses must give the model's definition, and may refuse only an engine's tag whose trail has left the log. CI runs 100 seeds, and `TAG_SEEDS=1500` passed too.
+
+## Wrong guesses
+
+The random histories refuted three drafts of rule 3.
+
+| An unseen tag from a backup or a clone has the definition… | Refuted by |
+|---|---|
+| …of its table's record, as it had before | A clone's record stays old, so a tag that was set there after the alter got the old one. 1 of 60 seeds |
+| …of the first note that was still fresh after it was set | With three definitions, the first may have no note |
+| …from before the takeovers whose metadata files are later | A table without commits has no new file at an alter. 5 of 1,500 seeds. A takeover now also names the latest file that a planner has noted in any history |

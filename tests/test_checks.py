@@ -264,7 +264,7 @@ def test_a_kept_snapshot_gives_the_same_export_after_changes_and_expiry(lake, tm
         return [name for name, ref in table.refresh().refs().items() if ref.snapshot_id == first]
 
     eventually(lambda: holders() == ["training"])
-    assert table.refs()["training"].max_ref_age_ms == 2**63 - 1
+    assert table.refs()["training"].max_ref_age_ms >= 2**63 - 2**40
     table.maintenance.expire_snapshots().older_than(datetime.now(UTC)).commit()
     assert export("--ref=training") == exported
     assert len(export()) < len(exported)

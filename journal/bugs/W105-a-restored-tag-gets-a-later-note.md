@@ -6,4 +6,6 @@
 
 **Cause.** At a bound address, `put_note` replaces the only note of that name and snapshot. The restored table's record has the old note, but counts only if it is newer than the registry or the tag has no note.
 
+**Fix.** A tag of `keep` bears a mark that names its definition, and no note replaces another. See [definitions](../definitions.md).
+
 **Tests.** `test_a_restore_brings_back_the_definition_of_a_name_that_was_kept_again`.

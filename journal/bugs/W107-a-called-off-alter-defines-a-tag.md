@@ -8,6 +8,6 @@
 
 **Fix.** An alter that calls off or replaces a pending definition withdraws that one's takeover, in the same write of the registry. It appends a takeover that gives the same snapshots back to the serving definition, since a record would bring back one that was removed.
 
-**Limits.** A snapshot that is kept while the alter is still pending gets the pending definition, and keeps it. A state that was written again from a record older than a takeover looks like one that never had it, so an alter during that rebuild withdraws a takeover that did serve.
+That left two cases, so the fix of [W113](W113-an-alter-during-a-rebuild.md) has replaced it.
 
-**Tests.** `test_an_alter_that_was_called_off_defines_no_later_tag` and `an_alter_withdraws_the_takeover_that_was_cut_short`.
+**Tests.** `test_an_alter_that_was_called_off_defines_no_later_tag` and `a_takeover_that_was_cut_short_defines_no_later_snapshot`.

@@ -6,4 +6,6 @@
 
 **Cause.** `put_note` forgets only the removal that decides at its own address, and the open ones of its own catalog. The other address's removal outlives the note that it was about, and there it puts the new note in doubt or replaces it with an outdated successor. Where that version still exists, the node answers with the successor's definition, as one random history showed twice.
 
+**Fix.** The mark of a kept tag decides alone, at every address. Successors are gone. See [definitions](../definitions.md).
+
 **Tests.** `test_what_an_unbound_address_did_to_a_name_does_not_spoil_a_later_keep`.

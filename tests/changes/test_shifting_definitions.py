@@ -8,12 +8,8 @@ import pytest
 from changes import writer
 from changes.catalogs import NAME, await_record, outlast_the_log, point_at, stop
 from changes.checks import index_folder, outcome
-from harness import eventually, known_bug
+from harness import eventually
 from harness.rest import RestCatalog
-
-
-def with_and_without(trigger, bug):
-    return pytest.mark.parametrize(trigger, [False, pytest.param(True, marks=known_bug(bug))])
 
 
 class Story:
@@ -68,7 +64,7 @@ def story(own_service):
     return Story(own_service(nodes=1, memory="0", disk="0"))
 
 
-@with_and_without("is_kept_again", "W105")
+@pytest.mark.parametrize("is_kept_again", [False, True])
 def test_a_restore_brings_back_the_definition_of_a_name_that_was_kept_again(story, is_kept_again):
     story.lake.lakepin("keep", NAME, "paper")
     backup = story.table.refresh().metadata_location
@@ -128,10 +124,33 @@ def test_an_alter_that_was_called_off_defines_no_later_tag(story, dies_midway):
     indexer.kill()
     indexer.wait()
     lake.store("faults", [])
+    lake.lakepin("keep", NAME, "draft", f"--snapshot={story.append()}")
     lake.lakepin("index", "alter", NAME, "--stem=")
     lake.lakepin("keep", NAME, "paper", f"--snapshot={story.append()}")
     story.service.start_indexer(0)
-    assert story.stemmed(ref="paper") == 0
+    assert story.stemmed(ref="paper") == story.stemmed(ref="draft") == 0
+
+
+@pytest.mark.parametrize("is_altered_again", [False, True])
+def test_a_record_from_before_a_takeover_does_not_undo_it(story, is_altered_again):
+    lake, table = story.lake, story.table
+    second = story.commit()
+    await_record(lake, table)
+    older = {key: it for key, it in table.refresh().properties.items() if key != "lakepin.record"}
+    story.stem("a")
+    snapshots = [story.first, second, story.commit()]
+    story.commit()
+    folder = index_folder(lake, table)
+    stop(story.service.indexers[0])
+    newer = set(table.refresh().properties) - set(older) - {"lakepin.record"}
+    table.transaction().remove_properties(*newer).set_properties(older).commit_transaction()
+    shutil.rmtree(folder)
+    if is_altered_again:
+        lake.lakepin("index", "alter", NAME, "--stem=a,b")
+    story.service.restart_node(0)
+    story.service.start_indexer(0)
+    assert story.stemmed() in (1, 1 + is_altered_again)
+    assert story.exact(*snapshots) == [0, 1, 1]
 
 
 @pytest.mark.parametrize("is_kept", [False, True])
@@ -147,9 +166,12 @@ def test_a_snapshot_that_is_built_again_does_not_take_its_tags_definition(story,
     assert story.exact(story.first, second) == before
 
 
-@with_and_without("is_unseen", "W109")
-def test_a_tag_that_an_engine_sets_anew_gets_the_new_definition(story, is_unseen):
-    story.lake.lakepin("keep", NAME, "paper")
+@pytest.mark.parametrize("is_kept", [False, True])
+@pytest.mark.parametrize("is_unseen", [False, True])
+def test_a_tag_that_an_engine_sets_anew_gets_the_new_definition(story, is_unseen, is_kept):
+    story.table.refresh().manage_snapshots().create_tag(story.first, "paper").commit()
+    if is_kept:
+        story.lake.lakepin("keep", NAME, "paper")
     story.stem("a")
     stop(story.service.indexers[0])
     if is_unseen:
@@ -169,7 +191,7 @@ def unbound(own_lake):
         yield uri
 
 
-@with_and_without("is_forgotten", "W110")
+@pytest.mark.parametrize("is_forgotten", [False, True])
 def test_a_tag_that_follows_a_release_at_an_unbound_address_never_has_the_old_definition(
     story, unbound, is_forgotten
 ):
@@ -187,7 +209,7 @@ def test_a_tag_that_follows_a_release_at_an_unbound_address_never_has_the_old_de
     assert is_refused or story.stemmed(ref="paper") == 1
 
 
-@with_and_without("is_unbound", "W112")
+@pytest.mark.parametrize("is_unbound", [False, True])
 @pytest.mark.parametrize("past", ["released", "kept"])
 def test_what_an_unbound_address_did_to_a_name_does_not_spoil_a_later_keep(
     story, unbound, past, is_unbound

@@ -29,6 +29,8 @@ pub(crate) struct TagNote {
     definition: Option<ObjectId>,
     schema_id: Option<i32>,
     is_kept: bool,
+    /// By how much a kept tag's age falls short of the greatest.
+    mark: Option<i64>,
 }
 
 pub(crate) struct History<'a> {
@@ -101,6 +103,7 @@ impl<'a> History<'a> {
                 let endless = SnapshotRetention::Tag { max_ref_age_ms: Some(i64::MAX) };
                 (tag.snapshot_id, &tag.retention) == (note.snapshot_id, &endless)
             });
+            note.mark = note.is_kept.then_some(0);
             notes.entry(name.as_str()).or_default().push(note);
         }
         notes
@@ -165,7 +168,7 @@ impl<'a> History<'a> {
 
 impl TagNote {
     fn new(snapshot_id: i64, definition: Option<ObjectId>) -> Self {
-        Self { snapshot_id, definition, schema_id: None, is_kept: false }
+        Self { snapshot_id, definition, schema_id: None, is_kept: false, mark: None }
     }
 }
 

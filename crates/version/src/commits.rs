@@ -1,15 +1,12 @@
 //! What the commits of planners and commands have in common.
 
-use iceberg::spec::{SnapshotReference, SnapshotRetention};
+use iceberg::spec::SnapshotRetention;
 use iceberg::{TableRequirement, TableUpdate};
 use lakepin_lake::{Catalog, Properties, Table};
 
+use crate::metadata::mark::Mark;
 use crate::metadata::tags::{KeptTag, OwnTag, kept, tags};
 use crate::rules::properties;
-
-/// A tag without an age of its own would take on whatever default the table gets later.
-pub(crate) const ENDLESS: SnapshotRetention =
-    SnapshotRetention::Tag { max_ref_age_ms: Some(i64::MAX) };
 
 /// Commits `updates`, and asserts and removes every guard that `table` has. A catalog can assert a
 /// tag but not a property, so this is what makes the later of two overlapping commits fail.
@@ -38,17 +35,17 @@ pub(crate) fn upgrades(table: &Table) -> Vec<(TableRequirement, TableUpdate)> {
     let is_ageless = |tag: &KeptTag| {
         table.refs[&tag.name].retention == SnapshotRetention::Tag { max_ref_age_ms: None }
     };
-    let upgrade =
-        |tag: KeptTag| (unmoved(table, &tag.name), endless_tag(&tag.name, tag.snapshot_id));
+    let upgrade = |tag: KeptTag| {
+        (unmoved(table, &tag.name), endless_tag(&tag.name, tag.snapshot_id, Mark::PLAIN))
+    };
     if !properties::are_before_format_4(table) {
         return Vec::new();
     }
     kept(table).into_iter().filter(is_ageless).map(upgrade).collect()
 }
 
-pub(crate) fn endless_tag(name: &str, snapshot_id: i64) -> TableUpdate {
-    let reference = SnapshotReference::new(snapshot_id, ENDLESS);
-    TableUpdate::SetSnapshotRef { ref_name: name.to_owned(), reference }
+pub(crate) fn endless_tag(name: &str, snapshot_id: i64, mark: Mark) -> TableUpdate {
+    TableUpdate::SetSnapshotRef { ref_name: name.to_owned(), reference: mark.on(snapshot_id) }
 }
 
 pub(crate) fn unmoved(table: &Table, name: &str) -> TableRequirement {

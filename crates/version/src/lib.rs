@@ -54,11 +54,12 @@ pub use stored::entry::{ColumnsDigest, VersionEntry};
 pub use stored::file_list::{FileEntry, FileList, FileListRef, PageMapRef};
 pub use stored::folders::Folders;
 pub use stored::log::versions::Versions;
-pub use stored::notes::{Notes, TagNote, Takeover};
+pub use stored::notes::{Notes, Takeover};
 pub use stored::registry::{Binding, Life, Registration, Registry};
 pub use stored::root::{
     Coming, LedgerRun, Root, RunEntry, SegmentEntry, SnapshotInfo, Strays, Vectors, as_json,
 };
 pub use stored::state::{IndexState, IndexerError};
 pub use stored::supplement::Supplement;
+pub use stored::tag_notes::TagNote;
 pub use times::Timing;

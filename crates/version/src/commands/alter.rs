@@ -32,11 +32,6 @@ pub async fn alter(
         return Ok((index.latest().clone(), index.latest().clone()));
     }
     let is_witnessed = require_decision(catalog, &index).await?;
-    // The planner may have finished its takeover while it was asked.
-    let fresh = match index.cut_short_takeovers() {
-        [] => None,
-        _ => Some(Index::load(catalog, name).await?),
-    };
     let mut last_try: Option<(Definition, ObjectId)> = None;
     let change = |registration: &mut Registration| {
         let latest = registration.latest().clone();
@@ -47,9 +42,6 @@ pub async fn alter(
         if let Some(altered) = wanted(&latest)? {
             let calls_off = serving.gives_all_of(&altered, &table.metadata);
             registration.alter(if calls_off { serving.clone() } else { altered });
-            if let Some(fresh) = &fresh {
-                registration.notes.withdraw(fresh.cut_short_takeovers(), fresh.definition().id);
-            }
             registration.is_unwitnessed = !is_witnessed;
             last_try = Some((latest.clone(), registration.latest().id));
         }

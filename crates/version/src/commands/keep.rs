@@ -6,19 +6,20 @@ use iceberg::TableUpdate;
 use lakepin_lake::{Catalog, Table};
 
 use crate::commands::stamping::{has_consent, is_worth_another_try, no_consent, reloaded};
-use crate::commits::{ENDLESS, endless_tag, unmoved, upgrades};
+use crate::commits::{endless_tag, unmoved, upgrades};
 use crate::error::{Error, Result};
 use crate::index::Index;
 use crate::index::find::Standing;
 use crate::index::resolution::{Resolution, Wanted};
 use crate::index::resolve::resolve;
-use crate::metadata::milestone::Milestone;
+use crate::index::tags::TagReader;
+use crate::metadata::mark::Mark;
 use crate::metadata::tags::{is_our_name, kept, may_tag};
 use crate::rules::properties;
 use crate::storage::registries::indexes_of;
 use crate::stored::log::versions::Versions;
-use crate::stored::notes::TagNote;
 use crate::stored::registry::Registration;
+use crate::stored::tag_notes::TagNote;
 
 /// Tags a snapshot that the index serves or will, by default the newest indexed, and returns its
 /// id. A name never moves to another snapshot, and asking twice is fine. From now on the name also
@@ -40,7 +41,7 @@ pub async fn keep(
     let index = match (Index::load(catalog, &table.name).await, named(table)) {
         (Err(Error::NotIndexed(_)), Some(named)) => {
             require_consent(catalog, table, None).await?;
-            return set_tag(catalog, table, None, name, named).await.map(|_| named);
+            return set_tag(catalog, table, None, name, named, None).await.map(|_| named);
         }
         (index, _) => index?,
     };
@@ -51,38 +52,32 @@ pub async fn keep(
         None => servable(&index, snapshot_id).await?,
     };
     require_free(table, name, snapshot_id)?;
-    let (mut noted, successor) = note(catalog, &index, name, snapshot_id).await?;
-    successor.into_iter().for_each(|note| noted.notes.set_tag(name, note));
-    mark(&mut noted, name, Some(snapshot_id));
+    let note = note_for(catalog, &index, name, snapshot_id).await?;
+    // The note comes before the tag, so that the planner spares its version.
+    let add = |stored: &mut Registration| Ok(note.map(|it| *stored.notes.add_tag(name, it)));
+    let mut noted = Arc::unwrap_or_clone(index.amend(catalog, add).await?.1);
+    let mark = note.and_then(|it| it.mark);
+    owe(&mut noted, name, mark.map(|mark| (snapshot_id, mark)));
     let record = index.may_commit().then_some(&noted);
-    let tagged = Milestone::of(&set_tag(catalog, table, record, name, snapshot_id).await?);
+    let tagged = set_tag(catalog, table, record, name, snapshot_id, mark).await?;
     let confirm = |stored: &mut Registration| {
-        match successor {
-            Some(_) => {
-                stored.notes.put_removal(name, index.removal(snapshot_id, tagged, successor))
-            }
-            // A planner may have looked between the note and the tag.
-            None => stored.notes.forget_removals(name, snapshot_id, |it| index.is_open_removal(it)),
-        }
+        stored.notes.miss_tag(name, snapshot_id, index.address(), &tagged);
         // The real table would seem to have lost a tag that only a clone has had.
         if index.is_bound() {
-            mark(stored, name, Some(snapshot_id));
+            owe(stored, name, mark_in(&tagged, name).or(mark).map(|mark| (snapshot_id, mark)));
         }
         Ok(())
     };
     index.amend(catalog, confirm).await.map(|_| snapshot_id)
 }
 
-/// Writes down what the tag is searched with. That comes before the tag, so no alter can get in between.
-///
-/// An address that is not bound replaces no note. It gets back a successor, which holds only for the tables
-/// that descend from the commit of its tag.
-async fn note(
+/// What the tag is to be searched with. One that the table has already goes on as it is, if that is known.
+async fn note_for(
     catalog: &Catalog,
     index: &Index,
     name: &str,
     id: i64,
-) -> Result<(Registration, Option<TagNote>)> {
+) -> Result<Option<TagNote>> {
     let Index { table, registration, state, store, .. } = index;
     let is_spelling =
         registration.binding.name.as_ref().is_some_and(|it| it.resembles(&table.name));
@@ -93,29 +88,25 @@ async fn note(
             table.name
         )));
     }
-    let note = index.note_for(id, &Versions::load(state, store).await?);
-    let has_its_tag = table.refs.contains_key(name) && index.note_of(name, id).is_some();
-    let old = registration.notes.tag(name, id);
-    let outdated = old.filter(|old| old.definition.is_none() || (index.is_bound() && !has_its_tag));
-    let successor = note.filter(|_| old.is_some() && outdated.is_none() && !has_its_tag);
-    let write = |stored: &mut Registration| {
-        let present = stored.notes.tag(name, id).map(|it| (it.definition, it.is_kept));
-        match note.filter(|_| successor.is_none()) {
-            Some(note) if present == outdated.map(|it| (it.definition, it.is_kept)) => {
-                index.put_note(&mut stored.notes, name, note);
-            }
-            Some(note) => stored.notes.add_tag(name, note),
-            None => {}
-        }
-        Ok(())
+    let log = Versions::load(state, store).await?;
+    let reader = TagReader::new(index, &log);
+    let present = match table.refs.contains_key(name) {
+        true => reader.tag(name).await?.note().filter(|it| it.definition.is_some()),
+        false => None,
     };
-    Ok((Arc::unwrap_or_clone(index.amend(catalog, write).await?.1), successor))
+    Ok(present.or_else(|| reader.fresh(id)).map(|note| note.marked(name)))
 }
 
-/// Notes which snapshot `name` is owed to the user on, if any.
-fn mark(index: &mut Registration, name: &str, id: Option<i64>) {
-    let notes = index.notes.tags.get_mut(name).into_iter().flatten();
-    notes.for_each(|note| note.is_kept = Some(note.snapshot_id) == id);
+/// Notes which tag of this `name` is owed to the user, if any, by its snapshot and its mark.
+fn owe(index: &mut Registration, name: &str, tag: Option<(i64, Mark)>) {
+    for note in index.notes.tags.get_mut(name).into_iter().flatten() {
+        note.is_kept =
+            tag.is_some_and(|(id, mark)| (id, Some(mark)) == (note.snapshot_id, note.mark));
+    }
+}
+
+fn mark_in(table: &Table, name: &str) -> Option<Mark> {
+    table.refs.get(name).and_then(Mark::of)
 }
 
 /// Without an `index`, the consent of a dropped one counts.
@@ -151,11 +142,14 @@ async fn set_tag(
     record: Option<&Registration>,
     name: &str,
     snapshot_id: i64,
+    mark: Option<Mark>,
 ) -> Result<Table> {
-    let mut table = table.clone();
+    let (mut table, found) = (table.clone(), mark_in(table, name));
+    let mark = mark.or(found).unwrap_or(Mark::PLAIN);
     for tries in 1.. {
         require_free(&table, name, snapshot_id)?;
-        if table.refs.get(name).is_some_and(|tag| tag.retention == ENDLESS) {
+        // Of two commands that keep one name at once, the first holds.
+        if mark_in(&table, name).is_some_and(|it| it == mark || Some(it) != found) {
             break;
         }
         let record = record.filter(|it| properties::stamp(&table) == Some(it.id));
@@ -163,7 +157,7 @@ async fn set_tag(
         // No later commit would make the upgrades, once the record is of today's format.
         let upgrades = upgrades(&table).into_iter().filter(|_| !record.is_empty());
         let (requirements, tags): (_, Vec<_>) =
-            upgrades.chain([(unmoved(&table, name), endless_tag(name, snapshot_id))]).unzip();
+            upgrades.chain([(unmoved(&table, name), endless_tag(name, snapshot_id, mark))]).unzip();
         match catalog.commit(&table, requirements, [record, tags].concat()).await {
             Ok(tagged) if tagged.refs.contains_key(name) => return Ok(tagged),
             Ok(_) => return Err(Error::Invalid("the catalog does not keep tags".into())),
@@ -193,17 +187,19 @@ pub async fn release(catalog: &Catalog, table: &Table, name: &str) -> Result<i64
         require_consent(catalog, table, index.as_ref()).await?;
     }
     if let Some(index) = index.as_ref().filter(|_| noted.is_some()) {
-        let unmark = |stored: &mut Registration| {
-            mark(stored, name, None);
+        let forgive = |stored: &mut Registration| {
+            owe(stored, name, None);
             Ok(())
         };
-        index.amend(catalog, unmark).await?;
+        index.amend(catalog, forgive).await?;
     }
     if tagged.is_some() {
         remove_tag(catalog, table, name).await?;
-        let has_note = |it: &Index| it.registration.notes.tag(name, snapshot_id).is_some();
+        let has_note = |it: &Index| {
+            it.registration.notes.tags_on(name, snapshot_id).any(|it| it.mark.is_none())
+        };
         if let Some(index) = index.filter(has_note)
-            && let Err(error) = note_removal(catalog, &index, name, snapshot_id).await
+            && let Err(error) = note_absence(catalog, &index, name, snapshot_id).await
         {
             tracing::warn!(%error, "the tag is gone, but only an indexer will note that");
         }
@@ -212,13 +208,13 @@ pub async fn release(catalog: &Catalog, table: &Table, name: &str) -> Result<i64
 }
 
 /// An engine may set the tag anew before a planner has missed it.
-async fn note_removal(catalog: &Catalog, index: &Index, name: &str, id: i64) -> Result<()> {
+async fn note_absence(catalog: &Catalog, index: &Index, name: &str, id: i64) -> Result<()> {
     let table = reloaded(catalog, &index.table).await?;
     if table.refs.contains_key(name) {
         return Ok(());
     }
     let change = |stored: &mut Registration| {
-        stored.notes.put_removal(name, index.removal(id, Milestone::of(&table), None));
+        stored.notes.miss_tag(name, id, index.address(), &table);
         Ok(())
     };
     index.amend(catalog, change).await.map(drop)

@@ -14,6 +14,7 @@ use crate::index::last_stamp::last_stamp;
 use crate::index::{Index, StateFile};
 use crate::metadata::lag::SeenTable;
 use crate::metadata::locations::homes_of;
+use crate::metadata::trail::Trails;
 use crate::rules::lookup::{Right, Traces, Verdict, look_up};
 use crate::rules::properties;
 use crate::storage::registries::{RegistrySearch, RegistryView};
@@ -96,7 +97,7 @@ impl Index {
                 });
                 continue;
             }
-            let recorded = properties::versions_of(table, &registration).unwrap_or_default();
+            let recorded = properties::stand_in(table, &registration);
             // An older file that was put back counts as lost.
             let stored = contents.state.filter(|it| it.generation >= recorded.generation);
             let old = source.old_states.get(&registration.id).cloned();
@@ -110,6 +111,7 @@ impl Index {
                 store,
                 address: catalog.fingerprint().into(),
                 source: Arc::new(source),
+                trails: Trails::default(),
                 receded: None,
                 table_read_at: known_since,
             })));

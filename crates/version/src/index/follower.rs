@@ -14,7 +14,6 @@ use crate::index::Index;
 use crate::index::ages::HoldAges;
 use crate::index::find::judge;
 use crate::metadata::lag::precedes;
-use crate::metadata::tags::tagged_snapshot;
 use crate::rules::lookup::Verdict;
 use crate::rules::properties;
 use crate::storage::registries::RegistryView;
@@ -111,7 +110,7 @@ impl Follower {
         let Some(registration) = registration else { return self.lose(&known, &table, began) };
         self.latest.send_if_modified(|index| {
             if !index.file.is_whole
-                && let Some(recorded) = properties::versions_of(&table, &registration)
+                && let recorded = properties::stand_in(&table, &registration)
                 && recorded.generation > index.state.generation
             {
                 index.state = recorded;
@@ -214,7 +213,7 @@ impl Follower {
     /// Whether the registry has been read since the tag `name` was set, if there is one. An earlier
     /// one may give it a definition that it does not keep.
     pub fn has_state_for(&self, name: &str) -> bool {
-        let tag = |table: &Table| tagged_snapshot(table, name);
+        let tag = |table: &Table| table.refs.get(name).filter(|it| !it.is_branch()).cloned();
         let before = self.reads.table_before_state.lock().as_ref().and_then(tag);
         before == tag(&self.latest.borrow().table)
     }

@@ -9,8 +9,8 @@ pub(crate) mod protection;
 mod registering;
 pub(crate) mod resolution;
 pub(crate) mod resolve;
-pub(crate) mod retagged;
 pub(crate) mod tagged;
+pub(crate) mod tags;
 
 use std::sync::Arc;
 
@@ -19,6 +19,7 @@ use lakepin_lake::{Revision, Table};
 use tokio::time::Instant;
 
 use crate::metadata::lag::precedes;
+use crate::metadata::trail::Trails;
 use crate::rules::properties;
 use crate::storage::registries::RegistryView;
 use crate::storage::store::IndexStore;
@@ -46,6 +47,7 @@ pub struct Index {
     /// The registry in which `registration` was looked up.
     source: Arc<RegistryView>,
     file: StateFile,
+    trails: Trails,
     /// A later state of the table that this process has seen, and when the catalog went back from it.
     receded: Option<(Table, Instant)>,
     /// When the last good read of the table began.
@@ -159,7 +161,7 @@ impl Index {
     }
 
     /// Whether `address` is known to lead to our catalog.
-    fn is_same_catalog(&self, address: &str) -> bool {
+    pub(crate) fn is_same_catalog(&self, address: &str) -> bool {
         address == self.address()
             || (self.is_bound() && self.registration.binding.has_address(address))
     }

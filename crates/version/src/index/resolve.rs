@@ -8,13 +8,14 @@ use crate::error::Result;
 use crate::index::Index;
 use crate::index::as_of::head_at;
 use crate::index::resolution::{Resolution, Wanted};
-use crate::index::retagged::Tag;
+use crate::index::tags::TagReader;
 use crate::metadata::tags::{is_our_name, tagged_snapshot};
 use crate::rules::lineage::Lineage;
+use crate::rules::tags::Tag;
 use crate::stored::entry::VersionEntry;
 use crate::stored::log::versions::Versions;
-use crate::stored::notes::TagNote;
 use crate::stored::state::IndexState;
+use crate::stored::tag_notes::TagNote;
 
 /// Resolves `wanted` against `index`. It reads the log only if the state itself does not settle it.
 pub async fn resolve(index: &Index, wanted: &Wanted) -> Result<Resolution> {
@@ -30,34 +31,46 @@ pub async fn resolve(index: &Index, wanted: &Wanted) -> Result<Resolution> {
         Wanted::Protected(id) => &Wanted::Exact(*id),
         wanted => wanted,
     };
-    let answer = |log: &Versions| {
-        let lineage = Lineage { table: &table.metadata, log };
-        match wanted {
-            Wanted::AtLeast(id) => at_least(table, state, lineage, *id),
-            Wanted::Exact(id) => exact(index, lineage, *id),
-            Wanted::Line { from, to } => {
-                let main = lineage.line(table.metadata.current_snapshot_id());
-                let leads_there = main.skip_while(|id| id != to).any(|id| id == *from);
-                state.current.filter(|_| leads_there).map_or(Resolution::Unknown, Resolution::Root)
-            }
-            Wanted::Ref(name) => by_ref(index, lineage, name),
-            Wanted::AsOf(_) | Wanted::Protected(_) => unreachable!("it became `Exact` above"),
-        }
-    };
     if let Wanted::AtLeast(id) | Wanted::Exact(id) = wanted
         && index.has_older_table()
         && table.metadata.snapshot_by_id(*id).is_none()
     {
         return Ok(Resolution::Unknown);
     }
-    match (answer(&Versions::recent(&state.log)), wanted) {
+    let recent = Versions::recent(&state.log);
+    if let Wanted::Ref(name) = wanted
+        && tagged_snapshot(table, name).is_some_and(|id| recent.entry(id).is_none())
+    {
+        return answer(index, &Versions::load(state, store).await?, wanted).await;
+    }
+    match (answer(index, &recent, wanted).await?, wanted) {
         // The log may have a version that suits a tag better than one that the state keeps for another.
         (Resolution::Root(found), _) if !state.log.is_kept(&found) => Ok(Resolution::Root(found)),
         (found @ Resolution::NotIndexedYet(_), Wanted::AtLeast(_)) => Ok(found),
-        _ => Ok(answer(&Versions::load(state, store).await?)),
+        _ => answer(index, &Versions::load(state, store).await?, wanted).await,
     }
 }
 
+async fn answer(index: &Index, log: &Versions, wanted: &Wanted) -> Result<Resolution> {
+    let Index { table, state, .. } = index;
+    let lineage = Lineage { table: &table.metadata, log };
+    Ok(match wanted {
+        Wanted::AtLeast(id) => at_least(table, state, lineage, *id),
+        Wanted::Exact(id) => exact(index, lineage, *id),
+        Wanted::Line { from, to } => {
+            let main = lineage.line(table.metadata.current_snapshot_id());
+            let leads_there = main.skip_while(|id| id != to).any(|id| id == *from);
+            state.current.filter(|_| leads_there).map_or(Resolution::Unknown, Resolution::Root)
+        }
+        Wanted::Ref(name) => match tagged_snapshot(table, name).filter(|_| !is_our_name(name)) {
+            Some(id) => by_tag(index, lineage, id, TagReader::new(index, log).tag(name).await?),
+            None => by_ref(index, lineage, name),
+        },
+        Wanted::AsOf(_) | Wanted::Protected(_) => unreachable!("it has become `Exact`"),
+    })
+}
+
+/// For a name that is not one of the users' tags.
 fn by_ref(index: &Index, lineage: Lineage<'_>, name: &str) -> Resolution {
     let (table, notes) = (&index.table, &index.registration.notes);
     let implicit = table.metadata.current_snapshot_id().filter(|_| name == MAIN_BRANCH);
@@ -70,24 +83,27 @@ fn by_ref(index: &Index, lineage: Lineage<'_>, name: &str) -> Resolution {
             !index.has_older_table() && notes.tags.get(name).into_iter().flatten().any(is_lost);
         return if is_lost { Resolution::Expired } else { Resolution::Unknown };
     };
-    if tagged_snapshot(table, name).is_none() || is_our_name(name) {
-        return exact(index, lineage, id);
-    }
-    // A planner notes a takeover before it looks for the tags that have to keep their definition.
+    exact(index, lineage, id)
+}
+
+fn by_tag(index: &Index, lineage: Lineage<'_>, id: i64, tag: Tag) -> Resolution {
+    // A planner announces a takeover before it looks for the tags that have to keep their definition.
+    let notes = &index.registration.notes;
     let may_be_missed = |it: VersionEntry| {
-        notes.last_takeover().is_some_and(|last| last.definition != it.definition)
+        let mut last = notes.last_takeover().into_iter().chain(&notes.announced);
+        last.any(|last| last.definition != it.definition)
     };
-    match (index.tag(name, id), exact(index, lineage, id)) {
+    match (tag, exact(index, lineage, id)) {
         (_, refusal @ (Resolution::Expired | Resolution::Unknown)) => refusal,
-        (Tag::InDoubt | Tag::Noted(TagNote { definition: None, .. }), _) => {
-            Resolution::UnknownDefinition
+        (Tag::Noted(note) | Tag::Traced(note), _) if note.definition.is_some() => {
+            let version = lineage.log.version_for(&note, lineage.table);
+            version.map_or(Resolution::NotIndexedYet(id), Resolution::Root)
         }
-        (Tag::Noted(note), _) => (lineage.log.version_for(&note, &table.metadata))
-            .map_or(Resolution::NotIndexedYet(id), Resolution::Root),
-        (Tag::New, Resolution::Root(version)) if may_be_missed(version) => {
+        (Tag::New(_), Resolution::Root(version)) if may_be_missed(version) => {
             Resolution::NotIndexedYet(id)
         }
-        (Tag::New, resolution) => resolution,
+        (Tag::New(_), resolution) => resolution,
+        _ => Resolution::UnknownDefinition,
     }
 }
 

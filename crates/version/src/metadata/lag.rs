@@ -7,7 +7,8 @@
 
 use lakepin_lake::Table;
 use serde::{Deserialize, Serialize};
-use uuid::Uuid;
+
+use crate::metadata::milestone::{Milestone, number_of};
 
 /// One state of a table, as far as its place in the table's history goes.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,6 +23,10 @@ impl SeenTable {
     pub fn of(table: &Table) -> Self {
         let (file, updated_ms) = (&table.metadata_location, table.metadata.last_updated_ms());
         Self { file: file.to_string(), updated_ms }
+    }
+
+    pub fn milestone(&self) -> Milestone {
+        Milestone::new(&self.file, self.updated_ms)
     }
 
     /// Whether `table` is this very file or logs it, which no commit of another catalog can feign.
@@ -49,12 +54,6 @@ impl SeenTable {
         let mut log = table.metadata.metadata_log().iter();
         !self.is_known_to(table) && log.any(|entry| entry.timestamp_ms < self.updated_ms)
     }
-}
-
-/// The count of commits that Java and PyIceberg put at the start of a metadata file's name.
-fn number_of(file: &str) -> Option<u64> {
-    let (number, id) = file.rsplit('/').next()?.split_once('-')?;
-    id.split('.').next()?.parse::<Uuid>().ok().and(number.parse().ok())
 }
 
 /// Writers' clocks differ, so a time counts only where sequence numbers, the log and the files' numbers

@@ -3,8 +3,10 @@
 pub(crate) mod heads;
 pub(crate) mod lag;
 pub(crate) mod locations;
+pub(crate) mod mark;
 pub(crate) mod milestone;
 pub(crate) mod parts;
 pub(crate) mod since;
 pub(crate) mod snapshots;
 pub(crate) mod tags;
+pub(crate) mod trail;

@@ -3,9 +3,11 @@
 pub(crate) mod ancestry;
 pub(crate) mod collect;
 pub(crate) mod fence;
+mod notes;
 pub(crate) mod pace;
 pub(crate) mod pins;
 pub(crate) mod publish;
 pub(crate) mod readers;
 pub(crate) mod record;
 pub(crate) mod reigns;
+mod tag_notes;

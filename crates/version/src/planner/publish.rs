@@ -15,15 +15,16 @@ use crate::index::follower::Follower;
 use crate::metadata::tags::tagged_snapshot;
 use crate::planner::ancestry::record_ancestry;
 use crate::planner::fence::Fence;
+use crate::planner::notes::{Moment, with_due_notes};
 use crate::planner::record::Recorder;
 use crate::rules::lineage::Lineage;
 use crate::storage::store::in_parallel;
 use crate::stored::entry::VersionEntry;
 use crate::stored::log::StoredChunk;
 use crate::stored::log::versions::Versions;
-use crate::stored::notes::TagNote;
 use crate::stored::root::Root;
 use crate::stored::state::{IndexState, IndexerError};
+use crate::stored::tag_notes::TagNote;
 use crate::times::Timing;
 
 const MAX_ERROR_CHARS: usize = 1000;
@@ -123,7 +124,8 @@ impl Publisher {
                 check_succession(&base, publication.replaces, entry, lineage)?;
                 make_current(&base, &mut next, entry);
             }
-            if let Some(noted) = base.with_due_notes(&log, publication.current) {
+            let moment = Moment::Publishing(publication.current);
+            if let Some(noted) = with_due_notes(&base, &log, moment).await? {
                 self.follower.note(&base, noted).await?;
                 continue;
             }
@@ -150,8 +152,19 @@ impl Publisher {
                 }
             }
             if self.follower.replace(&base, next.clone()).await? {
+                self.confirm_takeover().await;
                 return Ok(next);
             }
+        }
+    }
+
+    /// Until this or [`Self::tend`] has done so, only the state shows that the takeover has taken effect.
+    async fn confirm_takeover(&self) {
+        let base = self.follower.latest();
+        if base.registration.notes.unconfirmed(base.state.current).is_some()
+            && let Err(error) = self.note_tags(&base, &mut base.state.clone()).await
+        {
+            tracing::warn!(%error, "cannot confirm the takeover yet");
         }
     }
 
@@ -183,7 +196,7 @@ impl Publisher {
     /// Writes the notes that are due, and takes the versions that no tag needs out of `next`.
     async fn note_tags(&self, base: &Index, next: &mut IndexState) -> Result<()> {
         let log = Versions::load_what_is_left(&mut base.state.clone(), &base.store).await?;
-        match base.with_due_notes(&log, None) {
+        match with_due_notes(base, &log, Moment::Tending).await? {
             Some(noted) => self.follower.note(base, noted).await?,
             None => release_kept(base, next, &log),
         }
@@ -299,7 +312,7 @@ fn add_entry(
             && log.version_for(note, metadata).is_none_or(|it| is_repaired(&it))
     };
     let is_newer = || {
-        base.is_defined(entry.definition) && !base.registration.notes.all_notes().any(waits_for_it)
+        base.is_defined(entry.definition) && !base.registration.notes.all_tags().any(waits_for_it)
     };
     let (own, is_served) =
         (log.entry(id), next.current.is_some_and(|it| it.snapshot_id == Some(id)));
@@ -326,9 +339,10 @@ fn release_kept(base: &Index, next: &mut IndexState, log: &Versions) {
     // A catalog that has gone back may yet show the tags that it lacks.
     let may_return = next.log.has_set_aside() || !base.shows_expiry();
     let is_in_use = |(name, note): &(&str, &TagNote)| {
-        may_return || tagged_snapshot(&base.table, name) == Some(note.snapshot_id)
+        let is_named = tagged_snapshot(&base.table, name) == Some(note.snapshot_id);
+        may_return || (is_named && note.gone_at_ms.is_none())
     };
-    let notes = base.registration.notes.all_notes().filter(is_in_use);
+    let notes = base.registration.notes.all_tags().filter(is_in_use);
     let needed: HashSet<_> =
         notes.filter_map(|(_, note)| log.version_for(note, &base.table.metadata)).collect();
     next.log.retain_kept(|entry| needed.contains(entry));

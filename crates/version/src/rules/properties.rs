@@ -2,9 +2,11 @@
 //!
 //! The record follows the registry and the state file, and stands in for what those have lost.
 
+use std::cell::LazyCell;
 use std::collections::HashMap;
 
 use iceberg::TableUpdate;
+use itertools::Itertools;
 use lakepin_blocks::ObjectId;
 use lakepin_lake::{Properties, Table};
 use lakepin_migrate::migrate_record;
@@ -13,14 +15,16 @@ use serde::{Deserialize, Serialize};
 
 use crate::error::{Error, Result};
 use crate::metadata::locations::is_folder_of;
+use crate::metadata::mark::Mark;
+use crate::metadata::milestone::files_of;
 use crate::metadata::parts;
 use crate::metadata::tags::{guarded_index, tagged_snapshot};
 use crate::stored::encoding::{STATE_FORMAT, json};
 use crate::stored::entry::VersionEntry;
 use crate::stored::log::{LogHead, RecordedLog};
-use crate::stored::notes::{Removal, TagNote};
 use crate::stored::registry::Registration;
 use crate::stored::state::IndexState;
+use crate::stored::tag_notes::TagNote;
 
 pub(crate) const PREFIX: &str = "lakepin.";
 /// Holds a [`Stamp`].
@@ -107,6 +111,14 @@ pub(crate) fn versions_of(table: &Table, index: &Registration) -> Option<IndexSt
     versions_with(table, is_its).filter(|_| stamp(table) == Some(index.id))
 }
 
+/// What takes the place of a lost state of `index`. Versions from before its last takeover would give
+/// snapshots a definition that they no longer have.
+pub(crate) fn stand_in(table: &Table, index: &Registration) -> IndexState {
+    let least = index.notes.least_generation;
+    let recorded = versions_of(table, index).filter(|it| it.generation >= least);
+    recorded.unwrap_or_else(|| IndexState::lost(least))
+}
+
 /// Whether `table` names an index, and only releases up to 0.3.0 have recorded it.
 pub(crate) fn are_before_format_4(table: &Table) -> bool {
     folder(table).is_some() && format_of(table, HEAD) < Some(4)
@@ -165,32 +177,31 @@ fn abridged(index: &Registration, table: &Table) -> Registration {
             == (1, Some(index.latest().id), None)
             && table.metadata.snapshot_by_id(note.snapshot_id).is_some_and(|it| is_covered(it))
     };
+    let recorded = LazyCell::new(|| record(table).ok().flatten());
+    // Of several, only a sighting puts one in another's place, since the record may come to decide.
+    let own_note = |name: &str, id| {
+        let (notes, mark) = (|| index.notes.tags_on(name, id), Mark::of(&table.refs[name]));
+        let seen_in =
+            |(_, file)| notes().filter(|it| it.seen.is_some_and(|it| it.include(file))).last();
+        let old = || recorded.as_ref()?.notes.tags_on(name, id).find(|it| it.mark.is_none());
+        (notes().find(|it| mark.is_some() && it.mark == mark))
+            .or_else(|| notes().exactly_one().ok())
+            .or_else(|| files_of(table).find_map(seen_in))
+            .or_else(old)
+            .copied()
+    };
     let mut record = index.clone();
     record.notes.planners.clear();
-    record.notes.removals.clear();
+    record.notes.absences.clear();
+    (record.notes.announced, record.notes.furthest) = (None, None);
     record.notes.retain_tags(|name, note| {
-        let mut removals = index.notes.removals_of(name, note.snapshot_id).rev();
-        let shown = removals.find(|it| shows_successor(table, name, note, it));
-        *note = TagNote { seen_ms: None, ..shown.and_then(|it| it.successor).unwrap_or(*note) };
+        let is_own = tagged_snapshot(table, name) == Some(note.snapshot_id)
+            && own_note(name, note.snapshot_id).is_some_and(|it| it.is_like(note));
         let is_coming = note.gone_at_ms.take().is_none() && note.is_kept;
-        (is_coming || tagged_snapshot(table, name) == Some(note.snapshot_id)) && !is_implied(note)
+        note.seen = None;
+        (is_coming || is_own) && !is_implied(note)
     });
     record
-}
-
-/// Whether the metadata log or the record of `table` shows that the successor in `removal` has taken the
-/// place of the tag with this `first` note.
-pub(crate) fn shows_successor(
-    table: &Table,
-    name: &str,
-    first: &TagNote,
-    removal: &Removal,
-) -> bool {
-    let recorded = || Some(record(table).ok()??.notes.tag(name, first.snapshot_id)?.definition);
-    removal.successor.is_some_and(|TagNote { definition, .. }| {
-        removal.shown_by.is_logged_by(table)
-            || (definition != first.definition && recorded() == Some(definition))
-    })
 }
 
 fn of(record: &Registration, state: &IndexState, generation: u64) -> Properties {

@@ -16,3 +16,4 @@ pub(crate) mod registry;
 pub(crate) mod root;
 pub(crate) mod state;
 pub(crate) mod supplement;
+pub(crate) mod tag_notes;

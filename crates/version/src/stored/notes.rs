@@ -1,5 +1,5 @@
 //! What `keep` and the planners write into the registry, so that every version can be built again as it
-//! was. A note is no decision: it comes from any address, and the first one holds while its tag does.
+//! was. A note is no decision: it comes from any address, and replaces no other.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
@@ -7,26 +7,36 @@ use std::sync::Arc;
 use iceberg::spec::{Snapshot, TableMetadata};
 use itertools::Itertools;
 use lakepin_blocks::ObjectId;
+use lakepin_lake::Table;
 use serde::{Deserialize, Serialize};
 
 use crate::metadata::milestone::Milestone;
 use crate::metadata::since::Since;
 use crate::stored::definition::Definition;
+use crate::stored::entry::VersionEntry;
+use crate::stored::tag_notes::{Absence, Sightings, TagNote};
 
 /// The notes on one index.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Notes {
-    /// By name, what a tag stands for on each snapshot that it has pointed at. A restore may bring
-    /// any of them back.
+    /// By name, the tags that the table has or has had.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub tags: BTreeMap<String, Vec<TagNote>>,
-    /// By name, where tags have been removed, oldest first.
+    /// By name, where engines' tags have been missed.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
-    pub(crate) removals: BTreeMap<String, Vec<Removal>>,
+    pub(crate) absences: BTreeMap<String, Vec<Absence>>,
     /// When each definition began to serve, the first one included, oldest first.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub takeovers: Vec<Takeover>,
+    /// The next takeover. It counts only once its version is the current one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub announced: Option<Takeover>,
+    /// A state with a lower generation may lack the last takeover, so it counts as lost.
+    pub(crate) least_generation: u64,
+    /// The latest metadata file that a planner has noted, in any history of the table.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) furthest: Option<Milestone>,
     /// The locations that the table has had. A replica, whose files lie elsewhere, has none of them.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub homes: BTreeSet<String>,
@@ -36,40 +46,6 @@ pub struct Notes {
     /// For each address that is not bound, the definitions with the columns that were noted there.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub columns: BTreeMap<String, Vec<Arc<Definition>>>,
-}
-
-/// What a tag on one snapshot is searched with.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct TagNote {
-    /// The snapshot.
-    pub snapshot_id: i64,
-    /// Its definition, unless an earlier format has left no trace of that.
-    pub definition: Option<ObjectId>,
-    /// The schema of its version, once that must stay. It can be read with this one and its snapshot's.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub schema_id: Option<i32>,
-    /// Whether `keep` has asked for the tag, and has not released it.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_kept: bool,
-    /// Since when a planner has missed the tag in the table.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub gone_at_ms: Option<i64>,
-    /// The `last-updated-ms` of a table that had the tag, or was just getting it.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub seen_ms: Option<i64>,
-}
-
-/// That a noted tag has gone from one line of the table's history.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Removal {
-    pub snapshot_id: i64,
-    /// The address at which it was seen.
-    pub address: String,
-    /// A state of the table by which the tag had gone. In later ones, that name here is a new tag.
-    pub shown_by: Milestone,
-    /// The note of that new tag. At a bound address it takes the first note's place instead.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub successor: Option<TagNote>,
 }
 
 /// The moment from which a definition served, or at which it served an earlier snapshot too.
@@ -82,45 +58,49 @@ pub struct Takeover {
     pub snapshot_ids: Vec<i64>,
     /// The table at that moment, or [`Since::NEVER`] if it is only a correction for those snapshots.
     pub(crate) since: Since,
+    /// Metadata files from before that moment: the table's, and the furthest. Earlier formats have none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(crate) files: Vec<Milestone>,
 }
 
-impl TagNote {
-    /// The note of a tag that has just been seen.
-    pub fn new(snapshot_id: i64, definition: ObjectId) -> Self {
-        let definition = Some(definition);
-        Self {
-            snapshot_id,
-            definition,
-            schema_id: None,
-            is_kept: false,
-            gone_at_ms: None,
-            seen_ms: None,
-        }
+impl Takeover {
+    /// Whether it comes with the version of this definition and snapshot.
+    pub(crate) fn is_of(&self, definition: ObjectId, snapshot_id: Option<i64>) -> bool {
+        self.definition == definition
+            && snapshot_id.is_none_or(|id| self.snapshot_ids.last() == Some(&id))
     }
+
+    /// Whether its definition serves `snapshot` of `table`, unless a later one does.
+    pub(crate) fn claims(&self, table: &TableMetadata, snapshot: &Snapshot) -> bool {
+        self.snapshot_ids.contains(&snapshot.snapshot_id()) || self.since.followers(table)(snapshot)
+    }
+}
+
+/// The definition that these `takeovers` give `snapshot`.
+pub(crate) fn definition_by(
+    takeovers: &[Takeover],
+    table: &TableMetadata,
+    snapshot: &Snapshot,
+) -> Option<ObjectId> {
+    let (first, later) = takeovers.split_first()?;
+    Some(later.iter().rfind(|it| it.claims(table, snapshot)).unwrap_or(first).definition)
 }
 
 impl Notes {
-    /// The note of the tag `name` on one snapshot.
-    pub fn tag(&self, name: &str, snapshot_id: i64) -> Option<TagNote> {
-        self.tags.get(name)?.iter().find(|note| note.snapshot_id == snapshot_id).copied()
+    /// The notes of the tags that `name` has been on one snapshot.
+    pub fn tags_on(&self, name: &str, id: i64) -> impl Iterator<Item = &TagNote> + use<'_> {
+        self.tags.get(name).into_iter().flatten().filter(move |note| note.snapshot_id == id)
     }
 
-    /// Adds a tag's note, or replaces that for the same snapshot.
-    pub fn set_tag(&mut self, name: &str, note: TagNote) {
+    /// Adds a tag's note, unless there is one like it. Returns it as it is stored.
+    pub fn add_tag(&mut self, name: &str, note: TagNote) -> &mut TagNote {
         let notes = self.tags.entry(name.to_owned()).or_default();
-        match notes.iter_mut().find(|old| old.snapshot_id == note.snapshot_id) {
-            Some(old) => *old = note,
-            None => notes.push(note),
-        }
-    }
-
-    /// Adds what is not yet noted of a tag.
-    pub fn add_tag(&mut self, name: &str, note: TagNote) {
-        let mut first = self.tag(name, note.snapshot_id).unwrap_or(note);
-        if first.definition == note.definition {
-            first.schema_id = first.schema_id.or(note.schema_id);
-        }
-        self.set_tag(name, first);
+        let alike = notes.iter().positions(|old| old.is_like(&note));
+        let at = alike.min_by_key(|&at| notes[at].schema_id != note.schema_id);
+        notes.extend(at.is_none().then_some(note));
+        let at = at.unwrap_or(notes.len() - 1);
+        notes[at].schema_id = notes[at].schema_id.or(note.schema_id);
+        &mut notes[at]
     }
 
     /// Keeps the tags' notes for which `stays` holds, which may also change them.
@@ -129,47 +109,49 @@ impl Notes {
             notes.retain_mut(|note| stays(name, note));
             !notes.is_empty()
         });
-        self.removals.retain(|name, removals| {
+        self.absences.retain(|name, absences| {
             let notes = self.tags.get(name).into_iter().flatten();
-            removals.retain(|it| notes.clone().any(|note| note.snapshot_id == it.snapshot_id));
-            !removals.is_empty()
+            let noted: HashSet<_> = notes.map(|note| note.snapshot_id).collect();
+            absences.retain(|it| noted.contains(&it.snapshot_id));
+            !absences.is_empty()
         });
     }
 
-    pub(crate) fn removals_of(
+    pub(crate) fn absences_on(
         &self,
         name: &str,
-        snapshot_id: i64,
-    ) -> impl DoubleEndedIterator<Item = &Removal> + use<'_> {
-        self.removals
-            .get(name)
-            .into_iter()
-            .flatten()
-            .filter(move |it| it.snapshot_id == snapshot_id)
+        id: i64,
+    ) -> impl Iterator<Item = &Absence> + use<'_> {
+        self.absences.get(name).into_iter().flatten().filter(move |it| it.snapshot_id == id)
     }
 
-    /// Adds it as the last of its address. A successor stays until the next, since a restore may bring it back.
-    pub(crate) fn put_removal(&mut self, name: &str, new: Removal) {
-        self.forget_removals(name, new.snapshot_id, |old| {
-            old.address == new.address && (old.successor.is_none() || new.successor.is_some())
-        });
-        self.removals.entry(name.to_owned()).or_default().push(new);
-    }
-
-    pub(crate) fn forget_removals(&mut self, name: &str, id: i64, goes: impl Fn(&Removal) -> bool) {
-        let Some(removals) = self.removals.get_mut(name) else { return };
-        removals.retain(|it| it.snapshot_id != id || !goes(it));
-        if removals.is_empty() {
-            self.removals.remove(name);
+    /// Notes that `table` at `address` has no tag `name` of an engine on a snapshot, if it could get one again.
+    pub(crate) fn miss_tag(&mut self, name: &str, snapshot_id: i64, address: &str, table: &Table) {
+        if table.metadata.snapshot_by_id(snapshot_id).is_none()
+            || self.absences_on(name, snapshot_id).any(|it| it.address == address)
+        {
+            return;
+        }
+        let (file, mut is_noted) = (Milestone::of(table), false);
+        for note in self.tags.get_mut(name).into_iter().flatten() {
+            if note.snapshot_id == snapshot_id && note.mark.is_none() {
+                note.seen.get_or_insert(Sightings::at(file));
+                is_noted = true;
+            }
+        }
+        if is_noted {
+            let absence = Absence { snapshot_id, address: address.to_owned(), file };
+            self.absences.entry(name.to_owned()).or_default().push(absence);
         }
     }
 
-    /// [`Self::all_tags`], and the successors of removed ones.
-    pub(crate) fn all_notes(&self) -> impl Iterator<Item = (&str, &TagNote)> {
-        let successors = self.removals.iter().flat_map(|(name, removals)| {
-            removals.iter().filter_map(move |it| Some((&**name, it.successor.as_ref()?)))
-        });
-        self.all_tags().chain(successors)
+    /// Forgets that the tag was missed at the addresses where it `is_back`.
+    pub(crate) fn forget_absences(&mut self, name: &str, id: i64, is_back: impl Fn(&str) -> bool) {
+        let Some(absences) = self.absences.get_mut(name) else { return };
+        absences.retain(|it| it.snapshot_id != id || !is_back(&it.address));
+        if absences.is_empty() {
+            self.absences.remove(name);
+        }
     }
 
     /// Every note of a tag, with its name.
@@ -179,11 +161,7 @@ impl Notes {
 
     /// The definition that served `snapshot` while it was the head of `table`, once any has served.
     pub fn definition_at(&self, table: &TableMetadata, snapshot: &Snapshot) -> Option<ObjectId> {
-        let has_served = |it: &&Takeover| {
-            it.snapshot_ids.contains(&snapshot.snapshot_id()) || it.since.followers(table)(snapshot)
-        };
-        let takeover = self.takeovers.iter().skip(1).rfind(has_served).or(self.takeovers.first());
-        takeover.map(|takeover| takeover.definition)
+        definition_by(&self.takeovers, table, snapshot)
     }
 
     /// The last takeover that is no mere correction.
@@ -202,7 +180,7 @@ impl Notes {
             return;
         }
         let (mut open, mut wrong) = (served.collect_vec(), Vec::new());
-        for Takeover { definition, snapshot_ids, since } in later.iter().rev() {
+        for Takeover { definition, snapshot_ids, since, .. } in later.iter().rev() {
             let (listed, follows) = (HashSet::<_>::from_iter(snapshot_ids), since.followers(table));
             let claimed =
                 open.extract_if(.., |(it, _)| listed.contains(&it.snapshot_id()) || follows(it));
@@ -212,30 +190,46 @@ impl Notes {
         let wrong = wrong.into_iter().map(|(it, served)| (served, it.snapshot_id())).sorted();
         for (definition, group) in &wrong.chunk_by(|(served, _)| *served) {
             let snapshot_ids = group.map(|(_, id)| id).collect();
-            self.takeovers.push(Takeover { definition, snapshot_ids, since: Since::NEVER });
+            self.takeovers.push(Takeover {
+                definition,
+                snapshot_ids,
+                since: Since::NEVER,
+                files: Vec::new(),
+            });
         }
     }
 
-    /// If these are still the `last` takeovers, gives all that they claim back to the `serving` definition.
-    /// They stay in the list, since a record would bring them back.
-    pub(crate) fn withdraw(&mut self, last: &[Takeover], serving: ObjectId) {
-        if self.takeovers.ends_with(last) {
-            let given_back = |it: &Takeover| match it.since {
-                Since::NEVER => it.clone(),
-                _ => Takeover { definition: serving, ..it.clone() },
-            };
-            self.takeovers.extend(last.iter().map(given_back));
+    /// Notes that a planner has seen `file`.
+    pub(crate) fn reach(&mut self, file: Milestone) {
+        self.furthest = [file].into_iter().chain(self.furthest).max_by_key(|it| it.updated_ms());
+    }
+
+    /// The announced takeover, if it has taken effect with the `current` version.
+    pub(crate) fn unconfirmed(&self, current: Option<VersionEntry>) -> Option<&Takeover> {
+        let VersionEntry { definition, snapshot_id, .. } = current?;
+        self.announced.as_ref().filter(|it| it.is_of(definition, snapshot_id))
+    }
+
+    /// Adds that to the takeovers, as of the state with this `generation`. Says whether there was one.
+    pub(crate) fn confirm(&mut self, current: Option<VersionEntry>, generation: u64) -> bool {
+        let is_due = self.unconfirmed(current).is_some();
+        if is_due {
+            self.takeovers.extend(self.announced.take());
+            self.least_generation = generation;
         }
+        is_due
     }
 
     /// These, with those that only `other` has.
     pub(crate) fn with_those_of(&self, other: &Self) -> Self {
         let mut all = self.clone();
-        other.all_tags().for_each(|(name, note)| all.add_tag(name, *note));
-        let lost = other.removals.iter().filter(|(name, _)| !self.tags.contains_key(*name));
-        all.removals.extend(lost.map(|(name, removals)| (name.clone(), removals.clone())));
-        if other.takeovers.starts_with(&self.takeovers) {
+        other.all_tags().for_each(|(name, note)| _ = all.add_tag(name, *note));
+        let lost = other.absences.iter().filter(|(name, _)| !self.tags.contains_key(*name));
+        all.absences.extend(lost.map(|(name, absences)| (name.clone(), absences.clone())));
+        if other.takeovers.strip_prefix(&self.takeovers[..]).is_some_and(|more| !more.is_empty()) {
             all.takeovers.clone_from(&other.takeovers);
+            all.announced.clone_from(&other.announced);
+            all.least_generation = other.least_generation;
         }
         all.homes.extend(other.homes.iter().cloned());
         all.planners

@@ -159,16 +159,6 @@ impl Registry {
         let stored = self.get(record.id).map_or(record, |stored| stored);
         let mut latest = if record.revision > stored.revision { record } else { stored }.clone();
         latest.notes = stored.notes.with_those_of(&record.notes);
-        // A registry that has lost an alter may have got notes of the definition before it since.
-        for (name, note) in record.notes.all_tags().filter(|_| record.revision > stored.revision) {
-            if stored
-                .notes
-                .tag(name, note.snapshot_id)
-                .is_some_and(|it| it.definition != note.definition)
-            {
-                latest.notes.set_tag(name, *note);
-            }
-        }
         healed.put(latest);
         healed
     }

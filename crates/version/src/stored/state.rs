@@ -50,6 +50,11 @@ pub struct IndexState {
 }
 
 impl IndexState {
+    /// The state that follows the loss of all those up to this `generation`.
+    pub(crate) fn lost(generation: u64) -> Self {
+        Self { generation, ..Self::default() }
+    }
+
     /// Whether the current version is that of `table`'s head, current schema and name mapping.
     pub fn is_caught_up(&self, table: &Table) -> bool {
         self.current.is_some_and(|current| current.is_of_the_head(table))

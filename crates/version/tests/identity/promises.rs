@@ -85,7 +85,9 @@ fn is_unchanged(old: &Registration, new: &Registration) -> bool {
 }
 
 fn keeps_tags(old: &Registration, new: &Registration) -> bool {
-    old.notes.all_tags().all(|(name, note)| new.notes.tag(name, note.snapshot_id) == Some(*note))
+    old.notes
+        .all_tags()
+        .all(|(name, note)| new.notes.tags_on(name, note.snapshot_id).any(|it| it == note))
 }
 
 #[derive(Default)]

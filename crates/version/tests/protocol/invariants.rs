@@ -202,9 +202,10 @@ impl Invariants {
         } else {
             require(old == new, "the state changed without a write")?;
         }
-        // A tag that no planner has seen waits from the moment at which a takeover is noted.
+        // A tag that no planner has seen waits from the moment at which a takeover is announced.
         let may_wait = was_written
-            || before.registration.notes.takeovers != after.registration.notes.takeovers;
+            || before.registration.notes.takeovers != after.registration.notes.takeovers
+            || before.registration.notes.announced != after.registration.notes.announced;
         let kept = before
             .versioned
             .iter()

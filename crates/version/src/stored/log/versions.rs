@@ -11,7 +11,7 @@ use crate::stored::definition::Definition;
 use crate::stored::entry::VersionEntry;
 use crate::stored::history::{Link, Reign};
 use crate::stored::log::{LogChunk, LogHead, StoredChunk, keyed};
-use crate::stored::notes::TagNote;
+use crate::stored::tag_notes::TagNote;
 use crate::times::{LAPSE_MS, wall_clock_ms};
 
 const MAX_RECENT_ENTRIES: usize = 8;

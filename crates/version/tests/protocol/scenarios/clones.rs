@@ -163,8 +163,9 @@ async fn a_clone_gives_a_kept_name_no_other_definition_after_a_restore_of_the_re
     }
     let clone = Scene::at(&cloned, "clone");
     keep(&clone.planner.catalog, &clone.load().0, "paper", Some(id)).await.unwrap();
-    let note = Scene::new(&real.world).index().registration.notes.tag("paper", id);
-    assert_eq!(note.unwrap().definition, Some(altered.id));
+    let mut real = Scene::claiming(&real.world, "").await;
+    while real.planner.step(false).await.unwrap() {}
+    assert_eq!(real.entry(Ref("paper".into())).unwrap().definition, altered.id);
 }
 
 #[tokio::test(start_paused = true)]

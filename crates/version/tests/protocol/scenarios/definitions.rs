@@ -243,7 +243,7 @@ async fn keep_records_a_later_schema_that_the_planner_has_yet_to() {
     let is_recorded = |scene: &Scene| {
         let record = scene.load().0.metadata.properties()["lakepin.record"].clone();
         let (_, record): (u32, Registration) = serde_json::from_str(&record).unwrap();
-        record.notes.tag("paper", head).is_some_and(|note| note.schema_id == Some(schema_id))
+        record.notes.tags_on("paper", head).any(|note| note.schema_id == Some(schema_id))
     };
     assert!(!is_recorded(&scene));
     keep(&scene.planner.catalog, &scene.load().0, "paper", None).await.unwrap();

@@ -10,6 +10,7 @@ mod recovery;
 mod resets;
 mod resolving;
 mod retagging;
+mod tag_histories;
 mod tagging;
 mod takeovers;
 mod twins;

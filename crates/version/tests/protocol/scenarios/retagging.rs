@@ -59,9 +59,7 @@ async fn an_engines_new_tag_has_the_new_definition_at_any_address_and_after_any_
         }
         outlast_the_log(&mut scene, true).await;
         assert_eq!(paper_at(&world, address), Ok(new), "{case}");
-        let is_lost = (manner, address) == (Manner::ReadOnly, "moved");
-        let elsewhere = if is_lost { Err(Resolution::UnknownDefinition) } else { Ok(new) };
-        assert_eq!(paper_at(&world, "node"), elsewhere, "{case}");
+        assert_eq!(paper_at(&world, "node"), Ok(new), "{case}");
         scene.bind(false).await;
         scene.idle(1).await;
         scene.alter(&["id", "notes"]).await;

@@ -83,8 +83,8 @@ async fn a_takeover_that_was_cut_short_changes_no_snapshots_definition() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_alter_withdraws_the_takeover_that_was_cut_short() {
-    let mut withdrawn = 0;
+async fn a_takeover_that_was_cut_short_defines_no_later_snapshot() {
+    let mut cut_short = 0;
     for step in 0..30 {
         let mut scene = Scene::indexed(World::new(9)).await;
         scene.publish_append().await;
@@ -94,13 +94,19 @@ async fn an_alter_withdraws_the_takeover_that_was_cut_short() {
         process.strike(step, Fault::Loss);
         dying.step(false).await.ok();
         let serving = scene.index().definition().id;
-        let last = scene.index().registration.notes.takeovers.last().unwrap().definition;
-        withdrawn += usize::from(last == altered.id && serving != altered.id);
+        let announced = scene.index().registration.notes.announced.clone();
+        cut_short += usize::from(announced.is_some() && serving != altered.id);
+        let kept = scene.world.append();
+        keep(&scene.planner.catalog, &scene.load().0, "paper", Some(kept)).await.unwrap();
         scene.alter(&[]).await;
         let head = scene.world.append();
         let index = scene.index();
         let snapshot = index.table.metadata.snapshot_by_id(head).unwrap();
         assert_eq!(index.definition_at(snapshot).id, serving);
+        while scene.planner.step(false).await.unwrap() {}
+        for wanted in [Ref("paper".into()), Exact(kept)] {
+            assert_eq!(scene.entry(wanted).unwrap().definition, serving);
+        }
     }
-    assert!(withdrawn > 0);
+    assert!(cut_short > 0);
 }

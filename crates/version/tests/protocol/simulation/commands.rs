@@ -188,8 +188,11 @@ impl Operator {
             ),
             Command::Keep(tag) => {
                 let (name, notes) = (tag.to_string(), &after.registration.notes);
-                let note =
-                    after.table.refs.get(&name).and_then(|it| notes.tag(&name, it.snapshot_id));
+                let note = after
+                    .table
+                    .refs
+                    .get(&name)
+                    .and_then(|it| notes.tags_on(&name, it.snapshot_id).find(|it| it.is_kept));
                 self.kept.insert(name, note.ok_or("a confirmed keep has no note")?.definition);
                 Ok(())
             }

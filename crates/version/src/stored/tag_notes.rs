@@ -1,0 +1,89 @@
+//! What the registry says of one tag. A name on a snapshot can be several tags in turn, and a restore may
+//! bring any of them back, so each has a note of its own.
+
+use lakepin_blocks::ObjectId;
+use serde::{Deserialize, Serialize};
+
+use crate::metadata::mark::Mark;
+use crate::metadata::milestone::Milestone;
+
+/// What a tag is searched with, and how it is recognised.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct TagNote {
+    /// The snapshot.
+    pub snapshot_id: i64,
+    /// Its definition, unless an earlier format has left no trace of that.
+    pub definition: Option<ObjectId>,
+    /// The schema of its version, once that must stay. It can be read with this one and its snapshot's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub schema_id: Option<i32>,
+    /// Whether `keep` has asked for the tag, and has not released it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_kept: bool,
+    /// Since when a planner has missed the tag in the table.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub gone_at_ms: Option<i64>,
+    /// A tag of `keep` bears this.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) mark: Option<Mark>,
+    /// Any other is recognised by these. A note from a record or an earlier format has none at first.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) seen: Option<Sightings>,
+}
+
+/// Metadata files in which a planner has seen a tag.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Sightings {
+    pub first: Milestone,
+    pub last: Milestone,
+}
+
+/// That the table at one address was seen without an engine's tag that has a note.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Absence {
+    pub snapshot_id: i64,
+    pub address: String,
+    pub file: Milestone,
+}
+
+impl TagNote {
+    /// The note of a tag that has just been seen.
+    pub fn new(snapshot_id: i64, definition: ObjectId) -> Self {
+        Self {
+            snapshot_id,
+            definition: Some(definition),
+            schema_id: None,
+            is_kept: false,
+            gone_at_ms: None,
+            mark: None,
+            seen: None,
+        }
+    }
+
+    /// The note of an engine's tag that is searched like this one.
+    pub(crate) fn unmarked(self, seen: Option<Sightings>) -> Self {
+        Self { is_kept: false, gone_at_ms: None, mark: None, seen, ..self }
+    }
+
+    /// Likewise, of the tag `name` of `keep`.
+    pub(crate) fn marked(self, name: &str) -> Self {
+        let mark = self.definition.map(|it| Mark::new(name, self.snapshot_id, it, self.schema_id));
+        Self { mark: self.mark.or(mark), ..self.unmarked(None) }
+    }
+
+    /// Whether one note does for both tags.
+    pub(crate) fn is_like(&self, other: &Self) -> bool {
+        let key = |it: &Self| (it.snapshot_id, it.definition, it.mark);
+        key(self) == key(other) && self.schema_id.zip(other.schema_id).is_none_or(|(a, b)| a == b)
+    }
+}
+
+impl Sightings {
+    pub fn at(file: Milestone) -> Self {
+        Self { first: file, last: file }
+    }
+
+    pub fn include(self, file: Milestone) -> bool {
+        self.first.is(file) || self.last.is(file)
+    }
+}

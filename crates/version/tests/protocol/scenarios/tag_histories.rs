@@ -1,0 +1,194 @@
+//! One name on one snapshot through random histories, against a model that knows each tag's definition.
+
+use lakepin_blocks::ObjectId;
+use rayon::prelude::*;
+
+use super::*;
+use crate::world::Lake;
+
+const LOGGED_FILES: usize = 12;
+const ADDRESSES: [&str; 3] = ["", "", "other"];
+
+/// What is true of the tag `paper` in one history.
+#[derive(Debug, Clone)]
+struct Truth {
+    definition: ObjectId,
+    is_kept: bool,
+    /// The last metadata file without it.
+    before: String,
+    /// The last in which a planner saw it.
+    seen: Option<String>,
+    /// Whether no planner saw it before the traces of its setting were gone. Nothing is promised then.
+    is_blurred: bool,
+}
+
+struct History {
+    world: World,
+    truth: Option<Truth>,
+}
+
+impl History {
+    fn location(&self) -> String {
+        self.world.lake.lock().location()
+    }
+
+    fn logs(&self, file: &str) -> bool {
+        let lake = self.world.lake.lock();
+        lake.location() == file
+            || lake.metadata.metadata_log().iter().any(|it| it.metadata_file == file)
+    }
+
+    fn is_traceable(&self, truth: &Truth) -> bool {
+        truth.is_kept || truth.seen.iter().chain([&truth.before]).any(|file| self.logs(file))
+    }
+
+    fn blur_if_unseen(&mut self) {
+        self.truth.iter_mut().for_each(|it| it.is_blurred |= !it.is_kept && it.seen.is_none());
+    }
+
+    fn answer(&self, address: &str) -> std::result::Result<ObjectId, Resolution> {
+        Scene::at(&self.world, address).entry(Ref("paper".into())).map(|it| it.definition)
+    }
+
+    /// Says whether the tag was served.
+    fn check(&self, address: &str, may_wait: bool) -> std::result::Result<bool, String> {
+        let Some(truth) = self.truth.as_ref().filter(|it| !it.is_blurred) else { return Ok(false) };
+        match self.answer(address) {
+            Ok(definition) if definition == truth.definition => Ok(true),
+            Err(NotIndexedYet(_)) if may_wait => Ok(false),
+            Err(Resolution::UnknownDefinition) if !self.is_traceable(truth) => Ok(false),
+            answer => Err(format!("{answer:?} at {address:?} for {truth:?}")),
+        }
+    }
+
+    async fn plan(&mut self, address: &str) {
+        let mut scene = Scene::claiming(&self.world, address).await;
+        scene.idle(2).await;
+        while scene.planner.step(false).await.unwrap() {}
+        scene.idle(2).await;
+        let seen = Some(self.location()).filter(|_| self.answer(address).is_ok());
+        self.truth.iter_mut().for_each(|it| it.seen = it.seen.take().or(seen.clone()));
+    }
+}
+
+struct Run {
+    random: fastrand::Rng,
+    head: i64,
+    /// The real table and a clone.
+    histories: [History; 2],
+    backups: Vec<(Lake, Option<Truth>)>,
+    alters: usize,
+}
+
+impl Run {
+    async fn step(&mut self) -> String {
+        let at = usize::from(self.random.u8(..4) == 0);
+        let address = if at == 1 { "clone" } else { self.random.choice(ADDRESSES).unwrap() };
+        let (event, history) = (self.random.u8(..16), &mut self.histories[at]);
+        let (world, scene) = (history.world.clone(), Scene::at(&history.world, address));
+        let (catalog, table) = (&scene.planner.catalog, scene.load().0);
+        let (definition, before) = (scene.definition().id, history.location());
+        let new = Truth { definition, is_kept: false, before, seen: None, is_blurred: false };
+        match (event, history.truth.is_some(), at) {
+            (0..4, false, _) => {
+                world.tag("paper", self.head);
+                history.truth = Some(new);
+            }
+            (0..2, true, _) => {
+                world.remove_refs(|name| name == "paper");
+                history.truth = None;
+            }
+            (2, true, _) if release(catalog, &table, "paper").await.is_ok() => history.truth = None,
+            (4, ..) => self.keep(at, address, new).await,
+            (5..8, ..) => history.plan(address).await,
+            (8, ..) => (0..=LOGGED_FILES).for_each(|_| world.remove_refs(|_| false)),
+            (9, ..) => world.reset_properties(),
+            (10 | 11, _, 0) => self.alter().await,
+            (12 | 13, _, 0) => {
+                self.backups.push((world.lake.lock().clone(), history.truth.clone()))
+            }
+            (14, _, 0) if !self.backups.is_empty() => {
+                let (lake, truth) = self.random.choice(&self.backups).unwrap();
+                world.restore_backup(lake);
+                history.truth.clone_from(truth);
+            }
+            _ => {}
+        }
+        format!("{event}@{address}")
+    }
+
+    /// A tag that is served goes on as it is, and one that is refused gets today's definition.
+    async fn keep(&mut self, at: usize, address: &str, new: Truth) {
+        let history = &mut self.histories[at];
+        let definition = match history.answer(address) {
+            Err(NotIndexedYet(_)) => return,
+            answer => answer.unwrap_or(new.definition),
+        };
+        let scene = Scene::at(&history.world, address);
+        if keep(&scene.planner.catalog, &scene.load().0, "paper", Some(self.head)).await.is_ok() {
+            history.truth = Some(Truth { definition, is_kept: true, ..new });
+        }
+    }
+
+    async fn alter(&mut self) {
+        let [real, clone] = &mut self.histories;
+        self.alters += 1;
+        Scene::new(&real.world).alter(&[["id", "notes"][self.alters % 2]]).await;
+        real.plan("").await;
+        // Without a commit, no metadata file dates the takeover.
+        if real.world.lake.lock().manner == Manner::ReadOnly {
+            clone.blur_if_unseen();
+        }
+    }
+}
+
+/// How many answers were checked.
+async fn run(seed: u64) -> usize {
+    let (mut random, world) = (fastrand::Rng::with_seed(seed), World::new(LOGGED_FILES));
+    let epoch_ms = world.lake.lock().metadata.last_updated_ms();
+    world.lake.lock().epoch_ms = Some(epoch_ms);
+    world.lake.lock().manner = [Manner::Willing, Manner::ReadOnly][usize::from(seed % 3 == 2)];
+    let head = Scene::indexed(world.clone()).await.publish_append().await;
+    let clone = History { world: world.with_cloned_catalog(), truth: None };
+    let (histories, cloned_at) = ([History { world, truth: None }, clone], random.usize(..20));
+    let mut run = Run { random, head, histories, backups: Vec::new(), alters: 0 };
+    let (mut told, mut served) = (Vec::new(), 0);
+    for step in 0..40 {
+        let [real, clone] = &mut run.histories;
+        if step == cloned_at {
+            // Twice, so that its files have other names than the first clone's.
+            clone.world = real.world.with_cloned_catalog().with_cloned_catalog();
+            clone.truth.clone_from(&real.truth);
+        }
+        // Both catalogs go by one clock.
+        for history in &run.histories {
+            let mut lake = history.world.lake.lock();
+            lake.epoch_ms = Some(epoch_ms + 100 * (step as i64 + 1) - lake.commits as i64);
+        }
+        told.push(run.step().await);
+        for (at, address) in [(0, ""), (0, "other"), (0, "node"), (1, "clone")] {
+            let history = &mut run.histories[at];
+            if history.truth.as_ref().is_some_and(|it| !history.is_traceable(it)) {
+                history.blur_if_unseen();
+            }
+            let verdict = history.check(address, true);
+            served +=
+                usize::from(verdict.unwrap_or_else(|it| panic!("seed {seed}: {it}: {told:?}")));
+        }
+    }
+    run.histories[0].plan("").await;
+    let verdict = run.histories[0].check("node", false);
+    served
+        + usize::from(verdict.unwrap_or_else(|it| panic!("seed {seed} ends with {it}: {told:?}")))
+}
+
+#[test]
+fn a_tag_has_the_definition_that_its_snapshot_had_when_it_was_set() {
+    let seeds = std::env::var("TAG_SEEDS").map_or(100, |it| it.parse().unwrap());
+    let run = |seed| {
+        let mut runtime = tokio::runtime::Builder::new_current_thread();
+        runtime.enable_time().start_paused(true).build().unwrap().block_on(run(seed))
+    };
+    let served: usize = (0..seeds).into_par_iter().map(run).sum();
+    assert!(served as u64 > 40 * seeds, "only {served} answers were checked");
+}
