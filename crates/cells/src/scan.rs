@@ -164,8 +164,13 @@ impl<'a> Scan<'a> {
         Some(self.goal.cut()? + self.sieve.cosine * self.goal.radius)
     }
 
+    /// The rows that a search has found know better than any guess how far the last hit may lie.
     pub fn move_cut(&mut self) {
-        self.sieve.cut = self.unhoped_cut().map_or(f32::MAX, |cut| cut + self.goal.deviation());
+        let (request, unit) = (&self.search.request, self.stripe.tree.space.unit);
+        let known = ((request.keys()(request.ceiling) - self.ranking.origin) / unit) as f32;
+        let guessed = self.unhoped_cut().map_or(f32::MAX, |cut| cut + self.goal.deviation());
+        self.sieve.cut =
+            if self.search.inquiry.is_first { guessed } else { known.next_up().min(f32::MAX) };
         self.meter.lap(Stage::Odds, &|| (0, 0));
     }
 }

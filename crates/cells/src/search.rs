@@ -42,7 +42,8 @@ impl Scan<'_> {
     /// the tree has never seen.
     fn blur_of_codes(&self) -> f64 {
         let (space, found) = (&self.stripe.tree.space, self.sieve.found.iter());
-        let best = found.k_smallest_by(SAMPLED_OFFSETS, |a, b| a.key.total_cmp(&b.key));
+        let best =
+            found.k_smallest_by(SAMPLED_OFFSETS, |a, b| a.listed.key.total_cmp(&b.listed.key));
         let factors = best.map(|entry| entry.factor).sorted_by(f32::total_cmp).collect_vec();
         let factor = factors.get(factors.len() / 2).copied().unwrap_or(0.0);
         BLURRED_OFFSET * f64::from(space.squared_offset(factor)).sqrt() * space.unit
@@ -53,8 +54,8 @@ impl Scan<'_> {
         self.move_cut();
         let (mut surrounding, head_end) = (self.surrounding(), self.goal.head_end());
         let reaching = self.sieve.reaching.iter();
-        let behind = reaching.filter(|(floor, key, _)| *floor <= self.sieve.cut && *key > head_end);
-        surrounding.extend(behind.map(|&(floor, _, cell)| (floor, cell)));
+        let behind = reaching.filter(|it| it.floor <= self.sieve.cut && it.key > head_end);
+        surrounding.extend(behind.map(|it| (it.floor, it.cell)));
         let (tree, matching, Self { ranking, sieve, .. }) =
             (self.stripe.tree, self.matching(), &self);
         let from_centre = f64::from(ranking.probe.squared_length).sqrt() * tree.space.unit;
@@ -66,8 +67,9 @@ impl Scan<'_> {
             head_end,
             is_complete: sieve.found.len() == matching
                 || ranking.has_ended() && sieve.limit == f32::MAX,
-            cells: sieve.found.iter().map(|entry| (entry.key, entry.cell, entry.plain)).collect(),
+            cells: sieve.found.iter().map(|entry| entry.listed).collect(),
             surrounding,
+            reach: sieve.cut,
             origin: ranking.origin,
             unit: tree.space.unit,
             blur: match ranking.probe.terms.is_dot {

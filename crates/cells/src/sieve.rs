@@ -1,6 +1,6 @@
 //! Scores a shard's entries, and keeps those that both layers put within a limit.
 
-use lakepin_nearest::Entry;
+use lakepin_nearest::{Entry, Listed};
 use lakepin_segment::vector::CellId;
 
 use crate::codes::{Layer, Second};
@@ -32,9 +32,9 @@ pub struct Sieve {
     pub cut: f32,
     pub scanned: usize,
     pub found: Vec<Entry>,
-    /// The entries whose ordinary rows may reach the cut, whatever their keys: the best key that such a row may
-    /// have, the entry's key, and its cell. Tight cells rank behind wide ones, of which more is hoped.
-    pub reaching: Vec<(f32, f32, CellId)>,
+    /// The entries whose ordinary rows may reach the cut, whatever their keys.
+    /// Tight cells rank behind wide ones, of which more is hoped.
+    pub reaching: Vec<Listed>,
     /// The entries that wait for their first layers to be scored.
     pub picks: Picks,
     /// Those that wait for their second.
@@ -242,17 +242,18 @@ impl Sieve {
                     let margin = CODE_DEVIATIONS * *error * factors[it] * terms.arm(parents[it]);
                     terms.key(terms.hope(scores[it], radii[it], 0.0) - margin)
                 });
-                let (listed, reach) = (lanes.at_most(keys, *limit), lanes.at_most(floors, *cut));
-                for it in ones(((listed | reach) & first_lanes(count)).into()) {
+                let (kept, reach) = (lanes.at_most(keys, *limit), lanes.at_most(floors, *cut));
+                for it in ones(((kept | reach) & first_lanes(count)).into()) {
                     let second = Second::of_lane(ends, it);
                     let Some(segment) = member.indexes[second.segment as usize] else { continue };
-                    let (key, plain, radius, cell) =
-                        (keys[it], plains[it], radii[it], CellId { segment, cell: second.cell() });
-                    if listed >> it & 1 == 1 {
-                        found.push(Entry { key, plain, radius, factor: factors[it], cell });
+                    let cell = CellId { segment, cell: second.cell() };
+                    let listed =
+                        Listed { cell, key: keys[it], plain: plains[it], floor: floors[it] };
+                    if kept >> it & 1 == 1 {
+                        found.push(Entry { listed, radius: radii[it], factor: factors[it] });
                     }
                     if reach >> it & 1 == 1 {
-                        reaching.push((floors[it], key, cell));
+                        reaching.push(listed);
                     }
                 }
             },

@@ -320,8 +320,7 @@ fn a_whole_listing_has_each_cell_with_a_match_once_and_rules_out_many() {
                 (0..fixture.segments.len() as u32).filter(|_| rng.f32() < share).collect();
             let reports = fixture.answer(&search, &asked);
             let listings = reports.into_iter().map(|it| it.listing.unwrap()).collect_vec();
-            let listed =
-                listings.iter().flat_map(|it| &it.cells).map(|(_, cell, _)| *cell).collect_vec();
+            let listed = listings.iter().flat_map(|it| &it.cells).map(|it| it.cell).collect_vec();
             assert!(
                 listings.iter().all(|listing| listing.is_complete) && listed.iter().all_unique()
             );

@@ -112,7 +112,7 @@ fn listed_of_nearest(fixture: &Fixture, query: &[f32]) -> (usize, u64) {
         .k_smallest_by(10, |a, b| a.0.total_cmp(&b.0));
     let listings = list(fixture, query, None);
     let listed =
-        listings.iter().flat_map(|it| &it.cells).map(|it| it.1.cell as usize).collect_vec();
+        listings.iter().flat_map(|it| &it.cells).map(|it| it.cell.cell as usize).collect_vec();
     assert!(listed.iter().all_unique() && listed.len() < CELLS / 10);
     (
         nearest.filter(|it| listed.contains(&it.1)).count(),

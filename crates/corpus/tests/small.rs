@@ -110,6 +110,20 @@ fn faint_things_in_wide_stretches() {
     hold_with(flags, "concepts:dot:shuffled", "^rare: prompt$", (900_000, 14_300, 6.2));
 }
 
+/// W117.
+#[test]
+fn a_closer_look_keeps_cells_whose_signs_err_alike() {
+    let flags = "--rows=500000 --seed=202 --queries=2 --ranker=cheapest";
+    hold_with(flags, "switch:l2", "^mean of 20 rows$", (715_000, 45_000, 7.7));
+}
+
+/// W118.
+#[test]
+fn tight_cells_beyond_a_wrong_guess() {
+    let flags = "--rows=500000 --seed=202 --queries=6 --stripes=2 --shards=4";
+    hold_with(flags, "common-mean:commits", "^opposite of a row$", (621_000, 6550, 6.1));
+}
+
 /// W100.
 #[test]
 fn the_best_row_of_each_of_a_few_groups() {

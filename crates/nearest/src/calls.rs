@@ -20,6 +20,8 @@ pub struct Step {
 pub struct Inquiry {
     /// The least number of cells that all stripes together are to list. With zero they make no list.
     pub cells: usize,
+    /// Whether the search has found too few rows yet, so that its ceiling says nothing of its hits.
+    pub is_first: bool,
     /// How far they are to go for those.
     pub rule: Rule,
     /// What is wanted of their marks.
@@ -41,7 +43,7 @@ pub enum OfMarks {
 impl Inquiry {
     /// That for a list of so many `cells`.
     pub fn of_cells(cells: usize) -> Self {
-        Self { cells, rule: Rule::USUAL, marks: None }
+        Self { cells, is_first: true, rule: Rule::USUAL, marks: None }
     }
 }
 
@@ -56,14 +58,29 @@ pub struct Report {
     pub probed: Vec<Probed>,
 }
 
+/// A cell of a [`Listing`].
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Listed {
+    /// The cell.
+    pub cell: CellId,
+    /// The best score that it is hoped to hold, as a length.
+    pub key: f32,
+    /// The key of a row that does not lean at all.
+    pub plain: f32,
+    /// The least that this may be, given the error of the directory's codes.
+    pub floor: f32,
+}
+
 /// The best cells of many segments, ranked without a visit to them.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Listing {
-    /// In no order, each between its key and its plain key.
-    pub cells: Vec<(f32, CellId, f32)>,
+    /// In no order.
+    pub cells: Vec<Listed>,
     /// The cells that may hold a hit wherever they rank, each after the best key that a row of it may have. They
     /// surround the query, or are so tight that cells of which more is hoped have pushed them back.
     pub surrounding: Vec<(f32, CellId)>,
+    /// Those include each tight cell whose floor is within this.
+    pub reach: f32,
     /// What a key of zero stands for, as segments measure keys.
     pub origin: f64,
     /// What a difference of 1 between keys stands for.

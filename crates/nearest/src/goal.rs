@@ -1,10 +1,8 @@
 //! What one stripe looks for, and how far the entries that it has found go towards that.
 
-use lakepin_segment::vector::CellId;
-
-use crate::Inquiry;
 use crate::odds::{AGES, Odds, Tally};
 use crate::rule::{GROWTH, Rule};
+use crate::{Inquiry, Listed};
 
 /// A cell that may match is taken to have at least so many matching rows, since words go together.
 const LEAST_ROWS: f32 = 0.1;
@@ -18,16 +16,12 @@ const STRIPE_MARGIN: f32 = 1.6;
 /// An entry that may be listed.
 #[derive(Clone, Copy)]
 pub struct Entry {
-    /// The best score that its cell is hoped to hold, as a length.
-    pub key: f32,
-    /// The key of a row that does not lean at all.
-    pub plain: f32,
+    /// What a listing would say of it.
+    pub listed: Listed,
     /// How far its rows usually lie from its centroid.
     pub radius: f32,
     /// What a set bit of its first layer stands for.
     pub factor: f32,
-    /// Its cell.
-    pub cell: CellId,
 }
 
 /// What a stripe knows of a search before it scans an entry.
@@ -160,7 +154,7 @@ impl Goal {
             for place in places {
                 let entry = found[place];
                 found[kept] = entry;
-                kept += usize::from(entry.key <= limit);
+                kept += usize::from(entry.listed.key <= limit);
             }
             kept
         });
@@ -198,7 +192,7 @@ impl Goal {
 }
 
 fn keys(found: &[Entry]) -> impl Iterator<Item = f32> + Clone {
-    found.iter().map(|entry| entry.key)
+    found.iter().map(|entry| entry.listed.key)
 }
 
 fn usual_radius(found: &[Entry]) -> f32 {

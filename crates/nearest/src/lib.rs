@@ -25,7 +25,7 @@ mod stopping;
 mod tests;
 mod trail;
 
-pub use calls::{Inquiry, Listing, OfMarks, Report, Step};
+pub use calls::{Inquiry, Listed, Listing, OfMarks, Report, Step};
 pub use cost::{Coverage, Size};
 pub use goal::{Entry, Goal, Outlook};
 pub use marks::{Census, MOST_AXES, PROBED_POWER, Reach, Signs, TIERS, Tier};

@@ -9,7 +9,7 @@ use crate::leads::Leads;
 use crate::rule::{GROWTH, Rule};
 use crate::scans::Scans;
 use crate::stopping::{Evidence, Verdict, judge};
-use crate::{Coverage, Listing, order};
+use crate::{Coverage, Listed, Listing, order};
 
 /// Who ranks the cells, and by what.
 #[derive(Debug, Clone, Default, PartialEq)]
@@ -42,6 +42,8 @@ pub(crate) struct Ranking {
     dropped: HashSet<CellId>,
     /// The best plain key among its last cells, which stand for those behind it. A complete ranking has none.
     last_plain: Option<f32>,
+    /// The same of the directory's floors, as far as it has not named all such cells.
+    last_floor: Option<f64>,
     /// The cells up to this key are worth a first scan.
     head_end: f64,
     /// Whether more cells than those may be too near the query for the directory's codes.
@@ -50,6 +52,8 @@ pub(crate) struct Ranking {
     pub likely_cut: Option<f64>,
     /// The cells that surround the query.
     pub surrounding: Leads,
+    /// The directory's cells behind the head, each after its floor.
+    pub tight: Vec<(f64, CellId)>,
 }
 
 impl Ranking {
@@ -73,11 +77,12 @@ impl Ranking {
         for listing in listings {
             let cells = listing.cells.iter();
             if !listing.is_complete {
-                let last = cells.clone().map(|it| it.0).fold(f32::NEG_INFINITY, f32::max);
+                let last = cells.clone().map(|it| it.key).fold(f32::NEG_INFINITY, f32::max);
                 end = end.min(listing.scaled(last));
             }
-            ranked
-                .extend(cells.map(|it| (listing.scaled(it.0), it.1, listing.scaled(it.2) as f32)));
+            ranked.extend(
+                cells.map(|it| (listing.scaled(it.key), it.cell, listing.scaled(it.plain) as f32)),
+            );
             surrounding.extend(listing.surrounding.iter().map(|it| (listing.scaled(it.0), it.1)));
             self.effort += listing.effort;
             *self.likely_cut.get_or_insert(0.0) += listing.likely_cut / listings.len() as f64;
@@ -91,10 +96,21 @@ impl Ranking {
         self.surrounding.extend(surrounding);
 
         let last = ranked.iter().rev().take(ranked.len().div_ceil(GROWTH));
+        let last_start = last.clone().next_back().map_or(end, |it| it.0);
         self.last_plain = last.map(|it| it.2).reduce(f32::min).filter(|_| !self.is_complete);
         let head_end = listings.iter().map(|it| it.scaled(it.head_end)).reduce(f64::min);
         let head = ranked.partition_point(|it| Some(it.0) <= head_end).max(self.wanted / GROWTH);
         self.head_end = ranked.get(head - 1).map_or(f64::INFINITY, |it| it.0);
+        for listing in listings {
+            for Listed { cell, key, floor, .. } in &listing.cells {
+                let key = listing.scaled(*key);
+                self.tight.extend((key > self.head_end).then(|| (listing.scaled(*floor), *cell)));
+                if key >= last_start && !self.is_complete {
+                    let floor = listing.scaled(floor.max(listing.reach));
+                    self.last_floor = Some(self.last_floor.map_or(floor, |it| it.min(floor)));
+                }
+            }
+        }
         self.is_blurred =
             ranked.get(head).is_some_and(|next| listings.iter().any(|it| next.0 < it.blur));
         let scanned = ranked.extract_if(.., |it| scans.has(&it.1)).collect_vec();
@@ -108,9 +124,9 @@ impl Ranking {
         self.scanned = scanned.merge(cells.iter().map(|(key, ..)| *key)).collect();
     }
 
-    /// How many cells it has.
-    pub fn len(&self) -> usize {
-        self.scanned.len() + self.rest.len()
+    /// How many cells were scanned for their places.
+    pub fn scanned(&self) -> usize {
+        self.scanned.len()
     }
 
     /// How many cells of its head are not scanned.
@@ -161,6 +177,16 @@ impl Ranking {
     pub fn frontier(&self) -> f64 {
         let plains = self.rest.iter().map(|it| it.2).chain(self.last_plain);
         plains.fold(f32::INFINITY, f32::min).into()
+    }
+
+    /// Whether tight cells that may beat the `cut` seem to lie behind its end.
+    pub fn lacks_tight_cells(&self, cut: f64) -> bool {
+        self.last_floor.is_some_and(|floor| floor < cut)
+    }
+
+    /// The length of the next one, if this is too short.
+    pub fn longer(&self) -> usize {
+        GROWTH * (self.scanned.len() + self.rest.len()).max(self.wanted)
     }
 
     /// What is left to do. Whatever the gaps say, which may come from cells of another kind, no cell may

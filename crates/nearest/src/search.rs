@@ -221,8 +221,13 @@ impl Search {
             _ => return step,
         };
         let cells = step.inquiry.map_or(0, |it| it.cells);
-        step.inquiry = Some(Inquiry { cells, rule: self.rule, marks: Some(marks) });
+        step.inquiry = Some(self.inquiry(cells, Some(marks)));
         step
+    }
+
+    fn inquiry(&self, cells: usize, marks: Option<OfMarks>) -> Inquiry {
+        let is_first = self.scans.is_empty() || self.request().ceiling == f64::INFINITY;
+        Inquiry { cells, is_first, rule: self.rule, marks }
     }
 
     fn has_cells_left(&self) -> bool {
@@ -271,15 +276,16 @@ impl Search {
             (self.leads(evidence.cut), self.ranking.judge(&evidence, &self.rule));
         if !leads.is_empty() {
             // Leads can make a long scan needless, so only a short one goes with them.
+            let short = (GROWTH * self.rule.first_cells).max(2 * self.ranking.scanned());
             let count = match verdict {
-                Verdict::Scan(cells) if cells <= GROWTH * self.rule.first_cells => cells,
+                Verdict::Scan(cells) if cells <= short => cells,
                 _ => 0,
             };
             return self.scan_cells(count, leads, None);
         }
-        let Ranking { way, open, effort, wanted, .. } = &self.ranking;
+        let Ranking { way, open, effort, .. } = &self.ranking;
         let first = GROWTH * self.rule.first_cells.max(self.request().limit);
-        let more = GROWTH * self.ranking.len().max(*wanted);
+        let more = self.ranking.longer();
         // The directory cannot judge every filter, such as a window of time, and then lists cells in vain.
         let share = self.scans.matching_share();
         let leaves_directory =
@@ -308,6 +314,13 @@ impl Search {
     fn leads(&mut self, cut: f64) -> Vec<CellId> {
         let Self { ranking, scans, .. } = self;
         let mut cells = ranking.surrounding.take(ranking.surrounding.due(cut));
+        cells.extend(
+            ranking
+                .tight
+                .extract_if(.., |it| it.0 <= cut)
+                .map(|it| it.1)
+                .filter(|it| !scans.has(it)),
+        );
         if let Marks::Probed(trail) = &mut self.marks {
             cells.extend(trail.leads(&Standing::of(cut, ranking, scans)));
         }
@@ -319,12 +332,14 @@ impl Search {
         let mut unmarked = self.ranking.open.clone();
         if let Marks::Probed(trail) = &mut self.marks {
             match trail.need(&Standing::of(cut, &self.ranking, &self.scans)) {
+                Need::Nothing if self.ranking.lacks_tight_cells(cut) => {
+                    return Some(self.rank(Way::Directory, self.ranking.longer(), unmarked));
+                }
                 Need::Nothing => unmarked = unmarked.and_not(&self.coverage.covered),
                 Need::Probes(probes) => {
                     let time = trail.time_of(&probes);
                     if !self.look_beats(time) {
-                        let marks = Some(OfMarks::Probes(probes));
-                        let inquiry = Inquiry { cells: 0, rule: self.rule, marks };
+                        let inquiry = self.inquiry(0, Some(OfMarks::Probes(probes)));
                         return Some(Step { round: None, inquiry: Some(inquiry) });
                     }
                 }
@@ -364,7 +379,7 @@ impl Search {
         if way == Way::Directory {
             segments = segments.and_not(&self.coverage.covered);
             rows -= self.coverage.covered_rows;
-            inquiry = Some(Inquiry { cells, rule: self.rule, marks: None });
+            inquiry = Some(self.inquiry(cells, None));
         }
         let quick = if self.is_new_way { self.budget.quick } else { 0 };
         let quick_bytes_a_row = quick as f64 / rows.max(1) as f64;

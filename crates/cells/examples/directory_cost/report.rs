@@ -86,13 +86,13 @@ impl Outcome {
         times: usize,
     ) -> Self {
         let (laps, truth) = (laps.stop(times as f64), &truth[..truth.len().div_ceil(times)]);
-        let last = |it: &Listing| it.cells.iter().map(|cell| cell.0).fold(f32::MIN, f32::max);
+        let last = |it: &Listing| it.cells.iter().map(|cell| cell.key).fold(f32::MIN, f32::max);
         let end = listings.iter().filter(|it| !it.is_complete).map(last).fold(f32::MAX, f32::min);
-        let all = listings.iter().flat_map(|it| &it.cells).filter(|cell| cell.0 <= end);
-        let list = all.sorted_by(|a, b| a.0.total_cmp(&b.0)).collect_vec();
+        let all = listings.iter().flat_map(|it| &it.cells).filter(|cell| cell.key <= end);
+        let list = all.sorted_by(|a, b| a.key.total_cmp(&b.key)).collect_vec();
         let head_end = listings.iter().map(|it| it.head_end).fold(f32::MAX, f32::min);
-        let head = list.partition_point(|cell| cell.0 <= head_end);
-        let place = |hit: &CellId| Some(times * list.iter().position(|cell| cell.1 == *hit)?);
+        let head = list.partition_point(|cell| cell.key <= head_end);
+        let place = |hit: &CellId| Some(times * list.iter().position(|cell| cell.cell == *hit)?);
         Self {
             laps,
             entries: listings.iter().map(|it| it.scanned * times as u64).sum(),

@@ -16,10 +16,12 @@ pub(super) fn listing(
     let round = Round::Rank { cells, quick_bytes_a_row: 0.0 };
     let (Found { ranked, surrounding, open, .. }, blurred) =
         without_rows(scopes).begin(reads, request, &round)?;
-    let listed = ranked.iter().map(|&(key, cell, plain)| (key as f32, cell, plain));
+    let entry = |cell, key, plain| Listed { cell, key, plain, floor: plain };
+    let listed = ranked.iter().map(|&(key, cell, plain)| entry(cell, key as f32, plain));
     Ok(Listing {
-        cells: listed.chain(blurred.iter().flatten().map(|&cell| (0.0, cell, 0.0))).collect(),
+        cells: listed.chain(blurred.iter().flatten().map(|&cell| entry(cell, 0.0, 0.0))).collect(),
         surrounding: surrounding.iter().map(|&(key, cell)| (key as f32, cell)).collect(),
+        reach: f32::MAX,
         origin: 0.0,
         unit: 1.0,
         head_end: f32::NEG_INFINITY,

@@ -22,7 +22,7 @@ use lakepin_segment::{Address, Numbering, RowSet};
 use rayon::prelude::*;
 
 use crate::search::Budget;
-use crate::{Coverage, Listing, Report, Rule, Search, Step};
+use crate::{Coverage, Listed, Listing, Report, Rule, Search, Step};
 
 /// With this, a small table is searched as one that is far too large to scan, and by its centroids alone.
 const NO_BUDGET: Budget = Budget { quick: 0, glanced_rows: 0, looks: false };

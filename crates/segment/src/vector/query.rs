@@ -264,12 +264,8 @@ impl<'a> Query<'a> {
             self.drift(longest, is_certain, (pivot.arm_length + outer).powi(2));
         let share = if is_certain { 1.0 } else { WIDE / (self.width as f64).sqrt() };
         let drift = through_product * share + beyond;
-        let reach = outer * (1.0 + 10.0 * ROUNDING);
-        let nearest = match self.is_dot {
-            true => pivot.base - pivot.arm_length * reach,
-            false => (pivot.base.sqrt() - reach).max(0.0).powi(2),
-        };
-        let (bound, hope) = (nearest - drift, self.hope(pivot, [stored.inner, stored.outer]));
+        let bound = self.nearest(pivot, stored.outer) - drift;
+        let hope = self.hope(pivot, [stored.inner, stored.outer]);
         let (matches, blur) = (rows.count(), stored.blur(self.width));
         Visit {
             target,
@@ -284,6 +280,15 @@ impl<'a> Query<'a> {
             drift,
             bound,
             hope,
+        }
+    }
+
+    /// The score of a row within the `outer` radius whose residual points straight at the query.
+    pub fn nearest(&self, pivot: Pivot, outer: f32) -> f64 {
+        let reach = f64::from(outer) * (1.0 + 10.0 * ROUNDING);
+        match self.is_dot {
+            true => pivot.base - pivot.arm_length * reach,
+            false => (pivot.base.sqrt() - reach).max(0.0).powi(2),
         }
     }
 

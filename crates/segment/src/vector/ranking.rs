@@ -109,8 +109,17 @@ impl<'a> Listed<'a> {
         scorer.score(query, self, &mut floors);
         let ceiling = query.key(query.request.ceiling / query.published(1.0)) + query.key_error();
         let mut scanned = scanned.iter().map(|id| id.cell).peekable();
-        let possible = floors.iter().positions(|floor| f64::from(*floor) <= ceiling);
-        let cells = possible.map(|at| self.cells.as_ref().map_or(at as u32, |cells| cells[at]));
+        let (target, stored) = (self.target, &self.target.part.header.cells);
+        // The signs of a centroid whose rounding outweighs its radius may not err at random.
+        let reaches_by_bytes = |cell: u32| {
+            let stored = &stored[cell as usize];
+            f64::from(stored.inner) < stored.blur(query.width)
+                && query.key(query.nearest(query.pivot(target, cell), stored.outer)) <= ceiling
+        };
+        let cells = floors.iter().enumerate().filter_map(|(at, floor)| {
+            let cell = self.cells.as_ref().map_or(at as u32, |cells| cells[at]);
+            (f64::from(*floor) <= ceiling || reaches_by_bytes(cell)).then_some(cell)
+        });
         let cells = cells.filter(|&cell| {
             while scanned.next_if(|it| *it < cell).is_some() {}
             scanned.peek() != Some(&cell) && (self.cells.is_some() || self.target.has_match(cell))
