@@ -13,7 +13,7 @@ use itertools::Itertools;
 use lakepin_blocks::{ObjectRef, ObjectWriter, Reads};
 use lakepin_cells::{CellSets, SupplementWriter};
 use lakepin_directory::{Run, RunBuilder, Summary};
-use lakepin_segment::{Numbering, Segment, SegmentBuilder};
+use lakepin_segment::{Mask, Numbering, RowSet, Segment, SegmentBuilder};
 use lakepin_version::{FileEntry, RunEntry, SegmentEntry};
 use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
@@ -33,7 +33,7 @@ const PARALLEL_OBJECTS: u64 = 64;
 const PARALLEL_BYTES: u64 = 64 << 20;
 
 /// Indexes the columns for the rows of one segment.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Hash, Serialize, Deserialize)]
 pub struct SupplementSegment {
     /// The segment, without its mask. So deletes change neither the task nor what it yields.
     pub entry: SegmentEntry,
@@ -50,6 +50,8 @@ pub struct SupplementSegment {
 pub struct Supplemented {
     /// The index of the columns.
     pub object: ObjectRef,
+    /// The [`Mask`] of the rows that it takes for null, since they lay in no listed file.
+    pub unread: Option<ObjectRef>,
     /// What each of the new fields adds to its fingerprints.
     pub fingerprints: BTreeMap<i32, ObjectRef>,
     /// The memory that their texts and long filter values took.
@@ -70,13 +72,15 @@ impl SupplementSegment {
         let (entry, base) = (&self.entry, self.entry.segment);
         let (layout, listed) =
             tokio::try_join!(Layout::load(context, entry), context.site.files_of(entry))?;
-        let (pieces, numbering) = plan_scan(layout, listed);
+        let (pieces, numbering, unread) = plan_scan(layout, listed);
         let Some(Scanned { builder, hashes }) = self.scan(context, &pieces).await? else {
             return Ok(None);
         };
         let text_bytes = text_bytes_of(&builder);
         let built = context.pool.install(|| builder.finish_numbered(numbering));
         let object = context.put((built.object, built.bytes.clone())).await?;
+        let unread = (!unread.is_empty()).then(|| context.put(Mask::write(&unread)));
+        let unread = OptionFuture::from(unread).await.transpose()?;
 
         let segment = context.read(base, |reads| Segment::open(reads, base)).await?;
         let mut fingerprints = BTreeMap::new();
@@ -99,7 +103,7 @@ impl SupplementSegment {
             let stored = context.put(ObjectWriter::default().finish(&sets)).await?;
             cell_sets.insert(field, (stored, sets.writing_bytes()?));
         }
-        Ok(Some(Supplemented { object, fingerprints, text_bytes, cell_sets }))
+        Ok(Some(Supplemented { object, unread, fingerprints, text_bytes, cell_sets }))
     }
 
     /// Reads the rows of `pieces`, and takes the segment's other rows for null. Gives nothing if that
@@ -143,8 +147,8 @@ impl SupplementSegment {
 }
 
 /// The rows of `layout` in the files that are still `listed`, and the segment's numbers for them.
-/// Its other rows are dead, and arrive last.
-fn plan_scan(layout: Layout, listed: Vec<FileEntry>) -> (Vec<Piece>, Numbering) {
+/// Its other rows are dead. They arrive last, and are the third result.
+fn plan_scan(layout: Layout, listed: Vec<FileEntry>) -> (Vec<Piece>, Numbering, RowSet) {
     let Layout { files, rows, mut spans, .. } = layout;
     let mut listed: HashMap<_, _> =
         listed.into_iter().map(|entry| (entry.file.location.clone(), entry)).collect();
@@ -160,8 +164,9 @@ fn plan_scan(layout: Layout, listed: Vec<FileEntry>) -> (Vec<Piece>, Numbering) 
         }
         pieces.push(Piece { page_map: Some(entry.page_map), ..Piece::of(entry.file, positions) });
     }
-    number_of.extend((0..rows).filter(|row| !is_read[*row as usize]));
-    (pieces, Numbering::of_numbers(number_of))
+    let unread = RowSet::from_sorted((0..rows).filter(|row| !is_read[*row as usize]));
+    number_of.extend(unread.iter());
+    (pieces, Numbering::of_numbers(number_of), unread)
 }
 
 /// Gives a run the columns.

@@ -1,20 +1,22 @@
 //! Gives a version further filter and text columns, without building its other columns again.
 //!
 //! The served version moves on meanwhile, so this is done for one version after another. What was
-//! made for a segment holds until one of its rows moves, since rows are matched without the new columns.
+//! made for a segment holds for as long as its task would be the same, so until a row moves or its files
+//! change. A later version need not descend from an earlier one: a rollback brings rows back.
 
 use std::collections::{HashMap, HashSet};
 use std::hash::Hash;
 use std::sync::Arc;
 
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use lakepin_blocks::{ObjectId, ObjectRef};
-use lakepin_segment::Columns;
+use lakepin_segment::{Columns, Mask, RowSet};
 use lakepin_version::{Level, RunEntry, SegmentEntry, Supplement};
 use serde::de::DeserializeOwned;
 
+use super::PARALLEL_READS;
 use super::base::Base;
 use super::tasks::Tasks;
 use crate::jobs::{Job, SupplementRun, SupplementSegment, SupplementShards, Supplemented};
@@ -43,8 +45,10 @@ pub struct Supplementer {
     whole: Tasks,
     /// For the new columns alone.
     tasks: Tasks,
-    /// By the name that [`Self::source_of`] gives.
+    /// By the digest of the task that made it.
     segments: HashMap<ObjectId, Supplemented>,
+    /// Sets of unread rows, each with a mask that was found to hold them all.
+    masked: HashSet<(ObjectRef, Option<ObjectRef>)>,
     /// By its outline, what takes a run's place.
     runs: HashMap<ObjectId, Made<Vec<RunEntry>>>,
     /// By its id, the objects of a level's supplement.
@@ -66,9 +70,9 @@ impl Supplementer {
     /// Starts with nothing made. The shape of `whole` has all columns.
     pub fn new(gain: Gain, whole: Tasks) -> Self {
         let shape = Arc::new(Shape { columns: gain.columns.clone(), ..Shape::clone(&whole.shape) });
-        let (segments, runs, levels) = Default::default();
+        let (segments, masked, runs, levels) = Default::default();
         let tasks = Tasks { shape, ..whole.clone() };
-        Self { gain, whole, tasks, segments, runs, levels, has_outgrown: false }
+        Self { gain, whole, tasks, segments, masked, runs, levels, has_outgrown: false }
     }
 
     /// Whether it makes this `gain`, as `shape` reads it.
@@ -86,13 +90,14 @@ impl Supplementer {
         if self.has_outgrown {
             return Ok(None);
         }
+        self.check_coverage(&contents).await?;
         let (root, directories) = (&mut base.version.root, directories_of(&contents));
         root.columns = shape.columns.with_dropped(&root.columns, &shape.schema);
         contents.keep_only(&root.columns);
         let Self { gain, whole, tasks, segments, runs, levels, .. } = self;
         let mut made = BySegment::new();
         for entry in &mut contents.segments {
-            let supplemented = &segments[&Self::source_of(entry, &directories)];
+            let supplemented = &segments[&ObjectId::derived(gain.task_for(entry, &directories))];
             gain.add_to(entry, supplemented);
             made.insert(entry.segment.id, supplemented);
         }
@@ -110,29 +115,42 @@ impl Supplementer {
         Ok(Some(base))
     }
 
-    /// Names all that a segment's supplement depends on.
-    fn source_of(entry: &SegmentEntry, directories: &[i32]) -> ObjectId {
-        ObjectId::derived((entry.segment.id, entry.row_map.id, directories))
+    /// Fails unless every row that a supplement has left unread is dead in `contents`.
+    async fn check_coverage(&mut self, contents: &Contents) -> Result<()> {
+        let (site, directories) = (&self.tasks.planner.site, directories_of(contents));
+        let rows_of = |mask: Option<ObjectRef>| async move {
+            let Some(mask) = mask else { return Ok(RowSet::empty()) };
+            site.read(mask, |reads| Ok(Mask::open(reads, mask)?.dead().clone())).await
+        };
+        let mut checks = Vec::new();
+        for entry in &contents.segments {
+            let made = &self.segments[&ObjectId::derived(self.gain.task_for(entry, &directories))];
+            let Some(unread) = made.unread.filter(|it| !self.masked.contains(&(*it, entry.mask)))
+            else {
+                continue;
+            };
+            checks.push(async move {
+                let (rows, dead) = tokio::try_join!(rows_of(Some(unread)), rows_of(entry.mask))?;
+                match rows.and_not(&dead).len() {
+                    0 => Ok((unread, entry.mask)),
+                    live => Err(Error::Bug(format!("a supplement lacks {live} live rows"))),
+                }
+            });
+        }
+        let checks = stream::iter(checks).buffer_unordered(PARALLEL_READS);
+        self.masked.extend(checks.try_collect::<Vec<_>>().await?);
+        Ok(())
     }
 
     async fn make_for_segments(&mut self, contents: &Contents) -> Result<()> {
         let (directories, tasks, mut work) = (directories_of(contents), &self.tasks, Vec::new());
         for entry in contents.segments.iter().filter(|_| !self.has_outgrown) {
-            let source = Self::source_of(entry, &directories);
+            let job = self.gain.task_for(entry, &directories);
+            let source = ObjectId::derived(&job);
             if self.segments.contains_key(&source) {
                 continue;
             }
-            let SegmentEntry { segment, row_map, fingerprints, files, rows, .. } = *entry;
-            let job = SupplementSegment {
-                entry: SegmentEntry {
-                    files,
-                    ..SegmentEntry::new(segment, row_map, fingerprints, rows)
-                },
-                new_fields: self.gain.new_fields.clone(),
-                directories: directories.clone(),
-                memory_bytes: 0,
-            };
-            let usual_bytes = supplement_bytes(rows.into(), &self.gain.columns);
+            let usual_bytes = supplement_bytes(entry.rows.into(), &self.gain.columns);
             let job = move |memory_bytes| {
                 Job::SupplementSegment(SupplementSegment { memory_bytes, ..job.clone() })
             };
@@ -149,9 +167,9 @@ impl Supplementer {
     fn forget_damaged(&mut self) {
         let damaged = self.tasks.planner.site.damaged.borrow();
         let is_sound = |object: ObjectRef| !damaged.contains(&object.id);
-        self.segments.retain(|_, Supplemented { object, fingerprints, cell_sets, .. }| {
+        self.segments.retain(|_, Supplemented { object, unread, fingerprints, cell_sets, .. }| {
             let others = fingerprints.values().chain(cell_sets.values().map(|(sets, _)| sets));
-            others.chain([&*object]).copied().all(is_sound)
+            others.chain(&*unread).chain([&*object]).copied().all(is_sound)
         });
         self.runs.retain(|_, made| made.value.iter().flat_map(RunEntry::objects).all(is_sound));
         self.levels.retain(|_, made| made.value.iter().copied().all(is_sound));
@@ -159,6 +177,20 @@ impl Supplementer {
 }
 
 impl Gain {
+    /// The task for a segment, which has yet to be given memory.
+    fn task_for(&self, entry: &SegmentEntry, directories: &[i32]) -> SupplementSegment {
+        let SegmentEntry { segment, row_map, fingerprints, files, rows, .. } = *entry;
+        SupplementSegment {
+            entry: SegmentEntry {
+                files,
+                ..SegmentEntry::new(segment, row_map, fingerprints, rows)
+            },
+            new_fields: self.new_fields.clone(),
+            directories: directories.to_vec(),
+            memory_bytes: 0,
+        }
+    }
+
     fn add_to(&self, entry: &mut SegmentEntry, made: &Supplemented) {
         entry.supplements.push(Supplement { columns: self.columns.clone(), stored: made.object });
         entry.added_fingerprints.extend(&made.fingerprints);
