@@ -5,12 +5,12 @@ import time
 import pyarrow as pa
 import pytest
 from changes import writer
-from harness import eventually, known_bug
+from harness import eventually
 
 NAME, FILES, FILE_ROWS = "robots.frames", 4, 1000
 
 
-@pytest.mark.parametrize("moment", ["before", pytest.param("during", marks=known_bug("W116"))])
+@pytest.mark.parametrize("moment", ["before", "during"])
 def test_a_file_that_a_rollback_brings_back_has_the_new_column(own_service, moment):
     service = own_service()
     lake, count = service.lake, FILES * FILE_ROWS
