@@ -17,7 +17,7 @@ A segment, a run and a level each gain a *supplement*: an object with the index 
 | A run | A further body and a new outline, which is small | Runs that each cover some columns. Every filter would then combine sets of segments in different numberings |
 | A level | A supplement for each shard. Each segment first says which of its cells hold each term and label, and tasks then deal those sets among the shards | Each shard's task reads the segments: 500 shards times 2,000 headers at full size. Sets by segment and cell, joined at query time: a stripe would pay for the whole table |
 | When the work is done | Beside the served version, in rounds, and the definition then changes in one step | In the pipeline, segment by segment. A root would need two definitions at once, and `--stem` two parts for one field |
-| Rows that move meanwhile | A supplement is made again if its segment has a new row map | Keeping it. The old definition matches rows without the new column, so a relabelled row moves and would keep its old value |
+| Rows that move meanwhile | A supplement is made again if its segment has a new row map or another list of files | Keeping it. The old definition matches rows without the new column, so a relabelled row moves and would keep its old value |
 | Fingerprints | A further object for each new field, in which a block lists its distinct hashes once | New fingerprints for the segment: 16 bytes a row for a constant column. None at all: a compaction could not tell that a label has changed |
 | Text that outgrows a segment's memory | The whole index is built anew, in smaller segments | Splitting that segment. If one is too large then nearly all are, and splitting reads the vectors anyway |
 
