@@ -22,6 +22,9 @@ pub struct IndexerConfig {
     /// How many data files a planner holds at a time, in place of the usual numbers. It lets tests
     /// treat a small table as a large one.
     pub files_in_memory: Option<usize>,
+    /// Segments are sized as for a table of at least so many rows. It lets benchmarks build the
+    /// segments of a table that fits no single machine.
+    pub least_table_rows: u64,
 }
 
 impl IndexerConfig {
@@ -33,6 +36,7 @@ impl IndexerConfig {
             memory_bytes: memory_bytes.max(LEAST_DEFAULT_MEMORY_BYTES),
             timing: Timing::default(),
             files_in_memory: None,
+            least_table_rows: 0,
         }
     }
 }

@@ -115,6 +115,8 @@ fn huge_page_mib(memory_bytes: u64) -> u32 {
 /// Admits tasks while they fit, and runs them off the async threads.
 pub struct Machine {
     files_in_memory: Option<usize>,
+    /// Segments are sized as for a table of at least so many rows.
+    pub least_table_rows: u64,
     /// How many cores its tasks keep busy.
     pub cores: usize,
     /// It is watched while tasks run.
@@ -139,6 +141,7 @@ impl Machine {
         };
         Ok(Arc::new(Self {
             files_in_memory: config.files_in_memory,
+            least_table_rows: config.least_table_rows,
             cores,
             scratch: Scratch::default(),
             blocks: Cache::builder()

@@ -101,8 +101,9 @@ impl Tasks {
     /// The most rows of a build or a merge.
     pub fn largest_task_rows(&self) -> u64 {
         let widths = self.dimensions.estimate(&self.shape.columns);
-        let memory_bytes = self.planner.site.machine.task_memory_bytes();
-        sizes::within_memory(sizes::segment_rows(self.table_rows), widths, memory_bytes)
+        let machine = &self.planner.site.machine;
+        let rows = sizes::segment_rows(self.table_rows.max(machine.least_table_rows));
+        sizes::within_memory(rows, widths, machine.task_memory_bytes())
     }
 
     /// Runs one job.

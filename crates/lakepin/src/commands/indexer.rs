@@ -26,6 +26,9 @@ pub struct Args {
     /// The least time between two commits to a table. Less than the default crowds writers: for tests
     #[arg(long, value_name = "MS", hide = true)]
     commit_gap_ms: Option<u64>,
+    /// Size segments as for a table of at least this many rows: for benchmarks
+    #[arg(long, value_name = "ROWS", default_value_t = 0, hide = true)]
+    least_table_rows: u64,
 }
 
 pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
@@ -38,6 +41,7 @@ pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
     let catalog = settings.connect().await?;
     let mut config = settings.threads.map(IndexerConfig::with_cores).unwrap_or_default();
     config.memory_bytes = args.memory.map_or(config.memory_bytes, |memory| memory.0);
+    config.least_table_rows = args.least_table_rows;
     config.timing.hold = args.hold_seconds.map_or(config.timing.hold, Duration::from_secs);
     config.timing.commit_gap =
         args.commit_gap_ms.map_or(config.timing.commit_gap, Duration::from_millis);
