@@ -7,7 +7,7 @@ use futures::future::join_all;
 use lakepin_sandbox::store::gateway::{self, GatewayArgs};
 use lakepin_sandbox::store::{self, Count, Speed, Statistics, StoreArgs};
 use object_store::aws::{AmazonS3, AmazonS3Builder};
-use object_store::{ObjectStore, ObjectStoreExt, PutMode, UpdateVersion};
+use object_store::{GetOptions, GetRange, ObjectStore, ObjectStoreExt, PutMode, UpdateVersion};
 use serde_json::{Value, json};
 
 struct Server(String);
@@ -22,6 +22,13 @@ impl Server {
             speed: Speed::default(),
         };
         Self(format!("http://{}", store::start(args).await.unwrap()))
+    }
+
+    async fn gateway(shards: &[Self], for_work: Option<&Self>) -> Self {
+        let url = |store: &Self| store.0.parse().unwrap();
+        let (stores, work_store) = (shards.iter().map(url).collect(), for_work.map(url));
+        let args = GatewayArgs { stores, work_store, listen: "127.0.0.1:0".parse().unwrap() };
+        Self(format!("http://{}", gateway::start(args).await.unwrap()))
     }
 
     fn client(&self, access_key: &str) -> AmazonS3 {
@@ -191,9 +198,7 @@ async fn faults_strike_only_what_their_rule_picks() {
 async fn a_gateway_makes_one_store_of_several() {
     let dirs = [(); 3].map(|()| tempfile::tempdir().unwrap());
     let shards = join_all(dirs.iter().map(|dir| Server::start(dir.path()))).await;
-    let stores = shards.iter().map(|shard| shard.0.parse().unwrap()).collect();
-    let address = gateway::start(GatewayArgs { stores, listen: "127.0.0.1:0".parse().unwrap() });
-    let gateway = Server(format!("http://{}", address.await.unwrap()));
+    let gateway = Server::gateway(&shards, None).await;
     let client = gateway.client("me");
     let keys: Vec<object_store::path::Path> =
         (0..1100).map(|number| format!("{}/{number:04}", number / 550).into()).collect();
@@ -213,4 +218,63 @@ async fn a_gateway_makes_one_store_of_several() {
     let doomed = Box::pin(futures::stream::iter(keys.into_iter().take(1000).map(Ok)));
     client.delete_stream(doomed).try_collect::<Vec<_>>().await.unwrap();
     assert_eq!(client.list(None).try_collect::<Vec<_>>().await.unwrap().len(), 100);
+}
+
+#[tokio::test]
+async fn a_gateway_of_many_stores_lists_all_keys_and_keeps_work_in_one_store() {
+    let dirs = [(); 21].map(|()| tempfile::tempdir().unwrap());
+    let shards = join_all(dirs.iter().map(|dir| Server::start(dir.path()))).await;
+    let gateway = Server::gateway(&shards[1..], Some(&shards[0])).await;
+    let (client, task) = (gateway.client("me"), "i/work/5/task".into());
+    client.put(&task, "".into()).await.unwrap();
+    let listed: Vec<_> = client.list(Some(&"i/work/5".into())).try_collect().await.unwrap();
+    client.delete(&task).await.unwrap();
+    assert_eq!(listed[0].location, task);
+    for store in [&gateway, &shards[0]] {
+        assert_eq!(store.statistics("").await.total.requests, 3);
+    }
+
+    // One store has far more than its share of the second page.
+    let names: Vec<_> = (0..2500).map(|number| format!("{number:04}")).collect();
+    for (number, name) in names.iter().enumerate() {
+        let store = if (1200..1700).contains(&number) { 7 } else { number % 21 };
+        std::fs::write(dirs[store].path().join("b").join(name), "").unwrap();
+    }
+    let listed = client.list(None).map_ok(|object| object.location.to_string());
+    assert_eq!(listed.try_collect::<Vec<_>>().await.unwrap(), names);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gateway_spreads_a_large_object_and_reads_any_range_of_it() {
+    const PART: usize = lakepin_lake::Storage::PART_BYTES;
+    let dirs = [(); 3].map(|()| tempfile::tempdir().unwrap());
+    let shards = join_all(dirs.iter().map(|dir| Server::start(dir.path()))).await;
+    let (client, key) = (Server::gateway(&shards, None).await.client("me"), "i/objects/a".into());
+    let (mut bytes, size) = (vec![0; 3 * PART + 99], 3 * PART + 99);
+    fastrand::Rng::with_seed(1).fill(&mut bytes);
+    let mut upload = client.put_multipart(&key).await.unwrap();
+    for part in bytes.chunks(PART) {
+        upload.put_part(part.to_vec().into()).await.unwrap();
+    }
+    upload.complete().await.unwrap();
+    for shard in &shards {
+        assert_eq!(shard.statistics("").await.total.bytes_written as usize / PART, 1);
+    }
+
+    let read = async |range: Option<GetRange>| {
+        client.get_opts(&key, GetOptions { range, ..Default::default() }).await?.bytes().await
+    };
+    for (start, end) in [(0, 5), (PART, PART + 1), (PART - 1, 2 * PART + 1), (size - 100, size + 9)]
+    {
+        let found = read(Some((start as u64..end as u64).into())).await.unwrap();
+        assert!(found == bytes[start..end.min(size)], "{start}..{end}");
+    }
+    assert!(read(None).await.unwrap() == bytes);
+    assert!(read(Some(GetRange::Suffix(200))).await.unwrap() == bytes[size - 200..]);
+    assert!(read(Some(GetRange::Offset(2 * PART as u64))).await.unwrap() == bytes[2 * PART..]);
+    assert!(read(Some((size as u64..size as u64 + 1).into())).await.is_err());
+    let sizes = || client.list(None).map_ok(|it| it.size as usize).try_collect::<Vec<_>>();
+    assert_eq!(sizes().await.unwrap(), [size]);
+    client.delete(&key).await.unwrap();
+    assert!(sizes().await.unwrap().is_empty());
 }

@@ -120,7 +120,8 @@ impl Scan {
                 let is_live = |row| !deleted.is_some_and(|it| it.contains(position + row as u64));
                 BooleanBuffer::collect_bool(batch.num_rows(), is_live)
             });
-            let found = Truth::of_batch(case, &mut rows, &start, live);
+            let farthest = truth.lock().farthest();
+            let found = Truth::of_batch(case, &mut rows, &start, live, farthest);
             truth.lock().merge(found);
         }
     }

@@ -1,28 +1,24 @@
 //! A scan that several machines share. Its cases and its findings pass through the store.
 
-use std::time::Duration;
-
 use anyhow::{Context, Result};
+use bytes::Bytes;
 use futures::future::try_join_all;
 use lakepin_lake::{CatalogConfig, Table, TableName};
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::{Case, Hit, Truth};
 use crate::mix::MixArgs;
-use crate::table::GeneratedTable;
+use crate::table::{GeneratedTable, insist, wait_for};
 use crate::turn::Turn;
-
-const POLL_PAUSE: Duration = Duration::from_secs(2);
 
 /// The flags of `sandbox scan`.
 #[derive(Debug, clap::Args)]
 pub struct ScanArgs {
     /// The table, as namespace.table
     table: TableName,
-    /// The load's --scan-folder
-    #[arg(long)]
-    scan_folder: String,
+    /// The --scan-folder of each load that this scan checks
+    #[arg(long = "scan-folder", value_delimiter = ',', required = true)]
+    scan_folders: Vec<String>,
     /// This scanner's number, from 0, and the load's --scanners, as in 3/8
     #[arg(long)]
     turn: Turn,
@@ -63,23 +59,25 @@ impl Samples {
     }
 }
 
-/// Waits for a load's samples, scans a share of the files for them, and hands back what it found.
+/// Waits for the loads' samples, scans a share of the files for them all, and hands back what it found.
 pub async fn run(args: ScanArgs, catalog: &CatalogConfig) -> Result<()> {
-    let ScanArgs { table, scan_folder: folder, turn } = args;
+    let ScanArgs { table, scan_folders: folders, turn } = args;
     let generated = GeneratedTable::open(catalog, &table).await?;
-    let samples: Samples = wait_for(&generated.load().await?, format!("{folder}/samples")).await?;
-    let table = generated.load().await?;
-    let truths = super::scan_share(&generated, &table, &samples.cases(&generated), turn).await;
-    let bytes = serde_json::to_vec(&truths.as_ref().map_err(|error| format!("{error:#}")))?;
-    table.storage.put(&format!("{folder}/truths-{}", turn.number), bytes.into()).await?;
-    truths.map(drop)
-}
-
-async fn wait_for<T: DeserializeOwned>(table: &Table, location: String) -> Result<T> {
-    loop {
-        match table.storage.get(&location).await {
-            Err(lakepin_lake::Error::Missing(_)) => tokio::time::sleep(POLL_PAUSE).await,
-            bytes => return Ok(serde_json::from_slice(&bytes?)?),
-        }
+    let (table, mut cases) = (generated.load().await?, Vec::new());
+    for folder in &folders {
+        cases.push(
+            wait_for::<Samples>(&table, format!("{folder}/samples")).await?.cases(&generated),
+        );
     }
+    let table = generated.load().await?;
+    let (truths, mut first) =
+        (super::scan_share(&generated, &table, &cases.concat(), turn).await, 0);
+    for (folder, cases) in folders.iter().zip(cases) {
+        let own = truths.as_ref().map(|truths| &truths[first..][..cases.len()]);
+        let bytes = Bytes::from(serde_json::to_vec(&own.map_err(|error| format!("{error:#}")))?);
+        let location = format!("{folder}/truths-{}", turn.number);
+        insist(|| table.storage.put(&location, bytes.clone())).await?;
+        first += cases.len();
+    }
+    truths.map(drop)
 }

@@ -53,8 +53,14 @@ pub struct Truth {
 }
 
 impl Truth {
-    /// Scans the rows that start at `start`.
-    pub fn of_batch(case: &Case, rows: &mut Rows, start: &Address, live: &BooleanBuffer) -> Self {
+    /// Scans the rows that start at `start`. None beyond the `farthest` distance is a contender.
+    pub fn of_batch(
+        case: &Case,
+        rows: &mut Rows,
+        start: &Address,
+        live: &BooleanBuffer,
+        farthest: f64,
+    ) -> Self {
         let mut truth = Self::default();
         let matching = &rows.matching(&case.query) & live;
         let words = case.query.scored_words();
@@ -78,7 +84,9 @@ impl Truth {
             }
         };
         let address = |row: usize| (start.0.clone(), start.1 + row as u64);
-        let mut found: Vec<_> = matching.set_indices().map(|row| (basis(row), row)).collect();
+        let is_near = |row: &usize| distance.as_ref().is_none_or(|of| of(*row) <= farthest);
+        let near = matching.set_indices().filter(is_near);
+        let mut found: Vec<_> = near.map(|row| (basis(row), row)).collect();
         keep_contenders(&mut found, |(basis, _)| basis);
         let describe =
             |(basis, row)| Row { address: address(row), frame_id: rows.frame_id(row), basis };
@@ -90,6 +98,16 @@ impl Truth {
             }
         }
         truth
+    }
+
+    /// A distance within which enough rows have been found already.
+    pub fn farthest(&self) -> f64 {
+        let distance = |row: &Row| match row.basis {
+            Basis::Distance(bits, None) => f64::from_bits(bits),
+            _ => f64::INFINITY,
+        };
+        let enough = self.contenders.get(..LIMIT);
+        enough.map_or(f64::INFINITY, |rows| rows.iter().map(distance).fold(f64::MIN, f64::max))
     }
 
     pub fn merge(&mut self, other: Self) {

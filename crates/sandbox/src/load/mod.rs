@@ -13,6 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use futures::{StreamExt, TryStreamExt, stream};
 use humantime::parse_duration;
 use lakepin_lake::{CatalogConfig, TableName};
 use reqwest::Url;
@@ -31,6 +32,8 @@ use crate::world::Stream;
 
 /// Explaining costs a little, so only this share of the queries ask for it.
 const EXPLAINED_SHARE: f64 = 0.2;
+/// So many nodes at a time are asked whether they serve the table.
+const FIRST_ASKS_AT_ONCE: usize = 16;
 
 /// The flags of `sandbox load`.
 #[derive(Debug, clap::Args)]
@@ -117,18 +120,17 @@ pub async fn run(args: LoadArgs, catalog: &CatalogConfig, token: Option<&str>) -
     let load = Arc::new(Load { args, generated, client, balancer, frames });
     let snapshot = table.metadata.snapshot_by_id(snapshot_id).expect("the head is a snapshot");
     // Any frame may be an example, so every node must serve them all.
-    for (turn, url) in (0..).zip(&load.args.nodes) {
-        if let Some(failure) = load.ask_for(turn, snapshot).await? {
+    let asks = (0..load.args.nodes.len() as u64).map(|turn| load.ask_for(turn, snapshot));
+    let refusals: Vec<_> = stream::iter(asks).buffered(FIRST_ASKS_AT_ONCE).try_collect().await?;
+    for (url, refusal) in load.args.nodes.iter().zip(refusals) {
+        if let Some(failure) = refusal {
             bail!("{url} does not serve the table's current snapshot: {failure}");
         }
     }
 
     let report = load.measure().await?;
     print!("{report}");
-    if let Some(path) = &load.args.json {
-        std::fs::write(path, serde_json::to_vec_pretty(&report)?)
-            .with_context(|| format!("cannot write {}", path.display()))?;
-    }
+    load.save(&report)?;
     ensure!(report.all.wrong == 0, "{} answers were wrong", report.all.wrong);
     Ok(())
 }
@@ -148,9 +150,22 @@ impl Load {
         };
         let (after, commit_delays_ms) = futures::try_join!(after, self.watch_commits(end))?;
         let mut outcomes = sending.await?;
-        self.check(&mut outcomes).await?;
         let answered = outcomes.iter().filter(|outcome| outcome.failure.is_none()).count();
-        Ok(Report::new(&outcomes, after.cost_since(&before, answered), commit_delays_ms))
+        let report = |outcomes: &[Outcome]| {
+            Report::new(outcomes, after.cost_since(&before, answered), commit_delays_ms.clone())
+        };
+        if self.args.scanners.is_some() {
+            // The scan may come much later, or fail.
+            self.save(&report(&outcomes))?;
+        }
+        self.check(&mut outcomes).await?;
+        Ok(report(&outcomes))
+    }
+
+    fn save(&self, report: &Report) -> Result<()> {
+        let Some(path) = &self.args.json else { return Ok(()) };
+        std::fs::write(path, serde_json::to_vec_pretty(report)?)
+            .with_context(|| format!("cannot write {}", path.display()))
     }
 
     /// Sends Poisson arrivals until `end`, and returns the outcomes of those due from `start`.

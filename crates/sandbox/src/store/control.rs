@@ -73,9 +73,10 @@ async fn try_relay(
     let target = head.uri.path_and_query().map_or("", |target| target.as_str());
     let (mut sum, mut last) = (Statistics::default(), Bytes::new());
     let is_statistics = head.uri.path() == "/_stats";
-    for origin in origins? {
-        let url = format!("{origin}{target}");
-        let answer = http.request(head.method.clone(), url).body(body.clone()).send().await?;
+    let send = |origin: String| {
+        http.request(head.method.clone(), format!("{origin}{target}")).body(body.clone()).send()
+    };
+    for answer in futures::future::try_join_all(origins?.into_iter().map(send)).await? {
         let status = answer.status();
         last = answer.bytes().await?;
         if !status.is_success() {

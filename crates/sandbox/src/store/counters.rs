@@ -11,6 +11,10 @@ use serde::{Deserialize, Serialize};
 
 use super::call::Operation;
 
+/// Beyond this many labels, further keys are counted together, so that memory does not grow with them.
+const MOST_LABELS: usize = 1 << 17;
+const OTHER_KEYS: &str = "*";
+
 /// What a request is counted under.
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub struct Label {
@@ -125,8 +129,12 @@ impl Counters {
     /// Counts a request and returns the place for its bytes.
     pub fn count_request(&self, label: &Label) -> Arc<Tally> {
         let mut tallies = self.0.lock();
+        let is_full = tallies.len() >= MOST_LABELS;
         let tally = match tallies.get(label) {
             Some(tally) => tally,
+            None if is_full => {
+                tallies.entry(Label { key: OTHER_KEYS.into(), ..label.clone() }).or_default()
+            }
             None => tallies.entry(label.clone()).or_default(),
         };
         tally.requests.fetch_add(1, Relaxed);

@@ -15,8 +15,10 @@ use super::objects::{Objects, etag};
 const MAX_KEYS: usize = 1000;
 const RESERVED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'-').remove(b'_').remove(b'.');
 
-/// A gateway accepts this type, and gets a page's entries and one more.
-pub const ENTRIES_TYPE: &str = "application/x-entries+json";
+/// One more entry than a page has tells whether another page follows.
+pub const PAGE_AND_ONE: usize = MAX_KEYS + 1;
+/// With this header, a gateway asks for so many entries as JSON.
+pub const MOST_ENTRIES: &str = "x-most-entries";
 
 /// A key, or a common prefix.
 #[derive(Serialize, Deserialize)]
@@ -31,10 +33,10 @@ pub fn list(objects: &Objects, call: &Call) -> Result<Response> {
         let metadata = if is_key { Some(objects.metadata(&call.bucket, &name)?) } else { None };
         Some(metadata.as_ref().map(details).transpose().map(|details| Entry { name, details }))
     };
-    let first = entries(objects, call)?.into_iter().filter_map(entry).take(MAX_KEYS + 1);
-    let first = first.collect::<Result<Vec<_>>>()?;
-    let is_for_gateway = call.header("accept") == Some(ENTRIES_TYPE);
-    Ok(if is_for_gateway { Json(first).into_response() } else { page(call, first) })
+    let for_gateway = call.header(MOST_ENTRIES).and_then(|most| most.parse().ok());
+    let first = entries(objects, call)?.into_iter().filter_map(entry);
+    let first = first.take(for_gateway.unwrap_or(PAGE_AND_ONE)).collect::<Result<Vec<_>>>()?;
+    Ok(if for_gateway.is_some() { Json(first).into_response() } else { page(call, first) })
 }
 
 fn details(metadata: &Metadata) -> Result<String> {

@@ -20,6 +20,11 @@ pub fn etag(file: &Metadata) -> String {
     format!("\"{inode:08x}{seconds:08x}{:08x}{size:08x}-1\"", file.mtime_nsec())
 }
 
+/// The length of the file that has this `etag`, if that is under 4 GiB.
+pub fn size_in(etag: &str) -> Option<u64> {
+    u64::from_str_radix(etag.trim_matches('"').get(24..32)?, 16).ok()
+}
+
 pub fn etag_matches(header: &str, file: &Metadata) -> bool {
     let etag = etag(file);
     let is_same = |tag: &str| tag.trim().trim_matches('"') == etag.trim_matches('"');
@@ -179,6 +184,12 @@ impl Objects {
         let id = Uuid::new_v4();
         fs::create_dir(self.staging.join(id.to_string()))?;
         Ok(id)
+    }
+
+    /// Takes part in an upload that another store may have begun.
+    pub fn join_upload(&self, id: &str) -> Result<()> {
+        let id = Uuid::parse_str(id).map_err(|_| S3Error::new(404, "NoSuchUpload"))?;
+        Ok(fs::create_dir_all(self.staging.join(id.to_string()))?)
     }
 
     /// The folder of a multipart upload's parts.

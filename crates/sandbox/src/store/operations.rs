@@ -1,7 +1,7 @@
 //! What each S3 operation does.
 
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Seek, SeekFrom};
 use std::sync::Arc;
 
 use axum::body::Body;
@@ -17,9 +17,16 @@ use super::objects::{Condition, Objects};
 use super::{Store, listing};
 
 pub const MAX_XML_BYTES: usize = 16 << 20;
+/// With this header, a gateway says that other stores have the upload's other parts, and how long each is.
+pub const SOME_PARTS: &str = "x-some-parts";
+/// With this one, it gives the length of the whole object.
+pub const OBJECT_BYTES: &str = "x-object-bytes";
 
 impl Store {
     pub(super) async fn serve(self: Arc<Self>, call: Call, body: Body) -> Result<Response> {
+        if call.header(SOME_PARTS).is_some() {
+            self.objects.join_upload(call.parameter("uploadId"))?;
+        }
         let served = match call.label.operation {
             Operation::Get | Operation::Head => return self.get(call),
             Operation::Put | Operation::UploadPart => {
@@ -67,7 +74,7 @@ fn serve_blocking(objects: &Objects, call: &Call, body: &[u8]) -> Result<Respons
     }
 }
 
-fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T> {
+pub fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T> {
     quick_xml::de::from_reader(body).map_err(|e| S3Error::new(400, "MalformedXML").because(e))
 }
 
@@ -101,7 +108,7 @@ fn copy(objects: &Objects, call: &Call) -> Result<Response> {
 
 #[derive(Deserialize)]
 #[serde(rename_all = "PascalCase")]
-struct Deletion {
+pub struct Deletion {
     object: Vec<DeletedObject>,
 }
 
@@ -111,25 +118,35 @@ struct DeletedObject {
     key: String,
 }
 
-fn delete_many(objects: &Objects, bucket: &str, deletion: Deletion) -> Result<Response> {
-    let mut deleted = String::new();
-    for DeletedObject { key } in deletion.object {
-        objects.delete(bucket, &key)?;
-        deleted += &format!("<Deleted>{}</Deleted>", element("Key", key));
+impl Deletion {
+    pub fn keys(&self) -> impl Iterator<Item = &str> {
+        self.object.iter().map(|object| object.key.as_str())
     }
-    Ok(xml("DeleteResult", &deleted))
+
+    /// The answer that says that all have gone.
+    pub fn confirmation(&self) -> Response {
+        let deleted = |key| format!("<Deleted>{}</Deleted>", element("Key", key));
+        xml("DeleteResult", &self.keys().map(deleted).collect::<String>())
+    }
+}
+
+fn delete_many(objects: &Objects, bucket: &str, deletion: Deletion) -> Result<Response> {
+    deletion.keys().try_for_each(|key| objects.delete(bucket, key))?;
+    Ok(deletion.confirmation())
 }
 
 #[derive(Deserialize)]
 #[serde(rename_all = "PascalCase")]
-struct Completion {
-    part: Vec<Part>,
+pub struct Completion {
+    pub part: Vec<Part>,
 }
 
 #[derive(Deserialize)]
 #[serde(rename_all = "PascalCase")]
-struct Part {
-    part_number: u16,
+pub struct Part {
+    pub part_number: u16,
+    #[serde(default)]
+    pub e_tag: String,
 }
 
 fn complete_upload(objects: &Objects, call: &Call, completion: Completion) -> Result<Response> {
@@ -146,7 +163,12 @@ fn complete_upload(objects: &Objects, call: &Call, completion: Completion) -> Re
         if !parts.iter().all(|part| part.exists()) {
             return Err(S3Error::new(400, "InvalidPart"));
         }
-        for part in &parts {
+        let bytes = |name| call.header(name).and_then(|text| text.parse::<u64>().ok());
+        staged.as_file().set_len(bytes(OBJECT_BYTES).unwrap_or(0))?;
+        for (Part { part_number, .. }, part) in completion.part.iter().zip(&parts) {
+            if let Some(each) = bytes(SOME_PARTS) {
+                staged.seek(SeekFrom::Start(each * u64::from(part_number.saturating_sub(1))))?;
+            }
             io::copy(&mut File::open(part)?, staged.as_file_mut())?;
         }
         fs::write(&answer, publish(objects, call, staged)?)?;

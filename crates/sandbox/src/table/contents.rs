@@ -15,8 +15,9 @@ use iceberg::spec::{
 };
 use lakepin_lake::Table;
 use roaring::RoaringTreemap;
+use tokio::task::spawn_blocking;
 
-use super::{GeneratedTable, read_columns};
+use super::{GeneratedTable, insist, read_columns};
 
 const CONCURRENT_READS: usize = 32;
 /// An entry takes about 2 kB.
@@ -60,8 +61,10 @@ pub fn holds_data(manifest: &ManifestFile) -> bool {
 impl GeneratedTable {
     /// Those of a snapshot's manifests that have live files.
     pub async fn manifests(&self, table: &Table, snapshot: &Snapshot) -> Result<Vec<ManifestFile>> {
-        let list = table.storage.get(snapshot.manifest_list()).await?;
-        let list = ManifestList::parse_with_version(&list, table.metadata.format_version())?;
+        let list = insist(|| table.storage.get(snapshot.manifest_list())).await?;
+        let version = table.metadata.format_version();
+        let list =
+            spawn_blocking(move || ManifestList::parse_with_version(&list, version)).await??;
         Ok(list.consume_entries().into_iter().filter(|it| files_in(it) > 0).collect())
     }
 
@@ -86,7 +89,8 @@ impl GeneratedTable {
         if let Some(entries) = self.manifests.lock().by_location.get(&of.manifest_path) {
             return Ok(entries.clone());
         }
-        let manifest = Manifest::parse_avro(&table.storage.get(&of.manifest_path).await?)?;
+        let manifest = insist(|| table.storage.get(&of.manifest_path)).await?;
+        let manifest = spawn_blocking(move || Manifest::parse_avro(&manifest)).await??;
         let inherit = |entry: &Arc<ManifestEntry>| {
             let mut entry = ManifestEntry::clone(entry);
             entry.snapshot_id.get_or_insert(of.added_snapshot_id);

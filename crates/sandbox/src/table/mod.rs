@@ -8,6 +8,7 @@ use std::collections::HashMap;
 use std::num::{NonZeroU64, NonZeroUsize};
 use std::str::FromStr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::ValueEnum;
@@ -15,6 +16,7 @@ use iceberg::TableCreation;
 use lakepin_lake::{Catalog, CatalogConfig, Table, TableName};
 use parking_lot::Mutex;
 use roaring::RoaringTreemap;
+use serde::de::DeserializeOwned;
 
 use self::contents::ManifestCache;
 pub use self::contents::{LiveFile, files_in, holds_data, rows_in};
@@ -29,6 +31,10 @@ const VECTORS_PROPERTY: &str = "sandbox.vectors";
 const STREAMS_PROPERTY: &str = "sandbox.streams";
 /// How many frames have been appended, which are the first to arrive.
 pub const FRAMES_PROPERTY: &str = "sandbox.frames";
+
+const POLL_PAUSE: Duration = Duration::from_secs(1);
+/// Of millions of requests a few fail, which must not cost a writer or a scanner all its work.
+const TRIES: u32 = 10;
 
 /// A table whose rows come from a [`World`].
 pub struct GeneratedTable {
@@ -120,4 +126,29 @@ fn property<T: FromStr>(table: &Table, name: &str) -> Result<T> {
     let value = table.metadata.properties().get(name).and_then(|text| text.parse().ok());
     value
         .with_context(|| format!("{} was not made by `sandbox write`: it lacks {name}", table.name))
+}
+
+/// Waits until another process has left some JSON at `location`.
+pub async fn wait_for<T: DeserializeOwned>(table: &Table, location: String) -> Result<T> {
+    loop {
+        match insist(|| table.storage.get(&location)).await {
+            Err(lakepin_lake::Error::Missing(_)) => tokio::time::sleep(POLL_PAUSE).await,
+            bytes => return Ok(serde_json::from_slice(&bytes?)?),
+        }
+    }
+}
+
+/// Makes a `request` of the store, again if it fails in a way that may pass.
+pub async fn insist<T, F>(request: impl Fn() -> F) -> lakepin_lake::Result<T>
+where
+    F: Future<Output = lakepin_lake::Result<T>>,
+{
+    for _ in 1..TRIES {
+        match request().await {
+            Err(error @ lakepin_lake::Error::Store(_)) => tracing::warn!(%error, "trying again"),
+            ended => return ended,
+        }
+        tokio::time::sleep(POLL_PAUSE).await;
+    }
+    request().await
 }

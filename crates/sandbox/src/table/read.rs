@@ -1,5 +1,6 @@
 //! Whole columns of a Parquet file, through the stock reader.
 
+use std::io::Cursor;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -17,7 +18,11 @@ use parquet::arrow::{ParquetRecordBatchStreamBuilder, ProjectionMask};
 use parquet::errors::ParquetError;
 use parquet::file::metadata::{ParquetMetaData, ParquetMetaDataReader};
 
+use super::insist;
+
 const BATCH_ROWS: usize = 1024;
+/// A file of up to this size is read with one request, and not with one for each column.
+const SMALL_FILE_BYTES: u64 = 2 << 20;
 const FOOTER_BYTES: usize = 64 << 10;
 /// The store caps the speed of each request, so a long column is read in several.
 const REQUEST_BYTES: u64 = 16 << 20;
@@ -29,10 +34,10 @@ pub async fn read_columns(
     file: &DataFile,
     is_wanted: fn(&str) -> bool,
 ) -> Result<impl Iterator<Item = Result<RecordBatch, ArrowError>> + Send + use<>> {
-    let source = Source {
-        storage: table.storage.clone(),
-        location: file.file_path().into(),
-        size: file.file_size_in_bytes(),
+    let (storage, location) = (table.storage.clone(), file.file_path().to_owned());
+    let source: Box<dyn AsyncFileReader> = match file.file_size_in_bytes() {
+        ..=SMALL_FILE_BYTES => Box::new(Cursor::new(insist(|| storage.get(&location)).await?)),
+        size => Box::new(Source { storage, location, size }),
     };
     let builder = ParquetRecordBatchStreamBuilder::new(source).await?;
     let fields = builder.schema().fields();
@@ -58,7 +63,9 @@ impl AsyncFileReader for Source {
         let end = range.end;
         let mut bytes = Vec::with_capacity((end - range.start) as usize);
         let mut pieces = stream::iter(range.step_by(REQUEST_BYTES as usize))
-            .map(move |start| storage.get_range(location, start..end.min(start + REQUEST_BYTES)))
+            .map(move |start| {
+                insist(move || storage.get_range(location, start..end.min(start + REQUEST_BYTES)))
+            })
             .buffered(CONCURRENT_REQUESTS);
         async move {
             while let Some(piece) = pieces.next().await {

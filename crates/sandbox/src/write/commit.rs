@@ -17,7 +17,8 @@ use lakepin_lake::Table;
 use serde_json::json;
 use uuid::Uuid;
 
-use crate::table::{FRAMES_PROPERTY, GeneratedTable, LiveFile, frames, holds_data};
+use super::together::Together;
+use crate::table::{FRAMES_PROPERTY, GeneratedTable, LiveFile, frames, holds_data, rows_in};
 
 pub const MAX_ATTEMPTS: u32 = 10;
 /// Tells the manifest writer that an entry inherits its snapshot's sequence number.
@@ -109,8 +110,29 @@ pub struct Draft {
 
 impl Draft {
     pub async fn new(table: &Table, change: Change) -> Result<Self> {
-        let (start, snapshot_id) = (Instant::now(), fastrand::i64(1..));
-        let mut added = Vec::new();
+        Self::of_snapshot(table, change, fastrand::i64(1..)).await
+    }
+
+    /// Commits the `added` files with those that other writers add.
+    pub async fn commit_together(
+        generated: &GeneratedTable,
+        together: Together<'_>,
+        added: Vec<DataFile>,
+    ) -> Result<()> {
+        let change = Change { kind: Kind::Append(together.own_frames()), added };
+        let mut draft = Self::of_snapshot(together.table, change, together.snapshot_id()).await?;
+        if together.turn.number > 0 {
+            return together.hand_in(draft.added, draft.summary).await;
+        }
+        together.gather(&mut draft.added, &mut draft.summary).await?;
+        draft.change.kind = Kind::Append(together.frames.clone());
+        draft.commit(generated).await?;
+        together.tidy().await
+    }
+
+    async fn of_snapshot(table: &Table, change: Change, snapshot_id: i64) -> Result<Self> {
+        let (start, mut added) = (Instant::now(), Vec::new());
+        let first_frame = if let Kind::Append(frames) = &change.kind { frames.start } else { 0 };
         for (content, kind) in [
             (ManifestContentType::Data, DataContentType::Data),
             (ManifestContentType::Deletes, DataContentType::PositionDeletes),
@@ -118,7 +140,9 @@ impl Draft {
             let files: Vec<_> =
                 change.added.iter().filter(|it| it.content_type() == kind).collect();
             for files in files.chunks(MANIFEST_FILES) {
-                let mut writer = manifest_writer(table, snapshot_id, content)?;
+                // The manifests of one append sort as their frames arrived, as those of many would.
+                let name = format!("manifest-{first_frame:013}-{:05}", added.len());
+                let mut writer = manifest_writer(table, &name, snapshot_id, content)?;
                 files.iter().try_for_each(|file| writer.add_file((*file).clone(), INHERITED))?;
                 added.push(writer.write_manifest_file().await?);
             }
@@ -152,12 +176,10 @@ impl Draft {
                 Err(error) => return Err(error.into()),
             }
         }
-        let data =
-            self.change.added.iter().filter(|file| file.content_type() == DataContentType::Data);
         let line = json!({
             "operation": self.change.operation().as_str(),
             "snapshot": self.snapshot_id.to_string(),
-            "rows": data.map(DataFile::record_count).sum::<u64>(),
+            "rows": self.added.iter().filter(|it| holds_data(it)).map(rows_in).sum::<u64>(),
             "commit_ms": (self.took + start.elapsed()).as_millis(),
             "failed_attempts": failed_attempts,
         });
@@ -218,7 +240,9 @@ impl Draft {
             }
             let (mut writer, written) = match open.remove(&manifest.content) {
                 Some(begun) => begun,
-                None => (manifest_writer(table, self.snapshot_id, manifest.content)?, 0),
+                None => {
+                    (manifest_writer(table, "manifest", self.snapshot_id, manifest.content)?, 0)
+                }
             };
             for entry in entries.iter() {
                 let ManifestEntry { snapshot_id, sequence_number, file_sequence_number, .. } =
@@ -257,11 +281,12 @@ fn summary_of(table: &Table, change: &Change) -> Summary {
 
 fn manifest_writer(
     table: &Table,
+    name: &str,
     snapshot_id: i64,
     content: ManifestContentType,
 ) -> Result<ManifestWriter> {
     let builder = ManifestWriterBuilder::new(
-        table.storage.file_io().new_output(new_location(table, "manifest"))?,
+        table.storage.file_io().new_output(new_location(table, name))?,
         Some(snapshot_id),
         table.metadata.current_schema().clone(),
         table.metadata.default_partition_spec().as_ref().clone(),

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use arrow::array::{Int64Array, RecordBatch, StringArray};
+use bytes::Bytes;
 use iceberg::spec::{
     DataContentType, DataFile, DataFileBuilder, DataFileFormat, Datum, NestedField, PrimitiveType,
     Schema,
@@ -16,6 +17,7 @@ use parquet::file::properties::WriterProperties;
 use uuid::Uuid;
 
 use super::Layout;
+use crate::table::insist;
 
 /// The field ids that the Iceberg specification reserves for a position delete file's columns.
 const FILE_PATH_FIELD: i32 = 2_147_483_546;
@@ -76,7 +78,8 @@ async fn write(
     let location = format!("{}/data/{}.parquet", table.metadata.location(), Uuid::new_v4());
     let mut file = describe(schema, &footer)?;
     file.file_size_in_bytes(bytes.len() as u64);
-    table.storage.put(&location, bytes.into()).await?;
+    let bytes = Bytes::from(bytes);
+    insist(|| table.storage.put(&location, bytes.clone())).await?;
     file.file_path(location);
     Ok(file)
 }

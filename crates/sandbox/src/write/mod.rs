@@ -9,6 +9,7 @@ mod layout;
 mod rewrite;
 #[cfg(test)]
 mod tests;
+mod together;
 
 use std::num::{NonZeroU64, NonZeroUsize};
 use std::ops::Range;
@@ -24,6 +25,7 @@ use tokio::time::{Instant, sleep_until};
 
 use self::commit::{Change, Draft, Kind};
 pub use self::layout::Layout;
+use self::together::Together;
 use crate::table::{GeneratedTable, frames};
 use crate::turn::Turn;
 use crate::world::{Stream, Vectors};
@@ -71,7 +73,8 @@ pub struct WriteArgs {
     /// Files written at once. Each takes up to 1 GB of memory
     #[arg(long, default_value = "8")]
     parallel_files: NonZeroUsize,
-    /// Take turns with other writers that have the same flags: 3/8 makes appends 3, 11, 19, ...
+    /// Be one of several writers that have the same flags, such as 3/8. Their --rows make one
+    /// commit, and with --rate they take turns
     #[arg(long, default_value = "0/1")]
     turn: Turn,
 
@@ -159,9 +162,14 @@ impl Writer {
         let args = &self.args;
         if args.rows > 0 {
             let table = self.generated.load().await?;
-            let (_, new) = self.own_appends(&table, args.rows)?.next().expect("they never end");
-            let added = self.write_range(&table, new.clone()).await?;
-            self.append(&table, new, added).await?;
+            let first = frames(&table)?;
+            let frames = first..first + args.rows * args.turn.of;
+            let together = Together { table: &table, frames, turn: args.turn };
+            let added = self.write_range(&table, together.own_frames()).await?;
+            match args.turn.of {
+                1 => self.append(&table, together.frames, added).await?,
+                _ => Draft::commit_together(&self.generated, together, added).await?,
+            }
         }
         if args.relabel {
             self.relabel(args.relabel_rows).await?;
