@@ -202,6 +202,12 @@ class BulkTable:
         row = "'default', 'robots', 'frames', ?, ''"
         self.sql(f"INSERT INTO iceberg_tables VALUES ({row})", self.location)
 
+    def name_the_key(self) -> None:
+        """Makes `id` the identifier field, before the first commit."""
+        key, *others = self.metadata["schemas"][0]["fields"]
+        named = {"fields": [key | {"required": True}, *others], "identifier-field-ids": [1]}
+        self.metadata["schemas"] = [SCHEMA | named]
+
     def sql(self, statement: str, *values: str) -> list[tuple[str]]:
         with closing(sqlite3.connect(self.folder / "catalog.db", timeout=30)) as catalog, catalog:
             return catalog.execute(statement, values).fetchall()
@@ -225,9 +231,9 @@ class BulkTable:
         columns = [ids, ids % 100, notes, pa.ListArray.from_arrays(offsets, values)]
         return self.parquet_file(pa.table(columns, schema=ARROW_SCHEMA), DATA, folder)
 
-    def delete_file(self, ids: Ids) -> File:
+    def delete_file(self, ids: Ids, folder: str = "data") -> File:
         keys = pa.table([ids], schema=pa.schema([ARROW_SCHEMA.field("id")]))
-        return self.parquet_file(keys, EQUALITY)
+        return self.parquet_file(keys, EQUALITY, folder)
 
     def positions_file(self, file: File, position: int) -> File:
         path, pos = arrow_field("file_path", pa.string(), FILE_PATH), ("pos", pa.int64(), POS)
@@ -257,9 +263,13 @@ class BulkTable:
 
     def folder_of_files(self, count: int, rows: int) -> list[File]:
         """So many new data files, in a folder of their own."""
+        name = self.new_folder()
+        return [self.data_file(self.new_ids(rows), name) for _ in range(count)]
+
+    def new_folder(self) -> str:
         name = f"data/{uuid.uuid4().hex[:8]}"
         self.path(f"{LOCATION}/{name}").mkdir()
-        return [self.data_file(self.new_ids(rows), name) for _ in range(count)]
+        return name
 
     def mirror(self, files: list[File]) -> list[File]:
         """The `files` of one folder under other names, by one link to that folder."""

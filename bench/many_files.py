@@ -3,7 +3,9 @@
 files are those of one folder, to which the others are links."""
 
 import argparse
+import json
 import random
+import re
 import subprocess
 import threading
 import time
@@ -21,7 +23,9 @@ from deployment import Json, call, cpu_seconds, flags, is_ready, memory_bytes, p
 from large_lake import Lake, Results
 
 FILES_A_MANIFEST = 1000
-OBJECTS = "store/*/*/_lakepin/**/objects/*"
+INDEX = "store/*/*/_lakepin/**"
+OBJECTS = f"{INDEX}/objects/*"
+QUERY = {"filter": "label = 7", "select": ["id", "notes"], "limit": 10, "explain": True}
 
 
 @dataclass
@@ -38,6 +42,8 @@ class Table:
 
     def __init__(self, lake: Lake, args: argparse.Namespace) -> None:
         self.lake, self.writer, self.args = lake, lake.writer, args
+        if args.named_key:
+            self.writer.name_the_key()
         self.distinct = self.writer.folder_of_files(min(args.files, 10_000), args.file_rows)
         self.new = self.writer.folder_of_files(args.new_files, args.new_file_rows)
         self.manifests: list[Manifest] = []
@@ -100,6 +106,13 @@ class Table:
         self.rows += 1
         return self.lake.commit(self.writer.data_file(key), self.writer.delete_file(key))
 
+    def pile_up_deletes(self, count: int) -> Commit:
+        """Adds so many files of equality deletes, whose keys no row has."""
+        folder, keys = self.writer.new_folder(), range(-FILES_A_MANIFEST, 0)
+        files = [self.writer.delete_file(np.array([key]), folder) for key in keys]
+        copies = (self.writer.mirror(files) for _ in range(count // len(files)))
+        return self.lake.commit(*(file for copy in copies for file in copy))
+
     def kill_a_row_of(self, manifests: list[Manifest]) -> None:
         for manifest in manifests:
             manifest.dead_rows += 1
@@ -121,13 +134,19 @@ def forget_requests(lake: Lake) -> None:
     call(f"{lake.store_url}/_reset", "POST")
 
 
+def planners_so_far(lake: Lake) -> int:
+    logs = lake.folder.glob("logs/indexer-*.log")
+    return sum(log.read_text().count("is now the planner") for log in logs)
+
+
 def timed(lake: Lake, commit: Callable[[], Commit]) -> Json:
     pid = lake.servers["indexer-0"].pid
     forget_requests(lake)
-    before, made = lake.usage(), commit()
+    before, planners, made = lake.usage(), planners_so_far(lake), commit()
     with watching_memory(pid) as report:
         lake.await_commit(made)
         report["searchable_s"] = round(time.monotonic() - made.at, 1)
+    report["new_planners"] = planners_so_far(lake) - planners
     used = {name: round(now - before[name]) for name, now in lake.usage().items()}
     return report | {name: used[name] for name in ("indexer_cpu_ms", "indexer_requests")}
 
@@ -144,10 +163,18 @@ def start_helpers(lake: Lake) -> None:
         lake.start_under_test(f"indexer-{number}", "indexer", "indexer", *settings)
 
 
+def await_rest(lake: Lake) -> None:
+    """Waits until the planner has reported no work for two seconds."""
+    [report], idle = lake.folder.glob(f"{INDEX}/work/*/progress"), 0
+    while idle < 10:
+        idle = 0 if any(json.loads(report.read_text()).values()) else idle + 1
+        time.sleep(0.2)
+
+
 def first_indexing(lake: Lake, args: argparse.Namespace) -> Json:
 
     def join() -> None:
-        while not any(lake.folder.glob("store/*/*/_lakepin/**/planner")):
+        while not any(lake.folder.glob(f"{INDEX}/planner")):
             time.sleep(0.1)
         start_helpers(lake)
 
@@ -158,10 +185,12 @@ def first_indexing(lake: Lake, args: argparse.Namespace) -> Json:
     with lake.fast_store(), large_lake.repeating(lambda: forget_requests(lake), 0.1):
         if creating.wait() != 0:
             raise RuntimeError((lake.folder / "logs" / "create.log").read_text()[-2000:])
+        seconds, pids = time.monotonic() - started, [one.pid for one in lake.servers.values()]
+        await_rest(lake)
     (lake.folder / "index.json").write_text("{}")
-    pids = [one.pid for one in lake.servers.values()]
     return {
-        "seconds": round(time.monotonic() - started),
+        "seconds": round(seconds),
+        "at_rest_s": round(time.monotonic() - started),
         "cpu_s": round(sum(map(cpu_seconds, pids))),
         "planner_peak_mb": peak_memory_bytes(planner.pid) >> 20,
         "largest_peak_mb": max(map(peak_memory_bytes, pids)) >> 20,
@@ -175,8 +204,17 @@ def start_of_nodes(lake: Lake, count: int, head: Commit) -> Json:
     lake.await_commit(head)
     seconds = round(time.monotonic() - started, 1)
     time.sleep(lake.args.seconds / 4)
-    peaks = [peak_memory_bytes(node.process.pid) >> 20 for node in lake.nodes]
-    return {"seconds": seconds, "peaks_mb": peaks}
+    for node in lake.nodes:
+        call(f"{node.url}/v1/tables/{lake.name}/search", "POST", QUERY)
+    time.sleep(3)
+    held = [(mounted(one.url), peak_memory_bytes(one.process.pid) >> 20) for one in lake.nodes]
+    return {"seconds": seconds, "fewest_files_and_mb": min(held), "most_files_and_mb": max(held)}
+
+
+def mounted(url: str) -> int:
+    """How many files and segments a node has mounted."""
+    found = re.search(rb"^lakepin_mounted_headers\S* (\d+)", call(f"{url}/metrics"), re.MULTILINE)
+    return int(found[1]) if found else 0
 
 
 def takeover(lake: Lake, commit: Callable[[], Commit]) -> Json:
@@ -190,8 +228,7 @@ def takeover(lake: Lake, commit: Callable[[], Commit]) -> Json:
 
 
 def warm_query(lake: Lake) -> Json:
-    query = {"filter": "label = 7", "select": ["id", "notes"], "limit": 10, "explain": True}
-    explained = [lake.search(**query) for _ in range(3)][-1]["explain"]
+    explained = [lake.search(**QUERY) for _ in range(3)][-1]["explain"]
     return {name: explained[name] for name in ("waves", "cpu_ms", "segments")}
 
 
@@ -212,8 +249,7 @@ def scenario(lake: Lake, args: argparse.Namespace) -> Results:
     fifth = len(table.manifests) // 5
     yield "position deletes", timed(lake, table.delete)
     if args.upserts:
-        with lake.fast_store():
-            yield "the first upsert", timed(lake, table.upsert)
+        yield "the first upsert", timed(lake, table.upsert)
         yield "an upsert", timed(lake, table.upsert)
         yield "a takeover with an upsert", takeover(lake, table.upsert)
         start_helpers(lake)
@@ -224,6 +260,11 @@ def scenario(lake: Lake, args: argparse.Namespace) -> Results:
         ("an expiry of a fifth of the files", lambda: table.expire(fifth)),
     ):
         yield name, timed(lake, commit)
+    if args.delete_files:
+        with lake.fast_store():
+            yield "many delete files", timed(lake, lambda: table.pile_up_deletes(args.delete_files))
+        yield "a takeover with those", takeover(lake, lake.append)
+        table.rows += 10
     lake.check_rows(table.rows)
     yield "the end", {"rows": table.rows}
 
@@ -235,9 +276,10 @@ def parser() -> argparse.ArgumentParser:
     result.add_argument("lakepin", nargs="+", type=runner.binary, help="binaries to measure")
     sizes = {"files": 1_000_000, "file_rows": 4, "new_files": 500, "new_file_rows": 400}
     others = {"dimensions": 8, "indexers": 3, "threads": 4, "stores": 2, "seconds": 60}
-    for flag, default in (sizes | others | {"upserts": 1, "repeats": 1}).items():
+    steps = {"upserts": 1, "named_key": 1, "delete_files": 0, "repeats": 1}
+    for flag, default in (sizes | others | steps).items():
         result.add_argument(f"--{flag.replace('_', '-')}", type=int, default=default, help=" ")
-    result.add_argument("--nodes", type=int, nargs="+", default=[8, 1], help="sizes to start")
+    result.add_argument("--nodes", type=int, nargs="+", default=[20, 1], help="sizes to start")
     result.add_argument("--out", type=Path, help="append each run's result, as a line of JSON")
     result.set_defaults(scenario=scenario)
     return result

@@ -8,9 +8,12 @@ use lakepin_blocks::ObjectId;
 use moka::future::Cache;
 use parking_lot::Mutex;
 use rayon::{ThreadPool, ThreadPoolBuilder};
-use tokio::runtime::{self, Handle};
+use tokio::runtime::{self, Handle, Runtime};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio_util::context::TokioContext;
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
+use tracing::Instrument;
 
 use crate::scratch::Scratch;
 use crate::sharing::{Load, Room, SHARES_PER_CORE};
@@ -74,14 +77,20 @@ impl Threads {
         };
         builder.worker_threads(cores).max_blocking_threads(MOST_BLOCKING_THREADS);
         let runtime = builder.on_thread_start(on_start).enable_all().build()?;
-        let (handle, (_stop, stopped)) = (runtime.handle().clone(), oneshot::channel());
-        std::thread::Builder::new().spawn(move || {
-            runtime.block_on(stopped).ok();
-            runtime.shutdown_background();
-        })?;
+        let (runtime, _stop) = keep_running(runtime)?;
         let pool = ThreadPoolBuilder::new().num_threads(cores).start_handler(move |_| on_start());
-        Ok(Self { runtime: handle, pool: pool.build().map_err(std::io::Error::other)?, _stop })
+        Ok(Self { runtime, pool: pool.build().map_err(std::io::Error::other)?, _stop })
     }
+}
+
+/// Drives a `runtime` until the sender is dropped.
+fn keep_running(runtime: Runtime) -> std::io::Result<(Handle, oneshot::Sender<()>)> {
+    let (handle, (stop, stopped)) = (runtime.handle().clone(), oneshot::channel());
+    std::thread::Builder::new().spawn(move || {
+        runtime.block_on(stopped).ok();
+        runtime.shutdown_background();
+    })?;
+    Ok((handle, stop))
 }
 
 /// What a task needs of a machine.
@@ -129,16 +138,16 @@ pub struct Machine {
     /// By urgency, as are the threads.
     loads: Mutex<[Load; 3]>,
     threads: [Threads; 3],
+    planners: (Handle, oneshot::Sender<()>),
 }
 
 impl Machine {
     /// Starts the threads.
     pub fn new(config: &IndexerConfig) -> Result<Arc<Self>> {
         let cores = config.cores.get();
-        let start = |urgency| {
-            Threads::start(urgency, cores)
-                .map_err(|error| Error::Unavailable(format!("cannot start threads: {error}")))
-        };
+        let failed = |error| Error::Unavailable(format!("cannot start threads: {error}"));
+        let start = |urgency| Threads::start(urgency, cores).map_err(failed);
+        let planners = runtime::Builder::new_multi_thread().worker_threads(cores).build();
         Ok(Arc::new(Self {
             files_in_memory: config.files_in_memory,
             least_table_rows: config.least_table_rows,
@@ -152,7 +161,18 @@ impl Machine {
             huge_pages: Arc::new(Semaphore::new(huge_page_mib(config.memory_bytes) as usize)),
             loads: Mutex::default(),
             threads: [start(Urgency::Fresh)?, start(Urgency::Prompt)?, start(Urgency::Background)?],
+            planners: planners.and_then(keep_running).map_err(failed)?,
         }))
+    }
+
+    /// Runs a planner's `work`, which may compute for seconds between awaits. Its sockets and timers stay
+    /// with the caller's threads, which thus go on sending heartbeats.
+    pub fn plan<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = T> + Send + 'static,
+    ) -> AbortOnDropHandle<T> {
+        let work = TokioContext::new(Box::pin(work).in_current_span(), Handle::current());
+        AbortOnDropHandle::new(self.planners.0.spawn(work))
     }
 
     /// The most memory that the tasks of each urgency but the first take together, and so the most that one should need.
@@ -182,7 +202,12 @@ impl Machine {
     pub fn files_at_once(&self) -> u64 {
         const BYTES_A_FILE: u64 = 8 << 10;
         let fitting = self.files_in_memory.map_or(self.memory_bytes / BYTES_A_FILE, |_| 0);
-        fitting.max(4 * self.recent_files())
+        fitting.max(self.removals_at_once())
+    }
+
+    /// How many files it may lose. Tasks remove more in less time.
+    pub fn removals_at_once(&self) -> u64 {
+        4 * self.recent_files()
     }
 
     /// The running tasks a core that a new one of this `urgency` would compete with. Any other task
@@ -276,6 +301,19 @@ mod tests {
     ) -> Vec<Permit> {
         let demand = Demand { urgency, rows: BUSY_TASK_ROWS, memory_bytes };
         std::iter::from_fn(|| machine.try_admit(TABLES[table], demand)).collect()
+    }
+
+    #[tokio::test]
+    async fn a_planner_that_computes_holds_up_no_heartbeat() {
+        let (machine, (began, has_begun)) = (two_cores(), oneshot::channel());
+        let (beat, beats) = std::sync::mpsc::channel();
+        let planning = machine.plan(async move {
+            began.send(()).unwrap();
+            beats.recv_timeout(std::time::Duration::from_secs(60))
+        });
+        has_begun.await.unwrap();
+        beat.send(()).unwrap();
+        planning.await.unwrap().unwrap();
     }
 
     #[test]

@@ -130,8 +130,7 @@ async fn plan_in_turn(site: &Arc<Site>) -> Infallible {
         site.is_planner.store(true, Ordering::Relaxed);
         site.stir();
         let planner = Planner::new(site.clone());
-        let planning =
-            AbortOnDropHandle::new(tokio::spawn(planner.clone().run().in_current_span()));
+        let planning = site.machine.plan(planner.clone().run());
         let gave_up = tokio::select! {
             () = lease.keep(|| planner.progress()) => false,
             _ = planning => true,

@@ -29,7 +29,7 @@ pub use lakepin_storage::{
 };
 pub use snapshot::{
     Bounds, Delete, DeleteFile, DeleteIndex, DeleteKind, Deletes, Diff, Differing, Entries, Extent,
-    FileSums, Inventory, Item, Listing, LiveFile, Manifest, Outline, Scope, Slot, Slots,
+    FileSums, Inventory, Item, Listing, LiveFile, Manifest, Outline, Scope, Slot, SlotSums, Slots,
     StoredSlots, Weight, key_of,
 };
 pub use table::Table;

@@ -1,9 +1,12 @@
 //! Finds where a snapshot differs from a version's ledger, in one range of the locations' hashes.
 
 use std::collections::{BTreeSet, HashSet};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use lakepin_blocks::{ObjectKind, ObjectRef, to_bytes};
+use futures::{StreamExt, TryStreamExt, stream};
+use itertools::Itertools;
+use lakepin_blocks::{ObjectKind, ObjectRef, Reads, from_bytes, to_bytes};
 use lakepin_lake::{Delete, DeleteIndex, Slot};
 use lakepin_version::LedgerRun;
 use serde::{Deserialize, Serialize};
@@ -12,6 +15,9 @@ use super::Context;
 use crate::Result;
 use crate::ledger_run::{FileRecord, Filed, Shard};
 use crate::plan::pages::Pages;
+use crate::site::Site;
+
+const PARALLEL_PARTS: usize = 64;
 
 /// Compares one shard.
 #[derive(Clone, Serialize, Deserialize)]
@@ -73,20 +79,44 @@ pub struct Difference {
 pub struct Compared {
     /// A [`Shard`] that has each under its [`Difference::turn`].
     pub object: ObjectRef,
-    /// The turns of the sampled ones, ascending.
+    /// The turns of the sampled ones, ascending. It has the first of those that go, and of the others.
     pub sample: Vec<u128>,
     /// The rows of the files that are new.
     pub added_rows: u64,
+    /// The live rows of those that go.
+    pub gone_rows: u64,
 }
 
 impl Difference {
+    /// The files that go, and leave their locations to no other, have the turns before this.
+    pub const FIRST_OF_THE_OTHERS: u128 = 1 << 126;
+
+    /// Those in some stored `parts` that have any of these `turns`.
+    pub async fn read(
+        site: &Site,
+        parts: &[ObjectRef],
+        turns: &RangeInclusive<u128>,
+    ) -> Result<Vec<Self>> {
+        let read = |&object: &ObjectRef| {
+            site.read(object, move |reads: &Reads| {
+                let entries = reads.header::<Shard>(object)?.within(reads, object.id, turns)?;
+                entries.iter().map(|(_, bytes)| from_bytes(bytes)).collect()
+            })
+        };
+        let reads = parts.iter().map(read).collect_vec();
+        stream::iter(reads).buffer_unordered(PARALLEL_PARTS).try_concat().await
+    }
+
     /// Known files come first and by their segments, so that few steps touch each segment. New files
     /// follow by age and partition, as they would be cut into segments.
-    fn turn(&self) -> u128 {
+    fn turn(&self, goes: bool) -> u128 {
+        let others = (Self::FIRST_OF_THE_OTHERS >> 64) as u64;
+        let lot = |record: &FileRecord| record.lots.first().copied().unwrap_or(0);
         let (first, second) = match (&self.before.record, &self.after.file) {
-            (Some(record), _) => (record.lots.first().copied().unwrap_or(0), 0),
+            (Some(record), _) if goes => (lot(record), 0),
+            (Some(record), _) => (others | lot(record), 0),
             (None, Some(file)) => (1 << 63 | file.facts.sequence_number as u64, file.partition),
-            (None, None) => (0, 0),
+            (None, None) => (others, 0),
         };
         u128::from(first) << 64 | u128::from(second as u32) << 32 | u128::from(self.key as u32)
     }
@@ -101,19 +131,27 @@ impl Compare {
 
     pub(super) async fn run(self, context: &Context<'_>) -> Result<Option<Compared>> {
         let mut turns = Vec::new();
-        let mut added_rows = 0;
+        let (mut added_rows, mut gone_rows) = (0, 0);
         for difference in self.differences(context).await? {
             let added =
                 difference.after.file.as_ref().filter(|_| difference.before.record.is_none());
             added_rows += added.map_or(0, |file| file.rows);
-            turns.push((difference.turn(), to_bytes(&difference).into()));
+            // Only a step makes the inventory trust a location again.
+            let goes =
+                difference.after.file.is_none() && !self.distrusted.contains(&difference.key);
+            gone_rows += difference.before.record.as_ref().filter(|_| goes).map_or(0, |it| it.live);
+            turns.push((difference.turn(goes), to_bytes(&difference).into()));
         }
         if turns.is_empty() {
             return Ok(None);
         }
         turns.sort_unstable();
-        let sample = turns.iter().step_by(self.stride).map(|(turn, _)| *turn).collect();
-        Ok(Some(Compared { object: context.put(Shard::write(&turns)).await?, sample, added_rows }))
+        let kinds =
+            turns.split_at(turns.partition_point(|it| it.0 < Difference::FIRST_OF_THE_OTHERS));
+        let sample = [kinds.0, kinds.1].into_iter().flat_map(|it| it.iter().step_by(self.stride));
+        let sample = sample.map(|(turn, _)| *turn).collect();
+        let object = context.put(Shard::write(&turns)).await?;
+        Ok(Some(Compared { object, sample, added_rows, gone_rows }))
     }
 
     async fn differences(&self, context: &Context<'_>) -> Result<Vec<Difference>> {

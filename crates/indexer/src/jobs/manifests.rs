@@ -26,6 +26,8 @@ pub struct List {
     pub fields: Vec<i32>,
     /// Whether to keep their entries, in a run and a list of wide delete files.
     pub keeps_entries: bool,
+    /// Whether that list leaves out the equality deletes.
+    pub skips_equalities: bool,
     /// Whether it is no error if one cannot be read, since its snapshot may have expired.
     pub may_be_gone: bool,
 }
@@ -75,6 +77,7 @@ impl List {
         }
         let filing = listing.slots.into_iter().map(|(key, slot)| (key, Filed::of(slot)));
         listed.runs.extend(store(context, filing.collect()).await?);
+        listing.wide.retain(|_, delete| !self.skips_equalities || delete.key_fields().is_none());
         listed.wide.extend(listing.wide.into_values());
         Ok(Some(listed))
     }

@@ -2,6 +2,7 @@
 //! only new objects, so it may run any number of times.
 
 mod build;
+mod bury;
 mod cells;
 mod compare;
 mod context;
@@ -19,10 +20,11 @@ mod supplement;
 mod tree;
 
 pub use build::{Build, Built, Merge, RowsByFile, vectors_of};
+pub use bury::{Buried, Bury, KillBuried};
 pub use cells::{Enter, MergeShards};
 pub use compare::{Compare, Compared, Difference, Doubts};
 pub use cover::Cover;
-pub use keys::{BuildKeys, KeyedBy, MergeKeyFiles, MergeKeys};
+pub use keys::{BuildKeys, Holding, KeyedBy, MergeKeyFiles, MergeKeys};
 pub use layout::Layout;
 pub use ledger::{MergeLedger, MergedShard, Overlap};
 pub use manifests::{BuildRange, BuiltRange, List, Listed};
@@ -114,6 +116,10 @@ pub enum Job {
     Restore(Vec<SegmentEntry>),
     /// Merges the files of some runs of keys. Yields them, and how their rows are renumbered.
     MergeKeyFiles(MergeKeyFiles),
+    /// Ends the records of very many files. Yields [`Buried`].
+    Bury(Bury),
+    /// Masks the rows of those. Yields the segments' new entries.
+    KillBuried(KillBuried),
 }
 
 impl Job {
@@ -146,6 +152,8 @@ impl Job {
             Self::Compare(_) => "compare",
             Self::Restore(_) => "restore",
             Self::MergeKeyFiles(_) => "merge key files",
+            Self::Bury(_) => "bury",
+            Self::KillBuried(_) => "kill the buried",
         }
     }
 
@@ -153,7 +161,11 @@ impl Job {
     pub fn is_about_files(&self) -> bool {
         matches!(
             self,
-            Self::MergeLedger(_) | Self::List(_) | Self::Compare(_) | Self::MergeKeyFiles(_)
+            Self::MergeLedger(_)
+                | Self::List(_)
+                | Self::Compare(_)
+                | Self::MergeKeyFiles(_)
+                | Self::Bury(_)
         )
     }
 }
@@ -216,7 +228,10 @@ impl Task {
             Job::List(list) => Manifest::files_in(&list.manifests).saturating_mul(ROWS_A_RECORD),
             Job::BuildRange(build) => build.range.rows,
             Job::Compare(compare) => compare.records() * ROWS_A_RECORD,
-            Job::Restore(segments) => segments.iter().map(Layout::cost).sum(),
+            Job::Bury(bury) => bury.files * ROWS_A_RECORD,
+            Job::Restore(segments) | Job::KillBuried(KillBuried { segments, .. }) => {
+                segments.iter().map(Layout::cost).sum()
+            }
             Job::MergeKeyFiles(merge) => merge.files,
             Job::Pack(entry) => Layout::cost(entry),
             // Mostly waiting for the store, whatever the size of the data files.
@@ -289,6 +304,8 @@ impl Task {
                     Job::Compare(compare) => to_bytes(&compare.run(&context).await?),
                     Job::Restore(segments) => to_bytes(&ledger::restore(&context, segments).await?),
                     Job::MergeKeyFiles(merge) => to_bytes(&merge.run(&context).await?),
+                    Job::Bury(bury) => to_bytes(&bury.run(&context).await?),
+                    Job::KillBuried(kill) => to_bytes(&kill.run(&context).await?),
                     Job::Sample(pieces) => {
                         to_bytes(&sample::fingerprints(&context, &pieces).await?)
                     }

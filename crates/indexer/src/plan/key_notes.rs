@@ -8,6 +8,7 @@ use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
+use super::key_files::KeyedFile;
 use crate::key_run::KeyKind;
 
 /// One note. Only that of a manifest is relied on, so all of those go if a run is lost.
@@ -41,6 +42,19 @@ pub struct Gone {
     pub rows: u64,
 }
 
+impl Gone {
+    /// Some numbered `files`.
+    pub fn of(files: &[(u32, KeyedFile)]) -> Self {
+        let rows = files.iter().map(|(_, file)| u64::from(file.rows)).sum();
+        Self { files: files.iter().map(|(number, _)| *number).collect(), rows }
+    }
+
+    /// Those and some `others`.
+    pub fn and(&self, others: &Self) -> Self {
+        Self { files: &self.files | &others.files, rows: self.rows + others.rows }
+    }
+}
+
 /// Notes by their keys in the ledger. It is cheap to clone.
 #[derive(Clone, Default)]
 pub struct Notes(pub imbl::HashMap<u128, Note>);
@@ -65,6 +79,14 @@ impl Notes {
         let mut note = Unkeyed { kind: kind.clone(), manifest: manifest.digest(), files, extent };
         note.files.optimize();
         self.0.insert(manifest_key(kind, note.manifest), Note::Unkeyed(Arc::new(note)));
+    }
+
+    /// The fields of the key of each manifest's note.
+    pub fn key_fields(&self) -> impl Iterator<Item = &[i32]> {
+        self.0.values().filter_map(|note| match note {
+            Note::Unkeyed(unkeyed) => Some(&unkeyed.kind.fields[..]),
+            Note::Gone(_) => None,
+        })
     }
 
     /// Keeps only the notes of manifests that are `wanted`.

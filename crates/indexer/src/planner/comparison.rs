@@ -7,26 +7,25 @@ use std::collections::{HashMap, HashSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
-use lakepin_blocks::{ObjectWriter, Reads, from_bytes};
+use lakepin_blocks::{ObjectRef, ObjectWriter};
 use lakepin_lake::{Delete, Diff, FileSums, Inventory, Item, Manifest};
 use lakepin_version::LedgerRun;
 
-use super::PARALLEL_READS;
 use super::tasks::Tasks;
 use crate::Result;
 use crate::jobs::{Compare, Compared, Difference, Doubts, Job, List, Listed, Overlap};
 use crate::key_run::shard_of;
-use crate::ledger_run::{SHARD_RECORDS, Shard, shards_for};
+use crate::ledger_run::{SHARD_RECORDS, shards_for};
 use crate::plan::contents::Contents;
-use crate::plan::sizes::groups;
-use crate::site::Site;
+use crate::plan::sizes::{SEGMENT_FILES, groups};
 
 /// A task reads at most this many manifests.
 const TASK_MANIFESTS: u64 = 256;
 /// A step's size is estimated from about this many of its differences.
 const SAMPLED_A_STEP: u64 = 2048;
+/// Files that go are not matched with the new ones if they have this many times their rows.
+const UNMATCHED_FACTOR: u64 = 16;
 
 /// How a snapshot differs from a version.
 pub struct Comparison {
@@ -36,11 +35,16 @@ pub struct Comparison {
     pub equalities: Vec<Arc<Delete>>,
     /// Over the snapshot's data files, by its manifests.
     pub sums: FileSums,
-    /// The turns that each step takes.
+    /// The turns that each task takes which removes files.
+    pub burials: Vec<RangeInclusive<u128>>,
+    /// About how many files those are.
+    pub files_a_burial: u64,
+    /// The turns that each step takes after that.
     pub steps: Vec<RangeInclusive<u128>>,
     /// The rows of the new files.
     pub added_rows: u64,
-    parts: Vec<Compared>,
+    /// The stored differences.
+    pub parts: Vec<ObjectRef>,
 }
 
 /// What the manifests list that only one side has.
@@ -87,29 +91,19 @@ impl Comparison {
             deletes.retain(|one| start.1.manifests().any(|(_, it)| it.data.may_lose_rows_to(one)));
             deletes
         };
-        let doubts = Doubts {
-            gone: inventory.is_whole().then(|| reaching(gone_wide)),
-            new: reaching(positions),
-        };
+        let knows_gone =
+            gone.is_some() || inventory.is_whole() && !inventory.loses_equalities_to(manifests);
+        let doubts =
+            Doubts { gone: knows_gone.then(|| reaching(gone_wide)), new: reaching(positions) };
         let parts = match is_same && !doubts.are_any() {
             true => Vec::new(),
             false => compare(contents, gone.map(|it| it.1.runs), new.runs, doubts, tasks).await?,
         };
-        let steps = steps(&parts, tasks.planner.site.machine.files_at_once());
+        let at_once = tasks.planner.site.machine.files_at_once();
+        let (files_a_burial, [burials, steps]) = (at_once.min(SEGMENT_FILES), cut(&parts, at_once));
         let added_rows = parts.iter().map(|part| part.added_rows).sum();
-        Ok(Self { start, equalities, sums, steps, added_rows, parts })
-    }
-
-    /// The differences that have any of these `turns`.
-    pub async fn read(&self, site: &Site, turns: &RangeInclusive<u128>) -> Result<Vec<Difference>> {
-        let read = |&Compared { object, .. }| {
-            site.read(object, move |reads: &Reads| {
-                let entries = reads.header::<Shard>(object)?.within(reads, object.id, turns)?;
-                entries.iter().map(|(_, bytes)| from_bytes(bytes)).collect()
-            })
-        };
-        let reads = self.parts.iter().map(read).collect_vec();
-        stream::iter(reads).buffer_unordered(PARALLEL_READS).try_concat().await
+        let parts = parts.iter().map(|part| part.object).collect();
+        Ok(Self { start, equalities, sums, burials, files_a_burial, steps, added_rows, parts })
     }
 }
 
@@ -132,9 +126,17 @@ impl<'a> Sides<'a> {
                 return Ok(Self { gone: Some((gone, gone_listed)), new: (new, new_listed) });
             }
         }
-        let all = sorted(listed.iter().collect());
-        let listed = tasks.list_in_tasks(&all, list(false)).await?.expect("none may be gone");
-        Ok(Self { gone: None, new: (all, listed) })
+        // The equality deletes of the manifests that it knows have been applied.
+        let lacking: HashSet<_> = inventory.lacking(listed).into_iter().collect();
+        let is_new = |one: &&Manifest| lacking.contains(one) || !inventory.is_whole();
+        let (new, known): (Vec<_>, Vec<_>) =
+            sorted(listed.iter().collect()).into_iter().partition(is_new);
+        let sides = tokio::try_join!(
+            tasks.list_in_tasks(&known, List { skips_equalities: true, ..list(false) }),
+            tasks.list_in_tasks(&new, list(false))
+        )?;
+        let (of_known, of_new) = sides.0.zip(sides.1).expect("none may be gone");
+        Ok(Self { gone: None, new: ([known, new].concat(), of_known.append(of_new)) })
     }
 }
 
@@ -191,12 +193,24 @@ fn stride(most_files: u64) -> usize {
     most_files.div_ceil(SAMPLED_A_STEP) as usize
 }
 
-/// Ranges of turns that each have about `most_files` of the differences in `parts`.
-fn steps(parts: &[Compared], most_files: u64) -> Vec<RangeInclusive<u128>> {
-    let sample = parts.iter().flat_map(|part| &part.sample).copied().sorted_unstable();
-    let starts = sample.step_by(most_files as usize / stride(most_files)).dedup().collect_vec();
-    let ends = starts.iter().skip(1).map(|next| next - 1).chain([u128::MAX]);
-    starts.iter().zip(ends).map(|(start, end)| *start..=end).collect()
+/// The turns of each burial, and of each step of about `most_files`. Only within one step can rows
+/// move from the files that go to the new ones.
+fn cut(parts: &[Compared], most_files: u64) -> [Vec<RangeInclusive<u128>>; 2] {
+    let ranges = |sample: &[u128], files: u64, last| {
+        let starts = sample.iter().step_by((files as usize / stride(most_files)).max(1)).dedup();
+        let ends = starts.clone().skip(1).map(|next| next - 1).chain([last]);
+        starts.zip(ends).map(|(start, end)| *start..=end).collect_vec()
+    };
+    let sample =
+        parts.iter().flat_map(|part| &part.sample).copied().sorted_unstable().collect_vec();
+    let rows = |of: fn(&Compared) -> u64| parts.iter().map(of).sum::<u64>();
+    let all = ranges(&sample, most_files, u128::MAX);
+    if all.len() == 1 && rows(|it| it.gone_rows) < UNMATCHED_FACTOR * rows(|it| it.added_rows) {
+        return [Vec::new(), all];
+    }
+    let last_gone = Difference::FIRST_OF_THE_OTHERS - 1;
+    let (gone, others) = sample.split_at(sample.partition_point(|turn| *turn <= last_gone));
+    [ranges(gone, most_files.min(SEGMENT_FILES), last_gone), ranges(others, most_files, u128::MAX)]
 }
 
 fn sorted(mut manifests: Vec<&Manifest>) -> Vec<&Manifest> {

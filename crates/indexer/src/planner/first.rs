@@ -14,12 +14,13 @@ use crate::plan::contents::Contents;
 use crate::plan::ranges::FileRange;
 use crate::plan::sizes;
 
-/// Fills empty `contents` with the data files of `manifests`, as if none had a deleted row.
+/// Fills empty `contents` with the data files of `manifests`, as if none had a deleted row. Returns those
+/// that list equality deletes.
 pub async fn index(
     contents: &mut Contents,
     manifests: &[Manifest],
     mut tasks: Tasks,
-) -> Result<()> {
+) -> Result<Vec<Manifest>> {
     let listed = tasks.outline(&manifests.iter().collect_vec(), &[]).await?;
     let of_data = manifests.iter().zip(&listed.outlines).filter(|(_, (it, _))| it.deletes == 0);
     let (mut sums, mut extents, mut items) = (FileSums::default(), Vec::new(), Vec::new());
@@ -48,5 +49,7 @@ pub async fn index(
     contents.fill(&tasks.planner.site, segments, runs, totals);
     contents.list(sums, items);
     tasks.settle_dimensions(contents, vectors).await?;
-    contents.check_coverage()
+    contents.check_coverage()?;
+    let outlined = manifests.iter().zip(listed.outlines);
+    Ok(outlined.filter(|(_, (it, _))| it.equalities.is_some()).map(|it| it.0.clone()).collect())
 }

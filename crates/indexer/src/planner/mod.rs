@@ -7,6 +7,7 @@
 mod alter;
 mod backfill;
 mod base;
+mod burial;
 mod chores;
 mod comparison;
 mod course;

@@ -17,13 +17,12 @@ use lakepin_version::{Definition, Root};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
 use tokio::time::{Instant, sleep_until, timeout};
 use tokio_util::task::AbortOnDropHandle;
-use tracing::Instrument;
 
 use super::Planner;
 use super::base::{Base, manifests};
 use super::course::{Course, End, Leg, Stop};
 use super::coverer::Coverer;
-use super::keys::{KeyMerger, Keys};
+use super::keys::{KeyMerger, KeyReader, Keys};
 use super::merger::Merger;
 use super::registrar::Registrar;
 use super::staged::Pick;
@@ -180,7 +179,7 @@ impl Pipeline {
         let (mut merger, mut key_merger) = (Merger::default(), KeyMerger::default());
         let (keys, mut coverer) = (version.keys.clone(), Coverer::default());
         let (mut registrar, mut roster) = (Registrar::default(), Arc::<Roster>::default());
-        let mut tidier = Tidier::default();
+        let (mut tidier, mut key_reader) = (Tidier::default(), KeyReader::default());
         let (mut next_round, mut was_head) = (None, false);
         let tasks = |version: &PlannedVersion, urgency| {
             self.planner.tasks(&self.shape, urgency, &version.root, &version.contents)
@@ -210,6 +209,7 @@ impl Pipeline {
                 Some(finished) = key_merger.next() => {
                     batches.extend(KeyMerger::adopt(finished?, &keys).await?);
                 }
+                Some(finished) = key_reader.next() => batches.extend(key_reader.adopt(finished?)),
                 Some(finished) = tidier.next() => {
                     batches.extend(Tidier::adopt(finished?, &mut version.contents));
                 }
@@ -254,6 +254,8 @@ impl Pipeline {
                     | registrar.start(&roster, &version.contents, tasks);
                 next_round = has_begun.then(|| Instant::now() + ROUND_PAUSE);
             }
+            key_reader
+                .start(&keys, &version.contents.inventory, || tasks(&version, Urgency::Background));
             tidier.start(&version.contents, || tasks(&version, Urgency::Background));
             // A merged segment would lack a dropped column that the version still serves.
             if version.root.columns == self.shape.columns {
@@ -285,7 +287,8 @@ async fn begin(
     let prepare = async move {
         Ok(Ready::Prepared(Box::new(transition.prepare(&keys, &recent, &own_tasks).await?)))
     };
-    Ok((tasks, AbortOnDropHandle::new(tokio::spawn(prepare.in_current_span()))))
+    let preparing = tasks.planner.site.machine.plan(prepare);
+    Ok((tasks, preparing))
 }
 
 /// Each of the `stops` with its manifests. Transitions are made one after another, so the

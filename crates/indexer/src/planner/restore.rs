@@ -7,6 +7,7 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use lakepin_blocks::{ObjectId, ObjectRef};
+use lakepin_lake::Item;
 use lakepin_segment::{Columns, MAX_SEGMENT_ROWS};
 use lakepin_version::{FileEntry, FileList, LedgerRun, Root, SegmentEntry};
 
@@ -86,7 +87,8 @@ pub async fn from_format_4(
         contents.segments.push(entry);
     }
     contents.unlisted = Arc::new(unlisted);
-    contents.restore(records, ledger.iter().flat_map(Ledger::items).collect());
+    let items = ledger.iter().flat_map(Ledger::items).collect();
+    contents.restore(records, Item::with_outlined_equalities(items, &planner.site.table()).await?);
     Ok(contents)
 }
 

@@ -1,7 +1,7 @@
 //! The way from a version to a snapshot: one transition, or a *leap* where that would hold too many files.
 //!
-//! A leap has tasks find the differences, and then takes a transition for each few of them. The
-//! states in between are no snapshot's, and are never published.
+//! A leap has tasks find the differences, and remove the files that have gone. It then takes a
+//! transition for each few of the others. The states in between are no snapshot's, and are never published.
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
@@ -9,6 +9,7 @@ use std::sync::Arc;
 use itertools::Itertools;
 use lakepin_lake::{Delete, Diff, Inventory, Manifest, Table};
 
+use super::burial::bury;
 use super::comparison::Comparison;
 use super::first;
 use super::keys::Keys;
@@ -55,7 +56,11 @@ impl Way {
     ) -> Result<Self> {
         let most_files =
             if base.is_empty() { machine.recent_files() } else { machine.files_at_once() };
-        if let Some((diff, target)) = base.diff(table, manifests, most_files).await? {
+        let lost_files = Manifest::files_in(base.manifests().map(|it| it.0))
+            .saturating_sub(Manifest::files_in(manifests));
+        if lost_files <= machine.removals_at_once()
+            && let Some((diff, target)) = base.diff(table, manifests, most_files).await?
+        {
             let is_first = base.sums().rows == 0;
             return Ok(Self::Direct(Box::new(Transition {
                 diff,
@@ -114,21 +119,37 @@ impl Way {
 
 impl Leap {
     /// The version that it leads to from `base`.
-    pub async fn take(self, base: &Contents, keys: &Arc<Keys>, tasks: Tasks) -> Result<Contents> {
+    pub async fn take(
+        mut self,
+        base: &Contents,
+        keys: &Arc<Keys>,
+        tasks: Tasks,
+    ) -> Result<Contents> {
         // An earlier planner may have done tasks that this one will ask for only much later.
         let _inheriting = tasks.planner.exchange.inherit();
         let mut contents = base.clone();
         tasks.list_unlisted(&mut contents).await?;
+        if !contents.inventory.is_empty() {
+            return self.take_steps(contents, keys, tasks).await;
+        }
         tasks.page_out_all(&mut contents).await?;
-        if contents.inventory.is_empty() {
-            first::index(&mut contents, &self.manifests, tasks.clone()).await?;
-            let most_files = tasks.planner.site.machine.files_at_once();
-            let deletes = contents.inventory.diff(&self.table, &self.manifests, most_files).await?;
-            if let Some(deletes) = deletes {
-                return self.step(deletes).take(&contents, keys, &tasks).await;
+        let of_equalities = first::index(&mut contents, &self.manifests, tasks.clone()).await?;
+        let most_files = tasks.planner.site.machine.files_at_once();
+        let mut later =
+            groups(&of_equalities, Manifest::files_at_a_guess, most_files).collect_vec();
+        let of_equalities: HashSet<_> = of_equalities.into_iter().collect();
+        self.manifests.retain(|manifest| !of_equalities.contains(manifest));
+        loop {
+            self.manifests.extend(later.pop().into_iter().flatten());
+            contents =
+                match contents.inventory.diff(&self.table, &self.manifests, most_files).await? {
+                    Some(deletes) => self.step(deletes).take(&contents, keys, &tasks).await?,
+                    None => self.take_steps(contents, keys, tasks.clone()).await?,
+                };
+            if later.is_empty() {
+                return Ok(contents);
             }
         }
-        self.take_steps(contents, keys, tasks).await
     }
 
     async fn take_steps(
@@ -138,11 +159,15 @@ impl Leap {
         mut tasks: Tasks,
     ) -> Result<Contents> {
         let (planner, urgency) = (tasks.planner.clone(), tasks.batch.urgency());
+        tasks.page_out_all(&mut contents).await?;
         let mut comparison = Comparison::new(&contents, &self.manifests, &tasks).await?;
         let (diff, inventory) = std::mem::take(&mut comparison.start);
         contents.begin(&diff, inventory);
         (tasks.table_rows, tasks.dimensions) = (comparison.sums.rows, contents.dimensions.clone());
         tasks.prefers_large |= comparison.steps.len() > 1;
+        if !comparison.burials.is_empty() {
+            bury(&mut contents, &comparison, keys, &tasks).await?;
+        }
         let mut rows_to_come = comparison.added_rows;
         for (number, turns) in comparison.steps.iter().enumerate() {
             tracing::info!(
@@ -152,13 +177,14 @@ impl Leap {
             );
             let (mut slots, mut suspects) = (HashMap::new(), HashSet::new());
             for Difference { key, before, after, is_suspect } in
-                comparison.read(&planner.site, turns).await?
+                Difference::read(&planner.site, &comparison.parts, turns).await?
             {
                 slots.insert(key, [before.slot(), after]);
                 suspects.extend(is_suspect.then_some(key));
                 contents.recall(key, before);
             }
-            let step = self.step(contents.inventory.with_slots(slots, suspects)?);
+            let step =
+                self.step(contents.inventory.with_slots(&self.table, slots, suspects).await?);
             rows_to_come = rows_to_come.saturating_sub(step.diff.rows_to_read());
             let _progress = planner.exchange.foresee(urgency, rows_to_come);
             contents = step.take(&contents, keys, &tasks).await?;

@@ -12,6 +12,8 @@ use crate::site::Site;
 const FULL_WATCHERS: usize = 3;
 /// However many there are, each must soon notice a planner's death.
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
+/// A page of a listing has the files of about so many tasks. The pause is for each page.
+const TASKS_A_PAGE: usize = 400;
 /// How often a worker says that it still watches.
 const RENEWAL_PAUSE: Duration = Duration::from_secs(10);
 /// One that has not said so for this long no longer does.
@@ -36,8 +38,10 @@ impl Crowd {
                 }
             })));
         }
-        let workers = site.listing.borrow().as_ref().map_or(0, |listing| listing.workers.len());
-        let mean = (alone * workers as u32 / FULL_WATCHERS as u32).min(LONGEST_PAUSE);
+        let listing = site.listing.borrow().clone();
+        let (workers, tasks) = listing.map_or((0, 0), |it| (it.workers.len(), it.tasks.len()));
+        let longest = LONGEST_PAUSE * (1 + tasks / TASKS_A_PAGE) as u32;
+        let mean = (alone * workers as u32 / FULL_WATCHERS as u32).min(longest);
         // At random, since a commit wakes them all at once.
         alone + mean.saturating_sub(alone).mul_f64(2.0 * fastrand::f64())
     }

@@ -186,9 +186,14 @@ impl Batch {
         self.urgency
     }
 
+    /// Keeps clean-up from some `objects` that its tasks will read.
+    pub fn spare(&self, objects: impl Iterator<Item = ObjectRef>) {
+        self.ledger.lock().objects.extend(objects);
+    }
+
     /// Stores objects that the planner made itself.
     pub async fn put(&self, objects: Vec<(ObjectRef, Bytes)>) -> Result<()> {
-        self.ledger.lock().objects.extend(objects.iter().map(|(object, _)| *object));
+        self.spare(objects.iter().map(|(object, _)| *object));
         let Site { store, uploads, .. } = &*self.exchange.site;
         let puts = stream::iter(objects).map(|object| uploads.watch(store.keep(object)));
         Ok(puts.buffer_unordered(PARALLEL_REQUESTS).try_collect::<Vec<_>>().await.map(drop)?)

@@ -7,7 +7,7 @@ use iceberg::spec::{SnapshotReference, SnapshotRetention};
 use lakepin_version::{IndexSpec, Root, Versions, report_damage};
 
 use crate::harness::{Index, Lake, eventually, segment_ids, spec};
-use crate::writer::{Content, Row, Writer, update};
+use crate::writer::{Content, File, Row, Writer, update};
 
 /// More than the planner builds without looking for a staged version.
 const LARGE: i64 = 260_000;
@@ -15,6 +15,11 @@ const LARGE: i64 = 260_000;
 async fn upsert(writer: &mut Writer, ids: &[i64]) {
     let rows = ids.iter().map(|id| Row::new(*id)).collect();
     writer.commit(|_| true, vec![Content::Ids(ids.to_vec()), Content::Data(rows)]).await;
+}
+
+/// Data files of ten rows each.
+fn files(numbers: std::ops::Range<i64>) -> Vec<Content> {
+    numbers.map(|at| Content::Data((10 * at..10 * at + 10).map(Row::new).collect())).collect()
 }
 
 async fn head(writer: &Writer) -> Root {
@@ -56,6 +61,56 @@ async fn a_key_column_is_read_once_whichever_planner_meets_the_next_delete() {
     let after = verified_head(&writer).await;
     assert_eq!(after.segments[0].segment, before.segments[0].segment);
     assert_eq!(after.segments[0].live, 30_000 - 27);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_first_upsert_reads_no_old_file_if_the_schema_names_its_key() {
+    let mut lake = Lake::new().await;
+    lake.config.files_in_memory = Some(2);
+    let mut writer = lake.table("t").await;
+    writer.commit(|_| true, files(0..5)).await;
+    writer.make_id_the_identifier().await;
+    let _indexer = lake.indexer().await;
+    eventually("a run of keys", async || head(&writer).await.key_runs.pop()).await;
+
+    let (storage, file) = (writer.table().await.storage, writer.state().0[0].listed.clone());
+    let bytes = storage.get(file.file_path()).await.unwrap();
+    storage.delete(file.file_path()).await.unwrap();
+    upsert(&mut writer, &[7, 42]).await;
+    assert_eq!(head(&writer).await.live_rows(), 50);
+    storage.put(file.file_path(), bytes).await.unwrap();
+    writer.checked_head().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn tasks_take_many_expired_files_out_of_the_segments_and_the_runs_of_keys() {
+    let mut lake = Lake::new().await;
+    lake.config.files_in_memory = Some(1);
+    let (mut writer, _indexer) = (lake.table("t").await, lake.indexer().await);
+    writer.manifests = Some(Default::default());
+    writer.commit(|_| true, files(0..21)).await;
+    upsert(&mut writer, &[7, 207]).await;
+    let before = writer.checked_head().await;
+    let stays = |file: &File| !matches!(&file.content, Content::Data(rows) if rows[0].id < 200);
+    writer.commit(stays, Vec::new()).await;
+    assert_eq!(writer.checked_head().await.live_rows(), 9);
+    let is_dropped = async || {
+        let runs = head(&writer).await.key_runs;
+        (runs.iter().filter(|run| before.key_runs.contains(run)).count() <= 1).then_some(())
+    };
+    eventually("the end of the expired files' keys", is_dropped).await;
+    upsert(&mut writer, &[8, 208]).await;
+    writer.checked_head().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_ledger_does_not_grow_with_the_equality_deletes() {
+    let lake = Lake::new().await;
+    let (mut writer, _indexer) = (lake.table("t").await, lake.indexer().await);
+    writer.append(0..300).await;
+    writer.commit(|_| true, (0..100).map(|id| Content::Ids(vec![id])).collect()).await;
+    let bytes: u64 = writer.checked_head().await.ledger.iter().map(|chunk| chunk.size()).sum();
+    assert!(bytes < 100 * 30, "{bytes}");
 }
 
 /// The file is mapped before it is cut into tasks, and its run of keys is large enough for a filter.

@@ -265,6 +265,15 @@ impl Writer {
         self.update(vec![TableUpdate::AddSchema { schema }, set_current]).await;
     }
 
+    pub async fn make_id_the_identifier(&self) {
+        let mut fields = self.table().await.metadata.current_schema().as_struct().fields().to_vec();
+        Arc::make_mut(&mut fields[0]).required = true;
+        let schema = Schema::builder().with_fields(fields).with_identifier_field_ids([ID]);
+        let set_current = TableUpdate::SetCurrentSchema { schema_id: -1 };
+        self.update(vec![TableUpdate::AddSchema { schema: schema.build().unwrap() }, set_current])
+            .await;
+    }
+
     /// No snapshot can be written afterwards.
     pub async fn upgrade_to_v3(&self) {
         self.update(vec![TableUpdate::UpgradeFormatVersion { format_version: FormatVersion::V3 }])

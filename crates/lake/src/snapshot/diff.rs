@@ -3,10 +3,12 @@
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
+use futures::TryStreamExt;
+
 use super::inventory::wide_delete;
 use super::scope::applying;
-use super::{Delete, DeleteFile, DeleteKind, Inventory, Item, LiveFile, Scope, Slot};
-use crate::Result;
+use super::{Delete, DeleteFile, DeleteKind, Inventory, Item, LiveFile, Outline, Scope, Slot};
+use crate::{Result, Table};
 
 /// The difference between two inventories.
 ///
@@ -30,7 +32,7 @@ pub struct Diff {
     pub old_equalities: Vec<Arc<Delete>>,
     /// The slots that differ or that an added file takes, by their keys, before and after.
     pub slots: HashMap<u128, [Slot; 2]>,
-    /// The manifests and wide delete files that are no longer there.
+    /// The manifests and wide files of positions that are no longer there.
     pub gone_items: Vec<Item>,
     /// The new ones. One that is also among the gone ones stays.
     pub new_items: Vec<Item>,
@@ -62,7 +64,12 @@ impl Change {
 
 impl Diff {
     /// What the `change` from `last` to `next` means.
-    pub(super) fn new(change: Change, last: &Inventory, next: &Inventory) -> Result<Self> {
+    pub(super) async fn new(
+        table: &Table,
+        change: Change,
+        last: &Inventory,
+        next: &Inventory,
+    ) -> Result<Self> {
         let Change { mut slots, suspects, gone_items, new_items } = change;
         let new_wide = || new_items.iter().filter_map(wide_delete);
         let new_files: HashSet<&Arc<DeleteFile>> = new_wide().map(|delete| &delete.file).collect();
@@ -78,7 +85,7 @@ impl Diff {
             diff.removed.extend(removed.map(|file| file.location.clone()));
             let Some(file) = &after.file else { continue };
             let candidates = after.deletes.iter().chain(next.wide.around(file));
-            let deletes = applying(candidates.filter(|it| it.key_fields().is_none()), file)?;
+            let deletes = applying(candidates, file)?;
             let mut file = LiveFile { deletes, ..LiveFile::clone(file) };
             if !keeps_rows {
                 diff.added.push(file);
@@ -98,13 +105,20 @@ impl Diff {
         diff.doubtful.sort_by(|a, b| a.location.cmp(&b.location));
         diff.shrunk.sort_by(|a, b| a.location.cmp(&b.location));
         diff.new_equalities = new_wide().filter(|it| it.key_fields().is_some()).cloned().collect();
-        diff.old_equalities = equalities_since(diff.added.iter().chain(&diff.doubtful), next);
+        diff.old_equalities = equalities_since(table, [&diff.added, &diff.doubtful], next).await?;
         diff.old_equalities.retain(|delete| !new_files.contains(&delete.file));
         let is_removed = |file: &Arc<LiveFile>| diff.removed.contains(&file.location);
         slots.retain(|_, [before, after]| {
             before != after || after.file.as_ref().is_some_and(is_removed)
         });
-        Ok(Self { slots, gone_items, new_items, ..diff })
+        Ok(Self { slots, ..diff }.with_items(gone_items, new_items))
+    }
+
+    /// The same with those of some items that an inventory keeps.
+    pub(super) fn with_items(self, mut gone_items: Vec<Item>, mut new_items: Vec<Item>) -> Self {
+        gone_items.retain(|item| !item.is_equality());
+        new_items.retain(|item| !item.is_equality());
+        Self { gone_items, new_items, ..self }
     }
 
     /// Whether files go, and none come that could hold their rows.
@@ -136,18 +150,34 @@ fn may_revive_rows(before: &Slot, after: &Slot, file: &LiveFile) -> bool {
 }
 
 /// The equality deletes of `inventory` that are newer than one of `files` in their scope.
-fn equalities_since<'a>(
-    files: impl Iterator<Item = &'a LiveFile>,
+async fn equalities_since(
+    table: &Table,
+    files: [&[LiveFile]; 2],
     inventory: &Inventory,
-) -> Vec<Arc<Delete>> {
+) -> Result<Vec<Arc<Delete>>> {
     let mut oldest = HashMap::new();
-    for file in files {
-        for scope in [Scope::Partition(file.partition), Scope::Table] {
-            let written = oldest.entry(scope).or_insert(i64::MAX);
-            *written = file.facts.sequence_number.min(*written);
-        }
+    for file in files.into_iter().flatten() {
+        let written = oldest.entry(file.partition).or_insert(i64::MAX);
+        *written = file.facts.sequence_number.min(*written);
     }
-    let newer =
-        |(scope, written): (Scope, i64)| inventory.wide.since(&scope, written.saturating_add(1));
-    oldest.into_iter().flat_map(newer).filter(|one| one.key_fields().is_some()).cloned().collect()
+    let Some(oldest_of_all) = oldest.values().min() else { return Ok(Vec::new()) };
+    let may_have_any = |outline: &Outline| {
+        let equalities = outline.equalities.as_ref();
+        equalities
+            .is_some_and(|all| oldest.iter().any(|(at, written)| all.may_reach(*at, *written)))
+    };
+    let is_newer = |delete: &&Arc<Delete>| {
+        let written = match &delete.scope {
+            Scope::Partition(partition) => oldest.get(partition),
+            _ => Some(oldest_of_all),
+        };
+        written.is_some_and(|written| delete.file.sequence_number > *written)
+    };
+    let manifests = inventory.manifests().filter(|(_, outline)| may_have_any(outline));
+    let manifests: Vec<_> = manifests.map(|(manifest, _)| manifest.clone()).collect();
+    let (mut pass, mut found) = (table.pass(&manifests), Vec::new());
+    while let Some(entries) = pass.try_next().await? {
+        found.extend(entries.equalities().filter(is_newer).cloned());
+    }
+    Ok(found)
 }

@@ -8,7 +8,8 @@
 //! only while the digests of its files add up to those of its manifests. Otherwise, and when a
 //! manifest that it had is gone, it is compared with all of the snapshot's files.
 //!
-//! It holds only the slots that have changed lately, and looks the others up where they are stored.
+//! It holds only the slots that have changed lately, and looks the others up where they are stored. Equality
+//! deletes stay in their manifests, and do not count in the digests.
 //! A difference that is too large to hold must be found elsewhere, and is then taken in parts.
 
 use std::collections::{HashMap, HashSet};
@@ -16,9 +17,12 @@ use std::ops::{AddAssign, SubAssign};
 use std::sync::Arc;
 
 use async_trait::async_trait;
+use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use super::diff::Change;
+use super::equalities::Equalities;
+use super::passes::MANIFESTS_AT_ONCE;
 use super::scope::DeleteIndex;
 use super::{Delete, Diff, Listing, LiveFile, Manifest, Outline, Slot, Slots, Weight, key_of};
 use crate::{Error, Result, Table};
@@ -78,6 +82,7 @@ pub struct Inventory {
     changes: Vec<Arc<Slots>>,
     /// How many diffs have led to it.
     diffs: usize,
+    /// The wide delete files that name positions.
     pub(super) wide: DeleteIndex,
     manifests: imbl::HashMap<Manifest, Arc<Outline>>,
     sums: FileSums,
@@ -91,6 +96,19 @@ pub struct Inventory {
 /// The number of delete files in all slots, and the sum of their digests.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub struct SlottedDeletes(u64, u128);
+
+/// What some changes of slots add to an inventory's sums. Losses wrap around.
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub struct SlotSums(FileSums, SlottedDeletes);
+
+impl SlotSums {
+    /// Counts one more change.
+    pub fn replace(&mut self, before: &Slot, after: &Slot) {
+        before.file.iter().for_each(|file| self.0 -= FileSums::of(file));
+        after.file.iter().for_each(|file| self.0 += FileSums::of(file));
+        self.1.replace(before, after);
+    }
+}
 
 /// A part of an inventory other than a slot.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -113,6 +131,32 @@ impl Item {
             Self::Delete(delete) => delete.digest(),
             Self::Slotted(_) => 0,
         }
+    }
+
+    pub(super) fn is_equality(&self) -> bool {
+        wide_delete(self).is_some_and(|delete| delete.key_fields().is_some())
+    }
+
+    /// The `items` of format 4, with outlines in the place of any equality deletes. If a manifest that has
+    /// those is gone, their inventory is not whole.
+    pub async fn with_outlined_equalities(
+        mut items: Vec<Self>,
+        table: &Table,
+    ) -> Result<Vec<Self>> {
+        if items.extract_if(.., |item| item.is_equality()).count() == 0 {
+            return Ok(items);
+        }
+        let outlined = |item: Self| async move {
+            let Self::Digested(manifest, digest) = &item else { return Ok(item) };
+            match table.entries_once(manifest).await {
+                Ok(entries) if entries.digest == *digest => {
+                    Ok(Self::Manifest(manifest.clone(), Arc::new(Outline::of(&entries, &[]))))
+                }
+                Ok(_) | Err(Error::Missing(_) | Error::Unreadable(_)) => Ok(item),
+                Err(error) => Err(error),
+            }
+        };
+        stream::iter(items).map(outlined).buffered(MANIFESTS_AT_ONCE).try_collect().await
     }
 
     /// Takes the delete files that belong in slots out of the `items` of format 4.
@@ -201,7 +245,7 @@ impl Inventory {
         self.manifests.iter()
     }
 
-    /// The delete files that name no single data file.
+    /// The files of positions that name no single data file.
     pub fn wide_deletes(&self) -> impl Iterator<Item = &Arc<Delete>> {
         self.wide.iter()
     }
@@ -227,13 +271,13 @@ impl Inventory {
                 self.insert(Item::Manifest(manifest, outline));
             }
             Item::Manifest(manifest, outline) => {
-                let digest = outline.digest;
+                let digest = outline.kept_digest();
                 if self.manifests.insert(manifest, outline).is_none() {
                     self.manifests_digest = self.manifests_digest.wrapping_add(digest);
                 }
             }
             Item::Delete(delete) => {
-                if self.wide.insert(&delete) {
+                if delete.key_fields().is_none() && self.wide.insert(&delete) {
                     self.wide_digest = self.wide_digest.wrapping_add(delete.digest());
                 }
             }
@@ -244,7 +288,7 @@ impl Inventory {
     fn remove(&mut self, item: &Item) {
         match item {
             Item::Digested(manifest, _) | Item::Manifest(manifest, _) => {
-                let digest = self.manifests.remove(manifest).map_or(0, |outline| outline.digest);
+                let digest = self.manifests.remove(manifest).map_or(0, |it| it.kept_digest());
                 self.manifests_digest = self.manifests_digest.wrapping_sub(digest);
             }
             Item::Delete(delete) => {
@@ -280,6 +324,16 @@ impl Inventory {
     /// The manifests among `listed` that it lacks.
     pub fn lacking<'a>(&self, listed: &'a [Manifest]) -> Vec<&'a Manifest> {
         listed.iter().filter(|manifest| !self.manifests.contains_key(*manifest)).collect()
+    }
+
+    /// Whether it has equality deletes in any manifest but those `listed`.
+    pub fn loses_equalities_to(&self, listed: &[Manifest]) -> bool {
+        !self.equalities_outside(listed.iter().collect()).is_empty()
+    }
+
+    fn equalities_outside(&self, listed: HashSet<&Manifest>) -> Vec<&Equalities> {
+        let others = self.manifests().filter(|(manifest, _)| !listed.contains(manifest));
+        others.filter_map(|(_, outline)| outline.equalities.as_deref()).collect()
     }
 
     /// The manifests in which it differs from the snapshot that has those `listed`, if their files
@@ -328,7 +382,7 @@ impl Inventory {
         let others: HashSet<_> = others.filter(|key| !change.slots.contains_key(key)).collect();
         let others = next.slots_at(others).await?.into_iter();
         change.slots.extend(others.map(|(key, slot)| (key, [slot.clone(), slot])));
-        Ok(Some((Diff::new(change, self, &next)?, next)))
+        Ok(Some((Diff::new(table, change, self, &next).await?, next)))
     }
 
     /// The first part of a difference that was found elsewhere: the manifests and wide delete files.
@@ -337,19 +391,27 @@ impl Inventory {
         let mut change = Change { gone_items, new_items, ..Change::default() };
         let next = self.after(&mut change);
         let Change { gone_items, new_items, .. } = change;
-        (Diff { gone_items, new_items, ..Diff::default() }, next)
+        (Diff::default().with_items(gone_items, new_items), next)
+    }
+
+    /// A part of it that the stored slots are about to reflect, and of which only the `sums` are known.
+    pub fn with_sums(&self, sums: SlotSums) -> (Diff, Self) {
+        let mut next = self.clone();
+        let new_items = Vec::from_iter(next.add(sums));
+        (Diff { new_items, ..Diff::default() }, next)
     }
 
     /// A further part of it: some slots, before and after. Rows may have died or come back in the files
     /// of the `suspects` among them, whatever their own delete files say.
-    pub fn with_slots(
+    pub async fn with_slots(
         &self,
+        table: &Table,
         slots: HashMap<u128, [Slot; 2]>,
         suspects: HashSet<u128>,
     ) -> Result<(Diff, Self)> {
         let mut change = Change { slots, suspects, ..Change::default() };
         let next = self.after(&mut change);
-        Ok((Diff::new(change, self, &next)?, next))
+        Ok((Diff::new(table, change, self, &next).await?, next))
     }
 
     /// The manifests in which `deletes` may reach a data file.
@@ -393,6 +455,10 @@ impl Inventory {
                 (Err(Error::Missing(_) | Error::Unreadable(_)), _) => return Ok(None),
                 (gone, new) => (gone?, new?),
             };
+        let has_changed = |item: &Item| matches!(item, Item::Manifest(one, now) if self.manifests[one].digest != now.digest);
+        if gone_items.iter().any(has_changed) {
+            return Ok(None);
+        }
         new.slots.retain(|key, slot| {
             gone.slots.get(key) != Some(slot) || gone.slots.remove(key).is_none()
         });
@@ -425,17 +491,24 @@ impl Inventory {
         if !self.is_whole() {
             change.suspects.clone_from(&keys);
         }
+        let unread = self.equalities_outside(listed.iter().copied().collect());
+        let was_reached = |file: &Arc<LiveFile>| {
+            unread.iter().any(|gone| gone.may_reach(file.partition, file.facts.sequence_number))
+        };
         for key in keys {
             let slots =
                 [stored.remove(&key), new.slots.remove(&key)].map(Option::unwrap_or_default);
+            change.suspects.extend(slots[0].file.iter().any(was_reached).then_some(key));
             if slots[0] != slots[1] || self.distrusted.contains(&key) || !self.is_whole() {
                 change.slots.insert(key, slots);
             }
         }
-        change.exchange_wide(
-            self.wide.iter().map(|it| (it.digest(), it.clone())).collect(),
-            new.wide,
-        );
+        let has_equalities =
+            |one: &&Manifest| self.manifests.get(*one).is_some_and(|it| it.equalities.is_some());
+        let known = Vec::from_iter(listed.iter().copied().filter(has_equalities));
+        let known = table.entries(&known).await?;
+        let applied = self.wide.iter().chain(known.iter().flat_map(|it| it.equalities()));
+        change.exchange_wide(applied.map(|it| (it.digest(), it.clone())).collect(), new.wide);
         let next = self.after(&mut change);
         Ok((change, next))
     }
@@ -445,19 +518,24 @@ impl Inventory {
         let (mut next, mut changed) = (self.clone(), Slots::new());
         change.gone_items.iter().for_each(|item| next.remove(item));
         change.new_items.iter().for_each(|item| next.insert(item.clone()));
+        let mut sums = SlotSums::default();
         for (key, [before, after]) in &change.slots {
             next.distrusted.remove(key);
-            before.file.iter().for_each(|file| next.sums -= FileSums::of(file));
-            after.file.iter().for_each(|file| next.sums += FileSums::of(file));
-            next.slotted.replace(before, after);
+            sums.replace(before, after);
             changed.insert(*key, after.clone());
         }
-        change
-            .new_items
-            .extend((next.slotted != self.slotted).then_some(Item::Slotted(next.slotted)));
+        change.new_items.extend(next.add(sums));
         next.changes.push(Arc::new(changed));
         next.diffs += 1;
         next
+    }
+
+    /// Takes in more sums, and returns any item that this changes.
+    fn add(&mut self, SlotSums(files, SlottedDeletes(count, digest)): SlotSums) -> Option<Item> {
+        let before = self.slotted;
+        self.sums += files;
+        self.slotted = SlottedDeletes(before.0.wrapping_add(count), before.1.wrapping_add(digest));
+        (self.slotted != before).then_some(Item::Slotted(self.slotted))
     }
 }
 

@@ -36,6 +36,10 @@ pub struct Entries {
 }
 
 impl Entries {
+    pub(super) fn equalities(&self) -> impl Iterator<Item = &Arc<Delete>> {
+        self.deletes.iter().filter(|delete| delete.key_fields().is_some())
+    }
+
     fn len(&self) -> usize {
         self.files.len() + self.deletes.len()
     }

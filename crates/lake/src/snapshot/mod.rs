@@ -3,6 +3,7 @@
 mod avro;
 mod bounds;
 mod diff;
+mod equalities;
 mod equality;
 mod inventory;
 mod list;
@@ -25,7 +26,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::bounds::Bounds;
 pub use self::diff::Diff;
-pub use self::inventory::{Differing, FileSums, Inventory, Item, StoredSlots};
+pub use self::inventory::{Differing, FileSums, Inventory, Item, SlotSums, StoredSlots};
 pub use self::list::Manifest;
 pub use self::manifests::Entries;
 pub use self::outline::{Extent, Outline};

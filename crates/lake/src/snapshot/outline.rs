@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::equalities::Equalities;
 use super::{Bounds, Delete, DeleteKind, Entries, LiveFile, Manifest, Scope};
 
 /// Files in more partitions than this are taken to lie in all.
@@ -14,7 +15,9 @@ pub struct Outline {
     pub digest: u128,
     /// How many are delete files.
     pub deletes: u64,
-    /// The others.
+    /// Those that delete by equality.
+    pub equalities: Option<Box<Equalities>>,
+    /// The data files.
     pub data: Extent,
 }
 
@@ -22,14 +25,20 @@ impl Outline {
     /// That of `entries`, with the bounds of some `fields`.
     pub fn of(entries: &Entries, fields: &[i32]) -> Self {
         let data = Extent::of(&entries.files, fields);
-        Self { digest: entries.digest, deletes: entries.deletes.len() as u64, data }
+        let equalities = Equalities::of(entries).map(Box::new);
+        Self { digest: entries.digest, deletes: entries.deletes.len() as u64, equalities, data }
+    }
+
+    /// The sum of the digests of the files that an inventory keeps.
+    pub(super) fn kept_digest(&self) -> u128 {
+        self.digest.wrapping_sub(self.equalities.as_ref().map_or(0, |it| it.digest))
     }
 
     /// That of a `manifest` of which only the `digest` was kept. Any delete may reach its files.
     pub(super) fn unknown(manifest: &Manifest, digest: u128) -> Self {
         let files = manifest.files_at_a_guess();
         let data = Extent { files, rows: files, oldest: i64::MIN, ..Extent::default() };
-        Self { digest, deletes: 0, data }
+        Self { digest, deletes: 0, equalities: None, data }
     }
 }
 
@@ -65,9 +74,7 @@ impl Extent {
             all.oldest = all.oldest.min(file.facts.sequence_number);
             partitions.push(file.partition as u32);
         }
-        partitions.sort_unstable();
-        partitions.dedup();
-        Self { partitions: (partitions.len() <= MOST_PARTITIONS).then(|| partitions.into()), ..all }
+        Self { partitions: few_partitions(partitions), ..all }
     }
 
     /// False only if `delete` removes no row of these files.
@@ -82,4 +89,11 @@ impl Extent {
         };
         self.files > 0 && is_in_scope && is_late_enough && delete.may_match(&self.bounds)
     }
+}
+
+/// The distinct `partitions`, ascending, unless they are too many.
+pub(super) fn few_partitions(mut partitions: Vec<u32>) -> Option<Box<[u32]>> {
+    partitions.sort_unstable();
+    partitions.dedup();
+    (partitions.len() <= MOST_PARTITIONS).then(|| partitions.into())
 }

@@ -10,7 +10,7 @@ use super::{DeleteIndex, Entries, LiveFile, Manifest, Scope, key_of, listed_twic
 use crate::{Error, Result, Table};
 
 /// A pass holds this many manifests at a time.
-const MANIFESTS_AT_ONCE: usize = 32;
+pub(super) const MANIFESTS_AT_ONCE: usize = 32;
 /// The manifests of up to this many files stay in memory for the next pass.
 const MOST_KEPT_FILES: u64 = 1 << 18;
 /// A scan holds about this many delete files at most, beside those that name no single data file.

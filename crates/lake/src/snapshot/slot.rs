@@ -1,7 +1,7 @@
 //! What a snapshot lists for one location of a data file.
 //!
 //! A table may have a deletion vector for each data file. So the delete files that name one data file
-//! are kept with it, and only the others, which are called *wide*, are held for the whole table.
+//! are kept with it. The others are called *wide*.
 
 use std::collections::HashMap;
 use std::sync::Arc;

@@ -60,6 +60,19 @@ impl Folders {
         }
     }
 
+    /// Counts those files no longer that an earlier copy of it had `before` some removals, and lacks `after`.
+    pub fn lose_as(&mut self, before: &Self, after: &Self) {
+        self.by_name.retain(|name, own| {
+            let (before, after) =
+                (&before.by_name[name], after.by_name.get(name).cloned().unwrap_or_default());
+            own.files -= before.files - after.files;
+            if after.example != before.example {
+                own.example = after.example;
+            }
+            own.files > 0
+        });
+    }
+
     /// Counts a file no longer.
     pub fn remove(&mut self, location: &str) {
         let name = folder_of(location, self.depth);

@@ -9,22 +9,24 @@ use lakepin_blocks::ObjectRef;
 use lakepin_lake::{Delete, Extent, Inventory, LiveFile, Manifest};
 use roaring::RoaringBitmap;
 
-use super::Keys;
 use super::run::Run;
+use super::{Keys, holdings};
 use crate::Result;
 use crate::jobs::{BuildKeys, Job, KeyedBy};
 use crate::key_run::KeyKind;
 use crate::plan::key_files::{FileName, RunFiles};
 use crate::plan::ranges::FileRange;
-use crate::plan::sizes::{SEGMENT_FILES, groups};
+use crate::plan::sizes::groups;
 use crate::planner::tasks::Tasks;
 
 /// The most rows whose keys one task reads, unless one file has more.
-const TASK_ROWS: u64 = 2_000_000;
+pub const TASK_ROWS: u64 = 2_000_000;
 /// It also reads only this many files, since each takes round trips to the store,
 const TASK_FILES: u64 = 128;
 /// unless there would then be more tasks than this.
 const MOST_TASKS: u64 = 64;
+/// The most files of a task that finds them in their manifests.
+const RANGE_FILES: u64 = 1 << 14;
 
 /// Equality deletes with one kind of key.
 pub struct Keying<'a> {
@@ -69,11 +71,22 @@ impl Keying<'_> {
 
     /// The manifests that may have a file which a delete reaches and no run holds.
     fn reached<'m>(&self, inventory: &'m Inventory) -> Vec<(&'m Manifest, Extent)> {
+        self.unkeyed(inventory, |extent| {
+            self.deletes.iter().any(|one| extent.may_lose_rows_to(one))
+        })
+    }
+
+    /// The manifests that may have files which no run holds, if those are `wanted`. The oldest comes first.
+    pub fn unkeyed<'m>(
+        &self,
+        inventory: &'m Inventory,
+        wanted: impl Fn(&Extent) -> bool,
+    ) -> Vec<(&'m Manifest, Extent)> {
         let notes = self.keys.state.lock().notes.clone();
         let mut reached = Vec::new();
         for (manifest, outline) in inventory.manifests() {
             let extent = notes.unkeyed(&self.kind, manifest).map_or(&outline.data, |it| &it.extent);
-            if extent.files > 0 && self.deletes.iter().any(|one| extent.may_lose_rows_to(one)) {
+            if extent.files > 0 && wanted(extent) {
                 reached.push((manifest, extent.clone()));
             }
         }
@@ -97,18 +110,22 @@ impl Keying<'_> {
 
     /// Has tasks read all files of some `manifests` that no run holds.
     async fn key_whole(&self, manifests: &[(&Manifest, Extent)]) -> Result<()> {
-        let runs = self.keys.runs(|kind| *kind == self.kind);
-        let held =
-            runs.iter().map(|(run, gone)| (run.files.object, gone.files.clone())).collect_vec();
-        let most_files = self.tasks.planner.site.machine.files_at_once().min(SEGMENT_FILES);
-        let extents = manifests.iter().map(|(manifest, extent)| (*manifest, extent)).collect_vec();
-        let ranges = FileRange::cut(&extents, 2 * TASK_ROWS, most_files).into_iter();
-        self.build(ranges.map(|range| KeyedBy::Range(range, held.clone())).collect()).await?;
+        self.build(self.lots(manifests, 2 * TASK_ROWS)).await?;
         let notes = &mut self.keys.state.lock().notes;
         for (manifest, _) in manifests {
             notes.set_unkeyed(&self.kind, manifest, RoaringBitmap::new(), Extent::default());
         }
         Ok(())
+    }
+
+    /// Cuts those files into tasks of up to `most_rows`.
+    pub fn lots(&self, manifests: &[(&Manifest, Extent)], most_rows: u64) -> Vec<KeyedBy> {
+        let held = holdings(&self.keys.runs(|kind| *kind == self.kind));
+        self.tasks.batch.spare(held.iter().map(|(object, _)| *object));
+        let most_files = self.tasks.planner.site.machine.files_at_once().min(RANGE_FILES);
+        let extents = manifests.iter().map(|(manifest, extent)| (*manifest, extent)).collect_vec();
+        let ranges = FileRange::cut(&extents, most_rows, most_files).into_iter();
+        ranges.map(|range| KeyedBy::Range(range, held.clone())).collect()
     }
 
     /// Has just those files of `manifests` read that a delete may reach.
@@ -158,11 +175,16 @@ impl Keying<'_> {
     }
 
     async fn build(&self, lots: Vec<KeyedBy>) -> Result<Vec<Arc<Run>>> {
+        let runs = self.read(lots).await?;
+        self.keys.state.lock().runs.extend(runs.iter().cloned());
+        Ok(runs)
+    }
+
+    /// Has a run made of each of the `lots` that has rows.
+    pub async fn read(&self, lots: Vec<KeyedBy>) -> Result<Vec<Arc<Run>>> {
         let job = |files| Job::BuildKeys(BuildKeys { kind: self.kind.clone(), files });
         let jobs = lots.into_iter().map(job).collect_vec();
         let built = self.tasks.run_all::<Option<(RunFiles, ObjectRef)>>(jobs).await?.into_iter();
-        let runs = built.flatten().map(|(files, shard)| Run::new(files, vec![shard])).collect_vec();
-        self.keys.state.lock().runs.extend(runs.iter().cloned());
-        Ok(runs)
+        Ok(built.flatten().map(|(files, shard)| Run::new(files, vec![shard])).collect())
     }
 }

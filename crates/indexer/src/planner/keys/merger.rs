@@ -6,8 +6,8 @@ use itertools::Itertools;
 use lakepin_blocks::ObjectRef;
 use roaring::RoaringBitmap;
 
+use super::Keys;
 use super::run::Run;
-use super::{Keys, with_files};
 use crate::Result;
 use crate::jobs::{Job, MergeKeyFiles, MergeKeys};
 use crate::key_run;
@@ -85,7 +85,7 @@ impl KeyMerger {
         let gone = merged.files.named(site, &gone_since, &RoaringBitmap::new()).await?;
         let mut state = keys.state.lock();
         state.remove(&inputs.into_iter().map(|(run, _)| run).collect_vec());
-        state.notes.set_gone(merged.id(), with_files(&Gone::default(), &gone));
+        state.notes.set_gone(merged.id(), Gone::of(&gone));
         state.runs.push(merged);
         Ok(Some(tasks.batch.clone()))
     }

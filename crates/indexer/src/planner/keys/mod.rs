@@ -1,10 +1,11 @@
 //! Finds the rows that equality deletes remove, at a cost that follows the deleted keys.
 //!
 //! The key index is a set of runs, each of which holds the keys of some data files. A file gets into
-//! a run when a delete first may reach it, so its key column is read once, and a table without
-//! equality deletes has no runs. Data files never change, so a run is true for every version, and
-//! one that is lost costs only reading its files again.
+//! a run in the background, or when a delete first may reach it. A table that has neither identifier
+//! fields nor equality deletes has no runs. Data files never change, so a run is true for every version,
+//! and one that is lost costs only reading its files again.
 
+mod ahead;
 mod keying;
 mod merger;
 mod run;
@@ -21,12 +22,15 @@ use parking_lot::Mutex;
 use roaring::RoaringTreemap;
 use tokio::sync::MutexGuard;
 
+pub use self::ahead::KeyReader;
+use self::ahead::Round;
 pub use self::merger::KeyMerger;
 use self::run::Run;
 pub use self::search::deleted;
 use crate::Result;
+use crate::jobs::Holding;
 use crate::key_run::KeyKind;
-use crate::plan::key_files::{FileName, KeyedFile};
+use crate::plan::key_files::FileName;
 use crate::plan::key_notes::{Gone, Notes};
 use crate::site::Site;
 
@@ -47,17 +51,26 @@ struct State {
     unopened: Vec<Vec<ObjectRef>>,
     runs: Vec<Arc<Run>>,
     notes: Notes,
+    /// Set while keys are read in the background. If it is taken away, they are of no use.
+    round: Option<Round>,
+}
+
+/// The turn to take files for gone.
+pub struct Forgetting<'a> {
+    keys: &'a Keys,
+    runs: Vec<(Arc<Run>, Arc<Gone>)>,
+    _turn: MutexGuard<'a, ()>,
 }
 
 impl Keys {
     /// The index that has these stored runs and `notes`.
     pub fn of(unopened: Vec<Vec<ObjectRef>>, notes: Notes) -> Self {
-        Self { state: Mutex::new(State { unopened, runs: Vec::new(), notes }), ..Self::default() }
+        Self { state: Mutex::new(State { unopened, notes, ..State::default() }), ..Self::default() }
     }
 
     /// The objects of each run, and the notes that go with them.
     pub fn stored(&self) -> (Vec<Vec<ObjectRef>>, Notes) {
-        let State { unopened, runs, notes } = &*self.state.lock();
+        let State { unopened, runs, notes, .. } = &*self.state.lock();
         (
             unopened.iter().cloned().chain(runs.iter().map(|run| run.objects())).collect(),
             notes.clone(),
@@ -74,17 +87,18 @@ impl Keys {
         if files.is_empty() || self.state.lock().is_empty() {
             return Ok(());
         }
-        let _turn = self.take_turn(site).await?;
+        let forgetting = self.begin_to_forget(site).await?;
         let names = files.iter().map(|file| FileName::of(file)).sorted().collect_vec();
-        let runs = self.runs(|_| true);
-        let found =
-            try_join_all(runs.iter().map(|it| it.0.files.named(site, &names, &it.1.files))).await?;
-        let mut state = self.state.lock();
-        state.keep_notes_of(inventory);
-        for ((run, gone), files) in runs.iter().zip(found).filter(|(_, files)| !files.is_empty()) {
-            state.notes.set_gone(run.id(), with_files(gone, &files));
-        }
+        let searches = forgetting.runs.iter().map(|it| it.0.files.named(site, &names, &it.1.files));
+        let found = try_join_all(searches).await?.iter().map(|it| Gone::of(it)).collect_vec();
+        forgetting.finish([&found[..]], Some(names), inventory);
         Ok(())
+    }
+
+    /// The start of that, for a caller that looks the files up itself.
+    pub async fn begin_to_forget(&self, site: &Site) -> Result<Forgetting<'_>> {
+        let _turn = self.take_turn(site).await?;
+        Ok(Forgetting { keys: self, runs: self.runs(|_| true), _turn })
     }
 
     /// Waits for the turn to change the index, and opens its runs.
@@ -107,9 +121,36 @@ impl Keys {
     }
 }
 
+impl Forgetting<'_> {
+    /// The runs that may hold the files.
+    pub fn runs(&self) -> Vec<Holding> {
+        holdings(&self.runs)
+    }
+
+    /// Takes what each search has `found` in each of those, and the files' `names` if they are known.
+    pub fn finish<'a>(
+        self,
+        found: impl IntoIterator<Item = &'a [Gone]>,
+        names: Option<Vec<FileName>>,
+        inventory: &Inventory,
+    ) {
+        let mut state = self.keys.state.lock();
+        state.keep_notes_of(inventory);
+        match (&mut state.round, names) {
+            (Some(round), Some(names)) => round.forgotten.extend(names),
+            (round, _) => *round = None,
+        }
+        let found = found.into_iter().flat_map(|by_run| self.runs.iter().zip(by_run));
+        for ((run, _), more) in found.filter(|(_, more)| !more.files.is_empty()) {
+            let gone = state.notes.gone(run.id()).and(more);
+            state.notes.set_gone(run.id(), gone);
+        }
+    }
+}
+
 impl State {
     fn is_empty(&self) -> bool {
-        self.unopened.is_empty() && self.runs.is_empty()
+        self.unopened.is_empty() && self.runs.is_empty() && self.round.is_none()
     }
 
     /// Drops some `runs`, of which no note may rely on any.
@@ -123,6 +164,7 @@ impl State {
     fn keep_notes_of(&mut self, inventory: &Inventory) {
         let listed: HashSet<_> = inventory.manifests().map(|(one, _)| one.digest()).collect();
         self.notes.retain_unkeyed(|note| listed.contains(&note.manifest));
+        self.round.iter_mut().for_each(|round| round.manifests.retain(|it| listed.contains(it)));
     }
 
     /// Runs that read the same fields in another way will seldom be of use again.
@@ -132,14 +174,11 @@ impl State {
         if !others.is_empty() {
             self.notes.retain_unkeyed(|note| stays(&note.kind));
             self.remove(&others);
+            self.round = None;
         }
     }
 }
 
-/// What has `gone` of a run, with more of its numbered `files`.
-fn with_files(gone: &Gone, files: &[(u32, KeyedFile)]) -> Gone {
-    let mut gone = gone.clone();
-    gone.files.extend(files.iter().map(|(number, _)| *number));
-    gone.rows += files.iter().map(|(_, file)| u64::from(file.rows)).sum::<u64>();
-    gone
+fn holdings(runs: &[(Arc<Run>, Arc<Gone>)]) -> Vec<Holding> {
+    runs.iter().map(|(run, gone)| (run.files.object, gone.files.clone())).collect()
 }
