@@ -8,13 +8,13 @@ mod tests;
 mod truth;
 mod verdict;
 
-use std::collections::{HashMap, HashSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use anyhow::Result;
 use arrow::array::{AsArray, RecordBatch};
 use arrow::buffer::BooleanBuffer;
+use foldhash::{HashMap, HashSet};
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use lakepin_lake::Table;
@@ -110,13 +110,13 @@ impl Scan {
         let tokens: Vec<_> = notes.iter().map(|text| rows::tokens(text)).collect();
         let mut rows = Rows::new(batch, &tokens, &self.words);
         let start: Address = (file.data.file_path().into(), position);
-        let mut live_in = HashMap::new();
+        let mut live_in = HashMap::default();
         for (case, truth) in &self.cases {
             if !file.is_in(case.snapshot_id) {
                 continue;
             }
             let deleted = file.deleted.get(&case.snapshot_id);
-            let live = live_in.entry(case.snapshot_id).or_insert_with(|| {
+            let live = live_in.entry(deleted.map(|_| case.snapshot_id)).or_insert_with(|| {
                 let is_live = |row| !deleted.is_some_and(|it| it.contains(position + row as u64));
                 BooleanBuffer::collect_bool(batch.num_rows(), is_live)
             });

@@ -1,10 +1,9 @@
 //! A batch of rows, and which of them meet a condition or hold a phrase, found the plain way.
 
-use std::collections::{HashMap, HashSet};
-
-use arrow::array::{Array, AsArray, RecordBatch};
+use arrow::array::{Array, AsArray, BooleanBufferBuilder, RecordBatch};
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::{DataType, Float32Type, Int32Type, Int64Type, TimestampMicrosecondType};
+use foldhash::{HashMap, HashSet};
 use serde_json::Value;
 
 use crate::mix::{Condition, Query, SELECTED};
@@ -14,28 +13,32 @@ pub fn tokens(lowercased: &str) -> Vec<&str> {
     lowercased.split(|c: char| !c.is_alphanumeric()).filter(|token| !token.is_empty()).collect()
 }
 
+/// Its values and its length.
+type Vector<'a> = (&'a [f32], f32);
+
 pub struct Rows<'a> {
     batch: &'a RecordBatch,
     /// Each row's notes, which are never null.
     pub tokens: &'a [Vec<&'a str>],
     with_word: HashMap<&'a str, Vec<usize>>,
-    vector_lengths: Vec<f32>,
+    vectors: Vec<Vector<'a>>,
     meeting: HashMap<Condition, BooleanBuffer>,
 }
 
 impl<'a> Rows<'a> {
     /// `words` are all that any query will ask about.
     pub fn new(batch: &'a RecordBatch, tokens: &'a [Vec<&'a str>], words: &HashSet<&str>) -> Self {
-        let mut with_word: HashMap<_, Vec<_>> = HashMap::new();
+        let mut with_word: HashMap<_, Vec<_>> = HashMap::default();
         for (row, tokens) in tokens.iter().enumerate() {
             for token in tokens.iter().filter(|token| words.contains(*token)) {
                 with_word.entry(*token).or_default().push(row);
             }
         }
-        let mut rows =
-            Self { batch, tokens, with_word, vector_lengths: Vec::new(), meeting: HashMap::new() };
-        rows.vector_lengths = (0..tokens.len()).map(|row| length(rows.vector(row))).collect();
-        rows
+        let lists = batch.columns().last().expect("the embedding").as_list::<i32>();
+        let values = lists.values().as_primitive::<Float32Type>().values();
+        let vectors = lists.offsets().windows(2).map(|at| &values[at[0] as usize..at[1] as usize]);
+        let vectors = vectors.map(|vector| (vector, length(vector))).collect();
+        Self { batch, tokens, with_word, vectors, meeting: HashMap::default() }
     }
 
     /// The rows that a query's filter, text and examples allow.
@@ -66,11 +69,13 @@ impl<'a> Rows<'a> {
 
     /// The rows whose notes hold these words in a row.
     pub fn holding(&self, phrase: &[&str]) -> BooleanBuffer {
-        let mut holds = vec![false; self.batch.num_rows()];
+        let mut holds = BooleanBufferBuilder::new(self.tokens.len());
+        holds.append_n(self.tokens.len(), false);
         for &row in self.with_word.get(phrase[0]).into_iter().flatten() {
-            holds[row] = self.tokens[row].windows(phrase.len()).any(|window| window == phrase);
+            let has_phrase = || self.tokens[row].windows(phrase.len()).any(|it| it == phrase);
+            holds.set_bit(row, phrase.len() == 1 || has_phrase());
         }
-        BooleanBuffer::collect_bool(holds.len(), |row| holds[row])
+        holds.finish()
     }
 
     fn evaluate(&self, condition: &Condition) -> BooleanBuffer {
@@ -113,19 +118,14 @@ impl<'a> Rows<'a> {
         }
     }
 
-    fn vector(&self, row: usize) -> &'a [f32] {
-        let lists = self.batch.columns().last().expect("the embedding").as_list::<i32>();
-        let (values, offsets) = (lists.values().as_primitive::<Float32Type>(), lists.offsets());
-        &values.values()[offsets[row] as usize..offsets[row + 1] as usize]
+    /// Those of some `rows` whose cosine distance to `target` is not beyond the `farthest`.
+    pub fn near(&self, target: &[f32], rows: &BooleanBuffer, farthest: f64) -> Vec<usize> {
+        near(&self.vectors, target, rows, farthest)
     }
 
-    /// The function that gives a row's cosine distance to `target`.
-    pub fn distance_to(&self, target: &[f32]) -> impl Fn(usize) -> f64 {
-        let target_length = length(target);
-        move |row| {
-            let lengths = target_length * self.vector_lengths[row];
-            1.0 - f64::from(dot(target, self.vector(row)) / lengths)
-        }
+    /// That distance of one row.
+    pub fn distance(&self, target: &[f32], row: usize) -> f64 {
+        distance((target, length(target)), self.vectors[row])
     }
 
     pub fn frame_id(&self, row: usize) -> i64 {
@@ -146,18 +146,37 @@ impl<'a> Rows<'a> {
     }
 }
 
+#[multiversion::multiversion(targets("x86_64+avx512f+avx512vl", "x86_64+avx2"))]
+fn near(all: &[Vector], target: &[f32], rows: &BooleanBuffer, farthest: f64) -> Vec<usize> {
+    let (target, mut found) = ((target, length(target)), Vec::new());
+    for row in rows.set_indices() {
+        if distance(target, all[row]) <= farthest {
+            found.push(row);
+        }
+    }
+    found
+}
+
+#[inline(always)]
+fn distance(a: Vector, b: Vector) -> f64 {
+    1.0 - f64::from(dot(a.0, b.0) / (a.1 * b.1))
+}
+
+#[inline(always)]
 fn length(vector: &[f32]) -> f32 {
     dot(vector, vector).sqrt()
 }
 
 /// Separate sums round less than one, and let the compiler use vector instructions.
+#[inline(always)]
 fn dot(a: &[f32], b: &[f32]) -> f32 {
-    let ((a, a_rest), (b, b_rest)) = (a.as_chunks::<16>(), b.as_chunks::<16>());
-    let mut sums = [0.0; 16];
+    let ((a, a_rest), (b, b_rest)) = (a.as_chunks::<32>(), b.as_chunks::<32>());
+    let mut sums = [0.0; 32];
     for (a, b) in a.iter().zip(b) {
-        for lane in 0..16 {
+        for lane in 0..32 {
             sums[lane] += a[lane] * b[lane];
         }
     }
+    let sums: [f32; 16] = std::array::from_fn(|lane| sums[lane] + sums[lane + 16]);
     sums.into_iter().chain(a_rest.iter().zip(b_rest).map(|(a, b)| a * b)).sum()
 }

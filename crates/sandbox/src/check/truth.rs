@@ -1,9 +1,9 @@
 //! What a full scan finds for one query, gathered batch by batch.
 
-use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use arrow::buffer::BooleanBuffer;
+use foldhash::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
@@ -44,6 +44,8 @@ pub struct Row {
 pub struct Truth {
     /// The rows that may be among the best.
     contenders: Vec<Row>,
+    /// How many the last pruning left.
+    kept: usize,
     /// Those of the service's hits that are live and match, with their fields.
     hits: Vec<(Address, Basis, Value)>,
     /// BM25's statistics.
@@ -70,11 +72,11 @@ impl Truth {
             let rows_with = |word| (&rows.holding(&[word]) & live).count_set_bits();
             truth.rows_with_word = words.iter().copied().map(rows_with).enumerate().collect();
         }
-        let distance = case.query.vector.as_ref().map(|target| rows.distance_to(&target.values));
-        let basis = |row: usize| match &distance {
-            Some(distance) => {
+        let target = case.query.vector.as_ref().map(|target| &target.values[..]);
+        let basis = |row: usize| match target {
+            Some(target) => {
                 let episode = case.query.is_one_an_episode.then(|| rows.episode_id(row));
-                Basis::Distance(distance(row).to_bits(), episode)
+                Basis::Distance(rows.distance(target, row).to_bits(), episode)
             }
             None => {
                 let tokens = &rows.tokens[row];
@@ -84,9 +86,11 @@ impl Truth {
             }
         };
         let address = |row: usize| (start.0.clone(), start.1 + row as u64);
-        let is_near = |row: &usize| distance.as_ref().is_none_or(|of| of(*row) <= farthest);
-        let near = matching.set_indices().filter(is_near);
-        let mut found: Vec<_> = near.map(|row| (basis(row), row)).collect();
+        let near = match target {
+            Some(target) => rows.near(target, &matching, farthest),
+            None => matching.set_indices().collect(),
+        };
+        let mut found: Vec<_> = near.into_iter().map(|row| (basis(row), row)).collect();
         keep_contenders(&mut found, |(basis, _)| basis);
         let describe =
             |(basis, row)| Row { address: address(row), frame_id: rows.frame_id(row), basis };
@@ -117,12 +121,12 @@ impl Truth {
         for (word, rows) in other.rows_with_word {
             *self.rows_with_word.entry(word).or_default() += rows;
         }
-        let held = self.contenders.len();
         self.contenders.extend(other.contenders);
         // Pruning at each doubling keeps the cost in proportion.
-        if self.contenders.len().checked_ilog2() > held.checked_ilog2() {
+        if self.contenders.len() > 2 * self.kept {
             self.contenders.sort_by(|a, b| a.address.cmp(&b.address));
             keep_contenders(&mut self.contenders, |row| &row.basis);
+            self.kept = self.contenders.len();
         }
     }
 
@@ -161,7 +165,7 @@ impl Truth {
 }
 
 fn keep_first_of_groups<T>(rows: &mut Vec<T>, basis: fn(&T) -> &Basis) {
-    let mut seen = HashSet::new();
+    let mut seen = HashSet::default();
     rows.retain(|row| basis(row).group().is_none_or(|group| seen.insert(group)));
 }
 
@@ -186,7 +190,7 @@ fn keep_contenders<T>(rows: &mut Vec<T>, basis: fn(&T) -> &Basis) {
         }
         return rows.truncate(LIMIT);
     }
-    let mut kept: HashMap<Basis, usize> = HashMap::new();
+    let mut kept: HashMap<Basis, usize> = HashMap::default();
     rows.retain(|row| {
         let count = kept.entry(basis(row).clone()).or_default();
         *count += 1;

@@ -129,8 +129,7 @@ pub async fn run(args: LoadArgs, catalog: &CatalogConfig, token: Option<&str>) -
     }
 
     let report = load.measure().await?;
-    print!("{report}");
-    load.save(&report)?;
+    load.show(&report)?;
     ensure!(report.all.wrong == 0, "{} answers were wrong", report.all.wrong);
     Ok(())
 }
@@ -142,13 +141,14 @@ impl Load {
         let sending = tokio::spawn(self.clone().send(start, end));
         sleep_until(start).await;
         eprintln!("measuring for {}", humantime::format_duration(self.args.duration));
-        let before = self.args.usage.read(&self.client.http).await?;
-        let after = async {
+        let usage = async {
+            let before = self.args.usage.read(&self.client.http).await;
             sleep_until(end).await;
             eprintln!("the measurement is over");
-            self.args.usage.read(&self.client.http).await
+            Ok((before, self.args.usage.read(&self.client.http).await))
         };
-        let (after, commit_delays_ms) = futures::try_join!(after, self.watch_commits(end))?;
+        let ((before, after), commit_delays_ms) =
+            futures::try_join!(usage, self.watch_commits(end))?;
         let mut outcomes = sending.await?;
         let answered = outcomes.iter().filter(|outcome| outcome.failure.is_none()).count();
         let report = |outcomes: &[Outcome]| {
@@ -156,13 +156,14 @@ impl Load {
         };
         if self.args.scanners.is_some() {
             // The scan may come much later, or fail.
-            self.save(&report(&outcomes))?;
+            self.show(&report(&outcomes))?;
         }
         self.check(&mut outcomes).await?;
         Ok(report(&outcomes))
     }
 
-    fn save(&self, report: &Report) -> Result<()> {
+    fn show(&self, report: &Report) -> Result<()> {
+        print!("{report}");
         let Some(path) = &self.args.json else { return Ok(()) };
         std::fs::write(path, serde_json::to_vec_pretty(report)?)
             .with_context(|| format!("cannot write {}", path.display()))

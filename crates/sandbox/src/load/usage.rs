@@ -1,5 +1,7 @@
 //! What the queries cost: CPU time from `/proc`, and reads from the slow store's counters.
 
+use std::time::Duration;
+
 use anyhow::Result;
 use reqwest::Url;
 use serde::Serialize;
@@ -8,6 +10,7 @@ use crate::store::{Count, Statistics};
 
 /// Linux reports CPU time in hundredths of a second on every architecture.
 const TICK_MS: f64 = 10.0;
+const STORE_WAIT: Duration = Duration::from_secs(10);
 
 /// The flags that say whose costs count.
 #[derive(Debug, clap::Args)]
@@ -39,15 +42,21 @@ pub struct Cost {
 }
 
 impl UsageArgs {
-    pub async fn read(&self, http: &reqwest::Client) -> Result<Reading> {
+    pub async fn read(&self, http: &reqwest::Client) -> Reading {
         let cpu_ticks = self.pids.iter().map(|pid| cpu_ticks(*pid)).collect();
+        let warn = |error: &_| tracing::warn!(%error, "cannot read the stores' counts");
+        Reading { cpu_ticks, store: self.read_stores(http).await.inspect_err(warn).unwrap_or(None) }
+    }
+
+    async fn read_stores(&self, http: &reqwest::Client) -> Result<Option<Count>> {
         let mut store = None;
         for url in &self.stores {
             let request = http.get(url.join("_stats")?).query(&[("client", &self.store_client)]);
-            let statistics: Statistics = request.send().await?.error_for_status()?.json().await?;
+            let statistics: Statistics =
+                request.timeout(STORE_WAIT).send().await?.error_for_status()?.json().await?;
             *store.get_or_insert_default() += statistics.total;
         }
-        Ok(Reading { cpu_ticks, store })
+        Ok(store)
     }
 }
 

@@ -20,7 +20,7 @@ use parquet::file::metadata::{ParquetMetaData, ParquetMetaDataReader};
 
 use super::insist;
 
-const BATCH_ROWS: usize = 1024;
+const BATCH_ROWS: usize = 512;
 /// A file of up to this size is read with one request, and not with one for each column.
 const SMALL_FILE_BYTES: u64 = 2 << 20;
 const FOOTER_BYTES: usize = 64 << 10;
