@@ -11,7 +11,7 @@ use super::folder::{File, Folder};
 use crate::machine::{Demand, Urgency};
 
 /// Larger fresh tasks are those of a first indexing, which runs too many at once for a quick pace.
-const MOST_QUICK_ROWS: u64 = 4_000_000;
+const MOST_QUICK_ROWS: u64 = 1_000_000;
 const PARALLEL_BEATS: usize = 16;
 /// S3 lists times in whole seconds, so the beats of one second differ in length.
 const BEAT_LENGTHS: usize = 32;

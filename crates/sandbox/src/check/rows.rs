@@ -170,13 +170,19 @@ fn length(vector: &[f32]) -> f32 {
 /// Separate sums round less than one, and let the compiler use vector instructions.
 #[inline(always)]
 fn dot(a: &[f32], b: &[f32]) -> f32 {
-    let ((a, a_rest), (b, b_rest)) = (a.as_chunks::<32>(), b.as_chunks::<32>());
-    let mut sums = [0.0; 32];
+    let ((a, a_rest), (b, b_rest)) = (a.as_chunks::<16>(), b.as_chunks::<16>());
+    let mut sums = [0.0; 16];
     for (a, b) in a.iter().zip(b) {
-        for lane in 0..32 {
+        for lane in 0..16 {
             sums[lane] += a[lane] * b[lane];
         }
     }
-    let sums: [f32; 16] = std::array::from_fn(|lane| sums[lane] + sums[lane + 16]);
-    sums.into_iter().chain(a_rest.iter().zip(b_rest).map(|(a, b)| a * b)).sum()
+    let mut sum = 0.0;
+    for lane in sums {
+        sum += lane;
+    }
+    for (a, b) in a_rest.iter().zip(b_rest) {
+        sum += a * b;
+    }
+    sum
 }

@@ -162,14 +162,15 @@ impl Objects {
         Ok(etag(&file.metadata()?))
     }
 
-    pub fn delete(&self, bucket: &str, key: &str) -> Result<()> {
+    /// Returns the length of the object, if there was one.
+    pub fn delete(&self, bucket: &str, key: &str) -> Result<Option<u64>> {
         let (top, path) = (self.existing_bucket(bucket)?, self.path(bucket, key)?);
         let lock = self.lock_names()?;
         if !path.is_file() {
-            return Ok(());
+            return Ok(None);
         }
         // The last close frees the blocks, which is too slow to do under the lock.
-        let _file = File::open(&path)?;
+        let file = File::open(&path)?;
         fs::remove_file(&path)?;
         for folder in path.ancestors().skip(1) {
             if folder == top || fs::remove_dir(folder).is_err() {
@@ -177,7 +178,8 @@ impl Objects {
             }
         }
         drop(lock);
-        Ok(self.sync_folders(&path)?)
+        self.sync_folders(&path)?;
+        Ok(Some(file.metadata()?.len()))
     }
 
     pub fn create_upload(&self) -> Result<Uuid> {

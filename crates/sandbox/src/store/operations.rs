@@ -21,6 +21,8 @@ pub const MAX_XML_BYTES: usize = 16 << 20;
 pub const SOME_PARTS: &str = "x-some-parts";
 /// With this one, it gives the length of the whole object.
 pub const OBJECT_BYTES: &str = "x-object-bytes";
+/// With this one, a store tells how long the objects of a deletion were at most.
+pub const LARGEST_BYTES: &str = "x-largest-bytes";
 
 impl Store {
     pub(super) async fn serve(self: Arc<Self>, call: Call, body: Body) -> Result<Response> {
@@ -48,7 +50,7 @@ fn serve_blocking(objects: &Objects, call: &Call, body: &[u8]) -> Result<Respons
     match call.label.operation {
         Operation::List => listing::list(objects, call),
         Operation::Copy => copy(objects, call),
-        Operation::Delete => objects.delete(bucket, &call.key).map(no_content),
+        Operation::Delete => objects.delete(bucket, &call.key).map(drop).map(no_content),
         Operation::DeleteMany => delete_many(objects, bucket, parse(body)?),
         Operation::CreateUpload => {
             objects.target(bucket, &call.key)?;
@@ -131,8 +133,10 @@ impl Deletion {
 }
 
 fn delete_many(objects: &Objects, bucket: &str, deletion: Deletion) -> Result<Response> {
-    deletion.keys().try_for_each(|key| objects.delete(bucket, key))?;
-    Ok(deletion.confirmation())
+    let sizes = deletion.keys().map(|key| objects.delete(bucket, key));
+    let sizes = sizes.collect::<Result<Vec<_>>>()?.into_iter();
+    let largest = sizes.map(|size| size.unwrap_or(u64::MAX)).max().unwrap_or(0);
+    Ok(([(LARGEST_BYTES, largest.to_string())], deletion.confirmation()).into_response())
 }
 
 #[derive(Deserialize)]

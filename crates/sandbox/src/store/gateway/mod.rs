@@ -116,20 +116,23 @@ async fn list(stores: &Stores, mut head: Parts, call: &Call) -> Result<Response>
     }
 }
 
-/// Tells each store only of the keys that it may have.
+/// Tells each store of its own keys, and all stores of those that may have had further parts.
 async fn delete(stores: &Stores, head: &Parts, body: Body) -> Result<Response> {
     let deletion: Deletion = parse(&axum::body::to_bytes(body, MAX_XML_BYTES).await?)?;
-    let holders = |key| match spread::applies_to(key) {
-        true => stores.all(),
-        false => stores.home(key)..stores.home(key) + 1,
-    };
-    let shares = deletion.keys().flat_map(|key| holders(key).map(move |store| (store, key)));
-    let send = |(store, keys): (usize, Vec<&str>)| {
-        let object = |key| format!("<Object>{}</Object>", element("Key", key));
-        let objects: String = keys.into_iter().map(object).collect();
-        stores.send_text(store, head, format!("<Delete>{objects}</Delete>"))
-    };
-    let replies = try_join_all(shares.into_group_map().into_iter().map(send).collect_vec()).await?;
-    let refusal = replies.into_iter().find(|reply| !reply.status().is_success());
+    let mut deletes = Vec::new();
+    for (home, keys) in deletion.keys().into_group_map_by(|key| stores.home(key)) {
+        let objects = keys.iter().map(|key| format!("<Object>{}</Object>", element("Key", key)));
+        let text = format!("<Delete>{}</Delete>", objects.collect::<String>());
+        let may_be_spread = keys.into_iter().any(spread::applies_to);
+        deletes.push(async move {
+            let reply = stores.send_text(home, head, text.clone()).await?;
+            if !may_be_spread || spread::were_whole(&reply) {
+                return Ok(vec![reply]);
+            }
+            try_join_all(stores.all().map(|to| stores.send_text(to, head, text.clone()))).await
+        });
+    }
+    let mut replies = try_join_all(deletes).await?.into_iter().flatten();
+    let refusal = replies.find(|reply| !reply.status().is_success());
     Ok(refusal.map_or_else(|| deletion.confirmation(), pass_on))
 }

@@ -21,7 +21,9 @@ use crate::store::call::Call;
 use crate::store::download::parse_range;
 use crate::store::error::{S3Error, element};
 use crate::store::objects::size_in;
-use crate::store::operations::{Completion, MAX_XML_BYTES, OBJECT_BYTES, SOME_PARTS, parse};
+use crate::store::operations::{
+    Completion, LARGEST_BYTES, MAX_XML_BYTES, OBJECT_BYTES, SOME_PARTS, parse,
+};
 
 const PART_BYTES: u64 = Storage::PART_BYTES as u64;
 /// So many parts are asked for at once, so that only the first one's delay is felt.
@@ -36,6 +38,12 @@ pub fn applies_to(key: &str) -> bool {
 pub fn marked(mut head: Parts) -> Parts {
     head.headers.insert(SOME_PARTS, PART_BYTES.into());
     head
+}
+
+/// Whether a store's `reply` to a deletion shows that no other store has parts of those objects.
+pub fn were_whole(reply: &reqwest::Response) -> bool {
+    let largest = reply.headers().get(LARGEST_BYTES).and_then(|it| it.to_str().ok()?.parse().ok());
+    largest.is_some_and(|bytes: u64| bytes <= PART_BYTES)
 }
 
 pub async fn put(stores: &Stores, head: Parts, call: &Call, body: Body) -> Result<Response> {
