@@ -18,11 +18,11 @@ from unittest.mock import patch
 
 import pytest
 from changes import writer
-from changes.catalogs import ReadOnly, await_record, stop
+from changes.catalogs import ReadOnly, await_record, point_at, stop
 from changes.checks import check, check_exact, index_folder, index_status, outcome, path_of
 from changes.scan import live_rows
 from formats.test_wrong_indexes import BY_LOST_COLUMN, REQUESTS
-from harness import FRAME_INDEX, Lake, Oracle, Refused, Service, eventually, frames
+from harness import FRAME_INDEX, Lake, Oracle, Refused, Service, eventually, frames, known_bug
 from harness.archives import TABLE, restore
 from harness.job import behind_rest
 from harness.trips import trips
@@ -238,3 +238,39 @@ def test_deletes_go_on_from_the_keys_and_delete_files_of_the_previous_release(tm
             writer.commit(table, remove=[positions.file_path])
             check(new, table)
             lake.lakepin("verify", TABLE)
+
+
+@pytest.mark.parametrize(
+    "when", ["once", *(pytest.param(it, marks=known_bug("W122")) for it in ("early", "twice"))]
+)
+def test_a_restore_brings_back_a_definition_that_the_previous_release_kept(tmp_path, when):
+    def keep():
+        lake.lakepin("keep", TABLE, "paper", f"--snapshot={table.metadata.current_snapshot_id}")
+        return table.refresh().metadata_location
+
+    def commit(first):
+        writer.append(table, frames(first, 5))
+        service.catch_up(table)
+
+    with Lake(tmp_path) as lake:
+        table = lake.create_table(TABLE, frames(0, 300))
+        with previous_release():
+            service = Service(lake, nodes=1, indexers=0, **BRISK)
+            lake.lakepin("index", "create", TABLE, *FRAME_INDEX)
+            backup = when == "early" and keep()
+            service.start_indexer(0)
+            service.catch_up(table)
+            await_record(lake, table)
+            backup = backup or keep()
+            lake.lakepin("keep", TABLE, "paper", "--release")
+            lake.lakepin("index", "alter", TABLE, "--remove=force", "--wait")
+            if when == "twice":
+                keep()
+            stop(service.indexers[0])
+        service.restart_node(0)
+        service.start_indexer(0)
+        commit(300)
+        point_at(table, backup)
+        commit(400)
+        eventually(lambda: outcome(service, TABLE, snapshot={"ref": "paper"}) == "ok")
+        assert outcome(service, TABLE, filter="force > 0", snapshot={"ref": "paper"}) == "ok"

@@ -1,0 +1,90 @@
+"""Histories in which little is left to show which definition a tag or a snapshot has."""
+
+import json
+import shutil
+
+import pytest
+from changes.catalogs import NAME, await_record, point_at, stop
+from changes.checks import index_folder, outcome, path_of
+from changes.test_shifting_definitions import Story
+from harness import eventually, known_bug
+
+
+@pytest.fixture
+def story(own_service):
+    return Story(own_service(nodes=1, memory="0", disk="0"))
+
+
+def earlier_metadata(lake, file):
+    """Each metadata file logs the one before it, so they lead back beyond any one log."""
+    while file:
+        yield (metadata := json.loads(path_of(lake, file).read_text()))
+        log = metadata.get("metadata-log")
+        file = log and log[-1]["metadata-file"]
+
+
+@pytest.mark.parametrize("commits", [90, pytest.param(110, marks=known_bug("W119"))])
+def test_a_tag_that_was_set_anew_many_commits_ago_never_has_the_old_definition(story, commits):
+    lake, table = story.lake, story.table
+    table.refresh().manage_snapshots().create_tag(story.first, "paper").commit()
+    story.stem("a")
+    stop(story.service.indexers[0])
+    table.refresh().manage_snapshots().remove_tag("paper").commit()
+    table.refresh().manage_snapshots().create_tag(story.first, "paper").commit()
+    story.service.restart_node(0)
+    assert story.stemmed(ref="paper") == 1
+    for number in range(commits):
+        table.transaction().set_properties(number=str(number)).commit_transaction()
+    has_tag = ["paper" in it["refs"] for it in earlier_metadata(lake, table.metadata_location)]
+    assert has_tag.index(False) == commits + 1
+    story.service.start_indexer(0)
+    story.commit()
+    is_refused = outcome(story.service, table, snapshot={"ref": "paper"}) == "not_found"
+    assert is_refused or story.stemmed(ref="paper") == 1
+
+
+@pytest.mark.parametrize("is_lost", [False, pytest.param(True, marks=known_bug("W120"))])
+def test_a_takeover_that_has_served_outlasts_its_planner_and_the_folder(story, is_lost):
+    lake, indexer = story.lake, story.service.indexers[0]
+    await_record(lake, story.table)
+    registry, folder = next(lake.objects.rglob("_lakepin/*.json")), index_folder(lake, story.table)
+
+    def refuse_writes_to(key):
+        lake.store("faults", [{"fault": "unavailable", "key": key, "methods": ["PUT"]}])
+
+    refuse_writes_to("state.json$")
+    state = (folder / "state.json").read_text()
+    lake.lakepin("index", "alter", NAME, "--stem=a")
+    eventually(lambda: '"announced"' in registry.read_text())
+    refuse_writes_to(registry.name)
+    eventually(lambda: (folder / "state.json").read_text() != state)
+    indexer.kill()
+    indexer.wait()
+    lake.store("faults", [])
+    story.service.restart_node(0)
+    before = story.exact(story.first)
+    story.append()
+    if is_lost:
+        shutil.rmtree(folder)
+    story.service.restart_node(0)
+    story.service.start_indexer(0)
+    story.commit()
+    assert story.exact(story.first) >= before
+
+
+@pytest.mark.parametrize("is_lost", [False, pytest.param(True, marks=known_bug("W121"))])
+def test_an_alter_in_another_history_changes_no_snapshot_that_a_restore_brings_back(story, is_lost):
+    table = story.table
+    oldest = table.refresh().metadata_location
+    older = [story.commit() for _ in range(5)][:-1]
+    await_record(story.lake, table)
+    newest = table.refresh().metadata_location
+    point_at(table, oldest)
+    story.commit()
+    story.stem("a")
+    if is_lost:
+        story.lose_the_folder()
+        story.commit()
+    point_at(table, newest)
+    story.commit()
+    assert story.exact(*older) == [0, 0, 0, 0]
