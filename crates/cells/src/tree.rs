@@ -14,7 +14,7 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use crate::arrays;
-use crate::codes::{Anchor, First, Layer, Second, code_bytes};
+use crate::codes::{Anchor, First, Layer, Second, code_bytes, end_of};
 use crate::lanes::{Lanes, with_lanes};
 use crate::marks::Marking;
 use crate::picks::{Picks, Scored};
@@ -257,6 +257,15 @@ impl Groups {
             probed = end;
         }
         best
+    }
+
+    /// The squared distance from their regions that about half of them are within.
+    pub fn usual_offset(&self, space: &Space) -> f32 {
+        let sampled = (0..self.len()).step_by(self.len() as usize / 256 + 1);
+        let factors =
+            sampled.map(|it| end_of::<First>(self.layers(false)[0].rows.get(it)).factor());
+        let factors = factors.sorted_by(f32::total_cmp).collect_vec();
+        factors.get(factors.len() / 2).map_or(0.0, |factor| space.squared_offset(*factor))
     }
 
     fn slot_of(&self, group: u32) -> usize {

@@ -3,6 +3,9 @@
 //! An entry is filed by its centroid. If its cell is wider than its way to its group, as a cell of unrelated
 //! rows is, the cell's rows lie in other groups than the entry. A query near one of them would never come by.
 //! A mixed cell counts as wide too, since it ranks no better than its neighbours for one of its own rows.
+//!
+//! Groups get tighter as a table grows, until its ordinary cells are wider than their ways to them. But a search
+//! then opens many more groups around its query. So an ordinary cell that fits its region does not count as wide.
 
 use itertools::Itertools;
 use lakepin_segment::vector::kernels::dot;
@@ -16,6 +19,9 @@ use crate::scan::Scan;
 use crate::shard::Shard;
 use crate::stripe::Member;
 use crate::tree::Tree;
+
+/// The rows of an ordinary cell lie within so many times the length of the table's long residuals.
+const ORDINARY_RADIUS: f32 = 1.5;
 
 pub struct Wide {
     entry: u32,
@@ -31,6 +37,8 @@ pub struct Wide {
 /// The wide entries of a `shard` of `tree`, in ascending order.
 pub fn entries(tree: &Tree, shard: &Shard) -> Vec<Wide> {
     let (space, layers, mut wide) = (&tree.space, shard.layers(), Vec::new());
+    let from_region = tree.habits.usual_offset + tree.groups.usual_offset(space);
+    let ordinary = tree.marking().map_or(0.0, |it| ORDINARY_RADIUS * space.length(it.long));
     for (group, (&start, &end)) in (0..).zip(shard.starts.iter().tuple_windows()) {
         let mut anchor = None;
         for entry in start..end {
@@ -39,7 +47,9 @@ pub fn entries(tree: &Tree, shard: &Shard) -> Vec<Wide> {
             let [typical, radius] = second.radii(first.radius(), space.axis().is_some());
             let squared_offset = space.squared_offset(first.factor());
             let width = typical.powi(2).max(radius.powi(2) / 2.0);
-            if width <= squared_offset.min(tree.habits.usual_offset) && !second.is_mixed() {
+            let is_found = width <= squared_offset.min(tree.habits.usual_offset)
+                || radius <= ordinary && width <= from_region;
+            if is_found && !second.is_mixed() {
                 continue;
             }
             let length = space.axis().map_or(0.0, |_| {

@@ -53,6 +53,8 @@ pub struct Prepared {
     pub text: Option<TextQuery>,
     /// Each segment's column for `distinct_by`.
     pub groups: Option<Vec<Arc<Column>>>,
+    /// Those in which its filter passes a row, as the directory's runs mostly know.
+    pub segments: RowSet,
     /// The places of its examples.
     pub examples: Vec<(u32, u32)>,
 }
@@ -132,7 +134,14 @@ impl Index {
             };
             self.segments.iter().map(column).try_collect()
         });
-        Ok(Prepared { request, background, filter, text, groups: groups.transpose()?, examples })
+        let passes = |Mounted { segment, .. }: &Mounted| {
+            let (object, rows, part_of) = (segment.id(), segment.rows(), |id| segment.filter(id));
+            let passing = filter.as_ref().map(|it| it.evaluate(&reads, object, rows, &part_of));
+            !matches!(passing, Some(Ok(rows)) if rows.is_empty())
+        };
+        let segments = self.segments.iter().positions(passes).map(|it| it as u32).collect();
+        let groups = groups.transpose()?;
+        Ok(Prepared { request, background, filter, text, groups, segments, examples })
     }
 
     /// The rows of a segment that a query matches: all of them, or those among a `few`.

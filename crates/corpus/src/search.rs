@@ -80,12 +80,13 @@ pub fn search(
 ) -> Result<(Vec<Candidate>, Work)> {
     let (all, rows) = (RowSet::all(index.segments.len() as u32), index.rows());
     let rows_of = |segment: u32| index.segments[segment as usize].rows.len() as u64;
+    let asked = prepared.segments.clone();
     let coverage = match way.ranker {
-        Ranker::Segments => Coverage::new(all, None, rows_of),
-        Ranker::Cheapest => Coverage::new(all.clone(), Some((&all, rows)), rows_of),
+        Ranker::Segments => Coverage::new(asked, None, rows_of),
+        Ranker::Cheapest => Coverage::new(asked, Some((&all, rows)), rows_of),
         Ranker::Directory => {
             let times = LARGE_TABLE_ROWS.div_ceil(rows);
-            Coverage::new(all.clone(), Some((&all, rows)), |segment| times * rows_of(segment))
+            Coverage::new(asked, Some((&all, rows)), |segment| times * rows_of(segment))
         }
     };
     let mut search =

@@ -18,12 +18,27 @@ pub(crate) struct Scans {
     glance: Option<Glance>,
     /// That of the latest scan.
     bar: f64,
+    /// Whether any scan has had the narrow margin.
+    was_narrow: bool,
+    /// Whether all further ones have the wide one, and the cells that are due again for that.
+    is_wide: bool,
+    doubted: Vec<CellId>,
 }
 
 impl Scans {
     pub fn new(request: Request) -> Self {
-        let (candidates, cells, yields) = Default::default();
-        Self { request, candidates, cells, yields, glance: None, bar: f64::INFINITY }
+        let (candidates, cells, yields, was_narrow, is_wide, doubted) = Default::default();
+        let (glance, bar) = (None, f64::INFINITY);
+        Self { request, candidates, cells, yields, glance, bar, was_narrow, is_wide, doubted }
+    }
+
+    /// Gives the signs the wide margin from now on, also in the scanned cells that just missed the ceiling.
+    pub fn widen(&mut self) {
+        let ceiling = self.request.ceiling;
+        let is_near =
+            |it: &mut Yield| it.bound.max(it.floor - (it.best - it.floor) / 2.0) <= ceiling;
+        self.doubted.extend(self.yields.extract_if(.., is_near).map(|it| it.cell));
+        self.is_wide = true;
     }
 
     pub fn has(&self, cell: &CellId) -> bool {
@@ -71,8 +86,11 @@ impl Scans {
         self.cells.reserve(cells.len());
         cells.retain(|cell| self.cells.insert(*cell));
         let (earlier_bar, mut again) = (self.bar, self.take_unrefined());
-        // A closer look gives rows other floors.
-        let earlier_bar = if is_close { f64::NEG_INFINITY } else { earlier_bar };
+        again.append(&mut self.doubted);
+        let is_close = is_close || self.is_wide;
+        // The wide margin gives rows other floors.
+        self.was_narrow |= !is_close;
+        let earlier_bar = if is_close && self.was_narrow { f64::NEG_INFINITY } else { earlier_bar };
         again.sort_unstable();
         cells.extend(&again);
         cells.sort_unstable();

@@ -194,6 +194,7 @@ impl Search {
                 let trail = bearings.and_then(|it| Trail::new(self.rule, self.request().limit, it));
                 if trail.as_ref().is_some_and(Trail::is_remote) {
                     self.rule = self.rule.for_remote();
+                    self.scans.widen();
                 }
                 self.marks = trail.map_or(Marks::Unused, |trail| Marks::Probed(trail.into()));
             }

@@ -94,7 +94,7 @@ pub enum Round {
         earlier_bar: f64,
         /// Whether the best rows by their signs alone are wanted too, whatever the bar.
         glances: bool,
-        /// Whether it is part of a closer look, in which the signs rule out fewer rows.
+        /// Whether the signs are to rule out fewer rows, as in a closer look and for a remote query.
         is_close: bool,
     },
     /// The best rows of all cells.
