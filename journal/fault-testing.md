@@ -418,3 +418,4 @@ A model that wrote none of these changes checked them. Its own repairs to the si
 | `test_copies` waits for the head's version | As strict. It had meant to, and a rename beside an equally fresh copy is another case | |
 | `test_peers` waits for every node's log | The wait is as strict. But with one segment only its owners read rows, which was **easier** | The table has thirty segments |
 | `test_verify_sample` searched for a seed that misses a hit | It depended on chance | A unit test gives the miss, and the command must pass on 45 fixed seeds |
+| The verdicts that changed with the [marks of kept tags](definitions.md) | As strict or stricter. A kept tag's age is still endless, and Spark's expiry and replace left it whole | Random histories on real processes, and stories drawn from the code, found W119 to W122 |
