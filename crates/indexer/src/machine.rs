@@ -25,6 +25,8 @@ const BUSY_TASK_ROWS: u64 = 20_000;
 const MOST_PROMPT_ROWS: u64 = 32_000_000;
 /// A commit looks most of its files up twice, and the next commits often the same ones.
 const BLOCK_CACHE_BYTES: u64 = 16 << 20;
+/// An optimised build copies a planner's nested futures on the stack, which can take most of the usual 2 MiB.
+const PLANNER_STACK_BYTES: usize = 8 << 20;
 const LOWEST_PRIORITY: i32 = 19;
 /// Each task holds a thread while its reads need others, so none may wait for one.
 const MOST_BLOCKING_THREADS: usize = 1 << 16;
@@ -147,7 +149,10 @@ impl Machine {
         let cores = config.cores.get();
         let failed = |error| Error::Unavailable(format!("cannot start threads: {error}"));
         let start = |urgency| Threads::start(urgency, cores).map_err(failed);
-        let planners = runtime::Builder::new_multi_thread().worker_threads(cores).build();
+        let planners = runtime::Builder::new_multi_thread()
+            .worker_threads(cores)
+            .thread_stack_size(PLANNER_STACK_BYTES)
+            .build();
         Ok(Arc::new(Self {
             files_in_memory: config.files_in_memory,
             least_table_rows: config.least_table_rows,

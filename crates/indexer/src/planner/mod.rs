@@ -93,12 +93,12 @@ impl Planner {
         let (altered, handovers) = mpsc::channel(1);
         let (backfilled, older) = mpsc::channel(1);
         tokio::select! {
-            () = self.serve(handovers, older) => {}
+            () = Box::pin(self.serve(handovers, older)) => {}
             () = self.give_up_without_scratch() => {}
             never = self.report_stalls() => match never {},
-            never = self.alter(altered) => match never {},
-            never = self.backfill(backfilled) => match never {},
-            never = self.upkeep() => match never {},
+            never = Box::pin(self.alter(altered)) => match never {},
+            never = Box::pin(self.backfill(backfilled)) => match never {},
+            never = Box::pin(self.upkeep()) => match never {},
         }
     }
 
