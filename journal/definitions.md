@@ -17,7 +17,7 @@ Both were worked out from several traces. Each fix added a trace or a rule, and 
 | `keep` writes the definition into the table's properties, in the commit that sets the tag | W105, W110 and W112 | A replace removes the properties and leaves the tag. An engine removes the tag and leaves the properties. A planner's late commit overwrites them |
 | **`keep` writes it into the tag** | All cases of kept tags, without the metadata log, an address or the registry's note | A kept tag's age is no longer exactly 2⁶³ − 1 |
 | The planner does so for engines' tags too | All cases, where it may commit | It would change when the user's tags expire |
-| **An engine's tag is traced through the metadata log** | Its cases, for as long as the log lasts | Reads of metadata files, where the answer depends on them |
+| **An engine's tag is traced through the metadata files** | Its cases, for as long as those last | Reads of metadata files, where the answer depends on them |
 
 The two in bold are built. The others were judged by reading.
 
@@ -30,14 +30,14 @@ The registry has a note for each tag that a name has been on a snapshot, and no 
 
 1. A mark decides alone.
 2. If all notes agree with what a new tag would get, there is nothing to decide. That holds unless the snapshot was the head at an alter or a change of columns, after the name was first set.
-3. Otherwise the metadata log is read backwards, to a file in which a planner saw the tag or to one that lacks it. In the second case the tag gets the definition of the time when it was set.
-4. If the log ends first, it is the tag that was seen last. But it gets `not_found` if it was missed since, or if it may be a tag with another definition and the table's record does not confirm the last one. `keep` then gives it today's.
+3. Otherwise up to 1,000 metadata files are read backwards, to one in which a planner saw the tag or to one that lacks it. In the second case the tag gets the definition of the time when it was set. So does a tag without a note.
+4. If the trail breaks off first, the tag gets `not_found`, and `keep` gives it today's definition. That is unless it is provably older than the alter, or a backup of a time throughout which planners watched it.
 
 Under rule 3 the planner renews its sighting every 16 commits, or after half the log. So a node reads at most about 16 metadata files for its first query of such a tag, and each later file once.
 
 ## The model for takeovers
 
-The planner *announces* a takeover in the registry, publishes its version, and then *confirms* it. An announced one counts only while the state's current version is its own, so one that was cut short never does, and an alter has nothing to withdraw.
+The planner *announces* a takeover in the registry, publishes its version, and then *confirms* it. An announced one counts only while the state's current version is its own, so an alter has nothing to withdraw. If the state is lost, it may have served, so it counts unless its alter was called off.
 The confirmation notes the state's generation. An older state, from the table's record or a backup, counts as lost, because its versions would undo the takeover. That costs a rebuild where the folder is lost in the minutes before the table records an alter.
 
 A takeover names a moment, which means little once a restore has given the table two histories. So each publication still corrects the takeovers where they differ from what is served.
@@ -46,20 +46,23 @@ Listing every snapshot's definition instead would take a write of the registry f
 ## What cannot be known
 
 Take a table with an engine's tag, and an index that was altered since. The indexers stop. In one history an engine removes the tag and sets it again on the same snapshot. In the other it makes two commits that change nothing.
-In both, more commits follow than the metadata log holds. The two tables then differ only in the random names of their files, the index's files are the same, and the metadata files that differed may be deleted.
-Any reader gives both the same answer. The second history is an ordinary outage, in which the tag must keep its definition, so it keeps it in both.
+In both, more commits follow, and the metadata files that differed are deleted. The two tables then differ only in the random names of their files, and the index's files are the same.
+Any reader gives both the same answer, so only a refusal is never wrong.
 
-The same holds for a tag that no indexer ever saw: once the log has forgotten its setting, nothing says whether that was before an alter. It gets the definition that its snapshot has when it is first seen.
-Between two histories of a table, only the times and numbers of their metadata files say what came first. None of this applies to a tag of `keep`.
-
-Two files cannot be written at once. If the planner dies between publishing and confirming, and the state is lost before another planner or the table's record has it, no trace of that takeover is left. The alter is then carried out again.
+One guess remains. If no indexer ever saw a tag and its files are gone, a restore or a clone can show it in place of a later tag of that name on that snapshot, which has today's definition. It then passes for that one.
+Refusing there would refuse, after an ordinary outage, every tag that was set just after an alter. Between two histories of a table, only the times and numbers of their metadata files say what came first. None of this applies to a tag of `keep`.
 
 ## How it was checked
 
-`scenarios/tag_histories.rs` runs the real code through random histories of 40 events: tags, removals, `keep`, releases, alters, backups, restores, resets of the properties, an overflowing log, and planners at three addresses, one of them a clone's.
-A third of the tables take no commits. After each event, four addresses must give the model's definition, and may refuse only an engine's tag whose trail has left the log. CI runs 100 seeds, and `TAG_SEEDS=1500` passed too.
+`scenarios/tag_histories.rs` runs the real code through random histories of 40 events: tags, removals, `keep`, releases, alters, backups, restores, resets of the properties, an overflowing log, deleted metadata files, and planners at three addresses, one of them a clone's.
+A third of the tables take no commits. After each event, four addresses must give the model's definition, and may refuse only an engine's tag whose trail is broken. CI runs 100 seeds, and `TAG_SEEDS=1500` passed too.
 
 ## Wrong guesses
+
+A model tester refuted two proofs of the first design. The table's own log is not all that a reader can see (W119), and an unconfirmed takeover does leave a trace, its announcement (W120).
+That design took a tag beyond the log for the one last seen, unless a noted absence or the record spoke against it.
+
+The planner was one future, and these changes made it overflow its thread's stack in a test. Its parts are now boxed.
 
 The random histories refuted three drafts of rule 3.
 

@@ -6,6 +6,6 @@
 
 **Cause.** Only a release, or a planner that misses the tag, notes a removal. The metadata file without the tag would show it for as long as the metadata log lists that file, but nothing reads it. Beyond the log, nothing tells this table from one that never lost the tag, and the old definition is then the safer one.
 
-**Fix.** A tag that an engine sets lacks the mark of `keep`. Any tag without a mark is traced through the metadata log, back to a file in which it was seen or to the commit that set it. [Definitions](../definitions.md#what-cannot-be-known) proves that nothing can tell once the log has forgotten.
+**Fix.** A tag that an engine sets lacks the mark of `keep`. Any tag without a mark is traced through the metadata log, back to a file in which it was seen or to the commit that set it. [W119](W119-a-trail-ends-with-one-log.md) took that beyond one log.
 
 **Tests.** `test_a_tag_that_an_engine_sets_anew_gets_the_new_definition`.

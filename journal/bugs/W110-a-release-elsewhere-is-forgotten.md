@@ -6,6 +6,6 @@
 
 **Cause.** `Index::after` doubts a tag only if the forgotten removal was seen at a bound address, at the planner's or at its own. Any other passes for a clone's.
 
-**Fix.** The engine's tag lacks the mark of `keep`, so it is not the kept one. If the released tag was an engine's too, its absence counts at any address until the tag is seen again. See [definitions](../definitions.md).
+**Fix.** The engine's tag lacks the mark of `keep`, so it is not the kept one. Its trail through the metadata files shows when it was set, or it is refused. See [definitions](../definitions.md).
 
 **Tests.** `test_a_tag_that_follows_a_release_at_an_unbound_address_never_has_the_old_definition`.

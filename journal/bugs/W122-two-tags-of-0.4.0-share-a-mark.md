@@ -1,4 +1,4 @@
-# W122: a restored tag of release 0.4.0 gets the definition of a later one (open)
+# W122: a restored tag of release 0.4.0 gets the definition of a later one
 
 **Found by** a model tester, on real processes.
 
@@ -6,5 +6,7 @@
 No second `keep` is needed if the first came before the table recorded any version of the index. Release 0.4.0 gets that case right.
 
 **Cause.** Both tags have the mark 0, and a mark decides alone. The restored table's properties name the old definition, but are not read. In the second case they are, but by reading `of_its_time` finds no takeover in a record without a version.
+
+**Fix.** The mark 0 does not decide where a restored record of an earlier format, or another note, gives the name another definition. The tag is then traced like an engine's. A record without a version gives its first definition.
 
 **Test.** `test_a_restore_brings_back_a_definition_that_the_previous_release_kept`, in `tests/formats/side_by_side.py`.

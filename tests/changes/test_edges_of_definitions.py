@@ -7,7 +7,7 @@ import pytest
 from changes.catalogs import NAME, await_record, point_at, stop
 from changes.checks import index_folder, outcome, path_of
 from changes.test_shifting_definitions import Story
-from harness import eventually, known_bug
+from harness import eventually
 
 
 @pytest.fixture
@@ -23,7 +23,7 @@ def earlier_metadata(lake, file):
         file = log and log[-1]["metadata-file"]
 
 
-@pytest.mark.parametrize("commits", [90, pytest.param(110, marks=known_bug("W119"))])
+@pytest.mark.parametrize("commits", [90, 110])
 def test_a_tag_that_was_set_anew_many_commits_ago_never_has_the_old_definition(story, commits):
     lake, table = story.lake, story.table
     table.refresh().manage_snapshots().create_tag(story.first, "paper").commit()
@@ -43,7 +43,7 @@ def test_a_tag_that_was_set_anew_many_commits_ago_never_has_the_old_definition(s
     assert is_refused or story.stemmed(ref="paper") == 1
 
 
-@pytest.mark.parametrize("is_lost", [False, pytest.param(True, marks=known_bug("W120"))])
+@pytest.mark.parametrize("is_lost", [False, True])
 def test_a_takeover_that_has_served_outlasts_its_planner_and_the_folder(story, is_lost):
     lake, indexer = story.lake, story.service.indexers[0]
     await_record(lake, story.table)
@@ -72,7 +72,7 @@ def test_a_takeover_that_has_served_outlasts_its_planner_and_the_folder(story, i
     assert story.exact(story.first) >= before
 
 
-@pytest.mark.parametrize("is_lost", [False, pytest.param(True, marks=known_bug("W121"))])
+@pytest.mark.parametrize("is_lost", [False, True])
 def test_an_alter_in_another_history_changes_no_snapshot_that_a_restore_brings_back(story, is_lost):
     table = story.table
     oldest = table.refresh().metadata_location

@@ -22,7 +22,7 @@ from changes.catalogs import ReadOnly, await_record, point_at, stop
 from changes.checks import check, check_exact, index_folder, index_status, outcome, path_of
 from changes.scan import live_rows
 from formats.test_wrong_indexes import BY_LOST_COLUMN, REQUESTS
-from harness import FRAME_INDEX, Lake, Oracle, Refused, Service, eventually, frames, known_bug
+from harness import FRAME_INDEX, Lake, Oracle, Refused, Service, eventually, frames
 from harness.archives import TABLE, restore
 from harness.job import behind_rest
 from harness.trips import trips
@@ -240,9 +240,7 @@ def test_deletes_go_on_from_the_keys_and_delete_files_of_the_previous_release(tm
             lake.lakepin("verify", TABLE)
 
 
-@pytest.mark.parametrize(
-    "when", ["once", *(pytest.param(it, marks=known_bug("W122")) for it in ("early", "twice"))]
-)
+@pytest.mark.parametrize("when", ["once", "early", "twice"])
 def test_a_restore_brings_back_a_definition_that_the_previous_release_kept(tmp_path, when):
     def keep():
         lake.lakepin("keep", TABLE, "paper", f"--snapshot={table.metadata.current_snapshot_id}")

@@ -92,6 +92,7 @@ impl Planner {
     pub async fn run(self: Arc<Self>) {
         let (altered, handovers) = mpsc::channel(1);
         let (backfilled, older) = mpsc::channel(1);
+        // As one value, their copies would overflow a thread's stack.
         tokio::select! {
             () = Box::pin(self.serve(handovers, older)) => {}
             () = self.give_up_without_scratch() => {}

@@ -61,14 +61,14 @@ pub async fn keep(
     let record = index.may_commit().then_some(&noted);
     let tagged = set_tag(catalog, table, record, name, snapshot_id, mark).await?;
     let confirm = |stored: &mut Registration| {
-        stored.notes.miss_tag(name, snapshot_id, index.address(), &tagged);
-        // The real table would seem to have lost a tag that only a clone has had.
-        if index.is_bound() {
-            owe(stored, name, mark_in(&tagged, name).or(mark).map(|mark| (snapshot_id, mark)));
-        }
+        owe(stored, name, mark_in(&tagged, name).or(mark).map(|mark| (snapshot_id, mark)));
         Ok(())
     };
-    index.amend(catalog, confirm).await.map(|_| snapshot_id)
+    // The real table would seem to have lost a tag that only a clone has had.
+    if index.is_bound() {
+        index.amend(catalog, confirm).await?;
+    }
+    Ok(snapshot_id)
 }
 
 /// What the tag is to be searched with. One that the table has already goes on as it is, if that is known.
@@ -195,29 +195,8 @@ pub async fn release(catalog: &Catalog, table: &Table, name: &str) -> Result<i64
     }
     if tagged.is_some() {
         remove_tag(catalog, table, name).await?;
-        let has_note = |it: &Index| {
-            it.registration.notes.tags_on(name, snapshot_id).any(|it| it.mark.is_none())
-        };
-        if let Some(index) = index.filter(has_note)
-            && let Err(error) = note_absence(catalog, &index, name, snapshot_id).await
-        {
-            tracing::warn!(%error, "the tag is gone, but only an indexer will note that");
-        }
     }
     Ok(snapshot_id)
-}
-
-/// An engine may set the tag anew before a planner has missed it.
-async fn note_absence(catalog: &Catalog, index: &Index, name: &str, id: i64) -> Result<()> {
-    let table = reloaded(catalog, &index.table).await?;
-    if table.refs.contains_key(name) {
-        return Ok(());
-    }
-    let change = |stored: &mut Registration| {
-        stored.notes.miss_tag(name, id, index.address(), &table);
-        Ok(())
-    };
-    index.amend(catalog, change).await.map(drop)
 }
 
 async fn remove_tag(catalog: &Catalog, table: &Table, name: &str) -> Result<()> {

@@ -97,17 +97,20 @@ impl Index {
                 });
                 continue;
             }
-            let recorded = properties::stand_in(table, &registration);
+            let stand_in = |least| properties::stand_in(table, &registration, least);
+            let recorded = stand_in(registration.notes.least_generation);
             // An older file that was put back counts as lost.
             let stored = contents.state.filter(|it| it.generation >= recorded.generation);
             let old = source.old_states.get(&registration.id).cloned();
             let stored = old.into_iter().chain(stored).max_by_key(|it| it.generation);
+            let is_whole = stored.is_some();
+            let state = stored.unwrap_or_else(|| stand_in(registration.least_after_a_loss()));
             let known_since = Instant::now();
             return Ok(Standing::Owns(Box::new(Self {
                 table: table.clone(),
                 registration,
-                file: StateFile { revision, is_whole: stored.is_some(), known_since },
-                state: stored.unwrap_or(recorded),
+                file: StateFile { revision, is_whole, known_since },
+                state,
                 store,
                 address: catalog.fingerprint().into(),
                 source: Arc::new(source),

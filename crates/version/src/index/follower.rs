@@ -110,7 +110,8 @@ impl Follower {
         let Some(registration) = registration else { return self.lose(&known, &table, began) };
         self.latest.send_if_modified(|index| {
             if !index.file.is_whole
-                && let recorded = properties::stand_in(&table, &registration)
+                && let recorded =
+                    properties::stand_in(&table, &registration, registration.least_after_a_loss())
                 && recorded.generation > index.state.generation
             {
                 index.state = recorded;
@@ -188,11 +189,8 @@ impl Follower {
     ) -> Result<bool> {
         let (mut news, mut source) = futures::try_join!(read_state(known), source)?;
         let state = news.as_ref().and_then(|(state, _)| state.as_ref());
-        let definition_of = |state: &IndexState| state.current.map(|entry| entry.definition);
-        // The registry knows of a takeover or an upgrade before the state does.
-        if state.is_some_and(|it| {
-            definition_of(it) != definition_of(&known.state) || known.awaits_upgrade()
-        }) {
+        // The registry knows of a takeover, an upgrade or a tag's own version before the state does.
+        if state.is_some_and(|it| !it.is_read_like(&known.state) || known.awaits_upgrade()) {
             source = self.read_registry().await?;
         }
         if let Some(old) = source.old_states.get(&known.registration.id) {
@@ -200,6 +198,11 @@ impl Follower {
         }
         let has_changed = news.is_some() || !Arc::ptr_eq(&source, &known.source);
         if has_changed {
+            self.refresh_table().await?;
+        }
+        // So it does of the tags that a restore has brought back.
+        if news.is_some() && !known.state.is_continued_by(&self.latest().table) {
+            self.read_registry().await?;
             self.refresh_table().await?;
         }
         if let Some((state, revision)) = news {

@@ -161,7 +161,7 @@ impl Index {
     }
 
     /// Whether `address` is known to lead to our catalog.
-    pub(crate) fn is_same_catalog(&self, address: &str) -> bool {
+    fn is_same_catalog(&self, address: &str) -> bool {
         address == self.address()
             || (self.is_bound() && self.registration.binding.has_address(address))
     }

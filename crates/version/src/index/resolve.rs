@@ -45,7 +45,9 @@ pub async fn resolve(index: &Index, wanted: &Wanted) -> Result<Resolution> {
     }
     match (answer(index, &recent, wanted).await?, wanted) {
         // The log may have a version that suits a tag better than one that the state keeps for another.
-        (Resolution::Root(found), _) if !state.log.is_kept(&found) => Ok(Resolution::Root(found)),
+        (Resolution::Root(found), _) if !state.log.kept().contains(&found) => {
+            Ok(Resolution::Root(found))
+        }
         (found @ Resolution::NotIndexedYet(_), Wanted::AtLeast(_)) => Ok(found),
         _ => answer(index, &Versions::load(state, store).await?, wanted).await,
     }
@@ -90,7 +92,10 @@ fn by_tag(index: &Index, lineage: Lineage<'_>, id: i64, tag: Tag) -> Resolution 
     // A planner announces a takeover before it looks for the tags that have to keep their definition.
     let notes = &index.registration.notes;
     let may_be_missed = |it: VersionEntry| {
-        let mut last = notes.last_takeover().into_iter().chain(&notes.announced);
+        let mut last = notes
+            .last_takeover()
+            .into_iter()
+            .chain(notes.announced.as_ref().map(|it| &it.takeover));
         last.any(|last| last.definition != it.definition)
     };
     match (tag, exact(index, lineage, id)) {

@@ -41,7 +41,8 @@ impl Index {
     /// The definition that served when `snapshot` was the head.
     pub fn definition_at(&self, snapshot: &Snapshot) -> &Definition {
         let (notes, metadata) = (&self.registration.notes, &self.table.metadata);
-        let last = notes.unconfirmed(self.state.current).filter(|it| it.claims(metadata, snapshot));
+        let last = notes.unconfirmed(self.state.current, self.state.generation);
+        let last = last.filter(|it| it.claims(metadata, snapshot));
         let id = last.map(|it| it.definition).or_else(|| notes.definition_at(metadata, snapshot));
         id.and_then(|id| self.known(id)).unwrap_or_else(|| self.definition())
     }

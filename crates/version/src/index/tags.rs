@@ -13,7 +13,7 @@ use crate::metadata::trail::Trail;
 use crate::rules::properties;
 use crate::rules::tags::{Candidates, Hints, Tag};
 use crate::stored::log::versions::Versions;
-use crate::stored::notes::definition_by;
+use crate::stored::notes::{Takeover, definition_by};
 use crate::stored::registry::Registration;
 use crate::stored::tag_notes::TagNote;
 
@@ -45,20 +45,35 @@ impl<'a> TagReader<'a> {
     pub async fn tag(&self, name: &str) -> Result<Tag> {
         let Index { table, registration, trails, .. } = self.index;
         let (id, mark) = (table.refs[name].snapshot_id, Mark::of(&table.refs[name]));
-        let mut notes = registration.notes.tags_on(name, id).copied().collect_vec();
+        let candidates = Candidates { notes: self.notes(name, id, mark), fresh: self.fresh(id) };
+        let glanced = candidates.at_a_glance(mark, |note| self.is_fresh(note));
+        // A backup can bring back an engine's tag that no planner had seen before an alter.
+        let may_be_older = |tag: &Tag| {
+            tag.note().is_none_or(|note| self.is_restored && note.seen.is_some())
+                && is_taken_over(&registration.notes.takeovers, id)
+        };
+        if let Some(tag) = glanced.filter(|tag| !may_be_older(tag)) {
+            return Ok(tag);
+        }
+        let trail = trails.read(table, name, |it| candidates.seen_in(it).is_some()).await?;
+        Ok(candidates.trace(&trail, || self.hints(name, id, &trail)))
+    }
+
+    /// Those that a tag with this `mark` may have.
+    fn notes(&self, name: &str, id: i64, mark: Option<Mark>) -> Vec<TagNote> {
+        let mut notes = self.index.registration.notes.tags_on(name, id).copied().collect_vec();
         if let Some(mark) = mark.filter(|_| notes.iter().all(|it| it.mark != mark)) {
             notes.extend(self.decipher(name, id, mark));
         }
-        let candidates = Candidates { notes, fresh: self.fresh(id) };
-        // A backup can bring back an engine's tag that no planner had seen before an alter.
-        let may_be_older = self.is_restored && registration.definitions.len() > 1;
-        match candidates.at_a_glance(mark, |note| self.is_fresh(note)) {
-            Some(tag) if !may_be_older || tag.note().is_some_and(|it| it.seen.is_none()) => Ok(tag),
-            _ => {
-                let trail = trails.read(table, name, |it| candidates.seen_in(it).is_some()).await?;
-                Ok(candidates.trace(&trail, || self.hints(name, id, &trail)))
-            }
+        // Earlier releases gave all tags one mark. Where there were several, it tells nothing.
+        if mark == Some(Mark::PLAIN) {
+            let restored = self.is_restored.then(|| self.recorded_earlier(name, id)).flatten();
+            let unmarked = notes.iter().copied().filter(|it| it.mark.is_none());
+            let others = unmarked.chain(restored).map(|it| it.definition).collect_vec();
+            notes
+                .retain(|it| it.mark != mark || others.iter().all(|other| *other == it.definition));
         }
+        notes
     }
 
     /// What a new tag on a snapshot is searched with, unless that gets no version.
@@ -77,7 +92,7 @@ impl<'a> TagReader<'a> {
 
     /// Whether `note` would do for a new tag, also once the announced takeover has taken effect.
     fn is_fresh(&self, note: &TagNote) -> bool {
-        let announced = self.index.registration.notes.announced.as_ref();
+        let announced = self.index.registration.notes.announced.as_ref().map(|it| &it.takeover);
         let announced = announced.filter(|it| it.snapshot_ids.contains(&note.snapshot_id));
         announced.is_none_or(|it| Some(it.definition) == note.definition)
             && self.fresh(note.snapshot_id).is_some_and(|fresh| {
@@ -95,43 +110,42 @@ impl<'a> TagReader<'a> {
         notes.map(|note| note.marked(name)).find(|note| note.mark == Some(mark))
     }
 
-    /// What the tag with this `trail` would have got without the takeovers that came after it. Those of
-    /// earlier formats name no file, but a record of their time tells.
-    fn of_its_time(&self, name: &str, snapshot_id: i64, trail: &Trail) -> Option<TagNote> {
+    /// The takeovers of earlier formats name no file, but a record of their time tells.
+    fn hints(&self, name: &str, id: i64, trail: &Trail) -> Hints {
         let Index { table, state, registration, .. } = self.index;
-        let snapshot = table.metadata.snapshot_by_id(snapshot_id)?;
-        let note = |takeovers| {
-            Some(TagNote::new(snapshot_id, definition_by(takeovers, &table.metadata, snapshot)?))
-        };
+        let is_watched = self.index.is_bound();
         let takeovers = &registration.notes.takeovers;
-        let first_file = takeovers.iter().find_map(|it| it.files.first().copied());
-        let first_file = first_file.or(state.seen.as_ref().map(SeenTable::milestone));
-        if let Some(old) = self.record().filter(|_| properties::record(table) == Ok(None))
-            && first_file.is_some_and(|file| trail.began_by(file))
+        let left = state.seen.as_ref().filter(|_| self.is_restored).map(SeenTable::milestone);
+        let upgraded = takeovers.iter().find_map(|it| it.files.first().copied()).or(left);
+        if upgraded.is_some_and(|file| trail.began_by(file))
+            && let of_its_time @ Some(_) = self.recorded_earlier(name, id)
         {
-            return self.recorded(name, snapshot_id).or(note(&old.notes.takeovers));
+            return Hints { of_its_time, is_from_the_first: true, is_watched };
         }
-        let later =
-            takeovers.iter().position(|it| it.files.iter().any(|it| trail.began_by(*it)))?;
-        note(&takeovers[..later.max(1)])
-    }
-
-    fn hints(&self, name: &str, snapshot_id: i64, trail: &Trail) -> Hints {
-        let Registration { notes, binding, .. } = &*self.index.registration;
-        let is_ours = |address| self.index.address() == address || binding.has_address(address);
-        let absences = notes.absences_on(name, snapshot_id);
+        let later = takeovers.iter().position(|it| it.files.iter().any(|it| trail.began_by(*it)));
+        let until_then = later.map(|at| &takeovers[..at.max(1)]);
+        let definition = until_then
+            .and_then(|it| definition_by(it, &table.metadata, table.metadata.snapshot_by_id(id)?));
         Hints {
-            of_its_time: self.of_its_time(name, snapshot_id, trail),
-            absences: absences.map(|it| (it.file, is_ours(&it.address))).collect(),
-            recorded: self.recorded(name, snapshot_id),
+            of_its_time: definition.map(|it| TagNote::new(id, it)),
+            is_from_the_first: !is_taken_over(until_then.unwrap_or(takeovers), id),
+            is_watched,
         }
     }
 
-    fn recorded(&self, name: &str, snapshot_id: i64) -> Option<TagNote> {
-        self.record()?.notes.tags_on(name, snapshot_id).copied().find(|it| it.mark.is_none())
+    /// What the table's record gives the tag, if that is of an earlier format.
+    fn recorded_earlier(&self, name: &str, id: i64) -> Option<TagNote> {
+        let table = &self.index.table;
+        let record = self.record.get_or_init(|| properties::earlier_record(table)).as_ref();
+        let record = record.filter(|it| it.id == self.index.registration.id)?;
+        let served =
+            record.notes.definition_at(&table.metadata, table.metadata.snapshot_by_id(id)?);
+        let implied = TagNote::new(id, served.unwrap_or(record.definitions.first()?.id));
+        Some(record.notes.tags_on(name, id).next().copied().unwrap_or(implied))
     }
+}
 
-    fn record(&self) -> Option<&Registration> {
-        self.record.get_or_init(|| properties::record_of_any_format(&self.index.table)).as_ref()
-    }
+/// Whether any of `takeovers` has changed the definition of a snapshot.
+fn is_taken_over(takeovers: &[Takeover], snapshot_id: i64) -> bool {
+    takeovers.iter().skip(1).any(|it| it.snapshot_ids.contains(&snapshot_id))
 }

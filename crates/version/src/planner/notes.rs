@@ -16,7 +16,7 @@ use crate::planner::tag_notes::TagSurvey;
 use crate::rules::lineage::Lineage;
 use crate::stored::entry::VersionEntry;
 use crate::stored::log::versions::Versions;
-use crate::stored::notes::{Notes, Takeover};
+use crate::stored::notes::{Announcement, Notes, Takeover};
 use crate::stored::registry::Registration;
 use crate::stored::root::Root;
 
@@ -93,10 +93,11 @@ fn announce(index: &Index, notes: &mut Notes, log: &Versions, coming: &Root) {
     let on_top = on_top.filter(|&id| log.entry(id).is_none() && lacks(notes, id, definition));
     let new =
         takeover(notes, &index.table, definition, on_top.chain(coming.snapshot_id()).collect());
+    let (snapshot_id, generation) = (coming.snapshot_id(), index.state.generation + 1);
     // The first takes over from none, so there is nothing that it could wrongly end.
     match notes.takeovers.is_empty() {
         true => notes.takeovers.push(new),
-        false => notes.announced = Some(new),
+        false => notes.announced = Some(Announcement { takeover: new, snapshot_id, generation }),
     }
 }
 
@@ -104,8 +105,10 @@ fn announce(index: &Index, notes: &mut Notes, log: &Versions, coming: &Root) {
 fn takeover(notes: &Notes, table: &Table, definition: ObjectId, ids: Vec<i64>) -> Takeover {
     let last = notes.last_takeover().filter(|last| last.definition == definition);
     let since = last.map_or_else(|| Since::of(&table.metadata), |last| last.since);
-    let files = [Milestone::of(table)].into_iter().chain(notes.furthest).collect();
-    Takeover { definition, snapshot_ids: ids, since, files }
+    let left_ms = last.map_or(notes.left_ms, |last| last.left_ms);
+    let own = Milestone::of(table);
+    let files = [own].into_iter().chain(notes.furthest.filter(|it| !it.may_lead_to(own))).collect();
+    Takeover { definition, snapshot_ids: ids, since, files, left_ms }
 }
 
 /// A takeover in another history, which gave out the same sequence numbers, may claim any snapshot.

@@ -126,7 +126,15 @@ impl Publisher {
             }
             let moment = Moment::Publishing(publication.current);
             if let Some(noted) = with_due_notes(&base, &log, moment).await? {
-                self.follower.note(&base, noted).await?;
+                // An announcement counts if the state is lost, so one that is lost already comes first.
+                let announces = noted.notes.announced != base.registration.notes.announced;
+                match announces
+                    && self.follower.owes_a_write(&base)
+                    && noted.notes.announced.is_some()
+                {
+                    true => _ = self.follower.replace(&base, state.clone()).await?,
+                    false => self.follower.note(&base, noted).await?,
+                }
                 continue;
             }
             for &entry in &entries {
@@ -152,7 +160,7 @@ impl Publisher {
                 }
             }
             if self.follower.replace(&base, next.clone()).await? {
-                self.confirm_takeover().await;
+                Box::pin(self.confirm_takeover()).await;
                 return Ok(next);
             }
         }
@@ -161,7 +169,7 @@ impl Publisher {
     /// Until this or [`Self::tend`] has done so, only the state shows that the takeover has taken effect.
     async fn confirm_takeover(&self) {
         let base = self.follower.latest();
-        if base.registration.notes.unconfirmed(base.state.current).is_some()
+        if base.registration.notes.unconfirmed(base.state.current, base.state.generation).is_some()
             && let Err(error) = self.note_tags(&base, &mut base.state.clone()).await
         {
             tracing::warn!(%error, "cannot confirm the takeover yet");

@@ -65,12 +65,12 @@ impl<'a> TagSurvey<'a> {
         let Index { state, table, .. } = self.index;
         if let Some(left) = state.seen.as_ref().filter(|_| !state.is_continued_by(table)) {
             notes.reach(left.milestone());
+            // A writer's clock may be far ahead.
+            let left_ms = Some(left.milestone().updated_ms()).filter(|it| *it <= wall_clock_ms());
+            notes.left_ms = notes.left_ms.max(left_ms);
         }
-        if !self.index.may_lag() {
-            self.note_absences(notes);
-            if self.index.is_bound() {
-                self.age(notes);
-            }
+        if !self.index.may_lag() && self.index.is_bound() {
+            self.age(notes);
         }
     }
 
@@ -98,29 +98,17 @@ impl<'a> TagSurvey<'a> {
         self.tags.iter().filter_map(|(name, &(tag, note))| Some((&**name, tag, note?)))
     }
 
-    /// Whether the table has the tag `name` on that snapshot, and it may be one that `is_meant`.
-    fn may_have(&self, name: &str, id: i64, is_meant: impl Fn(TagNote) -> bool) -> bool {
-        tagged_snapshot(&self.index.table, name) == Some(id)
-            && self.tags.get(name).is_some_and(|(_, note)| note.is_none_or(is_meant))
-    }
-
-    fn note_absences(&self, notes: &mut Notes) {
-        let Index { table, registration, .. } = self.index;
-        for (name, note) in registration.notes.all_tags() {
-            let id = note.snapshot_id;
-            if !self.may_have(name, id, |it| it.mark.is_none()) {
-                notes.miss_tag(name, id, self.index.address(), table);
-            } else if self.tags[name].1.is_some() {
-                notes.forget_absences(name, id, |it| self.index.is_same_catalog(it));
-            }
-        }
+    /// Whether the table's tag `name` may be the one with this `note`.
+    fn may_have(&self, name: &str, note: &TagNote) -> bool {
+        tagged_snapshot(&self.index.table, name) == Some(note.snapshot_id)
+            && self.tags.get(name).is_some_and(|(_, own)| own.is_none_or(|it| it.is_like(note)))
     }
 
     /// Forgets the notes whose tags and snapshots have gone for longer than a backup is likely to be old.
     fn age(&self, notes: &mut Notes) {
         let now_ms = wall_clock_ms();
         notes.retain_tags(|name, note| {
-            let is_gone = !self.may_have(name, note.snapshot_id, |it| it.is_like(note));
+            let is_gone = !self.may_have(name, note);
             note.gone_at_ms = is_gone.then(|| note.gone_at_ms.unwrap_or(now_ms));
             note.gone_at_ms.is_none_or(|at_ms| now_ms - at_ms < LAPSE_MS)
                 || self.index.table.metadata.snapshot_by_id(note.snapshot_id).is_some()

@@ -2,7 +2,6 @@
 //!
 //! The record follows the registry and the state file, and stands in for what those have lost.
 
-use std::cell::LazyCell;
 use std::collections::HashMap;
 
 use iceberg::TableUpdate;
@@ -78,9 +77,10 @@ pub(crate) fn record(table: &Table) -> Result<Option<Registration>> {
     Ok(with_format(table, RECORD).filter(is_its))
 }
 
-/// Likewise, in whatever format it was recorded.
-pub(crate) fn record_of_any_format(table: &Table) -> Option<Registration> {
-    record(table).ok()?.or_else(|| serde_json::from_value(migrate_record(table)?.registration).ok())
+/// Likewise, if it was recorded in an earlier format.
+pub(crate) fn earlier_record(table: &Table) -> Option<Registration> {
+    let migrated = record(table).ok()?.is_none().then(|| migrate_record(table))??;
+    serde_json::from_value(migrated.registration).ok()
 }
 
 /// The versions that `table` records for the index that it names.
@@ -111,10 +111,8 @@ pub(crate) fn versions_of(table: &Table, index: &Registration) -> Option<IndexSt
     versions_with(table, is_its).filter(|_| stamp(table) == Some(index.id))
 }
 
-/// What takes the place of a lost state of `index`. Versions from before its last takeover would give
-/// snapshots a definition that they no longer have.
-pub(crate) fn stand_in(table: &Table, index: &Registration) -> IndexState {
-    let least = index.notes.least_generation;
+/// What takes the place of a lost state of `index`, and has at `least` this generation.
+pub(crate) fn stand_in(table: &Table, index: &Registration, least: u64) -> IndexState {
     let recorded = versions_of(table, index).filter(|it| it.generation >= least);
     recorded.unwrap_or_else(|| IndexState::lost(least))
 }
@@ -177,23 +175,18 @@ fn abridged(index: &Registration, table: &Table) -> Registration {
             == (1, Some(index.latest().id), None)
             && table.metadata.snapshot_by_id(note.snapshot_id).is_some_and(|it| is_covered(it))
     };
-    let recorded = LazyCell::new(|| record(table).ok().flatten());
-    // Of several, only a sighting puts one in another's place, since the record may come to decide.
     let own_note = |name: &str, id| {
         let (notes, mark) = (|| index.notes.tags_on(name, id), Mark::of(&table.refs[name]));
         let seen_in =
             |(_, file)| notes().filter(|it| it.seen.is_some_and(|it| it.include(file))).last();
-        let old = || recorded.as_ref()?.notes.tags_on(name, id).find(|it| it.mark.is_none());
         (notes().find(|it| mark.is_some() && it.mark == mark))
             .or_else(|| notes().exactly_one().ok())
             .or_else(|| files_of(table).find_map(seen_in))
-            .or_else(old)
             .copied()
     };
     let mut record = index.clone();
     record.notes.planners.clear();
-    record.notes.absences.clear();
-    (record.notes.announced, record.notes.furthest) = (None, None);
+    (record.notes.announced, record.notes.furthest, record.notes.left_ms) = (None, None, None);
     record.notes.retain_tags(|name, note| {
         let is_own = tagged_snapshot(table, name) == Some(note.snapshot_id)
             && own_note(name, note.snapshot_id).is_some_and(|it| it.is_like(note));

@@ -3,8 +3,7 @@
 //! 1. A tag of `keep` says so by its [`Mark`].
 //! 2. For an engine's tag it does not matter, as long as all those would be searched like a new one.
 //! 3. Otherwise its [`Trail`] leads back to a file in which it was seen, or to the commit that set it.
-//! 4. If the metadata log ends before either, it is the tag that was seen last, unless anything speaks
-//!    for another. It is then in doubt.
+//! 4. If the trail breaks off before either, it is in doubt, unless a planner has watched it since that time.
 
 use itertools::Itertools;
 
@@ -38,10 +37,10 @@ pub(crate) struct Candidates {
 pub(crate) struct Hints {
     /// What a new tag got when its trail began, if there have been takeovers since.
     pub of_its_time: Option<TagNote>,
-    /// The files in which the tag was missed, and whether that was in this table's catalog or a bound one.
-    pub absences: Vec<(Milestone, bool)>,
-    /// Its note in the table's record.
-    pub recorded: Option<TagNote>,
+    /// Whether its snapshot had had no other definition by then.
+    pub is_from_the_first: bool,
+    /// Whether the table is the one that planners follow, and no clone.
+    pub is_watched: bool,
 }
 
 impl Tag {
@@ -95,45 +94,23 @@ impl Candidates {
             return Tag::Traced(note);
         }
         let (hints, oldest) = (hints(), trail.oldest());
-        let tag = match trail.before.is_empty() && !self.notes.is_empty() {
-            true => self.beyond_the_log(oldest, &hints),
-            false => Tag::New(self.fresh),
-        };
-        // No tag gets today's definition if it is older than that one's takeover.
-        let is_todays =
-            |it: &TagNote| self.fresh.is_some_and(|new| new.definition == it.definition);
-        match hints.of_its_time {
-            Some(then)
-                if !is_todays(&then) && tag.note_to_be().is_some_and(|it| is_todays(&it)) =>
-            {
-                Tag::Traced(then.unmarked(Some(Sightings::at(oldest))))
-            }
-            _ => tag,
+        let then = hints.of_its_time.map(|it| it.unmarked(Some(Sightings::at(oldest))));
+        let born_then = then.map_or(Tag::New(self.fresh), Tag::Traced);
+        if !trail.before.is_empty() {
+            return born_then;
         }
-    }
-
-    /// The tag was set in the `oldest` file or earlier, so it is none that came after that.
-    fn beyond_the_log(&self, oldest: Milestone, hints: &Hints) -> Tag {
-        let earliest = self.seen().min_by_key(|(_, seen)| seen.first.updated_ms());
-        let earlier = self.seen().filter(|(_, seen)| !oldest.may_lead_to(seen.first));
-        let possible = earliest.into_iter().chain(earlier).collect_vec();
-        let kept = self.notes.iter().filter(|it| it.mark.is_some());
-        let all = possible.iter().map(|(note, _)| note).chain(kept);
-        let is_certain = |(note, seen): &&(TagNote, Sightings)| {
-            let may_be_ours = |&(file, is_ours): &(Milestone, bool)| {
-                !oldest.may_lead_to(file) && (is_ours || !file.may_lead_to(seen.last))
-            };
-            !hints.absences.iter().any(may_be_ours)
-                && (all.clone().all(|other| other.definition == note.definition)
-                    || hints.recorded.is_some_and(|it| it.is_like(note)))
-        };
-        let last = possible.iter().max_by_key(|(_, seen)| seen.last.updated_ms());
-        match (last.filter(is_certain), self.fresh) {
-            (Some((note, _)), _) => Tag::Traced(*note),
-            (None, Some(fresh)) if all.clone().all(|it| it.definition == fresh.definition) => {
-                Tag::New(self.fresh)
+        let watched = self.seen().filter(|(_, seen)| {
+            hints.is_watched && seen.first.may_lead_to(oldest) && oldest.may_lead_to(seen.last)
+        });
+        let definition = born_then.note_to_be().and_then(|it| it.definition);
+        let is_all_one = then.is_some() || self.notes.iter().all(|it| it.definition == definition);
+        let alike = self.seen().filter(|(note, _)| note.definition == definition);
+        match watched.exactly_one() {
+            Ok((note, _)) => Tag::Traced(note),
+            _ if hints.is_from_the_first && is_all_one => {
+                alike.last().map_or(born_then, |(note, _)| Tag::Traced(note))
             }
-            (None, _) => Tag::InDoubt,
+            _ => Tag::InDoubt,
         }
     }
 

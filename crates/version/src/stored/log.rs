@@ -117,8 +117,8 @@ impl LogHead {
         self.kept.retain(stays);
     }
 
-    pub fn is_kept(&self, entry: &VersionEntry) -> bool {
-        self.kept.contains(entry)
+    pub fn kept(&self) -> &[VersionEntry] {
+        &self.kept
     }
 
     pub fn add_history(

@@ -7,14 +7,13 @@ use std::sync::Arc;
 use iceberg::spec::{Snapshot, TableMetadata};
 use itertools::Itertools;
 use lakepin_blocks::ObjectId;
-use lakepin_lake::Table;
 use serde::{Deserialize, Serialize};
 
 use crate::metadata::milestone::Milestone;
 use crate::metadata::since::Since;
 use crate::stored::definition::Definition;
 use crate::stored::entry::VersionEntry;
-use crate::stored::tag_notes::{Absence, Sightings, TagNote};
+use crate::stored::tag_notes::TagNote;
 
 /// The notes on one index.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,20 +22,20 @@ pub struct Notes {
     /// By name, the tags that the table has or has had.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub tags: BTreeMap<String, Vec<TagNote>>,
-    /// By name, where engines' tags have been missed.
-    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
-    pub(crate) absences: BTreeMap<String, Vec<Absence>>,
     /// When each definition began to serve, the first one included, oldest first.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub takeovers: Vec<Takeover>,
-    /// The next takeover. It counts only once its version is the current one.
+    /// The next takeover. It counts only once its version is the current one, or the state is lost.
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub announced: Option<Takeover>,
+    pub announced: Option<Announcement>,
     /// A state with a lower generation may lack the last takeover, so it counts as lost.
     pub(crate) least_generation: u64,
     /// The latest metadata file that a planner has noted, in any history of the table.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) furthest: Option<Milestone>,
+    /// How far the histories had got that planners have left, as at a restore.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) left_ms: Option<i64>,
     /// The locations that the table has had. A replica, whose files lie elsewhere, has none of them.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub homes: BTreeSet<String>,
@@ -61,18 +60,37 @@ pub struct Takeover {
     /// Metadata files from before that moment: the table's, and the furthest. Earlier formats have none.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(crate) files: Vec<Milestone>,
+    /// Snapshots up to this time came earlier, in another history, whatever their sequence numbers.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) left_ms: Option<i64>,
+}
+
+/// A takeover whose version a planner is about to publish.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Announcement {
+    pub(crate) takeover: Takeover,
+    pub(crate) snapshot_id: Option<i64>,
+    /// The least that a state with that version can have.
+    pub(crate) generation: u64,
+}
+
+impl Announcement {
+    /// Whether it comes with the version of this definition and snapshot.
+    pub(crate) fn is_of(&self, definition: ObjectId, snapshot_id: Option<i64>) -> bool {
+        (self.takeover.definition, self.snapshot_id) == (definition, snapshot_id)
+    }
 }
 
 impl Takeover {
-    /// Whether it comes with the version of this definition and snapshot.
-    pub(crate) fn is_of(&self, definition: ObjectId, snapshot_id: Option<i64>) -> bool {
-        self.definition == definition
-            && snapshot_id.is_none_or(|id| self.snapshot_ids.last() == Some(&id))
+    /// The test of whether a snapshot of `table` came later.
+    fn followers(&self, table: &TableMetadata) -> impl Fn(&Snapshot) -> bool {
+        let follows = self.since.followers(table);
+        move |it| Some(it.timestamp_ms()) > self.left_ms && follows(it)
     }
 
     /// Whether its definition serves `snapshot` of `table`, unless a later one does.
     pub(crate) fn claims(&self, table: &TableMetadata, snapshot: &Snapshot) -> bool {
-        self.snapshot_ids.contains(&snapshot.snapshot_id()) || self.since.followers(table)(snapshot)
+        self.snapshot_ids.contains(&snapshot.snapshot_id()) || self.followers(table)(snapshot)
     }
 }
 
@@ -109,49 +127,6 @@ impl Notes {
             notes.retain_mut(|note| stays(name, note));
             !notes.is_empty()
         });
-        self.absences.retain(|name, absences| {
-            let notes = self.tags.get(name).into_iter().flatten();
-            let noted: HashSet<_> = notes.map(|note| note.snapshot_id).collect();
-            absences.retain(|it| noted.contains(&it.snapshot_id));
-            !absences.is_empty()
-        });
-    }
-
-    pub(crate) fn absences_on(
-        &self,
-        name: &str,
-        id: i64,
-    ) -> impl Iterator<Item = &Absence> + use<'_> {
-        self.absences.get(name).into_iter().flatten().filter(move |it| it.snapshot_id == id)
-    }
-
-    /// Notes that `table` at `address` has no tag `name` of an engine on a snapshot, if it could get one again.
-    pub(crate) fn miss_tag(&mut self, name: &str, snapshot_id: i64, address: &str, table: &Table) {
-        if table.metadata.snapshot_by_id(snapshot_id).is_none()
-            || self.absences_on(name, snapshot_id).any(|it| it.address == address)
-        {
-            return;
-        }
-        let (file, mut is_noted) = (Milestone::of(table), false);
-        for note in self.tags.get_mut(name).into_iter().flatten() {
-            if note.snapshot_id == snapshot_id && note.mark.is_none() {
-                note.seen.get_or_insert(Sightings::at(file));
-                is_noted = true;
-            }
-        }
-        if is_noted {
-            let absence = Absence { snapshot_id, address: address.to_owned(), file };
-            self.absences.entry(name.to_owned()).or_default().push(absence);
-        }
-    }
-
-    /// Forgets that the tag was missed at the addresses where it `is_back`.
-    pub(crate) fn forget_absences(&mut self, name: &str, id: i64, is_back: impl Fn(&str) -> bool) {
-        let Some(absences) = self.absences.get_mut(name) else { return };
-        absences.retain(|it| it.snapshot_id != id || !is_back(&it.address));
-        if absences.is_empty() {
-            self.absences.remove(name);
-        }
     }
 
     /// Every note of a tag, with its name.
@@ -180,8 +155,9 @@ impl Notes {
             return;
         }
         let (mut open, mut wrong) = (served.collect_vec(), Vec::new());
-        for Takeover { definition, snapshot_ids, since, .. } in later.iter().rev() {
-            let (listed, follows) = (HashSet::<_>::from_iter(snapshot_ids), since.followers(table));
+        for takeover @ Takeover { definition, snapshot_ids, .. } in later.iter().rev() {
+            let (listed, follows) =
+                (HashSet::<_>::from_iter(snapshot_ids), takeover.followers(table));
             let claimed =
                 open.extract_if(.., |(it, _)| listed.contains(&it.snapshot_id()) || follows(it));
             wrong.extend(claimed.filter(|(_, served)| served != definition));
@@ -195,6 +171,7 @@ impl Notes {
                 snapshot_ids,
                 since: Since::NEVER,
                 files: Vec::new(),
+                left_ms: None,
             });
         }
     }
@@ -204,17 +181,23 @@ impl Notes {
         self.furthest = [file].into_iter().chain(self.furthest).max_by_key(|it| it.updated_ms());
     }
 
-    /// The announced takeover, if it has taken effect with the `current` version.
-    pub(crate) fn unconfirmed(&self, current: Option<VersionEntry>) -> Option<&Takeover> {
-        let VersionEntry { definition, snapshot_id, .. } = current?;
-        self.announced.as_ref().filter(|it| it.is_of(definition, snapshot_id))
+    /// The announced takeover, if it has taken effect in the state with this `current` version and
+    /// `generation`, or may have before that was lost.
+    pub(crate) fn unconfirmed(
+        &self,
+        current: Option<VersionEntry>,
+        generation: u64,
+    ) -> Option<&Takeover> {
+        let announced = self.announced.as_ref()?;
+        let is_its = |it: VersionEntry| announced.is_of(it.definition, it.snapshot_id);
+        current.map_or(generation >= announced.generation, is_its).then_some(&announced.takeover)
     }
 
     /// Adds that to the takeovers, as of the state with this `generation`. Says whether there was one.
     pub(crate) fn confirm(&mut self, current: Option<VersionEntry>, generation: u64) -> bool {
-        let is_due = self.unconfirmed(current).is_some();
+        let is_due = self.unconfirmed(current, generation).is_some();
         if is_due {
-            self.takeovers.extend(self.announced.take());
+            self.takeovers.extend(self.announced.take().map(|it| it.takeover));
             self.least_generation = generation;
         }
         is_due
@@ -224,8 +207,6 @@ impl Notes {
     pub(crate) fn with_those_of(&self, other: &Self) -> Self {
         let mut all = self.clone();
         other.all_tags().for_each(|(name, note)| _ = all.add_tag(name, *note));
-        let lost = other.absences.iter().filter(|(name, _)| !self.tags.contains_key(*name));
-        all.absences.extend(lost.map(|(name, absences)| (name.clone(), absences.clone())));
         if other.takeovers.strip_prefix(&self.takeovers[..]).is_some_and(|more| !more.is_empty()) {
             all.takeovers.clone_from(&other.takeovers);
             all.announced.clone_from(&other.announced);

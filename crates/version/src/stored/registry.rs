@@ -206,6 +206,16 @@ impl Registration {
         noted.chain(&self.definitions).find(|definition| definition.id == id).map(|it| &**it)
     }
 
+    /// The least generation of a state that may stand in for a lost one. That may have served the announced
+    /// takeover, unless its alter was called off.
+    pub(crate) fn least_after_a_loss(&self) -> u64 {
+        let (notes, latest) = (&self.notes, self.latest().id);
+        let is_settled = notes.last_takeover().is_some_and(|it| it.definition == latest);
+        let announced = notes.announced.as_ref();
+        let announced = announced.filter(|it| !is_settled || it.takeover.definition == latest);
+        announced.map_or(notes.least_generation, |it| it.generation)
+    }
+
     /// The claim of the indexers at `address` to the lease. The lowest is the best.
     pub fn rank_of(&self, address: &str) -> usize {
         let mut ranked = self.binding.addresses.iter().chain(&self.notes.planners);

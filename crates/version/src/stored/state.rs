@@ -60,6 +60,12 @@ impl IndexState {
         self.current.is_some_and(|current| current.is_of_the_head(table))
     }
 
+    /// Whether both have one definition and one schema, and keep the same versions for tags.
+    pub(crate) fn is_read_like(&self, other: &Self) -> bool {
+        let reading = |it: &Self| it.current.map(|entry| (entry.definition, entry.schema_id));
+        reading(self) == reading(other) && self.log.kept() == other.log.kept()
+    }
+
     /// The last versions of earlier definitions, as far as they are kept for undoing an alter.
     pub fn altered_away(&self) -> impl Iterator<Item = VersionEntry> {
         self.cleanup.altered_away()

@@ -38,14 +38,6 @@ pub(crate) struct Sightings {
     pub last: Milestone,
 }
 
-/// That the table at one address was seen without an engine's tag that has a note.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Absence {
-    pub snapshot_id: i64,
-    pub address: String,
-    pub file: Milestone,
-}
-
 impl TagNote {
     /// The note of a tag that has just been seen.
     pub fn new(snapshot_id: i64, definition: ObjectId) -> Self {

@@ -209,6 +209,9 @@ impl Run {
 async fn play(schedule: Schedule, bug: Option<Bug>) -> Outcome {
     let started = Instant::now();
     let world = World::new(6);
+    // Whether two commits fall into one millisecond of the real clock must not decide anything.
+    let epoch_ms = world.lake.lock().metadata.last_updated_ms();
+    world.lake.lock().epoch_ms = Some(epoch_ms);
     world.lake.lock().manner = match schedule.seed % 8 {
         1 => Manner::Crowded,
         3 => Manner::RefusesTags,

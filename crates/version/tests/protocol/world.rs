@@ -364,6 +364,17 @@ impl World {
         self.written.lock().retain(|written| *written != path);
     }
 
+    /// As `write.metadata.delete-after-commit.enabled` does, but to no file of another catalog.
+    pub fn delete_unlogged_metadata(&self) {
+        let lake = self.lake.lock();
+        for number in lake.commits / CLONE_COMMITS * CLONE_COMMITS..lake.commits {
+            let file = format!("s3://lake/robots/frames/metadata/{number}.metadata.json");
+            if lake.metadata.metadata_log().iter().all(|it| it.metadata_file != file) {
+                now(self.bucket.delete(&path_of(&file))).unwrap();
+            }
+        }
+    }
+
     pub fn exists(&self, path: &Path) -> bool {
         now(self.bucket.head(path)).is_ok()
     }

@@ -267,3 +267,19 @@ async fn an_alter_on_the_record_of_keep_spares_the_tags_definition() {
     let definitions = ["paper", "main"].map(|it| scene.entry(Ref(it.into())).unwrap().definition);
     assert_eq!(definitions, [kept.id, altered.id]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_learns_of_a_tags_own_version_also_learns_its_note() {
+    let mut scene = Scene::indexed(World::new(9)).await;
+    let first = scene.publish_append().await;
+    scene.publish_append().await;
+    scene.alter(&["notes"]).await;
+    scene.planner.step(false).await.unwrap();
+    let version = scene.entry(Exact(first)).unwrap();
+    scene.world.tag("paper", first);
+    let node = Scene::new(&scene.world).planner.follower;
+    scene.world.move_main(first);
+    scene.planner.step(false).await.unwrap();
+    node.refresh_versions().await.unwrap();
+    assert_eq!(resolve(&node.latest(), &Ref("paper".into())).await, Ok(Resolution::Root(version)));
+}

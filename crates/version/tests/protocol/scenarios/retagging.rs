@@ -31,6 +31,9 @@ async fn outlast_the_log(scene: &mut Scene, is_watched: bool) {
         let updates = [("number".into(), number.to_string())].into();
         scene.world.apply(&[], vec![TableUpdate::SetProperties { updates }]).unwrap();
         scene.idle(u64::from(is_watched && number % 10 == 0)).await;
+        if is_watched {
+            scene.world.delete_unlogged_metadata();
+        }
     }
 }
 
@@ -89,7 +92,7 @@ async fn a_restored_tag_has_its_old_definition_at_any_address() {
 #[tokio::test(start_paused = true)]
 async fn a_tag_that_may_be_either_is_refused_until_it_is_set_anew() {
     for (address, is_restored) in iproduct!(["", "moved"], [false, true]) {
-        let (mut scene, head, [_, new]) = altered_under_a_tag(Manner::ReadOnly, address).await;
+        let (mut scene, head, [old, new]) = altered_under_a_tag(Manner::ReadOnly, address).await;
         let (world, backup) = (scene.world.clone(), scene.world.lake.lock().clone());
         world.remove_refs(|name| name == "paper");
         scene.idle(1).await;
@@ -99,6 +102,12 @@ async fn a_tag_that_may_be_either_is_refused_until_it_is_set_anew() {
             world.tag("paper", head)
         }
         outlast_the_log(&mut scene, false).await;
+        let traced = paper_at(&world, "node");
+        match is_restored {
+            true => assert!(traced == Ok(old) || traced == Err(NotIndexedYet(head)), "{traced:?}"),
+            false => assert_eq!(traced, Ok(new)),
+        }
+        world.delete_unlogged_metadata();
         scene.idle(5).await;
         assert_eq!(paper_at(&world, "node"), Err(Resolution::UnknownDefinition));
         world.remove_refs(|name| name == "paper");

@@ -1,5 +1,8 @@
 //! One name on one snapshot through random histories, against a model that knows each tag's definition.
 
+use std::iter::successors;
+
+use bytes::Bytes;
 use lakepin_blocks::ObjectId;
 use rayon::prelude::*;
 
@@ -16,9 +19,9 @@ struct Truth {
     is_kept: bool,
     /// The last metadata file without it.
     before: String,
-    /// The last in which a planner saw it.
-    seen: Option<String>,
-    /// Whether no planner saw it before the traces of its setting were gone. Nothing is promised then.
+    /// By a planner.
+    is_seen: bool,
+    /// Whether no planner saw it while metadata files could date it. Nothing is promised then.
     is_blurred: bool,
 }
 
@@ -32,18 +35,24 @@ impl History {
         self.world.lake.lock().location()
     }
 
+    /// Whether the metadata files lead back to `file`.
     fn logs(&self, file: &str) -> bool {
         let lake = self.world.lake.lock();
-        lake.location() == file
-            || lake.metadata.metadata_log().iter().any(|it| it.metadata_file == file)
+        let previous = |(_, json): &(String, Bytes)| {
+            let json: serde_json::Value = serde_json::from_slice(json).unwrap();
+            let file = json["metadata-log"].as_array()?.last()?["metadata-file"].as_str()?;
+            let read = async { self.world.bucket.get(&path_of(file)).await?.bytes().await };
+            Some((file.to_owned(), now(read).ok()?))
+        };
+        successors(Some((lake.location(), lake.json.clone())), previous).any(|it| it.0 == file)
     }
 
     fn is_traceable(&self, truth: &Truth) -> bool {
-        truth.is_kept || truth.seen.iter().chain([&truth.before]).any(|file| self.logs(file))
+        truth.is_kept || self.logs(&truth.before)
     }
 
     fn blur_if_unseen(&mut self) {
-        self.truth.iter_mut().for_each(|it| it.is_blurred |= !it.is_kept && it.seen.is_none());
+        self.truth.iter_mut().for_each(|it| it.is_blurred |= !it.is_kept && !it.is_seen);
     }
 
     fn answer(&self, address: &str) -> std::result::Result<ObjectId, Resolution> {
@@ -66,8 +75,7 @@ impl History {
         scene.idle(2).await;
         while scene.planner.step(false).await.unwrap() {}
         scene.idle(2).await;
-        let seen = Some(self.location()).filter(|_| self.answer(address).is_ok());
-        self.truth.iter_mut().for_each(|it| it.seen = it.seen.take().or(seen.clone()));
+        self.truth.iter_mut().for_each(|it| it.is_seen = true);
     }
 }
 
@@ -88,7 +96,7 @@ impl Run {
         let (world, scene) = (history.world.clone(), Scene::at(&history.world, address));
         let (catalog, table) = (&scene.planner.catalog, scene.load().0);
         let (definition, before) = (scene.definition().id, history.location());
-        let new = Truth { definition, is_kept: false, before, seen: None, is_blurred: false };
+        let new = Truth { definition, is_kept: false, before, is_seen: false, is_blurred: false };
         match (event, history.truth.is_some(), at) {
             (0..4, false, _) => {
                 world.tag("paper", self.head);
@@ -112,6 +120,7 @@ impl Run {
                 world.restore_backup(lake);
                 history.truth.clone_from(truth);
             }
+            (15, ..) => world.delete_unlogged_metadata(),
             _ => {}
         }
         format!("{event}@{address}")
