@@ -193,6 +193,8 @@ def test_the_shell_python_and_batches_give_the_same(lake, service, clips, tmp_pa
     assert re.search(r'^"v7", "2027-\S+": count\(\*\) \d+, rate 1.0$', done.stderr, re.M), (
         done.stderr
     )
+    assert "more remain" in done.stderr
+    assert "more remain" not in lake.lakepin("search", "robots.clips", *flags, "--limit=0").stderr
 
 
 def test_odd_floats_large_sums_new_columns_and_too_many_groups(lake, service):

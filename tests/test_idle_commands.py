@@ -3,12 +3,10 @@
 import time
 
 import pyarrow as pa
-from harness import known_bug
 
 NO_COMMITS = {"write.metadata.delete-after-commit.enabled": "true"}
 
 
-@known_bug("B93")
 def test_the_first_query_after_an_alter_has_its_column(lake, service):
     rows = pa.table({"frame_id": [1, 2], "site": ["lab", "yard"]})
     table = lake.create_table("robots.frames", rows, properties=NO_COMMITS)

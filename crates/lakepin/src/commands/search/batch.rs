@@ -210,7 +210,7 @@ impl Batch {
         }
         if self.all && answer.truncated {
             self.outcome.faults.insert(line, super::CUT_OFF.to_owned());
-        } else if answer.next_cursor.is_some() || answer.truncated {
+        } else if answer.next_cursor.is_some() && hits > 0 || answer.truncated {
             self.outcome.unfinished.insert(line);
         }
         self.outcome.notes.insert(line, summary::describe_in_batch(hits, &answer)?);

@@ -39,7 +39,8 @@ pub fn describe(hit_count: u64, answer: &AnswerBody) -> anyhow::Result<String> {
         let name = skipped.segment.as_deref().or(skipped.file.as_deref()).unwrap_or_default();
         lines.push(format!("skipped {name}: {}", skipped.reason));
     }
-    if answer.next_cursor.is_some() {
+    // Who asks for no hits wants only the counts, and those are whole.
+    if answer.next_cursor.is_some() && hit_count > 0 {
         lines.push(format!("more remain: {MORE_REMAIN}"));
     }
     if answer.truncated {

@@ -30,6 +30,8 @@ const IDLE_READ_EVERY: Duration = Duration::from_secs(10);
 /// commit, but for upkeep. While nobody uses it, its state is read only every [`IDLE_STATE_EVERY`].
 const SETTLED_AFTER: Duration = Duration::from_secs(10);
 const IDLE_STATE_EVERY: Duration = Duration::from_secs(50);
+/// No command shows in a table that gets no commits from lakepin, so its state is read this often.
+const UNCOMMITTED_STATE_EVERY: Duration = Duration::from_secs(3);
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(10);
 const LISTED_TAGS: usize = 100;
 const LISTED_SNAPSHOTS: usize = 20;
@@ -99,7 +101,9 @@ impl Reader {
 
     /// Lets the state of a settled index count as read, unless its read is due.
     pub fn waive_state_read(&mut self) -> Option<Observation> {
-        (self.is_settled() && self.state_read_at.elapsed() < IDLE_STATE_EVERY).then(|| {
+        let shows_commands = self.follower.latest().may_commit();
+        let rest = if shows_commands { IDLE_STATE_EVERY } else { UNCOMMITTED_STATE_EVERY };
+        (self.is_settled() && self.state_read_at.elapsed() < rest).then(|| {
             self.state_known_at = Instant::now();
             self.observation()
         })
