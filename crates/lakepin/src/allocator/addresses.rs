@@ -31,7 +31,8 @@ static BEFORE_JEMALLOC: extern "C" fn() = fit_into_limit;
 extern "C" fn fit_into_limit() {
     let Some(limit) = super::address_limit() else { return };
     SHORTEST_HOLE_BYTES.get_or_init(|| limit / MOST_HOLES);
-    super::OPTIONS.store(options!(",thp:always,retain:false"), Relaxed);
+    // A thread that has been refused addresses could not wait for a background thread's purge.
+    super::OPTIONS.store(options!(",thp:always,retain:false,background_thread:false"), Relaxed);
     // SAFETY: it takes only integers, and no other thread runs yet.
     #[cfg(target_env = "gnu")]
     unsafe {

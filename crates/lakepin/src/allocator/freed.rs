@@ -49,6 +49,9 @@ fn give_back_surplus() {
 /// Gives back all freed pages. Their addresses then join those around them, for blocks of any size.
 #[cold]
 pub fn give_back_all() {
+    // jemalloc skips an arena that another thread is purging. This kind of lock never allocates.
+    static PURGING: std::sync::Mutex<()> = std::sync::Mutex::new(());
+    let _alone = PURGING.lock();
     control::<()>(c"arena.4096.purge", None, None);
 }
 
