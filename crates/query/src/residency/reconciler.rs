@@ -100,9 +100,13 @@ impl Reconciler {
                 () = sleep_until(plan_at) => {}
                 () = replan.notified() => plan_at = now,
                 Ok(()) = members.changed() => {
-                    if !std::mem::replace(&mut known, members.borrow().clone()).ranks_like(&known) {
+                    let before = std::mem::replace(&mut known, members.borrow().clone());
+                    if !before.ranks_like(&known) {
                         let count = known.iter().count();
                         plan_at = settling.note_change(count, Instant::now().into_std()).into();
+                    } else if before.count(Stage::Joining) == 0 {
+                        // A node has started again, which placement must see before it is warm.
+                        plan_at = now;
                     }
                 }
                 Some(ended) = self.tasks.join_next_with_id() => {

@@ -1,0 +1,268 @@
+//! Which nodes own each part of an index, and which others may have a copy.
+//!
+//! Owners follow from the members and the parts alone, so every node computes the same ones. A part
+//! goes to the nodes that rank highest for it, unless earlier parts have filled them. This is
+//! rendezvous hashing with bounded loads. The second owner lies in another zone than the first.
+//!
+//! The one exception follows a loss of nodes. The others then have the least room and time to move
+//! parts among themselves, so the owners that are left stay, until some node joins or begins to leave.
+
+mod loads;
+#[cfg(test)]
+mod tests;
+
+use std::sync::Arc;
+
+use arrayvec::ArrayVec;
+use foldhash::HashMap;
+use lakepin_blocks::ObjectId;
+use lakepin_cluster::{Members, NodeId, Stage};
+
+use crate::routing::Routes;
+use crate::spread::Spread;
+use loads::Loads;
+
+/// The first owner answers, and the second stands by.
+pub const OWNERS: usize = 2;
+/// A route always has this many of the nodes that rank highest for its part, if it has room.
+const STAND_INS: usize = 4;
+pub(crate) const LONGEST_ROUTE: usize = 7;
+/// When a whole route has failed, the nodes down to this rank are asked.
+const FURTHEST_RANK: usize = 16;
+/// This many of the highest-ranking nodes are remembered for each part. When all of them are full,
+/// the others are ranked too.
+const RANKING_LENGTH: usize = 8;
+
+/// Nodes, as indexes into the members.
+type Nodes<const MOST: usize> = ArrayVec<u32, MOST>;
+
+/// The routes of a list of parts on one set of members.
+pub struct Placement {
+    spread: Arc<Spread>,
+    /// Its home.
+    members: Arc<Members>,
+    parts: Vec<Placed>,
+    /// The parts on the seats of a group, if there are groups.
+    on_seats: Option<Box<Self>>,
+}
+
+struct Placed {
+    id: ObjectId,
+    ranking: Nodes<RANKING_LENGTH>,
+    /// The owners, then the former owners from the latest back, then the nodes that rank highest.
+    route: Nodes<LONGEST_ROUTE>,
+    /// How many at the start of the route are or were owners.
+    ever_owners: usize,
+    /// How many at its start have been owners since before nodes were lost, if any were lost.
+    survivors: Option<usize>,
+}
+
+/// What has become of the nodes of an earlier placement.
+#[derive(Clone, Copy)]
+enum Change {
+    None,
+    /// Some are gone without having handed their parts over, and that is all.
+    Loss,
+    /// Some have joined or have begun to leave, or the table needs another number of them.
+    Other,
+}
+
+impl Change {
+    fn between(before: &Spread, after: &Spread) -> Self {
+        let (then, now) = (before.members().nodes(), after.members());
+        let is_leaving = |node: &NodeId| now.index_of(*node) >= Some(now.nodes().len());
+        let has_joined = |node: &NodeId| !before.members().contains(*node);
+        match then.len() == now.nodes().len() {
+            // A node that has started again at its address knows of no loss.
+            _ if now.count(Stage::Joining) > 0 => Self::Other,
+            true if before.width() == after.width() && then == now.nodes() => Self::None,
+            false if !then.iter().any(is_leaving) && !now.nodes().iter().any(has_joined) => {
+                Self::Loss
+            }
+            _ => Self::Other,
+        }
+    }
+}
+
+impl Placed {
+    fn former_owners(&self) -> &[u32] {
+        &self.route[..self.ever_owners]
+    }
+
+    /// The owners that keep their places after a `change`, as far as they are still there.
+    fn staying_owners(&self, change: Change) -> Option<&[u32]> {
+        let count = match change {
+            Change::None => self.survivors?,
+            Change::Loss => self.survivors.unwrap_or(OWNERS.min(self.ever_owners)),
+            Change::Other => return None,
+        };
+        Some(&self.route[..count])
+    }
+}
+
+impl Placement {
+    /// Places `parts`, each with its weight. List the long-lived ones first, since a change of the
+    /// members or of the later parts then leaves them where they are.
+    ///
+    /// The `previous` placement names the former owners, which are still warm, and those that outlive a loss.
+    /// On the same members it also saves ranking its parts again, which takes time for each node.
+    /// A part that it lacks takes the owners from before the present nodes began to join and leave.
+    pub fn on(spread: Arc<Spread>, parts: &[(ObjectId, u64)], previous: Option<&Self>) -> Self {
+        let members = spread.home();
+        let known: HashMap<_, _> =
+            previous.iter().flat_map(|it| &it.parts).map(|part| (part.id, part)).collect();
+        let before = previous.map_or(members, |previous| &previous.members);
+        let are_same_members = before.ranks_like(members);
+        let has_new_parts = parts.iter().any(|(id, _)| !known.contains_key(id));
+        let established = has_new_parts.then(|| spread.established()).flatten();
+        let established = established.map(|spread| Self::on(spread, parts, None));
+        let change = previous.map_or(Change::Other, |it| Change::between(&it.spread, &spread));
+        // Nodes that join together own many parts for a moment, and would crowd out the warm ones.
+        let still_warm = |nodes: &[u32], then: &Arc<Members>| -> Nodes<LONGEST_ROUTE> {
+            let index = |node: &u32| match are_same_members && Arc::ptr_eq(then, before) {
+                true => Some(*node as usize),
+                false => members.index_of(then.node(*node as usize)),
+            };
+            let is_warm = |node: &usize| members.profile(*node).stage != Stage::Joining;
+            nodes.iter().filter_map(index).filter(is_warm).map(|node| node as u32).collect()
+        };
+        let mut loads = Loads::new(members, parts.iter().map(|(_, weight)| *weight).sum());
+        let place = |(index, &(id, weight)): (usize, &(ObjectId, u64))| {
+            let known = known.get(&id);
+            let ranking = match known {
+                Some(known) if are_same_members => known.ranking.clone(),
+                _ => members.ranking(id, RANKING_LENGTH).map(|node| node as u32).collect(),
+            };
+            let staying = known.and_then(|known| known.staying_owners(change));
+            let mut route = still_warm(staying.unwrap_or_default(), before);
+            let survivors = staying.map(|_| route.len());
+            let mut assigned = loads.assign(id, weight.max(1) as f64, &ranking);
+            assigned.sort_by_key(|node| !loads.is_apart(*node, &route));
+            extend(&mut route, assigned.iter().copied(), OWNERS);
+            let former = match (known, &established) {
+                (Some(known), _) => still_warm(known.former_owners(), before),
+                (None, Some(it)) => still_warm(it.parts[index].former_owners(), &it.members),
+                (None, None) => Nodes::new(),
+            };
+            extend(&mut route, former.into_iter(), LONGEST_ROUTE - OWNERS);
+            let ever_owners = route.len();
+            let others = ranking.iter().take(STAND_INS).chain(&assigned);
+            extend(&mut route, others.copied(), LONGEST_ROUTE);
+            Placed { id, ranking, route, ever_owners, survivors }
+        };
+        let on_seats = spread.has_groups().then(|| {
+            Box::new(Self::new(
+                spread.seats(),
+                parts,
+                previous.and_then(|it| it.on_seats.as_deref()),
+            ))
+        });
+        Self {
+            members: members.clone(),
+            parts: parts.iter().enumerate().map(place).collect(),
+            on_seats,
+            spread,
+        }
+    }
+
+    /// The same on all the `members`.
+    pub fn new(members: &Arc<Members>, parts: &[(ObjectId, u64)], previous: Option<&Self>) -> Self {
+        Self::on(Spread::whole(members), parts, previous)
+    }
+
+    /// The members for which it was made.
+    pub fn members(&self) -> &Arc<Members> {
+        self.spread.members()
+    }
+
+    /// The nodes that the parts are placed on.
+    pub fn home(&self) -> &[NodeId] {
+        self.members.nodes()
+    }
+
+    /// How many nodes the parts are placed on.
+    pub fn width(&self) -> usize {
+        self.spread.width()
+    }
+
+    /// The indexes of the parts that `node` answers for when its group is asked.
+    pub fn replicas_of(&self, node: NodeId) -> Vec<u32> {
+        let Some(seat) = self.spread.seat_of(node) else { return Vec::new() };
+        (0..self.parts.len() as u32).filter(|index| self.seat_of(*index) == Some(seat)).collect()
+    }
+
+    /// Whether `node` is in one of the groups.
+    pub fn has_seat(&self, node: NodeId) -> bool {
+        self.spread.seat_of(node).is_some()
+    }
+
+    fn seat_of(&self, index: u32) -> Option<usize> {
+        Some(self.on_seats.as_ref()?.parts[index as usize].route[0] as usize)
+    }
+
+    /// The owners of the part at `index`, the first owner first.
+    pub fn owners(&self, index: u32) -> impl Iterator<Item = NodeId> {
+        self.nodes(index).take(OWNERS)
+    }
+
+    /// Those that copy the part at `index` if it is new: its owners, and one of those that it would
+    /// have had before nodes began to join and leave. Others may not have heard of that yet.
+    pub fn receivers(&self, index: u32) -> impl Iterator<Item = NodeId> {
+        self.nodes(index).take(self.parts[index as usize].ever_owners.min(OWNERS + 1))
+    }
+
+    /// Where `node` stands on the route of the part at `index`. The first owner stands at 0.
+    pub fn rank_of(&self, node: NodeId, index: u32) -> Option<usize> {
+        self.nodes(index).position(|other| other == node)
+    }
+
+    /// The index of each part on whose route `node` stands, and its rank there.
+    pub fn share_of(&self, node: NodeId) -> impl DoubleEndedIterator<Item = (u32, usize)> {
+        let node = self.members.index_of(node).map(|node| node as u32);
+        self.parts.iter().enumerate().filter_map(move |(index, part)| {
+            Some((index as u32, part.route.iter().position(|other| Some(*other) == node)?))
+        })
+    }
+}
+
+impl Routes for Placement {
+    fn id(&self, item: u32) -> ObjectId {
+        self.parts[item as usize].id
+    }
+
+    fn nodes(&self, item: u32) -> impl Iterator<Item = NodeId> {
+        self.parts[item as usize].route.iter().map(|node| self.members.node(*node as usize))
+    }
+
+    /// Former owners may not, since they follow from one node's history. One that was cut off has
+    /// owned everything.
+    fn may_read(&self, item: u32, node: NodeId) -> bool {
+        let Placed { route, ranking, .. } = &self.parts[item as usize];
+        let mut agreed = route.iter().take(OWNERS).chain(ranking.iter().take(STAND_INS));
+        agreed.any(|other| self.members.node(*other as usize) == node)
+    }
+
+    fn spread(&self) -> Option<&Spread> {
+        self.spread.has_groups().then_some(&self.spread)
+    }
+
+    fn replica(&self, item: u32, group: usize) -> Option<NodeId> {
+        self.spread.seated(self.seat_of(item)?, group)
+    }
+
+    fn further_nodes(&self, item: u32) -> Vec<NodeId> {
+        let has_had_its_turn =
+            |node: &NodeId| self.may_read(item, *node) && self.rank_of(*node, item).is_some();
+        let ranked = self.members.ranking(self.id(item), FURTHEST_RANK);
+        ranked.map(|node| self.members.nodes()[node]).filter(|it| !has_had_its_turn(it)).collect()
+    }
+}
+
+/// Adds those of `nodes` that `route` lacks, until it has `length` nodes.
+fn extend(route: &mut Nodes<LONGEST_ROUTE>, nodes: impl Iterator<Item = u32>, length: usize) {
+    for node in nodes {
+        if route.len() < length && !route.contains(&node) {
+            route.push(node);
+        }
+    }
+}

@@ -1,0 +1,204 @@
+use itertools::Itertools;
+use lakepin_cluster::Profile;
+
+use super::*;
+
+fn members(count: u16) -> Arc<Members> {
+    Arc::new((0..count).map(|i| NodeId(([127, 0, 0, 1], 7000 + i).into())).collect())
+}
+
+fn equal_items(salt: u64, count: u64) -> Vec<(ObjectId, u64)> {
+    (0..count).map(|i| (ObjectId::derived((salt, i)), 1000)).collect()
+}
+
+fn owners_in(placement: &Placement) -> Vec<Vec<NodeId>> {
+    (0..placement.parts.len() as u32).map(|index| placement.owners(index).collect()).collect()
+}
+
+fn place(members: &Arc<Members>, items: &[(ObjectId, u64)]) -> Vec<Vec<NodeId>> {
+    owners_in(&Placement::new(members, items, None))
+}
+
+fn sorted_loads(members: &Members, placed: &[Vec<NodeId>], ranks: usize) -> Vec<usize> {
+    let load = |node| placed.iter().filter(|owners| owners[..ranks].contains(node)).count();
+    members.nodes().iter().map(load).sorted_unstable().collect()
+}
+
+/// The copies that `after` has on nodes that lacked them `before`.
+fn new_copies(before: &[Vec<NodeId>], after: &[Vec<NodeId>]) -> usize {
+    let of_item = |(old, new): (&Vec<NodeId>, &Vec<NodeId>)| {
+        new.iter().filter(|node| !old.contains(node)).count()
+    };
+    before.iter().zip(after).map(of_item).sum()
+}
+
+#[test]
+fn twelve_equal_items_on_three_nodes_come_out_even() {
+    let members = members(3);
+    for salt in 0..200 {
+        let placed = place(&members, &equal_items(salt, 12));
+        assert!(sorted_loads(&members, &placed, 1)[2] <= 5);
+        assert_eq!(sorted_loads(&members, &placed, 2), [8, 8, 8]);
+        assert!(placed.iter().all(|owners| owners[0] != owners[1]));
+    }
+}
+
+#[test]
+fn uneven_weights_stay_within_one_item_of_the_bound() {
+    let mut rng = fastrand::Rng::with_seed(1);
+    for node_count in [2, 7, 50] {
+        let members = members(node_count);
+        let items: Vec<_> = (0..300).map(|i| (ObjectId::derived(i), 1 << rng.u32(0..12))).collect();
+        let mean = items.iter().map(|item| item.1).sum::<u64>() as f64 / f64::from(node_count);
+        let placed = place(&members, &items);
+        for node in members.nodes() {
+            let held = items.iter().zip(&placed).filter(|(_, owners)| owners.contains(node));
+            let load: u64 = held.map(|(item, _)| item.1).sum();
+            assert!(load as f64 <= 2.0 * 1.1 * mean + 2048.0);
+        }
+    }
+}
+
+#[test]
+fn a_lone_node_owns_everything() {
+    let members = members(1);
+    assert_eq!(place(&members, &equal_items(0, 2)), [members.nodes(), members.nodes()]);
+}
+
+#[test]
+fn growth_moves_items_seldom_and_fewer_than_it_adds() {
+    let (members, items) = (members(12), equal_items(0, 400));
+    let placed: Vec<_> = (200..=400).map(|count| place(&members, &items[..count])).collect();
+    let moved: Vec<_> = placed.windows(2).map(|pair| new_copies(&pair[0], &pair[1])).collect();
+    assert!(moved.iter().filter(|copies| **copies > 0).count() <= 17);
+    assert!(moved.iter().sum::<usize>() < 2 * 200);
+}
+
+#[test]
+fn a_lost_node_moves_little_more_than_its_share() {
+    for (nodes, items, most_shares) in [(3, 15, 1.1), (12, 120, 1.6), (10, 2000, 1.1)] {
+        let moved = (0..20).map(|salt| {
+            let items = equal_items(salt, items);
+            new_copies(&place(&members(nodes), &items), &place(&members(nodes - 1), &items))
+        });
+        let shares = moved.sum::<usize>() as f64 / (20 * 2 * items) as f64 * f64::from(nodes);
+        assert!(shares <= most_shares, "{shares} shares moved on {nodes} nodes");
+    }
+}
+
+#[test]
+fn a_new_node_among_a_thousand_moves_few_items() {
+    let items = equal_items(0, 2000);
+    assert!(new_copies(&place(&members(1000), &items), &place(&members(1001), &items)) <= 60);
+}
+
+#[test]
+fn only_a_loss_lets_history_choose_owners_and_former_owners_follow_while_they_are_members() {
+    let mut random = fastrand::Rng::with_seed(1);
+    let items = equal_items(0, 300);
+    let mut previous = Placement::new(&members(20), &items[..200], None);
+    let mut has_lost = false;
+    for _ in 0..50 {
+        let members = if random.bool() { members(random.u16(15..25)) } else { members(20) };
+        let items = &items[..random.usize(200..300)];
+        let next = Placement::new(&members, items, Some(&previous));
+        has_lost = next.width() < previous.width() || has_lost && next.width() == previous.width();
+        assert!(has_lost || owners_in(&next) == place(&members, items));
+        for index in 0..200 {
+            let former = previous.owners(index).filter(|node| members.contains(*node));
+            let expected = next.owners(index).chain(former).unique().collect_vec();
+            let route = next.nodes(index).collect_vec();
+            assert!(route.starts_with(&expected) && route.iter().all_unique());
+        }
+        previous = next;
+    }
+}
+
+/// So many nodes in each zone.
+fn zoned(sizes: &[u16]) -> Arc<Members> {
+    let zones = sizes.iter().enumerate().flat_map(|(zone, size)| (0..*size).map(move |_| zone));
+    let member = |((node, _), zone): ((_, _), usize)| {
+        (node, Profile::new(node, None, Some(&zone.to_string())))
+    };
+    Arc::new(members(sizes.iter().sum()).iter().zip(zones).map(member).collect())
+}
+
+#[test]
+fn owners_lie_in_different_zones_and_the_nodes_of_equal_zones_have_even_loads() {
+    for sizes in [&[1, 1, 1][..], &[4, 4, 4], &[5, 5], &[30, 30, 30], &[2, 1], &[8, 3, 1]] {
+        let members = zoned(sizes);
+        let zone = |node| members.profile(members.index_of(node).unwrap()).zone;
+        for salt in 0..20 {
+            let placed = place(&members, &equal_items(salt, 15 * members.nodes().len() as u64));
+            assert!(placed.iter().all(|owners| zone(owners[0]) != zone(owners[1])));
+            let most = sorted_loads(&members, &placed, 2).pop().unwrap();
+            assert!(most <= if sizes.iter().all_equal() { 33 } else { 49 }, "{sizes:?} {most}");
+        }
+    }
+}
+
+#[test]
+fn one_node_in_a_second_zone_does_not_stand_by_for_all_others() {
+    let members = zoned(&[11, 1]);
+    assert!(sorted_loads(&members, &place(&members, &equal_items(0, 180)), 2)[11] <= 33);
+}
+
+#[test]
+fn a_named_node_has_the_same_share_at_any_address() {
+    let shares = [7000, 9000].map(|first_port| {
+        let node = |number| NodeId(([127, 0, 0, 1], first_port ^ number).into());
+        let member = |it: u16| (node(it), Profile::new(node(it), Some(&it.to_string()), None));
+        let members = Arc::new((0..12).map(member).collect());
+        let placement = Placement::new(&members, &equal_items(0, 40), None);
+        (0..12).map(|number| placement.share_of(node(number)).collect_vec()).collect_vec()
+    });
+    assert_eq!(shares[0], shares[1]);
+}
+
+#[test]
+fn a_node_without_history_routes_to_the_owners_from_before_nodes_joined_and_began_to_leave() {
+    let items = equal_items(0, 100);
+    let stage = |number| match number {
+        0..4 => Stage::Leaving,
+        4..12 => Stage::Serving,
+        _ => Stage::Joining,
+    };
+    let staged = |(number, (node, it))| (node, Profile { stage: stage(number), ..it });
+    let changing: Arc<Members> = Arc::new(members(24).iter().enumerate().map(staged).collect());
+    // A part that is new to a node with history is like any part to one without.
+    for previous in [None, Some(&Placement::new(&changing, &[], None))] {
+        let placement = Placement::new(&changing, &items, previous);
+        for (index, former) in (0..).zip(place(&members(12), &items)) {
+            assert!(placement.owners(index).all(|node| changing.contains(node)));
+            assert!(former.iter().all(|node| placement.rank_of(*node, index).is_some()));
+        }
+    }
+}
+
+#[test]
+fn the_owners_that_outlive_a_zone_stay_in_whatever_order_its_nodes_are_dropped() {
+    let mut random = fastrand::Rng::with_seed(1);
+    for (salt, size, items) in itertools::iproduct!(0..10, [4, 11], [32, 500]) {
+        let (all, items) = (zoned(&[size; 3]), equal_items(salt, items));
+        let usual = Placement::new(&all, &items, None);
+        let mut history = || {
+            let (mut left, mut placement) = (all.iter().collect_vec(), None);
+            random.shuffle(&mut left[2 * usize::from(size)..]);
+            while left.len() > 2 * usize::from(size) {
+                left.truncate(random.usize(2 * usize::from(size)..=left.len()));
+                let (members, previous) = (left.iter().copied().collect(), placement.as_ref());
+                placement =
+                    Some(Placement::new(&Arc::new(members), &items, previous.or(Some(&usual))));
+            }
+            placement.unwrap()
+        };
+        let (after, other) = (history(), history());
+        assert_eq!(owners_in(&after), owners_in(&other));
+        let zone = |node| all.profile(all.index_of(node).unwrap()).zone;
+        for (mut old, new) in owners_in(&usual).into_iter().zip(owners_in(&after)) {
+            old.retain(|node| after.members().contains(*node));
+            assert!(new.starts_with(&old) && zone(new[0]) != zone(new[1]));
+        }
+        assert_eq!(owners_in(&Placement::new(&all, &items, Some(&after))), owners_in(&usual));
+    }
+}
