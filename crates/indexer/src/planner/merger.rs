@@ -21,7 +21,7 @@ use crate::{Error, Result};
 /// The most merges that are under way at once.
 const MOST_MERGES: usize = 64;
 /// Query nodes copy a segment of up to this size in the time that any new version waits for them.
-const LARGEST_UNANNOUNCED_BYTES: u64 = 128 << 20;
+pub const LARGEST_UNANNOUNCED_BYTES: u64 = 128 << 20;
 /// How fast they are taken to copy a larger one, beside their other work.
 const COPY_BYTES_PER_SECOND: f64 = 100e6;
 

@@ -15,6 +15,7 @@ mod coverer;
 mod derive;
 mod dimensions;
 mod first;
+mod herald;
 mod keys;
 mod lists;
 mod load;
@@ -126,6 +127,7 @@ impl Planner {
             dimensions: contents.dimensions.clone(),
             table_rows: contents.live_rows(),
             prefers_large: urgency == Urgency::Background,
+            finished: Arc::default(),
         }
     }
 

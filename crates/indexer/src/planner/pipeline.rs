@@ -22,6 +22,7 @@ use super::Planner;
 use super::base::{Base, manifests};
 use super::course::{Course, End, Leg, Stop};
 use super::coverer::Coverer;
+use super::herald::Herald;
 use super::keys::{KeyMerger, KeyReader, Keys};
 use super::merger::Merger;
 use super::registrar::Registrar;
@@ -65,6 +66,8 @@ pub struct Pipeline {
     pub resumes: bool,
     /// Takes the versions, in order.
     pub output: tokio::sync::mpsc::UnboundedSender<Sealed>,
+    /// Is told of their new segments beforehand.
+    pub herald: Herald,
 }
 
 struct Queued {
@@ -146,6 +149,7 @@ impl Pipeline {
                 let root = Root::new(&table, &self.definition, snapshot_id)?;
                 let recent = latest.borrow().clone();
                 let tasks = self.planner.tasks(&self.shape, Urgency::Fresh, &root, &recent);
+                let tasks = Tasks { finished: self.herald.next_list(), ..tasks };
                 let (sender, target) = oneshot::channel();
                 let (tasks, ready) = begin(way, &keys, recent, tasks, sender).await?;
                 queue.unbounded_send(Queued { root, tasks, ready, was_head, _room }).ok();

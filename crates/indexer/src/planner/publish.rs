@@ -4,9 +4,10 @@ use futures::future::join_all;
 use lakepin_blocks::ObjectRef;
 use lakepin_version::{Error as VersionError, Index, IndexState, Publication, Root};
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use super::Planner;
+use super::herald::{ANNOUNCE_AFTER, Herald};
 use super::version::Sealed;
 use crate::{Error, Result};
 
@@ -26,6 +27,7 @@ impl Planner {
         index: &Index,
         mut fresh: mpsc::UnboundedReceiver<Sealed>,
         older: &mut mpsc::Receiver<Older>,
+        herald: &Herald,
     ) -> Result<()> {
         let state = &index.state;
         let mut replaces = state.current.map(|entry| entry.root);
@@ -45,6 +47,9 @@ impl Planner {
                         None => break,
                     },
                     Some(next) = older.recv() => rider = Some(next),
+                    () = sleep(ANNOUNCE_AFTER), if served.is_some() => {
+                        self.announce(herald, &mut served, &mut replaces).await?;
+                    }
                     () = self.superseded(replaces) => {
                         return Err(Error::Outdated("another planner has published".into()));
                     }
@@ -72,6 +77,30 @@ impl Planner {
             }
             tokio::spawn(async move { join_all(batches.iter().map(|batch| batch.close())).await });
         }
+    }
+
+    /// Publishes the `served` version again, if the `herald` has news for it.
+    async fn announce(
+        &self,
+        herald: &Herald,
+        served: &mut Option<Root>,
+        replaces: &mut Option<ObjectRef>,
+    ) -> Result<()> {
+        // A publication would clear a recorded error.
+        let may_stay =
+            |it: &Root| self.publisher.may_serve(it) && self.site.state().error.is_none();
+        let root = served.as_ref().and_then(|it| herald.announcement(it)).filter(may_stay);
+        let Some(root) = root else { return Ok(()) };
+        let current = Some(&root);
+        let publication = Publication { current, replaces: *replaces, older: &[], repaired: &[] };
+        match self.publisher.publish(publication).await {
+            Ok(after) => (*served, *replaces) = (Some(root), after.current.map(|it| it.root)),
+            // The served version was rolled back or is damaged, which the next one is to mend.
+            Err(VersionError::Outdated(_) | VersionError::Collected(_)) => {}
+            Err(error) => return Err(error.into()),
+        }
+        self.site.announce();
+        Ok(())
     }
 
     /// Returns once the current version is no longer the one that this planner `knows`.

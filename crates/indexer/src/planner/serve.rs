@@ -13,6 +13,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep};
 
 use super::base::{Base, Target};
+use super::herald::Herald;
 use super::pipeline::Pipeline;
 use super::publish::Older;
 use super::widener::Widener;
@@ -119,17 +120,17 @@ impl Planner {
         let id = definition.id;
         let mut tables = self.site.table.subscribe();
         let is_replaced = |_: &Table| !self.site.index().is_defined(id);
-        let (output, sealed) = mpsc::unbounded_channel();
+        let ((output, sealed), herald) = (mpsc::unbounded_channel(), Herald::default());
         let build = async {
             let target = Target::head(&index.table, &definition).await?;
             let base = self.base_for_head(&target, at_hand, Urgency::Fresh).await?;
-            let (planner, shape) = (self.clone(), target.shape);
-            Pipeline { planner, definition, shape, resumes, output }.run(base).await
+            let (planner, shape, herald) = (self.clone(), target.shape, herald.clone());
+            Pipeline { planner, definition, shape, resumes, output, herald }.run(base).await
         };
         // What was built before an error is still published.
         let build = async { Ok(build.await) };
         tokio::select! {
-            ended = futures::future::try_join(build, self.publish(&index, sealed, older)) => ended?.0,
+            ended = futures::future::try_join(build, self.publish(&index, sealed, older, &herald)) => ended?.0,
             _ = async { tables.wait_for(is_replaced).await.map(drop) } => Ok(()),
         }
     }

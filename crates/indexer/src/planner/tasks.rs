@@ -9,6 +9,7 @@ use itertools::Itertools;
 use lakepin_lake::LiveFile;
 use lakepin_pages::{Scan, ScanOptions};
 use lakepin_version::SegmentEntry;
+use parking_lot::Mutex;
 use roaring::RoaringTreemap;
 use serde::de::DeserializeOwned;
 
@@ -43,6 +44,9 @@ const PROBED_ROWS: u64 = 1024;
 /// How many of the files of a large rewrite are sampled so.
 const SAMPLED_FILES: usize = 32;
 
+/// Segments whose files have yet to be listed.
+pub type Finished = Mutex<Vec<SegmentEntry>>;
+
 /// Gets the tasks of one version done.
 #[derive(Clone)]
 pub struct Tasks {
@@ -58,6 +62,8 @@ pub struct Tasks {
     pub table_rows: u64,
     /// Whether no served query waits, so that large segments matter more than a quick result.
     pub prefers_large: bool,
+    /// Takes each new segment as soon as it is stored.
+    pub finished: Arc<Finished>,
 }
 
 impl Tasks {
@@ -157,7 +163,12 @@ impl Tasks {
         if !self.prefers_large && groups.len() > 1 && rows().sum::<u64>() <= task_rows {
             groups = vec![groups.concat()];
         }
-        self.run_all(groups.into_iter().map(job)).await
+        let build = async |job| {
+            let built: Built = self.run(job).await?;
+            self.finished.lock().extend_from_slice(&built.segments);
+            Ok(built)
+        };
+        try_join_all(groups.into_iter().map(job).map(build).collect_vec()).await
     }
 
     /// Maps the pages of `piece` first, so that the tasks that share it can each start at their own rows.

@@ -60,7 +60,7 @@ pub struct Root {
     pub folders: Folders,
     /// The size of all objects that the version names, but for its ledger.
     pub index_bytes: u64,
-    /// Large merges that a later version will probably have, so that query nodes can copy them
+    /// Segments that a later version will probably have, so that query nodes can copy them
     /// first. They are no part of this version, and clean-up does not keep them for it.
     pub coming: Vec<Coming>,
     /// The chunks of what only the indexers must know to go on from this version, oldest first.
@@ -94,7 +94,7 @@ impl ObjectKind for Root {
     }
 }
 
-/// A merged segment, and the ids of the segments that it replaces.
+/// A new segment, and the ids of any segments that it replaces.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Coming {
     /// The new segment.
@@ -105,11 +105,14 @@ pub struct Coming {
 
 impl Coming {
     /// Removes the inputs from `segments`, and puts the merged segment where the first one was.
+    /// One without inputs goes last.
     pub fn replace_inputs(&self, segments: &mut Vec<SegmentEntry>) {
         let is_input = |entry: &SegmentEntry| self.inputs.contains(&entry.segment.id);
         if let Some(first) = segments.iter().position(is_input) {
             segments.retain(|entry| !is_input(entry));
             segments.insert(first, self.merged.clone());
+        } else if self.inputs.is_empty() {
+            segments.push(self.merged.clone());
         }
     }
 }
