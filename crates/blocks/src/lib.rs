@@ -19,7 +19,7 @@ pub use join::Joining;
 pub use object::{
     Block, ObjectId, ObjectRef, ObjectWriter, from_bytes, take_from_bytes, to_bytes, to_bytes_in,
 };
-pub use patience::{ITEM_STEPS, Patience, go_on};
+pub use patience::{ITEM_STEPS, Patience, between_steps, go_on};
 pub use reads::{Reads, Stored, Wave, all, run_in_memory};
 
 /// Why a computation over blocks has no result.

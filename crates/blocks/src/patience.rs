@@ -19,6 +19,7 @@ pub const ITEM_STEPS: usize = 1 << 10;
 thread_local! {
     static WATCHING: RefCell<Option<Patience>> = const { RefCell::new(None) };
     static STEPS_LEFT: Cell<usize> = const { Cell::new(0) };
+    static BETWEEN_STEPS: Cell<fn()> = const { Cell::new(|| ()) };
 }
 
 /// For how long somebody waits for some work. Clones end together.
@@ -74,8 +75,14 @@ pub fn go_on(steps: usize) -> Result<()> {
     if STEPS_LEFT.get() > 0 { Ok(()) } else { look() }
 }
 
+/// Has [`go_on`] call `pause` now and then on this thread, which may thus make way for others.
+pub fn between_steps(pause: fn()) {
+    BETWEEN_STEPS.set(pause);
+}
+
 #[cold]
 fn look() -> Result<()> {
+    BETWEEN_STEPS.get()();
     if WATCHING.with_borrow(|watching| watching.as_ref().is_some_and(Patience::is_over)) {
         return Err(Error::Late);
     }

@@ -19,6 +19,7 @@ use tokio::task::block_in_place;
 use tracing::Instrument;
 
 use super::meter::{self, Meter};
+use super::slices::Slices;
 use super::turns::Turns;
 use super::{Lane, Priority, thread_clock};
 
@@ -31,9 +32,15 @@ pub const SPARE_WORKERS: usize = 1;
 const SPARE_THREADS: usize = 48;
 
 /// Beside a light query on one core, these get a tenth and a twentieth of it.
-static HEAVY_THREADS: LazyLock<Runtime> = LazyLock::new(|| threads("heavy", 10, lane_threads()));
-static BULK_THREADS: LazyLock<Runtime> = LazyLock::new(|| threads("bulk", 13, lane_threads()));
-static CHORE_THREADS: LazyLock<Runtime> = LazyLock::new(|| threads("chores", 10, 4));
+static HEAVY_THREADS: LazyLock<Threads> = LazyLock::new(|| threads("heavy", 10, lane_threads()));
+static BULK_THREADS: LazyLock<Threads> = LazyLock::new(|| threads("bulk", 13, lane_threads()));
+static CHORE_THREADS: LazyLock<Threads> = LazyLock::new(|| threads("chores", 10, 4));
+
+/// Some threads of one priority.
+struct Threads {
+    runtime: Runtime,
+    slices: Slices,
+}
 
 /// A node's cores.
 pub struct Cores {
@@ -115,7 +122,7 @@ async fn rouse_another_worker() {
 ///
 /// `work` is boxed, since each wrapper around a future doubles its size and copies it.
 pub async fn run<T: Send + 'static>(meter: Arc<Meter>, work: BoxFuture<'static, T>) -> T {
-    let Some(threads) = threads_of(meter.priority.lane) else {
+    let Some(threads) = lower_threads(meter.priority.lane) else {
         return meter.measure(work).await;
     };
     let patience = meter.patience.clone();
@@ -123,14 +130,14 @@ pub async fn run<T: Send + 'static>(meter: Arc<Meter>, work: BoxFuture<'static, 
     run_on(threads, Box::pin(meter.measure(work).in_current_span())).await
 }
 
-async fn run_on<T: Send + 'static>(threads: &'static Handle, work: BoxFuture<'static, T>) -> T {
+async fn run_on<T: Send + 'static>(threads: &'static Threads, work: BoxFuture<'static, T>) -> T {
     let runtime = Handle::current();
     let poll_on_a_thread = move |poll: Runnable| {
         let runtime = runtime.clone();
-        threads.spawn_blocking(move || {
+        threads.runtime.spawn_blocking(move || {
             // Sockets, timers and spawned tasks stay with the node's runtime, since other queries share them.
             let _entered = runtime.enter();
-            poll.run()
+            threads.slices.run(|| poll.run())
         });
     };
     let tasks = async_task::Builder::new().propagate_panic(true);
@@ -147,7 +154,7 @@ pub async fn run_aside<T: Send + 'static>(work: BoxFuture<'static, T>) -> T {
 
 /// The same on only a few threads, for work that comes in many short pieces at once.
 pub async fn run_chore<T: Send + 'static>(work: BoxFuture<'static, T>) -> T {
-    run_on(CHORE_THREADS.handle(), work).await
+    run_on(&CHORE_THREADS, work).await
 }
 
 /// Calls `work` on up to so many `threads` at once, this one among them. The others get its niceness, and
@@ -169,24 +176,33 @@ pub fn on_threads(threads: usize, work: &(dyn Fn() + Sync)) {
 
 /// The runtime whose blocking threads have the lane's priority. None for the light lane.
 pub fn threads_of(lane: Lane) -> Option<&'static Handle> {
+    lower_threads(lane).map(|threads| threads.runtime.handle())
+}
+
+fn lower_threads(lane: Lane) -> Option<&'static Threads> {
     match lane {
         Lane::Light => None,
-        Lane::Heavy => Some(HEAVY_THREADS.handle()),
-        Lane::Bulk => Some(BULK_THREADS.handle()),
+        Lane::Heavy => Some(&HEAVY_THREADS),
+        Lane::Bulk => Some(&BULK_THREADS),
     }
 }
 
 fn lane_threads() -> usize {
-    SPARE_THREADS + available_parallelism().map_or(1, usize::from)
+    SPARE_THREADS + machine_cores()
 }
 
-fn threads(name: &str, niceness: i32, most_threads: usize) -> Runtime {
+fn machine_cores() -> usize {
+    available_parallelism().map_or(1, usize::from)
+}
+
+fn threads(name: &str, niceness: i32, most_threads: usize) -> Threads {
     // Other systems give a priority only to a whole process.
     let lower_priority =
         move || _ = cfg!(target_os = "linux").then(|| rustix::process::nice(niceness));
     let mut threads = Builder::new_current_thread();
     threads.thread_name(name).max_blocking_threads(most_threads).on_thread_start(lower_priority);
-    threads.build().expect("a runtime without drivers needs nothing from the system")
+    let runtime = threads.build().expect("a runtime without drivers needs nothing from the system");
+    Threads { runtime, slices: Slices::new(machine_cores()) }
 }
 
 #[cfg(test)]

@@ -10,6 +10,7 @@ mod lag;
 mod lanes;
 mod memory;
 pub mod meter;
+mod slices;
 mod thread_clock;
 mod turns;
 
