@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use foldhash::HashSet;
 use lakepin_cluster::NodeId;
-use lakepin_serving::residency::{Urgency, Want};
+use lakepin_serving::residency::{Role, Urgency, Want};
 use tokio::time::Instant;
 
 use super::chore::{Chore, Key, Missing};
@@ -24,6 +24,8 @@ pub struct Holdings {
     awaited: HashSet<Key>,
     /// The jobs that the node's readiness waits for.
     first_jobs: HashSet<Key>,
+    /// The copies that it is to answer from.
+    first_copies: HashSet<Key>,
 }
 
 impl Holdings {
@@ -35,6 +37,7 @@ impl Holdings {
             generation: 0,
             awaited: HashSet::default(),
             first_jobs: HashSet::default(),
+            first_copies: HashSet::default(),
         }
     }
 
@@ -90,12 +93,15 @@ impl Holdings {
         self.awaited = missing.iter().filter(is_awaited).map(|it| it.job().key).collect();
         let first = missing.iter().filter(|missing| missing.delays_readiness);
         self.first_jobs = first.map(|missing| missing.job().key).collect();
+        let is_answered =
+            |it: &&Missing| matches!(it.chore, Chore::Copy(.., role) if role <= Role::TakesOver);
+        self.first_copies = missing.iter().filter(is_answered).map(|it| it.job().key).collect();
         missing
     }
 
     /// Stops waiting for the jobs that `have_ended`, and tells those who wait for this table.
     pub fn report(&mut self, have_ended: impl Fn(&Key) -> bool) {
-        let Self { share, generation, awaited, first_jobs, .. } = self;
+        let Self { share, generation, awaited, first_jobs, first_copies, .. } = self;
         awaited.retain(|key| !have_ended(key));
         if awaited.is_empty() {
             share.prepared.send_if_modified(|it| std::mem::replace(it, *generation) != *generation);
@@ -104,6 +110,8 @@ impl Holdings {
         if !share.is_warm() && !share.objects.store_health.is_cut_off() {
             first_jobs.retain(|key| !have_ended(key));
             share.is_warm.store(first_jobs.is_empty(), Relaxed);
+            first_copies.retain(|key| !have_ended(key));
+            share.can_answer.store(first_copies.is_empty() && !share.lacks_room(), Relaxed);
         }
     }
 

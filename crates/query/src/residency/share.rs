@@ -30,6 +30,8 @@ pub struct Share {
     /// The newest generation that need not wait for this node any longer.
     pub(super) prepared: watch::Sender<u64>,
     pub(super) is_warm: AtomicBool,
+    /// Whether the node has had all the parts that it answers for.
+    pub(super) can_answer: AtomicBool,
     /// Whether the headers of the parts that the node is to answer for outgrow their memory.
     pub(super) lacks_memory: AtomicBool,
     pub(super) planned: Mutex<Option<Planned>>,
@@ -72,6 +74,7 @@ impl Share {
             replica: Mutex::default(),
             prepared: watch::Sender::new(0),
             is_warm: AtomicBool::new(false),
+            can_answer: AtomicBool::new(false),
             lacks_memory: AtomicBool::new(false),
             planned: Mutex::default(),
             began: OnceLock::new(),
@@ -90,10 +93,18 @@ impl Share {
         self.began.get().is_some_and(|began| began.elapsed() > LONGEST_START)
     }
 
+    /// Whether the node should take queries, if all nodes are starting. It need not have its spare copies.
+    pub fn can_start(&self) -> bool {
+        self.can_answer.load(Relaxed) || self.has_had_time_to_start()
+    }
+
     /// Whether the node has a disk cache, and that is too small for the parts that it is to answer for.
     pub fn lacks_disk(&self) -> bool {
+        self.lacks_room() && self.objects.ranges.cache.disk_capacity() > 0
+    }
+
+    pub(super) fn lacks_room(&self) -> bool {
         self.planned.lock().as_ref().is_some_and(|planned| !planned.fits_disk)
-            && self.objects.ranges.cache.disk_capacity() > 0
     }
 
     /// Why the node cannot serve the table without its peers, if it is without them and cannot.

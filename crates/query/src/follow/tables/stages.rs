@@ -53,7 +53,7 @@ impl Tables {
                 *self.hindrance.lock() = Hindrance(None);
             } else if !is_shut_out
                 && !cluster.members().is_serving()
-                && cold.iter().all(|table| table.share.has_had_time_to_start())
+                && cold.iter().all(|table| table.share.can_start())
             {
                 *self.hindrance.lock() = Hindrance(None);
             }
