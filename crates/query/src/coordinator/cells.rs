@@ -10,6 +10,7 @@ use lakepin_segment::vector::{Candidate, Found, Request};
 
 use super::aim::Aim;
 use super::query::Query;
+use super::scatter::with_view;
 use super::stripe_routes::StripeRoutes;
 use crate::api::Skipped;
 use crate::failure::Result;
@@ -90,7 +91,9 @@ impl Query<'_> {
     ) -> Result<Vec<Report>> {
         let placement = self.version.placement(Kind::Stripe);
         let me = self.node.cluster.me();
-        let routes = StripeRoutes::new(placement, &directory.copies, &self.node.router.lock(), me);
+        let routes = with_view(&self.node.peers, &self.node.router, |view| {
+            StripeRoutes::new(placement, &directory.copies, view, me)
+        });
         let only =
             (segments.len() < directory.segments.len()).then(|| segments.iter().collect_vec());
         let call = |stripes: &[u32], may_decline| Call::ListCells {

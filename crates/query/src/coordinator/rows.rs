@@ -186,6 +186,10 @@ impl Routes for FileRoutes {
         self.placement.nodes(self.files[file as usize].1)
     }
 
+    fn has_owned(&self, file: u32, node: NodeId) -> bool {
+        self.placement.has_owned(self.files[file as usize].1, node)
+    }
+
     fn may_read(&self, file: u32, node: NodeId) -> bool {
         self.placement.may_read(self.files[file as usize].1, node)
     }

@@ -50,6 +50,10 @@ impl<R: Routes> Routes for Resuming<R> {
         self.routes.nodes(item)
     }
 
+    fn has_owned(&self, item: u32, node: NodeId) -> bool {
+        self.routes.has_owned(item, node)
+    }
+
     fn may_read(&self, item: u32, node: NodeId) -> bool {
         self.routes.may_read(item, node)
     }
@@ -171,7 +175,7 @@ pub async fn scatter<T: DeserializeOwned>(
     (outcomes.collect(), under_way.traffic)
 }
 
-fn with_view<T>(peers: &Peers, router: &Mutex<Router>, act: impl FnOnce(&mut View) -> T) -> T {
+pub fn with_view<T>(peers: &Peers, router: &Mutex<Router>, act: impl FnOnce(&mut View) -> T) -> T {
     let silent_since = &|node| peers.cluster.suspect_since(node);
     act(&mut View { router: &mut router.lock(), silent_since, now: Instant::now().into_std() })
 }

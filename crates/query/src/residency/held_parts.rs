@@ -69,6 +69,7 @@ impl HeldParts {
         newest: &Version,
         leaving: Option<&Version>,
         asked: &HashMap<ObjectId, Asked>,
+        sought: &HashSet<ObjectId>,
         replicates: bool,
     ) -> impl Iterator<Item = Want> {
         let (cache, now) = (&self.objects.ranges.cache, Instant::now().into_std());
@@ -104,7 +105,8 @@ impl HeldParts {
                 true => Role::of_further_copy(rank, tense),
                 false => Role::of(rank, tense, asked.is_some(), 2 * held() > bytes),
             };
-            let role = Role::of_receiver(role, tense, is_receiver)?;
+            let role = Role::of_receiver(role, tense, is_receiver);
+            let role = Role::of_sought(role, sought.contains(&id))?;
             Some((part, role, urgency, route))
         });
         let replicated = [newest].into_iter().chain(leaving).filter(|_| replicates);

@@ -50,7 +50,8 @@ impl Holdings {
         served.inspect(|version| version.remember_owners());
         let leaving = served.filter(|_| next.is_some());
         let replicates = self.share.replica.lock().is_needed(Instant::now().into_std());
-        wants.extend(self.parts.wants(newest, leaving, &self.share.lately_asked(), replicates));
+        let (asked, sought) = (self.share.lately_asked(), self.share.lately_sought());
+        wants.extend(self.parts.wants(newest, leaving, &asked, &sought, replicates));
         wants.extend(self.files.wants(newest, leaving, self.parts.segments()));
         true
     }

@@ -222,6 +222,10 @@ impl OwnedFiles {
         let size = |file| held.sizes.get(file).copied().flatten().unwrap_or_else(|| guess(file));
         let count = self.fitting(granted, wanted, size).min(held.pins.len());
         if held.protected.replace(count) != Some(count) {
+            // The others may be evicted from now on, and so are looked for again when they have room.
+            held.pages.iter_mut().skip(count).for_each(|pages| *pages = None);
+            held.unconfirmed.retain(|(file, _)| *file < count);
+            held.copied = held.copied.min(count);
             let pages = held.pages.iter().take(count).flatten().flatten();
             self.objects.ranges.cache.protect(self.id, pages.copied());
         }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 use lakepin_blocks::{ObjectId, ObjectRef};
-use lakepin_serving::residency::{Asked, Replica};
+use lakepin_serving::residency::{Asked, Demand};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::Instant;
@@ -26,7 +26,9 @@ pub struct Share {
     pub(super) versions: Mutex<Versions>,
     /// The parts that this node has lately taken calls for. It keeps them even if their owners change.
     asked: Mutex<HashMap<ObjectId, Asked>>,
-    pub(super) replica: Mutex<Replica>,
+    pub(super) replica: Mutex<Demand>,
+    /// The same for each part whose calls it has declined. They come when no owner is fit to answer.
+    sought: Mutex<HashMap<ObjectId, Demand>>,
     /// The newest generation that need not wait for this node any longer.
     pub(super) prepared: watch::Sender<u64>,
     pub(super) is_warm: AtomicBool,
@@ -72,6 +74,7 @@ impl Share {
             versions: Mutex::default(),
             asked: Mutex::default(),
             replica: Mutex::default(),
+            sought: Mutex::default(),
             prepared: watch::Sender::new(0),
             is_warm: AtomicBool::new(false),
             can_answer: AtomicBool::new(false),
@@ -185,6 +188,9 @@ impl Share {
         }
         if may_decline {
             let cold = parts.iter().filter(|(.., is_cold)| *is_cold);
+            for (_, part, ..) in cold.clone() {
+                self.sought.lock().entry(part.id()).or_default().note_call(at.into_std());
+            }
             let roomless = cold.clone().filter(|(_, part, ..)| self.lacks_room_for(part));
             match roomless.map(|(offset, ..)| *offset).collect_vec() {
                 none if none.is_empty() => self.decline(cold.map(|it| it.0), Failure::Cold)?,
@@ -257,6 +263,13 @@ impl Share {
         let mut asked = self.asked.lock();
         asked.retain(|_, asked| asked.is_in_use(Instant::now().into_std()));
         asked.clone()
+    }
+
+    /// The parts that queries have kept seeking here in vain.
+    pub(super) fn lately_sought(&self) -> HashSet<ObjectId> {
+        let (mut sought, now) = (self.sought.lock(), Instant::now().into_std());
+        sought.retain(|_, demand| demand.matters(now));
+        sought.iter().filter(|(_, demand)| demand.is_needed(now)).map(|(id, _)| *id).collect()
     }
 
     fn change(self: &Arc<Self>, change: impl FnOnce(&mut Versions)) {

@@ -234,6 +234,10 @@ impl Routes for Placement {
         self.parts[item as usize].route.iter().map(|node| self.members.node(*node as usize))
     }
 
+    fn has_owned(&self, item: u32, node: NodeId) -> bool {
+        self.nodes(item).take(self.parts[item as usize].ever_owners).any(|other| other == node)
+    }
+
     /// Former owners may not, since they follow from one node's history. One that was cut off has
     /// owned everything.
     fn may_read(&self, item: u32, node: NodeId) -> bool {

@@ -74,17 +74,17 @@ impl Asked {
     }
 }
 
-/// Whether a node outside a table's home holds its part of a replica.
+/// Whether a node is to hold what it does not own: one part, or its share of a replica.
 #[derive(Default)]
-pub struct Replica {
+pub struct Demand {
     calls: Option<Asked>,
     /// The last series that lasted.
     needed: Option<Asked>,
 }
 
-impl Replica {
-    /// Takes in a call about the table, and returns whether the node should now plan again. One
-    /// query is no reason for a replica, since a coordinator only guesses the cluster's load.
+impl Demand {
+    /// Takes in a call, and returns whether the node should now plan again. One
+    /// query is no reason for a copy, since a coordinator only guesses that the owners need help.
     pub fn note_call(&mut self, now: Instant) -> bool {
         let (was_needed, calls) = (self.is_needed(now), Asked::again(self.calls, 1, now, false));
         self.calls = Some(calls);
@@ -92,7 +92,12 @@ impl Replica {
         self.is_needed(now) && !was_needed
     }
 
-    /// Whether it does.
+    /// Whether it is worth remembering.
+    pub fn matters(&self, now: Instant) -> bool {
+        self.is_needed(now) || self.calls.is_some_and(|calls| calls.is_recent(now))
+    }
+
+    /// Whether it is to.
     pub fn is_needed(&self, now: Instant) -> bool {
         self.needed.is_some_and(|calls| calls.is_in_use(now))
     }

@@ -11,7 +11,7 @@ mod plan;
 mod ration;
 mod settling;
 
-pub use asked::{Asked, Replica};
+pub use asked::{Asked, Demand};
 pub use backlog::{Backlog, Job, Lane, Urgency};
 pub use pace::Pace;
 pub use plan::{Budgets, Holding, Role, Tense, Want, plan, room_left};

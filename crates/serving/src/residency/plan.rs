@@ -72,8 +72,12 @@ impl Role {
 
     /// A node's `role`, but at least a second owner's if it `is_receiver` of a new part.
     pub fn of_receiver(role: Option<Self>, tense: Tense, is_receiver: bool) -> Option<Self> {
-        let least = (is_receiver && tense == Tense::New).then_some(Self::StandsBy);
-        role.into_iter().chain(least).min()
+        Self::of_sought(role, is_receiver && tense == Tense::New)
+    }
+
+    /// A node's `role`, but at least a second owner's if queries keep seeking the part there.
+    pub fn of_sought(role: Option<Self>, is_sought: bool) -> Option<Self> {
+        role.into_iter().chain(is_sought.then_some(Self::StandsBy)).min()
     }
 
     /// The role for a further copy of a part, which has owners of its own.

@@ -54,6 +54,12 @@ impl View<'_> {
         }
     }
 
+    /// Whether a round would rather not wait for `node`, whatever its queue.
+    pub fn is_unreliable(&self, node: NodeId) -> bool {
+        self.is_silent(node)
+            || self.router.unsteadiness(node, self.now).as_micros() > MARGIN_US.start.into()
+    }
+
     pub(super) fn is_silent(&self, node: NodeId) -> bool {
         (self.silent_since)(node).is_some()
     }
@@ -119,11 +125,15 @@ impl<'a> Chooser<'a> {
         {
             return Some(Choice { node, insist: true, is_cold: false, stands_in: false });
         }
-        let (mut best, mut to_beat) = (None, limits.to_beat);
+        let (mut best, mut to_beat, mut is_only_busy) = (None, limits.to_beat, false);
         let replica = self.group.and_then(|group| Some((0, routes.replica(item, group)?)));
         for (rank, node) in replica.into_iter().chain(routes.nodes(item).enumerate()) {
             if to_beat.is_some_and(|delay| delay <= margin) {
                 break;
+            }
+            // It would probably decline, and busy nodes can least afford a wasted call.
+            if is_only_busy && rank >= OWNERS && !routes.has_owned(item, node) {
+                continue;
             }
             let lack_of = |node| view.router.lack(node, routes.id(item), view.now);
             let lack = lack_of(node);
@@ -149,6 +159,7 @@ impl<'a> Chooser<'a> {
                 let is_alone = routes.nodes(item).nth(1).is_none();
                 let insist = is_cold || is_alone || limits.declined.contains(&node);
                 (best, to_beat) = (Some(Choice { node, insist, is_cold, stands_in }), Some(delay));
+                is_only_busy = delay < COLD && unsteadiness <= margin;
             }
         }
         best.or_else(|| self.last_resort(routes, item))

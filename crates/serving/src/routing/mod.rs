@@ -34,6 +34,11 @@ pub trait Routes {
         true
     }
 
+    /// Whether `node`, which is on the item's route, is or was one of its owners.
+    fn has_owned(&self, _item: u32, _node: NodeId) -> bool {
+        true
+    }
+
     /// The nodes to go on with when all of those have failed, in an order that every node agrees on.
     fn further_nodes(&self, _item: u32) -> Vec<NodeId> {
         Vec::new()
@@ -66,6 +71,10 @@ impl<R: Routes + ?Sized> Routes for &R {
 
     fn may_read(&self, item: u32, node: NodeId) -> bool {
         R::may_read(self, item, node)
+    }
+
+    fn has_owned(&self, item: u32, node: NodeId) -> bool {
+        R::has_owned(self, item, node)
     }
 
     fn further_nodes(&self, item: u32) -> Vec<NodeId> {

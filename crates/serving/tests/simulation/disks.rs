@@ -20,7 +20,8 @@ pub struct Disk {
     held: BTreeMap<u32, u64>,
     protected: BTreeSet<u32>,
     asked: BTreeMap<u32, Asked>,
-    replica: Replica,
+    replica: Demand,
+    sought: BTreeMap<u32, Demand>,
     backlog: Backlog<u32>,
     /// Each copy under way, with its number and the bytes of the chunk that it is reading.
     copies: BTreeMap<u32, Copy>,
@@ -109,6 +110,11 @@ impl World {
         }
     }
 
+    pub fn note_sought(&mut self, node: usize, segment: u32) {
+        let now = self.instant();
+        self.nodes[node].disk.sought.entry(segment).or_default().note_call(now);
+    }
+
     pub fn note_asked_as_replica(&mut self, node: usize) {
         let now = self.instant();
         if self.nodes[node].disk.replica.note_call(now) {
@@ -157,6 +163,8 @@ impl World {
                 };
                 let has_copy = 2 * it.disk.held(segment) > bytes;
                 let role = Role::of(rank, tense, asked.is_some(), has_copy);
+                let is_sought = it.disk.sought.get(&segment).is_some_and(|it| it.is_needed(now));
+                let role = Role::of_sought(role, is_sought);
                 let is_receiver = is_new && layout.receivers(segment).contains(&id(node));
                 wanted.extend(Role::of_receiver(role, tense, is_receiver).map(want));
             }

@@ -99,6 +99,10 @@ impl Routes for QueryRoutes {
         self.layout.placement.nodes(item).take(length).chain(self.stand_in)
     }
 
+    fn has_owned(&self, item: u32, node: NodeId) -> bool {
+        self.layout.placement.has_owned(item, node)
+    }
+
     fn may_read(&self, item: u32, node: NodeId) -> bool {
         self.stand_in == Some(node) || self.layout.placement.may_read(item, node)
     }
@@ -504,6 +508,7 @@ impl World {
         let would_decline = self.knows_store_is_lost(node)
             || (!cold.is_empty() && !self.has_bug(Bug::NeverDeclines));
         if call.may_decline && would_decline {
+            cold.iter().for_each(|(_, segment)| self.note_sought(node, *segment));
             return Request { phase: Phase::Declining, ..request };
         }
         let reads = query.step() == Step::Rows || !cold.is_empty();
