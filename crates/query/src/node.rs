@@ -10,12 +10,13 @@ use lakepin_blocks::Patience;
 use lakepin_cluster::{Cluster, Handler, NodeCache};
 use lakepin_lake::Catalog;
 use lakepin_pages::Fetcher;
+use lakepin_serving::residency::BUSY_FROM;
 use lakepin_serving::routing::Router;
 use parking_lot::Mutex;
 
 use crate::activity::Books;
 use crate::admission::Admission;
-use crate::api::QueryError;
+use crate::api::{ErrorCode, QueryError};
 use crate::calls::{self, Peers, reply};
 use crate::coordinator::{self, Listings};
 use crate::encoder::Encoders;
@@ -106,6 +107,11 @@ impl Node {
         self.admission.cores.compute(is_brief, compute).await
     }
 
+    fn keeps_queries_waiting(&self) -> bool {
+        self.admission.wait_for_core() >= BUSY_FROM
+            && self.tables.all().iter().any(|table| table.share.is_relied_on())
+    }
+
     async fn answer(self: &Arc<Self>, call: Call) -> Result<Bytes> {
         match call {
             Call::StoreWait => Ok(reply(lakepin_lake::longest_store_wait())),
@@ -140,6 +146,9 @@ impl Node {
                 let table = self.tables.all().into_iter().find(|it| it.name == table);
                 let unopened = if self.tables.is_stuck() { Stock::Lacking } else { Stock::Coming };
                 Ok(reply(table.map_or(unopened, |table| table.share.stock_of(object))))
+            }
+            Call::Chunk { .. } if self.keeps_queries_waiting() => {
+                Err(ErrorCode::Overloaded.because("the node is too busy to send copies").into())
             }
             Call::Chunk { object, range } => Ok(chunk_for_peer(&self.cache, object, range).await),
             Call::KeyPage { list, number } => Ok(reply(self.key_lists.page(list, number)?)),

@@ -15,6 +15,7 @@ mod thread_clock;
 mod turns;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use foldhash::HashMap;
 use futures::future::BoxFuture;
@@ -155,6 +156,11 @@ impl Admission {
         }
     }
 
+    /// How long a call that comes now would wait for a core.
+    pub fn wait_for_core(&self) -> Duration {
+        self.lag.at(Instant::now()) + self.cores.backlog()
+    }
+
     /// Whether this node's recent light queries found the cores full.
     pub fn is_busy(&self) -> bool {
         self.state.lock().gate.occupancy(Lane::Light).is_congested
@@ -227,7 +233,7 @@ impl Drop for Ticket {
         bill.took = now - self.began.unwrap_or(now);
         (bill.is_answered, bill.found_no_room) =
             (self.ending == Ending::Answered, self.ending == Ending::Full);
-        let queued = own.queued + admission.lag.at(now) + admission.cores.backlog();
+        let queued = own.queued + admission.wait_for_core();
         bill.add_own(Timing { queued, ..own });
         admission.lanes.learn(self.shape, longest_piece, bill.is_answered);
         if self.began.is_some() {
@@ -239,8 +245,6 @@ impl Drop for Ticket {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use futures::FutureExt;
 
     use super::*;

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::stream::{FuturesUnordered, StreamExt};
 use lakepin_blocks::{Cache, ObjectId, ObjectRef};
 use lakepin_cluster::{NodeCache, NodeId};
-use lakepin_serving::residency::{Pace, Urgency};
+use lakepin_serving::residency::{BUSY_PEER_PAUSE, Pace, Urgency};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::sync::Semaphore;
@@ -93,7 +93,7 @@ impl Sources {
     /// wait for the first owner's, so that the bytes leave the store only once.
     pub async fn copy(&self, objects: &Objects, wanted: &Wanted) -> Result<()> {
         let Wanted { object, urgency, .. } = *wanted;
-        let holder = self.holder(objects, wanted).await?;
+        let holder = if urgency.asks_peers() { self.holder(objects, wanted).await? } else { None };
         tracing::debug!(object = %object.id, bytes = object.size(), ?urgency, ?holder, "copying");
         let holder = &Mutex::new(holder);
         let read = |chunk: Range<u64>| async move {
@@ -118,8 +118,8 @@ impl Sources {
         let mut outcome = Ok(None);
         while let Some((peer, stock)) = stocks.next().await {
             match stock {
-                Some(Stock::Whole) => return Ok(Some(peer)),
-                Some(Stock::Coming) if peer == wanted.route[0] && wanted.urgency.yields() => {
+                Some(Ok(Stock::Whole)) => return Ok(Some(peer)),
+                Some(Ok(Stock::Coming)) if peer == wanted.route[0] && wanted.urgency.yields() => {
                     outcome = Err(Failure::Cold(Vec::new()));
                 }
                 _ => {}
@@ -128,7 +128,7 @@ impl Sources {
         outcome
     }
 
-    /// A `holder` that fails once is not asked again.
+    /// A `holder` that fails once is not asked again, unless it is only busy.
     async fn read_peer(
         &self,
         holder: &Mutex<Option<NodeId>>,
@@ -137,18 +137,23 @@ impl Sources {
         urgency: Urgency,
     ) -> Option<Bytes> {
         let _turn = self.peer_turns[urgency as usize].acquire().await;
-        let peer = (*holder.lock())?;
-        let bytes = self
-            .ask::<Option<Bytes>>(peer, &Call::Chunk { object, range }, urgency)
-            .await
-            .flatten();
-        match &bytes {
-            Some(it) => {
-                metrics::counter!("lakepin_peer_read_bytes_total").increment(it.len() as u64)
+        let call = Call::Chunk { object, range };
+        loop {
+            let peer = (*holder.lock())?;
+            match self.ask::<Option<Bytes>>(peer, &call, urgency).await {
+                Some(Ok(Some(it))) => {
+                    metrics::counter!("lakepin_peer_read_bytes_total").increment(it.len() as u64);
+                    return Some(it);
+                }
+                Some(Err(failure)) if failure.is_overload() => {
+                    if !urgency.awaits_busy_peer(&self.peers.cluster.members()) {
+                        return None;
+                    }
+                    sleep(BUSY_PEER_PAUSE).await;
+                }
+                _ => *holder.lock() = None,
             }
-            None => *holder.lock() = None,
         }
-        bytes
     }
 
     /// A peer that gives many nodes their copies may seem silent, so what can wait gives it time.
@@ -157,11 +162,11 @@ impl Sources {
         peer: NodeId,
         call: &Call,
         urgency: Urgency,
-    ) -> Option<T> {
+    ) -> Option<Result<T>> {
         tokio::select! {
             biased;
             () = self.peers.cluster.suspected(peer), if !urgency.yields() => None,
-            reply = self.peers.call(peer, call) => reply.ok(),
+            reply = self.peers.call(peer, call) => Some(reply),
             () = sleep(PEER_WAIT) => None,
         }
     }
@@ -173,8 +178,7 @@ impl Sources {
                 let next = &mut self.resume_at.lock()[urgency as usize];
                 let turn = Instant::now().max(*next);
                 let cluster = &self.peers.cluster;
-                let (cores, members) = (cluster.size().cores, cluster.members());
-                *next = turn + urgency.least_time(bytes, cores, cluster.stage(), &members);
+                *next = turn + urgency.least_time(bytes, cluster.size().cores, cluster.stage());
                 turn
             };
             sleep_until(turn).await;

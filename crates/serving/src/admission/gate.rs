@@ -15,6 +15,9 @@ use super::window::Window;
 
 /// A line of this length is full, whatever holds it up.
 pub(super) const MOST_WAITING: usize = 2048;
+/// A line refuses queries only once it has stood while so many windows' worth of them ended. Until then
+/// the cause may pass: a burst, a node that is cold, or long work of other lanes that has yet to make way.
+const BURST_WINDOWS: usize = 4;
 
 /// Names a query. A later query has a higher number.
 pub type QueryId = u64;
@@ -51,6 +54,8 @@ struct Line {
     window: Window,
     running: usize,
     waiting: usize,
+    /// How many queries have ended since none was waiting.
+    stood_for: usize,
     clients: HashMap<ClientId, Share>,
     /// The clients that wait, in the order in which they are served.
     turns: BTreeSet<Turn>,
@@ -82,10 +87,12 @@ impl Gate {
     pub fn arrive(&mut self, id: QueryId, priority: Priority) -> Result<(), Refused> {
         let Priority { client, lane } = priority;
         let line = &mut self.lines[lane as usize];
-        let is_stuck = lane != Lane::Bulk && line.window.is_congested();
-        // A line holds one window's worth, so waiting doubles a query's time at most.
-        let longest =
-            if is_stuck { lane.fewest_waiting().max(line.window.size()) } else { MOST_WAITING };
+        let window = lane.fewest_waiting().max(line.window.size());
+        let is_stuck = lane != Lane::Bulk
+            && line.window.is_congested()
+            && line.stood_for >= BURST_WINDOWS * window;
+        // It then holds one window's worth, so waiting doubles a query's time at most.
+        let longest = if is_stuck { window } else { MOST_WAITING };
         if line.waiting >= longest && line.has_share_of(client, longest) {
             return Err(Refused);
         }
@@ -135,6 +142,7 @@ impl Line {
             window: Window::new(cores, lane),
             running: 0,
             waiting: 0,
+            stood_for: 0,
             clients: HashMap::default(),
             turns: BTreeSet::new(),
         }
@@ -171,6 +179,7 @@ impl Line {
         } else {
             self.window.steer(bill, pressure, self.running);
             self.running -= 1;
+            self.stood_for = if self.waiting == 0 { 0 } else { self.stood_for + 1 };
             self.change(client, |share| {
                 (share.running, share.cost) = (share.running - 1, bill.blended_into(share.cost));
             });

@@ -131,9 +131,7 @@ fn long_heavy_queries_are_not_replaced_while_light_ones_find_the_cores_full() {
     assert!(gate.admit().is_some());
 }
 
-/// Known bug H15.
 #[test]
-#[should_panic(expected = "Refused")]
 fn no_light_query_is_refused_while_another_clients_heavy_ones_fill_the_cores() {
     let mut gate = crowded_by_heavy_queries();
     for id in 200..400 {
@@ -142,9 +140,8 @@ fn no_light_query_is_refused_while_another_clients_heavy_ones_fill_the_cores() {
     }
 }
 
-/// Known bug H15. Few queries with huge bodies run at once, and the rest of their cost is in no lane.
+/// Few queries with huge bodies run at once, and the rest of their cost is in no lane.
 #[test]
-#[should_panic(expected = "Refused")]
 fn no_light_query_is_refused_beside_a_client_that_has_few_heavy_ones_running() {
     let mut gate = crowded_by_heavy_queries();
     (2..32).for_each(|id| gate.leave(id, &Bill::default()));

@@ -88,7 +88,7 @@ impl Window {
             let idleness = (1.0 - fullness.max(self.fullness).min(1.0)).powi(4);
             self.size *= 1.0 + weight * off_target.max(idleness);
         }
-        self.size = self.size.min(self.resting().max(2.0 * running as f64)).max(self.harmless());
+        self.size = self.size.min(self.resting().max(2.0 * self.busiest)).max(self.harmless());
     }
 
     /// Its size while a more urgent lane is congested. Long queries make way at once, since each

@@ -64,9 +64,10 @@ impl Asked {
 
     /// Whether the node at `rank` on the part's route should hold all its `bytes`. The second owner
     /// copies them only once the calls have lasted as long as that takes, since the first may just
-    /// have paused.
+    /// have paused. Later nodes wait longer, since they share the cold calls only until an earlier one is warm.
     pub fn is_worth_holding(&self, rank: usize, bytes: u64) -> bool {
-        rank != 1 || !self.was_cold || bytes as f64 <= COPY_RATE * self.lasted().as_secs_f64()
+        let copied = COPY_RATE * self.lasted().as_secs_f64();
+        rank == 0 || !self.was_cold || bytes as f64 * (rank + 1) as f64 / 2.0 <= copied
     }
 
     fn lasted(&self) -> Duration {
@@ -125,10 +126,10 @@ mod tests {
         let once = Asked::again(None, 1, start, true);
         assert!(once.is_worth_holding(1, 10 << 20) && !once.is_worth_holding(1, large));
         assert!(Asked::again(None, 1, start, false).is_worth_holding(1, large));
-        assert!(once.is_worth_holding(0, large) && once.is_worth_holding(2, large));
+        assert!(once.is_worth_holding(0, large) && !once.is_worth_holding(2, large));
         let thrice =
             (1..3).fold(once, |it, at| Asked::again(Some(it), 1, start + at * second, true));
-        assert!(thrice.is_worth_holding(1, large));
+        assert!(thrice.is_worth_holding(1, large) && !thrice.is_worth_holding(3, large));
         assert!(
             !Asked::again(Some(thrice), 1, start + 9 * second, true).is_worth_holding(1, large)
         );

@@ -82,16 +82,26 @@ impl Urgency {
         self >= Self::Later
     }
 
+    /// Whether such a copy may come from a peer. One that has what queries miss here is in trouble itself.
+    pub fn asks_peers(self) -> bool {
+        self != Self::Missed
+    }
+
+    /// Whether such a copy waits for a peer that is too busy to send it, and does not read the store.
+    /// While all the `members` start, the store has the first copies to give.
+    pub fn awaits_busy_peer(self, members: &Members) -> bool {
+        self == Self::Spare || self == Self::Later && !members.is_serving()
+    }
+
     /// The least time that a node with so many `cores` takes for so many `bytes` of such copies.
     /// Copying takes CPU time, and the node that a spare copy replaces may soon be back.
     ///
     /// A node that is joining has cores to spare, and its peers may be overloaded until it is warm. So
-    /// it goes twice as fast, if the `members` have two to send for each that joins.
-    pub fn least_time(self, bytes: u64, cores: u16, stage: Stage, members: &Members) -> Duration {
-        let has_two_senders = || 3 * members.count(Stage::Joining) <= members.iter().count();
+    /// it goes twice as fast.
+    pub fn least_time(self, bytes: u64, cores: u16, stage: Stage) -> Duration {
         let per_core_second = match self {
             Self::Missed | Self::Awaited => return Duration::ZERO,
-            Self::Later if stage == Stage::Joining && has_two_senders() => 128e6,
+            Self::Later if stage == Stage::Joining => 128e6,
             Self::Later => 64e6,
             Self::Spare => 16e6,
         };

@@ -34,11 +34,14 @@ pub struct View<'a> {
 
 impl View<'_> {
     pub(super) fn delay(&self, node: NodeId) -> Duration {
+        let lateness = || self.router.store_lateness(self.now);
         match (self.router.delay(node, self.now), (self.silent_since)(node)) {
             (queue, None) => queue,
             (queue, Some(since)) if queue > BUSY && self.now < since + COLD => queue.max(COLD),
+            // The later the store is, the more it costs to take a swamped node for a dead one.
+            (queue, Some(since)) if self.now < since + lateness() / 2 => queue.max(COLD),
             // However slow the store is, a cold node does better.
-            _ => ABSENT + 3 * self.router.store_lateness(self.now),
+            _ => ABSENT + 3 * lateness(),
         }
     }
 

@@ -129,14 +129,15 @@ fn the_first_node_with_room_on_its_disk_reads_the_store() {
 }
 
 #[test]
-fn a_late_store_keeps_calls_on_a_busy_warm_node_but_not_on_a_silent_one() {
-    for (lateness_s, is_silent, expected) in [(0, false, 2), (4, false, 1), (4, true, 2)] {
-        let mut rig = Rig::new();
+fn a_late_store_keeps_calls_on_a_busy_warm_node_but_not_on_one_that_stays_silent() {
+    let cases = [(0, None, 2), (4, None, 1), (0, Some(0), 2), (4, Some(0), 1), (4, Some(2), 2)];
+    for (lateness_s, silent_s, expected) in cases {
+        let mut rig = Rig { silent_for: Duration::from_secs(silent_s.unwrap_or(0)), ..Rig::new() };
         for (port, item) in (2..=4).cartesian_product([0, 1]) {
             rig.router.note_lack(node(port), ObjectId::derived(item), Lack::Copy, rig.now);
         }
         rig.router.note_late_read(Duration::from_secs(lateness_s), rig.now);
-        match is_silent {
+        match silent_s.is_some() {
             true => rig.silent.push(1),
             false => rig.router.note_delay(node(1), Duration::from_secs(2), rig.now),
         }

@@ -33,6 +33,8 @@ pub struct Disk {
     pub cold_bytes: u64,
     /// Whether some plan has found nothing missing but what the next version adds.
     pub has_its_share: bool,
+    /// The segments that it is to answer for, once it has planned with its peers and the store.
+    pub answers_for: Option<Vec<u32>>,
     /// When the copies of each urgency may go on.
     resume_at: BTreeMap<Urgency, Time>,
     ration: Ration,
@@ -54,6 +56,8 @@ struct Copy {
     chunk: u64,
     /// The peer that sends it. Once that has failed, the rest comes from the store.
     holder: Option<usize>,
+    /// Whether the chunk is from that peer, which refuses some if it is busy.
+    is_from_peer: bool,
 }
 
 impl Disk {
@@ -207,6 +211,8 @@ impl World {
         let is_member = self.nodes[node].members.contains(id(node));
         let (disk, mut jobs) = (&mut self.nodes[node].disk, Vec::new());
         disk.protected.clear();
+        let answered = planned.iter().filter(|(_, want, ..)| want.role <= Role::TakesOver);
+        disk.answers_for = (is_member && has_store).then(|| answered.map(|it| it.0).collect());
         for (key, want, urgency, granted) in planned {
             if want.role == Role::HasCopy && granted == 0 {
                 disk.held.remove(&key);
@@ -248,7 +254,7 @@ impl World {
     }
 
     fn start_copy(&mut self, node: usize, Job { key, urgency, .. }: Job<u32>) {
-        let route = self.route_of(node, key);
+        let route = if urgency.asks_peers() { self.route_of(node, key) } else { Vec::new() };
         let is_coming = |first: &usize| {
             self.reaches(node, *first) && self.nodes[*first].disk.protected.contains(&key)
         };
@@ -261,8 +267,14 @@ impl World {
         let asking = in_vain.max().filter(|_| holder.is_none()).unwrap_or(0);
         let disk = &mut self.nodes[node].disk;
         disk.copies_begun += 1;
-        let copy =
-            Copy { number: disk.copies_begun, urgency, offset: disk.held(key), chunk: 0, holder };
+        let copy = Copy {
+            number: disk.copies_begun,
+            urgency,
+            offset: disk.held(key),
+            chunk: 0,
+            holder,
+            is_from_peer: false,
+        };
         disk.copies.insert(key, copy);
         self.record.note_copies(disk.copies.len());
         self.pause_copy(node, key, asking);
@@ -270,14 +282,21 @@ impl World {
 
     fn pause_copy(&mut self, node: usize, segment: u32, time: Time) {
         let copy = self.nodes[node].disk.copies.get_mut(&segment).expect("it is under way");
-        copy.chunk = 0;
+        (copy.chunk, copy.is_from_peer) = (0, copy.holder.is_some());
         let copy = copy.number;
         self.after(time, node, NodeEvent::ChunkArrives { segment, copy });
     }
 
     fn read_chunk(&mut self, node: usize, segment: u32) {
-        let Some(copy) = self.nodes[node].disk.copies.get_mut(&segment) else { return };
-        let requests = match (copy.holder, copy.urgency) {
+        let Some(copy) = self.nodes[node].disk.copies.get(&segment) else { return };
+        let holder = copy.holder.filter(|peer| self.has_time_to_send(*peer));
+        let refusal = copy.holder.xor(holder).map_or(0, |it| self.nodes[it].cores.delay(self.now));
+        if holder != copy.holder && copy.urgency.awaits_busy_peer(&self.nodes[node].members) {
+            return self.pause_copy(node, segment, refusal + BUSY_PEER_PAUSE.as_micros() as Time);
+        }
+        let copy = self.nodes[node].disk.copies.get_mut(&segment).expect("it is under way");
+        copy.is_from_peer = holder.is_some();
+        let requests = match (holder, copy.urgency) {
             (Some(_), _) => 1,
             (None, Urgency::Missed) => 40,
             (None, Urgency::Spare) => 4,
@@ -285,12 +304,12 @@ impl World {
         };
         let left = self.table.sizes[segment as usize] - copy.offset;
         copy.chunk = left.min(requests * REQUEST_BYTES);
-        let Copy { chunk: bytes, urgency, number: copy, holder, .. } = *copy;
+        let Copy { chunk: bytes, urgency, number: copy, .. } = *copy;
         let mut delay = match holder {
             Some(peer) => self.read_peer((peer, node), segment, bytes),
             None => {
                 let turns = if urgency.yields() { self.take_turns(node, bytes) } else { 0 };
-                turns + self.read_store(node, segment, bytes, true)
+                refusal + turns + self.read_store(node, segment, bytes, true)
             }
         };
         let (cores, it) = (self.schedule.workload.cores() as u16, &mut self.nodes[node]);
@@ -300,7 +319,7 @@ impl World {
         if it.members.is_serving() {
             let resume_at = it.disk.resume_at.entry(urgency).or_default();
             *resume_at = self.now.max(*resume_at)
-                + urgency.least_time(bytes, cores, it.stage, &it.members).as_micros() as Time;
+                + urgency.least_time(bytes, cores, it.stage).as_micros() as Time;
             delay = delay.max(*resume_at - self.now);
         }
         self.after(delay, node, NodeEvent::ChunkArrives { segment, copy });
@@ -318,7 +337,7 @@ impl World {
             copy.holder = None;
             return self.pause_copy(node, segment, self.time_in_vain((peer, node), urgency));
         }
-        let has_come = has_store || holder.is_some();
+        let has_come = has_store || copy.is_from_peer;
         copy.offset += copy.chunk;
         let (bytes, is_whole) = (copy.chunk, copy.offset == self.table.sizes[segment as usize]);
         if has_come {

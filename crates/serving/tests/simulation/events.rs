@@ -125,16 +125,12 @@ fn after_all_restart_with_empty_disks_queries_fail_for_little_longer_than_one_co
     restart_all(20 * SECOND, Bug::NeverRations);
 }
 
-/// Known bug H68.
 #[test]
-#[should_panic(expected = " of 4:")]
 fn the_same_holds_for_a_restart_on_a_quicker_store() {
     restart_all(6 * SECOND, Bug::NeverAsksPeers);
 }
 
-/// Known bug H68.
 #[test]
-#[should_panic(expected = " of 4:")]
 fn a_zone_that_is_lost_beside_a_slow_store_fails_queries_for_no_longer_than_one_copy_takes() {
     const COPY: Time = 20 * SECOND;
     let schedules = clusters(|schedule| {

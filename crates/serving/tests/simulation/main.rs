@@ -25,20 +25,16 @@ use judge::Record;
 use schedule::{Bug, Cloud, SECOND, Schedule, Trouble, Workload};
 use world::World;
 
-/// Known bug H68.
-const FAILING_SEEDS: [u64; 3] = [60, 3678, 6147];
-
 fn run(schedule: &Schedule) -> Record {
     World::new(schedule.clone()).run()
 }
 
-/// Each must pass, or must fail if it is known to.
 fn check_seeds(seeds: &[u64]) {
-    let surprise = |&seed| {
+    let failure = |&seed| {
         let violations = run(&Schedule::new(seed)).violations();
-        (violations.is_empty() == FAILING_SEEDS.contains(&seed)).then_some((seed, violations))
+        (!violations.is_empty()).then_some((seed, violations))
     };
-    assert_eq!(Vec::from_par_iter(seeds.par_iter().filter_map(surprise)), []);
+    assert_eq!(Vec::from_par_iter(seeds.par_iter().filter_map(failure)), []);
 }
 
 fn variable(name: &str) -> Option<u64> {
@@ -59,9 +55,8 @@ fn memory_and_reads_stay_bounded_and_service_comes_back() {
             println!("at seed {seed}");
         }
         let violations = record.violations();
-        let is_expected = FAILING_SEEDS.contains(&seed) && variable("SCHEDULES").is_none();
-        let failure = (violations.is_empty() == is_expected)
-            .then(|| format!("seed {seed}, {schedule}: {violations:?}"));
+        let failure =
+            (!violations.is_empty()).then(|| format!("seed {seed}, {schedule}: {violations:?}"));
         (record.figures(), failure.inspect(|failure| println!("{failure}")))
     };
     let (figures, failures): (Vec<_>, Vec<_>) = seeds.par_bridge().map(judge).unzip();
@@ -188,13 +183,6 @@ fn the_p99_is_within_its_bound_in_every_burst() {
     assert_eq!((0..100).into_par_iter().find_any(misses), None, "this seed is over its bound");
 }
 
-/// Known bug H68.
-#[test]
-#[should_panic(expected = "without NeverDeclines")]
-fn a_cold_node_that_never_declines_is_caught() {
-    catch((Bug::NeverDeclines, 4, 1.7, vec![(Trouble::Dies, 0..1), (Trouble::LosesStore, 1..2)]));
-}
-
 #[test]
 fn a_seed_replays() {
     for schedule in (0..4).map(Schedule::new) {
@@ -208,6 +196,7 @@ fn planted_bugs_are_caught_on_schedules_that_pass_without_them() {
     use Trouble::*;
     let cases = [
         (Bug::CoordinatorsStandIn, 40, 1.7, vec![(Dies, 0..2), (Pauses, 2..4)]),
+        (Bug::NeverDeclines, 4, 1.7, vec![(Dies, 0..1), (LosesStore, 1..2)]),
         (Bug::EvictsPlanned, 6, 1.7, vec![(Dies, 0..1)]),
         (Bug::Reshuffles, 40, 2.3, vec![(Dies, 0..1), (Pauses, 1..2)]),
         (Bug::NeverForgets, 4, 2.3, vec![(Dies, 0..1)]),

@@ -36,6 +36,10 @@ impl World {
         while self.now >= self.operator.resumes_at && self.take_step() {
             self.operator.next_step += 1;
         }
+        for node in Vec::from_iter((0..self.nodes.len()).filter(|it| self.can_start_with_all(*it)))
+        {
+            self.nodes[node].takes_queries = true;
+        }
         let is_warm = |node: &usize| self.is_joining(*node) && self.nodes[*node].disk.has_its_share;
         self.reach(&Vec::from_iter((0..self.nodes.len()).filter(is_warm)), Stage::Serving);
         for (node, since) in std::mem::take(&mut self.operator.stopping) {
@@ -73,6 +77,13 @@ impl World {
             }
         }
         true
+    }
+
+    fn can_start_with_all(&self, node: usize) -> bool {
+        let has_all = |segments: &Vec<u32>| segments.iter().all(|it| !self.is_cold(node, *it));
+        self.is_joining(node)
+            && !self.nodes[node].members.is_serving()
+            && self.nodes[node].disk.answers_for.as_ref().is_some_and(has_all)
     }
 
     fn is_joining(&self, node: usize) -> bool {

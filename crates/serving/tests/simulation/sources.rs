@@ -1,6 +1,6 @@
 //! Where a copy's chunks come from, and what they cost the peer that sends them.
 
-use lakepin_serving::residency::{Pace, Urgency};
+use lakepin_serving::residency::{BUSY_FROM, Pace, Urgency};
 use lakepin_serving::routing::Routes;
 
 use crate::queries::SILENT_AFTER;
@@ -33,6 +33,10 @@ impl World {
         self.reaches(node, peer)
             && !self.is_cold(peer, segment)
             && self.nodes[peer].cores.delay(self.now) <= patience(urgency)
+    }
+
+    pub fn has_time_to_send(&self, peer: usize) -> bool {
+        self.nodes[peer].cores.lag() < BUSY_FROM.as_micros() as Time
     }
 
     /// How long `node` takes to learn that `peer` will send nothing.

@@ -75,6 +75,8 @@ pub struct Node {
     pub run: u32,
     pub stage: Stage,
     started_at: Time,
+    /// Whether it has had all that it answers for while the whole cluster was starting.
+    pub takes_queries: bool,
     troubles: Vec<(Trouble, Time)>,
     /// What a paused process has yet to see.
     pub held_back: Vec<NodeEvent>,
@@ -131,6 +133,7 @@ impl Node {
             run: 0,
             stage: Stage::Serving,
             started_at: 0,
+            takes_queries: false,
             troubles: Vec::new(),
             held_back: Vec::new(),
             members: members.clone(),
@@ -283,7 +286,10 @@ impl World {
     pub fn is_ready(&self, node: usize) -> bool {
         let (it, noticed) = (&self.nodes[node], self.now.saturating_sub(UNREADY_AFTER));
         let has_started = match it.stage {
-            Stage::Joining => !it.members.is_serving() && self.now > it.started_at + LONGEST_START,
+            Stage::Joining => {
+                it.takes_queries
+                    || !it.members.is_serving() && self.now > it.started_at + LONGEST_START
+            }
             stage => stage == Stage::Serving,
         };
         // The schedules without zones are the harsher for sending queries to cold nodes too.
