@@ -36,6 +36,13 @@ impl FadingMean {
         *self = Self { sum: sum + sample, count: Fading { value: count + 1.0, since: now } };
     }
 
+    /// Lets all samples so far count as no more than so many.
+    pub fn limit(&mut self, samples: f64) {
+        let share = (samples / self.count.value).min(1.0);
+        self.sum *= share;
+        self.count.value *= share;
+    }
+
     pub fn at(self, now: Instant, lifetime: Duration) -> f64 {
         let (sum, count) = self.faded(now, lifetime);
         sum / (count + 1.0)

@@ -22,6 +22,8 @@ const SLOWLY: f64 = 0.1;
 
 /// A host that stops its node in bursts keeps doing so, and a lucky call says nothing of that.
 const HOLD_UP_MEMORY: Duration = Duration::from_secs(10);
+/// A node's mean is of no more calls, so that its good past does not hide for long that stops have begun.
+const HOLD_UP_CALLS: f64 = 32.0;
 /// A round waits for its unluckiest call, which is held up for many times the mean.
 const WORST_PER_MEAN_HOLD_UP: f64 = 8.0;
 /// It is far less than a cold node would take.
@@ -117,6 +119,7 @@ impl Router {
     pub fn note_hold_up(&mut self, node: NodeId, held_up: Duration, now: Instant) {
         if node != self.me {
             let own = self.hold_ups.entry(node).or_insert(FadingMean::new(now));
+            own.limit(HOLD_UP_CALLS);
             for mean in [own, &mut self.usual_hold_up] {
                 mean.add(held_up.min(MOST_UNSTEADINESS).as_secs_f64(), now, HOLD_UP_MEMORY);
             }
