@@ -48,7 +48,7 @@ impl Planner {
                     },
                     Some(next) = older.recv() => rider = Some(next),
                     () = sleep(ANNOUNCE_AFTER), if served.is_some() => {
-                        self.announce(herald, &mut served, &mut replaces).await?;
+                        Box::pin(self.announce(herald, &mut served, &mut replaces)).await?;
                     }
                     () = self.superseded(replaces) => {
                         return Err(Error::Outdated("another planner has published".into()));
