@@ -54,7 +54,8 @@ struct Line {
     window: Window,
     running: usize,
     waiting: usize,
-    /// How many queries have ended since none was waiting.
+    /// The most that have waited since none did, and how many have ended while nearly as many did.
+    most_waiting: usize,
     stood_for: usize,
     clients: HashMap<ClientId, Share>,
     /// The clients that wait, in the order in which they are served.
@@ -142,6 +143,7 @@ impl Line {
             window: Window::new(cores, lane),
             running: 0,
             waiting: 0,
+            most_waiting: 0,
             stood_for: 0,
             clients: HashMap::default(),
             turns: BTreeSet::new(),
@@ -179,7 +181,7 @@ impl Line {
         } else {
             self.window.steer(bill, pressure, self.running);
             self.running -= 1;
-            self.stood_for = if self.waiting == 0 { 0 } else { self.stood_for + 1 };
+            self.note_departure();
             self.change(client, |share| {
                 (share.running, share.cost) = (share.running - 1, bill.blended_into(share.cost));
             });
@@ -187,6 +189,15 @@ impl Line {
         if self.clients.is_empty() {
             self.window.forget_queues();
         }
+    }
+
+    /// A line that is getting shorter is no sign of an overload.
+    fn note_departure(&mut self) {
+        if self.waiting == 0 {
+            (self.most_waiting, self.stood_for) = (0, 0);
+        }
+        self.most_waiting = self.most_waiting.max(self.waiting);
+        self.stood_for += usize::from(4 * self.waiting > 3 * self.most_waiting);
     }
 
     /// Changes a client's share, and keeps its turn up to date.
