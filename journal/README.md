@@ -110,6 +110,7 @@ at which it was written, even where its design is current. [The docs](../README.
 | [placement](placement.md) | Which node owns a segment | Its hashing is current, and its routing is replaced by [serving](serving.md) |
 | [handovers](handovers.md) | Zones, and nodes that join and leave | Current |
 | [room-and-rations](room-and-rations.md) | A lost zone on full disks, and cold queries on a slow store | Current |
+| [after-a-lost-zone](after-a-lost-zone.md) | What the survivors of a lost zone do to themselves, and a backlog that is announced | Current |
 | [unsteady-nodes](unsteady-nodes.md) | Nodes that lose time in bursts | Current |
 | [homes](homes.md) | A table on only some of a thousand nodes | Current |
 | [membership](membership.md) | How nodes find each other | Current, but [placement](placement.md) replaces its bound on load |

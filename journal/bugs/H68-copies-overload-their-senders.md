@@ -1,4 +1,4 @@
-# H68: copies from peers overload the nodes that send them (open)
+# H68: copies from peers overload the nodes that send them (fixed)
 
 **Found by** a model that checked the serving simulation, in which such copies had cost the sender nothing.
 
@@ -8,4 +8,7 @@ At half of the peak, a zone that returns empty beside a slow store fails queries
 **Cause.** A real node took 0.16 CPU seconds to send 102 MB to a peer, in each of three tries on a busy machine. It sends whatever it is asked for, however long its queue is, and after a fault the warm nodes are also the busiest.
 With that one cost taken out of the model, all six cases pass. The overload itself has not been shown on real nodes.
 
-**Tests.** In `crates/serving/tests/simulation`: the `FAILING_SEEDS`, and the tests that are marked H68.
+**Fix.** A node whose calls wait 10 ms for a core refuses chunks. A spare copy then waits, and any other takes that chunk from the store. A copy that queries are missing asks no peer at all, since a peer that has it must be in trouble itself.
+[The journal](../after-a-lost-zone.md) has what each change gains.
+
+**Tests.** Those seeds and schedules, in `crates/serving/tests/simulation`.

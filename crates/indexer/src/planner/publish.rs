@@ -1,6 +1,6 @@
 //! Publishes finished versions, as many at a time as the gap between publications brings together.
 
-use futures::future::join_all;
+use futures::future::{BoxFuture, join_all};
 use lakepin_blocks::ObjectRef;
 use lakepin_version::{Error as VersionError, Index, IndexState, Publication, Root};
 use tokio::sync::{mpsc, oneshot};
@@ -48,7 +48,7 @@ impl Planner {
                     },
                     Some(next) = older.recv() => rider = Some(next),
                     () = sleep(ANNOUNCE_AFTER), if served.is_some() => {
-                        Box::pin(self.announce(herald, &mut served, &mut replaces)).await?;
+                        self.announce(herald, &mut served, &mut replaces).await?;
                     }
                     () = self.superseded(replaces) => {
                         return Err(Error::Outdated("another planner has published".into()));
@@ -79,6 +79,15 @@ impl Planner {
         }
     }
 
+    /// A publication's future is large, and would take room several times in each caller's stack frame.
+    #[inline(never)]
+    fn send<'a>(
+        &'a self,
+        publication: Publication<'a>,
+    ) -> BoxFuture<'a, lakepin_version::Result<IndexState>> {
+        Box::pin(self.publisher.publish(publication))
+    }
+
     /// Publishes the `served` version again, if the `herald` has news for it.
     async fn announce(
         &self,
@@ -93,7 +102,7 @@ impl Planner {
         let Some(root) = root else { return Ok(()) };
         let current = Some(&root);
         let publication = Publication { current, replaces: *replaces, older: &[], repaired: &[] };
-        match self.publisher.publish(publication).await {
+        match self.send(publication).await {
             Ok(after) => (*served, *replaces) = (Some(root), after.current.map(|it| it.root)),
             // The served version was rolled back or is damaged, which the next one is to mend.
             Err(VersionError::Outdated(_) | VersionError::Collected(_)) => {}
@@ -148,7 +157,7 @@ impl Planner {
         let repaired: Vec<_> = older.iter().filter_map(|(_, repairs)| *repairs).collect();
         let older: Vec<_> = older.into_iter().map(|(root, _)| root).collect();
         let publication = Publication { current, replaces, older: &older, repaired: &repaired };
-        let published = self.publisher.publish(publication).await;
+        let published = self.send(publication).await;
         if let Err(VersionError::Collected(objects)) = &published {
             self.site.note_damage(objects.iter().copied());
         }

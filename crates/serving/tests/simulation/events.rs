@@ -117,7 +117,9 @@ fn restart_all(copy: Time, bug: Bug) {
         slow_the_store(schedule, copy);
         schedule.cloud.lasts = 3 * copy;
     });
-    check(&schedules, Some(bug), |record| is_back_within(record, copy * 3 / 2));
+    check(&schedules, Some(bug), |record| {
+        is_back_within(record, copy * 3 / 2) && record.copies_from_store() < 1.5
+    });
 }
 
 #[test]

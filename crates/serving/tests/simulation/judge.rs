@@ -18,6 +18,8 @@ pub struct Record {
     /// The bytes of the first version, and of every segment that was committed.
     index_bytes: u64,
     copied_bytes: u64,
+    /// Those of them that peers sent.
+    pub sent_bytes: u64,
     cold_bytes: u64,
     /// The nodes that have read each segment from the store, but for those that had lost their peers.
     readers: BTreeMap<u32, BTreeSet<usize>>,
@@ -136,6 +138,11 @@ impl Record {
     /// What queries read from the store, in multiples of the index.
     pub fn cold_reads(&self) -> f64 {
         self.cold_bytes as f64 / self.index_bytes as f64
+    }
+
+    /// The same for copies.
+    pub fn copies_from_store(&self) -> f64 {
+        (self.copied_bytes - self.sent_bytes) as f64 / self.index_bytes as f64
     }
 
     /// The seconds in which a query failed, or the p99 was over so many ms.

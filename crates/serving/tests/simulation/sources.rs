@@ -54,6 +54,7 @@ impl World {
     /// The judge counts such a read like one of the store.
     pub fn read_peer(&mut self, (peer, node): (usize, usize), segment: u32, bytes: u64) -> Time {
         self.record.note_read((node, false), segment, bytes, true);
+        self.record.sent_bytes += bytes;
         let working = self.interrupt(peer, bytes / SENT_BYTES_PER_CPU_US);
         let queue = |free_at: &mut Time| {
             *free_at = self.now.max(*free_at) + bytes / LINK_BYTES_PER_US;
