@@ -28,6 +28,10 @@ const MAP_BYTES_A_READ: u32 = 1 << 20;
 /// A mounted file takes this much memory, and so many times the stored size of its page map.
 const MOUNTED_FILE_BYTES: u64 = 1024;
 const MOUNTED_MAP_GROWTH: u64 = 6;
+/// Copying takes a read for each file and a block of the disk for each page. So the columns of over so
+/// many files stay in the store if those have fewer rows than this, and come in their vectors' wave.
+const MOST_COPIED_SMALL_FILES: u64 = 256;
+const SMALL_FILE_ROWS: u64 = 1024;
 
 /// The files of a segment. They are numbered from the newest, and a part of them is always the first.
 pub struct OwnedFiles {
@@ -160,8 +164,17 @@ impl OwnedFiles {
     /// What all their narrow columns take, if those that were never read take `bytes_per_row`.
     pub fn column_bytes(&self, bytes_per_row: f64) -> u64 {
         let Measured { bytes, rows, .. } = self.held.lock().measured;
-        let all_rows = self.list.get().map_or(self.segment.rows.into(), |list| list.rows);
-        bytes + (all_rows.saturating_sub(rows) as f64 * bytes_per_row) as u64
+        let unread_rows =
+            if self.are_worth_copying() { self.rows().saturating_sub(rows) } else { 0 };
+        bytes + (unread_rows as f64 * bytes_per_row) as u64
+    }
+
+    fn are_worth_copying(&self) -> bool {
+        self.count() as u64 <= MOST_COPIED_SMALL_FILES.max(self.rows() / SMALL_FILE_ROWS)
+    }
+
+    fn rows(&self) -> u64 {
+        self.list.get().map_or(self.segment.rows.into(), |list| list.rows)
     }
 
     /// Pins the page maps that fit in `bytes`, and no others. Returns how many may be unmounted.
@@ -212,6 +225,9 @@ impl OwnedFiles {
     /// Keeps on the disk the narrow columns that fit in the `granted` part of the `wanted` bytes.
     /// Returns the number of files that have room, unless all of them are copied.
     pub fn protect_columns(&self, granted: u64, wanted: u64, bytes_per_row: f64) -> Option<usize> {
+        if !self.are_worth_copying() {
+            return None;
+        }
         if !self.list.initialized() {
             let has_room =
                 granted >= wanted && self.held.lock().room_for_maps >= self.page_map_bytes();
