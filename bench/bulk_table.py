@@ -247,7 +247,9 @@ class BulkTable:
         if content == POSITIONS:
             bounds = bounds_of(FILE_PATH, [first[0].encode()] * 2, [])
         else:
-            ends = [int(end).to_bytes(8, "little") for end in (first.min(), first.max())]
+            ends = [
+                int(end).to_bytes(8, "little", signed=True) for end in (first.min(), first.max())
+            ]
             bounds = bounds_of(1, ends, [1] if content == EQUALITY else [])
         location = self.put(f"{folder}/{{}}.parquet", contents)
         return File(location, len(rows), len(contents), content, bounds)

@@ -199,7 +199,8 @@ def first_indexing(lake: Lake, args: argparse.Namespace) -> Json:
 
 def start_of_nodes(lake: Lake, count: int, head: Commit) -> Json:
     lake.stop_nodes()
-    started = lake.launch_nodes(count, 1, lake.args.threads)
+    # Sixteen nodes then have room for the table, and any others own nothing.
+    started = lake.launch_nodes(count, 2 * count, lake.args.threads)
     lake.wait_for(is_ready)
     lake.await_commit(head)
     seconds = round(time.monotonic() - started, 1)

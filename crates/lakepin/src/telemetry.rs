@@ -20,11 +20,12 @@ const BUCKETS_SECONDS: [f64; 18] = [
 ];
 const UPKEEP_PERIOD: Duration = Duration::from_secs(5);
 /// A counter that first appeared with an incident would show no increase for it, so these start at zero.
-const COUNTERS: [&str; 15] = [
+const COUNTERS: [&str; 16] = [
     "lakepin_calls_declined_total",
     "lakepin_catalog_reads_total",
     "lakepin_data_read_bytes_total",
     "lakepin_data_reads_total",
+    "lakepin_deleted_objects_total",
     "lakepin_directory_failures_total",
     "lakepin_index_read_bytes_total",
     "lakepin_index_reads_total",

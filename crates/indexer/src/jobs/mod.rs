@@ -18,6 +18,7 @@ mod scan;
 mod spill;
 mod supplement;
 mod tree;
+mod upgrade;
 
 pub use build::{Build, Built, Merge, RowsByFile, vectors_of};
 pub use bury::{Buried, Bury, KillBuried};
@@ -33,6 +34,7 @@ pub use sample::Recognise;
 pub use scan::{Piece, Surveyed};
 pub use supplement::{SupplementRun, SupplementSegment, SupplementShards, Supplemented};
 pub use tree::{Grow, Stage, Train, Trained, Written};
+pub use upgrade::Unshare;
 
 use std::sync::Arc;
 
@@ -60,6 +62,8 @@ const KEY_BYTES_PER_ROW: u64 = 48;
 const ROWS_A_RECORD: u64 = 8;
 /// What a build holds of each of its files.
 const BYTES_A_FILE: u64 = 2 << 10;
+/// About what a file takes in a list of format 4.
+pub const SHARED_BYTES_A_FILE: u64 = 120;
 
 /// What a task does. Each variant names the type of its value.
 #[derive(Clone, Serialize, Deserialize)]
@@ -120,6 +124,10 @@ pub enum Job {
     Bury(Bury),
     /// Masks the rows of those. Yields the segments' new entries.
     KillBuried(KillBuried),
+    /// Makes records from some lists of format 4. Yields their run, and the lists that are lost.
+    RecordShared(Vec<ObjectRef>),
+    /// Gives segments of format 4 lists of their own. Yields their new entries.
+    Unshare(Unshare),
 }
 
 impl Job {
@@ -154,6 +162,8 @@ impl Job {
             Self::MergeKeyFiles(_) => "merge key files",
             Self::Bury(_) => "bury",
             Self::KillBuried(_) => "kill the buried",
+            Self::RecordShared(_) => "record shared lists",
+            Self::Unshare(_) => "unshare",
         }
     }
 
@@ -166,6 +176,7 @@ impl Job {
                 | Self::Compare(_)
                 | Self::MergeKeyFiles(_)
                 | Self::Bury(_)
+                | Self::RecordShared(_)
         )
     }
 }
@@ -229,7 +240,12 @@ impl Task {
             Job::BuildRange(build) => build.range.rows,
             Job::Compare(compare) => compare.records() * ROWS_A_RECORD,
             Job::Bury(bury) => bury.files * ROWS_A_RECORD,
-            Job::Restore(segments) | Job::KillBuried(KillBuried { segments, .. }) => {
+            Job::RecordShared(lists) => {
+                lists.iter().map(|list| list.size() / SHARED_BYTES_A_FILE * ROWS_A_RECORD).sum()
+            }
+            Job::Restore(segments)
+            | Job::Unshare(Unshare { segments, .. })
+            | Job::KillBuried(KillBuried { segments, .. }) => {
                 segments.iter().map(Layout::cost).sum()
             }
             Job::MergeKeyFiles(merge) => merge.files,
@@ -306,6 +322,8 @@ impl Task {
                     Job::MergeKeyFiles(merge) => to_bytes(&merge.run(&context).await?),
                     Job::Bury(bury) => to_bytes(&bury.run(&context).await?),
                     Job::KillBuried(kill) => to_bytes(&kill.run(&context).await?),
+                    Job::RecordShared(lists) => to_bytes(&upgrade::record(&context, lists).await?),
+                    Job::Unshare(unshare) => to_bytes(&unshare.run(&context).await?),
                     Job::Sample(pieces) => {
                         to_bytes(&sample::fingerprints(&context, &pieces).await?)
                     }

@@ -16,7 +16,7 @@ use lakepin_version::{
 use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
 
-use super::files::{Files, Records};
+use super::files::{Files, Records, records_in};
 use super::key_notes::Notes;
 use super::ledger::{Ledger, Record};
 use super::sizes::Widths;
@@ -57,8 +57,6 @@ pub struct Contents {
     pub inventory: Inventory,
     /// Over the records of those files.
     pub totals: Totals,
-    /// The files of the segments of format 4, until a transition gives them lists.
-    pub unlisted: Arc<HashMap<ObjectId, Holdings>>,
     /// The live rows of all files that have gone since the version was read.
     pub gone_rows: u64,
     /// Those of the key index, as the ledger has them.
@@ -107,12 +105,14 @@ impl Contents {
         }
     }
 
-    /// Fills an empty ledger with `records`, and with the `items` of format 4.
-    pub fn restore(&mut self, records: Records, mut items: Vec<Item>) {
-        let slots = Item::take_slots(&mut items).into_iter();
-        let slots = slots.map(|(key, slot)| (key, [Slot::default(), slot])).collect();
-        self.refile(Filing::new(), records, &slots);
+    /// Takes the `items` of format 4, in the place of an empty inventory.
+    pub async fn restore(&mut self, mut items: Vec<Item>) -> Result<()> {
+        let slots = Item::take_slots(&mut items);
+        let filed = self.files.filed(slots.keys().copied().collect()).await?;
+        let slots = slots.into_iter().map(|(key, slot)| (key, [Slot::default(), slot])).collect();
+        self.refile(filed.clone(), records_in(&filed), &slots);
         self.list(self.totals.sums, items);
+        Ok(())
     }
 
     /// Takes `segments` in the place of none, with the `runs` of the ledger that tasks made for them.
@@ -344,7 +344,8 @@ mod tests {
         let records =
             "abc".chars().map(file).map(|it| (it.location.clone(), FileRecord::new(&it, 8)));
         let mut contents = Contents::default();
-        contents.restore(records.collect(), Vec::new());
+        contents.refile(Filing::new(), records.collect(), &HashMap::new());
+        contents.list(contents.totals.sums, Vec::new());
         let (maps, _) = PageMapRef::pack(&[(ObjectId::random(), Bytes::new())]);
         for files in segments {
             let mut entry = segment(files.iter().map(|(_, live)| *live as u32).sum());

@@ -11,27 +11,15 @@ use lakepin_version::{FileEntry, SegmentEntry};
 use super::tasks::Tasks;
 use super::{PARALLEL_READS, Planner};
 use crate::jobs::{Built, Layout, Piece, RowsByFile};
-use crate::plan::contents::{Contents, Holdings};
+use crate::plan::contents::Holdings;
 use crate::{Error, Result};
 
 /// Files by their locations.
 pub type ByLocation<'a> = HashMap<&'a str, &'a LiveFile>;
 
 impl Planner {
-    /// The files of a segment of `contents`.
-    pub(super) async fn files_of(
-        &self,
-        contents: &Contents,
-        entry: &SegmentEntry,
-    ) -> Result<Vec<FileEntry>> {
-        match contents.unlisted.get(&entry.segment.id) {
-            Some(files) => Ok(files.iter().map(|(entry, _)| entry.clone()).collect()),
-            None => self.site.files_of(entry).await,
-        }
-    }
-
     /// Where a segment's live rows lie.
-    pub(super) async fn layout_of(&self, entry: &SegmentEntry) -> Result<Layout> {
+    async fn layout_of(&self, entry: &SegmentEntry) -> Result<Layout> {
         let (entry, mut objects) = (entry.clone(), Vec::new());
         for object in Layout::objects(&entry) {
             objects.push((object.id, self.site.get_verified(object).await?));
@@ -68,22 +56,10 @@ impl Tasks {
         stream::iter(writes).buffer_unordered(PARALLEL_READS).try_collect().await
     }
 
-    /// Lists the files of the segments that `contents` have from format 4.
-    pub async fn list_unlisted(&self, contents: &mut Contents) -> Result<()> {
-        let (unlisted, mut writes) = (std::mem::take(&mut contents.unlisted), Vec::new());
-        for entry in &mut contents.segments {
-            if let Some(files) = unlisted.get(&entry.segment.id) {
-                writes.push(self.list(entry, files.clone()));
-            }
-        }
-        stream::iter(writes).buffer_unordered(PARALLEL_READS).try_collect().await
-    }
-
-    /// These `segments` of `contents`, with new lists in which some files are `restated`. Each comes
+    /// These `segments`, with new lists in which some files are `restated`. Each comes
     /// with its live rows by file.
     pub async fn restate(
         &self,
-        contents: &Contents,
         segments: Vec<SegmentEntry>,
         restated: &ByLocation<'_>,
     ) -> Result<Vec<(SegmentEntry, RowsByFile)>> {
@@ -91,7 +67,7 @@ impl Tasks {
         let restate = |mut entry: SegmentEntry| async move {
             let (layout, mut listed) = tokio::try_join!(
                 self.planner.layout_of(&entry),
-                self.planner.files_of(contents, &entry)
+                self.planner.site.files_of(&entry)
             )?;
             for FileEntry { file, .. } in &mut listed {
                 if let Some(now) = restated.get(&*file.location) {

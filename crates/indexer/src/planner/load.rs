@@ -56,19 +56,14 @@ impl Planner {
                 distrust_files_of(&self.site, &mut contents, &lost).await?;
                 contents
             }
-            None if root.shared_lists.is_empty() => {
-                let (contents, batch) = restore::from_lists(self, &root, segments).await?;
+            ledger => {
+                let (contents, batch) = restore::from_lists(self, &root, segments, ledger).await?;
                 batches.push(batch);
                 contents
             }
-            ledger => {
-                restore::from_format_4(self, &root, segments, ledger.filter(|_| lost.is_empty()))
-                    .await?
-            }
         };
         if !damaged.is_empty() {
-            let searches =
-                contents.segments.iter().map(|entry| self.unmapped(&contents, entry, &damaged));
+            let searches = contents.segments.iter().map(|entry| self.unmapped(entry, &damaged));
             let unmapped =
                 stream::iter(searches.collect_vec()).buffered(PARALLEL_READS).try_concat().await?;
             unmapped.into_iter().for_each(|file| contents.inventory.distrust(&file));
@@ -105,7 +100,6 @@ impl Planner {
     /// The files of a segment whose page maps lie in `damaged` packs.
     async fn unmapped(
         &self,
-        contents: &Contents,
         entry: &SegmentEntry,
         damaged: &HashSet<ObjectId>,
     ) -> Result<Vec<Arc<str>>> {
@@ -115,7 +109,7 @@ impl Planner {
                 return Ok(Vec::new());
             }
         }
-        let files = self.files_of(contents, entry).await?.into_iter();
+        let files = self.site.files_of(entry).await?.into_iter();
         Ok(files
             .filter(|it| damaged.contains(&it.page_map.pack.id))
             .map(|it| it.file.location)

@@ -9,7 +9,6 @@ use lakepin_version::{PageMapRef, SegmentEntry};
 use super::version::PlannedVersion;
 use super::{PARALLEL_READS, Planner};
 use crate::Result;
-use crate::plan::contents::Contents;
 use crate::plan::shape::Shape;
 
 const PARALLEL_SEGMENTS: usize = 8;
@@ -31,20 +30,17 @@ impl Planner {
         }
         // Only the files can tell whether any has a column by a name that has come or gone.
         let segments = version.contents.segments.iter();
-        let verdicts = segments
-            .map(|entry| self.is_read_alike(&version.contents, entry, [&old, &new]))
-            .collect_vec();
+        let verdicts = segments.map(|entry| self.is_read_alike(entry, [&old, &new])).collect_vec();
         stream::iter(verdicts).buffer_unordered(PARALLEL_SEGMENTS).try_all(std::future::ready).await
     }
 
     async fn is_read_alike(
         &self,
-        contents: &Contents,
         entry: &SegmentEntry,
         [old, new]: [&Projection; 2],
     ) -> Result<bool> {
         let mut maps: Vec<PageMapRef> =
-            self.files_of(contents, entry).await?.iter().map(|it| it.page_map).collect();
+            self.site.files_of(entry).await?.iter().map(|it| it.page_map).collect();
         // A file whose page map is damaged is indexed again anyway.
         maps.retain(|map| !self.site.damaged.borrow().contains(&map.pack.id));
         let mut verdicts = Vec::new();

@@ -100,8 +100,7 @@ impl Tasks {
         let in_main: HashSet<_> = has.segments.iter().map(|entry| entry.segment.id).collect();
         let candidates =
             staged.holders(records.values()).into_iter().map(|(entry, _)| entry).collect_vec();
-        let lists =
-            candidates.iter().map(|entry| self.planner.files_of(staged, entry)).collect_vec();
+        let lists = candidates.iter().map(|entry| self.planner.site.files_of(entry)).collect_vec();
         let lists: Vec<_> = stream::iter(lists).buffered(PARALLEL_HEADERS).try_collect().await?;
         let mut holders = candidates.iter().zip(&lists).collect_vec();
         // A segment that cannot be borrowed rules out its files, and they their other segments.
@@ -122,7 +121,7 @@ impl Tasks {
             return Ok(Built::default());
         }
         let (segments, files): (Vec<_>, _) =
-            self.restate(staged, segments, wanted).await?.into_iter().unzip();
+            self.restate(segments, wanted).await?.into_iter().unzip();
         let read = async |entry: SegmentEntry| {
             self.vectors_of(&entry).await.map(|v| (entry.segment.id, v))
         };

@@ -134,7 +134,6 @@ impl Prepared {
             keys.forget(&tasks.planner.site, &diff.replaced, &target),
         )?;
         let mut draft = Draft { contents: base.clone(), records: records_in(&before), tasks };
-        tasks.list_unlisted(&mut draft.contents).await?;
         draft.contents.begin(&diff, target);
 
         let lost = if surveyed.is_empty() { diff.removed.clone() } else { BTreeSet::new() };
@@ -218,7 +217,7 @@ impl Draft<'_> {
         }
         let holders = self.contents.holders(restated.keys().map(|at| &self.records[*at]));
         let holders = holders.into_iter().map(|(entry, _)| entry).collect();
-        let relisted = self.tasks.restate(&self.contents, holders, &restated).await?;
+        let relisted = self.tasks.restate(holders, &restated).await?;
         self.contents.update_segments(relisted.into_iter().map(|(entry, _)| entry));
         Ok(revived)
     }

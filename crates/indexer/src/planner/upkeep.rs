@@ -94,6 +94,10 @@ impl Planner {
     async fn collect(&self, collector: &mut Collector) -> Result<()> {
         if let Some(collected) = collector.collect(&self.exchange.unpublished()).await? {
             tracing::debug!(collected.deleted, collected.condemned, "cleaned up");
+            let table = self.site.table().name.to_string();
+            metrics::gauge!("lakepin_condemned_objects", "table" => table)
+                .set(collected.condemned as f64);
+            metrics::counter!("lakepin_deleted_objects_total").increment(collected.deleted as u64);
             self.site.note_damage(collected.lost);
         }
         Ok(())

@@ -128,7 +128,6 @@ impl Leap {
         // An earlier planner may have done tasks that this one will ask for only much later.
         let _inheriting = tasks.planner.exchange.inherit();
         let mut contents = base.clone();
-        tasks.list_unlisted(&mut contents).await?;
         if !contents.inventory.is_empty() {
             return self.take_steps(contents, keys, tasks).await;
         }
