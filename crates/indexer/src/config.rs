@@ -22,8 +22,8 @@ pub struct IndexerConfig {
     /// How many data files a planner holds at a time, in place of the usual numbers. It lets tests
     /// treat a small table as a large one.
     pub files_in_memory: Option<usize>,
-    /// Segments are sized as for a table of at least so many rows. It lets benchmarks build the
-    /// segments of a table that fits no single machine.
+    /// Segments and trees are built as for a table of at least so many rows. It lets benchmarks rehearse
+    /// a table that fits no single machine.
     pub least_table_rows: u64,
 }
 

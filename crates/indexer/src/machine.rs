@@ -126,7 +126,7 @@ fn huge_page_mib(memory_bytes: u64) -> u32 {
 /// Admits tasks while they fit, and runs them off the async threads.
 pub struct Machine {
     files_in_memory: Option<usize>,
-    /// Segments are sized as for a table of at least so many rows.
+    /// Segments and trees are built as for a table of at least so many rows.
     pub least_table_rows: u64,
     /// How many cores its tasks keep busy.
     pub cores: usize,

@@ -20,7 +20,16 @@ use crate::jobs::{Enter, MergeShards, Train};
 const CELL_ROWS: u64 = 64;
 /// One task enters no more rows, so that many indexers share a large table.
 const MOST_ENTERED_ROWS: u64 = 16_000_000;
-/// A shard is no larger, for the same reason.
+/// One task trains the whole tree of up to so many rows, which takes it a few CPU minutes.
+const MOST_TRAINED_ROWS: u64 = 1_500_000_000;
+/// Of a larger table it takes this share of the usual sample, which gives a sixteenth of the groups.
+const FIRST_SAMPLE_SHARE: u64 = 48;
+/// Many tasks then grow the tree. One gathers from no more rows than this,
+const MOST_GATHERED_ROWS: u64 = 256_000_000;
+/// and at least so many move its groups, unless their points would take less than this each.
+const LEAST_GROWING_PARTS: u64 = 32;
+const LEAST_PART_BYTES: u64 = 16 << 20;
+/// A shard is no larger, so that many share a merge.
 const MOST_SHARD_BYTES: u64 = 384 << 20;
 /// A merge holds its inputs, their codes once more, and its output while that grows.
 pub const MERGE_MEMORY_FACTOR: u64 = 4;
@@ -113,16 +122,21 @@ pub struct Sizing {
 }
 
 impl Sizing {
-    /// A sample from segments all over the table.
+    /// A sample from segments all over the table, which is treated as one of at least `least_rows`.
     pub fn train(
         self,
         column: VectorColumn,
         dimensions: usize,
         segments: &[SegmentEntry],
+        least_rows: u64,
     ) -> Train {
         let (rows, cell_bytes) = (rows_of(segments), 2 * dimensions.next_multiple_of(64) as u64);
         let cells = rows.div_ceil(CELL_ROWS);
-        let wanted = Trainer::wanted_cells(cells).min(self.memory_bytes / cell_bytes).max(1);
+        let share = if rows.max(least_rows) > MOST_TRAINED_ROWS { FIRST_SAMPLE_SHARE } else { 1 };
+        let part_bytes =
+            (gathered_bytes(rows, dimensions) / LEAST_GROWING_PARTS).max(LEAST_PART_BYTES);
+        let wanted =
+            (Trainer::wanted_cells(cells) / share).min(self.memory_bytes / cell_bytes).max(1);
         let sampled =
             segments.iter().step_by((cells / wanted / 2).max(1) as usize).cloned().collect_vec();
         Train {
@@ -131,7 +145,7 @@ impl Sizing {
             share: wanted as f64 / rows_of(&sampled).div_ceil(CELL_ROWS) as f64,
             segments: sampled,
             rows,
-            part_bytes: self.shard_bytes(),
+            part_bytes: self.shard_bytes().min(part_bytes),
             memory_bytes: wanted * cell_bytes,
         }
     }
@@ -139,7 +153,8 @@ impl Sizing {
     /// The segments of each task that gathers points for a tree's growth.
     pub fn gather(self, dimensions: usize, segments: &[SegmentEntry]) -> Vec<Vec<SegmentEntry>> {
         let bytes = |entry: &SegmentEntry| gathered_bytes(entry.rows.into(), dimensions);
-        groups(segments, bytes, self.shard_bytes()).collect()
+        let most_bytes = self.shard_bytes().min(gathered_bytes(MOST_GATHERED_ROWS, dimensions));
+        groups(segments, bytes, most_bytes).collect()
     }
 
     /// Their levels are cut as the one that they will merge into.
@@ -254,6 +269,15 @@ mod tests {
         };
         assert!(plan(2, 1_000_000).is_empty() && plan(300, 100).is_empty());
         assert_eq!([plan(20, 1_000_000), plan(300, 1_000)], [[Step::Train], [Step::Train]]);
+    }
+
+    #[test]
+    fn many_tasks_train_the_tree_of_ten_billion_rows() {
+        let (sizing, column) = (Sizing { memory_bytes: 4 << 30 }, directory(Vec::new()).column);
+        let segments = (0..2500).map(|_| segment(4_000_000)).collect_vec();
+        let sample = |count: usize| sizing.train(column, 64, &segments[..count], 0).memory_bytes;
+        assert!(sample(2500) < sample(250));
+        assert!(sizing.gather(64, &segments).iter().all(|lot| rows_of(lot) <= MOST_GATHERED_ROWS));
     }
 
     #[test]

@@ -18,8 +18,9 @@ pub async fn train(
     dimensions: usize,
     segments: &[SegmentEntry],
 ) -> Result<CellDirectory> {
+    let least_rows = tasks.planner.site.machine.least_table_rows;
     let trained: Option<_> =
-        tasks.run(Job::Train(sizing.train(column, dimensions, segments))).await?;
+        tasks.run(Job::Train(sizing.train(column, dimensions, segments, least_rows))).await?;
     let Trained { mut tree, stripes, most_copies, growth } =
         trained.ok_or_else(|| Error::Refused("the sample has no vectors".into()))?;
     for (growth, round) in growth.into_iter().cycle().zip(0..Growth::ROUNDS) {

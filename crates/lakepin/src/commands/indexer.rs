@@ -26,7 +26,7 @@ pub struct Args {
     /// The least time between two commits to a table. Less than the default crowds writers: for tests
     #[arg(long, value_name = "MS", hide = true)]
     commit_gap_ms: Option<u64>,
-    /// Size segments as for a table of at least this many rows: for benchmarks
+    /// Build segments and trees as for a table of at least this many rows: for benchmarks
     #[arg(long, value_name = "ROWS", default_value_t = 0, hide = true)]
     least_table_rows: u64,
 }
