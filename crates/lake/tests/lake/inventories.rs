@@ -162,7 +162,12 @@ async fn diffs_between_any_two_snapshots_lead_to_what_a_full_scan_finds() {
                 1 => rows.keys().take(1).for_each(|file| inventory.distrust(file)),
                 _ => {}
             }
-            let manifests = table.manifests(snapshot).await.unwrap();
+            let mut manifests = table.manifests(snapshot).await.unwrap();
+            // With a manifest that is listed twice, a diff does without those that have gone.
+            for manifest in manifests.clone().into_iter().filter(|_| seed >= 24) {
+                let has_no_data = table.entries_once(&manifest).await.unwrap().files.is_empty();
+                manifests.extend(has_no_data.then_some(manifest));
+            }
             let (diff, target) =
                 inventory.diff(&table, &manifests, u64::MAX).await.unwrap().unwrap();
             apply(&diff, &target, &table, &mut rows).await;
@@ -174,7 +179,7 @@ async fn diffs_between_any_two_snapshots_lead_to_what_a_full_scan_finds() {
             inventory = target;
         }
     };
-    futures::future::join_all((0..24).map(run)).await;
+    futures::future::join_all((0..36).map(run)).await;
 }
 
 #[tokio::test]
