@@ -8,9 +8,9 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::channel::mpsc::{UnboundedReceiver, UnboundedSender, unbounded};
 use futures::future::try_join_all;
+use futures::{FutureExt, StreamExt};
 use itertools::Itertools;
 use lakepin_lake::{Inventory, Manifest, Table};
 use lakepin_version::{Definition, Root};
@@ -218,7 +218,11 @@ impl Pipeline {
                     batches.extend(Tidier::adopt(finished?, &mut version.contents));
                 }
                 Some(finished) = coverer.next() => {
-                    batches.extend(Coverer::adopt(finished?, &mut version.contents));
+                    // Hundreds end together after a first indexing, and each version holds a whole root.
+                    let others = std::iter::from_fn(|| coverer.next().now_or_never().flatten());
+                    for finished in [finished].into_iter().chain(others) {
+                        batches.extend(Coverer::adopt(finished?, &mut version.contents));
+                    }
                 }
                 Some(finished) = registrar.next() => {
                     batches.extend(registrar.adopt(finished?, &mut version.contents));
