@@ -84,6 +84,7 @@ at which it was written, even where its design is current. [The docs](../README.
 | [merges](merges.md) | When and how segments are merged | Current, as amended by [keeping-up-with-ingest](keeping-up-with-ingest.md) |
 | [row-map](row-map.md) | How row maps are stored | Current |
 | [many-files](many-files.md) | Lists of files, packs and the paged ledger, for very many data files | Current |
+| [ten-billion](ten-billion.md) | The plan and the predictions for ten billion rows on 250 machines | Current |
 | [row-matching](row-matching.md) | Recognising a row after a compaction | Current |
 | [supplements](supplements.md) | Adding a column without building the others again | Current |
 | [column-signatures](column-signatures.md) | When a schema change makes a segment unusable | Current |

@@ -31,7 +31,7 @@ A build held all its codes, and then a copy of them in the object. So 16M rows o
 | Upload in parts while building | Not built. An upload would stay open for minutes, so each killed task would leave parts in the bucket |
 | Write cells as their batches end, and move every 256 MiB to a temporary file | Chosen. The store sees what it saw before, and a small segment never touches the disk |
 
-Each row below is one segment of the reference table, with its text and eight filter columns. The indexer was patched to choose segments of that size.
+Each row below is one segment of the reference table, with its text and eight filter columns.
 
 | Rows and dimensions | Peak memory |
 |---|---|
@@ -40,7 +40,10 @@ Each row below is one segment of the reference table, with its text and eight fi
 | 4M of 768 | 1.85 GB |
 | 16M of 32 | 4.41 GB |
 
-The slope is 267 bytes a row, which gives 5.1 GB for 16M rows of 768 dimensions. The planner's estimate is 7.7 GB, which fits in half of 16 GiB. That segment itself was not built, for want of disk.
-To build it, make `segment_rows` in `crates/indexer/src/plan/sizes.rs` return 32M, since only a table of a billion rows gets such segments, and run
-`LAKEPIN_MEMORY=16GiB bench/reference.py BINARY --rows 16000000 --dimensions 768 --nodes 1 --rate 20`. That takes about 75 GB of disk, or 30 GB if the table names hard links to one file.
+The slope is 267 bytes a row, which gives 5.1 GB for 16M rows of 768 dimensions. The planner's estimate is 7.7 GB, which fits in half of 16 GiB.
+
+That segment has since been built, by `indexer --memory 16GiB --least-table-rows 30000000000`, in one run on a busy machine. Its 15,999,600 rows lay in 39,999 files, which were hard links to 5,000, so each row occurred eight times.
+It took 225 s and 375 CPU s, the indexer peaked at 5.1 GB, and the object has 8.6 GB. A node with `--cache-memory 3GB` was ready after 11 s, and peaked at 3.8 GB.
+None of 217 queries failed, and the 82 that were checked against a full scan were right, with a recall of 0.99.
+
 Only the first vector column goes to the file, since each column's cells must lie together.
