@@ -119,6 +119,7 @@ fn roots_and_file_lists() {
         }],
         cells: Vec::new(),
         coming_cells: Vec::new(),
+        coming_runs: Vec::new(),
         defaults: None,
         declared_as_written: Default::default(),
         key_runs: vec![vec![object; 2]],

@@ -3,9 +3,12 @@
 
 use std::sync::Arc;
 
+use futures::FutureExt;
 use lakepin_version::RunEntry;
+use tokio::time::sleep;
 
 use super::chores::{Chores, Ended};
+use super::merger::notice;
 use super::tasks::Tasks;
 use crate::Result;
 use crate::jobs::Job;
@@ -15,12 +18,18 @@ use crate::plan::cover::{Limits, covers};
 use crate::plan::roster::Roster;
 use crate::work::Batch;
 
+const WHAT: &str = "build a run of the directory";
+
 /// The runs that are being built.
 #[derive(Default)]
-pub struct Coverer(Chores<Arc<Batch>, Vec<RunEntry>>);
+pub struct Coverer {
+    chores: Chores<Tasks, Vec<RunEntry>>,
+    /// Those that are finished, and wait for query nodes to copy them.
+    pub announced: Vec<RunEntry>,
+}
 
 /// A job that has ended. Its inputs are segments, or the outlines of the runs that it replaces.
-pub type Finished = Ended<Arc<Batch>, Vec<RunEntry>>;
+pub type Finished = Ended<Tasks, Vec<RunEntry>>;
 
 impl Coverer {
     /// Starts the jobs that `runs` need for `roster`, each with `new_tasks`. Says whether there are any.
@@ -30,31 +39,44 @@ impl Coverer {
         runs: &[RunEntry],
         new_tasks: impl Fn(Urgency) -> Tasks,
     ) -> bool {
-        let (sizing, before) = (new_tasks(Urgency::Background), self.0.count());
+        let (sizing, before) = (new_tasks(Urgency::Background), self.chores.count());
         let limits = Limits::of(sizing.planner.site.machine.task_memory_bytes(), &sizing.shape);
-        for job in covers(roster, runs, self.0.busy(), limits) {
+        for job in covers(roster, runs, self.chores.busy(), limits) {
             let runs = job.runs.iter().map(|run| run.outline.id);
             let inputs = runs.chain(job.segments.iter().map(|it| it.segment.id)).collect();
             let merged_rows = job.runs.iter().map(|run| roster.rows(&run.segments)).sum();
             let tasks = new_tasks(Urgency::of_directory(merged_rows));
-            let batch = tasks.batch.clone();
-            let work = async move { tasks.run(Job::Cover(job)).await };
-            self.0.start("build a run of the directory", inputs, batch, work);
+            let own_tasks = tasks.clone();
+            let work = async move { own_tasks.run(Job::Cover(job)).await };
+            self.chores.start(WHAT, inputs, tasks, work);
         }
-        self.0.count() > before
+        self.chores.count() > before
     }
 
     /// The next job to end, or `None` if none is under way.
     pub async fn next(&mut self) -> Option<Result<Finished>> {
-        self.0.next().await
+        self.chores.next().await
     }
 
     /// Puts new runs into `contents` in place of their inputs, and returns the batch to publish them with.
-    pub fn adopt(finished: Finished, contents: &mut Arc<Contents>) -> Option<Arc<Batch>> {
-        let Ended { inputs, plan: batch, made } = finished;
-        let (made, runs) = (made?, &mut Arc::make_mut(contents).runs);
+    /// A large run is first only announced, since queries would read the store until it is copied.
+    pub fn adopt(
+        &mut self,
+        finished: Finished,
+        contents: &mut Arc<Contents>,
+    ) -> Option<Arc<Batch>> {
+        let Ended { inputs, plan: tasks, made } = finished;
+        let made = made?;
+        let was_announced = self.announced.extract_if(.., |it| made.contains(it)).count() > 0;
+        let bytes = made.iter().map(|run| run.body.size()).max().unwrap_or(0);
+        if let Some(notice) = notice(&tasks, bytes).filter(|_| !was_announced) {
+            self.announced.extend_from_slice(&made);
+            self.chores.start(WHAT, inputs, tasks, sleep(notice).map(|()| Ok(made)));
+            return None;
+        }
+        let runs = &mut Arc::make_mut(contents).runs;
         runs.retain(|old| !inputs.contains(&old.outline.id));
         runs.extend(made);
-        Some(batch)
+        Some(tasks.batch)
     }
 }

@@ -220,8 +220,8 @@ impl Pipeline {
                 Some(finished) = coverer.next() => {
                     // Hundreds end together after a first indexing, and each version holds a whole root.
                     let others = std::iter::from_fn(|| coverer.next().now_or_never().flatten());
-                    for finished in [finished].into_iter().chain(others) {
-                        batches.extend(Coverer::adopt(finished?, &mut version.contents));
+                    for finished in [finished].into_iter().chain(others).collect_vec() {
+                        batches.extend(coverer.adopt(finished?, &mut version.contents));
                     }
                 }
                 Some(finished) = registrar.next() => {
@@ -242,7 +242,9 @@ impl Pipeline {
             key_merger.start(&keys, || tasks(&version, Urgency::Background));
             if version.root.coming != merger.announced
                 || version.root.coming_cells != registrar.announced
+                || version.root.coming_runs != coverer.announced
             {
+                version.root.coming_runs = coverer.announced.clone();
                 version.root.coming_cells = registrar.announced.clone();
                 version.root.coming = merger.announced.clone();
                 if batches.is_empty() {

@@ -15,6 +15,8 @@ pub enum Kind {
     AfterMerges,
     /// The runs of the root's directory.
     Run,
+    /// The runs as they will be with those that the root announces, if it announces any.
+    ComingRun,
     /// The copies of the stripes of its directories of cells.
     Stripe,
     /// The same for the levels that it announces.
@@ -35,6 +37,7 @@ impl Kind {
     pub(super) fn placed_like(self) -> Self {
         match self {
             Self::AfterMerges => Self::Segment,
+            Self::ComingRun => Self::Run,
             Self::ComingStripe => Self::Stripe,
             served => served,
         }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use foldhash::HashSet;
 use futures::future::try_join_all;
 use lakepin_cells::Shard;
 use lakepin_directory::LiveRows;
@@ -69,12 +70,24 @@ impl Version {
     /// its segments are live, and where they lie.
     pub fn companions(&self, part: &Part) -> Vec<Part> {
         let Part::Run { body, .. } = part else { return Vec::new() };
-        let segments = self.directory.segments_posted_in(body.id);
+        let announced =
+            self.root.coming_runs.iter().filter(|it| it.body == *body && it.posting_bytes > 0);
+        let announced: HashSet<_> = announced.flat_map(|run| run.segments.iter()).collect();
+        let all = (0..).zip(&self.root.segments).take_while(|_| !announced.is_empty());
+        let coming =
+            all.filter(|(_, it)| announced.contains(&it.segment.id)).map(|(index, _)| index);
+        let segments = self.directory.segments_posted_in(body.id).chain(coming);
         let rows = |index: u32| Part::LiveRows {
             run: *body,
             of: self.root.segments[index as usize].clone(),
         };
         segments.filter(|_| !self.root.columns.texts.is_empty()).map(rows).collect()
+    }
+
+    /// Whether `part` is of no version yet, but is announced for a later one.
+    pub fn announces(&self, part: &Part) -> bool {
+        self.root.coming.iter().any(|it| it.merged.segment.id == part.id())
+            || self.root.coming_runs.iter().any(|it| it.body.id == part.id())
     }
 
     /// The run at this index in the root.

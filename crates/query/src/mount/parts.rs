@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
+use foldhash::HashSet;
 use itertools::Itertools;
 use lakepin_blocks::{ObjectId, ObjectRef};
 use lakepin_cluster::Members;
 use lakepin_serving::placement::Placement;
 use lakepin_serving::spread::Spread;
-use lakepin_version::{Root, SegmentEntry};
+use lakepin_version::{Root, RunEntry, SegmentEntry};
 use parking_lot::Mutex;
 
 use super::recent::Recent;
@@ -46,15 +47,14 @@ impl Parts {
         let stripes = |cells| StripeCopy::of(index, cells).into_iter().map(Part::Stripe).collect();
         let list: Vec<_> = match kind {
             Kind::Segment => root.segments.iter().cloned().map(Part::Segment).collect(),
-            Kind::Run => root
-                .runs
-                .iter()
-                .map(|it| Part::Run {
-                    outline: it.outline,
-                    body: it.body,
-                    supplements: it.supplements.clone(),
-                })
-                .collect(),
+            Kind::Run => root.runs.iter().map(Part::of_run).collect(),
+            Kind::ComingRun if root.coming_runs.is_empty() => Vec::new(),
+            Kind::ComingRun => {
+                let covered: HashSet<_> =
+                    root.coming_runs.iter().flat_map(|it| it.segments.iter()).collect();
+                let stays = |run: &&RunEntry| !run.segments.iter().any(|it| covered.contains(it));
+                root.runs.iter().filter(stays).chain(&root.coming_runs).map(Part::of_run).collect()
+            }
             Kind::Stripe => stripes(&root.cells),
             Kind::ComingStripe => stripes(&root.coming_cells),
             Kind::AfterMerges if root.coming.is_empty() => Vec::new(),
@@ -84,6 +84,10 @@ impl Parts {
 }
 
 impl Part {
+    fn of_run(run: &RunEntry) -> Self {
+        Self::Run { outline: run.outline, body: run.body, supplements: run.supplements.clone() }
+    }
+
     /// The name that decides its owners.
     pub fn id(&self) -> ObjectId {
         match self {

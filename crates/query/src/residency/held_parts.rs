@@ -21,8 +21,6 @@ use crate::mount::{Kind, MountedSegment, Objects, OpenFile, Part, Pin, Version};
 
 /// A node that answers for this many rows has enough in memory to fill huge pages.
 const HUGE_PAGES_FROM_ROWS: u64 = 250_000;
-/// A version does not wait for the copy of a larger run, since queries can do without.
-const AWAITED_RUN_BYTES: u64 = 64 << 20;
 /// A mounted header takes about this much of its stored bytes.
 const MOUNTED_PERCENT: u64 = 150;
 
@@ -120,13 +118,12 @@ impl HeldParts {
         let me = self.objects.peers.cluster.me();
         let is_joining = self.objects.peers.cluster.stage() == Stage::Joining;
         let objects = self.parts.iter().flat_map(|&(ref part, role, urgency, ref route)| {
-            let is_slow = matches!(part, Part::Run { body, .. } if body.size() > AWAITED_RUN_BYTES);
             let is_whole =
                 !matches!(part, Part::Stripe(_)) || route.iter().take(OWNERS).contains(&me);
             let old_objects = &old_objects;
             let wanted = move |object: ObjectRef| {
                 // A version waits only for the objects that it adds.
-                let can_wait = is_slow || old_objects.contains(&object.id);
+                let can_wait = old_objects.contains(&object.id);
                 let urgency =
                     if can_wait && urgency == Urgency::Awaited { Urgency::Later } else { urgency };
                 let urgency = urgency.of_copy(role, is_joining);
@@ -281,8 +278,6 @@ impl Drop for HeldParts {
 
 /// The parts on whose routes this node stands, the newest first, with its rank on each.
 fn share_of(version: &Version, tense: Tense) -> Vec<Stake> {
-    let is_merged =
-        |part: &Part| version.root.coming.iter().any(|it| it.merged.segment.id == part.id());
     let mut share = Vec::new();
     for &kind in Kind::VARIANTS {
         let placement = version.placement(kind);
@@ -291,16 +286,17 @@ fn share_of(version: &Version, tense: Tense) -> Vec<Stake> {
             let first = first_copy(version.parts(kind), index);
             let (route, is_further_copy) = (placement.nodes(first).collect(), first != index);
             let is_receiver = !is_further_copy && rank < placement.receivers(index).count();
+            let tense = match tense {
+                _ if Kind::served().contains(&kind) => tense,
+                Tense::Current if kind == Kind::ComingStripe || version.announces(&part) => {
+                    Tense::Coming
+                }
+                _ => continue,
+            };
             let stake = Stake { part, rank, tense, route, is_further_copy, is_receiver };
-            if Kind::served().contains(&kind) {
-                let companions = version.companions(&stake.part).into_iter();
-                share.extend(companions.map(|part| Stake { part, ..stake.clone() }));
-                share.push(stake);
-            } else if tense == Tense::Current
-                && (kind == Kind::ComingStripe || is_merged(&stake.part))
-            {
-                share.push(Stake { tense: Tense::Coming, ..stake });
-            }
+            let companions = version.companions(&stake.part).into_iter();
+            share.extend(companions.map(|part| Stake { part, ..stake.clone() }));
+            share.push(stake);
         }
     }
     share

@@ -78,6 +78,8 @@ pub struct Root {
     /// Large levels that later versions' directories will probably have. They are announced as
     /// `coming` merges are.
     pub coming_cells: Vec<CellDirectory>,
+    /// The same for large runs. Each replaces those with which it shares a segment.
+    pub coming_runs: Vec<RunEntry>,
     /// The columns of `snapshot_schema` that it should be searched by, in their order. Its segments
     /// may lack one that was dropped or changed since.
     pub declared_as_written: Option<Columns>,
@@ -259,6 +261,7 @@ impl Root {
             runs: Vec::new(),
             cells: Vec::new(),
             coming_cells: Vec::new(),
+            coming_runs: Vec::new(),
             defaults: Some(definition.defaults_served(
                 metadata,
                 written_with,

@@ -111,6 +111,7 @@ impl TryFrom<Root> for super::Root {
             strays: old.strays,
             cells: each(old.cells),
             coming_cells: each(old.coming_cells),
+            coming_runs: Vec::new(),
             declared_as_written: old.declared_as_written,
             defaults: None,
         })
