@@ -69,9 +69,11 @@ impl Graph {
     ) -> Result<Reach> {
         let every_root = roots.iter().copied().chain(safe).collect_vec();
         self.read(store, &every_root, |root| NamedObjects::of_root(&root)).await?;
-        let safe_lists: HashSet<_> = self.lists_of(safe.as_slice()).into_iter().collect();
-        let lists = roots.iter().flat_map(|root| self.lists_of(&[*root])).counts();
-        let new_lists = lists.keys().filter(|list| !safe_lists.contains(list));
+        // They are read in the roots' order, so that a simulation replays.
+        let safe_lists = self.lists_of(safe.as_slice());
+        let named = roots.iter().flat_map(|root| self.lists_of(&[*root])).collect_vec();
+        let (lists, old) = (named.iter().counts(), HashSet::<_>::from_iter(&safe_lists));
+        let new_lists = named.iter().unique().filter(|list| !old.contains(list));
         // The packs of a new list that are not new mostly come from a list that some root lacks.
         let replaced = safe_lists.iter().filter(|list| lists.get(list) != Some(&roots.len()));
         let differing = new_lists.clone().chain(replaced.clone()).copied().collect_vec();
