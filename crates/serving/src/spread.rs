@@ -112,6 +112,11 @@ impl Spread {
         &self.seats
     }
 
+    /// Whether `node` is in one of the groups.
+    pub fn has_seat(&self, node: NodeId) -> bool {
+        !self.home.contains(node) && self.members.contains(node)
+    }
+
     pub(crate) fn seat_of(&self, node: NodeId) -> Option<usize> {
         self.seated.iter().position(|nodes| nodes.contains(&node))
     }
@@ -218,6 +223,9 @@ mod tests {
         let moved =
             most.members.nodes().iter().filter(|it| all.seat_of(**it) != most.seat_of(**it));
         assert!(moved.count() < 90);
+        for &node in all.members.nodes() {
+            assert_eq!(most.has_seat(node), most.seat_of(node).is_some());
+        }
         assert!(most.seated.iter().all(|nodes| (55..=56).contains(&nodes.len())));
     }
 }

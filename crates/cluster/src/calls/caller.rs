@@ -23,7 +23,8 @@ use super::wire::check_size;
 use crate::{Members, NodeId};
 
 /// The clock stops when no peer has owed anything for this many ticks, so an idle node does not wake.
-const RESTING_AFTER_TICKS: u32 = 8;
+/// Among many nodes each calls seldom, and every further tick would add to the cost of each query.
+const RESTING_AFTER_TICKS: u32 = 2;
 
 pub(crate) struct Caller {
     credentials: Credentials,

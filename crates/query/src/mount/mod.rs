@@ -80,6 +80,7 @@ pub struct Version {
     live_rows: Vec<OnceLock<Arc<LiveRows>>>,
     lowest_addresses: OnceCell<Arc<LowestAddresses>>,
     parts: [Parts; Kind::COUNT],
+    spread: Mutex<Option<Arc<Spread>>>,
     projections: Mutex<HashMap<Selection, Projection>>,
     /// Ancestors too old for the root to name, which queries have asked about.
     old_ancestors: Mutex<VecDeque<i64>>,
@@ -107,6 +108,7 @@ impl Version {
             }),
             root,
             objects: objects.clone(),
+            spread: Mutex::default(),
             projections: Mutex::default(),
             old_ancestors: Mutex::default(),
         }))
@@ -187,12 +189,22 @@ impl Version {
         self.parts[kind as usize].placement(&members, || self.spread(&members), latest)
     }
 
+    /// Whether this node is in one of the table's groups. Every call asks that, so it places no parts.
+    pub fn seats_this_node(&self) -> bool {
+        let cluster = &self.objects.peers.cluster;
+        self.spread(&cluster.members()).has_seat(cluster.me())
+    }
+
     fn spread(&self, members: &Arc<Members>) -> Arc<Spread> {
+        let mut own = self.spread.lock();
+        if let Some(spread) = own.as_ref().filter(|it| Arc::ptr_eq(it.members(), members)) {
+            return spread.clone();
+        }
         // The nodes that rank highest for the bare name watch the catalog.
         let (table, mut known) =
             (ObjectId::derived(("home", &self.name.table)), self.objects.spread.lock());
         let spread = Spread::new(members, table, self.root.index_bytes, known.take());
-        known.insert(spread).clone()
+        own.insert(known.insert(spread).clone()).clone()
     }
 
     /// Notes the owners of the served version, which will still be warm when others replace them.

@@ -183,7 +183,7 @@ impl Share {
         };
         let parts: Vec<_> =
             recent.unchecked(indexes, at).into_iter().map(check).collect::<Result<_>>()?;
-        if !parts.is_empty() && version.placement(kind).has_seat(self.objects.peers.cluster.me()) {
+        if !parts.is_empty() && version.seats_this_node() {
             self.note_asked_as_replica(at);
         }
         if may_decline {

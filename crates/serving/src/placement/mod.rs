@@ -191,11 +191,6 @@ impl Placement {
         (0..self.parts.len() as u32).filter(|index| self.seat_of(*index) == Some(seat)).collect()
     }
 
-    /// Whether `node` is in one of the groups.
-    pub fn has_seat(&self, node: NodeId) -> bool {
-        self.spread.seat_of(node).is_some()
-    }
-
     fn seat_of(&self, index: u32) -> Option<usize> {
         Some(self.on_seats.as_ref()?.parts[index as usize].route[0] as usize)
     }

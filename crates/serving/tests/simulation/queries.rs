@@ -498,7 +498,7 @@ impl World {
 
     /// Decides what to do with a new call.
     fn take(&mut self, node: usize, request: Request) -> Request {
-        if self.nodes[node].layout.placement.has_seat(id(node))
+        if self.nodes[node].layout.placement.spread().is_some_and(|it| it.has_seat(id(node)))
             && !self.has_bug(Bug::NeverReplicates)
         {
             self.note_asked_as_replica(node);
