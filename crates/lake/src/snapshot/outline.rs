@@ -77,6 +77,11 @@ impl Extent {
         Self { partitions: few_partitions(partitions), ..all }
     }
 
+    /// Whether it is of a manifest from format 4, whose rows are not known.
+    pub fn is_guessed(&self) -> bool {
+        self.oldest == i64::MIN
+    }
+
     /// False only if `delete` removes no row of these files.
     pub fn may_lose_rows_to(&self, delete: &Delete) -> bool {
         let is_in_scope = match (&delete.scope, &self.partitions) {

@@ -99,6 +99,9 @@ impl KeyReader {
 async fn round(keying: Keying<'_>, inventory: &Inventory) -> Result<bool> {
     let Keying { keys, kind, tasks, .. } = &keying;
     let (site, mut backlogs) = (&tasks.planner.site, 0.0);
+    // Tasks are cut by rows.
+    let guessed = keying.unkeyed(inventory, Extent::is_guessed);
+    keying.note_bounds(guessed.into_iter().map(|(manifest, _)| manifest).collect()).await?;
     let mut manifests = keying.unkeyed(inventory, |_| true);
     manifests.retain(|(_, Extent { files, rows, .. })| {
         let is_taken = backlogs < BACKLOGS_A_ROUND as f64;

@@ -95,7 +95,7 @@ impl Keying<'_> {
     }
 
     /// Has tasks find the bounds of the keys in those of `manifests` that have no note.
-    async fn note_bounds(&self, mut manifests: Vec<&Manifest>) -> Result<()> {
+    pub async fn note_bounds(&self, mut manifests: Vec<&Manifest>) -> Result<()> {
         let notes = self.keys.state.lock().notes.clone();
         manifests.retain(|manifest| notes.unkeyed(&self.kind, manifest).is_none());
         let listed = self.tasks.outline(&manifests, &self.kind.fields).await?;
