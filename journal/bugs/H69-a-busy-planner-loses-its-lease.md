@@ -9,5 +9,6 @@
 **Fix.** Planners compute on threads of their own. Their sockets stay with the first threads, or a heartbeat could wait for a connection that a busy thread drives.
 
 The first form of that made indexers abort with a stack overflow, but only in the real binary. The planner's future was 400 KB, and its copies had already taken most of a thread's 2 MiB. Its parts are now boxed, and those threads have 8 MiB.
+A stopped planner was also dropped on those threads, which have no timers, so a catalog's connection panicked on its way back to the pool. It is now dropped in the first threads' context.
 
 **Test.** `a_planner_that_computes_holds_up_no_heartbeat`. The benchmark reports `new_planners` for each commit.

@@ -176,7 +176,13 @@ impl Machine {
         &self,
         work: impl Future<Output = T> + Send + 'static,
     ) -> AbortOnDropHandle<T> {
-        let work = TokioContext::new(Box::pin(work).in_current_span(), Handle::current());
+        let (work, callers) = (Box::pin(work).in_current_span(), Handle::current());
+        // What it holds may start tasks when it is dropped, as a catalog's connection does.
+        let mut work = scopeguard::guard((work, callers.clone()), |(work, callers)| {
+            let _context = callers.enter();
+            drop(work);
+        });
+        let work = async move { TokioContext::new(&mut work.0, callers).await };
         AbortOnDropHandle::new(self.planners.0.spawn(work))
     }
 
@@ -319,6 +325,18 @@ mod tests {
         has_begun.await.unwrap();
         beat.send(()).unwrap();
         planning.await.unwrap().unwrap();
+    }
+
+    #[tokio::test]
+    async fn a_planner_that_is_stopped_leaves_its_last_tasks_to_the_callers_threads() {
+        let (machine, (sender, context)) = (two_cores(), oneshot::channel());
+        let held =
+            scopeguard::guard(sender, |sender| _ = sender.send(Handle::current().runtime_flavor()));
+        drop(machine.plan(async move {
+            std::future::pending::<()>().await;
+            drop(held);
+        }));
+        assert_eq!(context.await.unwrap(), runtime::RuntimeFlavor::CurrentThread);
     }
 
     #[test]
