@@ -176,10 +176,14 @@ impl Draft {
     }
 
     fn push(&mut self, file: u32, positions: &[u64], columns: &[ArrayRef]) -> Result<()> {
-        self.builder.push_rows(positions.len(), columns)?;
+        let (pushed, fingerprints) = rayon::join(
+            || self.builder.push_rows(positions.len(), columns),
+            || fingerprint::of_rows(&self.fields, columns, positions.len()),
+        );
+        pushed?;
         self.spill.relieve(&mut self.builder)?;
         self.places.extend(positions.iter().map(|position| (file, *position)));
-        self.fingerprints.extend(fingerprint::of_rows(&self.fields, columns, positions.len())?);
+        self.fingerprints.extend(fingerprints?);
         Ok(())
     }
 

@@ -79,15 +79,6 @@ vectorised! {
 }
 
 vectorised! {
-    /// Writes `values` less `other` to `out`.
-    pub(super) fn difference(values: &[f32], other: &[f32], out: &mut [f32]) {
-        for ((out, value), other) in out.iter_mut().zip(values).zip(other) {
-            *out = value - other;
-        }
-    }
-}
-
-vectorised! {
     pub(super) fn subtract(values: &mut [f32], other: &[f32]) {
         for (value, other) in values.iter_mut().zip(other) {
             *value -= other;

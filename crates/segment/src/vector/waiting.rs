@@ -1,11 +1,11 @@
 //! The rotated rows of a batch that is not full yet. Large batches wait in a temporary file.
 
-use std::fs::File;
 use std::io::{self, Read, Seek, SeekFrom, Write};
 
 use itertools::Itertools;
+use tempfile::SpooledTempFile;
 
-use super::floats::{difference, median};
+use super::floats::{median, subtract};
 use super::metric::{Metric, norm};
 
 /// A batch of fewer bytes than this never reaches the disk.
@@ -17,7 +17,7 @@ const SAMPLE_ROWS: usize = 256;
 pub(super) struct Waiting {
     pub width: usize,
     pub arrivals: Vec<u32>,
-    file: Option<File>,
+    file: SpooledTempFile,
     /// The last rows, which are not in the file.
     piece: Vec<f32>,
     /// Rows drawn evenly from all so far, each with its distance from the row before it.
@@ -30,7 +30,7 @@ impl Waiting {
         Self {
             width,
             arrivals: Vec::new(),
-            file: None,
+            file: SpooledTempFile::new(SPILL_FROM_BYTES),
             piece: Vec::new(),
             sample: Vec::new(),
             rng: fastrand::Rng::with_seed(0),
@@ -52,10 +52,6 @@ impl Waiting {
                 self.sample.swap_remove(slot);
             }
         }
-        if self.file.is_none() && size_of_val(&self.piece[..]) >= SPILL_FROM_BYTES {
-            let file = self.file.insert(tempfile::tempfile()?);
-            file.write_all(bytemuck::cast_slice(&std::mem::take(&mut self.piece)))?;
-        }
         if self.piece.len() >= PIECE_VALUES { self.flush() } else { Ok(()) }
     }
 
@@ -63,18 +59,6 @@ impl Waiting {
     /// stands for all of them, until new rows take its places.
     pub fn retain(&mut self, wanted: impl Fn(usize) -> bool) -> io::Result<()> {
         self.flush()?;
-        let Self { width, arrivals, file, piece, .. } = self;
-        let Some(file) = file else {
-            let mut kept = 0;
-            for row in (0..arrivals.len()).filter(|&row| wanted(row)) {
-                piece.copy_within(row * *width..(row + 1) * *width, kept * *width);
-                arrivals[kept] = arrivals[row];
-                kept += 1;
-            }
-            piece.truncate(kept * *width);
-            arrivals.truncate(kept);
-            return Ok(());
-        };
         let row_bytes = self.width * size_of::<f32>();
         let start_of = |row: usize| SeekFrom::Start((row * row_bytes) as u64);
         let (rows, rows_a_piece) = (self.arrivals.len(), PIECE_VALUES.div_ceil(self.width));
@@ -83,19 +67,19 @@ impl Waiting {
         for first in (first_wanted..rows).step_by(rows_a_piece) {
             let (some, before) = (first..rows.min(first + rows_a_piece), kept);
             piece.resize(some.len() * row_bytes, 0);
-            file.seek(start_of(first))?;
-            file.read_exact(&mut piece)?;
+            self.file.seek(start_of(first))?;
+            self.file.read_exact(&mut piece)?;
             for row in some.filter(|&row| wanted(row)) {
                 let from = (row - first) * row_bytes;
                 piece.copy_within(from..from + row_bytes, (kept - before) * row_bytes);
                 self.arrivals[kept] = self.arrivals[row];
                 kept += 1;
             }
-            file.seek(start_of(before))?;
-            file.write_all(&piece[..(kept - before) * row_bytes])?;
+            self.file.seek(start_of(before))?;
+            self.file.write_all(&piece[..(kept - before) * row_bytes])?;
         }
         self.arrivals.truncate(kept);
-        file.seek(start_of(kept)).map(drop)
+        self.file.seek(start_of(kept)).map(drop)
     }
 
     /// Whether most rows are much nearer to the one before than to another at random.
@@ -106,10 +90,8 @@ impl Waiting {
     }
 
     fn flush(&mut self) -> io::Result<()> {
-        if let Some(file) = &mut self.file {
-            file.write_all(bytemuck::cast_slice(&self.piece))?;
-            self.piece.clear();
-        }
+        self.file.write_all(bytemuck::cast_slice(&self.piece))?;
+        self.piece.clear();
         Ok(())
     }
 
@@ -120,24 +102,16 @@ impl Waiting {
         mut visit: impl FnMut(usize, &mut [f32]),
     ) -> io::Result<()> {
         self.flush()?;
-        let mut centred = vec![0.0; self.width];
-        let mut show = |first: usize, rows: &[f32]| {
-            for (index, row) in (first..).zip(rows.chunks_exact(centred.len())) {
-                difference(row, centre, &mut centred);
-                visit(index, &mut centred);
-            }
-        };
-        let Some(file) = &mut self.file else {
-            show(0, &self.piece);
-            return Ok(());
-        };
-        file.rewind()?;
+        self.file.rewind()?;
         let (rows, mut piece) = (self.arrivals.len(), Vec::new());
         let rows_a_piece = PIECE_VALUES.div_ceil(self.width);
         for first in (0..rows).step_by(rows_a_piece) {
             piece.resize(rows_a_piece.min(rows - first) * self.width, 0.0);
-            file.read_exact(bytemuck::cast_slice_mut(&mut piece))?;
-            show(first, &piece);
+            self.file.read_exact(bytemuck::cast_slice_mut(&mut piece))?;
+            for (index, row) in (first..).zip(piece.chunks_exact_mut(self.width)) {
+                subtract(row, centre);
+                visit(index, row);
+            }
         }
         Ok(())
     }
@@ -173,7 +147,7 @@ mod tests {
             for row in 0..rows as u32 {
                 waiting.push(row, |values| values.fill(row as f32 + centre)).unwrap();
             }
-            assert!(waiting.file.is_some() && waiting.is_ordered());
+            assert!(waiting.file.is_rolled() && waiting.is_ordered());
             let mut seen = Vec::new();
             waiting.replay(&vec![centre; width], |_, row| seen.push(row[width - 1])).unwrap();
             assert_eq!(seen, (0..rows).map(|row| row as f32).collect_vec());
@@ -183,14 +157,8 @@ mod tests {
 
     #[test]
     fn rows_that_are_kept_come_back_before_the_new_ones() {
-        keep_some_rows(None);
-        keep_some_rows(Some(tempfile::tempfile().unwrap()));
-    }
-
-    fn keep_some_rows(file: Option<File>) {
-        let (mut waiting, is_kept) = (Waiting { file, ..Waiting::new(1024) }, |row: usize| {
-            row > 70 && !row.is_multiple_of(3)
-        });
+        let (mut waiting, is_kept) =
+            (Waiting::new(1024), |row: usize| row > 70 && !row.is_multiple_of(3));
         for row in 0..500 {
             if row == 400 {
                 waiting.retain(is_kept).unwrap();
