@@ -2,11 +2,18 @@
 
 use super::simd::WIDTH_STEP;
 
+/// With AVX-512, so many values stay in registers for all of their steps.
+#[cfg(target_arch = "x86_64")]
+const WIDE_BLOCK: usize = 256;
+
 /// Transforms a power of two of `values`, at least 64. It is not scaled.
 pub fn hadamard(values: &mut [f32]) {
     #[cfg(target_arch = "x86_64")]
-    if is_x86_feature_detected!("avx2") {
+    if values.len() >= WIDE_BLOCK && is_x86_feature_detected!("avx512f") {
         // SAFETY: the processor has the feature that the function is compiled for.
+        return unsafe { with_avx512(values) };
+    } else if is_x86_feature_detected!("avx2") {
+        // SAFETY: as above.
         return unsafe { with_avx2(values) };
     }
     plain(values);
@@ -65,6 +72,40 @@ fn with_avx2(values: &mut [f32]) {
         *block = cast([a, b, c, d, e, f, g, h]);
     }
     steps_from(WIDTH_STEP, values);
+}
+
+#[cfg(target_arch = "x86_64")]
+#[target_feature(enable = "avx512f")]
+fn with_avx512(values: &mut [f32]) {
+    use std::arch::x86_64::*;
+
+    use bytemuck::cast;
+
+    let mix = |own, other, highs| _mm512_mask_sub_ps(_mm512_add_ps(own, other), highs, other, own);
+    let within = |all| {
+        let all = mix(all, _mm512_permute_ps::<0b10_11_00_01>(all), 0xAAAA);
+        let all = mix(all, _mm512_permute_ps::<0b01_00_11_10>(all), 0xCCCC);
+        let all = mix(all, _mm512_shuffle_f32x4::<0b10_11_00_01>(all, all), 0xF0F0);
+        mix(all, _mm512_shuffle_f32x4::<0b01_00_11_10>(all, all), 0xFF00)
+    };
+    let two = |low, high| (_mm512_add_ps(low, high), _mm512_sub_ps(low, high));
+    let four = |[a, b, c, d]: [__m512; 4]| {
+        let ((a, b), (c, d)) = (two(a, b), two(c, d));
+        let ((a, c), (b, d)) = (two(a, c), two(b, d));
+        [a, b, c, d]
+    };
+    for block in values.as_chunks_mut::<WIDE_BLOCK>().0 {
+        let stored: &mut [[[f32; 16]; 4]; 4] = bytemuck::cast_mut(block);
+        let mut rows = [[_mm512_setzero_ps(); 4]; 4];
+        for (row, &[a, b, c, d]) in rows.iter_mut().zip(&*stored) {
+            *row = four([within(cast(a)), within(cast(b)), within(cast(c)), within(cast(d))]);
+        }
+        for at in 0..4 {
+            let column = four([rows[0][at], rows[1][at], rows[2][at], rows[3][at]]);
+            [stored[0][at], stored[1][at], stored[2][at], stored[3][at]] = cast(column);
+        }
+    }
+    steps_from(WIDE_BLOCK, values);
 }
 
 #[cfg(test)]
