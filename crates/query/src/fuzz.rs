@@ -168,6 +168,7 @@ fn calls_of_peers() {
     let task = Task::First {
         order: Order::Bm25(vec![Statistics { rows: 9, tokens: 30, rows_with: vec![1, 2, 3, 4] }]),
         window: Window {
+            selection: None,
             after: Some(Place { key: SortKey::Score(1.5), address }),
             depth: 10,
             distinct_by: Some(1),

@@ -11,7 +11,7 @@ use arrow::ipc::writer::{DictionaryTracker, IpcDataGenerator};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-#[derive(Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct PackedRows {
     layout: Bytes,
     values: Bytes,

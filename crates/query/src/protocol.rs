@@ -25,6 +25,7 @@ use lakepin_version::{Root, Wanted};
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{AGGREGATE_GROUPS, FACET_VALUES, GROUPS};
+use crate::packed_rows::PackedRows;
 use mining::MineTask;
 
 /// The last node to have read a table in its watchers' place, and the age of that read.
@@ -354,6 +355,8 @@ pub struct Window {
     /// Only the first row of each of this column's `groups` counts.
     pub distinct_by: Option<i32>,
     pub groups: GroupChoice,
+    /// The columns that will be fetched.
+    pub selection: Option<Selection>,
 }
 
 /// Some of the values of `distinct_by`.
@@ -451,6 +454,8 @@ pub struct Ranked {
     pub row: RowId,
     pub place: Place,
     pub group: Option<u64>,
+    /// Those of [`Window::selection`], if its node found no other row and had them cached.
+    pub values: Option<Box<PackedRows>>,
 }
 
 impl Order {

@@ -89,6 +89,9 @@ impl<'a> Call<'a> {
             let mut narrow = wants.iter_mut().filter(|want| !want.column.is_wide && !want.is_met());
             compute(rows, || narrow.try_for_each(&mut prepare))?;
         }
+        if !wants.iter().all(Want::is_met) {
+            self.check_reads_store()?;
+        }
         loop {
             tab.settle()?;
             if let Some(want) = wants.iter_mut().find(|want| want.lacks_huge_page()) {
@@ -109,6 +112,10 @@ impl<'a> Call<'a> {
         let positions = positions.iter().copied();
         let columns = compute(rows, || plan.assemble(slots, self.file.facts, positions))?;
         Ok(Fetched { columns, cost: self.cost })
+    }
+
+    fn check_reads_store(&self) -> Parsed<()> {
+        if self.fetcher.reads_store { Ok(()) } else { Err(self.file.source.abandoned().into()) }
     }
 
     pub async fn warm(mut self, projection: &Projection) -> Parsed<Warmed> {
@@ -216,6 +223,7 @@ impl<'a> Call<'a> {
         {
             return Ok(pages);
         }
+        self.check_reads_store()?;
         let (flight, pilot) = self.fetcher.chunk_maps.join(id);
         self.cost.waves += 1;
         if let Some(mut pilot) = pilot {

@@ -86,6 +86,7 @@ pub struct Fetcher {
     joining: Joining,
     /// Columns that store more than this a row are not warmed.
     warmed_row_bytes: u64,
+    reads_store: bool,
     page_loads: Arc<Flights<Loaded>>,
     sifts: Arc<Sifts>,
     chunk_maps: Arc<Flights<Arc<Pages>>>,
@@ -99,6 +100,7 @@ impl Fetcher {
             limits: Arc::new(Limits::new(None)),
             joining: Joining::PROMPT,
             warmed_row_bytes: u64::MAX,
+            reads_store: true,
             page_loads: Arc::default(),
             sifts: Arc::default(),
             chunk_maps: Arc::default(),
@@ -125,6 +127,11 @@ impl Fetcher {
     /// take the room of many short columns, and spare a query no more reads than one of those.
     pub fn short_of_room(self) -> Self {
         Self { warmed_row_bytes: SHORT_ROW_BYTES, ..self }
+    }
+
+    /// The same fetcher, whose fetches fail where they would have to read the store.
+    pub fn without_store(self) -> Self {
+        Self { reads_store: false, ..self }
     }
 
     /// Reads the rows at `positions`, which are sorted and distinct.

@@ -58,6 +58,9 @@ async fn warm_columns_and_hot_vectors_need_no_reads() {
     );
 
     file.store.reads.lock().clear();
+    let of_cache = fetcher.clone().without_store();
+    file.check_fetch(&of_cache, &map, narrow, &[700]).await;
+    assert!(of_cache.fetch(file.mapped(&map), hits.0, &[700]).await.is_err());
     let cost = file.check_fetch(&fetcher, &map, hits, &[700, 701, 705, 2900]).await;
     assert_eq!((cost.requests, cost.waves, file.store.reads.lock().len()), (2, 1, 2));
     assert_eq!(file.check_fetch(&fetcher, &map, hits, &[701, 2900]).await, Cost::default());

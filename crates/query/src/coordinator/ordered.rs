@@ -11,8 +11,9 @@ use lakepin_segment::RowSet;
 
 use super::cursor::Progress;
 use super::query::{Page, Query, Rest, hit};
+use super::rows::Rows;
 use crate::failure::Result;
-use crate::protocol::{GroupChoice, Matching, Order, Place, Ranked, Window};
+use crate::protocol::{GroupChoice, Matching, Order, Place, Ranked, Selection, Window};
 
 /// The most groups that one round checks against the earlier pages.
 const GROUPS_A_ROUND: usize = 1 << 17;
@@ -20,14 +21,21 @@ const GROUPS_A_ROUND: usize = 1 << 17;
 impl Query<'_> {
     /// A page by `order`, or else by BM25.
     pub async fn ordered_page(&self, order: Option<&Order>) -> Result<Page> {
-        let (ranked, rest) =
-            self.ordered_rows(&self.plan.matching, order, self.progress, self.plan.limit).await?;
+        let Self { plan, progress, as_written, .. } = self;
+        let columns = Selection { fields: plan.select.clone(), as_written: *as_written };
+        let selection = (!columns.fields.is_empty()).then(|| columns.clone());
+        let (mut ranked, rest) =
+            self.ordered_rows(&plan.matching, order, progress, plan.limit, selection).await?;
+        let values = if let [lone] = &mut ranked[..] { lone.values.take() } else { None };
         let addresses =
             ranked.iter().map(|it| (it.place.address.clone(), it.row.segment)).collect();
         // The keys may be long, and are let go before the rows are awaited.
         let scored = ranked.into_iter().map(|row| (row.place.address, row.place.key.score()));
         let scored = scored.collect_vec();
-        let rows = self.fetch(addresses, self.plan.select.clone()).await?;
+        let rows = match values {
+            Some(values) => Rows::lone(self.version, &columns, scored[0].0.clone(), *values)?,
+            None => self.fetch(addresses, columns.fields).await?,
+        };
         let hits = scored.into_iter().map(|(address, score)| hit(address, score));
         rows.page(hits.collect(), &self.plan.select, rest)
     }
@@ -39,6 +47,7 @@ impl Query<'_> {
         order: Option<&Order>,
         progress: &Progress,
         limit: usize,
+        selection: Option<Selection>,
     ) -> Result<(Vec<Ranked>, Rest)> {
         let first = |window| self.first(matching.clone(), order, window);
         let window = Window {
@@ -46,6 +55,7 @@ impl Query<'_> {
             depth: limit + 1,
             distinct_by: self.plan.distinct_by,
             groups: GroupChoice::Except(progress.seen.clone()),
+            selection,
         };
         let mut ranked = if window.distinct_by.is_none() || progress.has_seen_all() {
             first(window).await?
@@ -89,7 +99,9 @@ async fn first_new_groups<F: Future<Output = Result<Vec<Ranked>>>>(
         let is_exhausted = leaders.len() < window.depth;
         let groups = leaders.iter().filter_map(|row| row.group).collect_vec();
         let (after, only) = (last_listed.clone(), GroupChoice::Only(groups.clone()));
-        let best = first(Window { after, depth: groups.len(), distinct_by, groups: only }).await?;
+        let check =
+            Window { after, depth: groups.len(), distinct_by, groups: only, selection: None };
+        let best = first(check).await?;
         let is_earlier =
             |row: &&Ranked| start.as_ref().is_some_and(|at| order.compare(&row.place, at).is_le());
         let returned: HashSet<_> = best.iter().filter(is_earlier).map(|row| row.group).collect();

@@ -24,7 +24,7 @@ use crate::admission::{Admission, Reservation, Use};
 use crate::api::{ErrorCode, Hit, QueryError, Skipped};
 use crate::failure::{Failure, Result};
 use crate::limits::{ROW_BYTES, ROW_COPIES, SMALL_ROW_BYTES, check_row_bytes};
-use crate::mount::Kind;
+use crate::mount::{Kind, Version};
 use crate::packed_rows::PackedRows;
 use crate::protocol::{Call, FileRows, Selection};
 
@@ -66,16 +66,7 @@ impl Query<'_> {
         }
         let _turn = OptionFuture::from(self.shared.map(Shared::turn_to_fetch_alone)).await;
         let columns = Selection { fields, as_written: self.as_written };
-        let schema = self.version.projection(&columns)?.schema().clone();
-        let mut rows = Rows {
-            fields: columns.fields.clone(),
-            schema,
-            batches: Vec::new(),
-            places: HashMap::default(),
-            bytes: 0,
-            memory: Vec::new(),
-            _whole: None,
-        };
+        let mut rows = Rows::empty(self.version, &columns)?;
         if columns.fields.is_empty() {
             rows.places.extend(addresses.into_iter().map(|(address, _)| (address, (0, 0))));
             return Ok(rows);
@@ -208,6 +199,30 @@ impl Routes for FileRoutes {
 }
 
 impl Rows {
+    fn empty(version: &Version, columns: &Selection) -> Result<Self> {
+        Ok(Self {
+            fields: columns.fields.clone(),
+            schema: version.projection(columns)?.schema().clone(),
+            batches: Vec::new(),
+            places: HashMap::default(),
+            bytes: 0,
+            memory: Vec::new(),
+            _whole: None,
+        })
+    }
+
+    /// A row whose `values` came with its `address`.
+    pub fn lone(
+        version: &Version,
+        columns: &Selection,
+        address: Address,
+        values: PackedRows,
+    ) -> Result<Self> {
+        let mut rows = Self::empty(version, columns)?;
+        rows.add_batch(vec![address], values)?;
+        Ok(rows)
+    }
+
     fn add(
         &mut self,
         replies: Vec<(Vec<Address>, PackedRows)>,

@@ -15,7 +15,9 @@ use super::matching::Groups;
 use super::ties::{Tie, key_bytes};
 use super::{Leaf, Scope};
 use crate::admission::{Allowance, Use};
-use crate::protocol::{GroupChoice, Order, Place, Ranked, RowId, SortKey, Window};
+use crate::calls::reply;
+use crate::mount::Version;
+use crate::protocol::{GroupChoice, Order, Place, Ranked, Reply, RowId, SortKey, Window};
 
 /// How many rows of one group a search for distinct groups first expects.
 const ROWS_PER_GROUP: usize = 64;
@@ -37,16 +39,24 @@ pub(super) struct First<'a> {
 type Located<'a> = (usize, u32, &'a SortKey, Address);
 
 impl Leaf<'_> {
-    /// Replies with the [`Ranked`] rows in a `window` of the ranking by `order`.
+    /// Replies with the [`Ranked`] rows in a `window` of the ranking by `order`. The `version` serves
+    /// only to read a lone row's values.
     pub(super) async fn first(
         &self,
+        version: &Version,
         order: &Order,
         window: &Window,
     ) -> crate::failure::Result<Bytes> {
         let (text, after) = (self.step.matching.text.as_ref(), window.after.as_ref());
         let memory = Mutex::new(self.searcher.admission.allowance(Use::Order));
         let search = First { order, text, after, memory };
-        let reply = self.conclude(|reads, scopes| search.run(reads, scopes, window)).await;
+        let session = self.resume();
+        let rank = |reads: &_, scopes: &_| search.run(reads, scopes, window);
+        let mut ranked = self.on_matches(&session, rank).await;
+        if let (Ok([lone]), Some(columns)) = (ranked.as_deref_mut(), &window.selection) {
+            lone.values = Box::pin(self.searcher.cached_row(version, columns, lone)).await;
+        }
+        let reply = ranked.map(|value| reply(Reply { value, cost: session.take_cost() }));
         search.memory.into_inner().finish()?;
         reply
     }
@@ -137,6 +147,7 @@ impl First<'_> {
             return Ok(Vec::new());
         }
         let ranked = |(scope, row, key, address): Located| Ranked {
+            values: None,
             row: scopes[scope].row(row),
             place: Place { key: key.clone(), address },
             group: groups.map(|groups| groups.get(scope, row)),

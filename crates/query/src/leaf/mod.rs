@@ -130,7 +130,7 @@ impl Searcher {
                 Box::pin(leaf.within(*field, sweep, *most_listed)).await
             }
             Task::Mine(task) => Box::pin(leaf.mine(task)).await,
-            Task::First { order, window } => leaf.first(order, window).await,
+            Task::First { order, window } => leaf.first(version, order, window).await,
             &Task::Test { distinct_by } => {
                 leaf.conclude(|reads, scopes| first::with_groups(reads, scopes, distinct_by)).await
             }

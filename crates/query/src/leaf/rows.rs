@@ -13,9 +13,38 @@ use crate::failure::Result;
 use crate::limits::{ROW_COPIES, SMALL_ROW_BYTES, check_row_bytes};
 use crate::mount::Version;
 use crate::packed_rows::PackedRows;
-use crate::protocol::{Cost, FileRows, Reply, Selection};
+use crate::protocol::{Cost, FileRows, Ranked, Reply, Selection};
+
+/// A row that takes more is left to a call of its own, which reserves memory for it.
+const LONE_ROW_BYTES: usize = 64 << 10;
 
 impl Searcher {
+    /// The `columns` of one row, if the caches have them. Any failure shows again when the row is fetched.
+    pub(super) async fn cached_row(
+        &self,
+        version: &Version,
+        columns: &Selection,
+        Ranked { row, place, .. }: &Ranked,
+    ) -> Option<Box<PackedRows>> {
+        let (location, positions) = (&place.address.file, [place.address.position]);
+        if version.waves_to_file(row.segment, location) > 0 {
+            return None;
+        }
+        let file = version.file(row.segment, location).await.ok()?;
+        let projection = version.projection(columns).ok()?;
+        let fetcher = self.fetchers[meter::priority().lane as usize].clone().without_store();
+        let bytes = Mutex::new(0);
+        let meter = |more: usize| -> Result<()> {
+            let mut bytes = bytes.lock();
+            *bytes += more;
+            check_row_bytes(*bytes, LONE_ROW_BYTES)?;
+            Ok(())
+        };
+        let fetched = fetcher.fetch_metered(file.mapped(), &projection, &positions, meter).await;
+        let rows = RecordBatch::try_new(projection.schema().clone(), fetched.ok()?.columns);
+        rows.and_then(|rows| PackedRows::new(&rows)).ok().map(Box::new)
+    }
+
     /// Fetches `columns` of the rows of `files` in one wave, and encodes the reply. It gives up as
     /// soon as they take more than `most_bytes`.
     pub async fn fetch_rows(

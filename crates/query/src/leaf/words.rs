@@ -107,6 +107,7 @@ impl RunLeaf<'_> {
         let locate = |reads: &_| self.run.locate(reads, &self.rows, wanted, &ties).map(Some);
         let Some(found) = self.drive(is_light, locate).await? else { return Ok(None) };
         let ranked = |Scored { score, address, segment, row }| Ranked {
+            values: None,
             row: RowId { segment: self.indexes[segment], number: row },
             place: Place { key: SortKey::Score(score), address },
             group: None,

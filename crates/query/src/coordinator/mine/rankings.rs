@@ -60,11 +60,17 @@ async fn ordered(
         && hits.len() < limit
     {
         let page = || {
-            steps.query.ordered_rows(matching, order, &progress, PAGE_ROWS.min(limit - hits.len()))
+            steps.query.ordered_rows(
+                matching,
+                order,
+                &progress,
+                PAGE_ROWS.min(limit - hits.len()),
+                None,
+            )
         };
         let ranked;
         (ranked, rest) = steps.run("rank", steps.patiently(page)).await?;
-        for Ranked { row, mut place, group } in ranked {
+        for Ranked { row, mut place, group, .. } in ranked {
             share_name(&mut files, &mut place.address.file);
             hits.push(Found { row, score: place.key.score(), address: place.address, group });
         }
