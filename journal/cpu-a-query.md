@@ -74,3 +74,31 @@ under a load average of 15. More nodes were not timed.
 - **Cold code.** [A profiled build](call-cost.md#cold-code) gained more than all of this together.
 - **The closer look** keeps its layout, since the reference mix no longer takes it. Unfiltered, its pass takes about 12 ns a stretch, and the exact keys of the cells take as long again.
   A prototype that sorted parts of stretches by their labels took 7 ns a matching row of a typical query, against 170. It needs 17 bytes of memory a row, and does not help unfiltered queries.
+
+## One round for a key
+
+A key took two rounds of calls to the same node: one for its address, and one for its row. A node whose ranking finds exactly one row now sends that row's values along, if its caches have them.
+
+| Option | Verdict |
+|---|---|
+| The holder reads the store for the row too | Not built. Another node's rows may win, and then the query would wait for two waves |
+| Only where the directory leaves one segment | Not built. Under ingest it always leaves the newest segments too |
+| **Any lone row, from the caches alone** | A key took 1.81, 1.85 and 1.79 CPU ms, against 2.42, 2.35 and 2.37 |
+
+Two clusters of four nodes ran side by side on 5M rows, at 100 queries a second and a load average of 140 to 260. The builds also differed by other work of that hour, and the mix took 0.89 to 0.98 times the CPU.
+Only 0.4 ms of a key are now spent within its query and its call. The rest is HTTP, sockets, timers and following the catalog.
+
+A first run began 8 s after the nodes were ready, and showed the newer build's mix up to a quarter dearer. Its nodes were still packing their narrow columns.
+
+## Indexing
+
+Indexing needs a tenth less CPU to be three times as fast as Lance's. Its profile is as flat as a query's: copying takes 8%, splitting texts 5%, waking threads 5%, and the rotation 4%.
+These three together took 37.4 CPU s for 5M rows, against 38.4, in one run side by side.
+
+| Change | Share of the profile, before and after | Verdict |
+|---|---|---|
+| The Walsh-Hadamard transform in AVX-512 registers | 3.2% and 2.6% | Kept. I had expected it to halve |
+| Waiting vectors are read in place, without a copy | Copying fell by 1.9 points, and the subtraction that now waits for the memory takes 1.5 | Taken back |
+| Fingerprints on the builder's thread | Waking took 4.5% and 5.0% | Taken back. A batch still passes through three threads |
+
+The commit "Try fewer copies of waiting vectors" has the last two. Decoding and building a batch on one thread is untried.

@@ -1,7 +1,7 @@
 # Measuring beside Lance
 
 All runs were on a 32-core AMD EPYC virtual machine, two benchmarks at a time on separate cores.
-[Another entry](earlier-figures.md#beside-lance) has the latest figures, and the last section here has their trials. The first figures had these commits:
+[Another entry](earlier-figures.md#beside-lance) has the figures of release 0.1.0, and the last section here has the latest trials. The first figures had these commits:
 
 | Commit | Figures |
 |---|---|
@@ -104,3 +104,29 @@ there was no time for a third pair. No checked answer was wrong.
 In both bad runs of `ab59fbe`, queries took more waves than a warm one does: up to 7 and 4. The refusal that each printed was "no room for
 … more of uncached index", which the paused runs of `232ee13` did not print. The cause was not found, and a regression is not ruled
 out. In both, one kind had a recall of 0.900, on a few checked answers at most.
+
+## With the marks
+
+Commit 6f3140aa ran on a quiet machine, with the command in [the manual](../docs/performance.md#beside-lance-and-qdrant), but without timing the first queries. Lance had IVF_SQ with at least 208 probes, refined twice.
+Both indexes were built once, while Qdrant's was built on other cores.
+
+| Run | lakepin's peak, q/s (p99 and CPU ms) | Its next trial | Lance's peak | Ratio |
+|---|---|---|---|---|
+| 1 | 2,240 (260 and 3.48) | 2,426, with a p99 of 781 | 95 (390 and 63.3) | 23.6 |
+| 2 | 2,195 (361 and 3.56) | 2,304, with 719 | 101 (336 and 56.6) | 21.7 |
+| 3 | 2,348 (170 and 3.30) | 2,460, with 533 | 117 (376 and 51.2) | 20.1 |
+
+No query failed when a peak was repeated, and none of 98 checked answers was wrong. Forty times would take 1.9 CPU ms a query.
+
+**Qdrant** was `qdrant-edge-py` 0.9.0, called as a library, with 1M reference rows in memory, HNSW over 8-bit codes, and four times the hits rescored. It answered the same 300 `vector-new` queries nine times.
+Its index took 559 CPU s. At the same time, one node on five other cores ran `bench/sizes.py BINARY --rows 1000000 --nodes 1 --warm-up 4 --kind vector-new` three times. That checked no answer.
+
+| | CPU ms a query | Recall |
+|---|---|---|
+| Qdrant, `ef` 128 | 1.4 to 1.7 | 0.951 |
+| `ef` 256 | 1.7 to 2.2 | 0.989 |
+| `ef` 512 | 2.6 to 3.2 | 0.998 |
+| lakepin | 8.1 to 8.7 | |
+
+That search used no directory of cells. It ranked the segments' cells twice (2.9 ms) and scanned 1,446 of them (3.7 ms). With a directory, the same kind scans 390 cells of 5M rows, so a small table may be better off with one.
+All else took 1.6 to 2.1 ms, which is already as much as Qdrant needs.
