@@ -75,10 +75,13 @@ impl Ranking {
     /// Whether the query lies further from every group than from the table's centre, or than rows do from that.
     /// Its nearest group is mostly in another stripe.
     pub fn is_remote(&self, tree: &Tree) -> bool {
-        let reach = self.probe.squared_length.min(1.0);
         !self.probe.terms.is_dot
-            && self.least_score > reach
-            && tree.groups.near(&self.probe, &self.regions, reach).0 > reach
+            && self.has_no_group_within(tree, self.probe.squared_length.min(1.0))
+    }
+
+    /// Whether every group of any stripe lies beyond a squared `reach`.
+    pub fn has_no_group_within(&self, tree: &Tree, reach: f32) -> bool {
+        self.least_score > reach && tree.groups.near(&self.probe, &self.regions, reach).0 > reach
     }
 
     /// Hands out those of the best `share` of the groups that are left, in the order of their numbers.

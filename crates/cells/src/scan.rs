@@ -16,7 +16,7 @@ const LOT_OF_SECONDS: usize = 256;
 /// The variance of a cosine that was estimated from both layers, times the length of the head.
 const CODE_NOISE: f32 = 0.133;
 /// All of a first layer's error acts on a remote query, which gets so much more [doubt](crate::space::Space::doubt).
-const REMOTE_DOUBT: f32 = 3.0;
+const REMOTE_DOUBT: f32 = 2.0;
 
 pub struct Scan<'a> {
     pub stripe: &'a Stripe<'a>,

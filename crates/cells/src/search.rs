@@ -1,7 +1,7 @@
 //! Lists the best cells of one stripe.
 //!
 //! All groups are ranked. The entries of the best are then scanned in steps, until the search's goal is met.
-//! The outliers and the `wide` entries of the other groups, which those groups hide, are scanned too.
+//! The `wide` entries of the other groups are scanned too, and for an odd query their outliers.
 
 use itertools::Itertools;
 use lakepin_nearest::Listing;
@@ -19,10 +19,20 @@ impl Scan<'_> {
     /// The best cells of the stripe.
     pub fn list(mut self) -> Listing {
         self.best_groups();
-        if !self.ranking.has_ended() {
+        if !self.ranking.has_ended() && self.may_be_odd() {
             self.outliers();
         }
         self.finish()
+    }
+
+    /// Whether the query may lie as far from its group as outliers do. Any other shares too little with an outlier
+    /// of a far group to rank it well, and finds it by its marks.
+    fn may_be_odd(&self) -> bool {
+        let tree = self.stripe.tree;
+        let reach = tree.habits.outlying_offset + self.goal.radius.powi(2);
+        self.stripe.lists().count() < self.stripe.members.len()
+            || self.ranking.probe.terms.is_dot
+            || self.ranking.has_no_group_within(tree, reach)
     }
 
     /// Scans the best groups until the goal is met.

@@ -124,7 +124,7 @@ impl Rule {
         inward_marks: 0.008,
         inward_reach: 0.85,
         clearness: 0.6,
-        fair_chance: 0.5,
+        fair_chance: 0.65,
         good_chance: 0.95,
         remote_chance: 0.8,
         remote_part: 0.15,

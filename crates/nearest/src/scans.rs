@@ -127,16 +127,21 @@ impl Scans {
         let key_of = self.request.keys();
         let cells = |rows| best.iter().copied().take(rows).unique();
         let (mut bests, mut radii) = (Vec::with_capacity(self.yields.len()), 0.0);
-        let mut last_in_reach = f64::NEG_INFINITY;
+        let (mut last_in_reach, mut noises) =
+            (f64::NEG_INFINITY, Vec::with_capacity(self.yields.len()));
         for found in self.yields.iter().filter(|it| it.bound <= cut) {
             let Some(key) = key(&found.cell) else { continue };
             bests.push((key, key_of(found.best)));
+            noises.push(found.noise);
             radii += key - key_of(found.bound);
             if key.midpoint(key_of(found.bound)) <= key_of(cut) {
                 last_in_reach = key.max(last_in_reach);
             }
         }
+        let middle = noises.len() / 2;
+        noises.push(0.0);
         Evidence {
+            noise: (*noises.select_nth_unstable_by(middle, f32::total_cmp).1).into(),
             by_chance: radii / bests.len() as f64 / (self.request.query.values.len() as f64).sqrt(),
             is_close,
             cut: key_of(cut),

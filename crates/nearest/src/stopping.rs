@@ -7,11 +7,16 @@
 //! Keys are estimates, and a ranking begins with the lucky ones. Where their errors outweigh the differences
 //! between the cells, later cells are about as good as earlier ones. So the gaps are measured from a line that
 //! is fitted to the scanned cells, and a key counts only for as much as it has shown itself to tell.
+//!
+//! The gaps are those of the signs' estimates, which spread further than the rows do. A fit to few cells needs that
+//! slack. The more cells it has, the more of the signs' known noise is taken out of it.
 
 use crate::rule::{GROWTH, Rule};
 
 /// Fewer gaps than this tell nothing of their tail.
 const FEWEST_GAPS: usize = 24;
+/// The signs cause at most this share of the gaps' variance, as they do where rows spread evenly along all axes.
+const MOST_NOISE: f64 = 0.36;
 /// Shares of the lowest gaps, and how many deviations below the median their mean lies on a bell curve.
 const TAILS: [(f64, f64); 3] = [(0.25, 1.271), (0.1, 1.755), (0.02, 2.421)];
 /// A tail is judged by at least so many gaps.
@@ -36,6 +41,8 @@ pub(crate) struct Evidence {
     pub cut: f64,
     /// How far a row would usually lie from its key, if rows spread evenly along all axes.
     pub by_chance: f64,
+    /// The usual deviation that the signs add to a cell's best score.
+    pub noise: f64,
     /// Whether the keys are those of stretches.
     pub is_close: bool,
     /// The keys of the cells whose rows may be among the best.
@@ -93,7 +100,7 @@ pub(crate) fn judge(
         keys.chunks(stride).map(of_some).collect()
     };
     // The cut moves by up to two deviations, while the scanned cells promise far more hits than they held.
-    let held = rule.promised_hits * (evidence.hit_cells + 1) as f64;
+    let held = gaps.flattery * (evidence.hit_cells + 1) as f64;
     let cuts = (0..8).map(|quarters| evidence.cut - gaps.deviation * f64::from(quarters) / 4.0);
     let fits = |cut: &f64| chances(scanned, *cut).iter().sum::<f64>() >= held;
     let cut = cuts.take_while(fits).last().unwrap_or(evidence.cut);
@@ -145,6 +152,8 @@ struct Gaps {
     deviation: f64,
     /// Beyond two deviations, the curve is stretched so many times.
     tail: f64,
+    /// The scanned cells may promise so many times the hits that they held.
+    flattery: f64,
 }
 
 impl Gaps {
@@ -168,7 +177,14 @@ impl Gaps {
         let tail =
             (deviation / evidence.by_chance / rule.even_gaps).max(1.0).min(rule.longest_tail);
         let tail = if evidence.is_close { rule.looked_tail } else { tail };
-        Some(Self { share: count as f64 / cells.max(count) as f64, slope, median, deviation, tail })
+        let trust =
+            if evidence.is_close { 0.0 } else { 1.0 - rule.first_cells as f64 / count as f64 };
+        let trust = trust.max(0.0);
+        let of_signs = (evidence.noise / deviation).powi(2).min(MOST_NOISE);
+        let deviation = deviation * (1.0 - trust * of_signs).sqrt();
+        let (share, flattery) =
+            (count as f64 / cells.max(count) as f64, rule.promised_hits.powf(1.0 - trust));
+        Some(Self { share, slope, median, deviation, tail, flattery })
     }
 
     /// The chance that a cell of this `key` has a row that beats the `cut`.
@@ -231,6 +247,7 @@ mod tests {
                 winners,
                 hit_cells: 10,
                 by_chance: 1.0,
+                noise: 0.0,
                 is_close: false,
                 last_in_reach: f64::INFINITY,
                 bests,
@@ -270,6 +287,7 @@ mod tests {
                         winners: winners.iter().map(|it| it.0).collect(),
                         hit_cells: winners.len(),
                         by_chance: noise,
+                        noise: 0.0,
                         is_close: false,
                         last_in_reach: bests.last().map_or(f64::NEG_INFINITY, |it| it.0),
                         bests,

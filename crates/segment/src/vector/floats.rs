@@ -79,6 +79,15 @@ vectorised! {
 }
 
 vectorised! {
+    /// Writes `values`, plus so many `times` the `other`, plus `step` times `bytes`.
+    pub(super) fn combine(sums: &mut [f32], values: &[f32], other: &[f32], times: f32, bytes: &[i8], step: f32) {
+        for (sum, value, other, &byte) in itertools::izip!(sums, values, other, bytes) {
+            *sum = value + times * other + step * f32::from(byte);
+        }
+    }
+}
+
+vectorised! {
     pub(super) fn subtract(values: &mut [f32], other: &[f32]) {
         for (value, other) in values.iter_mut().zip(other) {
             *value -= other;

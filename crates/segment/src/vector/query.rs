@@ -15,7 +15,7 @@ use std::sync::Arc;
 use lakepin_blocks::{Error, ObjectId, Reads, Result, all};
 
 use super::candidate::{Estimate, WIDE};
-use super::floats::{add_bytes, distance_to_bytes, product_with_bytes, subtract};
+use super::floats::{add_bytes, combine, distance_to_bytes, product_with_bytes, subtract};
 use super::metric::{Metric, dot, norm};
 use super::order::Order;
 use super::part::VectorPart;
@@ -36,6 +36,8 @@ const USUAL_ROUNDING: f64 = 0.1;
 /// The best residual of a cell is hoped to point at the query with a cosine of this many times that
 /// of two random directions, and of the second number at least.
 const HOPE: (f64, f64) = (4.0, 0.25);
+/// An arm of unit vectors is worth shortening from this length on.
+const FAR: f64 = 0.6;
 /// Rounding moves a tiny vector by less than this.
 const UNDERFLOW: f64 = 1e-42;
 
@@ -117,6 +119,15 @@ impl Pivot {
     pub fn score(self, is_dot: bool, radius: f64, product: f64) -> f64 {
         if is_dot { self.base - product } else { self.base + radius * radius - 2.0 * product }
     }
+}
+
+/// An arm for a cell's signs, and how scores follow from it.
+pub(super) struct Lever {
+    pub pivot: Pivot,
+    /// The factor of `|r|²` in a score.
+    pub of_squared_radius: f64,
+    /// How much too great the base may be.
+    pub rounding: f64,
 }
 
 /// A cell that holds a match, and what its header says of its rows' scores.
@@ -354,6 +365,41 @@ impl<'a> Query<'a> {
             let (centroid, step) = target.part.centroid(cell);
             add_bytes(arm, centroid, -step);
         }
+    }
+
+    /// Writes the shortest arm that a cell has, since the signs' errors grow with it.
+    ///
+    /// Under cosine, all rows have one length `l`, so `2 c·r = l² - |c|² - |r|²` is known without the signs. The arm
+    /// can then be `q - a c` for any `a`. That gains much for a far query, and nothing for a near one.
+    pub fn shortest_arm(&self, visit: &Visit, arm: &mut [f32]) -> Lever {
+        let &Visit { target, cell, pivot, outer, .. } = visit;
+        if self.request.metric == Metric::Cosine
+            && !visit.is_certain
+            && pivot.arm_length > FAR * SHRINK
+        {
+            let own = f64::from(target.part.sketch.norms[cell as usize]).powi(2);
+            let (squared, room) = (pivot.arm_length.powi(2), SHRINK * SHRINK - own);
+            let less = ((squared - room) / (2.0 * own).max(f64::MIN_POSITIVE)).clamp(0.0, 2.0);
+            let rounding = 10.0 * ROUNDING * less * SHRINK * SHRINK;
+            let shorter = squared - less * (squared - room - less * own);
+            let arm_length = (shorter.max(0.0) + rounding).sqrt();
+            if (pivot.arm_length - arm_length) * outer > rounding * (self.width as f64).sqrt() {
+                let ((centroid, step), centre) =
+                    (target.part.centroid(cell), &target.part.header.centre);
+                combine(
+                    arm,
+                    &target.arm,
+                    centre,
+                    less as f32,
+                    centroid,
+                    (less - 1.0) as f32 * step,
+                );
+                let pivot = Pivot { base: pivot.base + less * room, arm_length };
+                return Lever { pivot, of_squared_radius: 1.0 - less, rounding };
+            }
+        }
+        self.arm(target, cell, arm);
+        Lever { pivot, of_squared_radius: f64::from(!self.is_dot), rounding: 0.0 }
     }
 
     /// Writes a cell's arm, and returns its pivot in double precision.

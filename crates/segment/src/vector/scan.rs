@@ -174,7 +174,7 @@ impl<'a> Scan<'a> {
             let (cell, reach) = (visit.id(), cut.min(self.bar).max(self.last_glimpse));
             let done =
                 self.again.0.binary_search(&cell).map_or(f64::NEG_INFINITY, |_| self.again.1);
-            let [best, floor] =
+            let ([best, floor], noise) =
                 self.signs.scan(query, visit, layer, reach, |index, score, floor| {
                     let group = query.group_at(visit.target, visit.first_place() + index);
                     if done < floor && floor <= self.cuts.for_group(group).min(self.bar) {
@@ -186,7 +186,7 @@ impl<'a> Scan<'a> {
                     }
                 });
             let [best, floor, bound] = [best, floor, visit.bound].map(|it| query.published(it));
-            self.yields.push(Yield { cell, best, floor, bound });
+            self.yields.push(Yield { cell, best, floor, bound, noise });
         }
         let last = Glimpse::keep_best(&mut self.glimpses, query.request.limit);
         self.last_glimpse = self.last_glimpse.min(last / query.published(1.0));

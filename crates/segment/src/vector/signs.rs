@@ -5,7 +5,7 @@ use std::f64::consts::SQRT_2;
 use super::clustering::MAX_CELL_ROWS;
 use super::codes::Coarse;
 use super::floats::quantise;
-use super::query::{Query, ROUNDING, Visit};
+use super::query::{Lever, Query, ROUNDING, Visit};
 use super::simd::{Rows, masked_sums, vectorised};
 
 /// A row's floor lies this many deviations of its signs' error below its estimate.
@@ -15,6 +15,8 @@ const SIGN_DEVIATIONS: f64 = 2.3;
 /// rows of one clip in a cell that spans much of its segment, since their residuals are nearly the same.
 /// Under dot all queries are far, and mostly point one way.
 pub(super) const WIDE_SIGN_DEVIATIONS: f64 = 3.3;
+/// The length of the signs' error, beside that of the residual.
+const SIGN_ERROR: f32 = 0.755;
 /// Single precision moves a gain by less than this.
 const SLACK: f32 = 1e-5;
 
@@ -48,7 +50,8 @@ impl Signs {
     }
 
     /// Shows `survive` the index, the estimate and the floor of each matching row whose floor may be
-    /// within `cut`. Returns the best estimate of all, and a score that no floor is below.
+    /// within `cut`. Returns the best estimate of all, and a score that no floor is below. Then comes the
+    /// [noise](super::Yield::noise) of that estimate.
     pub fn scan(
         &mut self,
         query: &Query,
@@ -56,10 +59,10 @@ impl Signs {
         layer: &[u8],
         cut: f64,
         mut survive: impl FnMut(u32, f64, f64),
-    ) -> [f64; 2] {
-        let &Visit { target, cell, pivot, outer, drift, bound, .. } = visit;
+    ) -> ([f64; 2], f32) {
+        let &Visit { target, cell, outer, drift, bound, .. } = visit;
         let rows = target.part.coarse_rows(layer);
-        query.arm(target, cell, &mut self.arm);
+        let Lever { pivot, of_squared_radius, rounding } = query.shortest_arm(visit, &mut self.arm);
         let arm = quantise(&self.arm, &mut self.arm_bytes);
         let count = self.pick(visit, rows);
         let (picks, sums) = (&self.picks[..count], &mut self.sums[..count]);
@@ -70,7 +73,7 @@ impl Signs {
         let unit = outer.max(1e-35);
         let lever = (leverage * pivot.arm_length + if query.is_dot { 0.0 } else { unit }).max(step);
         let is_spanning = outer * SQRT_2 > f64::from(target.part.typical_length);
-        let is_far = query.is_dot || pivot.arm_length > f64::from(target.part.typical_length);
+        let is_far = query.is_dot || visit.pivot.arm_length > f64::from(target.part.typical_length);
         // The arm's bytes are each up to half a step off, and a scale is at most the radius.
         let (deviations, rounded) = match visit.is_certain || visit.is_blurred {
             true => (1.0, 0.51 * step * width * outer),
@@ -79,12 +82,12 @@ impl Signs {
             }
             false => (SIGN_DEVIATIONS / width.sqrt(), step * outer),
         };
-        let base = pivot.base - leverage * rounded - 10.0 * ROUNDING * lever * outer;
+        let base = pivot.base - rounding - leverage * rounded - 10.0 * ROUNDING * lever * outer;
         let reach = leverage * deviations * pivot.arm_length;
         let terms = Terms {
             per_unit: (1.0 / unit) as f32,
             width: width as f32,
-            of_squared_radius: if query.is_dot { 0.0 } else { (unit / lever) as f32 },
+            of_squared_radius: (of_squared_radius * unit / lever) as f32,
             of_product: (leverage * step / lever) as f32,
             of_error: (reach / lever) as f32,
             arm_sum: arm.sum,
@@ -92,26 +95,62 @@ impl Signs {
         let [best, lowest] = estimate(terms, sums, gains, errors);
         let bar = ((cut + drift - base) / (lever * unit)) as f32 + SLACK;
         if lowest <= bar {
-            for (&index, &gain, &error) in itertools::izip!(picks, &*gains, &*errors) {
-                if gain - terms.of_error * error <= bar {
-                    let score = base + f64::from(gain) * lever * unit;
-                    let floor = query.floor(pivot, score, f64::from(error) * unit * deviations);
-                    survive(index, score.max(bound), (floor - drift).max(bound));
-                }
+            for at in ones(within(gains, errors, terms.of_error, bar)) {
+                let score = base + f64::from(gains[at]) * lever * unit;
+                let error = f64::from(errors[at]) * unit * deviations;
+                let floor = match rounding > 0.0 {
+                    true => score - leverage * pivot.arm_length * error,
+                    false => query.floor(pivot, score, error),
+                };
+                survive(picks[at], score.max(bound), (floor - drift).max(bound));
             }
         }
         let floor = base + f64::from(lowest - SLACK) * lever * unit - drift;
-        [pivot.base + f64::from(best) * lever * unit, floor.max(bound)]
+        let exposed = (pivot.arm_length / visit.pivot.arm_length.max(f64::MIN_POSITIVE)) as f32;
+        // The best of many draws varies less than one does.
+        let draws = terms.width * (1.0 + 0.6 * count.max(1).ilog2() as f32);
+        let noise =
+            exposed * SIGN_ERROR * target.part.header.cells[cell as usize].typical / draws.sqrt();
+        ([pivot.base + f64::from(best) * lever * unit, floor.max(bound)], noise)
     }
 
     /// Lists the matching rows with their factors, and tells how many they are.
     fn pick(&mut self, visit: &Visit, rows: Rows) -> usize {
+        let all = rows.bytes.chunks_exact(rows.stride);
+        if all.len() == visit.matches as usize {
+            self.picks.iter_mut().zip(0..visit.matches).for_each(|(pick, index)| *pick = index);
+            for (row, gain, error) in itertools::izip!(all, &mut self.gains, &mut self.errors) {
+                Coarse { radius: *gain, scale: *error } = Coarse::of(row);
+            }
+            return visit.matches as usize;
+        }
         visit.rows.iter().fold(0, |count, pick| {
             let at = count % MAX_CELL_ROWS;
             self.picks[at] = pick;
             Coarse { radius: self.gains[at], scale: self.errors[at] } = Coarse::of(rows.get(pick));
             count + 1
         })
+    }
+}
+
+/// The places of the set bits of some `words`, ascending.
+fn ones(words: [u32; MAX_CELL_ROWS / 32]) -> impl Iterator<Item = usize> {
+    (0..).step_by(32).zip(words).flat_map(|(first, word)| {
+        let rests = std::iter::successors(Some(word), |word| Some(word & word.wrapping_sub(1)));
+        rests.take_while(|word| *word != 0).map(move |word| first + word.trailing_zeros() as usize)
+    })
+}
+
+vectorised! {
+    /// A bit for each row whose gain may be within the `bar`.
+    fn within(gains: &[f32], errors: &[f32], of_error: f32, bar: f32) -> [u32; MAX_CELL_ROWS / 32] {
+        let mut words = [0; MAX_CELL_ROWS / 32];
+        for (word, gains, errors) in itertools::izip!(&mut words, gains.chunks(32), errors.chunks(32)) {
+            for (bit, (gain, error)) in gains.iter().zip(errors).enumerate() {
+                *word |= u32::from(gain - of_error * error <= bar) << bit;
+            }
+        }
+        words
     }
 }
 
