@@ -9,7 +9,7 @@ use lakepin_segment::vector::{CellId, Glimpse};
 
 /// The best estimates are the lucky ones. So the last hit is taken to be worse than the last of them,
 /// by this share of the way from an estimate to its floor.
-const LUCK: f64 = 0.4;
+const LUCK: f64 = 0.5;
 
 /// What a glance has shown of the whole table.
 pub(crate) struct Glance {

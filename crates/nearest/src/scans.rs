@@ -6,7 +6,7 @@ use lakepin_segment::RowSet;
 use lakepin_segment::vector::{Candidate, CellId, Found, Request, Round, Yield};
 
 use crate::glance::Glance;
-use crate::stopping::Evidence;
+use crate::stopping::{Causes, Evidence};
 
 pub(crate) struct Scans {
     /// Its ceiling falls as rows are found.
@@ -119,7 +119,7 @@ impl Scans {
 
     /// What the cells that have a `key` have shown. Whether a cell that its radius rules out was scanned
     /// depends on its holder, so none counts.
-    pub fn evidence(&self, is_close: bool, key: impl Fn(&CellId) -> Option<f64>) -> Evidence {
+    pub fn evidence(&self, causes: Causes, key: impl Fn(&CellId) -> Option<f64>) -> Evidence {
         let (cut, best) = match self.guessed_too_low() {
             Some(glance) => (self.request.ceiling.min(glance.bar), glance.cells.clone()),
             None => (self.request.ceiling, self.candidates.iter().map(|it| it.cell).collect()),
@@ -143,7 +143,7 @@ impl Scans {
         Evidence {
             noise: (*noises.select_nth_unstable_by(middle, f32::total_cmp).1).into(),
             by_chance: radii / bests.len() as f64 / (self.request.query.values.len() as f64).sqrt(),
-            is_close,
+            causes,
             cut: key_of(cut),
             hit_cells: cells(self.request.limit).count(),
             winners: cells(usize::MAX).map(|it| key(&it).unwrap_or(f64::NEG_INFINITY)).collect(),

@@ -22,7 +22,7 @@ use crate::cost::{self, MILLISECOND_BYTES};
 use crate::ranking::{Ranking, Way};
 use crate::rule::{GROWTH, Rule};
 use crate::scans::Scans;
-use crate::stopping::Verdict;
+use crate::stopping::{Causes, Verdict};
 use crate::trail::{Need, Standing, Trail};
 use crate::{Coverage, Inquiry, Listing, OfMarks, Report, Step};
 
@@ -258,7 +258,7 @@ impl Search {
         } else if self.request().exhaustive {
             return Some(self.scan_all());
         }
-        let evidence = self.scans.evidence(self.is_looking(), |cell| self.ranking.key(cell));
+        let evidence = self.scans.evidence(self.causes(), |cell| self.ranking.key(cell));
         // Only a stripe names the tight cells that wide ones have pushed off a ranking.
         let is_crowded = self.ranking.surrounding.due(evidence.cut) > self.rule.first_cells;
         if let Marks::Probed(trail) = &self.marks
@@ -348,6 +348,14 @@ impl Search {
             }
         }
         (self.may_look() && !unmarked.is_empty()).then(|| self.look(unmarked))
+    }
+
+    fn causes(&self) -> Causes {
+        match &self.marks {
+            _ if self.is_looking() => Causes::BeyondStretches,
+            Marks::Probed(trail) if !trail.recurs() => Causes::Chance,
+            _ => Causes::Unknown,
+        }
     }
 
     fn is_looking(&self) -> bool {

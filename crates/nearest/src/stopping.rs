@@ -9,7 +9,7 @@
 //! is fitted to the scanned cells, and a key counts only for as much as it has shown itself to tell.
 //!
 //! The gaps are those of the signs' estimates, which spread further than the rows do. A fit to few cells needs that
-//! slack. The more cells it has, the more of the signs' known noise is taken out of it.
+//! slack, as does a table whose residuals recur. Otherwise, the more cells it has, the more of the signs' known noise is taken out of it.
 
 use crate::rule::{GROWTH, Rule};
 
@@ -43,8 +43,8 @@ pub(crate) struct Evidence {
     pub by_chance: f64,
     /// The usual deviation that the signs add to a cell's best score.
     pub noise: f64,
-    /// Whether the keys are those of stretches.
-    pub is_close: bool,
+    /// What the gaps are made of.
+    pub causes: Causes,
     /// The keys of the cells whose rows may be among the best.
     pub winners: Vec<f64>,
     /// How many of those cells hold the very best.
@@ -53,6 +53,17 @@ pub(crate) struct Evidence {
     pub last_in_reach: f64,
     /// The key and the best score of each scanned cell that had a row to score.
     pub bests: Vec<(f64, f64)>,
+}
+
+/// What sets the best rows of cells apart from their keys.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Causes {
+    /// Mere chance, as the directory's marks show.
+    Chance,
+    /// Chance, and perhaps things that recur.
+    Unknown,
+    /// What the stretches of a closer look leave.
+    BeyondStretches,
 }
 
 /// What a search should do.
@@ -176,10 +187,9 @@ impl Gaps {
         let deviation = for_fewness * deviations.fold(f64::MIN_POSITIVE, f64::max);
         let tail =
             (deviation / evidence.by_chance / rule.even_gaps).max(1.0).min(rule.longest_tail);
-        let tail = if evidence.is_close { rule.looked_tail } else { tail };
-        let trust =
-            if evidence.is_close { 0.0 } else { 1.0 - rule.first_cells as f64 / count as f64 };
-        let trust = trust.max(0.0);
+        let tail = if evidence.causes == Causes::BeyondStretches { rule.looked_tail } else { tail };
+        let trust = (1.0 - rule.first_cells as f64 / count as f64).max(0.0);
+        let trust = if evidence.causes == Causes::Chance { trust } else { 0.0 };
         let of_signs = (evidence.noise / deviation).powi(2).min(MOST_NOISE);
         let deviation = deviation * (1.0 - trust * of_signs).sqrt();
         let (share, flattery) =
@@ -248,7 +258,7 @@ mod tests {
                 hit_cells: 10,
                 by_chance: 1.0,
                 noise: 0.0,
-                is_close: false,
+                causes: Causes::Unknown,
                 last_in_reach: f64::INFINITY,
                 bests,
             };
@@ -288,7 +298,7 @@ mod tests {
                         hit_cells: winners.len(),
                         by_chance: noise,
                         noise: 0.0,
-                        is_close: false,
+                        causes: Causes::Unknown,
                         last_in_reach: bests.last().map_or(f64::NEG_INFINITY, |it| it.0),
                         bests,
                     };

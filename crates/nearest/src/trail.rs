@@ -122,7 +122,7 @@ impl Trail {
     }
 
     /// Whether ordinary residuals are more than noise.
-    fn recurs(&self) -> bool {
+    pub fn recurs(&self) -> bool {
         self.bearings.census.recurrence(Tier::Bulk) >= self.rule.recurring
     }
 
