@@ -1,12 +1,11 @@
 //! `group_by` and `aggregates`: binds them, and writes the groups that the segments' totals add up to.
 
-use std::cmp::Ordering;
-
 use iceberg::spec::{Schema, Type};
 use itertools::Itertools;
 use lakepin_segment::filter::{Aggregate, Context, Expression, Grouping, Key, Total, Totals};
 use serde::ser::{Error, SerializeMap};
 use serde::{Serialize, Serializer};
+use serde_json::Value;
 use serde_json::value::{RawValue, to_raw_value};
 
 use crate::api::{ErrorCode, QueryError, SearchRequest};
@@ -60,10 +59,15 @@ impl Aggregates {
         if self.grouping.by.is_empty() && groups.is_empty() {
             groups.push((&[], &zeros));
         }
-        groups.sort_unstable_by(|a, b| nulls_last(a.0, b.0));
+        let as_json = |(values, kind): (&[Option<Key>], &Type)| {
+            let json =
+                |value: &Option<Key>| value.as_ref().map_or(Value::Null, |it| it.to_json(kind));
+            values.iter().map(json).collect_vec()
+        };
+        let key_values = totals.values().zip(&self.key_types).map(as_json).collect_vec();
         let groups = groups
             .into_iter()
-            .map(|(key, totals)| Group { key: (self, key), values: (self, totals) });
+            .map(|(key, totals)| Group { key: (&key_values, key), values: (self, totals) });
         to_raw_value(&groups.collect_vec()).map_err(|cause| ErrorCode::BadRequest.because(cause))
     }
 
@@ -78,18 +82,16 @@ impl Aggregates {
 #[derive(Serialize)]
 struct Group<'a> {
     #[serde(serialize_with = "write_key")]
-    key: (&'a Aggregates, &'a [Option<Key>]),
+    key: (&'a [Vec<Value>], &'a [u32]),
     #[serde(serialize_with = "write_values")]
     values: (&'a Aggregates, &'a [Total]),
 }
 
 fn write_key<S: Serializer>(
-    (of, key): &(&Aggregates, &[Option<Key>]),
+    (values, key): &(&[Vec<Value>], &[u32]),
     to: S,
 ) -> Result<S::Ok, S::Error> {
-    to.collect_seq(
-        key.iter().zip(&of.key_types).map(|(part, kind)| Some(part.as_ref()?.to_json(kind))),
-    )
+    to.collect_seq(values.iter().zip(*key).map(|(values, &index)| &values[index as usize]))
 }
 
 fn write_values<S: Serializer>(
@@ -102,10 +104,6 @@ fn write_values<S: Serializer>(
         values.serialize_entry(name, &aggregate.value(totals).ok_or_else(overflow)?)?;
     }
     values.end()
-}
-
-fn nulls_last(a: &[Option<Key>], b: &[Option<Key>]) -> Ordering {
-    a.iter().map(|it| (it.is_none(), it)).cmp(b.iter().map(|it| (it.is_none(), it)))
 }
 
 fn refused(name: &str, cause: impl std::fmt::Display) -> QueryError {

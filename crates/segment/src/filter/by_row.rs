@@ -1,5 +1,5 @@
-//! The values of an expression by row, in the three forms that grouping and adding need. Each is made
-//! from the column's index in one wave, and is kept in memory.
+//! The values of an expression by row, in the two forms that grouping needs. Each is made from the
+//! column's index in one wave, and is kept in memory.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -34,12 +34,6 @@ pub(super) struct Runs {
     /// For each word of rows, those that start a run, as its first does, and the number of earlier runs.
     words: Vec<(u64, u32)>,
     ranks: Vec<u32>,
-}
-
-/// The key of each row, or 0 for null.
-pub(super) enum Numbers {
-    Narrow(Vec<i64>),
-    Wide(Vec<i128>),
 }
 
 impl FilterPart {
@@ -117,34 +111,6 @@ impl FilterPart {
     pub(super) fn bytes_for_runs(&self) -> usize {
         let runs = u64::from(self.rows).min(8 * self.key_bytes()) as usize;
         16 * runs + 24 * self.key_count as usize + self.rows as usize / 4
-    }
-
-    /// For an `expression` whose values are numbers or times.
-    pub(super) fn numbers_of(
-        &self,
-        reads: &Reads,
-        object: ObjectId,
-        expression: &Expression,
-    ) -> Result<Arc<Numbers>> {
-        reads.memo((object, self, expression), |reads, (object, part, expression)| {
-            let mut numbers = Numbers::Narrow(vec![0; part.rows as usize]);
-            part.for_each_alike(reads, object, expression, |key, alike| {
-                let Key::Number(number) = expression.value(key) else { return Ok(true) };
-                if let (Numbers::Narrow(narrow), Err(_)) = (&numbers, i64::try_from(number)) {
-                    numbers = Numbers::Wide(narrow.iter().copied().map_into().collect());
-                }
-                match &mut numbers {
-                    Numbers::Narrow(all) => {
-                        alike.for_each(part.rows, |row| all[row as usize] = number as i64)?;
-                    }
-                    Numbers::Wide(all) => {
-                        alike.for_each(part.rows, |row| all[row as usize] = number)?
-                    }
-                }
-                Ok(true)
-            })?;
-            Ok(numbers)
-        })
     }
 }
 
@@ -245,14 +211,5 @@ impl Weight for Runs {
     /// The values have grown by doubling.
     fn weight(&self) -> usize {
         2 * self.values.bytes() + size_of_val(&self.words[..]) + size_of_val(&self.ranks[..])
-    }
-}
-
-impl Weight for Numbers {
-    fn weight(&self) -> usize {
-        match self {
-            Self::Narrow(numbers) => size_of_val(&numbers[..]),
-            Self::Wide(numbers) => size_of_val(&numbers[..]),
-        }
     }
 }

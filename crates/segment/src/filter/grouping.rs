@@ -6,7 +6,9 @@
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use itertools::Itertools;
+use foldhash::fast::RandomState;
+use indexmap::IndexSet;
+use itertools::{Itertools, izip};
 use lakepin_blocks::{ObjectId, Reads, Result, all, go_on};
 use multiversion::multiversion;
 
@@ -14,6 +16,7 @@ use super::by_row::{Runs, Sets, WORD_ROWS};
 use super::expression::Expression;
 use super::key::{Key, KeyRef};
 use super::measuring::{Gauge, Piece, Source};
+use super::numbered::Numbered;
 use super::part::FilterPart;
 use super::totals::{Grouping, Measure, Total, Totals};
 use crate::RowSet;
@@ -86,15 +89,14 @@ impl Grouping {
         by_sets.sort_by_key(|(_, sets)| sets.values.len());
         let (by_runs, gauges) = (all(by_runs)?, gauges?);
         let by_runs = by_runs.iter().map(|(at, runs)| (*at, &**runs)).collect_vec();
-        let (key, zeros, keys) = (vec![None; self.by.len()], self.zeros(), Vec::new());
-        let mut splitter = Splitter { rows, gauges, zeros, key, keys, groups: 0, room, held_bytes };
+        let mut ranked = vec![Ranked::OnlyNull; self.by.len()];
+        by_sets.iter().for_each(|&(at, sets)| ranked[at] = Ranked::Sets(sets));
+        by_runs.iter().for_each(|&(at, runs)| ranked[at] = Ranked::Runs(runs));
+        let (key, zeros, keys) = (vec![0; self.by.len()], self.zeros(), Vec::new());
+        let mut splitter =
+            Splitter { rows, gauges, zeros, ranked, key, keys, groups: 0, room, held_bytes };
         splitter.split(among, &by_sets, &by_runs)?;
-        let Splitter { gauges, keys, groups, .. } = splitter;
-        let mut measured = gauges.into_iter().map(|it| it.totals.into_iter()).collect_vec();
-        for group in 0..groups {
-            let key = &keys[group * self.by.len()..][..self.by.len()];
-            totals.add(key, measured.iter_mut().filter_map(Iterator::next));
-        }
+        *totals += splitter.into_totals();
         Ok(())
     }
 }
@@ -157,14 +159,33 @@ impl Measure {
 type BySets<'a> = (usize, &'a Sets);
 type ByRuns<'a> = (usize, &'a Runs);
 
+/// What the ranks in one part of a key stand for.
+#[derive(Clone, Copy)]
+enum Ranked<'a> {
+    Sets(&'a Sets),
+    Runs(&'a Runs),
+    OnlyNull,
+}
+
+impl<'a> Ranked<'a> {
+    fn value(self, rank: u32) -> Option<KeyRef<'a>> {
+        match self {
+            Self::Sets(sets) => sets.values[rank as usize].0.as_ref().map(Key::as_ref),
+            Self::Runs(runs) => runs.value(rank),
+            Self::OnlyNull => None,
+        }
+    }
+}
+
 struct Splitter<'a, 'r> {
     rows: u32,
     gauges: Vec<Gauge>,
     zeros: Vec<Total>,
-    /// The values that have been chosen so far.
-    key: Vec<Option<KeyRef<'a>>>,
+    ranked: Vec<Ranked<'a>>,
+    /// The ranks of the values that have been chosen so far.
+    key: Vec<u32>,
     /// Those of one group after those of another.
-    keys: Vec<Option<KeyRef<'a>>>,
+    keys: Vec<u32>,
     groups: usize,
     room: Room<'r>,
     /// Beside the groups.
@@ -183,13 +204,15 @@ impl<'a> Splitter<'a, '_> {
             _ if rows.is_empty() => Ok(()),
             [] => self.split_by_runs(rows, by_runs),
             [last] if only_counts && by_runs.is_empty() => self.count_by(rows, *last),
-            [(at, sets), others @ ..] => sets.values.iter().try_for_each(|(value, set)| {
-                if !self.goes_on(rows)? {
-                    return Ok(());
-                }
-                self.key[*at] = value.as_ref().map(Key::as_ref);
-                self.split(&rows.and(set), others, by_runs)
-            }),
+            [(at, sets), others @ ..] => {
+                (0..).zip(&sets.values).try_for_each(|(rank, (_, set))| {
+                    if !self.goes_on(rows)? {
+                        return Ok(());
+                    }
+                    self.key[*at] = rank;
+                    self.split(&rows.and(set), others, by_runs)
+                })
+            }
         }
     }
 
@@ -197,11 +220,11 @@ impl<'a> Splitter<'a, '_> {
     fn count_by(&mut self, rows: &RowSet, (at, sets): BySets<'a>) -> Result<()> {
         let passing = self.gauges.iter().map(|gauge| Some(rows.and(gauge.among.as_ref()?)));
         let passing = passing.collect_vec();
-        for (value, set) in &sets.values {
+        for (rank, (_, set)) in (0..).zip(&sets.values) {
             let all @ 1.. = (if self.goes_on(rows)? { rows.and_len(set) } else { 0 }) else {
                 continue;
             };
-            self.key[at] = value.as_ref().map(Key::as_ref);
+            self.key[at] = rank;
             self.open_group();
             for (gauge, passing) in self.gauges.iter_mut().zip(&passing) {
                 let count = passing.as_ref().map_or(all, |passing| passing.and_len(set));
@@ -216,7 +239,8 @@ impl<'a> Splitter<'a, '_> {
         let codes: u128 = runs.iter().map(|runs| runs.ranks() as u128).product();
         let dense_codes = codes.min(MOST_DENSE_CODES).min(rows.len().into()) as usize;
         let mut groups = GroupOfCode { dense: vec![0; dense_codes], sparse: HashMap::default() };
-        let (mut unread, mut words, mut pieces) = (rows.words(), Vec::new(), Vec::new());
+        let (mut unread, mut words) = (rows.words(), Vec::new());
+        let (mut pieces, mut codes) = (Vec::new(), Vec::new());
         loop {
             words.clear();
             words.extend(unread.by_ref().take(WORDS_AT_ONCE));
@@ -224,13 +248,17 @@ impl<'a> Splitter<'a, '_> {
             if words.is_empty() || !self.has_room() {
                 return Ok(());
             }
-            pieces.clear();
-            cut(&words, &runs, &mut groups, &mut pieces, &mut |place, bit| {
-                for (at, runs) in by_runs {
-                    self.key[*at] = runs.value(runs.rank_at(place, bit));
+            cut(&words, &runs, &mut pieces, &mut codes);
+            for (piece, &code) in izip!(&mut pieces, &codes) {
+                let group = groups.entry(code);
+                if *group == 0 {
+                    for (at, runs) in by_runs {
+                        self.key[*at] = runs.rank_at(piece.place, piece.bits.trailing_zeros());
+                    }
+                    *group = self.open_group();
                 }
-                self.open_group()
-            });
+                piece.group = *group - 1;
+            }
             for (gauge, zero) in self.gauges.iter_mut().zip(&self.zeros) {
                 gauge.totals.resize(self.groups, zero.clone());
                 gauge.add(&pieces, self.rows);
@@ -251,11 +279,31 @@ impl<'a> Splitter<'a, '_> {
     }
 
     fn has_room(&mut self) -> bool {
-        let texts = self.key.iter().flatten().map(|key| key.bytes().len()).sum::<usize>();
+        let values = izip!(&self.ranked, &self.key).filter_map(|(of, &rank)| of.value(rank));
+        let texts = values.map(|key| key.bytes().len()).sum::<usize>();
         // A group is in memory here, and then among the totals.
         let bytes_a_group = texts + 2 * Totals::bytes_of(self.key.len() + self.gauges.len());
         self.groups <= self.room.most_groups
             && (self.room.covers)(self.held_bytes + bytes_a_group * self.groups)
+    }
+
+    fn into_totals(self) -> Totals {
+        let Self { gauges, ranked, mut keys, groups, .. } = self;
+        let mut values = Vec::new();
+        for (at, of) in ranked.iter().enumerate() {
+            let mut used = IndexSet::<u32, RandomState>::default();
+            for rank in keys.iter_mut().skip(at).step_by(ranked.len()) {
+                *rank = used.insert_full(*rank).0 as u32;
+            }
+            let own = used.iter().map(|&rank| of.value(rank).map(KeyRef::owned));
+            values.push(Numbered::of_distinct(used.len(), own.collect()));
+        }
+        let mut measured = gauges.into_iter().map(|it| it.totals.into_iter()).collect_vec();
+        let mut totals = Vec::with_capacity(groups * measured.len());
+        for _ in 0..groups {
+            totals.extend(measured.iter_mut().filter_map(Iterator::next));
+        }
+        Totals::new(values, Numbered::of_distinct(groups, keys), totals)
     }
 }
 
@@ -266,33 +314,37 @@ struct GroupOfCode {
     sparse: HashMap<u128, u32>,
 }
 
-/// Cuts `words` into `pieces`. `open` numbers a new group, given the place and the bit of a row of it.
-#[multiversion(targets("x86_64+avx2+bmi1+popcnt"))]
-fn cut(
-    words: &[(u32, u64)],
-    runs: &[&Runs],
-    groups: &mut GroupOfCode,
-    pieces: &mut Vec<Piece>,
-    open: &mut dyn FnMut(u32, u32) -> u32,
-) {
+impl GroupOfCode {
+    #[inline(always)]
+    fn entry(&mut self, code: u128) -> &mut u32 {
+        match code < self.dense.len() as u128 {
+            true => &mut self.dense[code as usize],
+            false => self.sparse.entry(code).or_default(),
+        }
+    }
+}
+
+/// Cuts `words` into `pieces` that have no group yet, and writes the code of each one's ranks. Only the
+/// cutting branches on the rows, so the look-ups have loops of their own, in which they overlap.
+#[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
+fn cut(words: &[(u32, u64)], runs: &[&Runs], pieces: &mut Vec<Piece>, codes: &mut Vec<u128>) {
+    pieces.clear();
     for &(place, word) in words {
         let (mut left, starts) = (word, runs.iter().fold(0, |all, runs| all | runs.starts(place)));
         while left != 0 {
-            let (bit, mut code) = (left.trailing_zeros(), 0);
-            for runs in runs {
-                code = code * runs.ranks() as u128 + u128::from(runs.rank_at(place, bit));
-            }
-            let group = match code < groups.dense.len() as u128 {
-                true => &mut groups.dense[code as usize],
-                false => groups.sparse.entry(code).or_default(),
-            };
-            if *group == 0 {
-                *group = open(place, bit);
-            }
-            let later_starts = starts & (!1 << bit);
+            let later_starts = starts & (!1 << left.trailing_zeros());
             let bits = left & !later_starts & later_starts.wrapping_sub(1);
-            pieces.push(Piece { bits, place, group: *group - 1 });
+            pieces.push(Piece { bits, place, group: 0 });
             left ^= bits;
+        }
+    }
+    codes.clear();
+    codes.resize(pieces.len(), 0);
+    for runs in runs {
+        let ranks = runs.ranks() as u128;
+        for (code, piece) in izip!(&mut *codes, &*pieces) {
+            let rank = runs.rank_at(piece.place, piece.bits.trailing_zeros());
+            *code = *code * ranks + u128::from(rank);
         }
     }
 }

@@ -4,10 +4,14 @@ use std::sync::Arc;
 
 use multiversion::multiversion;
 
-use super::by_row::{Numbers, Runs, WORD_ROWS, bits_of};
-use super::key::{Key, KeyRef, float_of_rank};
+use super::by_row::{Runs, bits_of};
+use super::key::KeyRef;
+use super::numbers::Numbers;
 use super::totals::{Fold, Total};
 use crate::RowSet;
+
+/// The numbers of a piece are asked of the memory so many pieces before they are added.
+const PIECES_AHEAD: usize = 12;
 
 /// Some rows of one word, all in one group.
 #[derive(Clone, Copy)]
@@ -53,59 +57,36 @@ impl Gauge {
     }
 }
 
-#[multiversion(targets("x86_64+avx2+bmi1+popcnt"))]
+#[multiversion(targets("x86_64+avx2+bmi1+lzcnt+popcnt"))]
 fn add_pieces(source: &Source, pieces: &[Piece], among: Option<&[u64]>, totals: &mut [Total]) {
-    for &Piece { bits, place, group } in pieces {
-        let bits = among.map_or(bits, |among| bits & among[place as usize]);
-        let total = &mut totals[group as usize];
-        match (source, total) {
-            (Source::Rows, Total::Sum(Some(count))) => *count += i128::from(bits.count_ones()),
-            _ if bits == 0 => {}
-            (Source::Numbers(fold, numbers), total) => {
-                let first = (place * WORD_ROWS) as usize;
-                match &**numbers {
-                    Numbers::Narrow(all) => add_numbers(total, *fold, &all[first..], bits),
-                    Numbers::Wide(all) => add_numbers(total, *fold, &all[first..], bits),
+    let taken = |it: &Piece| among.map_or(it.bits, |among| it.bits & among[it.place as usize]);
+    match source {
+        Source::Rows => {
+            for piece in pieces {
+                if let Total::Sum(Some(count)) = &mut totals[piece.group as usize] {
+                    *count += i128::from(taken(piece).count_ones());
                 }
             }
-            (&Source::Bytes { is_least, ref runs }, total) => {
-                let ranks = bits_of(bits).map(|bit| runs.rank_at(place, bit));
-                *total += match is_least {
-                    true => Total::Least(
-                        ranks.min().and_then(|rank| runs.value(rank)).map(KeyRef::owned),
-                    ),
-                    false => Total::Greatest(
-                        ranks.max().and_then(|rank| runs.value(rank)).map(KeyRef::owned),
-                    ),
+        }
+        Source::Numbers(fold, numbers) => {
+            let folder = numbers.folder(*fold);
+            for (at, piece) in pieces.iter().enumerate() {
+                if let Some(later) = pieces.get(at + PIECES_AHEAD) {
+                    folder.prefetch(later.place, later.bits);
+                }
+                folder.add(piece.place, taken(piece), &mut totals[piece.group as usize]);
+            }
+        }
+        Source::Bytes { is_least, runs } => {
+            let value = |rank: Option<u32>| runs.value(rank?).map(KeyRef::owned);
+            for piece in pieces {
+                let ranks = bits_of(taken(piece)).map(|bit| runs.rank_at(piece.place, bit));
+                totals[piece.group as usize] += match is_least {
+                    true => Total::Least(value(ranks.min())),
+                    false => Total::Greatest(value(ranks.max())),
                 };
             }
-            (Source::Rows | Source::Nothing, _) => {}
         }
-    }
-}
-
-/// Adds those of the `keys` of a word of rows that `bits` choose.
-#[inline(always)]
-fn add_numbers<N: Into<i128> + Ord + Copy>(total: &mut Total, fold: Fold, keys: &[N], bits: u64) {
-    let (first, end) = (bits.trailing_zeros(), WORD_ROWS - bits.leading_zeros());
-    // Neighbours need no look at their bits, which takes most of the time.
-    *total += match end - first == bits.count_ones() {
-        true => folded(fold, keys[first as usize..end as usize].iter().copied()),
-        false => folded(fold, bits_of(bits).map(|bit| keys[bit as usize])),
-    };
-}
-
-#[inline(always)]
-fn folded<N: Into<i128> + Ord>(fold: Fold, mut keys: impl Iterator<Item = N>) -> Total {
-    let key = |number: N| Key::Number(number.into());
-    match fold {
-        // A word of such keys cannot overflow.
-        Fold::Sum if size_of::<N>() < size_of::<i128>() => {
-            Total::Sum(Some(keys.map(N::into).sum()))
-        }
-        Fold::Sum => Total::Sum(keys.try_fold(0i128, |sum, it| sum.checked_add(it.into()))),
-        Fold::SumOfFloats => Total::SumOfFloats(keys.map(|it| float_of_rank(it.into())).sum()),
-        Fold::Least => Total::Least(keys.min().map(key)),
-        Fold::Greatest => Total::Greatest(keys.max().map(key)),
+        Source::Nothing => {}
     }
 }

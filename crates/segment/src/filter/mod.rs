@@ -22,6 +22,8 @@ mod keyed;
 mod measuring;
 mod nesting;
 mod number;
+mod numbered;
+mod numbers;
 mod outline;
 mod part;
 mod pattern;

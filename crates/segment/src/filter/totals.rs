@@ -1,17 +1,15 @@
 //! What is measured of each group of rows, in a form that adds up over segments and nodes.
 
-use std::hash::{BuildHasher, Hash, Hasher};
 use std::ops::{AddAssign, Range};
-use std::sync::LazyLock;
 
-use foldhash::fast::RandomState;
-use hashbrown::HashTable;
 use iceberg::spec::{PrimitiveType, Type};
+use itertools::{Itertools, izip};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use super::expression::Expression;
-use super::key::{Key, KeyRef, float_rank};
+use super::key::{Key, float_rank};
+use super::numbered::Numbered;
 use super::predicate::Predicate;
 
 /// What a query groups by, and what it measures of each group.
@@ -53,22 +51,18 @@ pub enum Total {
     Greatest(Option<Key>),
 }
 
-/// The values by which a row is grouped.
-pub(super) type GroupKey<'a> = [Option<KeyRef<'a>>];
-
-/// Each group that has rows, with its total of each measure. A group takes no allocation of its own.
+/// Each group that has rows, with its total of each measure. Groups can far outnumber the values that
+/// they combine, so each value is held once, and a group takes no allocation of its own.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct Totals {
-    count: usize,
+    /// Those of each part of a key.
+    values: Vec<Numbered<Option<Key>>>,
+    /// For each group, the numbers of its values.
+    keys: Numbered<u32>,
     /// Those of one group after those of another.
-    keys: Vec<Option<Key>>,
-    /// Likewise.
     totals: Vec<Total>,
-    /// The length of the texts among those.
+    /// The length of each group's texts, added up.
     text_bytes: usize,
-    /// The numbers of the groups by their keys, once any has been added here.
-    #[serde(skip)]
-    numbers: HashTable<usize>,
 }
 
 /// How one of a query's aggregates follows from the totals of a group.
@@ -125,7 +119,7 @@ impl Measure {
 }
 
 impl AddAssign for Total {
-    #[inline]
+    #[inline(always)]
     fn add_assign(&mut self, more: Self) {
         match (self, more) {
             (Self::Sum(sum), Self::Sum(more)) => {
@@ -146,14 +140,24 @@ impl AddAssign for Total {
 }
 
 impl Totals {
-    /// The number of groups.
-    pub fn count(&self) -> usize {
-        self.count
+    /// Groups whose `keys` are numbers of those `values`, with the `totals` of one after those of another.
+    pub(super) fn new(
+        values: Vec<Numbered<Option<Key>>>,
+        keys: Numbered<u32>,
+        totals: Vec<Total>,
+    ) -> Self {
+        let text_bytes = text_bytes(&values, keys.items(), &totals);
+        Self { values, keys, totals, text_bytes }
     }
 
-    /// An estimate of its memory.
+    /// The number of groups.
+    pub fn count(&self) -> usize {
+        self.keys.count()
+    }
+
+    /// An estimate of its memory, which holds even if no two groups share a value.
     pub fn bytes(&self) -> usize {
-        Self::bytes_of(self.keys.len() + self.totals.len() + self.count) + self.text_bytes
+        Self::bytes_of(self.keys.items().len() + self.totals.len() + self.count()) + self.text_bytes
     }
 
     /// That of so many keys and totals in lists that grow, without their texts.
@@ -161,49 +165,48 @@ impl Totals {
         2 * cells * size_of::<Total>()
     }
 
-    /// The key and the totals of each group, in any order.
-    pub fn groups(&self) -> impl Iterator<Item = (&[Option<Key>], &[Total])> {
-        let (keys, totals, count) = (&self.keys, &self.totals, self.count);
-        (0..count).map(move |it| (&keys[cells(keys, count, it)], &totals[cells(totals, count, it)]))
+    /// The values of each part of a key.
+    pub fn values(&self) -> impl Iterator<Item = &[Option<Key>]> {
+        self.values.iter().map(Numbered::items)
     }
 
-    /// Adds the `totals` of some rows of the group `key`.
-    pub(super) fn add(&mut self, key: &GroupKey, totals: impl Iterator<Item = Total>) {
-        let Self { count, keys, numbers, .. } = self;
-        let key_of = |group: usize| keys[group * key.len()..][..key.len()].iter().map(borrowed);
-        let hash = |group: &usize| hash_of(key_of(*group));
-        while numbers.len() < *count {
-            numbers.insert_unique(hash(&numbers.len()), numbers.len(), hash);
-        }
-        let is_its = |group: &usize| key_of(*group).eq(key.iter().copied());
-        let group =
-            *numbers.entry(hash_of(key.iter().copied()), is_its, hash).or_insert(*count).get();
-        if group < self.count {
-            let own = cells(&self.totals, self.count, group);
-            return self.totals[own].iter_mut().zip(totals).for_each(|(sum, more)| *sum += more);
-        }
-        self.count += 1;
-        self.text_bytes += key.iter().flatten().map(|it| it.bytes().len()).sum::<usize>();
-        self.keys.extend(key.iter().map(|it| it.map(KeyRef::owned)));
-        self.totals.extend(totals.inspect(|total| {
-            if let Total::Least(Some(key)) | Total::Greatest(Some(key)) = total {
-                self.text_bytes += key.as_ref().bytes().len();
-            }
-        }));
+    /// Each group's indexes among those, and its totals. They ascend by their values, with nulls last.
+    pub fn groups(&self) -> impl Iterator<Item = (&[u32], &[Total])> {
+        let (keys, totals, count) = (self.keys.items(), &self.totals, self.count());
+        let ranks = self.values().map(ranks_with_null_last).collect_vec();
+        let place = |group: &usize| {
+            let parts = izip!(&keys[cells(keys, count, *group)], &ranks);
+            parts.fold(0, |place, (&value, ranks)| {
+                place * ranks.len() as u128 + u128::from(ranks[value as usize])
+            })
+        };
+        let ascending = (0..count).sorted_by_cached_key(place);
+        ascending.map(move |it| (&keys[cells(keys, count, it)], &totals[cells(totals, count, it)]))
     }
 }
 
 impl AddAssign for Totals {
     fn add_assign(&mut self, more: Self) {
-        if self.count == 0 {
+        if self.count() == 0 {
             *self = more;
             return;
         }
-        let mut key = Vec::new();
-        for (own, totals) in more.groups() {
-            key.clear();
-            key.extend(own.iter().map(borrowed));
-            self.add(&key, totals.iter().cloned());
+        let Some(measures) = more.totals.len().checked_div(more.count()) else { return };
+        let numbers = izip!(&mut self.values, &more.values).map(|(own, more)| own.take_in(more));
+        let numbers = numbers.collect_vec();
+        let keys = izip!(more.keys.items(), numbers.iter().cycle());
+        let keys = keys.map(|(&value, numbers)| numbers[value as usize]).collect();
+        let keys = Numbered::of_distinct(more.count(), keys);
+        let mut added = more.totals.into_iter();
+        for (there, here) in self.keys.take_in(&keys).into_iter().enumerate() {
+            let (start, added) = (here as usize * measures, added.by_ref().take(measures));
+            if start < self.totals.len() {
+                izip!(added, &mut self.totals[start..]).for_each(|(more, sum)| *sum += more);
+                continue;
+            }
+            self.totals.extend(added);
+            let key = &keys.items()[cells(keys.items(), keys.count(), there)];
+            self.text_bytes += text_bytes(&self.values, key, &self.totals[start..]);
         }
     }
 }
@@ -214,15 +217,26 @@ fn cells<T>(all: &[T], groups: usize, group: usize) -> Range<usize> {
     group * each..(group + 1) * each
 }
 
-fn borrowed(key: &Option<Key>) -> Option<KeyRef<'_>> {
-    key.as_ref().map(Key::as_ref)
+/// The length of the texts in some groups' `keys`, which are numbers of `values`, and in their `totals`.
+fn text_bytes(values: &[Numbered<Option<Key>>], keys: &[u32], totals: &[Total]) -> usize {
+    let length = |key: &Option<Key>| key.as_ref().map_or(0, |key| key.as_ref().bytes().len());
+    let of_keys = izip!(keys, values.iter().cycle());
+    let of_keys = of_keys.map(|(&value, values)| length(&values.items()[value as usize]));
+    let of_totals = totals.iter().map(|total| match total {
+        Total::Least(key) | Total::Greatest(key) => length(key),
+        Total::Sum(_) | Total::SumOfFloats(_) => 0,
+    });
+    of_keys.chain(of_totals).sum()
 }
 
-fn hash_of<'a>(key: impl Iterator<Item = Option<KeyRef<'a>>>) -> u64 {
-    static SEED: LazyLock<RandomState> = LazyLock::new(RandomState::default);
-    let mut hasher = SEED.build_hasher();
-    key.for_each(|part| part.hash(&mut hasher));
-    hasher.finish()
+/// The place of each of some distinct `values` in their order.
+fn ranks_with_null_last(values: &[Option<Key>]) -> Vec<u32> {
+    let mut ranks = vec![0; values.len()];
+    let order = |&index: &usize| (values[index].is_none(), &values[index]);
+    for (rank, index) in (0..).zip((0..values.len()).sorted_unstable_by_key(order)) {
+        ranks[index] = rank;
+    }
+    ranks
 }
 
 impl Aggregate {
