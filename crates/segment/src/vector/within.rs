@@ -137,7 +137,9 @@ impl<'a> Sweeper<'a> {
         }
         let layer = visits[0].target.first_layer(reads, visits[0].cell)?;
         survivors.clear();
-        for (at, query, visit) in izip!(0.., queries, visits).filter(|it| it.2.bound <= cut) {
+        let possible = izip!(0.., queries, visits).filter(|it| it.2.bound <= cut);
+        for (at, query, visit) in possible.sorted_unstable_by(|a, b| a.2.hope.total_cmp(&b.2.hope))
+        {
             signs.scan(query, visit, &layer, cut, |index, _, floor| {
                 survivors.extend((floor <= cut).then_some((at, index, floor)));
             });
@@ -152,6 +154,10 @@ impl<'a> Sweeper<'a> {
             let (query, visit) = (&queries[of_query[0].0], visits[of_query[0].0]);
             let pivot = query.exact_pivot(visit.target, *cell, &mut self.arm);
             for &(_, index, floor) in of_query {
+                // The likeliest query came first, and mostly leaves the others no say in the bounds.
+                if floor >= bounds[index as usize].1 {
+                    continue;
+                }
                 let (at, coarse) = (index as usize, target.part.coarse_rows(&layer).get(index));
                 let (residual, radius) =
                     (&self.residuals[at * width..][..width], Coarse::of(coarse).radius);

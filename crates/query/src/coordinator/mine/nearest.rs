@@ -33,7 +33,7 @@ const MOST_GROWTH: usize = 16;
 const LARGEST_SLICE: (usize, usize) = (1 << 20, 512 << 20);
 /// A sweep costs much the same however many rows it lists. So the first lists this many for each hit, if
 /// rows may be passed over.
-const FIRST_LISTED: usize = 10;
+const FIRST_LISTED: usize = 20;
 /// The vectors of a slice are fetched in parts of this size, so many at a time.
 const FETCHES: (usize, usize) = (8 << 20, 10);
 const OFFERS_AT_ONCE: usize = 4096;
