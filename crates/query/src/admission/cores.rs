@@ -9,17 +9,16 @@ use std::task::Poll;
 use std::thread::{ScopedJoinHandle, available_parallelism};
 use std::time::{Duration, Instant};
 
-use async_task::Runnable;
 use futures::future::BoxFuture;
 use lakepin_blocks::Patience;
 use metrics::{Histogram, histogram};
-use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::task::block_in_place;
 use tracing::Instrument;
 
 use super::meter::{self, Meter};
-use super::slices::Slices;
+use super::threads::Threads;
 use super::turns::Turns;
 use super::{Lane, Priority, thread_clock};
 
@@ -35,12 +34,6 @@ const SPARE_THREADS: usize = 48;
 static HEAVY_THREADS: LazyLock<Threads> = LazyLock::new(|| threads("heavy", 10, lane_threads()));
 static BULK_THREADS: LazyLock<Threads> = LazyLock::new(|| threads("bulk", 13, lane_threads()));
 static CHORE_THREADS: LazyLock<Threads> = LazyLock::new(|| threads("chores", 10, 4));
-
-/// Some threads of one priority.
-struct Threads {
-    runtime: Runtime,
-    slices: Slices,
-}
 
 /// A node's cores.
 pub struct Cores {
@@ -132,14 +125,7 @@ pub async fn run<T: Send + 'static>(meter: Arc<Meter>, work: BoxFuture<'static, 
 
 async fn run_on<T: Send + 'static>(threads: &'static Threads, work: BoxFuture<'static, T>) -> T {
     let runtime = Handle::current();
-    let poll_on_a_thread = move |poll: Runnable| {
-        let runtime = runtime.clone();
-        threads.runtime.spawn_blocking(move || {
-            // Sockets, timers and spawned tasks stay with the node's runtime, since other queries share them.
-            let _entered = runtime.enter();
-            threads.slices.run(|| poll.run())
-        });
-    };
+    let poll_on_a_thread = move |poll| threads.poll(poll, runtime.clone());
     let tasks = async_task::Builder::new().propagate_panic(true);
     let (first_poll, outcome) = tasks.spawn(|()| work, poll_on_a_thread);
     first_poll.schedule();
@@ -176,7 +162,7 @@ pub fn on_threads(threads: usize, work: &(dyn Fn() + Sync)) {
 
 /// The runtime whose blocking threads have the lane's priority. None for the light lane.
 pub fn threads_of(lane: Lane) -> Option<&'static Handle> {
-    lower_threads(lane).map(|threads| threads.runtime.handle())
+    lower_threads(lane).map(Threads::handle)
 }
 
 fn lower_threads(lane: Lane) -> Option<&'static Threads> {
@@ -196,13 +182,7 @@ fn machine_cores() -> usize {
 }
 
 fn threads(name: &str, niceness: i32, most_threads: usize) -> Threads {
-    // Other systems give a priority only to a whole process.
-    let lower_priority =
-        move || _ = cfg!(target_os = "linux").then(|| rustix::process::nice(niceness));
-    let mut threads = Builder::new_current_thread();
-    threads.thread_name(name).max_blocking_threads(most_threads).on_thread_start(lower_priority);
-    let runtime = threads.build().expect("a runtime without drivers needs nothing from the system");
-    Threads { runtime, slices: Slices::new(machine_cores()) }
+    Threads::start(name, niceness, most_threads, machine_cores())
 }
 
 #[cfg(test)]

@@ -12,6 +12,7 @@ mod memory;
 pub mod meter;
 mod slices;
 mod thread_clock;
+mod threads;
 mod turns;
 
 use std::sync::Arc;
