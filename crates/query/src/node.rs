@@ -203,10 +203,11 @@ impl Node {
                     .observe(self.searcher.lowest_addresses(&version, &segments))
                     .await
             }
-            Call::Rows { version, columns, files, most_bytes, may_decline } => {
+            Call::Rows { version, columns, files, most_bytes, is_read_once, may_decline } => {
                 let (table, version) = self.tables.version_named(&version, may_decline).await?;
                 table.share.take_files(&version, &files, may_decline)?;
-                let fetch = self.searcher.fetch_rows(&version, &columns, &files, most_bytes);
+                let fetch =
+                    self.searcher.fetch_rows(&version, &columns, &files, most_bytes, is_read_once);
                 version.objects.store_health.observe(fetch).await
             }
         }

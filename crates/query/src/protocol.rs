@@ -82,6 +82,8 @@ pub enum Call {
         columns: Selection,
         files: Vec<FileRows>,
         most_bytes: usize,
+        /// Whether wide values are left out of the memory cache.
+        is_read_once: bool,
         may_decline: bool,
     },
     /// A `KeyPage` of the result of a subquery that the node has run.

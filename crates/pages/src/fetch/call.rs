@@ -205,6 +205,7 @@ impl<'a> Call<'a> {
             leaf: self.file.map.layout.schema.leaves[leaf],
             codec: chunk.codec,
             is_wide: chunk.is_wide || !chunk.is_summed(),
+            keeps_rows: self.fetcher.keeps_rows,
             is_summed: chunk.is_summed(),
             rows: group.rows,
             pages,

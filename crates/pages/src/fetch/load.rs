@@ -110,6 +110,8 @@ pub struct Column {
     pub codec: Codec,
     /// Whether only its hot rows are cached.
     pub is_wide: bool,
+    /// Whether the rows that are read of such a column join those.
+    pub keeps_rows: bool,
     /// Whether the indexer's checksums vouch for what is read. Otherwise it may be damaged unnoticed.
     pub is_summed: bool,
     pub rows: u32,

@@ -87,6 +87,7 @@ pub struct Fetcher {
     /// Columns that store more than this a row are not warmed.
     warmed_row_bytes: u64,
     reads_store: bool,
+    keeps_rows: bool,
     page_loads: Arc<Flights<Loaded>>,
     sifts: Arc<Sifts>,
     chunk_maps: Arc<Flights<Arc<Pages>>>,
@@ -101,6 +102,7 @@ impl Fetcher {
             joining: Joining::PROMPT,
             warmed_row_bytes: u64::MAX,
             reads_store: true,
+            keeps_rows: true,
             page_loads: Arc::default(),
             sifts: Arc::default(),
             chunk_maps: Arc::default(),
@@ -132,6 +134,11 @@ impl Fetcher {
     /// The same fetcher, whose fetches fail where they would have to read the store.
     pub fn without_store(self) -> Self {
         Self { reads_store: false, ..self }
+    }
+
+    /// The same fetcher, which puts no wide values into the cache's memory.
+    pub fn reading_once(self) -> Self {
+        Self { keeps_rows: false, ..self }
     }
 
     /// Reads the rows at `positions`, which are sorted and distinct.

@@ -149,7 +149,9 @@ impl Want {
         let missing: Vec<usize> = self.missing().collect();
         for (index, cell) in missing.into_iter().zip(cells) {
             let cell = Arc::new(cell);
-            self.keep_hot_row(shelf, self.rows[index], cell.clone());
+            if self.column.keeps_rows {
+                self.keep_hot_row(shelf, self.rows[index], cell.clone());
+            }
             self.found[index] = Some(cell);
         }
     }

@@ -137,6 +137,8 @@ impl Query<'_> {
             columns: columns.clone(),
             files: files.iter().map(of_file).map(rows_of).collect(),
             most_bytes,
+            // An export or a mined set would push out the rows that others keep asking for.
+            is_read_once: self.request.is_bulk() && self.plan.limit > ROWS_PER_ROUND,
             may_decline,
         };
         let partial = self.may_skip() && !self.is_example(&addresses[0].0);

@@ -53,9 +53,11 @@ impl Searcher {
         columns: &Selection,
         files: &[FileRows],
         most_bytes: usize,
+        is_read_once: bool,
     ) -> Result<Bytes> {
         let projection = version.projection(columns)?;
         let fetcher = &self.fetchers[meter::priority().lane as usize];
+        let fetcher = if is_read_once { &fetcher.clone().reading_once() } else { fetcher };
         let held = Mutex::new((0, Vec::new()));
         let meter = |more: usize| -> Result<()> {
             let (bytes, taken) = &mut *held.lock();
