@@ -83,6 +83,7 @@ def features(table: Frames, client: lakepin.Table) -> dict[str, Callable[[], Jso
     rates = {"rows": "count(*)", "rate": f"avg({table.failure})"}
     labelled = {
         "rare": table.rare,
+        "scattered": table.scattered,
         "rows": labels.slipped(table.key, "row_key"),
         "usual": table.usual,
         "groups": labels.slipped(table.group, "group_key"),

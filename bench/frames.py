@@ -16,6 +16,8 @@ class Frames(Deployment):
     name_column, number = "model", "frame_id"
     # About a hundredth and an eighth of the rows.
     rare, usual = "robot_id < 5", "model = 'v6'"
+    # A hundredth of the rows, as scattered as those that have labels.
+    scattered = "frame_id % 100 = 0"
     verdict, failure, measurement = "outcome", "outcome = 'failure'", "frame_id"
     common_words = ["the", "cup", "gripper", "towel", "drawer", "arm", "blue", "shelf", "left"]
     phrases = ["pick up the", "on the shelf", "in the drawer", "blue cup", "near the sink"]

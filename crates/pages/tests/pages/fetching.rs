@@ -70,6 +70,19 @@ async fn warm_columns_and_hot_vectors_need_no_reads() {
 }
 
 #[tokio::test]
+async fn vectors_that_are_read_once_use_the_cache_and_do_not_enter_it() {
+    let (schema, batch) = frames();
+    let file = TestFile::write(&batch, small_pages(false)).await;
+    let vectors = (&Projection::new(&schema, &[3], None).unwrap(), &batch.columns()[2..3]);
+    let (_, map) = file.scan(vectors.0, None).await.unwrap();
+    let usual = Fetcher::new(Arc::<UnboundedCache>::default());
+    let once = usual.clone().reading_once();
+    for (fetcher, requests) in [(&once, 1), (&usual, 1), (&once, 0)] {
+        assert_eq!(file.check_fetch(fetcher, &map, vectors, &[700]).await.requests, requests);
+    }
+}
+
+#[tokio::test]
 async fn a_long_text_is_warmed_only_where_there_is_room() {
     let rng = &mut Rng::with_seed(0);
     let texts = (0..ROWS).map(|_| (0..1000).map(|_| rng.alphanumeric()).collect::<String>());

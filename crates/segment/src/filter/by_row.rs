@@ -114,6 +114,13 @@ impl FilterPart {
     }
 }
 
+impl Sets {
+    /// About the most memory that it takes to make [`Runs`] of the same values. Each word starts one.
+    pub fn bytes_for_runs(&self) -> usize {
+        32 * self.runs
+    }
+}
+
 /// The bits of `word` whose lower neighbours are not set.
 fn run_starts(word: u64) -> u64 {
     word & !(word << 1)

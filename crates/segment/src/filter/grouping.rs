@@ -70,15 +70,15 @@ impl Grouping {
         }
         let gauges = all(self.measures.iter().map(|it| it.gauge(columns, among)));
         let sets = all(parts.iter().map(|(_, it, part)| part.sets_of(reads, object, it)))?;
-        let are_few = are_few(&sets, among, rows, self.measures.len());
+        let are_few = are_few(&sets, among, rows, &self.measures);
         let (mut by_sets, mut by_runs) = (Vec::new(), Vec::new());
         for (&(at, expression, part), sets) in parts.iter().zip(&sets) {
             match &**sets {
                 Some(sets) if are_few || part.list && !expression.is_of_map() => {
                     by_sets.push((at, sets))
                 }
-                _ => {
-                    held_bytes += part.bytes_for_runs();
+                sets => {
+                    held_bytes += sets.as_ref().map_or(part.bytes_for_runs(), Sets::bytes_for_runs);
                     if !(room.covers)(held_bytes) {
                         return Ok(());
                     }
@@ -102,7 +102,7 @@ impl Grouping {
 }
 
 /// Whether each expression has `sets`, and intersecting all their combinations costs less than runs do.
-fn are_few(sets: &[Arc<Option<Sets>>], among: &RowSet, rows: u32, measures: usize) -> bool {
+fn are_few(sets: &[Arc<Option<Sets>>], among: &RowSet, rows: u32, measures: &[Measure]) -> bool {
     let Some(sets) = sets.iter().map(|it| it.as_ref().as_ref()).collect::<Option<Vec<_>>>() else {
         return false;
     };
@@ -110,7 +110,10 @@ fn are_few(sets: &[Arc<Option<Sets>>], among: &RowSet, rows: u32, measures: usiz
     let groups = sets.iter().map(|it| it.values.len()).fold(1, usize::saturating_mul);
     let pieces =
         matching.min(words + sets.iter().map(|it| it.runs.saturating_sub(words)).sum::<usize>());
-    groups.saturating_mul(words.min(matching) * (1 + measures)) <= WORDS_A_PIECE * pieces
+    // To read its values, each group's set is cut into pieces too.
+    let reads_values = measures.iter().any(|measure| measure.field().is_some());
+    let cost_a_word = if reads_values { WORDS_A_PIECE } else { 1 + measures.len() };
+    groups.saturating_mul(words.min(matching) * cost_a_word) <= WORDS_A_PIECE * pieces
 }
 
 impl Measure {

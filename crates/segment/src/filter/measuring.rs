@@ -11,7 +11,7 @@ use super::totals::{Fold, Total};
 use crate::RowSet;
 
 /// The numbers of a piece are asked of the memory so many pieces before they are added.
-const PIECES_AHEAD: usize = 12;
+const PIECES_AHEAD: usize = 16;
 
 /// Some rows of one word, all in one group.
 #[derive(Clone, Copy)]
@@ -57,7 +57,7 @@ impl Gauge {
     }
 }
 
-#[multiversion(targets("x86_64+avx2+bmi1+lzcnt+popcnt"))]
+#[multiversion(targets("x86_64+avx2+bmi1+popcnt"))]
 fn add_pieces(source: &Source, pieces: &[Piece], among: Option<&[u64]>, totals: &mut [Total]) {
     let taken = |it: &Piece| among.map_or(it.bits, |among| it.bits & among[it.place as usize]);
     match source {

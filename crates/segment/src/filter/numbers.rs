@@ -4,7 +4,6 @@
 //! Adding them takes as long as reading them does. So they are as narrow as they can be, and a word of
 //! rows that is taken whole has its outcome kept.
 
-use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use itertools::Itertools;
@@ -17,13 +16,20 @@ use super::part::FilterPart;
 use super::totals::{Fold, Total};
 use crate::prefetch;
 
+/// Up to so many rows of a word are sooner added one by one than all its rows are at once.
+const FEW_ROWS: u32 = 4;
+/// Floats are added in so many sums at once, since the compiler may not reorder one.
+const FLOAT_LANES: usize = 8;
+
+type Word<N> = [N; WORD_ROWS as usize];
+
 pub(super) struct Numbers {
     by_row: ByRow,
     /// For each [`Fold`] that has been asked for, the key that it makes of each word of rows.
     by_word: [OnceLock<Vec<i128>>; 4],
 }
 
-/// The key of each row, or 0 for null.
+/// The key of each row, or 0 for null, up to the end of the last word.
 enum ByRow {
     Short(Vec<i32>),
     Long(Vec<i64>),
@@ -47,7 +53,7 @@ impl FilterPart {
         expression: &Expression,
     ) -> Result<Arc<Numbers>> {
         reads.memo((object, self, expression), |reads, (object, part, expression)| {
-            let mut by_row = ByRow::Short(vec![0; part.rows as usize]);
+            let mut by_row = ByRow::Short(vec![0; part.rows.next_multiple_of(WORD_ROWS) as usize]);
             part.for_each_alike(reads, object, expression, |key, alike| {
                 let Key::Number(number) = expression.value(key) else { return Ok(true) };
                 alike.for_each(part.rows, |row| by_row.set(row as usize, number)).map(|()| true)
@@ -101,20 +107,20 @@ impl Folder<'_> {
                 return bits_of(bits).for_each(|bit| add(fold, all[first + bit as usize], total));
             }
             _ if bits == u64::MAX => self.by_word[place as usize],
-            ByRow::Short(all) => of_chosen(fold, &all[first..], bits),
-            ByRow::Long(all) => of_chosen(fold, &all[first..], bits),
+            ByRow::Short(all) => of_chosen(fold, &all.as_chunks().0[place as usize], bits),
+            ByRow::Long(all) => of_chosen(fold, &all.as_chunks().0[place as usize], bits),
         };
         add(fold, key, total);
     }
 
-    /// Starts to bring what [`Self::add`] reads of some rows into the processor's cache.
+    /// Starts to bring what [`Self::add`] will read into the processor's cache.
     #[inline(always)]
     pub fn prefetch(&self, place: u32, bits: u64) {
-        let first = (place * WORD_ROWS) as usize;
+        // A whole word needs no row, but asking for the first again costs less than a branch.
+        let first = if bits == u64::MAX { 0 } else { (place * WORD_ROWS) as usize };
         match self.by_row {
-            _ if bits == 0 || bits == u64::MAX => {}
-            ByRow::Short(all) => prefetch(&all[first..][span_of(bits)]),
-            ByRow::Long(all) => prefetch(&all[first..][span_of(bits)]),
+            ByRow::Short(all) => prefetch(&all[first..][..WORD_ROWS as usize]),
+            ByRow::Long(all) => prefetch(&all[first..][..WORD_ROWS as usize]),
             ByRow::Huge(_) => {}
         }
     }
@@ -130,33 +136,52 @@ fn add(fold: Fold, key: i128, total: &mut Total) {
     }
 }
 
-/// From the first of some `bits` to the last.
-#[inline(always)]
-fn span_of(bits: u64) -> Range<usize> {
-    bits.trailing_zeros() as usize..(WORD_ROWS - bits.leading_zeros()) as usize
-}
-
 fn of_each_word<N: Into<i64> + Copy>(fold: Fold, keys: &[N]) -> Vec<i128> {
-    keys.chunks(WORD_ROWS as usize).map(|word| folded(fold, word.iter().copied())).collect()
+    keys.as_chunks().0.iter().map(|word| of_chosen(fold, word, u64::MAX)).collect()
 }
 
-/// What a `fold` makes of those of a word's `keys` that `bits` choose.
+/// The key that a `fold` makes of those of a word's `keys` that `bits` choose. Unless those are few, it
+/// goes through all, with a neutral key for the others, which takes no branch.
 #[inline(always)]
-fn of_chosen<N: Into<i64> + Copy>(fold: Fold, keys: &[N], bits: u64) -> i128 {
-    // Neighbours need no look at their bits, and are added several at once.
-    match span_of(bits).len() == bits.count_ones() as usize {
-        true => folded(fold, keys[span_of(bits)].iter().copied()),
-        false => folded(fold, bits_of(bits).map(|bit| keys[bit as usize])),
+fn of_chosen<N: Into<i64> + Copy>(fold: Fold, keys: &Word<N>, bits: u64) -> i128 {
+    let is_short = size_of::<N>() < size_of::<i64>();
+    let key_or = |neutral: i64, row: usize| {
+        let key = keys[row].into();
+        if bits >> row & 1 == 1 { key } else { neutral }
+    };
+    let keys_or = |neutral| (0..keys.len()).map(move |row| key_or(neutral, row));
+    match fold {
+        _ if bits.count_ones() <= FEW_ROWS => {
+            folded(fold, bits_of(bits).map(|bit| keys[bit as usize].into()), is_short)
+        }
+        Fold::Sum => folded(Fold::Sum, keys_or(0), is_short),
+        Fold::Least => folded(Fold::Least, keys_or(i64::MAX), is_short),
+        Fold::Greatest => folded(Fold::Greatest, keys_or(i64::MIN), is_short),
+        Fold::SumOfFloats => {
+            let mut sums = [0.0; FLOAT_LANES];
+            for (step, keys) in keys.as_chunks::<FLOAT_LANES>().0.iter().enumerate() {
+                let bits = bits >> (FLOAT_LANES * step);
+                for lane in 0..FLOAT_LANES {
+                    let value = float_of_rank(keys[lane].into().into());
+                    sums[lane] += if bits & 1 << lane != 0 { value } else { 0.0 };
+                }
+            }
+            float_rank(sums.iter().sum()).into()
+        }
     }
 }
 
-/// The key that a `fold` makes of some `keys`.
+/// The same of any few `keys`, which fit 32 bits if they `are_short`.
 #[inline(always)]
-fn folded<N: Into<i64>>(fold: Fold, keys: impl Iterator<Item = N>) -> i128 {
-    let keys = keys.map(N::into);
+fn folded(fold: Fold, keys: impl Iterator<Item = i64>, are_short: bool) -> i128 {
     match fold {
-        Fold::Sum if size_of::<N>() < size_of::<i64>() => keys.sum::<i64>().into(),
-        Fold::Sum => keys.map(i128::from).sum(),
+        Fold::Sum if are_short => keys.sum::<i64>().into(),
+        Fold::Sum => {
+            let add_halves =
+                |(high, low): (i64, i64), key: i64| (high + (key >> 32), low + (key & 0xFFFF_FFFF));
+            let (high, low) = keys.fold((0, 0), add_halves);
+            (i128::from(high) << 32) + i128::from(low)
+        }
         Fold::SumOfFloats => float_rank(keys.map(|it| float_of_rank(it.into())).sum()).into(),
         Fold::Least => keys.fold(i64::MAX, i64::min).into(),
         Fold::Greatest => keys.fold(i64::MIN, i64::max).into(),
@@ -187,12 +212,13 @@ mod tests {
             let floats = (0..1000).map(|_| float_rank(rng.i32(..).into()).into()).collect_vec();
             for fold in [Fold::Sum, Fold::SumOfFloats, Fold::Least, Fold::Greatest] {
                 let keys = if fold == Fold::SumOfFloats { &floats } else { &keys };
-                let mut by_row = ByRow::Short(vec![0; keys.len()]);
+                let mut by_row = ByRow::Short(vec![0; 1024]);
                 keys.iter().enumerate().for_each(|(row, key)| by_row.set(row, *key));
                 let numbers = Numbers { by_row, by_word: Default::default() };
                 for (place, word) in (0..).zip(keys.chunks(WORD_ROWS as usize)) {
                     let all = u64::MAX >> (WORD_ROWS as usize - word.len());
-                    for bits in [0, all, rng.u64(..), all >> rng.u32(..64) << rng.u32(..64)] {
+                    for bits in [0, 0b1010, all, rng.u64(..), all >> rng.u32(..64) << rng.u32(..64)]
+                    {
                         let mut total = plainly(fold, std::iter::empty());
                         numbers.folder(fold).add(place, bits & all, &mut total);
                         let chosen = bits_of(bits & all).map(|bit| word[bit as usize]);
