@@ -15,7 +15,7 @@ use super::window::Window;
 
 /// A line of this length is full, whatever holds it up.
 pub(super) const MOST_WAITING: usize = 2048;
-/// A line refuses queries only once it has stood while so many windows' worth of them ended. Until then
+/// The light line refuses queries only once it has stood while so many windows' worth of them ended. Until then
 /// the cause may pass: a burst, a node that is cold, or long work of other lanes that has yet to make way.
 const BURST_WINDOWS: usize = 4;
 
@@ -89,9 +89,11 @@ impl Gate {
         let Priority { client, lane } = priority;
         let line = &mut self.lines[lane as usize];
         let window = lane.fewest_waiting().max(line.window.size());
-        let is_stuck = lane != Lane::Bulk
-            && line.window.is_congested()
-            && line.stood_for >= BURST_WINDOWS * window;
+        let is_stuck = match lane {
+            Lane::Light => line.window.is_congested() && line.stood_for >= BURST_WINDOWS * window,
+            Lane::Heavy => line.window.is_congested(),
+            Lane::Bulk => false,
+        };
         // It then holds one window's worth, so waiting doubles a query's time at most.
         let longest = if is_stuck { window } else { MOST_WAITING };
         if line.waiting >= longest && line.has_share_of(client, longest) {
