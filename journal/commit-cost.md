@@ -50,7 +50,7 @@ metadata file of 4 MB. At 2,000 segments it would be about 200 KB a version, whi
 
 The hash has 96 bits. With 64, a table of 30 billion rows and 100,000 deleted keys a second would lose about 14 wrong rows a day.
 Runs are built when a delete first may reach a file, and not in the background: a delete cannot wait, so it would have read the same
-columns again and again until the background had caught up.
+columns again and again until the background had caught up. A large table now also has them [read ahead](many-files.md#expiry-keys-and-equality-deletes).
 
 **Two things were missed at first.** Finding a position is not enough, since rows are numbered by their vectors' cells, and masking one
 went through its segment's whole row map. Large row maps now also list their runs by address. And a look-up took 32 keys at a time however

@@ -67,7 +67,7 @@ Now any difference that is too large is found by tasks, and applied in steps (`p
 | Where the ranges are cut | Afresh at manifests that their digests choose, about every 16 tasks | Evenly. One rewritten manifest would shift all later tasks, and a new planner could reuse none |
 | Finding a large difference | Tasks sort both sides into runs, and compare them shard by shard | A pass for each range of hashes, which is quadratic. All digests in the planner, which takes 1.3 GB and one process's time. Sums by bucket, which all differ after a minute of ingest |
 | The order of the steps | Known files by their lots, then new ones by age and partition | By hash. Each step would write every segment's list again, and new segments would mix all days |
-| Delete files | Those that name one data file lie in its record | Paging the wide ones too. Every engine must hold those, so tables keep them few |
+| Delete files | Those that name one data file lie in its record | Paging the wide ones too, which was later done for equality deletes. Every engine must hold those, so tables keep them few |
 | Which files have keys | A run lists its files by sequence number, in blocks. The ledger has a note for each manifest | A digest for each file in memory. That fits 40 bytes, but a new planner would read 1.6 GB and every manifest. A mark in the record, which costs a scattered read for each file of a merged manifest |
 | Very small files | A segment has at most 65,536 | No limit. Ten million files of four rows would make lists of 100 MB |
 | Dividing `verify` | Parts that the operator starts, by ranges of segments | Tasks for the indexers. It must work without them, and trusts none of their work |
@@ -104,12 +104,27 @@ The first upserts in the first two columns had the slow store and one indexer of
   because a step computes for seconds on the one thread that also sends its heartbeats. That has not been confirmed.
 - The first test run found that a leap merges the runs of the ledger that a background merge is still working on. That merge is now dropped when it ends.
 
+## Expiry, keys and equality deletes
+
+Each figure is one run with three indexers of nine threads together, on a machine whose load was between 40 and 270 on 32 cores. Only the chosen options were built.
+
+| Problem | Chosen | Rejected, and why | Before | After |
+|---|---|---|---|---|
+| The planner went through each expired file | Tasks end the records and return sums. A segment that loses all its weight is dropped unread (`planner/burial.rs`) | Quicker steps in the planner. Any constant ends at some size | 360,000 files in 29 s, with two changes of planner ([H69](bugs/H69-a-busy-planner-loses-its-lease.md)) | 9.4 s with none, and 1M files in 19 s |
+| The first upsert read all keys | They are read in the background, if the schema has identifier fields or a delete has used them (`planner/keys/ahead.rs`) | Reading them with each build. A compaction's files are never built, and a key that is named later needs this way anyway | 274 s on 1M files | 6.6 s. The reading took 134 s after the first indexing |
+| The planner held all equality deletes | A manifest's outline has their newest sequence number and their partitions, and the manifest is read again for files that they may reach anew | Paging them like the records. They are sought by age and partition, which the manifests already allow | About 450 bytes each | A new planner takes 72 MiB and 3.2 s with 100,000, as it does with none |
+| It held all files in an upgrade | Tasks give the segments their lists, and then restore the ledger as if it were lost | Sorting the old lists by hash first. Each task reads all of them, which is bearable for what 0.4.0 could index | | Not measured |
+
+With 20 nodes, each of which had coordinated a query, one that owned nothing peaked at 60 MiB, both for 100,000 files and for 400,000. The fullest had 21,876 files in 155 MiB, and 62,502 in 329.
+
+Clean-up is still not divided. It goes through objects, of which 25M files have about 15,000. Two metrics now show what it has left to delete.
+
 ## What remains
 
-1. **Ten million files and more have not been run,** for want of disk and cores. Nor have upserts beyond 1M files, a lost ledger of more than a test's few, or `verify` in several turns.
-2. **The planner holds the wide delete files,** at about 450 bytes each by arithmetic, and all files while it upgrades an index of format 4. That release held them all in every process.
+1. **Ten million files and more have not been run,** for want of memory and cores. Nor have upserts beyond 1M files, a lost ledger of more than a test's few, or `verify` in several turns.
+2. **The planner holds the wide files of positions,** at about 450 bytes each by arithmetic. It holds the equality deletes that one transition needs, and all delete files while it upgrades an index of format 4.
 3. **The steps of a leap** run one after another, and later commits wait. A new planner takes them all again. The planner itself writes the lists of restated files. A compaction that spans steps indexes its rows again.
-4. **The first upsert** with keys that bounds cannot rule out reads every file, and then looks its keys up in a run for each 2M rows until those have merged.
+4. **The first upsert by a key that the schema does not name** reads every file that bounds cannot rule out.
 5. **Removing one file** writes its segment's whole list again, which is at most about 13 MB. Each version also stores a whole root.
 6. **Nodes** copy the narrow columns of whole files, so a file that many segments share is copied by the owners of all. The owners of a run mount the row maps of its segments, which name their files.
    A node that has mounted nothing needs three waves for a row, where it needed two.
@@ -134,7 +149,7 @@ So a row that is lost in one file cannot cancel a row that is doubled in another
 
 | Object | Holds | Written again |
 |---|---|---|
-| Chunk of the ledger | Changes to the snapshot's manifests and wide delete files, to the segments' lots, to the notes on the runs of keys, and to the records of up to 16,384 recent data files. Each manifest comes with its files' lowest sequence number and partitions | A new chunk is merged with those before it that are at most twice its size |
+| Chunk of the ledger | Changes to the snapshot's manifests and wide files of positions, to the segments' lots, to the notes on the runs of keys, and to the records of up to 16,384 recent data files. Each manifest comes with its files' lowest sequence number and partitions | A new chunk is merged with those before it that are at most twice its size |
 | Run of the ledger | The records of the other data files by the hashes of their locations, in blocks of 128 and shards of about 131,072 at most. Each shard has a Bloom filter of 2 bytes a file | Tasks merge a run with all later ones once those are as large together |
 | Run of keys, for [equality deletes](commit-cost.md#equality-deletes) | A list of data files by sequence number, in blocks of 256, then shards of sorted 128-bit entries: 96 bits of a key's hash, and the row's ordinal among those files | Four or more runs of like size merge, and drop the files that are gone |
 
