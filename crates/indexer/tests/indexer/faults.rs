@@ -109,8 +109,10 @@ async fn corrupt_each_kind(is_paged: bool) {
     lake.config.files_in_memory = is_paged.then_some(1);
     let _indexer = lake.indexer().await;
     let case = async |kind: &str| {
-        let (writer, before) = tangled(&lake, kind).await;
+        let (writer, _) = tangled(&lake, kind).await;
+        // A merge of the ledger may have made another version since.
         let index = Index::of(&lake.catalog, &writer.name).await;
+        let before = index.root().await;
         let list = before.segments[0].files.unwrap().object;
         let files: FileList = index.store.header(list).await.unwrap();
         let object = match kind {
