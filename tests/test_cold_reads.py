@@ -1,8 +1,12 @@
 """With nothing cached, a query's dependent reads do not grow with the number of segments."""
 
+import json
+
 import numpy as np
 import pytest
+import requests
 from harness import FRAME_INDEX, Oracle, Service, eventually, frames
+from harness.service import answer_of
 
 VALUES = {"values": np.random.default_rng(1).normal(size=32).tolist()}
 LIKE = {"like": "frame_id = 12345"}
@@ -70,7 +74,7 @@ def ranked_table(lake, service):
 
 
 @pytest.mark.parametrize("restriction", [{}, {"filter": "reviewed"}, {"text": {"query": "-lid"}}])
-@pytest.mark.parametrize(("by_example", "most_waves"), [(False, 3), (True, 5)])
+@pytest.mark.parametrize(("by_example", "most_waves"), [(False, 3), (True, 4)])
 def test_a_search_through_the_directory_takes_few_waves(
     service, ranked_table, restriction, by_example, most_waves
 ):
@@ -94,3 +98,43 @@ def test_the_reads_that_explain_counts_reach_the_store(lake, service, table):
     read = lake.store_stats()
     assert 0 < explain["store_requests"] <= read["requests"]
     assert 0 < explain["store_bytes"] <= read["bytes_read"]
+
+
+def test_the_reference_mix_takes_three_waves_and_has_the_hits_of_warm_nodes(lake, service):
+    name, columns = "robots.mix", ["--vector=embedding", "--metric=cosine", "--text=notes"]
+    shape = ["--location=s3://lake/robots/mix", "--rows=400000", "--dimensions=64"]
+    lake.lakepin("sandbox", "write", name, *shape)
+    filters = "--filter=frame_id,episode_id,captured_at,model,reviewed,outcome,site,robot_id"
+    lake.lakepin("index", "create", name, *columns, filters, "--max-segment-rows=2500", "--wait")
+    warm = Service(lake, nodes=1, indexers=0)
+
+    def search(url, request):
+        request = request | {"explain": True, "deadline_ms": 60_000}
+        return answer_of(requests.post(f"{url}/v1/tables/{name}/search", json=request))
+
+    def queries(*flags):
+        lines = lake.lakepin("sandbox", "queries", name, *flags).stdout.splitlines()
+        return [json.loads(line)["request"] for line in lines]
+
+    def is_served(url):
+        status = answer_of(requests.get(f"{url}/v1/tables/{name}"))
+        return status["uncovered_segments"] == 0 and status["rows"] == 400_000
+
+    for url in service.urls + warm.urls:
+        eventually(lambda url=url: is_served(url))
+
+    def waves(number, request):
+        expected, taken = search(warm.urls[0], request)["hits"], []
+        # The runs differ only where a step stalled, or a node had yet to mount its share.
+        while len(taken) < 3 and min(taken, default=4) > 3:
+            answer = search(service.urls[number % len(service.urls)], request)
+            assert answer["hits"] == expected, request
+            taken.append(answer["explain"]["waves"])
+        scans = sum(stage["name"] == "scan" for stage in answer["explain"]["stages"])
+        return min(taken), scans
+
+    mix = queries("--count=100") + queries("--count=40", "--kind=typical-like", "--query-seed=2")
+    taken = [waves(number, request) for number, request in enumerate(mix)]
+    assert sum(waves > 3 for waves, _ in taken) <= len(mix) // 100, taken
+    # An example, two scans and the rows would be four waves.
+    assert sum(scans > 1 for _, scans in taken[100:]) >= 3, taken

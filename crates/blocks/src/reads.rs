@@ -162,7 +162,19 @@ impl Reads {
     /// The ranges to fetch after a computation returned [`Error::Pending`]: what was missed or
     /// hinted and is not at hand, with near ranges joined.
     pub fn take_wave(&self) -> Wave {
-        let wanted = self.take_wanted();
+        self.take_wave_beside(&[])
+    }
+
+    /// The same without the blocks that a wave which is `under_way` will bring.
+    pub fn take_wave_beside(&self, under_way: &[(ObjectId, Range<u64>)]) -> Wave {
+        let mut wanted = self.take_wanted();
+        wanted.retain(|&(object, block)| {
+            let after =
+                under_way.partition_point(|it| (it.0, it.1.start) <= (object, block.offset));
+            under_way[..after]
+                .last()
+                .is_none_or(|it| it.0 != object || it.1.end < block.range().end)
+        });
         let requests = |blocks: &[(ObjectId, Block)]| {
             let (object, ranges) = (blocks[0].0, blocks.iter().map(|(_, block)| block.range()));
             Joining::PROMPT.join(ranges.collect()).into_iter().map(move |range| (object, range))

@@ -122,6 +122,11 @@ impl Shard {
         self.header.layers.iter().flatten().chain(marks).copied()
     }
 
+    /// The name of its object.
+    pub fn id(&self) -> ObjectId {
+        self.id
+    }
+
     /// How many entries it has.
     pub fn entries(&self) -> u32 {
         self.starts[self.starts.len() - 1]

@@ -33,6 +33,11 @@ impl ShardSupplement {
         Ok(Self { id: object.id, header: reads.header(object)? })
     }
 
+    /// The name of its object.
+    pub fn id(&self) -> ObjectId {
+        self.id
+    }
+
     /// The shard whose entries it numbers.
     pub fn shard(&self) -> ObjectId {
         self.header.shard

@@ -92,6 +92,12 @@ impl Run {
         self.bodies.iter().map(|body| (body.object.id, body.lists.clone()))
     }
 
+    /// The ranges of a `body` that locate its postings of rows.
+    pub fn heads(&self, body: ObjectId) -> Vec<Range<u64>> {
+        let bodies = self.bodies.iter().filter(|it| it.object.id == body);
+        bodies.flat_map(|it| &it.postings).map(|(_, head)| head.range()).collect()
+    }
+
     /// How much of its bodies holds the postings of rows.
     pub fn posting_bytes(&self) -> u64 {
         self.bodies.iter().map(|body| body.object.header.offset - body.lists.end).sum()

@@ -22,6 +22,10 @@ impl Leads {
         self.0.drain(..count.min(self.0.len())).map(|(_, cell)| cell).collect()
     }
 
+    pub fn all(&self) -> &[(f64, CellId)] {
+        &self.0
+    }
+
     pub fn retain(&mut self, keep: impl Fn(&CellId) -> bool) {
         self.0.retain(|(_, cell)| keep(cell));
     }

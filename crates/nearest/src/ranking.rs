@@ -11,6 +11,18 @@ use crate::scans::Scans;
 use crate::stopping::{Evidence, Verdict, judge};
 use crate::{Coverage, Listed, Listing, order};
 
+/// A search seldom goes on for more than so many times the cells that it has scanned.
+const FORESEEN_SCANS: f64 = 2.5;
+/// Nor does it follow more than so many further leads of each kind.
+const FORESEEN_LEADS: usize = 32;
+
+/// A number that has nothing to do with a cell's key. A sample draws the lowest.
+fn lot(CellId { segment, cell }: CellId) -> u64 {
+    const GOLDEN: u64 = 0x9E37_79B9_7F4A_7C15;
+    let spread = (u64::from(segment) << 32 | u64::from(cell)).wrapping_add(1).wrapping_mul(GOLDEN);
+    (spread ^ spread >> 32).wrapping_mul(GOLDEN)
+}
+
 /// Who ranks the cells, and by what.
 #[derive(Debug, Clone, Default, PartialEq)]
 pub(crate) enum Way {
@@ -150,13 +162,43 @@ impl Ranking {
         let (stride, mut places) = (behind.len() / rule.sampled_cells.max(1) + 1, 1..);
         let plains = behind.iter().map(|it| it.2);
         let bar = plains.k_smallest_by(rule.plainest_cells + 1, f32::total_cmp).last();
+        // Which cells a later sample has must not depend on its `count`, or they could not be foreseen.
+        let lots = behind.iter().map(|it| lot(it.1));
+        let last_lot =
+            (!self.scanned.is_empty()).then(|| lots.k_smallest(behind.len() / stride).last());
         let is_sampled = |it: &mut Ranked| {
-            places.next().is_some_and(|place| place % stride == 0) || Some(it.2) < bar
+            let is_drawn = match last_lot {
+                None => places.next().is_some_and(|place| place % stride == 0),
+                Some(last) => Some(lot(it.1)) <= last,
+            };
+            is_drawn || Some(it.2) < bar
         };
         self.rest.extend(behind.extract_if(.., is_sampled));
         let next = std::mem::replace(&mut self.rest, behind);
         self.note(&next);
         next.into_iter().map(|(_, cell, _)| cell).collect()
+    }
+
+    /// The cells that are likely to be handed out next, in ascending order: for their places, as a sample or
+    /// as leads. Some more leads are `marked`, each after its floor.
+    pub fn foresee(
+        &self,
+        marked: Vec<(f64, CellId)>,
+        rule: &Rule,
+        is_scanned: impl Fn(&CellId) -> bool,
+    ) -> Vec<CellId> {
+        let count = (FORESEEN_SCANS * self.scanned.len() as f64) as usize;
+        let (next, behind) = self.rest.split_at(count.min(self.rest.len()));
+        let drawn = behind.iter().k_smallest_by_key(rule.sampled_cells, |it| lot(it.1));
+        let plainest = behind.iter().k_smallest_by(rule.plainest_cells, |a, b| a.2.total_cmp(&b.2));
+        let mut cells: HashSet<_> =
+            next.iter().chain(drawn).chain(plainest).map(|it| it.1).collect();
+        for leads in [self.surrounding.all(), &self.tight, &marked] {
+            let new = leads.iter().filter(|(_, cell)| !is_scanned(cell) && !cells.contains(cell));
+            let best = new.k_smallest_by(FORESEEN_LEADS, |a, b| a.0.total_cmp(&b.0));
+            cells.extend(best.map(|(_, cell)| *cell));
+        }
+        cells.into_iter().sorted_unstable().collect()
     }
 
     /// Drops some cells that are scanned as `leads`. Their rows are unlike those of its other cells.

@@ -24,7 +24,7 @@ use crate::rule::{GROWTH, Rule};
 use crate::scans::Scans;
 use crate::stopping::{Causes, Verdict};
 use crate::trail::{Need, Standing, Trail};
-use crate::{Coverage, Inquiry, Listing, OfMarks, Report, Step};
+use crate::{Coverage, Inquiry, Listing, OfMarks, Report, Sighting, Step};
 
 /// How a search spends its work. None of this ends a search early.
 #[derive(Clone, Copy)]
@@ -138,6 +138,17 @@ impl Search {
     /// What it has read so far.
     pub fn work(&self) -> Work {
         self.work
+    }
+
+    /// The cells that the steps after this one are likely to scan, in ascending order, given this one's `reports`.
+    /// Who must wait for cells can fetch these with the step's own.
+    pub fn foresee(&self, reports: &[Report]) -> Vec<CellId> {
+        let floor = |it: &Sighting| (it.floor(self.rule.margin), it.cell);
+        let sightings = reports.iter().flat_map(|it| &it.probed).flat_map(|it| &it.sightings);
+        let marked = sightings.filter(|it| it.is_match).map(floor).collect();
+        let mut cells = self.ranking.foresee(marked, &self.rule, |cell| self.scans.has(cell));
+        cells.retain(|cell| self.coverage.segments.contains(cell.segment));
+        cells
     }
 
     /// Ends the step with what each holder of its segments has `found`, and with each stripe's report. If the

@@ -15,6 +15,7 @@ mod fetch;
 mod format;
 mod map;
 mod project;
+pub mod racing;
 mod scan;
 mod source;
 

@@ -28,6 +28,10 @@ pub enum Failure {
     /// The node declined a call, since it lacks those items and its disk has no room for them.
     #[error("no node that could take the call has room for a copy of what it needs")]
     NoRoom(Vec<u32>),
+    /// The node would have to read the store, and the caller wants to hear of that first, so that it can
+    /// ask in a way that takes fewer waves.
+    #[error("the node has no copy of what the call needs")]
+    NotWarm,
     /// The node declined a call, since it cannot read the store while other nodes can.
     #[error("the node cannot read the table's store")]
     NoStore,
@@ -68,7 +72,7 @@ impl Failure {
     pub fn for_client(self, named: bool) -> QueryError {
         match self {
             Self::Query(error) => error,
-            Self::Unanswered(_) | Self::Cold(_) | Self::NoRoom(_) => {
+            Self::Unanswered(_) | Self::Cold(_) | Self::NoRoom(_) | Self::NotWarm => {
                 ErrorCode::NodeUnavailable.because(self)
             }
             Self::NoStore => ErrorCode::StoreUnavailable.because(self),

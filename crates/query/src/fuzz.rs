@@ -166,6 +166,7 @@ fn calls_of_peers() {
     let matching = Matching { filter: filter(FILTER), text: Some(text), ..Default::default() };
     let address = Address { file: "s3://lake/a.parquet".into(), position: 4 };
     let task = Task::First {
+        if_warm: false,
         order: Order::Bm25(vec![Statistics { rows: 9, tokens: 30, rows_with: vec![1, 2, 3, 4] }]),
         window: Window {
             selection: None,

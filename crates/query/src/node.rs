@@ -166,15 +166,22 @@ impl Node {
             }
             Call::Search { version, segments, step, may_decline } => {
                 let (table, version) = self.tables.version_named(&version, may_decline).await?;
-                table.share.take_parts(&version, Kind::Segment, &segments, may_decline)?;
+                if table.share.take_parts(&version, Kind::Segment, &segments, may_decline)?
+                    && step.task.is_only_if_warm()
+                    && version.objects.ranges.is_at_ease()
+                {
+                    return Err(Failure::NotWarm);
+                }
                 let _keys = self.key_lists.supply(step.predicates().collect()).await?;
                 let search = self.searcher.search_segments(&version, segments, &step);
                 version.objects.store_health.observe(search).await
             }
-            Call::RunBlocks { version, blocks, may_decline } => {
+            Call::RunBlocks { version, blocks, may_decline, if_warm } => {
                 let (table, version) = self.tables.version_named(&version, may_decline).await?;
                 let runs = blocks.iter().map(|(run, ..)| *run).dedup().collect_vec();
-                table.share.take_parts(&version, Kind::Run, &runs, may_decline)?;
+                if table.share.take_parts(&version, Kind::Run, &runs, may_decline)? && if_warm {
+                    return Err(Failure::NotWarm);
+                }
                 version
                     .objects
                     .store_health
@@ -203,11 +210,25 @@ impl Node {
                     .observe(self.searcher.lowest_addresses(&version, &segments))
                     .await
             }
-            Call::Rows { version, columns, files, most_bytes, is_read_once, may_decline } => {
+            Call::Rows {
+                version,
+                columns,
+                files,
+                most_bytes,
+                is_read_once,
+                is_late,
+                may_decline,
+            } => {
                 let (table, version) = self.tables.version_named(&version, may_decline).await?;
                 table.share.take_files(&version, &files, may_decline)?;
-                let fetch =
-                    self.searcher.fetch_rows(&version, &columns, &files, most_bytes, is_read_once);
+                let fetch = self.searcher.fetch_rows(
+                    &version,
+                    &columns,
+                    &files,
+                    most_bytes,
+                    is_read_once,
+                    is_late,
+                );
                 version.objects.store_health.observe(fetch).await
             }
         }

@@ -20,7 +20,7 @@ use lakepin_segment::filter::{
     Count, Expression, Grouping, Key, KeyList, Pick, Predicate, Selected, Totals,
 };
 use lakepin_segment::text::{Statistics, TextQuery};
-use lakepin_segment::vector::{Approximate, Request, Round, Sweep};
+use lakepin_segment::vector::{Approximate, CellId, Request, Round, Sweep};
 use lakepin_version::{Root, Wanted};
 use serde::{Deserialize, Serialize};
 
@@ -61,8 +61,14 @@ pub enum Call {
     Prepare { version: VersionName, generation: u64 },
     /// A [`Reply`] with the outcome of `step` on some of the version's segments.
     Search { version: VersionName, segments: Vec<u32>, step: Arc<Step>, may_decline: bool },
-    /// A [`Reply`] with the stored bytes of `blocks`, each of the version's run at that index.
-    RunBlocks { version: VersionName, blocks: Vec<(u32, ObjectId, Block)>, may_decline: bool },
+    /// A [`Reply`] with the stored bytes of `blocks`, each of the version's run at that index. A
+    /// caller that can do without them asks only `if_warm`.
+    RunBlocks {
+        version: VersionName,
+        blocks: Vec<(u32, ObjectId, Block)>,
+        may_decline: bool,
+        if_warm: bool,
+    },
     /// A [`Reply`] with the outcome of a step on each of some `runs`. One that has none leaves the work to its segments.
     SearchRuns { version: VersionName, runs: Vec<RunStep>, query: TextQuery, may_decline: bool },
     /// A [`Reply`] with a report from each of some `copies` of stripes. It is of all
@@ -84,6 +90,8 @@ pub enum Call {
         most_bytes: usize,
         /// Whether wide values are left out of the memory cache.
         is_read_once: bool,
+        /// Whether they are the few hits of a query that has already waited for the store.
+        is_late: bool,
         may_decline: bool,
     },
     /// A `KeyPage` of the result of a subquery that the node has run.
@@ -179,12 +187,16 @@ impl Step {
             ref request,
             round: ref whole @ (Round::Scan { .. } | Round::Look { .. }),
             distinct_by,
+            if_warm,
+            ref ahead,
         } = self.task
         else {
             return self.clone();
         };
         let (request, round) = (request.clone(), whole.for_segments(segments));
-        let task = Task::Nearest { field, request, round, distinct_by };
+        let sorted = segments.iter().take_while(|_| !ahead.is_empty()).sorted_unstable();
+        let ahead = sorted.flat_map(|it| CellId::of_segment(ahead, *it)).copied().collect();
+        let task = Task::Nearest { field, request, round, distinct_by, if_warm, ahead };
         Arc::new(Self { matching: self.matching.clone(), task, ..**self })
     }
 }
@@ -199,14 +211,22 @@ pub enum Task {
     /// For each segment, its index and the live [`Statistics`] of the matching text's columns. If it
     /// `looks_ahead`, the session gets the matching rows in the same wave.
     Statistics { looks_ahead: bool },
-    /// What one `round` of a vector search finds in the column `field`.
-    Nearest { field: i32, request: Request, round: Round, distinct_by: Option<i32> },
+    /// What one `round` of a vector search finds in the column `field`. If it reads the store, the
+    /// session also gets the ascending cells `ahead`.
+    Nearest {
+        field: i32,
+        request: Request,
+        round: Round,
+        distinct_by: Option<i32>,
+        if_warm: bool,
+        ahead: Vec<CellId>,
+    },
     /// The rows [`Nearby`] that a `sweep` finds. More than `most_listed` are only counted.
     Within { field: i32, sweep: Sweep, most_listed: usize },
     /// What that task says.
     Mine(Arc<MineTask>),
     /// The [`Ranked`] rows in a `window` of the ranking.
-    First { order: Order, window: Window },
+    First { order: Order, window: Window, if_warm: bool },
     /// Each matching row, with its group.
     Test { distinct_by: Option<i32> },
     /// A [`Tally`] of the matching rows.
@@ -250,6 +270,11 @@ impl Task {
         }
     }
 
+    /// Whether a node that lacks a copy, and could well afford a larger wave, is to say so instead.
+    pub fn is_only_if_warm(&self) -> bool {
+        matches!(self, Self::Nearest { if_warm: true, .. } | Self::First { if_warm: true, .. })
+    }
+
     /// How many listed cells it scans.
     pub fn cells(&self) -> usize {
         if let Self::Nearest { round: Round::Scan { cells, .. }, .. } = self {
@@ -288,8 +313,9 @@ pub struct RunStep {
 pub enum RunTask {
     /// The same as [`Task::Statistics`] gives.
     Statistics,
-    /// The first `depth` [`Ranked`] rows by BM25 beyond `after`, whatever the order of their words.
-    First { statistics: Statistics, after: Option<Place>, depth: usize },
+    /// The first `depth` [`Ranked`] rows by BM25 beyond `after`, whatever the order of their words. A node
+    /// that has no copy of the run reads the store only if there is a `cold_depth`, and then gives so many.
+    First { statistics: Statistics, after: Option<Place>, depth: usize, cold_depth: Option<usize> },
 }
 
 impl RunTask {

@@ -43,6 +43,16 @@ impl Dictionary {
         (!fence.alone || self.key_of(fence) == key).then_some(fence.block)
     }
 
+    /// The range of the object that was written since the entry before those in `key`'s block, up to that block.
+    pub fn written_before(&self, key: &[u8]) -> Option<Range<u64>> {
+        let block = self.locate(key)?;
+        let index = self.fences.partition_point(|fence| fence.block.offset < block.offset);
+        // The block before one that is alone was ended for it, unless it is alone too.
+        let is_late = self.fences.get(index)?.alone && !self.fences[index.checked_sub(1)?].alone;
+        let before = &self.fences[index.checked_sub(1 + usize::from(is_late))?];
+        Some(before.block.range().end..block.offset).filter(|range| !range.is_empty())
+    }
+
     /// The payload of `key`, if it has one.
     pub fn get(&self, reads: &Reads, object: ObjectId, key: &[u8]) -> Result<Option<Bytes>> {
         let Some(block) = self.locate(key) else { return Ok(None) };

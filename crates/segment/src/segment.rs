@@ -3,6 +3,7 @@
 //! It is built as one object. The filter and text columns that it gains later lie in *supplements*,
 //! each of which is stored like a segment that has only those columns, with the same numbering.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::ArrayRef;
@@ -17,6 +18,9 @@ use crate::rows::narrowed;
 use crate::text::{TextBuilder, TextPart, TextQuery, Texts};
 use crate::vector::{VectorBuilder, VectorPart};
 use crate::{BuildError, Columns, MAX_SEGMENT_ROWS, Numbering, RowSet};
+
+/// An ordered key takes one byte a row, or up to this where streams are interleaved.
+const KEY_BYTES_A_ROW: u64 = 4;
 
 /// A mounted segment. It holds all that locates its blocks, and none of the blocks.
 #[derive(Debug, Clone)]
@@ -123,6 +127,20 @@ impl Segment {
     /// The filter part for a field, if it has one.
     pub fn filter(&self, field: i32) -> Option<&FilterPart> {
         part_of(&self.filters, field).map(|part| &**part)
+    }
+
+    /// The ranges of its own object in which a row is found by its key. Any column whose values all differ
+    /// may be one, and the smallest count first.
+    pub fn keys(&self) -> Vec<Range<u64>> {
+        let own = self.filters().filter(|(_, part)| part.inlined.home == Some(self.id));
+        let mut ranges: Vec<_> = own.filter_map(|(_, part)| part.unique_bins()).collect();
+        ranges.sort_by_key(|range| range.end - range.start);
+        let mut bytes = 0;
+        ranges.retain(|range| {
+            bytes += range.end - range.start;
+            bytes <= KEY_BYTES_A_ROW * u64::from(self.rows)
+        });
+        ranges
     }
 
     /// The rows, dead ones included, that pass `filter`. Takes one wave at most.

@@ -28,7 +28,7 @@ pub struct Scored {
 /// A larger tie is left to the segments, which find its first rows without listing the others.
 const MOST_TIED_SPANS: usize = 1 << 16;
 /// A wave reads ahead for this many more of a tie's segments than it needs rows.
-const SPARE_MISSES: usize = 16;
+const SPARE_MISSES: usize = 128;
 
 /// The best rows of a search, and all that tie with the last. They have no addresses yet.
 #[derive(Default)]

@@ -37,6 +37,8 @@ pub const MOST_RUN_ROWS: u32 = 1 << 30;
 
 /// A search seeks all over a list, but takes only a few of a band's rows and lengths.
 const LIST_VOLUME_PAGES: usize = 16;
+/// Reading this much takes about half as long as another wave.
+const MOST_HINTED_BYTES: u64 = 3 << 20;
 
 /// What a version knows of the rows of one of a run's segments.
 #[derive(Clone)]
@@ -193,11 +195,18 @@ impl Weight for Lists {
 }
 
 impl<'a> Reader<'a> {
-    /// Takes one wave, and is kept in memory.
+    /// Takes one wave, and is kept in memory. From the store, the lists' pages come in the same wave.
     fn lists(self, word: &str) -> Result<Arc<Lists>> {
         self.reads.memo((self.stored(), word), |reads, (Stored(_, postings), word)| {
-            let entry = postings.words.get(reads, postings.object, word.as_bytes())?;
-            Lists::decode(&entry.unwrap_or_default(), postings.bands.len())
+            let entry = postings.words.get(reads, postings.object, word.as_bytes());
+            let entry = entry.inspect_err(|_| {
+                let lists = postings.words.written_before(word.as_bytes());
+                if let Some(it) = lists.filter(|it| it.end - it.start <= MOST_HINTED_BYTES) {
+                    let block = Block { offset: it.start, len: (it.end - it.start) as u32 };
+                    reads.hint(postings.object, block);
+                }
+            });
+            Lists::decode(&entry?.unwrap_or_default(), postings.bands.len())
         })
     }
 

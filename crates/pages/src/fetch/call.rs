@@ -274,7 +274,7 @@ impl<'a> Call<'a> {
         purpose: Purpose,
         tab: &mut Tab<'_>,
     ) -> Parsed<Vec<JoinHandle<KeptPages>>> {
-        let Fetcher { limits, shelf, page_loads, joining, .. } = self.fetcher;
+        let Fetcher { limits, shelf, page_loads, joining, races, .. } = self.fetcher;
         let reserved = limits.reserve(bytes).await;
         // Nothing may wait between taking on a load and spawning it, or a cancelled fetch would fail
         // the others that joined.
@@ -293,7 +293,7 @@ impl<'a> Call<'a> {
         }
         ranges.extend(loads.iter().flat_map(Load::ranges));
         let source = self.file.source;
-        let wave = Arc::new(Wave::new(source, limits, joining.join(ranges), reserved));
+        let wave = Arc::new(Wave::new(source, limits, joining.join(ranges), *races, reserved));
         let spawn =
             |load: Load| tokio::spawn(load.run(wave.clone(), self.fetcher.clone(), purpose));
         let tasks = loads.into_iter().map(spawn).collect();

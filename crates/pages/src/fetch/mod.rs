@@ -84,6 +84,7 @@ pub struct Fetcher {
     shelf: Arc<Shelf>,
     limits: Arc<Limits>,
     joining: Joining,
+    races: bool,
     /// Columns that store more than this a row are not warmed.
     warmed_row_bytes: u64,
     reads_store: bool,
@@ -100,6 +101,7 @@ impl Fetcher {
             shelf: Arc::new(Shelf::new(cache)),
             limits: Arc::new(Limits::new(None)),
             joining: Joining::PROMPT,
+            races: false,
             warmed_row_bytes: u64::MAX,
             reads_store: true,
             keeps_rows: true,
@@ -123,6 +125,11 @@ impl Fetcher {
     /// The same fetcher, with another rule for which ranges share a request.
     pub fn joining(self, joining: Joining) -> Self {
         Self { joining, ..self }
+    }
+
+    /// The same fetcher, which [races](crate::racing) its small waves.
+    pub fn racing(self) -> Self {
+        Self { races: true, ..self }
     }
 
     /// The same fetcher, which leaves long texts out of the narrow columns that it warms. Each would

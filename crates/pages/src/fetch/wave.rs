@@ -5,14 +5,15 @@ use std::sync::Arc;
 use std::thread::available_parallelism;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use futures::future::try_join_all;
 use tokio::runtime::Handle;
 use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore};
 
 use super::Cost;
-use crate::FileSource;
 use crate::error::{Fault, Parsed, Result};
 use crate::scan::AHEAD_BYTES;
+use crate::{FileSource, racing};
 
 /// What a node's usual waves may hold at once, and as much again its large ones, behind which the
 /// usual ones then never wait.
@@ -100,6 +101,8 @@ pub struct Wave {
     limits: Arc<Limits>,
     /// A shared future would wake the very task that finishes it, and another thread for that.
     requests: Vec<(Range<u64>, OnceCell<Result<Bytes>>)>,
+    /// How often each is sent at once.
+    tries: u64,
     _reserved: OwnedSemaphorePermit,
 }
 
@@ -109,10 +112,18 @@ impl Wave {
         source: &FileSource,
         limits: &Arc<Limits>,
         joined: Vec<Range<u64>>,
+        races: bool,
         reserved: OwnedSemaphorePermit,
     ) -> Self {
+        let tries = if races { racing::tries_for(joined.iter()) } else { 1 };
         let requests = joined.into_iter().map(|range| (range, OnceCell::new())).collect();
-        Self { source: source.clone(), limits: limits.clone(), requests, _reserved: reserved }
+        Self {
+            source: source.clone(),
+            limits: limits.clone(),
+            requests,
+            tries,
+            _reserved: reserved,
+        }
     }
 
     pub fn cost(&self) -> Cost {
@@ -143,7 +154,14 @@ impl Wave {
         let read = async {
             let is_bulk = self.requests.len() > USUAL_WAVE_REQUESTS;
             let _turn = if is_bulk { self.limits.bulk_requests.acquire().await.ok() } else { None };
-            self.source.read(range.clone()).await
+            if self.tries == 1 {
+                return self.source.read(range.clone()).await;
+            }
+            let send = || {
+                let (source, range) = (self.source.clone(), range.clone());
+                async move { source.read(range).await }.boxed()
+            };
+            racing::quickest(self.tries, send).await
         };
         reply.get_or_init(|| read).await.clone()
     }

@@ -6,14 +6,14 @@ use itertools::Itertools;
 use lakepin_cells::CellSearch;
 use lakepin_nearest::{Coverage, Report, Search, Step};
 use lakepin_segment::RowSet;
-use lakepin_segment::vector::{Candidate, Found, Request};
+use lakepin_segment::vector::{Candidate, CellId, Found, Request, Round};
 
 use super::aim::Aim;
 use super::query::Query;
 use super::scatter::with_view;
 use super::stripe_routes::StripeRoutes;
 use crate::api::Skipped;
-use crate::failure::Result;
+use crate::failure::{Failure, Result};
 use crate::mount::{CellCoverage, Kind};
 use crate::protocol::{Call, Matching, Task};
 
@@ -55,15 +55,29 @@ impl Query<'_> {
     ) -> Result<Vec<Candidate>> {
         let &Holders { field, ref matching, ref coverage } = holders;
         let mut search = Search::new(request, aim.background.clone(), coverage.clone());
-        while let Some(Step { round, inquiry }) = search.step().cloned() {
+        let mut may_read_ahead = !self.may_skip() && !self.request.is_bulk();
+        while let Some(Step { round, inquiry }) = search.step() {
             let request = || search.request().clone();
-            let of_segments = async {
+            let ask = async |if_warm, ahead: Vec<CellId>| {
                 let Some((round, segments)) = round else { return Ok(Vec::new()) };
-                let task = Task::Nearest { field, request: request(), round, distinct_by };
-                self.ask::<Found>(aim.session, &segments, matching.clone(), task).await
+                let segments = match ahead.is_empty() {
+                    true => segments,
+                    false => &segments.or(&ahead.iter().map(|cell| cell.segment).collect()),
+                };
+                let (request, round) = (request(), round.clone());
+                let task = Task::Nearest { field, request, round, distinct_by, if_warm, ahead };
+                self.ask::<Found>(aim.session, segments, matching.clone(), task).await
+            };
+            let of_segments = async {
+                let is_scan = matches!(round, Some((Round::Scan { .. }, _)));
+                match ask(is_scan && may_read_ahead, Vec::new()).await {
+                    Err(Failure::NotWarm) => Ok(None),
+                    found => found.map(Some),
+                }
             };
             let of_stripes = async {
-                let Some((inquiry, directory)) = inquiry.zip(self.version.cells.coverage(field))
+                let Some((inquiry, directory)) =
+                    inquiry.clone().zip(self.version.cells.coverage(field))
                 else {
                     return Ok(Vec::new());
                 };
@@ -73,6 +87,13 @@ impl Query<'_> {
                 self.list_cells(directory, &coverage.covered, asked.into()).await
             };
             let (found, reports) = tokio::try_join!(of_segments, of_stripes)?;
+            let found = match found {
+                Some(found) => found,
+                None => {
+                    may_read_ahead = false;
+                    Box::pin(ask(false, search.foresee(&reports))).await?
+                }
+            };
             search.advance(found.into_iter().map(|(_, found)| found), reports);
         }
         let mut trace = self.trace.lock();

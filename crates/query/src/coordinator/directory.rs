@@ -45,7 +45,11 @@ impl Query<'_> {
         text: Option<&TextQuery>,
     ) -> RowSet {
         let directory = &self.version.directory;
-        let search = |effort| self.consult(move |it| directory.may_match(it, filter, text, effort));
+        // Few segments are asked sooner than the store is.
+        let search = |effort| {
+            let may_match = move |it: &_| directory.may_match(it, filter, text, effort);
+            self.consult(effort == Effort::Keys, may_match)
+        };
         let all = || RowSet::all(self.version.root.segments.len() as u32);
         let bounded = search(Effort::Bounds).await.unwrap_or_else(all);
         let effort = match bounded.len() - directory.uncovered().len() {
@@ -57,9 +61,11 @@ impl Query<'_> {
         search(effort).await.unwrap_or(bounded)
     }
 
-    /// What `search` finds in the directory, unless a block that it needs cannot be had.
+    /// What `search` finds in the directory, unless a block that it needs cannot be had. It may be
+    /// wanted only `if_warm`.
     pub async fn consult<T>(
         &self,
+        if_warm: bool,
         search: impl Fn(&Reads) -> lakepin_blocks::Result<T>,
     ) -> Option<T> {
         let reads = &self.directory_reads;
@@ -71,10 +77,13 @@ impl Query<'_> {
             };
             let failure = match self.node.compute(is_light, attempt).await {
                 (Ok(found), _) => return Some(found),
-                (Err(Error::Pending), wanted) => match self.fetch_from_runs(wanted).await {
-                    Ok(()) => continue,
-                    Err(failure) => failure,
-                },
+                (Err(Error::Pending), wanted) => {
+                    match self.fetch_from_runs(wanted, if_warm).await {
+                        Err(Failure::NotWarm) => return None,
+                        Ok(()) => continue,
+                        Err(failure) => failure,
+                    }
+                }
                 (Err(Error::Late), _) => return None,
                 (Err(error), _) => error.into(),
             };
@@ -90,7 +99,11 @@ impl Query<'_> {
         Stage { name, cells: 0, light: true, partial: false, until, seed: fastrand::u64(..) }
     }
 
-    async fn fetch_from_runs(&self, wanted: Vec<(lakepin_blocks::ObjectId, Block)>) -> Result<()> {
+    async fn fetch_from_runs(
+        &self,
+        wanted: Vec<(lakepin_blocks::ObjectId, Block)>,
+        if_warm: bool,
+    ) -> Result<()> {
         let runs = &self.version.root.runs;
         let blocks_of = |run: u32| {
             let is_own = move |object| runs[run as usize].bodies().any(|body| body.id == object);
@@ -101,6 +114,7 @@ impl Query<'_> {
             version: self.version.name.clone(),
             blocks: runs.iter().flat_map(|run| blocks_of(*run)).collect(),
             may_decline,
+            if_warm,
         };
         let (stage, routes) = (self.optional_stage("directory"), self.version.placement(Kind::Run));
         let never_skipped = |_, reason| Skipped { segment: None, file: None, reason };

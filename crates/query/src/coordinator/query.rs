@@ -32,7 +32,7 @@ use crate::admission::{Reservation, Use, meter};
 use crate::api::{
     Answer, AnswerBody, ErrorCode, Hit, Note, QueryError, Reading, SearchRequest, Skipped,
 };
-use crate::failure::Result;
+use crate::failure::{Failure, Result};
 use crate::limits;
 use crate::mount::{Kind, Version};
 use crate::node::Node;
@@ -300,10 +300,13 @@ impl<'a> Query<'a> {
         let memory = self.node.admission.allowance(Use::Replies);
         let (outcomes, traffic) =
             scatter((peers, router), memory, stage, routes, items, call).await;
+        if outcomes.iter().any(|it| matches!(it.reply, Err(Failure::NotWarm))) {
+            return Err(Failure::NotWarm);
+        }
         self.trace.lock().record(stage, started, &outcomes, traffic);
         let mut found = Vec::new();
         for Outcome { items, node, reply } in outcomes {
-            if reply.as_ref().is_ok_and(|reply| reply.cost.waves > 0) {
+            if reply.as_ref().is_ok_and(|reply| reply.cost.waves > 0 || reply.cost.requests > 0) {
                 reply.iter().for_each(|reply| meter::charge_read(reply.cost.bytes));
                 let readers = items.iter().map(|item| (*item, node));
                 self.readers.lock().entry(stage.seed).or_default().extend(readers);

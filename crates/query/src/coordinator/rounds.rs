@@ -13,7 +13,7 @@ use lakepin_segment::{Address, RowSet};
 use super::directory::FEW_SEGMENTS;
 use super::query::Query;
 use crate::api::Skipped;
-use crate::failure::Result;
+use crate::failure::{Failure, Result};
 use crate::mount::{Kind, LowestAddresses};
 use crate::protocol::{Call, Matching, Order, Place, Ranked, SortKey, Task, Window};
 
@@ -36,8 +36,8 @@ impl Query<'_> {
         if segments.is_empty() {
             return Ok(Vec::new());
         }
-        let ask = async |segments: RowSet, ranked: &mut Vec<Ranked>| {
-            let task = Task::First { order: order.clone(), window: window.clone() };
+        let ask = async |segments: RowSet, if_warm, ranked: &mut Vec<Ranked>| {
+            let task = Task::First { order: order.clone(), window: window.clone(), if_warm };
             let found = self.ask::<Vec<_>>(session, &segments, matching.clone(), task).await?;
             ranked.extend(found.into_iter().flat_map(|(_, rows)| rows));
             order.keep_first(ranked, window.depth);
@@ -50,7 +50,7 @@ impl Query<'_> {
             _ => self.segments_matching(matching).await.and(&segments),
         };
         if segments.len() <= FEW_SEGMENTS {
-            return ask(segments, &mut ranked).await.map(|()| ranked);
+            return ask(segments, false, &mut ranked).await.map(|()| ranked);
         }
         let (mut waiting, lowest) = tokio::join!(
             self.bounds(&segments, matching, order, window.after.as_ref()),
@@ -65,8 +65,18 @@ impl Query<'_> {
             // After a round that had to read the store, each further one would likely cost a wave.
             size = if size > 1 && self.has_read_store() { waiting.len() } else { size * GROWTH };
             let unbounded = waiting.partition_point(|(_, key)| key.is_none());
-            let round = waiting.drain(..waiting.len().min(unbounded + size));
-            ask(round.map(|(segment, _)| segment).collect(), &mut ranked).await?;
+            let segments_of = |bounds: &[Bound]| bounds.iter().map(|it| it.0).collect();
+            let count = waiting.len().min(unbounded + size);
+            // The first rows by BM25 seldom rule out enough segments to be worth a wave.
+            let if_warm =
+                matches!(order, Order::Bm25(_)) && count < waiting.len() && !self.may_skip();
+            match ask(segments_of(&waiting[..count]), if_warm, &mut ranked).await {
+                Err(Failure::NotWarm) => {
+                    return ask(segments_of(&waiting), false, &mut ranked).await.map(|()| ranked);
+                }
+                asked => asked?,
+            }
+            waiting.drain(..count);
             if let Some(Ranked { place: cut, .. }) = ranked.get(window.depth.saturating_sub(1)) {
                 waiting.truncate(waiting.partition_point(|(segment, key)| {
                     let by_address = || lowest.of(*segment).cmp(&Some(&cut.address));
@@ -89,7 +99,7 @@ impl Query<'_> {
         match (order, &matching.text) {
             (Order::Bm25(statistics), Some(text)) => {
                 let search = |reads: &_| directory.best_scores(reads, text, statistics, segments);
-                let mut scores = self.consult(search).await.unwrap_or_default().into_iter();
+                let mut scores = self.consult(false, search).await.unwrap_or_default().into_iter();
                 let mut next_key = || scores.next().filter(|it| it.is_finite()).map(SortKey::Score);
                 segments.iter().map(|segment| (segment, next_key())).collect()
             }

@@ -132,6 +132,8 @@ impl Query<'_> {
                 .map(|rows| (ObjectId::derived(&rows[0].0.file), rows[0].1))
                 .collect(),
         };
+        let is_late =
+            addresses.len() <= LIGHT_ROWS && !self.request.is_bulk() && self.has_read_store();
         let call = |files: &[u32], may_decline| Call::Rows {
             version: self.version.name.clone(),
             columns: columns.clone(),
@@ -139,6 +141,7 @@ impl Query<'_> {
             most_bytes,
             // An export or a mined set would push out the rows that others keep asking for.
             is_read_once: self.request.is_bulk() && self.plan.limit > ROWS_PER_ROUND,
+            is_late,
             may_decline,
         };
         let partial = self.may_skip() && !self.is_example(&addresses[0].0);

@@ -193,6 +193,7 @@ fn verdict<T>(reply: &Result<T>) -> Verdict {
             code: CatalogUnavailable | NotFound | StoreUnavailable,
             ..
         })) => Verdict::Unable,
+        Err(Failure::NotWarm) => Verdict::BadRequest,
         Err(Failure::Corrupt(_)) => Verdict::Unable,
         Err(failure) if failure.is_skippable() => Verdict::BadData,
         Err(_) => Verdict::BadRequest,

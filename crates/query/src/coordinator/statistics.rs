@@ -149,7 +149,7 @@ impl Query<'_> {
                 _ = version.directory.may_match(reads, filter, text, Effort::Everything);
             })
         };
-        let counts = if segments > FEW_SEGMENTS { self.consult(search).await } else { None };
+        let counts = if segments > FEW_SEGMENTS { self.consult(false, search).await } else { None };
         let nothing = || Count { rows: 0, tokens: 0, missing: RowSet::all(segments) };
         counts.unwrap_or_else(|| vec![nothing(); statistics.len()])
     }

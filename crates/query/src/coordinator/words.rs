@@ -91,7 +91,7 @@ impl Query<'_> {
         while tested + depth <= affordable {
             let candidates;
             (candidates, searched) =
-                self.leading(&searched, (query, statistics), after, depth).await?;
+                self.leading(&searched, (query, statistics), after, depth, !is_tested).await?;
             let is_exhausted = candidates.len() < depth;
             after = candidates.last().map(|row| row.place.clone());
             passed.extend(match is_tested {
@@ -132,16 +132,24 @@ impl Query<'_> {
     /// they did search.
     ///
     /// The deeper a run looks, the lower its cut and the more it must read. So each is first asked for
-    /// little more than its share, and only one whose rows all made it is asked for the rest.
+    /// little more than its share, and only one whose rows all made it is asked for the rest. A cold run
+    /// answers only if the rows `are_final`, and then for the whole depth.
     async fn leading(
         &self,
         segments: &RowSet,
         (query, statistics): (&TextQuery, &Statistics),
         after: Option<Place>,
         depth: usize,
+        are_final: bool,
     ) -> Result<(Vec<Ranked>, RowSet)> {
         let order = Order::Bm25(Vec::new());
-        let task = |after, depth| RunTask::First { statistics: statistics.clone(), after, depth };
+        let cold_depth = are_final.then_some(depth);
+        let task = |after, depth| RunTask::First {
+            statistics: statistics.clone(),
+            after,
+            depth,
+            cold_depth,
+        };
         let entries = &self.version.root.segments;
         let rows = |segment: u32| f64::from(entries[segment as usize].live);
         let all_rows = segments.iter().map(rows).sum::<f64>().max(1.0);

@@ -43,6 +43,10 @@ impl Searcher {
             }))
         };
         let shards = stripes.iter().flat_map(|(stripe, _)| &stripe.shards);
+        let supplements =
+            stripes.iter().flat_map(|(stripe, _)| stripe.supplements.iter().flatten());
+        let with_sets = shards.clone().map(|it| it.id()).chain(supplements.map(|it| it.id()));
+        objects.first_blocks.supply(reads, with_sets);
         let is_brief = shards.map(|shard| u64::from(shard.entries())).sum::<u64>() <= BRIEF_ENTRIES
             && search.filter.as_ref().is_none_or(|filter| filter.lists().is_empty())
             && search.text.as_ref().is_none_or(TextQuery::is_cheap);

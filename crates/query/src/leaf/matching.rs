@@ -80,7 +80,23 @@ pub(super) fn in_cells(
     })
 }
 
-/// The matching rows of the ascending `rows`, likewise.
+/// Puts all that a scan of such `cells` would read into the next wave.
+pub(super) fn hint_cells(reads: &Reads, leaf: &Leaf, field: i32, cells: &[CellId]) {
+    let Matching { filter, text, .. } = &leaf.step.matching;
+    for (index, mounted) in &leaf.segments {
+        let (segment, cells) = (&mounted.segment, CellId::of_segment(cells, *index));
+        let Some(part) = segment.vector(field).filter(|_| !cells.is_empty()) else { continue };
+        let few = part.rows_of(reads, segment.id(), cells);
+        let few = few.unwrap_or_else(|_| RowSet::all(segment.rows()));
+        let matching = segment.matches_among(reads, few, filter.as_ref(), text.as_ref());
+        if !matching.is_ok_and(|rows| rows.is_empty()) {
+            part.hint_cells(reads, segment.id(), cells, |rows| mounted.row_map.hint(reads, rows));
+            leaf.step.grouped.inspect(|field| _ = Groups::column(reads, mounted, *field));
+        }
+    }
+}
+
+/// The matching rows of the ascending `rows`. No other rows are tested.
 pub(super) fn in_rows(reads: &Reads, leaf: &Leaf, rows: &[RowId]) -> Result<Vec<Scope>> {
     among_few(reads, leaf, |index, _| Ok(RowSet::from_sorted(numbers_in(rows, index))))
 }
@@ -205,7 +221,7 @@ fn hint_ranking(reads: &Reads, index: u32, mounted: &MountedSegment, step: &Step
         mounted.row_map.hint(reads, 0..segment.rows());
     }
     // Any error but a miss comes again when these are needed.
-    if let Task::First { order: Order::Column { field, descending }, ref window } = step.task
+    if let Task::First { order: Order::Column { field, descending }, ref window, .. } = step.task
         && let Some(part) = segment.filter(field)
     {
         let (rows, from) =

@@ -1,5 +1,6 @@
 //! A node's part in a query: one step on the segments that it was asked about, or some rows.
 
+mod ahead;
 mod cells;
 mod first;
 mod matching;
@@ -18,7 +19,7 @@ use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use lakepin_blocks::{Joining, ObjectId, Reads, all};
+use lakepin_blocks::{Joining, ObjectId, Reads, Wave, all};
 use lakepin_cluster::NodeCache;
 use lakepin_pages::Fetcher;
 use lakepin_segment::RowSet;
@@ -123,14 +124,14 @@ impl Searcher {
                 let value = leaf.drive(&session, || leaf.statistics(&session.reads), drop).await?;
                 Ok(reply(Reply { value, cost: session.take_cost() }))
             }
-            &Task::Nearest { field, ref request, ref round, distinct_by } => {
-                leaf.nearest(field, request.clone(), round, distinct_by).await
+            &Task::Nearest { field, ref request, ref round, distinct_by, ref ahead, .. } => {
+                leaf.nearest(field, request.clone(), (round, ahead), distinct_by).await
             }
             Task::Within { field, sweep, most_listed } => {
                 Box::pin(leaf.within(*field, sweep, *most_listed)).await
             }
             Task::Mine(task) => Box::pin(leaf.mine(task)).await,
-            Task::First { order, window } => leaf.first(version, order, window).await,
+            Task::First { order, window, .. } => leaf.first(version, order, window).await,
             &Task::Test { distinct_by } => {
                 leaf.conclude(|reads, scopes| first::with_groups(reads, scopes, distinct_by)).await
             }
@@ -239,14 +240,43 @@ impl Leaf<'_> {
         let (reads, objects) = (&session.reads, self.objects);
         let is_light = self.step.is_light() && self.segments.len() <= LIGHT_SEGMENTS;
         let in_turn = || self.searcher.admission.cores.search(is_light, || session.timed(&compute));
-        let fetch = |wave| async move {
-            match session.admit(&wave) {
-                Ok(()) => objects.fetch_wave(reads, wave, arrived).await,
-                Err(_) if objects.ranges.await_copy(&wave).await => Ok(()),
-                Err(full) => Err(full),
-            }
-        };
+        let fetch = |wave| Box::pin(self.fetch(session, wave, arrived));
+        // Any other step reads all that it needs in the same wave as the keys.
+        if matches!(self.step.task, Task::Example { .. } | Task::Nearest { .. }) {
+            objects.first_blocks.supply(reads, self.segments.iter().map(|(_, it)| it.id()));
+        }
         reads.run(in_turn, fetch).await.inspect_err(|_| objects.note_damage(reads))
+    }
+
+    /// Gets the session a `wave`, or else something that may make that needless.
+    async fn fetch(&self, session: &Session, wave: Wave, arrived: impl Fn(ObjectId)) -> Result<()> {
+        let (Session { reads, ahead, .. }, objects) = (session, self.objects);
+        if ahead.finish(reads).await {
+            return Ok(());
+        }
+        if let Err(full) = session.admit(&wave) {
+            return if objects.ranges.await_copy(&wave).await { Ok(()) } else { Err(full) };
+        }
+        let read_ahead = async {
+            // The reads that are needed leave first.
+            tokio::task::yield_now().await;
+            self.read_ahead(session, &wave);
+        };
+        tokio::join!(biased; objects.fetch_wave(reads, wave.clone(), arrived), read_ahead).0
+    }
+
+    /// Begins to read what the session has foreseen, apart from what is `under_way`.
+    fn read_ahead(&self, session: &Session, under_way: &Wave) {
+        let foreseen = session.ahead.take_foreseen();
+        let Some((field, cells)) = foreseen.filter(|_| self.objects.ranges.is_at_ease()) else {
+            return;
+        };
+        session.timed(|| matching::hint_cells(&session.reads, self, field, &cells));
+        let wave = session.reads.take_wave_beside(under_way);
+        if session.admit_ahead(&wave) {
+            let reads = Reads::new(self.searcher.cache.clone());
+            session.ahead.begin(self.objects.clone(), reads, wave);
+        }
     }
 
     fn statistics(&self, reads: &Reads) -> lakepin_blocks::Result<Vec<(u32, Vec<Statistics>)>> {

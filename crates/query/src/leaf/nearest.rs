@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use lakepin_blocks::{Reads, Result, all};
 use lakepin_segment::filter::Pick;
-use lakepin_segment::vector::{self, Request, Round, Segments, VectorPart};
+use lakepin_segment::vector::{self, CellId, Request, Round, Segments, VectorPart};
 
 use super::matching::{self, Groups};
 use super::{Leaf, Scope};
@@ -55,7 +55,7 @@ impl Leaf<'_> {
         &self,
         field: i32,
         mut request: Request,
-        round: &Round,
+        (round, ahead): (&Round, &[CellId]),
         distinct_by: Option<i32>,
     ) -> crate::failure::Result<Bytes> {
         let begin = |reads: &Reads, scopes: &[Scope]| {
@@ -65,6 +65,7 @@ impl Leaf<'_> {
         let mut session;
         let ((mut found, passes), scopes) = if let Round::Scan { cells, .. } = round {
             session = self.session();
+            session.ahead.foresee(field, ahead.to_vec());
             let reads = &session.reads;
             let in_cells = || begin(reads, &matching::in_cells(reads, self, field, cells)?);
             self.drive(&session, in_cells, drop).await?
@@ -72,6 +73,9 @@ impl Leaf<'_> {
             session = self.resume();
             self.on_matches(&session, begin).await?
         };
+        if matches!(round, Round::Rank { .. }) && round.is_short() && !passes.is_empty() {
+            session.ahead.foresee(field, found.ranked_cells().collect());
+        }
         for (index, cells) in passes.iter().enumerate() {
             if index > 0 {
                 // All passes together may not fit in memory, and a warm one never waits.
@@ -84,7 +88,11 @@ impl Leaf<'_> {
             let more = self.drive(&session, pass, drop).await?;
             found.add(more, &mut request);
         }
-        let is_followed = found.leaves_cells() || round.is_glance() && session.has_fetched();
+        if !ahead.is_empty() {
+            self.read_ahead(&session, &Vec::new());
+        }
+        let is_scan = matches!(round, Round::Scan { .. });
+        let is_followed = found.leaves_cells() || is_scan && session.has_fetched();
         let cost = if is_followed { self.suspend(session) } else { session.take_cost() };
         Ok(reply(Reply { value: found, cost }))
     }

@@ -46,7 +46,7 @@ impl Searcher {
     }
 
     /// Fetches `columns` of the rows of `files` in one wave, and encodes the reply. It gives up as
-    /// soon as they take more than `most_bytes`.
+    /// soon as they take more than `most_bytes`. A query that `is_late` has its reads raced.
     pub async fn fetch_rows(
         &self,
         version: &Version,
@@ -54,10 +54,13 @@ impl Searcher {
         files: &[FileRows],
         most_bytes: usize,
         is_read_once: bool,
+        is_late: bool,
     ) -> Result<Bytes> {
         let projection = version.projection(columns)?;
         let fetcher = &self.fetchers[meter::priority().lane as usize];
         let fetcher = if is_read_once { &fetcher.clone().reading_once() } else { fetcher };
+        let races = is_late && version.objects.ranges.is_at_ease();
+        let fetcher = if races { &fetcher.clone().racing() } else { fetcher };
         let held = Mutex::new((0, Vec::new()));
         let meter = |more: usize| -> Result<()> {
             let (bytes, taken) = &mut *held.lock();

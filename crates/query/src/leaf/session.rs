@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::Searcher;
+use super::ahead::Ahead;
 use super::matching::Matches;
 use crate::admission::{Admission, Reservation, Use};
 use crate::failure::Result;
@@ -21,6 +22,7 @@ const KEPT_FOR: Duration = Duration::from_secs(1);
 pub struct Session {
     pub(super) reads: Reads,
     pub(super) matches: Matches,
+    pub(super) ahead: Ahead,
     admission: Arc<Admission>,
     memory: Mutex<Vec<Reservation>>,
     cost: Mutex<Cost>,
@@ -31,6 +33,7 @@ impl Session {
         Self {
             reads: Reads::new(searcher.cache.clone()),
             matches: Matches::default(),
+            ahead: Ahead::default(),
             admission: searcher.admission.clone(),
             memory: Mutex::default(),
             cost: Mutex::default(),
@@ -49,6 +52,17 @@ impl Session {
         Ok(())
     }
 
+    /// The same for one that goes beside another, if there is plenty of room.
+    pub fn admit_ahead(&self, wave: &Wave) -> bool {
+        let bytes: u64 = wave.iter().map(|(_, range)| range.end - range.start).sum();
+        let Some(reserved) = self.admission.reserve_spare(bytes as usize) else { return false };
+        self.memory.lock().push(reserved);
+        let mut cost = self.cost.lock();
+        cost.requests += wave.len() as u64;
+        cost.bytes += bytes;
+        true
+    }
+
     /// Whether it holds blocks from the store.
     pub fn has_fetched(&self) -> bool {
         !self.memory.lock().is_empty()
@@ -57,6 +71,7 @@ impl Session {
     /// Frees the blocks that were fetched.
     pub fn let_go(&mut self, searcher: &Searcher) {
         self.reads = Reads::new(searcher.cache.clone());
+        self.ahead = Ahead::default();
         self.memory.get_mut().clear();
     }
 
@@ -91,6 +106,7 @@ impl Sessions {
         let mut waiting = self.waiting.lock();
         if let Some((_, other)) = waiting.remove(&key) {
             session.reads.absorb(other.reads);
+            session.ahead.absorb(other.ahead);
             session.memory.get_mut().extend(other.memory.into_inner());
         }
         waiting.insert(key, (Instant::now(), session));
@@ -103,7 +119,7 @@ impl Sessions {
     /// Drops the sessions whose next step never came.
     async fn sweep(self: Arc<Self>) {
         loop {
-            tokio::time::sleep(KEPT_FOR).await;
+            tokio::time::sleep(KEPT_FOR / 4).await;
             self.waiting.lock().retain(|_, (since, _)| since.elapsed() < KEPT_FOR);
         }
     }

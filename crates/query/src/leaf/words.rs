@@ -1,6 +1,7 @@
 //! BM25 on a node's runs, which answer in the stead of their segments.
 
 use bytes::Bytes;
+use futures::future::try_join_all;
 use itertools::Itertools;
 use lakepin_blocks::{Error, Reads, to_bytes};
 use lakepin_directory::{LiveRows, Run, Scored, Wanted};
@@ -15,8 +16,7 @@ use crate::failure::Result;
 use crate::mount::Version;
 use crate::protocol::{Cost, Place, Ranked, Reply, RowId, RunStep, RunTask, SortKey};
 
-/// A search learns of its blocks one after another, so it needs its run on the disk. It waits for
-/// the store only for a few blocks, such as those of a new row map.
+/// A search learns of its blocks one after another. After so many waves, its segments would be quicker.
 const MOST_STORE_WAVES: u32 = 2;
 /// What these have read stays in memory, so a later query gets further.
 const MOST_DISK_WAVES: u32 = 48;
@@ -41,23 +41,27 @@ impl Searcher {
         steps: &[RunStep],
         query: &TextQuery,
     ) -> Result<Bytes> {
-        let (mut value, mut cost) = (Vec::new(), Cost::default());
-        for step in steps {
+        let carry_out = async |step| {
             let session = Session::new(self);
-            value.push(match self.in_run(version, &session, step, query).await {
+            let found = match self.in_run(version, &session, step, query).await {
                 Err(failure) if failure.is_skippable() && !failure.is_overload() => {
                     version.objects.note_damage(&session.reads);
                     note_directory_failure(&failure);
                     None
                 }
                 found => found?.map(Bytes::from),
-            });
-            cost += session.take_cost();
+            };
+            Result::Ok((found, session.take_cost()))
+        };
+        let (mut value, mut cost) = (Vec::new(), Cost::default());
+        for (found, spent) in try_join_all(steps.iter().map(carry_out).collect_vec()).await? {
+            value.push(found);
+            cost += spent;
         }
         Ok(reply(Reply { value, cost }))
     }
 
-    /// Nothing, unless the disk holds the run: its segments would take fewer waves.
+    /// Nothing if its segments would take fewer waves, as they do where a cold run has dead rows to count.
     async fn in_run(
         &self,
         version: &Version,
@@ -66,9 +70,14 @@ impl Searcher {
         query: &TextQuery,
     ) -> Result<Option<Vec<u8>>> {
         let entry = version.run_entry(run)?;
-        if !entry.bodies().all(|body| version.objects.ranges.has_copy(body)) {
-            return Ok(None);
-        }
+        let is_warm = entry.bodies().all(|body| version.objects.ranges.has_copy(body));
+        let is_whole = || !segments.iter().any(|segment| version.masked.contains(*segment));
+        let cold_depth = match *task {
+            _ if is_warm => None,
+            RunTask::First { cold_depth: Some(depth), .. } if is_whole() => Some(depth),
+            _ => return Ok(None),
+        };
+        version.objects.first_blocks.supply(&session.reads, entry.bodies().map(|body| body.id));
         let (mounted, live) = tokio::try_join!(version.run(run), version.live_rows(segments))?;
         mounted.supply(&session.reads);
         let (run, count) = (&*mounted.run, mounted.run.segments().len());
@@ -83,7 +92,8 @@ impl Searcher {
         }
         match *task {
             RunTask::Statistics => leaf.statistics(query).await,
-            RunTask::First { ref statistics, ref after, depth } => {
+            RunTask::First { ref statistics, ref after, depth, .. } => {
+                let depth = cold_depth.unwrap_or(depth);
                 let after = after.as_ref().and_then(|at| Some((at.key.score()?, &at.address)));
                 leaf.first(Wanted { query, statistics, after, depth }).await
             }

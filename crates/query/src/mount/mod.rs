@@ -7,6 +7,7 @@ mod cleared;
 mod confines;
 mod differences;
 mod files;
+mod first_blocks;
 mod kind;
 mod light_fields;
 mod lowest;

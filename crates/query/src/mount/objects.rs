@@ -3,6 +3,7 @@
 use std::any::Any;
 use std::cmp::Reverse;
 use std::future::ready;
+use std::ops::Range;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -11,6 +12,7 @@ use foldhash::{HashMap, HashSet};
 use lakepin_blocks::{Cache, ObjectId, ObjectRef, Reads, Wave};
 use lakepin_cluster::NodeCache;
 use lakepin_lake::Storage;
+use lakepin_pages::racing::tries_for;
 use lakepin_serving::spread::Spread;
 use lakepin_version::{IndexStore, Root};
 use parking_lot::Mutex;
@@ -21,6 +23,7 @@ use tokio::time::{Instant, timeout};
 use super::LowestAddresses;
 use super::cleared::Cleared;
 use super::differences::RecentRoots;
+use super::first_blocks::FirstBlocks;
 use super::kind::LatestPlacements;
 use super::mounts::Mounts;
 use super::ranges::{Ranges, Reader};
@@ -45,6 +48,7 @@ pub struct Objects {
     pub ranges: Arc<Ranges>,
     pub peers: Peers,
     pub mounts: Arc<Mounts>,
+    pub first_blocks: FirstBlocks,
     pub store_health: StoreHealth,
     pub(super) cleared: Cleared,
     pub(super) latest_placements: LatestPlacements,
@@ -74,6 +78,7 @@ impl Objects {
             ranges: Ranges::new(store, cache),
             peers,
             mounts: Arc::default(),
+            first_blocks: FirstBlocks::default(),
             store_health: StoreHealth::default(),
             cleared: Cleared::default(),
             latest_placements: LatestPlacements::default(),
@@ -102,7 +107,22 @@ impl Objects {
         wave: Wave,
         arrived: impl Fn(ObjectId),
     ) -> Result<()> {
-        self.fetch(Reader::Search, reads, wave, arrived).await
+        let reader = match tries_for(wave.iter().map(|(_, range)| range)) {
+            tries @ 2.. if self.ranges.is_at_ease() => Reader::Race(tries),
+            _ => Reader::Search,
+        };
+        self.fetch(reader, reads, wave, arrived).await
+    }
+
+    /// The same for a `wave` that nobody waits for yet.
+    pub async fn fetch_ahead(self: &Arc<Self>, reads: &Reads, wave: Wave) -> Result<()> {
+        self.fetch(Reader::Ahead, reads, wave, drop).await
+    }
+
+    /// A range of an object that stays in memory, and so need not be on the disk.
+    pub(super) async fn read_to_mount(&self, object: ObjectId, range: Range<u64>) -> Result<Bytes> {
+        let read = self.store_health.observe(self.ranges.read(object, range)).await;
+        read.inspect_err(|failure| self.note_loss(object, failure))
     }
 
     async fn fetch(
@@ -289,6 +309,7 @@ impl Objects {
     }
 
     fn note_damaged(&self, object: ObjectId) {
+        self.first_blocks.retain(|other| *other != object);
         self.damaged.send_if_modified(|damaged| damaged.insert(object));
     }
 

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use foldhash::HashSet;
+use futures::future::try_join_all;
 use itertools::Itertools;
 use lakepin_blocks::{ObjectId, ObjectRef};
 use lakepin_cluster::Members;
@@ -109,7 +110,10 @@ impl Part {
             }
             Self::Stripe(copy) => {
                 objects.mounts.get::<MountedStripe>(copy.mount_key()).is_some()
-                    && copy.shards.iter().all(|it| objects.has_searched(*it))
+                    && copy
+                        .shards
+                        .iter()
+                        .all(|it| objects.has_searched(*it) || objects.first_blocks.are_held(it.id))
             }
         }
     }
@@ -147,6 +151,35 @@ impl Part {
             Self::LiveRows { of, .. } => live_rows_key(of),
             Self::Stripe(copy) => copy.mount_key(),
         }
+    }
+
+    /// The objects that have [first blocks](super::first_blocks).
+    pub fn with_first_blocks(&self) -> Vec<ObjectRef> {
+        match self {
+            Self::Segment(entry) => vec![entry.segment],
+            Self::Run { .. } | Self::Stripe(_) => self.copied(),
+            Self::LiveRows { .. } => Vec::new(),
+        }
+    }
+
+    /// Mounts it, and then those blocks.
+    pub async fn mount_first_blocks(&self, objects: &Arc<Objects>) -> Result<()> {
+        self.mount(objects).await?;
+        let mount = async |object: ObjectRef| {
+            let ranges = match self {
+                Self::Segment(entry) => MountedSegment::mount(objects, entry).await?.segment.keys(),
+                Self::Run { outline, .. } => {
+                    MountedRun::mount(objects, *outline).await?.run.heads(object.id)
+                }
+                _ => (objects.searched_ranges(object))
+                    .unwrap_or_else(|| std::iter::once(0..object.header.offset).collect()),
+            };
+            let read = |range| objects.read_to_mount(object.id, range);
+            objects.first_blocks.mount(object.id, ranges, read).await
+        };
+        let mut unsettled = self.with_first_blocks();
+        unsettled.retain(|object| !objects.first_blocks.are_settled(object.id));
+        try_join_all(unsettled.into_iter().map(mount).collect_vec()).await.map(drop)
     }
 
     pub async fn mount(&self, objects: &Arc<Objects>) -> Result<()> {

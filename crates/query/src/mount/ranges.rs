@@ -15,11 +15,12 @@ use futures::future::{BoxFuture, WeakShared};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use lakepin_blocks::{Cache, ObjectId, ObjectRef, Wave};
 use lakepin_cluster::NodeCache;
+use lakepin_pages::racing;
 use lakepin_serving::residency::{READING_BYTES, Ration, Urgency};
 use lakepin_version::IndexStore;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::failure::{Failure, Result};
 
@@ -40,6 +41,8 @@ const SPARE_CHUNKS_AT_ONCE: usize = 4;
 const MISSED_CHUNKS_AT_ONCE: usize = 40;
 /// One object may lie on one machine of the store, whose other reads wait behind these.
 const CHUNKS_OF_ONE_OBJECT: usize = 16;
+/// A store that has asked to slow down gets no needless reads for this long.
+const SPARED_FOR: Duration = Duration::from_secs(10);
 
 type Loaded = Result<Option<Bytes>>;
 type Load = WeakShared<BoxFuture<'static, Loaded>>;
@@ -48,6 +51,10 @@ type Load = WeakShared<BoxFuture<'static, Loaded>>;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Reader {
     Search,
+    /// The same, with so many tries at once.
+    Race(u64),
+    /// A search may come to need it. It is begun only while the node is at ease, and so waits for nothing.
+    Ahead,
     /// It is read once, and so needs no ration.
     Mount,
 }
@@ -69,6 +76,8 @@ pub struct Ranges {
     missed_copy_turns: Semaphore,
     yielding_copy_turns: Semaphore,
     spare_copy_turns: Semaphore,
+    /// How often the store has asked to slow down, and until when it is spared for that.
+    throttles: Mutex<(u64, Instant)>,
 }
 
 /// Takes a load off the list when it ends, or when its last query gives up.
@@ -90,7 +99,20 @@ impl Ranges {
             missed_copy_turns: Semaphore::new(MISSED_CHUNKS_AT_ONCE),
             yielding_copy_turns: Semaphore::new(CHUNKS_AT_ONCE),
             spare_copy_turns: Semaphore::new(SPARE_CHUNKS_AT_ONCE),
+            throttles: Mutex::new((0, Instant::now())),
         })
+    }
+
+    /// Whether reads that only save time would take nothing from copies, other queries or a busy store.
+    pub fn is_at_ease(&self) -> bool {
+        let (count, now) = (lakepin_lake::store_throttles(), Instant::now());
+        let (known, spared_until) = &mut *self.throttles.lock();
+        if std::mem::replace(known, count) != count {
+            *spared_until = now + SPARED_FOR;
+        }
+        *spared_until <= now
+            && self.loading_kib.available_permits() >= LOADING_KIB as usize / 4
+            && self.copies.lock().is_empty()
     }
 
     /// Joins or starts the read of a range. Gives none if the disk holds it by the time its turn comes.
@@ -216,7 +238,7 @@ impl Listed {
         let Self(ranges, (object, range)) = &self;
         let kib =
             ((range.end - range.start) >> 10).clamp(LEAST_LOAD_KIB.into(), LOADING_KIB.into());
-        if reader == Reader::Search {
+        if matches!(reader, Reader::Search | Reader::Race(_)) {
             ranges.await_ration(*object, range, kib << 10).await;
         }
         let is_being_copied = ranges.copies.lock().contains_key(object);
@@ -224,11 +246,21 @@ impl Listed {
             true => Some(ranges.turns_beside_copies.acquire().await),
             false => None,
         };
-        let _turn = ranges.loading_kib.acquire_many(kib as u32).await;
+        let _turn = match reader {
+            Reader::Ahead => None,
+            _ => Some(ranges.loading_kib.acquire_many(kib as u32).await),
+        };
         if ranges.cache.holds(*object, range.clone()) {
             return Ok(None);
         }
-        let bytes = ranges.read(*object, range.clone()).await?;
+        let send = || {
+            let (ranges, object, range) = (ranges.clone(), *object, range.clone());
+            async move { ranges.read(object, range).await }.boxed()
+        };
+        let bytes = match reader {
+            Reader::Race(tries) => racing::quickest(tries, send).await?,
+            _ => send().await?,
+        };
         ranges.cache.keep_stored(*object, range.start, bytes.clone());
         Ok(Some(bytes))
     }

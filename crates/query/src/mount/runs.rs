@@ -39,9 +39,7 @@ impl MountedRun {
 
     pub(super) async fn mount(objects: &Arc<Objects>, outline: ObjectRef) -> Result<Arc<Self>> {
         let read = async |(body, range): (ObjectId, Range<u64>)| {
-            let (start, read) = (range.start, objects.ranges.read(body, range));
-            let read = objects.store_health.observe(read).await;
-            Result::Ok((body, start, read.inspect_err(|failure| objects.note_loss(body, failure))?))
+            Result::Ok((body, range.start, objects.read_to_mount(body, range).await?))
         };
         let open = async || {
             let run = objects.open_relayed(outline, Run::open).await?;

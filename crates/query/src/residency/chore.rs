@@ -30,10 +30,10 @@ pub struct Missing {
     pub delays_readiness: bool,
 }
 
-#[expect(clippy::large_enum_variant, reason = "there are few chores")]
 pub enum Chore {
     /// With the copies that come first, since mounting reads most of them.
     Mount(Arc<Objects>, Part, Vec<Wanted>),
+    MountFirstBlocks(Arc<Objects>, Part),
     Copy(Arc<Objects>, Wanted, Role),
     LoadSigns(Arc<Signs>),
     /// Of these files, this many may be unmounted.
@@ -54,6 +54,9 @@ impl Missing {
         let at_once = |lane: Lane, count: &usize| lane.width().min(*count) as u64;
         let (lane, id, size) = match &self.chore {
             Chore::Mount(_, part, _) => (Lane::Headers, part.mount_key(), 1),
+            Chore::MountFirstBlocks(_, part) => {
+                (Lane::Headers, ObjectId::derived(("first blocks", part.mount_key())), 1)
+            }
             Chore::Copy(_, Wanted { object, .. }, _) => (Lane::Copies, object.id, object.size()),
             Chore::LoadSigns(signs) => {
                 (Lane::Signs, signs.entry.segment.id, signs.entry.segment.size())
@@ -74,6 +77,7 @@ impl Missing {
         let is_short = matches!(
             self.chore,
             Chore::Mount(_, Part::Segment(..) | Part::LiveRows { .. }, _)
+                | Chore::MountFirstBlocks(_, Part::Segment(..))
                 | Chore::MountPageMaps(..)
         );
         match is_short || self.urgency == Urgency::Missed {
@@ -91,6 +95,12 @@ impl Missing {
                     sources.turn_to_open(&objects, object, urgency).await;
                 }
                 part.mount(&objects).await
+            }),
+            Chore::MountFirstBlocks(objects, part) => Box::pin(async move {
+                for object in part.with_first_blocks() {
+                    sources.turn_to_open(&objects, object, urgency).await;
+                }
+                part.mount_first_blocks(&objects).await
             }),
             Chore::Copy(objects, wanted @ Wanted { object, .. }, role) => Box::pin(async move {
                 sources.copy(&objects, &wanted).await?;

@@ -15,7 +15,8 @@ use crate::protocol::Selection;
 
 /// What a row's narrow columns are taken to need, until some file's have been read.
 const COLUMN_BYTES_PER_ROW: f64 = 50.0;
-/// A starting node is ready without the page maps beyond those of about this many files.
+/// A starting node is ready without the page maps beyond those of each segment's first file, and of about this
+/// many further ones.
 const FILES_BEFORE_READY: usize = 1024;
 
 #[derive(Default)]
@@ -37,6 +38,8 @@ struct Wanted {
     role: Role,
     urgency: Urgency,
     column_bytes: u64,
+    /// Only the first that has this wants room for the page maps.
+    page_maps_id: ObjectId,
 }
 
 impl HeldFiles {
@@ -79,30 +82,43 @@ impl HeldFiles {
             let role = if role < Role::StandsBy { Role::Answers } else { Role::StandsBy };
             let (urgency, column_bytes) =
                 (Urgency::of(false, is_new), files.column_bytes(self.bytes_per_row));
-            self.wanted.push(Wanted { files: files.clone(), role, urgency, column_bytes });
+            let page_maps_id = files.page_maps_id();
+            self.wanted.push(Wanted {
+                files: files.clone(),
+                role,
+                urgency,
+                column_bytes,
+                page_maps_id,
+            });
             self.by_list.insert(id, files);
         }
         self.wanted.sort_by_key(|wanted| wanted.role);
-        self.wanted.iter().flat_map(|Wanted { files, role, column_bytes, .. }| {
-            let want = |holding, bytes| Want {
-                holding,
-                role: *role,
-                bytes,
-                is_in_use: false,
-                calls_per_second: 0.0,
-                is_held: false,
-            };
-            [want(Holding::PageMaps, files.page_map_bytes()), want(Holding::Columns, *column_bytes)]
-        })
+        let mut counted = HashSet::default();
+        self.wanted.iter().flat_map(
+            move |Wanted { files, role, column_bytes, page_maps_id, .. }| {
+                let map_bytes =
+                    if counted.insert(page_maps_id) { files.page_map_bytes() } else { 0 };
+                let want = |holding, bytes| Want {
+                    holding,
+                    role: *role,
+                    bytes,
+                    is_in_use: false,
+                    calls_per_second: 0.0,
+                    is_held: false,
+                };
+                [want(Holding::PageMaps, map_bytes), want(Holding::Columns, *column_bytes)]
+            },
+        )
     }
 
     /// Takes a grant for each want. It keeps what has room, and lists what is `missing` of that.
     pub fn take_up(&mut self, grants: &mut impl Iterator<Item = u64>, missing: &mut Vec<Missing>) {
-        let mut files_so_far = 0;
-        for &Wanted { ref files, role, urgency, column_bytes } in &self.wanted {
+        let (mut files_so_far, mut granted) = (0, HashMap::default());
+        for &Wanted { ref files, role, urgency, column_bytes, page_maps_id } in &self.wanted {
             let [for_page_maps, for_columns] = [(); 2].map(|()| grants.next().unwrap_or(0));
+            let for_page_maps = *granted.entry(page_maps_id).or_insert(for_page_maps);
             self.is_short_of_room |= role == Role::Answers && for_columns < column_bytes;
-            files_so_far += files.count();
+            files_so_far += files.count().saturating_sub(1);
             let delays_readiness = files_so_far <= FILES_BEFORE_READY;
             if let unmounted @ 1.. = files.pin_page_maps(for_page_maps) {
                 let chore = Chore::MountPageMaps(files.clone(), unmounted);

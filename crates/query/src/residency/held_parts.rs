@@ -239,6 +239,26 @@ impl HeldParts {
         fits
     }
 
+    /// Likewise for the first blocks of the mounted parts that the disk has no room for.
+    pub fn take_up_first_blocks(&self, missing: &mut Vec<Missing>) {
+        let (first_blocks, mut wanted) = (&self.objects.first_blocks, HashSet::default());
+        for &(ref part, role, urgency, _) in &self.parts {
+            let objects = part.with_first_blocks().into_iter().map(|object| object.id);
+            if objects.clone().all(|id| self.granted.contains(&id) || wanted.contains(&id))
+                || matches!(role, Role::Replicates | Role::HasCopy)
+                || !self.pins.contains_key(&part.mount_key())
+            {
+                continue;
+            }
+            if !objects.clone().all(|id| first_blocks.are_settled(id)) {
+                let chore = Chore::MountFirstBlocks(self.objects.clone(), part.clone());
+                missing.push(Missing { chore, urgency, delays_readiness: !role.is_future() });
+            }
+            wanted.extend(objects);
+        }
+        first_blocks.retain(|object| wanted.contains(object));
+    }
+
     /// Those of the `missing` copies that mounting a `part` would otherwise read once more.
     fn copies_before(&self, part: &Part, missing: &[Missing]) -> Vec<Wanted> {
         let Part::Stripe(stripe) = part else { return Vec::new() };

@@ -67,6 +67,7 @@ impl Holdings {
         let mut missing = Vec::new();
         let fits_disk = self.parts.take_up(grants, &mut missing);
         let fits_memory = self.parts.take_up_headers(room_for_headers, &mut missing);
+        self.parts.take_up_first_blocks(&mut missing);
         self.parts.take_up_signs(room_for_signs, &mut missing);
         self.files.take_up(grants, &mut missing);
         if self.share.objects.store_health.is_cut_off() {
@@ -85,7 +86,7 @@ impl Holdings {
         });
         let is_disk_late = self.share.objects.ranges.cache.is_disk_late();
         let is_awaited = |missing: &&Missing| match missing.chore {
-            Chore::CopyColumns(..) => false,
+            Chore::CopyColumns(..) | Chore::MountFirstBlocks(..) => false,
             Chore::Copy(..) if is_disk_late => false,
             Chore::Mount(.., ref copies) if copies.iter().any(|it| it.urgency.yields()) => false,
             Chore::MountPageMaps(..) if is_behind => false,

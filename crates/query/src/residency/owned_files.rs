@@ -51,6 +51,7 @@ struct Listed {
     /// Those of other segments included.
     rows: u64,
     page_map_bytes: u64,
+    page_maps_id: ObjectId,
 }
 
 #[derive(Default)]
@@ -128,6 +129,11 @@ impl OwnedFiles {
         self.list.get().map_or(mounted_bytes(self.count() as u64, stored), |it| it.page_map_bytes)
     }
 
+    /// The same for segments that are known to have the same files, as those cut from one large file do.
+    pub fn page_maps_id(&self) -> ObjectId {
+        self.list.get().map_or(self.id, |list| list.page_maps_id)
+    }
+
     async fn open_list(&self, sources: &Sources, urgency: Urgency) -> Result<()> {
         let open = async || {
             let object = self.segment.files.map_or(self.segment.row_map, |list| list.object);
@@ -135,7 +141,9 @@ impl OwnedFiles {
             let files = Files::of(&self.objects, &self.segment, &self.shared_lists).await?;
             let rows = files.entries.iter().map(|it| it.file.rows).sum();
             let page_map_bytes = files.entries.iter().map(page_map_bytes).sum();
-            Result::Ok(Listed { files, rows, page_map_bytes })
+            let keys = files.entries.iter().map(OpenFile::mount_key);
+            let page_maps_id = ObjectId::derived(keys.collect_vec());
+            Result::Ok(Listed { files, rows, page_map_bytes, page_maps_id })
         };
         self.list.get_or_try_init(open).await.map(drop)
     }

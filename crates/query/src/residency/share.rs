@@ -165,14 +165,15 @@ impl Share {
     }
 
     /// Takes a call about some parts. If it `may_decline`, it does so where another node may well do
-    /// better: for the parts that the disk lacks, or if this node has lost the store.
+    /// better: for the parts that the disk lacks, or if this node has lost the store. Returns whether
+    /// the disk lacks any.
     pub fn take_parts(
         &self,
         version: &Version,
         kind: Kind,
         indexes: &[u32],
         may_decline: bool,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         if let Some(refusal) = self.overtaxed() {
             return Err(refusal.into());
         }
@@ -197,6 +198,7 @@ impl Share {
                 offsets => self.decline(offsets.into_iter(), Failure::NoRoom)?,
             }
         }
+        let is_cold = parts.iter().any(|(.., is_cold)| *is_cold);
         for (offset, part, calls, was_cold) in parts {
             let id = part.id();
             if !was_cold {
@@ -210,7 +212,7 @@ impl Share {
                 self.replan.notify_one();
             }
         }
-        Ok(())
+        Ok(is_cold)
     }
 
     fn lacks_room_for(&self, part: &Part) -> bool {

@@ -77,6 +77,13 @@ impl FilterPart {
         self.key_count < LABEL_KEYS
     }
 
+    /// Where its bins lie, if no two rows have the same key.
+    pub(crate) fn unique_bins(&self) -> Option<Range<u64>> {
+        let range = self.bins.first()?.block.offset..self.bins.last()?.block.range().end;
+        let is_unique = !self.list && self.key_count == self.rows.saturating_sub(self.null_count);
+        (is_unique && !range.is_empty()).then_some(range)
+    }
+
     /// The rows that are null.
     pub fn null_rows(&self, reads: &Reads, object: ObjectId) -> Result<RowSet> {
         match self.nulls {

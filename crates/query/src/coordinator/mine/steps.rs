@@ -130,7 +130,11 @@ impl<'a> Steps<'a> {
 fn may_pass(failure: &Failure) -> bool {
     match failure {
         Failure::Query(error) => matches!(error.status(), 429 | 503),
-        Failure::Unanswered(_) | Failure::Cold(_) | Failure::NoRoom(_) | Failure::NoStore => true,
+        Failure::Unanswered(_)
+        | Failure::Cold(_)
+        | Failure::NoRoom(_)
+        | Failure::NotWarm
+        | Failure::NoStore => true,
         Failure::Vanished(_) | Failure::IndexLost(_) | Failure::Corrupt(_) => false,
     }
 }
