@@ -4,7 +4,8 @@
 
 use std::sync::Arc;
 
-use lakepin_blocks::{Reads, Wave};
+use foldhash::HashSet;
+use lakepin_blocks::{ObjectId, Reads, Wave};
 use lakepin_segment::vector::CellId;
 use parking_lot::Mutex;
 use tokio_util::task::AbortOnDropHandle;
@@ -16,7 +17,8 @@ use crate::mount::Objects;
 pub(super) struct Ahead {
     /// A vector column, and some of its cells.
     foreseen: Mutex<Option<(i32, Vec<CellId>)>>,
-    under_way: Mutex<Vec<AbortOnDropHandle<Reads>>>,
+    /// Each wave after its objects.
+    under_way: Mutex<Vec<(HashSet<ObjectId>, AbortOnDropHandle<Reads>)>>,
 }
 
 impl Ahead {
@@ -34,18 +36,22 @@ impl Ahead {
 
     /// Begins to fetch a `wave` into some empty `reads`.
     pub fn begin(&self, objects: Arc<Objects>, reads: Reads, wave: Wave) {
+        let read = wave.iter().map(|(object, _)| *object).collect();
         let fetch = tokio::spawn(async move {
             _ = objects.fetch_ahead(&reads, wave).await;
             reads
         });
-        self.under_way.lock().push(AbortOnDropHandle::new(fetch));
+        self.under_way.lock().push((read, AbortOnDropHandle::new(fetch)));
     }
 
-    /// Waits for the waves that were begun, and gives their blocks to `reads`. False if there are none.
-    pub async fn finish(&self, reads: &Reads) -> bool {
-        let under_way = std::mem::take(&mut *self.under_way.lock());
+    /// Waits for the waves that may have some of what was `missed`, and gives their blocks to `reads`. False if
+    /// there are none. Another call of the same step may have just begun one, for other segments.
+    pub async fn finish(&self, reads: &Reads, missed: &Wave) -> bool {
+        let is_of_use = |read: &HashSet<_>| missed.iter().any(|(object, _)| read.contains(object));
+        let under_way: Vec<_> =
+            self.under_way.lock().extract_if(.., |it| is_of_use(&it.0)).collect();
         let is_any = !under_way.is_empty();
-        for fetch in under_way {
+        for (_, fetch) in under_way {
             fetch.await.into_iter().for_each(|fetched| reads.absorb(fetched));
         }
         is_any

@@ -251,7 +251,7 @@ impl Leaf<'_> {
     /// Gets the session a `wave`, or else something that may make that needless.
     async fn fetch(&self, session: &Session, wave: Wave, arrived: impl Fn(ObjectId)) -> Result<()> {
         let (Session { reads, ahead, .. }, objects) = (session, self.objects);
-        if ahead.finish(reads).await {
+        if ahead.finish(reads, &wave).await {
             return Ok(());
         }
         if let Err(full) = session.admit(&wave) {
