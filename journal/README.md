@@ -15,6 +15,7 @@ at which it was written, even where its design is current. [The docs](../README.
 | [searching-by-marks](searching-by-marks.md) | Probes in place of the closer look, and today's stopping rule | Current |
 | [recall-by-construction](recall-by-construction.md) | Cells for outliers, stretches and the stopping rule by gaps | Current |
 | [cost-of-the-vector-stages](cost-of-the-vector-stages.md) | Rounds, bars and blocks at 40M and 100M rows, and the corpus on fresh seeds | Current |
+| [growth-of-a-search](growth-of-a-search.md) | The exponent of each kind of work from 10M to 100M rows, and recall with many shards | Current |
 | [closer-look](closer-look.md) | Which queries took the closer look | Replaced by [searching-by-marks](searching-by-marks.md) |
 | [crowded-vectors](crowded-vectors.md) | Rows that their codes cannot tell apart | Current |
 | [second-layer](second-layer.md) | Which rows are worth their second layer on a large table | Current |

@@ -111,7 +111,7 @@ The nodes used only 41 to 46 of 128 cores, and refused the rest as overloaded. A
 
 The code of a group or an entry has two layers, each with one bit a dimension. A search scans the entries' first layers, and reads the second only for those that come near the
 top. An *outlier* is an entry that lies far from its group, or whose cell has very few rows. A rare event mostly has such a cell.
-A *wide* entry's cell has a radius that exceeds its distance from its group, or the usual such distance. Its rows may then lie nearer to other groups than to its own.
+A *wide* entry's cell has a radius that exceeds its distance from its group, or the usual such distance. Its rows may then lie nearer to other groups than to its own. That does not hold for [an ordinary cell that fits its region](growth-of-a-search.md#what-each-change-gains).
 The entry of a [mixed cell](searching-by-marks.md#cells-that-surround-the-query) has a bit that says so, and counts as wide too.
 
 For vectors of 512 dimensions or more, the first layer covers only the first 256 or 512 principal axes, provided that those hold 70% of the variance. The second layer then refines those axes and adds the signs of all others.
@@ -124,7 +124,7 @@ The coordinator asks one node for each stripe, and each of those nodes does the 
 2. Starting with the best group, it scans the entries that may match the filter and the words. It works in steps, and each step raises the number of scanned groups by a factor of √2.
 3. After each step it estimates how many hits each entry's cell holds. The estimate uses the entry's distance, the likely number of matching rows in
    the cell, and how far a sample of rows lie from their centroids in the query's direction. The scan stops when the later half of its work has found at most 5% of the expected hits.
-4. It also scans the outliers of all other groups.
+4. For a query that is far from all groups, it also scans the outliers of all other groups.
 5. It tests the matching wide entries of all groups, and names those whose cells [surround the query](searching-by-marks.md#cells-that-surround-the-query).
    It names the tight cells too whose centroids alone may reach the last hit, since wider cells can push those far back.
 6. It returns a ranked list of the cells that hold nearly all expected hits. It marks the *head* of the list, which is the first part and holds most of those hits.
@@ -164,7 +164,7 @@ segments instead, and the indexers build a damaged level again.
 - Where one dimension dwarfs the others, or hundreds of cells hold near copies of the query, the centroids are too coarse to be ranked here. Such a query asks every segment.
   So does one in a tight scene that is far from all groups, until the tree is trained again.
 - Each condition of a filter, and each word, is tested separately. So `slipped` with the filter `reviewed` lists a cell in which one row has the word and another is reviewed.
-- Every query ranks all groups and tests all outliers and wide entries, which grow with the table. A remote one may scan all entries.
+- Every query ranks all groups and tests all wide entries, which grow with the table. A remote one may scan all entries.
   In a table of shuffled rows, most entries are wide.
 - Under `dot`, the first layer has a bit for every dimension however many there are, so an entry of 768 dimensions takes 216 bytes.
 - Up to 32 nodes read each new shard from the store.
