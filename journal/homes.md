@@ -49,6 +49,38 @@ Eighty nodes each coordinated one query in turn, five times over. This is one ru
 So the connections were half of the cost, and among a thousand nodes they ended after a minute or two, before the node's next query. A node now keeps them to its tables' homes. On sixty nodes and 400 segments, a first query then opened 0.1 connections and took 9 CPU ms, and later ones 11 to 20.
 Passing a query on to a node of the home would also have saved the coordinator's cold caches. It was not built, since every answer would cross the network twice, and two nodes would admit and record each query.
 
+## A thousand nodes again
+
+A profile of eighty nodes was flat, and its largest part was waking threads. Three costs grew with the nodes. They were removed together, so none has a figure of its own.
+
+| Cost | Change |
+|---|---|
+| A call searched all groups for its own node, which took about 0.1 CPU ms a query on eighty | Two binary searches |
+| By reading: after each change of the members, a node's next call placed all parts anew, only to learn whether the node has a seat | A call needs only the spread |
+| A caller's clock of silence ticked seven more times after its last reply. Four nodes share those ticks among their queries, and a thousand do not | It rests after one |
+
+The benchmark had measured idling before the load, when four nodes may still be copying. It now does so afterwards.
+
+These are single runs at 4a1ac888, built by `cargo install`, on a quiet machine with 32 cores. No query failed, and all 286 checked answers were right.
+The first had `--warm-up 15 --seconds 25 --check 3`, and the others `--rate 10 --warm-up 5 --seconds 30 --check 3`. [The manual](../docs/performance.md#a-thousand-nodes) has the figures with targets.
+
+| `--cache-scale` | 80 | 5 | 2 |
+|---|---|---|---|
+| All are ready after, s | 47, and 44 in another start | 37 | 34 |
+| Idle cores | 1.6 | 1.8 | 1.7 |
+| Store reads a query | 5.4 | 125 | 159 |
+| Median latency, ms | 111 | 331 | 318 |
+| Cores in use while a tenth are killed | 5.4 | 9.2 | 9.9 |
+| A node's open files, at the start and at the end | 69 and 73 | 65 and 242 | 63 and 247 |
+
+A query took 16.5 CPU ms at 20 a second, and 12.9 at 100. Four nodes took 13.9 at 20 on that machine, but with 11.8 store reads a query they were probably still copying, which would flatter the ratio.
+Their run ran out of time there. On a busy machine, without LTO and with `--warm-up 30`, they took 9.7 at 20 and 7.0 at 100. So the ratio is 1.7 at 20 and 1.8 at 100, or 2.0 against the 8.1 above. Most of the gain is probably that of the kept connections.
+
+**When all nodes hold segments, the p99 is missed by far.** No profile was taken at that size, and there are two likely causes.
+The directory's largest object has 17 MB and fits no disk, which would explain the store reads. And a coordinator that gets a query in 100 s must connect to nearly every node that it asks.
+A hundred nodes with the same caches and a tenth of the table had 4.7 reads, 48 CPU ms and a p99 of 320 ms on a busy machine.
+The next steps are runs that are divided among nodes, and passing a wide query to one of a few nodes that stay connected to all.
+
 ## What is left
 
 A sudden load falls on the home until a group has copied its replica, which takes minutes for a large table. One heavy query or batch uses the cores of one group only.

@@ -32,6 +32,9 @@ If all nodes start while the index is behind, none has a proof. The snapshot log
 
 That catalog is quick once it is back, so 0.4.0 does not keep it down, and recovers sooner. The cause of the difference was not looked for.
 
+Later, with `CATALOG_LOAD_NODES=120` on a busy machine, the three figures were 22, 62 and 3.2. With 300 on a quiet one, at 4a1ac888, they were 30, 69 and 2.9.
+So the connections still grow slowly, and at 300 they exceed the test's bound of 22. That was not traced. A node to which all watchers seem silent opens its tables without a turn, which may be the cause.
+
 Every node still opens each table once, so the total at a start grows with the nodes. If only one of N nodes has the catalog, it is found within about 2N/3 s, and no longer at once.
 
 ## Idle tables
