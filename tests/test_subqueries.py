@@ -400,6 +400,22 @@ def test_a_repeated_subquery_is_neither_run_nor_sent_again(service, many):
     assert fetched_bytes(service) == fetched
 
 
+def test_a_subquery_is_not_run_again_for_a_version_with_the_same_rows(lake, service, many):
+    table = lake.create_table("many.few", pa.table({"id": [0, 1_000_003]}))
+    service.index(table, "--filter=id")
+
+    def is_run():
+        sql = "id IN (SELECT id FROM many.few)"
+        answer = service.search("many.keys", node=0, filter=sql, limit=0, count=True, explain=True)
+        assert answer["count"] == 2
+        return any(stage["name"] == "subquery" for stage in answer["explain"]["stages"])
+
+    assert is_run()
+    table.append(pa.table({"id": pa.array([], pa.int64())}))
+    service.catch_up(table)
+    assert len(table.snapshots()) == 2 and not is_run()
+
+
 def test_a_node_that_is_killed_causes_no_wrong_answer(lake, many):
     service, answered, is_over = Service(lake, indexers=0, memory="16MiB"), [], []
 

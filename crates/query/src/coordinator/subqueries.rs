@@ -1,12 +1,13 @@
 //! Plans a query whose filters may hold subqueries, and runs those first.
 //!
-//! A result is kept under the side's version and the bound subquery, in which names, types and `now()`
-//! are settled. So one that is asked again costs a look-up.
+//! A result is kept under the side's live rows and the bound subquery, in which names, types and `now()`
+//! are settled. So one that is asked again costs a look-up, also in a later version with the same segments.
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
+use itertools::Itertools;
 use lakepin_blocks::{Cache, ObjectId};
 use lakepin_segment::filter::{
     BoundSubquery, Context, FilterError, KeyList, KeyUnion, ListName, NamedList, Subquery,
@@ -150,8 +151,8 @@ impl Runner<'_> {
     ) -> Result<(Summary, Arc<HeldList>)> {
         let (Node { cache, key_lists, .. }, name) = (self.node, &side.version.name);
         side.version.check_confines()?;
-        let question =
-            (&name.table, name.root, side.origin.is_empty, &bound.selected, &bound.filter);
+        let rows = side.version.root.segments.iter().map(|it| it.live_rows_id()).collect_vec();
+        let question = (&name.table, rows, side.origin.is_empty, &bound.selected, &bound.filter);
         let key = (ObjectId::derived(("subquery", question)), 0);
         let kept = || {
             let Some(summary) = cache.value(key).and_then(|it| it.downcast::<Summary>().ok())
