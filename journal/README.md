@@ -22,6 +22,7 @@ at which it was written, even where its design is current. [The docs](../README.
 | [cost-of-a-cell](cost-of-a-cell.md) | Testing filters and words on the scanned cells alone | Current |
 | [distance-limit](distance-limit.md) | Counting and paging within `max_distance` | Current |
 | [warm-vector-search](warm-vector-search.md) | The CPU time of a search within segments | Partly replaced by [directory-of-cells](directory-of-cells.md) and [cost-of-a-cell](cost-of-a-cell.md) |
+| [three-waves](three-waves.md) | What a cold query mounts, reads ahead and sends several times | Current |
 | [cold-query](cold-query.md) | Requests and bytes of a query with nothing cached | Its choice of cells is replaced by [recall-by-construction](recall-by-construction.md) |
 | [vector-stopping-rule](vector-stopping-rule.md) | The first stopping rule | Replaced by [recall-by-construction](recall-by-construction.md) |
 | [vector-hubs](vector-hubs.md) | A list of the rows that are near to every prompt | Replaced by [recall-by-construction](recall-by-construction.md) |
