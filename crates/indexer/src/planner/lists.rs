@@ -41,6 +41,9 @@ impl Tasks {
         let mut writes = Vec::new();
         for (entry, files) in built.iter_mut().flat_map(|it| it.segments.iter_mut().zip(&it.files))
         {
+            if entry.files.is_some() {
+                continue;
+            }
             let known = &known;
             writes.push(async move {
                 let mut holdings = Vec::new();

@@ -44,7 +44,7 @@ const PROBED_ROWS: u64 = 1024;
 /// How many of the files of a large rewrite are sampled so.
 const SAMPLED_FILES: usize = 32;
 
-/// Segments whose files have yet to be listed.
+/// Segments that are stored. One that has only the start of some file may lack its list of files.
 pub type Finished = Mutex<Vec<SegmentEntry>>;
 
 /// Gets the tasks of one version done.
@@ -156,15 +156,20 @@ impl Tasks {
             let rows: u64 = slices.iter().map(|slice| slice.rows.end - slice.rows.start).sum();
             let text_bytes = sizes::text_allowance(rows.min(segment_rows.into()));
             let pieces = slices.into_iter().map(cut).collect();
-            Job::Build(Build { pieces, segment_rows, text_bytes })
+            Build { pieces, segment_rows, text_bytes }
         };
         let mut groups = sizes::pack(rows(), task_rows);
         // Every query pays for each segment of a commit until it is merged.
         if !self.prefers_large && groups.len() > 1 && rows().sum::<u64>() <= task_rows {
             groups = vec![groups.concat()];
         }
-        let build = async |job| {
-            let built: Built = self.run(job).await?;
+        let build = async |job: Build| {
+            let pieces = (!self.prefers_large).then(|| job.pieces.clone());
+            let mut built: Built = self.run(Job::Build(job)).await?;
+            // Query nodes can then prepare for the rows too, if the segment is announced.
+            if let Some(pieces) = pieces.filter(|_| built.pieces.iter().all(|it| it.2.is_some())) {
+                Box::pin(self.list_built(&pieces, std::slice::from_mut(&mut built))).await?;
+            }
             self.finished.lock().extend_from_slice(&built.segments);
             Ok(built)
         };
