@@ -49,6 +49,23 @@ A line that takes in bursts has a price. In a sudden overload to twice the peak,
 The planner now publishes the served version again every 3 s, with the finished segments of the next one as coming, once those exceed 128 MiB. Nodes copy them as they do an announced merge.
 Sending the list with the indexers' progress would have needed no publication, but every node would have got it with each observation.
 
+These are single runs of `bench/outages.py --event indexers` on three nodes, on a shared machine. Only the second and third ran side by side.
+
+| Backlog | The machine's load | Code | Refusals end after | Failures since |
+|---|---|---|---|---|
+| 18M rows, on two cores that others used too | 240 | Segments are announced | 42 s | 50, and every later second is slow |
+| 9M rows, on any cores | 70 to 110 | Before | 32 s | 6 |
+| | | Segments are announced | 19 s | 1 |
+| | 40 to 70 | Their lists of files too, in a development build | 19 s | 0 |
+
+The timeouts that were left waited in the row fetch. A segment got its list of files only once all were built, so nodes could not fetch page maps and narrow columns ahead.
+Even with the lists, the first four seconds have a p99 of 2 to 5 s, which was not traced.
+
+## On real nodes
+
+One zone of twelve nodes was paused at 250 queries a second, with the first, second, third and fifth changes of the first table, and with cores to spare. No query failed.
+The first three seconds had a p99 of 526 to 882 ms, while segments without a second copy were cold, and the sixth had 424.
+
 ## What is left
 
 - A growing table moves segments in steps. In a model of a billion rows with 200,000 more a second, about 52 copies of 400 MB move every 170 s, which is twice the new bytes.

@@ -24,9 +24,31 @@ The failures beside hedges were not traced. They may have been [the fault in rou
 A hold-up is the time that a call spends outside its callee's queues and work, which on real nodes includes the network. So a node counts only by how far its mean exceeds that of all peers.
 In that form, over 18 s, the first three columns went from 220, 277 and 280 ms to 183, 221 and 247.
 
+## A third copy, and a shorter past
+
+Two changes followed. A node that keeps being asked for a segment in vain now copies it, which happens when both owners are unsteady. And a node's mean counts at most 32 calls, where hundreds of good ones had hidden that stops had begun.
+In the model, the first and the other [changes of that time](after-a-lost-zone.md) took the first and third columns to 159 and 224 ms, while the second had 206 to 249 with three seeds. With both, they are 160, 198 and 206.
+Where stops begin after 10 calm seconds, a limit of 64 calls by itself took the p99 from 215 to 191 ms, and one of 24 to 177. Doubling the factor gained next to nothing.
+
+`bench/tails.py` stops real nodes. These are three runs of each build side by side, with 12 nodes, 300,000 rows in 60 segments, 50 queries and 3,000 new rows a second, on a machine with a load of 240.
+
+| Nodes that are stopped | p99 before, ms | p99 now | Declined calls before | Now |
+|---|---|---|---|---|
+| None, and no new rows | 151, 139, 150 | 148, 139, 139 | 0 | 0 to 2 |
+| 1 | 219, 183, 218 | 209, 180, 211 | 69 to 156 | 82 to 114 |
+| 3 | 307, 269, 269 | 279, 265, 273 | 717 to 1,073 | 150 to 515 |
+
+So real nodes gain far less than the model, and miss the target of 200 ms. The stopped nodes coordinate their share of the queries, but the others' p99 was also 227 to 257 ms beside three, against 237 to 303.
+The next thing to try is for a node to tell its own timers' mean lateness in each reply, so that no coordinator has to learn it by being held up.
+
+## Runs that went ahead cold
+
+A version did not wait for a new run of over 64 MiB, although queries with a filter or words read it. Runs of over 128 MiB are now announced as levels are, and a version waits for the others.
+That was found by reading. In one trial, nodes began to copy a run of 194 MB three seconds before its use, and the first query read nothing from the store. No test covers it.
+
 ## What is left
 
-- It has not been measured on real nodes. The model's coordinators are never stopped, and its second owners are as quick as the first, so it flatters every line.
-- Some segments have both owners among the stopped nodes, and a query that needs one waits.
+- The model's coordinators are never stopped, and its second owners are as quick as the first, so it flatters every line.
+- Some segments have both owners among the stopped nodes, and a query that needs one waits until there is a third copy.
 - Nothing helps when all hosts stop their nodes.
 - Reads of rows can still wait behind copies on a node's link or in the store. The model has no such queue.

@@ -81,7 +81,17 @@ and no such function stood out in a profile. Its heavy threads took 0.26, and th
 **A third try.** The light line was made to refuse nothing while another client had a line in the heavy lane, which passes both tests. On two busy cores at 250 q/s, the mix's refusals beside `exact` went from 1,898 and 826 to 1,775 and 788,
 and beside `IN` lists from 1,133 and 403 to 819 and 1,233. Beside `exact` they then came after 2.7 s instead of 0.2 s, so it was undone. The mix alone may have been too much for those cores.
 
-**Tests.** In `crates/serving/src/admission/tests.rs`, `long_heavy_queries_are_not_replaced_while_light_ones_find_the_cores_full` and the next two, which are expected to panic.
+**A fourth try, which was kept.** A lane's long computations take turns in slices of 3 ms, so that no more of them run than there are cores, and a piece needs no turn for its first slice. The light line also refuses nothing until it has stood while four windows of queries ended.
+That removes both causes, but this time the old build refused none of the mix either, so the bug is not shown to be gone. The table has the mix's p99 in ms, of two alternating runs on three shared cores.
+
+| Beside the mix | Before | Now |
+|---|---|---|
+| `exact`, at 100 q/s | 148, 150 | 149, 157 |
+| `exact`, at 220 q/s | 291, 196 | 180, 143 |
+| `IN` lists, at 100 q/s | 136, 372 | 147, 507 |
+| `IN` lists, at 220 q/s | 771, 520 | 724, 134 |
+
+**Tests.** In `crates/serving/src/admission/tests.rs`, `long_heavy_queries_are_not_replaced_while_light_ones_find_the_cores_full` and the next two, and one in `crates/query/src/admission/slices.rs`.
 
 ## A fault of the fix for memory
 

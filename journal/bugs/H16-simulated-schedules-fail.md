@@ -151,6 +151,7 @@ So most schedules of over twelve nodes have not been run since the handovers. [O
 | 9469 | 2 did | A call was hedged, part of the hedge was declined, and no quicker node was left. Then the call itself was declined while the rest of the hedge was open, so nobody was asked again | The round asks again. This fault was in earlier releases too |
 
 Single seeds come and go with their random streams. On the cluster of seed 9845, without any fault, 6 of 100 simulated minutes have 3 s with a p99 over 400 ms, and the worst has 514.
+That fell from 15 to 4 of 200 when rounds stopped trying nodes that had never had a segment, with the window cut to twice its recent peak in both. Taking each reply's delay unsmoothed gave 3 of 400, but failed a fifth more queries under faults, and was dropped.
 
 **Tests.** In `crates/serving/tests/simulation`: `the_p99_is_within_its_bound_in_every_burst`, which is expected to fail, `no_query_fails_after_recovery`, `most_queries_are_answered_while_both_owners_of_a_segment_are_away`, `small_disks_keep_the_only_copy_of_a_segment`, `the_p99_is_within_its_bound_in_a_burst_of_costly_queries`, and `the_p99_after_recovery_is_within_its_bound`.
 In `crates/query`: `while_searches_fill_the_cores_calls_are_read_and_the_oldest_query_goes_next`.
