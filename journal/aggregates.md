@@ -27,8 +27,29 @@ The first version had a vector for each group's key and totals, and a map for ea
 
 **A wrong guess:** that the mean's time went into finding each row's bit. Adding neighbouring rows as a slice, which the last column includes, changed 17 ms of the tally to 16. Reading 40 MB is the likelier cause.
 
+## The second version
+
+Over 4,100 groups, the profile had a third of the time in copying, hashing, comparing and writing the same few hundred values, and 13% in cutting the words. A mean spent 54% in adding.
+These are median CPU ms of 15 or 25 queries, each in turn with its facets, on a busy machine whose speed changed between the rows. So compare the factors.
+
+| Change | Query | CPU | Facets | Factor |
+|---|---|--:|--:|--:|
+| Before | Rate, 4,100 groups | 23.0 | 10.9 | 2.1 |
+| Each value is held once, and a group has its values' numbers. Ranks are looked up in loops without branches | | 16.1 | 11.8 | 1.4 |
+| Before | Mean | 19.9 | 5.2 | 3.8 |
+| Numbers of 32 bits where they fit, a kept sum for each word, and prefetching | | 13.8 | 6.1 | 2.3 |
+| One pass for all groups, and a masked sum over the whole word, without prefetching | | 9.4 | 4.6 | 2.0 |
+| The same with prefetching, by `bench/features.py` | | 8.3 | 5.7 | 1.5 |
+
+The changes of one row were measured only together. Where each value has one group, as with 25,000 episodes, the factor stayed at 1.1.
+
+**Wrong guesses.** The kept sums did not suffice, since a label changes within most words, and a loop over a piece of any length mispredicts its end.
+In a small program, 164,000 pieces took 3.8 ms as slices and 1.2 ms as masked words, or 13.2 and 3.9 ms with 64 bits. AVX-512 gained a fifth at most there, and is not used.
+One pass in the order of memory was expected to need no prefetching. With half of the rows left out, prefetching still cut 3.4 ms to 2.1.
+
+The measured column fits 32 bits. Doubles and times take twice the memory, and the only such mean that was timed is of the reviews' price: 29 ms against 103 for their facets.
+
 ## Where the target is missed
 
-- A mean of a column takes three times the facets of its groups, which read no value. A sum kept for each word of 64 rows would spare the words that lie wholly in one group.
-- Groups that far outnumber the facets' values take up to three times: 200 groups against 45 values on the shuffled reviews.
+- On shuffled rows, groups that far outnumber the facets' values take 2.4 times as much: 15.8 ms for 200 groups of 2M reviews, against 6.5 for 45 values.
 - A column's array must fit one shard of the memory cache. For a segment of over about 8M rows it may not, and is then decoded for each query.

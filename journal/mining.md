@@ -70,6 +70,29 @@ Beside such requests without a pause, the p99 of the reference mix at 100 querie
 | 1,000 hits | 208 | 1.000 |
 | 10,000 hits | 1,289 | 0.999 |
 
+## Why other clients waited
+
+With the mix at 150 queries a second on 10M rows, at a load average of 250, its p99 was 194 ms alone and 1,576 ms beside mining. Even a row by its key took a second.
+**The guess was that mining had too many fetches under way. It was wrong:** the bulk lane already holds at most 64 MiB of large waves on a node, and 85% of the CPU time was on its threads.
+The async threads were waiting for locks whose holders, at a low priority, did not get a core. Sampling their stacks showed which:
+
+| Lock | Share of the waits | Change |
+|---|--:|---|
+| The lane's pool of threads, which each wake-up of a bulk task took | 68% | A porter thread takes it for them (`admission/threads.rs`) |
+| The memory cache's shards. Mined vectors also filled all 325 MB of it | 23% | Exports and mined sets put no wide values there |
+| jemalloc's arena of large blocks | 7% | None |
+
+After both changes the p99 was 172 ms alone and 273 ms beside mining. That run had a load average of 75, so it does not tell how much of the gain is theirs.
+
+## One sweep
+
+At a separation of 0.05, the first list of 10 rows a hit often ran out, since the sample that ends it is rough. That cost a second sweep of 3 CPU s, and a third slice with 12,000 requests for 22 MB.
+The first list now has 20 rows a hit. A sweep takes a cell's likeliest example first, and does not refine a row for another whose floor lies above the row's bounds. So the doubled list still takes 3.1 CPU s.
+For one set of examples, the store's requests fell from 28,600 to 16,500, and its bytes from 4.5 to 4.1 GB. The hits were 99.994% of those of `exact`.
+[The docs](../docs/performance.md#features) have the times.
+
+Reading no gaps between vectors would save up to half of the bytes. It was not tried, since a request costs about as much money as 40 CPU ms.
+
 ## Wrong guesses, and what is left
 
 - The separation was expected to be linear with a good tree. An exact search in so many real dimensions still scans a fixed share of the kept sketches.

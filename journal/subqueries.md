@@ -24,6 +24,19 @@ A batch reads its queries once beforehand, if their JSON holds `from`, since the
 **The miss:** with 100,000 single frames that are scattered over the table, a vector search takes 2.9 times what it does under a label of whole episodes with as many rows.
 The cause is the scatter and not the subquery. The search scanned 14,176 cells, against 446 under the label, and 17,802 under `frame_id % 100 = 0`, which took at least as long. On the reviews, whose labels are scattered too, the factor is 1.1.
 
+That table has 16 dimensions. A second look had the three filters take turns, with 20 or 40 new examples each. These are median CPU ms on 10M frames:
+
+| Dimensions | A label of whole episodes | `frame_id % 100 = 0` | The subquery |
+|---|--:|--:|--:|
+| 256 | 15.9 | 18.9 | 18.2 |
+| 16 | 20.4 | 78.3 | 86.3 |
+
+So a subquery costs what a column's filter of the same scatter does, and the miss against a label remains at 16 dimensions. Beside the cells, it has a second cause there.
+Such short vectors are a narrow column, whose pages are decoded whole and copied to the disk. Scattered hits needed 10.7 requests for those, and a label's 4.6.
+`bench/features.py` times one filter after another, so a later one finds more pages copied. At 16 dimensions its factor against the label was 0.8 to 3.1, depending on the order.
+
+**A failure.** Compression was a sixth of that profile, so 15 pieces of floats were left untried after each that did not shrink. Compression stayed near the top of the profile, and the change was dropped.
+
 A result of 10M integers took 2.1 CPU s the first time, on three nodes together, and no node's peak memory passed 380 MB.
 
 ## What is left
@@ -36,7 +49,7 @@ A result of 10M integers took 2.1 CPU s the first time, on three nodes together,
 
 ### Cost
 
-The first query on a snapshot of the labels asks their segments for the keys, in the stage `subquery`. Its node keeps them in `--cache-memory`, at up to 8 bytes for an integer.
+The first query on the labels' present rows asks their segments for the keys, in the stage `subquery`. Its node keeps them in `--cache-memory`, at up to 8 bytes for an integer.
 Calls carry only a digest of the keys. Another node fetches them once, and keeps the matching rows of each segment. Those outlast any commit that leaves the keys as they are.
 A subquery with `now()` runs each time, unless the request fixes `now`. [The speed of each feature](#subqueries-and-aggregates) has the figures.
 
@@ -77,3 +90,17 @@ $bench --table reviews --rows 2000000 --dimensions 16 --cache-scale 8
 
 Every vector search had all ten hits of an exact one. The targets are twice the CPU of the facets, and twice that of the label.
 **They are missed for a mean of a column, and for groups that far outnumber the facets' values.** A vector search among single frames misses it too, since those are scattered and a label's frames lie together.
+
+## Every feature on interleaved streams
+
+`bench/features.py BINARY --rows 1000000 --dimensions 768 --streams 6667 --queries 3` ran on a busy machine. No feature failed. These had the most CPU time, and none was changed:
+
+| Feature | CPU ms | Store requests |
+|---|--:|--:|
+| Facets of the 10,000 rows within a distance, in 19 waves | 4,394 | 2,725 |
+| A vector search for 10,000 hits | 1,642 | 9,421 |
+| 10,000 vectors by a filter | 517 | 214 |
+| A vector search for 1,000 hits | 393 | 1,274 |
+| Facets of the 200 rows within a distance | 383 | 69 |
+
+An exact count reads the true vector of each row whose certain bounds include the distance, and in interleaved streams no two similar rows share a read.
