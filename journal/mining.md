@@ -93,6 +93,23 @@ For one set of examples, the store's requests fell from 28,600 to 16,500, and it
 
 Reading no gaps between vectors would save up to half of the bytes. It was not tried, since a request costs about as much money as 40 CPU ms.
 
+## On a nearly quiet machine
+
+```sh
+bench/mine.py BINARY --rows 10000000 --cores 0-7 --rate 800 --check 0 --rounds 1 --seconds 12 --min-separation 0.05 0.02
+```
+
+The build was of 896ce372, without LTO. Other work used two cores or more during the first two rows. The third is a further run, through HTTP only.
+
+| Separation | Seconds by HTTP, the command and Python | Seconds beside the mix | The mix's p99 alone, ms | Beside mining |
+|---|---|---|--:|--:|
+| 0.05 | 5.9, 5.9, 5.5 | 10.2, 10.2 | 132 | 407 |
+| 0.02 | 3.5, 5.2, 3.4 | 9.6, 4.1 | 381 | 582 |
+| 0.02 | 3.2 | 6.6, 5.9 | 134 | 455 |
+
+**The p99 of 250 ms is missed, and the cause at this rate was not traced.** The mix alone takes five of the eight cores, and each of the three nodes takes all eight for its own, so 24 bulk threads may run.
+Another lead is that a query of the mix reads 212 kB from the store beside mining, and 50 kB alone. Its rows may be fetched by a second owner, which lacks their narrow columns.
+
 ## Wrong guesses, and what is left
 
 - The separation was expected to be linear with a good tree. An exact search in so many real dimensions still scans a fixed share of the kept sketches.
