@@ -146,6 +146,7 @@ at which it was written, even where its design is current. [The docs](../README.
 | [spec-review-2](spec-review-2.md) | A second such reading | A record of findings |
 | [going-wide](going-wide.md) | Every feature, on a table unlike the generated one | A record of findings |
 | [baseline](baseline.md) | The first commit that ran from start to finish | Earlier figures |
+| [billion-with-marks](billion-with-marks.md) | A billion rows with marks, ingest and a lost zone | Current figures |
 | [real-machines](real-machines.md) | The first runs on a cluster, at 100M rows | Earlier figures |
 | [versus-lance](versus-lance.md) | How lakepin was measured beside Lance and Qdrant | Current |
 | [earlier-figures](earlier-figures.md) | The figures of releases 0.1.0 and 0.2.0 | Earlier figures |

@@ -2,6 +2,8 @@
 
 This was written before the run. **M** marks a figure measured on one busy machine of 32 cores, in one run, and **A** arithmetic from such figures.
 
+**Revise it before running it.** [The run on a billion rows](billion-with-marks.md) came later. A query cost twice what was predicted there, and uploads collapsed on the slowest store.
+
 ## The question
 
 Do 10 billion rows of 64 dimensions in 25 million files bear 800 queries a second with a p99 under 400 ms and none failing, while 200,000 rows a second arrive? Do they when a zone dies, and on 1,000 nodes?
