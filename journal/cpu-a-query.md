@@ -102,3 +102,15 @@ These three together took 37.4 CPU s for 5M rows, against 38.4, in one run side 
 | Fingerprints on the builder's thread | Waking took 4.5% and 5.0% | Taken back. A batch still passes through three threads |
 
 The commit "Try fewer copies of waiting vectors" has the last two. Decoding and building a batch on one thread is untried.
+
+## At 40M rows
+
+These are the runs behind [the manual's figures](../docs/performance.md#forty-million-rows), in CPU ms a query. The host was busy: the virtual cores waited 64, 169 and 54 s during the newer build's runs
+and the cold runs that followed each, and 2, 0 and 25 s during those of 0.4.0. So the step from the earlier 0.42 to 0.40 is within the noise.
+
+| | Commit 0190b36c | Release 0.4.0 |
+|---|---|---|
+| The mix | 9.08, 11.34, 10.38 | 25.84, 26.14, 28.35 |
+| A key | 1.60, 1.63, 1.71 | 1.95, 1.97, 2.40 |
+| A key's system calls, and context switches | 36, and 10 | 52 to 54, and 13 to 14 |
+| A typical query's | 287 to 325, and 30 to 31 | 786 to 787, and 43 to 45 |
