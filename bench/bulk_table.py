@@ -171,6 +171,8 @@ class BulkTable:
         self.folder, self.dimensions = folder, dimensions
         self.random = np.random.default_rng(1)
         self.rows_written = 0
+        # Without them, any file may hold any key, as where keys are random.
+        self.has_key_bounds = True
         # The records of the list of manifests at the head of each branch, by their manifests.
         self.lists: dict[str, dict[bytes, bytes]] = {"main": {}}
         for part in ("data", "metadata"):
@@ -247,9 +249,8 @@ class BulkTable:
         if content == POSITIONS:
             bounds = bounds_of(FILE_PATH, [first[0].encode()] * 2, [])
         else:
-            ends = [
-                int(end).to_bytes(8, "little", signed=True) for end in (first.min(), first.max())
-            ]
+            span = (first.min(), first.max()) if self.has_key_bounds else (-(2**62), 2**62)
+            ends = [int(end).to_bytes(8, "little", signed=True) for end in span]
             bounds = bounds_of(1, ends, [1] if content == EQUALITY else [])
         location = self.put(f"{folder}/{{}}.parquet", contents)
         return File(location, len(rows), len(contents), content, bounds)

@@ -269,7 +269,7 @@ class Deployment(ExitStack):
 
         def is_covered(url: str) -> bool:
             status = json.loads(call(f"{url}/v1/tables/{self.name}"))
-            # A table of under four segments gets no directory.
+            # Release 0.4.0 gives no directory to a table of under four segments.
             return bool(status.get("uncovered_segments", 0) <= 1 or status["segments"] < 4)
 
         self.wait_for(is_covered)

@@ -133,6 +133,7 @@ def features(table: Frames, client: lakepin.Table) -> dict[str, Callable[[], Jso
         "groups, page 4 of 5,000": lambda: wide_range() | groups | {"limit": 5000, "page": 4},
         "examples, 5 and 5": lambda: {"like": examples(5), "unlike": examples(5)},
         "examples, 100 and 100": lambda: {"like": examples(100), "unlike": examples(100)},
+        "nearest of 20 examples": lambda: {"like": examples(20), "combine": "nearest"},
         "within, 10 of 200": lambda: within(200),
         "within, facets of 200": lambda: within(200) | tallies,
         "within, facets of 10,000": lambda: within(10_000) | tallies | groups,
@@ -202,19 +203,12 @@ class Ways:
             check=True,
         )
 
-    def measure(self, make: Callable[[], Json], count: int) -> Json:
-        """Median times, mean costs and the median CPU time. Each way has queries of its own."""
-        runs = [
+    def measure(self, make: Callable[[], Json]) -> Json:
+        """Each way has a query of its own."""
+        return (
             self.http(self.turned(make()))
             | {"CLI ms": elapsed_ms(self.cli, self.turned(make()))}
             | {"Python ms": elapsed_ms(self.client.search, **self.turned(make()))}
-            for _ in range(count)
-        ]
-        values = {name: [run[name] for run in runs] for name in runs[0]}
-        medians = {name: median(values[name]) for name in ("HTTP ms", "CLI ms", "Python ms")}
-        means = {name: mean(figures) for name, figures in values.items()}
-        return (
-            means | medians | {"worst": max(values["HTTP ms"]), "usual": median(values["CPU ms"])}
         )
 
     def recall(self, make: Callable[[], Json], count: int) -> float:
@@ -266,14 +260,24 @@ def crowd(ways: Ways, makers: dict[str, Callable[[], Json]], args: argparse.Name
     return dict(outcomes)
 
 
+def summed_up(runs: list[Json]) -> Json:
+    """Median times, mean costs and the median CPU time."""
+    values = {name: [run[name] for run in runs] for name in runs[0]}
+    medians = {name: median(values[name]) for name in ("HTTP ms", "CLI ms", "Python ms")}
+    means = {name: mean(figures) for name, figures in values.items()}
+    return means | medians | {"worst": max(values["HTTP ms"]), "usual": median(values["CPU ms"])}
+
+
 def time_features(ways: Ways, args: argparse.Namespace) -> Json:
     results: Json = {}
     time.sleep(args.warm_up)
     say(f"{'':<26}{''.join(f'{column:>10}' for column in COLUMNS)}")
     every = features(ways.table, ways.client)
     makers = {name: make for name, make in every.items() if re.search(args.only, name)}
-    for name, make in makers.items() if args.queries else ():
-        results[name] = ways.measure(make, args.queries)
+    # The features take turns, so that none finds the caches warmer than another does.
+    turns = [{name: ways.measure(it) for name, it in makers.items()} for _ in range(args.queries)]
+    for name in makers if turns else ():
+        results[name] = summed_up([turn[name] for turn in turns])
         say(f"{name:<26}{''.join(f'{results[name][column]:>10.1f}' for column in COLUMNS)}")
     for name in [it for it in results if re.fullmatch("label .*, vector", it)]:
         results[name]["recall"] = ways.recall(makers[name], args.queries)

@@ -8,6 +8,9 @@ its answers needs `scan` on the query machines. While `count` runs there, loads 
 calls and context switches. `ingest` adds rows from the writers' machines, and `metrics PATTERN`
 sums up the nodes' metrics.
 
+The machines divide `write` and `scan` into the `--shares` of `setup`. So `--rows` is the size of
+one share, and a load's `--scanners` is their number.
+
 Servers stay in the background until `stop` or `kill` names them, and all other steps return when
 they are done. Further arguments go to the command behind a step.
 """
@@ -19,10 +22,12 @@ import os
 import random
 import resource
 import select
+import shlex
 import signal
 import subprocess
 import sys
 import time
+import zlib
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -39,6 +44,9 @@ GATEWAY_PORT, STORE_PORT, COUNTS_PORT, NODE_PORT = 9400, 9401, 9402, 7470
 HOME = Path(os.environ.get("FLEET_HOME", "/var/lakepin"))
 ANYWHERE = "0.0.0.0"
 IDLE_S = 3
+# One share keeps the cores busy while another starts or ends.
+SHARES_AT_ONCE = 2
+TRIES = 3
 ZONES = "abc"
 
 
@@ -52,6 +60,7 @@ class Fleet:
     writers: list[str]
     logs: str
     per_machine: int
+    shares: int
     address: str | None
 
     @property
@@ -66,8 +75,21 @@ class Fleet:
         ports = range(NODE_PORT, NODE_PORT + self.per_machine)
         return [f"http://{node}:{port}" for port in ports for node in self.nodes]
 
-    def turn(self, among: list[str]) -> str:
-        return f"--turn={among.index(self.me)}/{len(among)}"
+    def take_shares(self, step: str, more: list[str]) -> None:
+        """Takes shares until none is left, so that slow machines take fewer.
+
+        Share 0 goes last, since its writer commits them all.
+        """
+        name = f"{step}_{zlib.crc32(repr(more).encode())}"
+        count = (
+            f"INSERT INTO shares VALUES ('{name}', 1) ON CONFLICT (name)"
+            " DO UPDATE SET taken = shares.taken + 1 RETURNING taken"
+        )
+        take = ["psql", os.environ["LAKEPIN_CATALOG"], "-qAtc", count]
+        while (share := self.shares - int(subprocess.check_output(take))) >= 0:
+            command = [self.lakepin, "sandbox", step, TABLE, f"--turn={share}/{self.shares}", *more]
+            if all(subprocess.call(command) for _ in range(TRIES)):
+                raise SystemExit(f"this failed {TRIES} times: {shlex.join(command)}")
 
     def enter(self) -> None:
         """The secrets only keep the test's own processes apart from strangers' mistakes."""
@@ -154,6 +176,8 @@ def start_catalog(address: str, subnet: str) -> None:
         print(f"host all all {subnet} trust", file=rules)
     start = f"{programs}/pg_ctl -D {data} -l {data}/log -o '-h {address} -N 3000' start"
     subprocess.run(["su", "postgres", "-c", start], check=True)
+    counts = "CREATE TABLE shares (name text PRIMARY KEY, taken int)"
+    subprocess.run(["su", "postgres", "-c", f"psql -c '{counts}'"], check=True)
 
 
 def measured_load(fleet: Fleet, more: list[str], quiet: bool = False) -> tuple[float, str]:
@@ -214,9 +238,14 @@ def carry_out(fleet: Fleet, step: str, more: list[str]) -> None:
         case "create":
             fleet.run("sandbox", "write", TABLE, f"--location=s3://{BUCKET}/robots/frames", *more)
         case "write" | "scan":
-            fleet.run("sandbox", step, TABLE, fleet.turn(fleet.nodes), *more)
+            with ThreadPoolExecutor(SHARES_AT_ONCE) as workers:
+                for worker in [
+                    workers.submit(fleet.take_shares, step, more) for _ in range(SHARES_AT_ONCE)
+                ]:
+                    worker.result()
         case "ingest":
-            fleet.run("sandbox", "write", TABLE, fleet.turn(fleet.writers), *more)
+            turn = f"--turn={fleet.writers.index(fleet.me)}/{len(fleet.writers)}"
+            fleet.run("sandbox", "write", TABLE, turn, *more)
         case "indexer":
             fleet.start(step, "indexer", *more)
         case "declare":
@@ -253,6 +282,7 @@ if __name__ == "__main__":
             setup.add_argument(f"--{name}", required=True, nargs="+")
         setup.add_argument("--writers", nargs="+", default=[], help="the machines for `ingest`")
         setup.add_argument("--per-machine", type=int, default=1, help="nodes on a query machine")
+        setup.add_argument("--shares", type=int, required=True, help="of each `write` and `scan`")
         setup.add_argument("--address", help="listen only here, as in a rehearsal on one machine")
         HOME.mkdir(parents=True, exist_ok=True)
         file.write_text(json.dumps(asdict(Fleet(**vars(setup.parse_args(args.more))))))

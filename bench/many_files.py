@@ -42,6 +42,7 @@ class Table:
 
     def __init__(self, lake: Lake, args: argparse.Namespace) -> None:
         self.lake, self.writer, self.args = lake, lake.writer, args
+        self.writer.has_key_bounds = bool(args.key_bounds)
         if args.named_key:
             self.writer.name_the_key()
         self.distinct = self.writer.folder_of_files(min(args.files, 10_000), args.file_rows)
@@ -199,8 +200,7 @@ def first_indexing(lake: Lake, args: argparse.Namespace) -> Json:
 
 def start_of_nodes(lake: Lake, count: int, head: Commit) -> Json:
     lake.stop_nodes()
-    # Sixteen nodes then have room for the table, and any others own nothing.
-    started = lake.launch_nodes(count, 2 * count, lake.args.threads)
+    started = lake.launch_nodes(count, lake.args.cache_scale, lake.args.threads)
     lake.wait_for(is_ready)
     lake.await_commit(head)
     seconds = round(time.monotonic() - started, 1)
@@ -277,10 +277,11 @@ def parser() -> argparse.ArgumentParser:
     result.add_argument("lakepin", nargs="+", type=runner.binary, help="binaries to measure")
     sizes = {"files": 1_000_000, "file_rows": 4, "new_files": 500, "new_file_rows": 400}
     others = {"dimensions": 8, "indexers": 3, "threads": 4, "stores": 2, "seconds": 60}
-    steps = {"upserts": 1, "named_key": 1, "delete_files": 0, "repeats": 1}
+    steps = {"upserts": 1, "named_key": 0, "key_bounds": 1, "delete_files": 0, "repeats": 1}
     for flag, default in (sizes | others | steps).items():
         result.add_argument(f"--{flag.replace('_', '-')}", type=int, default=default, help=" ")
-    result.add_argument("--nodes", type=int, nargs="+", default=[20, 1], help="sizes to start")
+    result.add_argument("--nodes", type=int, nargs="+", default=[8, 1], help="sizes to start")
+    result.add_argument("--cache-scale", type=float, default=1, help="multiplies the nodes' caches")
     result.add_argument("--out", type=Path, help="append each run's result, as a line of JSON")
     result.set_defaults(scenario=scenario)
     return result

@@ -24,15 +24,15 @@ from deployment import VECTOR, Deployment, Json, call, cpu_seconds, flags, peak_
 from summary import latency
 
 WINDOW = {"by": "episode_id", "order": "captured_at", "around": "2s"}
-CHECKED_HITS, SEARCHES = 2000, 3
+CHECKED_HITS, SEARCHES, PROBES = 2000, 3, 4
+DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
 def by_http(deployment: Deployment, asked: Json) -> pa.Table:
     search = {name: part for name, part in asked.items() if name not in ("like", "combine")}
     body = search | {"vector": {"like": asked["like"], "combine": asked["combine"]}}
     url = f"{random.choice(deployment.urls())}/v1/tables/{deployment.name}/mine"
-    direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    with direct.open(url, json.dumps(body).encode()) as response:
+    with DIRECT.open(url, json.dumps(body).encode()) as response:
         return pa.ipc.open_stream(response).read_all()
 
 
@@ -124,6 +124,18 @@ def nearest_searches(deployment: Deployment, examples: Callable[[], list[str]]) 
     return {"searches": results}
 
 
+def read_times_ms(deployment: Deployment, seconds: float) -> list[float]:
+    """Reads a few bytes again and again, to tell the store's queue from the nodes'."""
+    root = deployment.folder / "store"
+    url = f"{deployment.store_url}/{next(root.rglob('*.parquet')).relative_to(root)}"
+    request, times = urllib.request.Request(url, headers={"Range": "bytes=0-4095"}), []
+    end = time.monotonic() + seconds
+    while (began := time.monotonic()) < end:
+        DIRECT.open(request).read()
+        times.append((time.monotonic() - began) * 1e3)
+    return times
+
+
 def beside_the_mix(
     deployment: Deployment, args: argparse.Namespace, ask: Callable[[], Json]
 ) -> Json:
@@ -137,7 +149,10 @@ def beside_the_mix(
             runs.append(ask())
 
     with ThreadPoolExecutor() as pool, deployment.loading(True, **settings, warm_up="2s") as report:
-        pool.submit(mine_on).result()
+        probes = [pool.submit(read_times_ms, deployment, args.seconds) for _ in range(PROBES)]
+        mine_on()
+    reads = [took for probe in probes for took in probe.result()]
+    say(f"  a small read of the store beside mining: a p99 of {np.percentile(reads, 99):.0f} ms")
     for name, mix in [("alone", alone), ("beside mining", report["all"])]:
         say(f"  the mix {name}: p50 and p99 of {latency(mix)}")
     say(f"  mining beside the mix: {', '.join(format(run['seconds'], '.1f') for run in runs)} s")

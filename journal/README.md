@@ -16,6 +16,7 @@ at which it was written, even where its design is current. [The docs](../README.
 | [recall-by-construction](recall-by-construction.md) | Cells for outliers, stretches and the stopping rule by gaps | Current |
 | [cost-of-the-vector-stages](cost-of-the-vector-stages.md) | Rounds, bars and blocks at 40M and 100M rows, and the corpus on fresh seeds | Current |
 | [growth-of-a-search](growth-of-a-search.md) | The exponent of each kind of work from 10M to 100M rows, and recall with many shards | Current |
+| [marks-at-scale](marks-at-scale.md) | Who paid for the marks at a billion rows, batched probes, and the copies of a stripe | Current |
 | [closer-look](closer-look.md) | Which queries took the closer look | Replaced by [searching-by-marks](searching-by-marks.md) |
 | [crowded-vectors](crowded-vectors.md) | Rows that their codes cannot tell apart | Current |
 | [second-layer](second-layer.md) | Which rows are worth their second layer on a large table | Current |
@@ -86,6 +87,7 @@ at which it was written, even where its design is current. [The docs](../README.
 | [merges](merges.md) | When and how segments are merged | Current, as amended by [keeping-up-with-ingest](keeping-up-with-ingest.md) |
 | [row-map](row-map.md) | How row maps are stored | Current |
 | [many-files](many-files.md) | Lists of files, packs and the paged ledger, for very many data files | Current |
+| [many-indexers](many-indexers.md) | Stragglers, the training and the first level among hundreds of indexers | Current |
 | [ten-billion](ten-billion.md) | The plan and the predictions for ten billion rows on 250 machines | Current |
 | [row-matching](row-matching.md) | Recognising a row after a compaction | Current |
 | [supplements](supplements.md) | Adding a column without building the others again | Current |
@@ -114,6 +116,7 @@ at which it was written, even where its design is current. [The docs](../README.
 | [handovers](handovers.md) | Zones, and nodes that join and leave | Current |
 | [room-and-rations](room-and-rations.md) | A lost zone on full disks, and cold queries on a slow store | Current |
 | [after-a-lost-zone](after-a-lost-zone.md) | What the survivors of a lost zone do to themselves, and a backlog that is announced | Current |
+| [detours](detours.md) | Where the cores go after a fault, and calls that only avoid a queue | Current |
 | [unsteady-nodes](unsteady-nodes.md) | Nodes that lose time in bursts | Current |
 | [homes](homes.md) | A table on only some of a thousand nodes | Current |
 | [membership](membership.md) | How nodes find each other | Current, but [placement](placement.md) replaces its bound on load |
@@ -139,7 +142,10 @@ at which it was written, even where its design is current. [The docs](../README.
 |---|---|---|
 | [reference-workload](reference-workload.md) | The generated table, and how answers are checked | Current |
 | [time-of-the-checks](time-of-the-checks.md) | Running all checks side by side | Current |
+| [structure](structure.md) | Names, the stages of a query, and circles of imports | Current |
 | [fault-testing](fault-testing.md) | Testing the promises while processes fail | Current |
+| [checking-0.5.0](checking-0.5.0.md) | The independent check of every promise, with Spark as the writer and the truth | Current |
+| [release-0.5.0](release-0.5.0.md) | The long runs, upgrades, installs and timings before that release | Current |
 | [finding-missed-rows](finding-missed-rows.md) | Data and queries that show lost recall | Current |
 | [real-writers](real-writers.md) | What PyIceberg, Spark, Sail and Trino showed | A record of findings |
 | [spec-review](spec-review.md) | A reading of the code against the specifications | A record of findings |

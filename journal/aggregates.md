@@ -8,7 +8,7 @@ The index goes from values to rows. A facet intersects each value's rows with th
 |---|---|---|
 | Intersect the sets of all combinations, and only count at the last column | A pass over the words for each group | Each expression has up to 64 values in the segment, and this is the cheaper way. Lists are always split so |
 | Cut each word of matching rows where any value changes | A step for each piece. Similar rows lie together, so a label has few pieces | Otherwise |
-| A rank for each row, as `distinct_by` has | A step for each row and column | Not built. It is what the second way becomes on shuffled rows |
+| A rank for each row, as `distinct_by` has | A step for each row and column | [Shuffled rows](#rows-by-their-codes) |
 
 Sums and extremes read an array with each row's key, which is decoded once. To go through the column's postings each time would cost as much as that decoding: about 100 CPU ms for the 5M rows below.
 
@@ -49,7 +49,25 @@ One pass in the order of memory was expected to need no prefetching. With half o
 
 The measured column fits 32 bits. Doubles and times take twice the memory, and the only such mean that was timed is of the reviews' price: 29 ms against 103 for their facets.
 
+## Rows by their codes
+
+On shuffled rows each piece is one row, and took 10 to 15 ns. A column with short runs now keeps a rank of 16 bits for each row. The codes of 64 rows are worked out at once, and each matching row adds to a total for its code.
+
+```sh
+bench/features.py BINARY --table reviews --rows 2000000 --dimensions 16 --cache-scale 8 --seed 7 --queries 15 --only 'all labels'
+```
+
+| Median CPU ms | A rate over 200 groups | The facets' 45 values | Factor |
+|---|---|---|---|
+| Before, in one run | 21.9 | 5.7 | 3.8 |
+| By codes, in three | 9.5, 11.8, 10.2 | 6.3, 7.4, 7.3 | 1.4 to 1.6 |
+
+Intersecting the sets in tiles that stay in the first cache might be quicker still for 200 groups, but grows with their number, and was not built.
+The first query now builds the ranks, which takes up to about 100 ms.
+
+**A failure.** The first build gained nothing, since a wrong bound kept the new way from ever being chosen. All tests passed, and only the profile showed it.
+
 ## Where the target is missed
 
-- On shuffled rows, groups that far outnumber the facets' values take 2.4 times as much: 15.8 ms for 200 groups of 2M reviews, against 6.5 for 45 values.
+- On 1M interleaved rows, the first three queries of 4,100 groups or of a mean took [2.3 to 2.4 times](feature-speed.md#release-050) their facets. That was not traced.
 - A column's array must fit one shard of the memory cache. For a segment of over about 8M rows it may not, and is then decoded for each query.

@@ -90,6 +90,10 @@ Only 0.4 ms of a key are now spent within its query and its call. The rest is HT
 
 A first run began 8 s after the nodes were ready, and showed the newer build's mix up to a quarter dearer. Its nodes were still packing their narrow columns.
 
+**What is left of a key.** On four nodes and 5M rows, commit bfd5146d took 1.2 to 1.4 CPU ms and 7 context switches at 100 queries a second, but 0.57 ms and 2.3 at 1,000. The nodes took 26 ms a second without any query, mostly to follow the table.
+In the profile, parking threads had 15%, writing to sockets 7%, planning 7% and the search with its row 14%. Ending the timers of the lag and of the peers' silence would save under a tenth, by their share of the switches.
+No such change reaches the target, and none was made.
+
 ## Indexing
 
 Indexing needs a tenth less CPU to be three times as fast as Lance's. Its profile is as flat as a query's: copying takes 8%, splitting texts 5%, waking threads 5%, and the rotation 4%.

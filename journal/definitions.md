@@ -29,9 +29,9 @@ That is still 292 million years. The mark goes wherever the tag goes and ends wi
 The registry has a note for each tag that a name has been on a snapshot, and no note replaces another. `rules/tags.rs` chooses among them.
 
 1. A mark decides alone.
-2. If all notes agree with what a new tag would get, there is nothing to decide. That holds unless the snapshot was the head at an alter or a change of columns, after the name was first set.
-3. Otherwise up to 1,000 metadata files are read backwards, to one in which a planner saw the tag or to one that lacks it. In the second case the tag gets the definition of the time when it was set. So does a tag without a note.
-4. If the trail breaks off first, the tag gets `not_found`, and `keep` gives it today's definition. That is unless it is provably older than the alter, or a backup of a time throughout which planners watched it.
+2. If all notes agree with what a new tag would get, there is nothing to decide. That holds unless the snapshot was the head at an alter, or at a change of columns after the name was first set.
+3. Otherwise up to 1,000 metadata files are read backwards, to one in which a planner saw the tag or to one that lacks it. In the second case the tag gets the definition of the time when it was set. So does a tag without a note. It counts as later than an alter only if its file's date agrees with the order of the files, and is refused otherwise.
+4. If the trail breaks off first, the tag gets `not_found`, and `keep` gives it today's definition. That is unless it is provably older than the alter. A trail that merely ends between two sightings proves nothing, since it may be a clone's (W127).
 
 Under rule 3 the planner renews its sighting every 16 commits, or after half the log. So a node reads at most about 16 metadata files for its first query of such a tag, and each later file once.
 
@@ -49,13 +49,18 @@ Take a table with an engine's tag, and an index that was altered since. The inde
 In both, more commits follow, and the metadata files that differed are deleted. The two tables then differ only in the random names of their files, and the index's files are the same.
 Any reader gives both the same answer, so only a refusal is never wrong.
 
-One guess remains. If no indexer ever saw a tag and its files are gone, a restore or a clone can show it in place of a later tag of that name on that snapshot, which has today's definition. It then passes for that one.
-Refusing there would refuse, after an ordinary outage, every tag that was set just after an alter. Between two histories of a table, only the times and numbers of their metadata files say what came first. None of this applies to a tag of `keep`.
+The same holds for a tag that was set after the alter, since a restore or a clone can show an unseen older tag of its name (W123). So that is refused too once its trail is broken, and `keep` gives it the very definition that it had.
+
+Between two histories of a table, only clocks say what came first. A clone's tag from before an alter follows the same metadata file as a tag that is set just after it (W124). So each takeover has the planner's time, and a tag that is dated earlier is refused.
+Giving it the old definition would be wrong for a writer whose clock is slow, which now gets a refusal if it tags within its clock's error after an alter.
+The time is that of the announcement, since no tag without a note is served from then until the takeover. Dating a takeover again at each try was built, and dropped for that reason.
+
+What remains is a clock that is fast. If such a writer tags a clone within its error before an alter, and no indexer sees the tag, then every file is as if it had done so afterwards. None of this applies to a tag of `keep`.
 
 ## How it was checked
 
 `scenarios/tag_histories.rs` runs the real code through random histories of 40 events: tags, removals, `keep`, releases, alters, backups, restores, resets of the properties, an overflowing log, deleted metadata files, and planners at three addresses, one of them a clone's.
-A third of the tables take no commits. After each event, four addresses must give the model's definition, and may refuse only an engine's tag whose trail is broken. CI runs 100 seeds, and `TAG_SEEDS=1500` passed too.
+A third of the tables take no commits, and a third date lakepin's commits as a SQL catalog does. After each event, four addresses must give the model's definition. They may refuse only an engine's tag whose trail is broken, or that lay unseen in a clone or a backup during an alter of those tables. CI runs 100 seeds, and `TAG_SEEDS=2000` passed too.
 
 ## Wrong guesses
 

@@ -150,7 +150,7 @@ cover yet ranks its own cells. `uncovered_segments` in a table's status counts t
 
 ### Serving
 
-Every vector query needs every stripe, so stripes are replicated to spread the load. There are at least 16 copies in all, such as three each of six stripes, and each copy has two owners.
+Every vector query needs every stripe, so stripes are replicated to spread the load. There are at least 16 copies in all and four of each stripe, and each copy has two owners.
 There are fewer, down to one of each stripe, if all owners together would otherwise hold over 8 GiB and over 48 bytes a row.
 Owners keep the entries and marks in memory, outside `--cache-memory`, and the sets on disk. Only the first copy's owners keep all of it on disk. The other owners mount it from them, and are asked only while they are warm.
 A coordinator that owns a stripe searches it without a call. Otherwise it picks an owner

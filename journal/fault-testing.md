@@ -419,3 +419,45 @@ A model that wrote none of these changes checked them. Its own repairs to the si
 | `test_peers` waits for every node's log | The wait is as strict. But with one segment only its owners read rows, which was **easier** | The table has thirty segments |
 | `test_verify_sample` searched for a seed that misses a hit | It depended on chance | A unit test gives the miss, and the command must pass on 45 fixed seeds |
 | The verdicts that changed with the [marks of kept tags](definitions.md) | As strict or stricter. A kept tag's age is still endless, and Spark's expiry and replace left it whole | Random histories on real processes, and stories drawn from the code, found W119 to W122 |
+
+### The check of those repairs, and of later changes
+
+Another model, which wrote none of them, checked the commits from 6fa6e016 to bfd5146d.
+
+| Change | Verdict | Now |
+|---|---|---|
+| The balancer's repair | Stricter. It checks a node once more before a resend, and that time counts | |
+| The simulation's repair | Stricter. Copies cost their senders, and the bound of 20 s is back | |
+| Its later edits, for H68 | As strict. They mirror rules that nodes have, mostly through the same code. The schedules and the judge's bounds are unchanged, the expected failures must now pass, and a restart's reads from the store are bounded too | |
+| A late store keeps calls on a node that has just fallen silent | As strict. One case changed with the rule, and new ones fix its bound | |
+| Later nodes of a route wait before they copy | **Easier.** Nothing showed any more that they ever copy | That is asserted again |
+| After a loss, owners may differ from a fresh placement's | **Easier.** That equality was also the only bound on a node's load after a loss. The busiest node now answers for up to 17 parts where it would have 12, and for up to 12% more after the loss of a zone with 500 parts | The owners may differ, by design. The busiest node has at most 1.5 times as much |
+| Two expected failures of H15 | Stricter, since both must pass | |
+| `corrupt_each_kind` | As strict. It damages the version that it then verifies, with the same assertions | |
+| The protocol's simulation dates commits by a counter | Slightly **easier**, since two commits no longer share a millisecond by chance. But a seed must replay, and the scenarios keep the real clock | |
+| The corpus skips segments in which no row passes the filter | As strict for recall, since the right hits come from all segments. Its work is a lower bound, as nodes rule out segments by their bounds and keys alone | |
+| The cold test took the best of three tries | **Easier** than its name. A fourth wave in one query of ten would have passed | Only the first try counts. None of 420 took a fourth wave, and it also passed on one busy core |
+| The model of tags exempted those that no planner saw | **Easier**, and it hid [W123](bugs/W123-an-unseen-tag-passes-for-its-namesake.md) and [W124](bugs/W124-an-alter-is-dated-by-the-last-commit.md) | See those |
+| Six coordinators may time out in the test of replicas | **Easier**, since that case cannot fail by a timeout | It is listed as [B96](bugs/B96-a-starved-home-gets-no-replicas.md) |
+| The reference generator and the mix, since 0.4.0 | Unchanged, but for two accessors. A relabel still draws each file with the same chance. The checker only passes over rows that lie beyond ten nearer ones | |
+
+### The changes from bfd5146d to release 0.5.0
+
+The same model read every change to an existing test or benchmark. Those that only follow a rename or a new argument are left out.
+
+| Change | Verdict |
+|---|---|
+| The expected failures of B89, B92's tree, B96 and the bugs that were found meanwhile | Stricter, since all must pass |
+| B92's test of stills moved to the corpus | The bound of 336 cells is the same. The table now has a directory, as such a table does on nodes. Under dot it asks for a row, and no longer for the mean of two |
+| The model of tags | Stricter. No tag may get another definition, and an unseen one may be refused where lakepin's commits are backdated |
+| Three scenarios set the writer's clock before a later tag | **Easier**, as is the rule: a writer with a slow clock now gets a refusal |
+| `many_files.py` | Its harder defaults are back |
+| The simulation of serving | As strict or stricter. The replicas' load rose from 0.8 to 0.9, and cold reads always count against a node's room |
+| The plan's test gives spare columns 30 bytes in place of 100 | As strict. A new test has the case in which they do not fit |
+| Two tests of slow commits have a longer stall or a larger file | As strict, since a small file now takes one read in place of two |
+| The indexer's tests wait for SQLite's lock, and keep their catalog in memory | Slightly **easier**: they no longer fail if the indexer keeps a writer waiting. `tests/catalogs` tests that |
+| `features.py` takes turns, `test_partial_pages` waits for the directory, and `side_by_side.py` expects the note of a ref | As strict |
+| The new checker in `tests/promises` gained three excuses | **Easier** than its first form. They are B3's cursors, any definition for a branch's snapshot, and `snapshot_expired` while an index is being dropped or moved |
+
+That tester also tried the programs with data and checkers of its own. It found no wrong row, count or score, and no kind of query with a recall under 0.95.
+One weakness stayed within the promise. Among joint angles of 4 to 12 dimensions that all leave one home pose, up to about one query in a hundred finds none of its nearest rows. That showed with 32 or more segments.

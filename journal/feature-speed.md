@@ -1,6 +1,6 @@
 # The speed of each feature
 
-These figures were taken before release 0.4.0. Those of the present code are on [the performance page](../docs/performance.md).
+These figures were taken before release 0.4.0, but for [the last section](#release-050). Those of the present code are on [the performance page](../docs/performance.md).
 
 One query at a time, on three nodes that share 8 cores of an AMD EPYC, with store reads of 30 to 120 ms. Each figure is the
 median of three queries in one run, in ms, and includes the first use of its words and columns. Another benchmark ran on other cores.
@@ -92,3 +92,79 @@ a vector query 300 ms and 250 CPU ms, and 1,000 hits by BM25 1.2 s and 3.5 CPU s
 
 After PyIceberg has rewritten every file to delete a third of the reviews, the old files' pages still fill the disk. For the next
 minute, a look-up by key or a BM25 query may take one store read, and 110 to 240 ms.
+
+## Release 0.5.0
+
+These are medians of three queries, in ms, on four cores of a machine with a load average in the hundreds. So only the CPU times mean much, and they include the first use of each column.
+
+```sh
+bench/features.py BINARY --queries 3 --rows 1000000 --dimensions 768 --streams 6667
+bench/features.py BINARY --queries 3 --rows 2000000 --dimensions 16 --table reviews --seed 7 --cache-scale 8
+```
+
+| Feature | Interleaved frames: HTTP | CLI | Python | CPU | Reviews: HTTP | CLI | Python | CPU |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| key | 5 | 75 | 10 | 2 | 21 | 172 | 77 | 9 |
+| vector | 187 | 310 | 166 | 42 | 318 | 318 | 242 | 218 |
+| vector, IN 10,000 | 231 | 492 | 227 | 97 | 451 | 641 | 349 | 332 |
+| vector, wide range | 161 | 336 | 163 | 46 | 295 | 418 | 306 | 213 |
+| vector, word, wide range | 140 | 243 | 153 | 33 | 220 | 312 | 252 | 121 |
+| phrase | 10 | 66 | 15 | 5 | 213 | 349 | 247 | 132 |
+| common words | 29 | 115 | 24 | 10 | 168 | 302 | 187 | 63 |
+| OR of 5 | 22 | 70 | 23 | 10 | 252 | 313 | 228 | 122 |
+| vector, limit 1,000 | 687 | 652 | 590 | 390 | 917 | 1,216 | 1,018 | 1,108 |
+| vector, limit 10,000 | 1,903 | 2,446 | 1,287 | 1,676 | 1,219 | 1,782 | 996 | 1,747 |
+| BM25, limit 1,000 | 95 | 312 | 141 | 71 | 899 | 1,219 | 844 | 931 |
+| BM25, limit 10,000 | 281 | 889 | 355 | 326 | 758 | 1,370 | 711 | 1,312 |
+| filter, limit 10,000 | 87 | 532 | 74 | 75 | 204 | 580 | 227 | 103 |
+| count | 8 | 79 | 14 | 6 | 10 | 58 | 14 | 6 |
+| facets | 58 | 103 | 24 | 18 | 186 | 278 | 176 | 60 |
+| order_by | 15 | 52 | 16 | 8 | 176 | 278 | 148 | 63 |
+| vector, distinct of many | 222 | 284 | 201 | 74 | 272 | 639 | 260 | 217 |
+| vector, distinct of few | 259 | 434 | 376 | 144 | 218 | 429 | 260 | 149 |
+| BM25, distinct of many | 12 | 55 | 14 | 12 | 136 | 250 | 163 | 39 |
+| BM25, distinct of few | 46 | 133 | 21 | 26 | 187 | 294 | 183 | 72 |
+| fusion | 172 | 289 | 200 | 74 | 681 | 1,199 | 900 | 776 |
+| exact | 658 | 979 | 961 | 446 | 1,072 | 873 | 1,046 | 1,136 |
+| wide column | 194 | 247 | 200 | 65 | 167 | 250 | 162 | 62 |
+| 10,000 vectors | 2,016 | 3,746 | 725 | 932 | 223 | 582 | 171 | 129 |
+| vector, page 20 | 507 | 886 | 484 | 296 | 668 | 1,378 | 1,007 | 743 |
+| BM25, page 20 | 25 | 112 | 20 | 12 | 430 | 594 | 375 | 465 |
+| groups, page 20 | 35 | 77 | 20 | 23 | 380 | 658 | 323 | 541 |
+| groups, page 4 of 5,000 | 59 | 284 | 56 | 38 | 281 | 661 | 239 | 250 |
+| examples, 5 and 5 | 264 | 325 | 252 | 58 | 319 | 447 | 360 | 142 |
+| examples, 100 and 100 | 344 | 568 | 412 | 180 | 437 | 799 | 392 | 287 |
+| nearest of 20 examples | 623 | 648 | 603 | 421 | 515 | 885 | 555 | 701 |
+| within, 10 of 200 | 151 | 194 | 171 | 35 | 234 | 344 | 214 | 132 |
+| within, facets of 200 | 652 | 932 | 827 | 312 | 566 | 780 | 616 | 240 |
+| within, facets of 10,000 | 1,533 | 1,646 | 2,031 | 1,088 | 756 | 1,000 | 918 | 403 |
+| groups, count | 12 | 67 | 25 | 10 | 42 | 132 | 58 | 51 |
+| groups, facets | 80 | 182 | 89 | 42 | 189 | 404 | 166 | 189 |
+| facets by day | 12 | 71 | 18 | 6 | 116 | 440 | 112 | 150 |
+| facets by day, groups | 21 | 106 | 38 | 14 | 350 | 817 | 433 | 471 |
+| weeks, facets | 12 | 76 | 16 | 7 | 81 | 355 | 123 | 128 |
+| weeks, rates | 16 | 64 | 16 | 8 | 18 | 146 | 47 | 22 |
+| weeks, means | 31 | 107 | 16 | 17 | 34 | 160 | 62 | 28 |
+| all labels, facets | 23 | 90 | 33 | 13 | 9 | 83 | 24 | 8 |
+| all labels, rates | 70 | 196 | 42 | 31 | 35 | 141 | 15 | 12 |
+| label rare, count | 14 | 46 | 11 | 5 | 8 | 59 | 20 | 7 |
+| label scattered, count | 45 | 71 | 15 | 21 | 13 | 66 | 17 | 8 |
+| label rows, count | 31 | 63 | 13 | 24 | 13 | 72 | 12 | 7 |
+| label usual, count | 9 | 83 | 17 | 5 | 16 | 108 | 9 | 7 |
+| label groups, count | 33 | 70 | 14 | 30 | 16 | 79 | 22 | 7 |
+| label rare, vector | 150 | 206 | 144 | 20 | 248 | 306 | 242 | 94 |
+| label scattered, vector | 171 | 264 | 164 | 57 | 184 | 348 | 203 | 79 |
+| label rows, vector | 151 | 278 | 155 | 34 | 239 | 280 | 208 | 151 |
+| label usual, vector | 167 | 291 | 152 | 50 | 259 | 330 | 216 | 126 |
+| label groups, vector | 166 | 321 | 179 | 35 | 214 | 340 | 194 | 99 |
+| label rows, first time | 114 | 149 | 100 | 58 | 179 | 362 | 161 | 307 |
+| filter, ILIKE | 10 | 96 | 12 | 5 | 335 | 737 | 358 | 840 |
+| filter, % | 110 | 203 | 78 | 72 | 31 | 119 | 54 | 40 |
+| filter, now() | 10 | 93 | 12 | 4 | 21 | 149 | 15 | 8 |
+| filter, ::DATE | 13 | 79 | 4 | 2 | 85 | 148 | 27 | 14 |
+
+No feature failed. These gaps remain, the worst first:
+
+- Most queries on the reviews read the store for their hits, and take 40 to 200 CPU ms. The disk is probably too small for their texts, so that each hit decodes a page.
+- Facets by the day or the week of unique, shuffled times take 130 to 150 ms, where a rate by the same weeks takes 22. They could use the ranks that grouping keeps, but would then need its memory.
+- A count within a distance reads the vector of each row whose certain bounds hold that distance. Bounds that only nearly always hold would be narrower, and were not tried, since the count must be exact.

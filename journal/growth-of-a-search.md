@@ -1,7 +1,7 @@
 # Which work of a search grows with the table
 
 The aim is that ten times the rows at most double a query's CPU time, and at most quadruple a prompt's. The vector stages alone still miss the first half: they grow 2.9 times for the mix, 3.1 for a typical query and 3.9 for a prompt.
-The growth was not measured on nodes, whose fixed costs lower it.
+[Whole nodes](../docs/performance.md#ten-times-the-rows) grow as much, although I had expected their fixed costs to hide half of it. Why was not traced. Their context switches double, which points to scans that no longer count as short.
 
 Figures are from `corpus reference:64 --segment-rows 2000000 --nodes 4 --queries 60`, with `--rows 10000000` and with `--rows 100000000 --shards 2`. `--keep` saves building the table again.
 Times are of single runs on an AMD EPYC at a load of about 80, so trust the counts.
@@ -45,6 +45,21 @@ Sharper floors made a second wrong bar likelier, so that bar now allows for more
 | Allowing four times the loss | As few cells, but it would miss the promise wherever the estimate is right |
 | A shorter head and list | More rounds and no fewer cells, while the estimate was too high |
 | A bar that leads by 1 or 0.3 deviations, on 25 holders | 5% fewer calls for 20 to 45% more blocks, and the reverse |
+
+## Later cells
+
+These changes came later, and are of the mix at 100M rows.
+
+| Change, alone | Gain | Recall | Verdict |
+|---|---|---|---|
+| Where rows differ by mere chance, cells beyond the best 256 get the signs' narrow margin | Blocks from 1,359 to 993, and a prompt's from 8,678 to 5,271. At 10M rows of 256 dimensions, a prompt's fall from 1,266 to 838 | The same for every kind | Kept |
+| After a fit to many cells, a further scan aims at 0.55 of the allowed loss, and not 0.3 | 2% fewer cells, and 6% with 17 stripes | Within 0.002 | Kept |
+| A long head of whole cells is scanned in two parts | A fifth fewer cells, and 45% fewer for a prompt | Prompts at 256 dimensions lost up to 0.009, and took more calls | Taken back by the commit "Scan the whole head at once again" |
+| Allowing a loss of 5% in place of 3%, with 17 stripes | A fifth fewer cells | Anti-correlated filters from 0.997 to 0.990 | No: they have 0.965 at a billion rows |
+| A shorter head or list there | More rounds, and no fewer cells | | No |
+
+Prompts have little to spare on some tables. Of 40 seeds of the reference table at 3M rows, 39 gave them 0.978 or more, and seed 81 gave 0.961 in 300 queries. Seed 43 gave 0.968 at 6M rows.
+Reading all marks brought those two to 0.972 and 0.998. The likely cause is a short motion that happens to have the direction which all prompts share. A still worse seed probably exists.
 
 ## What still grows in proportion
 

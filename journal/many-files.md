@@ -117,11 +117,39 @@ Each figure is one run with three indexers of nine threads together, on a machin
 
 With 20 nodes, each of which had coordinated a query, one that owned nothing peaked at 60 MiB, both for 100,000 files and for 400,000. The fullest had 21,876 files in 155 MiB, and 62,502 in 329.
 
-Clean-up is still not divided. It goes through objects, of which 25M files have about 15,000. Two metrics now show what it has left to delete.
+## Ten million files
+
+The benchmark had been given a named key and larger caches by default, which hid the first upsert's 274 s. It has its earlier defaults again. Each figure is one run of an optimised build without LTO, at a load of 90 to 480 on 32 cores.
+
+| Problem | Chosen | Rejected, and why | Before | After |
+|---|---|---|---|---|
+| The benchmark's manifests do not repeat the table's schema, so their bounds were ignored, and the first upsert read every file | The types on which all the table's schemas agree | Mending only the benchmark | 68 s on 100,000 files, and 274 on 1M | 4.8 and 7.5 s, with the next two |
+| Scattered keys span the table by their delete file's bounds | Where those leave much to read, tasks skip the files that hold none of the keys' values. The others are read in the background | Always going by values. Each upsert would then read further files, until a small table had none left | All files | One for each key. Only a test shows it, since the benchmark deletes one key |
+| A small file took two requests, a new thread, and a wake of the builder's threads | One request, a pooled thread, and 512 KiB of rows at a time. The three were not measured apart | Reading a file of up to 256 KiB whole for any scan. One further column would then cost all | 84 CPU s to index 100,000 files, with the store's. 68 s to read all their keys | 27 to 32 CPU s, and 22 s |
+| Clean-up deleted in one call, and showed nothing meanwhile | Tasks of 1,000 objects, 16 at a time. `index status` shows their progress | Dividing the listing too. Not every store lists in order, and an object that a part missed would count as lost | | Not timed |
+
+| | 100,000 files | 1M | 10M |
+|---|---|---|---|
+| A first indexing, and its CPU time | 16 and 32 s | 87 and 314 | 838 and 2,468 |
+| The planner's peak in it, with the tasks that it ran | 265 MiB | 575 | 656 |
+| The index's size then | 115 MiB | 1,160 | 13,565 |
+| A new planner's peak | 77 MiB | 69 | 81 |
+| A lone node's peak after its start, and after the ingest | 353 and 567 MiB | 995 and 1,498 | 4,102 and 6,692 |
+| A warm query's waves | 0 | 0 | 1 |
+| The first upsert, the second, and one with a new planner | 4.8, 2.7 and 4.3 s | 7.5, 3.1 and 6.7 | 26, 11 and 33 |
+| A compaction, and an expiry, of 1,000 files | 7.0 and 1.6 s | 6.7 and 2.3 | 9.3 and 2.6 |
+
+The other times are in [the docs](../docs/performance.md#very-many-data-files). Each run ended with the right count of rows. All steps after the first upsert ran beside the reading of keys, and the run on 1M files had only four cores for its last steps.
+
+From 100,000 to 10M files, a further file adds 41 bytes to the planner's peak, and from 1M on 9. The rest comes from its own tasks, which reach their full size at about 1M files. Nothing was done to shrink those.
+At 10M files, the benchmark's one key lies in 1,000 manifests, which each upsert reads until the background has caught up. A new planner did that alone, on one thread.
+
+**"Database is locked"** failed the indexer's history tests now and then. Eight writers and two indexers share one SQLite lock, which is held while a commit syncs the disk, and which no waiter gets in turn.
+With 40 or 150 ms added to each sync, a writer waited in vain in both runs. With the writers trying again, both passed. Reads then starved in a full test run, so the tests' catalog now lies in memory, and their reads try again too.
 
 ## What remains
 
-1. **Ten million files and more have not been run,** for want of memory and cores. Nor have upserts beyond 1M files, a lost ledger of more than a test's few, or `verify` in several turns.
+1. **Eighty million files have not been run.** Nor have a lost ledger of more than a test's few, or `verify` in several turns. Its test of recall reads 16 files at a time, and a `verify` of 20,000 files had not ended after five minutes.
 2. **The planner holds the wide files of positions,** at about 450 bytes each by arithmetic. It holds the equality deletes that one transition needs, and all delete files while it upgrades an index of format 4.
 3. **The steps of a leap** run one after another, and later commits wait. A new planner takes them all again. The planner itself writes the lists of restated files. A compaction that spans steps indexes its rows again.
 4. **The first upsert by a key that the schema does not name** reads every file that bounds cannot rule out.

@@ -110,6 +110,35 @@ The build was of 896ce372, without LTO. Other work used two cores or more during
 **The p99 of 250 ms is missed, and the cause at this rate was not traced.** The mix alone takes five of the eight cores, and each of the three nodes takes all eight for its own, so 24 bulk threads may run.
 Another lead is that a query of the mix reads 212 kB from the store beside mining, and 50 kB alone. Its rows may be fetched by a second owner, which lacks their narrow columns.
 
+## A turn for every poll
+
+The cause was again that light queries waited for locks whose holders had no core. The async threads' stacks were recorded at each switch (`perf record -e sched:sched_switch --switch-events`), on a busy machine and a build from before the porter.
+In 8 s, they waited over 5 s for the memory cache's shards and over 3 s for jemalloc's locks, up to 1.2 s at a time. Two waited 0.2 s each while the kernel enlarged the table of open files.
+
+Removing such locks one by one has no end. But a holder waits long only if many threads of its priority are ready. Only computations of over 3 ms took turns, and a fetch is thousands of short polls, so each node could have 56 bulk threads ready.
+Now every poll needs one of the lane's turns, of which there is one for each core, and a thread takes further polls until its slice is over. Pages are loaded within those turns too, and the table of open files starts large.
+These changes were measured only together.
+
+```sh
+bench/mine.py BINARY --cores 0-7 --check 0 --rounds 1 --seconds 10 --ways http --min-separation 0.05
+```
+
+The builds had no link-time optimisation. The first two rows took turns on a quiet machine. The others shared it with a second such benchmark and two of `bench/features.py`, on other cores.
+The commit "Try other priorities, pauses and limits for the lanes' threads" has their switches. The mix alone had a p99 of 133 to 142 ms.
+
+| Build | Seconds alone | CPU s | Seconds beside the mix | The mix's p99 meanwhile, ms |
+|---|---|---|---|---|
+| Before, bfd5146d | 7.5, 7.0, 7.2 | 22.5, 21.4, 19.8 | 7.6 to 11.6 | 230, 670, 377 |
+| **Turns** | 6.6, 6.8, 6.3 | 19.9, 22.1, 18.9 | 6.5 to 9.3 | 145, 159, 150 |
+| Turns at the usual priority, with a pause of twice the time that a slice waited for its core | 7.7 | 23.0 | 10.6 | 871 |
+| Turns, and 24 MiB of waves under way in place of 64 | 13.3 | 21.2 | 15.0 | 155 |
+| The same at a niceness of 5 in place of 13 | 10.8 | 18.9 | 12.0 | 149 |
+| Turns, at a separation of 0.02 | 3.8, 3.8, 2.9 | 15.0, 14.3, 11.2 | 3.7 to 8.5 | 313, 328, 155 |
+
+**The last row misses in two runs of three.** Those two also took a third more CPU time for the same work, so the neighbours probably slowed the cores. It was not run alone.
+
+**Two guesses were wrong.** Mining does not fill the store: a small read beside it had a p99 of 119 to 121 ms in every run. And giving up the low priority, which would end the inversion altogether, was far worse.
+
 ## Wrong guesses, and what is left
 
 - The separation was expected to be linear with a good tree. An exact search in so many real dimensions still scans a fixed share of the kept sketches.

@@ -36,3 +36,7 @@ So a prompt adds about its encoder's time.
 ## Wrong guess
 
 The demo first showed its prompt with one hit an episode. At its size nearly every scene has a single episode, so only the first hit showed the object.
+
+## Checked against Infinity
+
+A node's requests for a sentence and for a picture passed the request model of infinity-emb 0.0.80, which gave back the picture's bytes. The node also took a reply that its result model had made. No Infinity server was run.

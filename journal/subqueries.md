@@ -39,6 +39,24 @@ Such short vectors are a narrow column, whose pages are decoded whole and copied
 
 A result of 10M integers took 2.1 CPU s the first time, on three nodes together, and no node's peak memory passed 380 MB.
 
+## Short vectors
+
+A list of floats is now read from parts of its pages however short it is, if most of its pages allow that. So no candidate has a whole page decoded and copied. It holds for files that are indexed from now on.
+In exchange, a query that selects such a list reads the store for it, unless its rows are hot.
+
+```sh
+bench/features.py BINARY --dimensions 16 --max-segment-rows 2000000 --cache-scale 8 --seed 7 --queries 15 --only '(rare|scattered|rows), vector'
+```
+
+| Median CPU ms | A label of whole episodes | `frame_id % 100 = 0` | The subquery |
+|---|---|---|---|
+| Before, in one run | 21.5 | 66.5 | 75.9 |
+| After, in three | 10.5, 10.5, 9.8 | 38.6, 39.3, 36.6 | 36.8, 37.3, 36.6 |
+
+The builds also differ by that day's work on the search. **All three halved, so the factor against the label stays at 3.5.** I had expected the scattered hits to gain most.
+What remains is the search among one or two matches a cell. It scans 5,000 cells or more, against 400 under the label, and ranks them up to three times. No function has 5% of its profile.
+A first ranking as long as the share of matches calls for would save about a quarter, by the stages' times. That was not built.
+
 ## What is left
 
 - Every node that takes part fetches the whole list, although its segments may overlap few pages. On hundreds of nodes, the first query on a large result would be limited by its coordinator's network. That was not run.

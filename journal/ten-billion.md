@@ -1,8 +1,11 @@
-# Ten billion rows: the plan and the predictions
+# Ten billion rows
 
-This was written before the run. **M** marks a figure measured on one busy machine of 32 cores, in one run, and **A** arithmetic from such figures.
+**[The run](#the-run) built and served the index, but its budget ended before the directory was ready, so the question is still open.**
 
-**Revise it before running it.** [The run on a billion rows](billion-with-marks.md) came later. A query cost twice what was predicted there, and uploads collapsed on the slowest store.
+The plan and the predictions were written before it. **M** marks a figure measured on one busy machine of 32 cores, in one run, and **A** arithmetic from such figures.
+
+[The run on a billion rows](billion-with-marks.md) came later. A query cost twice what was predicted there, and uploads collapsed on the slowest store.
+So a trial on twelve machines comes first, each with its true share of 40M rows. It asks what one machine cannot tell: how long each step takes over such a network, and whether a machine's disk and memory hold its share.
 
 ## The question
 
@@ -100,3 +103,92 @@ The run of 40M rows had the true sizes of files, segments and runs, by `indexer 
 
 Step 7 is the least certain. No tree of over 50,000 groups has been trained or searched, and no level of 1,250 inputs has been merged at its true size. Small shards take more bytes for their cells, so that merge may make twice the shards that it needs.
 Thirty answers of a kind show a recall of 0.90, but cannot tell 0.94 from 0.96.
+
+## The trial on twelve machines
+
+Commit aab598b0 ran on 480M rows in 1.2M files, on processors without AVX-512. It took 25 core-hours.
+
+| Step | Took |
+|---|---|
+| Writing | 201 to 241 s on ten machines, and 310 s on two |
+| The first indexing | 229 s |
+| The directory, and the nodes' copying beside it | 130 s |
+| The scan for 410 answers | 186 to 281 s |
+
+At 100 queries and 200,000 new rows a second, a query took 139 to 172 CPU ms, and the p99 was 888 ms at best. One of three loads had 28 timeouts and refusals, and another was cut short. No answer was wrong, and the lowest recall of a kind was 0.977.
+The scan of 7,700 cells took 97 ms, the cells 20 and the marks 11. The profile was flat, with 30% in the kernel. That is the cost that was predicted for twenty times the rows.
+
+The trial changed the plan in four ways.
+
+- Every step waited for its slowest machine, and the slowest of 250 is slower than that of twelve. So the machines now take shares of the writing and of the scan until none is left.
+- Each machine turned out to have a second volume of 8 GB. The caches move there, with 7.5 GB on disk and 2 GB in memory. Those are 73% and 19% of the indexed columns' bytes, and so **above the reference's 50% and 10%.** With less, a lost zone would leave under one copy.
+- The ingest and the load each get a machine of their own.
+- **The new prediction is a miss:** 350 to 600 CPU ms a query, a p99 over a second, and failures at 800 queries a second. Each round of a scan calls all 250 nodes, and so waits for the slowest. A load of 200 a second therefore comes first, and gives the answers to check.
+
+## The run
+
+It took 35 minutes and 588 core-hours. Commit 16b98148 has the indexers' code. The binary was a build without link-time optimisation of that change on top of 6f5ea6b5. Every figure is one run.
+
+| Minute | What happened |
+|---|---|
+| 0 to 4 | The machines started. Hosts took 30% or more of the time of 15 machines, and 55 to 71% of three |
+| 4 to 9 | The 25M files were written in 2,500 shares and one commit. No upload collapsed |
+| 9 to 11 | **The work folder's store collapsed** under the listings of 241 indexers and 2,500 offers. Its host took half of its time. It moved to another machine, into memory |
+| 11 to 14 | **Reads collapsed on the slowest store.** About 1,200 builds, each 128 files ahead, all waited for it. Their requests timed out and were sent again, and it delivered 7 MB a second |
+| 14 to 19 | The three slowest stores were copied to other machines, and their machines took no further part. The indexers got a binary that reads a small file in one request |
+| 19 to 20 | With 720 builds, **reads collapsed on another store** |
+| 20 to 27 | With 230 and then 310 builds, by `--memory 3GiB`, seven segments were built a second. A store gave 25 to 35 MB a second |
+| 27 to 28 | All were built, and the listings of 300 idle workers took six cores of their store. **The planner lost its lease.** Its successors had 3 GiB, cut the table into 10,000 tasks, and began again |
+| 28 to 29 | A planner with 8 GiB was started by hand. It took up the finished tasks, and published 10B rows in 2,500 segments after 40 s |
+| 29 to 33 | 247 nodes copied 1.5 TB in about two minutes. The tree finished six of its eight rounds, at 20 to 38 s each. Ingest began at minute 30 |
+| 33 to 35 | The directory would have needed about three more minutes, and the loads and the scan eight. The rest of the 600 core-hours went to 988 nodes instead |
+
+These were measured at 200,000 new rows a second, while the tree was trained and runs were merged. **No answer was checked against a scan.**
+
+| What | Result |
+|---|---|
+| Look-ups by key, about 50 a second for 15 s | Median 102 ms and p99 278 ms. None of 824 failed |
+| BM25 beside them | Median 562 ms and p99 1,866 ms, in 3.2 waves. One of 726 missed its deadline of 5 s |
+| Look-ups by key, 200 a second for 22 s, with 83 nodes killed after about 7 s | p99 252 ms, and 453 ms in the worst second. One of 4,356 failed, on a connection to a killed node |
+| Commit to searchable in those two loads | Medians of 4.0 and 4.3 s. The slowest of 41 took 9.5 s. A minute earlier, while nodes still copied, they were 12 to 15 s behind, and a first load was given up |
+| One typical query, without a directory | 5.2 s and 89 CPU s, for 263,000 cells in 3,682 calls |
+| A node's memory | 2.9 to 4.4 GB, with a cache of 2 GB |
+| 988 nodes, started together with empty disks | All knew each other within 35 s, and all followed the table within 80 s. Reads of the store failed meanwhile. A load did not end in the 40 s that were left |
+
+### The predictions again
+
+| | Predicted | Measured |
+|---|---|---|
+| Segments | 2,500 | 2,500 |
+| The index without runs and directory | 0.92 TB | 0.92 TB |
+| Writing | 4 minutes | 5 |
+| The first indexing | 4.3 minutes | 20, of which 8 were of use |
+| The planner's peak | Under 1 GB | 2.1 GB, perhaps with tasks of its own |
+| Commit to searchable | 6 to 10 s | 9.5 s |
+| CPU a query | 60 to 150 ms, and after the trial 350 to 600 | Not measured. The trial refuted the first |
+
+So bytes and counts were predicted well, and times badly.
+
+### Wrong guesses
+
+- **That twelve machines would show how 250 behave.** When every task needs every store, all requests gather at the slowest one. That queue grows with the number of tasks, and past the client's timeout it feeds on itself. Sixty tasks never reached that point.
+- **That the three slow machines were the cause.** Moving their data cost five minutes and 80 core-hours, and the next store collapsed at once. The billion rows had taught the same about uploads. Fewer builds should have been tried first, and would have left time for the directory and the loads.
+- **That the workers' memory was only their own matter.** Any worker can become the planner, and the planner's memory set the size of a segment.
+
+Another run should start about 100 indexers with equal `--memory`, so that at most 300 builds run, and keep the work folder in memory on a machine of its own. It would then reach the loads by minute 25. Loads and scan need ten more, so a thousand nodes need a run of their own.
+
+## Thirty billion rows
+
+This is arithmetic for 30B rows of 768 dimensions in 80M files, at 800 queries a second. Its CPU time is a guess within a factor of three at best, as the predictions above show.
+
+| | From | Result |
+|---|---|---|
+| The index | 92 bytes a row at 64 dimensions and 216 at 256, so 550 at 768 | 16 TB |
+| The nodes' disks | 2.1 times the index, as at a billion rows | 35 TB |
+| Memory beside the caches | About 1.9 GB on each of 247 nodes for 25M files, and 10.5 GB of directory for a billion rows on up to eight owners | 1.5 TB, and up to 2.5 more |
+| CPU a query | 88 ms at a billion rows, times the square root of 30, times one to three for the dimensions | 0.5 to 1.5 s |
+| Query machines of 16 cores, 128 GB and a local disk | That CPU time at half load | 50 to 150 |
+| Their cost | An assumed $1.40 an hour | $50,000 to $150,000 a month |
+| The store | 16 TB at $23, and 10.6 reads a query as in the trial | $9,500 a month |
+
+Cores set the number of machines. At the target of 100 ms, memory would, at about 30.

@@ -20,6 +20,19 @@ No test's timeout, seed or workload changed. The steps were not timed one by one
 With the libraries built and the outside programs installed, the first run on a quiet machine took 9 minutes 45 s. A fresh machine adds their build and the installs, which took 4 to 5 minutes side by side.
 The Rust test programs still run one after another, and are now the longest step.
 
+## The quick checks
+
+`scripts/quick` first built every test program, and needed nextest to choose among them. It now builds only the unit tests and the programs that changed. Choosing crates with `--package` would build the libraries again, so a runner skips the other crates' tests.
+
+Each line is one run on 32 cores that other work had loaded three to seven times. It was not timed on a quiet machine.
+
+| Change | Time | CPU time | The tests alone |
+|---|---|---|---|
+| A rename within `version` | 179 s | 13 minutes | 22 s |
+| Three crates, a Rust test program and two Python test files, with an outdated build of the tests | 584 s | 31 minutes | 142 s |
+
+Nearly all of the CPU time goes to the optimised build and to Clippy.
+
 ## What failed
 
 - With 25 workers on cores that other work had loaded sevenfold, several tests with deadlines failed, by `overloaded` or a late reply. A third of the cores are therefore kept free of the busy modules. None of those tests failed on the quiet machine, which was not tried without that.

@@ -130,3 +130,9 @@ Its index took 559 CPU s. At the same time, one node on five other cores ran `be
 
 That search used no directory of cells. It ranked the segments' cells twice (2.9 ms) and scanned 1,446 of them (3.7 ms). With a directory, the same kind scans 390 cells of 5M rows, so a small table may be better off with one.
 All else took 1.6 to 2.1 ms, which is already as much as Qdrant needs.
+
+Every table of over 200,000 rows now has a directory. In three alternating runs on a busy machine, with `--rate 60`, that kind then took 4.4 to 4.8 ms against 8.1 to 8.8, and the mix 3.6 to 4.0 against 3.7 to 4.3.
+Indexing those 1M rows took a third more CPU time in the first pair of runs.
+
+A typical query at 3M rows took 5.4 ms on that busy machine: 1.8 for its rows, 1.5 for the scan, 0.8 for the list, 0.4 for the marks and 0.9 for all else. No function had over 3.5%.
+At those shares, forty times would need the vector stages to take about a quarter of their time.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Fails if the top-level modules of a crate import each other in a circle that is not listed here.
+"""Fails if the top-level modules of a crate import each other in a circle.
 
 Tests do not count. A name that a crate's root exports counts as one of the module that defines it.
 """
@@ -9,17 +9,13 @@ import sys
 from collections.abc import Iterator
 from pathlib import Path
 
-# The circles that are yet to be untangled. They may shrink, and none may grow.
-KNOWN = {
-    "blocks": ["cache reads", "format object"],
-    "cells": ["axes space", "codes lanes probe", "matching scan shard sieve stripe wide"],
-    "indexer": ["jobs plan site work", "machine sharing"],
-    "lakepin": ["cli commands http settings telemetry"],
-    "query": ["admission api failure limits", "coordinator leaf node"],
-    "serving": ["placement routing"],
-}
 # The modules whose own modules must be layered too.
-LAYERED = ["query/src/mount/mod.rs", "segment/src/filter/mod.rs", "segment/src/filter/sql/mod.rs"]
+LAYERED = [
+    "query/src/coordinator/mod.rs",
+    "query/src/mount/mod.rs",
+    "segment/src/filter/mod.rs",
+    "segment/src/filter/sql/mod.rs",
+]
 
 COMMENT_OR_TEXT = re.compile(
     r"""//[^\n]*|r(\#+)".*?"\1|\br"[^"]*"|"(?:\\.|[^"\\])*"|'(?:\\.|[^'\\])'""", re.DOTALL
@@ -107,8 +103,6 @@ def main(crates: Path) -> int:
     for root in sorted(roots + [file for name in LAYERED for file in crates.glob(name)]):
         crate, imports = root.relative_to(crates).parts[0], imports_of(root)
         for circle in circles_in(imports):
-            if any(circle <= set(known.split()) for known in KNOWN.get(crate, [])):
-                continue
             status = 1
             print(f"these modules of the crate {crate} import each other in a circle:")
             for module in sorted(circle):

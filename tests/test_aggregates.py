@@ -7,6 +7,8 @@ import re
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.csv
+import pyarrow.parquet as pq
 import pytest
 from changes import writer
 from harness import FRAME_INDEX, Oracle, Refused, frames
@@ -124,6 +126,17 @@ def test_each_expression_groups_and_is_measured_as_in_duckdb(service, table):
             check(database, f"robots.typed WHERE {where}", request, answer)
 
 
+@pytest.mark.parametrize("keys", [["few", "id % 200"], ["run", "flag", "small % 30"], ["id % 70"]])
+def test_groups_of_shuffled_rows_equal_duckdb(service, table, keys):
+    database, rates = database_of(table), [f"avg(({it}))" for it in CONDITIONS]
+    folds = [f"{fold}({it})" for fold in ("sum", "min", "max") for it in NUMBERS]
+    for where in ("true", "flag OR id < 500"):
+        for values in (["count(*)", *rates], folds):
+            request = {"group_by": keys, "aggregates": dict(zip(values, values, strict=True))}
+            answer = service.search(table, **request, filter=where, limit=0)
+            check(database, f"robots.typed WHERE {where}", request, answer)
+
+
 def test_a_row_counts_once_for_each_element_of_its_list(service, table):
     unnested = """(SELECT * EXCLUDE tags, unnest(coalesce(list_distinct(tags), [NULL])) AS tags
         FROM robots.typed)"""
@@ -189,12 +202,48 @@ def test_the_shell_python_and_batches_give_the_same(lake, service, clips, tmp_pa
     flags += ["--aggregate=rate=avg(model = 'v7')"]
     done = lake.lakepin("search", "robots.clips", *flags, "--format=json")
     assert json.loads(done.stdout)["aggregates"] == expected
-    done = lake.lakepin("search", "robots.clips", *flags, "--aggregate=count(*)", "--format=csv")
+    done = lake.lakepin("search", "robots.clips", *flags, "--aggregate=count(*)", "--limit=10")
     assert re.search(r'^"v7", "2027-\S+": count\(\*\) \d+, rate 1.0$', done.stderr, re.M), (
         done.stderr
     )
     assert "more remain" in done.stderr
     assert "more remain" not in lake.lakepin("search", "robots.clips", *flags, "--limit=0").stderr
+
+
+def test_the_groups_are_the_rows_of_a_file_or_a_frame(lake, service, table, tmp_path):
+    sums = {"few": "sum(few)", "rate": "avg(few = 1)", "sum": "sum(big)", "top": "max(wide)"}
+    request = {"group_by": ["few", "flag"], "aggregates": sums | {"least": "min(price)"}}
+    rows = [
+        {**it["values"], "_few": it["values"]["few"], "few": it["key"][0], "flag": it["key"][1]}
+        for it in service.search(table, **request)["aggregates"]
+    ]
+    flags = [f"--aggregate={name}={sql}" for name, sql in request["aggregates"].items()]
+    search = ["search", "robots.typed", f"--url={service.urls[0]}", "--group-by=few,flag", *flags]
+    assert [*map(json.loads, lake.lakepin(*search, "--format=jsonl").stdout.splitlines())] == rows
+    shown = lake.lakepin(*search)
+    assert len(shown.stdout.splitlines()) == 1 + len(rows)
+    assert shown.stderr.startswith(f"groups: {len(rows)}, from snapshot")
+
+    for name in ("groups.csv", "groups.parquet"):
+        lake.lakepin(*search, f"--output={tmp_path / name}")
+    texts = pyarrow.csv.ConvertOptions(column_types={"sum": "string", "least": "string"})
+    for found in [
+        pyarrow.csv.read_csv(tmp_path / "groups.csv", convert_options=texts),
+        pq.read_table(tmp_path / "groups.parquet"),
+        lakepin.Client(service.urls).table("robots.typed").aggregate(**request).to_arrow(),
+    ]:
+        for row, wanted in zip(found.to_pylist(), rows, strict=True):
+            assert row | {"sum": int(row["sum"])} == wanted
+
+
+def test_a_rate_may_be_written_with_case(service, table):
+    case = "{}(CASE WHEN few > 1 THEN {} ELSE {} END)".format
+    named = {"a": case("avg", 1, 0), "b": case("avg", "1.0", "0.0"), "c": case("sum", 1, 0)}
+    request = {"group_by": ["flag"], "aggregates": named}
+    check(database_of(table), "robots.typed", request, service.search(table, **request))
+    for sql in [case("avg", 10, 0), case("avg", 0, 1), case("max", 1, 0), case("sum", 1, "NULL")]:
+        with pytest.raises(Refused, match="is not supported"):
+            service.search(table, aggregates={"a": sql})
 
 
 def test_odd_floats_large_sums_new_columns_and_too_many_groups(lake, service):

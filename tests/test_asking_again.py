@@ -7,7 +7,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from changes import writer
-from harness import eventually, known_bug
+from harness import eventually
 
 import lakepin
 
@@ -53,7 +53,22 @@ def test_a_set_from_a_branch_is_mined_again_on_its_snapshot(lake, service, tmp_p
     assert again["id"].to_pylist() == [1, 2]
 
 
-@known_bug("B89")
+@pytest.mark.parametrize("is_moved", [False, True])
+def test_a_set_is_mined_again_by_its_kept_name_unless_that_has_moved(lake, service, is_moved):
+    table = indexed(lake, service, name := f"kept.mined_{is_moved}".lower())
+    handle = lakepin.Client(service.urls).table(name)
+    lake.lakepin("keep", name, "slips")
+    mined = handle.mine(filter="grasp = 'slip'", ref="slips")
+    if is_moved:
+        later = writer.append(table, pa.table({"id": [3], "grasp": ["slip"]}))
+        table.refresh().manage_snapshots().create_tag(later, "slips").commit()
+        service.catch_up(table)
+    else:
+        lake.lakepin("index", "alter", name, "--remove=grasp", "--wait")
+        eventually(lambda: "grasp" not in service.status(table)["index"]["filter"])
+    assert handle.mine(**mined.query).to_arrow()["id"].to_pylist() == [1]
+
+
 def test_a_kept_export_is_repeated_after_its_subquerys_column_is_removed(lake, service, tmp_path):
     indexed(lake, service, "kept.frames")
     labels, first = indexed(lake, service, "kept.labels"), tmp_path / "first.parquet"

@@ -124,14 +124,10 @@ def test_the_reference_mix_takes_three_waves_and_has_the_hits_of_warm_nodes(lake
         eventually(lambda url=url: is_served(url))
 
     def waves(number, request):
-        expected, taken = search(warm.urls[0], request)["hits"], []
-        # The runs differ only where a step stalled, or a node had yet to mount its share.
-        while len(taken) < 3 and min(taken, default=4) > 3:
-            answer = search(service.urls[number % len(service.urls)], request)
-            assert answer["hits"] == expected, request
-            taken.append(answer["explain"]["waves"])
+        answer = search(service.urls[number % len(service.urls)], request)
+        assert answer["hits"] == search(warm.urls[0], request)["hits"], request
         scans = sum(stage["name"] == "scan" for stage in answer["explain"]["stages"])
-        return min(taken), scans
+        return answer["explain"]["waves"], scans
 
     mix = queries("--count=100") + queries("--count=40", "--kind=typical-like", "--query-seed=2")
     taken = [waves(number, request) for number, request in enumerate(mix)]

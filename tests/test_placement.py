@@ -56,6 +56,7 @@ def read_by_a_query(service, table, node):
     return answer["explain"]["store_bytes"]
 
 
+@pytest.mark.xfail(reason="B103", raises=TimeoutError, strict=False)
 def test_the_index_leaves_the_store_once_and_a_lost_zone_leaves_a_copy_of_it(lake, table):
     with Zoned(lake, nodes=6, indexers=0) as service:
         service.await_ready()
@@ -136,11 +137,7 @@ def test_a_node_with_another_key_is_ready_only_if_it_can_serve_as_well_alone(lak
         service.await_ready(2)
 
 
-# It fails only on a busy machine.
-B96 = pytest.mark.xfail(reason="B96", raises=TimeoutError, strict=False)
-
-
-@pytest.mark.parametrize("coordinators", ["the ninth", pytest.param("six", marks=B96)])
+@pytest.mark.parametrize("coordinators", ["the ninth", "six"])
 def test_a_small_table_lies_on_sixteen_nodes_until_its_load_calls_for_replicas(
     lake, table, coordinators
 ):

@@ -72,21 +72,24 @@ def test_verify_passes_nothing_that_an_earlier_release_indexed_wrongly(lake, arc
     assert done.returncode and "no version" in done.stderr
 
 
-def test_verify_takes_no_cleaned_up_version_for_a_damaged_one(lake):
+@pytest.mark.parametrize("is_a_part", [False, True])
+def test_verify_takes_no_cleaned_up_version_for_a_damaged_one(lake, is_a_part):
     table = lake.create_table(TABLE, pa.table(ROWS))
     Service(lake, nodes=0, LAKEPIN_HOLD_SECONDS="1").index(table, *INDEX)
     old = set(index_objects(index_folder(lake, table)))
     lake.store(
         "faults", [{"fault": "stall", "stall_ms": 2000, "client": "slow", "key": "objects/"}]
     )
-    verify = lake.start("verify", [LAKEPIN, "verify", TABLE], AWS_ACCESS_KEY_ID="slow")
+    part = ["--part=1/1", f"--snapshot={table.metadata.current_snapshot_id}"] * is_a_part
+    verify = lake.start("verify", [LAKEPIN, "verify", TABLE, *part], AWS_ACCESS_KEY_ID="slow")
     eventually(lambda: lake.store_stats(client="slow", key="objects/")["requests"])
     verify.send_signal(signal.SIGSTOP)
     lake.lakepin("index", "alter", TABLE, "--metric=l2", "--wait")
     eventually(lambda: not any(path.exists() for path in old))
     lake.store("faults", [])
     verify.send_signal(signal.SIGCONT)
-    assert verify.wait(timeout=60) == 0
+    # The other parts may have checked the old version, so a part may ask to be run again.
+    assert verify.wait(timeout=60) in ([0, 1, 5] if is_a_part else [0])
 
 
 def add_a_column(table):

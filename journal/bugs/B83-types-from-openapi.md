@@ -4,6 +4,7 @@
 
 **Cause.** The Arrow body had no schema, which made every answer `unknown`. A row was an object without properties.
 
-**Fix.** The Arrow body is binary, and a row may have any columns.
+**Fix.** A row may have any columns, and a search names its Arrow form only in words. A first fix described that form as binary, and was not compiled.
+Every answer was then an object or a string, so `tsc` still refused `answer.hits`.
 
-**Test.** `test_generated_types_know_every_body_and_let_a_row_have_columns`.
+**Test.** `test_a_client_with_generated_types_compiles_and_runs`.

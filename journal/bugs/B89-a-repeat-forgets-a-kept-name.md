@@ -1,12 +1,12 @@
 # B89: a repeat does not use the kept name of a subquery's table
 
-**Found by** a model tester. It is open.
+**Found by** a model tester.
 
 **How it shows.** `lakepin search --keep NAME` exports with a subquery. An alter then removes one of the subquery's columns while that snapshot is still the head. The repeat is refused with
 "is not a filter column", although `--side-snapshot TABLE=NAME` still gives the rows. A subquery of the searched table fails in the same way, and an export without a subquery is repeated.
 
 **Cause.** A file records `side_snapshots` by id, and only a kept name keeps the index's definition. The request of a mined set names its own snapshot by id too (W103).
 
-**Fix.** None was tried. The file should record each name beside its id, and a repeat should use the name while it has not moved, as it does for the searched table.
+**Fix.** An answer's reading notes the refs that its query named. A request that sends it back reads a subquery's or a mined set's snapshot by such a name, as long as that still stands for it. So no client and no file had to change.
 
-**Test.** `test_a_kept_export_is_repeated_after_its_subquerys_column_is_removed` in `tests/test_asking_again.py` is expected to fail.
+**Tests.** `test_a_kept_export_is_repeated_after_its_subquerys_column_is_removed` and `test_a_set_is_mined_again_by_its_kept_name_unless_that_has_moved`.

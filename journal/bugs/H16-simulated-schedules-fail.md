@@ -156,3 +156,15 @@ That fell from 15 to 4 of 200 when rounds stopped trying nodes that had never ha
 **Tests.** In `crates/serving/tests/simulation`: `the_p99_is_within_its_bound_in_every_burst`, which is expected to fail, `no_query_fails_after_recovery`, `most_queries_are_answered_while_both_owners_of_a_segment_are_away`, `small_disks_keep_the_only_copy_of_a_segment`, `the_p99_is_within_its_bound_in_a_burst_of_costly_queries`, and `the_p99_after_recovery_is_within_its_bound`.
 In `crates/query`: `while_searches_fill_the_cores_calls_are_read_and_the_oldest_query_goes_next`.
 In `crates/serving/src`: two in `residency/plan.rs`, `nodes_that_were_cut_off_agree_on_who_reads_the_store_once_they_are_back` and `a_short_queue_before_a_lull_leaves_room_for_the_usual_load`.
+
+## Further policies that gained nothing
+
+These are simulated minutes on the cluster of seed 9845, without faults. With eight times the cores, a minute's worst p99 is still 274 ms on average, against 306. So most of it is the costly queries' own time, which only splitting a call among cores would cut.
+
+| Policy | Minutes with 3 s over 400 ms |
+|---|---|
+| As it is | 11 of 400 |
+| A node's expected delay falls three times as fast | 10 of 400 |
+| That, and a window four times as wide until it is congested | 7 of 400 |
+| Rounds leave a queue for a third of the margin | 14 of 200 |
+| Calls of costly queries go first, or last | 7 and 26 of 200 |

@@ -85,7 +85,7 @@ def test_the_index_advances_beside_a_writer_that_expires_all_but_the_head(
     service.index(table, *FRAME_INDEX)
     # No version is built before the next commit has come.
     own_lake.store(
-        "faults", [{"fault": "stall", "stall_ms": 1000, "client": "indexer", "key": "parquet$"}]
+        "faults", [{"fault": "stall", "stall_ms": 2000, "client": "indexer", "key": "parquet$"}]
     )
     counts, firsts = set(), itertools.count(10, 10)
 

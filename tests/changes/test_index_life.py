@@ -64,7 +64,8 @@ def test_an_altered_index_takes_over_although_each_commit_is_slow_to_index(own_s
     lake.lakepin("index", "alter", name, "--add-filter=video_uri")
 
     def has_taken_over():
-        writer.append(table, frames(0, 1))
+        # So large a file takes two reads, and with them longer than a handover allows.
+        writer.append(table, frames(0, 1500))
         time.sleep(1)
         return index_status(lake, table)["pending"] is None
 

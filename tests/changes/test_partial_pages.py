@@ -5,6 +5,7 @@ import pyarrow as pa
 import pytest
 from changes import writer
 from changes.checks import index_folder, index_objects
+from harness import eventually
 from harness.frames import vectors, walks
 
 UNCACHED = {"memory": "0", "disk": "0"}
@@ -18,6 +19,8 @@ def of_two_commits(service, first, second, *index):
     """A table, the index files of its second commit by size, and that commit's data file."""
     table = service.lake.create_table("robots.frames", first)
     service.index(table, *index)
+    # The first commit's directory must not count as the second's. A lone segment may get none.
+    eventually(lambda: service.status(table)["uncovered_segments"] <= 1)
     folder, files = index_folder(service.lake, table), writer.locations(table)
     before = index_objects(folder)
     writer.append(table, second)

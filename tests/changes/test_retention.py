@@ -106,6 +106,23 @@ def test_clean_up_leaves_what_the_retained_snapshots_need_and_no_more(own_servic
     assert len([path for path in (folder / "work").rglob("*") if path.is_file()]) < 5
 
 
+def test_a_large_clean_up_goes_in_tasks_and_shows_its_progress(own_service):
+    service = own_service(LAKEPIN_HOLD_SECONDS="2", **UNCACHED)
+    table = indexed_frames(service, rows=2000)
+    folder, strays = index_folder(service.lake, table), {f"{it:032x}" for it in range(1, 2501)}
+    service.lake.store("faults", [{"fault": "stall", "stall_ms": 8000, "methods": ["POST"]}])
+    service.indexers[0].terminate()
+    service.indexers[0].wait()
+    for name in strays:
+        (folder / "objects" / name).touch()
+    service.start_indexer(0)
+    assert eventually(lambda: index_status(service.lake, table)["cleaning"])[1] >= len(strays)
+    service.lake.store("faults", [])
+    eventually(lambda: not any((folder / "objects" / name).exists() for name in strays))
+    eventually(lambda: index_status(service.lake, table)["cleaning"] is None)
+    check(service, table)
+
+
 def test_cursors_on_a_busy_table_outlive_an_expiry_that_follows_compaction_at_once(own_service):
     service = own_service(LAKEPIN_COMMIT_GAP_MS="1000", **UNCACHED)
     table = indexed_frames(service)

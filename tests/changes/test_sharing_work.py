@@ -1,13 +1,16 @@
 """How several indexers share a table's tasks."""
 
 import re
+import time
 from collections.abc import Callable
 from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
-from changes.checks import index_status, refusal
+from changes import writer
+from changes.checks import index_folder, index_status, refusal
 from harness import Lake, Service, eventually
+from harness.known_bugs import known_bug
 from harness.processes import LAKEPIN
 
 FILES, FILE_ROWS = 4, 40_000
@@ -39,6 +42,64 @@ def test_tasks_that_the_store_failed_go_back_to_the_workers(own_lake: Lake) -> N
     eventually(lambda: progress()[0] >= others)
     so_far = f"gone through {others} of {FILES * FILE_ROWS} rows (75%)"
     eventually(lambda: so_far in refusal(service, table).message)
+
+
+def test_a_planner_with_less_memory_goes_on_with_a_first_indexing(own_lake: Lake) -> None:
+    service = Service(own_lake, nodes=0, indexers=0)
+    table = own_lake.create_table("robots.frames", pa.table({"id": pa.array([], pa.int64())}))
+    for first in range(0, 1_000_000, 125_000):
+        table.append(pa.table({"id": np.arange(first, first + 125_000)}))
+    held_up = next(iter(writer.locations(table))).rpartition("/")[2]
+    stall = {"fault": "stall", "stall_ms": 600_000, "client": "first", "key": held_up}
+    own_lake.store("faults", [stall])
+    own_lake.lakepin("index", "create", "robots.frames", "--filter=id")
+    indexer = [LAKEPIN, "indexer", "--least-table-rows=10000000000"]
+    planner = service.start("indexer-0", [*indexer, "--memory=1GiB"], AWS_ACCESS_KEY_ID="first")
+    eventually(lambda: (index_status(own_lake, table)["progress"] or [0])[0] == 500_000)
+    planner.kill()
+    service.start("indexer-1", [*indexer, "--memory=300MiB"])
+    eventually(lambda: index_status(own_lake, table)["state"] == "current")
+    assert index_status(own_lake, table)["segments"] == 2
+
+
+def test_an_idle_member_of_a_crowd_seldom_lists_between_two_steps(own_lake: Lake) -> None:
+    service = Service(own_lake, nodes=0, indexers=0)
+    table = own_lake.create_table("robots.frames", pa.table({"id": [1]}))
+    own_lake.lakepin("index", "create", "robots.frames", "--filter=id")
+    work = index_folder(own_lake, table) / "work" / "5"
+    work.mkdir(parents=True, exist_ok=True)
+    for number in range(3300):
+        (work / f"{number:032x}.{'worker' if number < 300 else 'done'}").touch()
+    (work / "planner").touch()
+    # It cannot take the lease, however late the signs of life come.
+    own_lake.store("faults", [{"fault": "forbidden", "methods": ["PUT"], "key": "/planner$"}])
+    service.start_indexer(0, AWS_ACCESS_KEY_ID="indexer")
+
+    def pages() -> int:
+        operations = own_lake.store_stats(client="^indexer$")["operations"]
+        return int(operations.get("List", {}).get("requests", 0))
+
+    eventually(lambda: pages() >= 4)
+    for _ in range(200):
+        (work / "planner").touch()
+        time.sleep(0.2)
+    # A listing has four pages. Alone, it would list once a second.
+    assert pages() <= 4 * 10
+
+
+@known_bug("H73")
+def test_an_indexer_sends_less_to_a_store_that_answers_too_late(own_lake: Lake) -> None:
+    table = own_lake.create_table("robots.frames", pa.table({"id": [0]}))
+    writer.commit(table, [writer.data_file(table, pa.table({"id": [it]})) for it in range(200)])
+    reads = {"client": "^indexer$", "key": "parquet$"}
+    own_lake.store("faults", [{"fault": "stall", "stall_ms": 6000, **reads}])
+    Service(own_lake, nodes=0, AWS_ACCESS_KEY_ID="indexer")
+    own_lake.lakepin("index", "create", "robots.frames", "--filter=id")
+    eventually(lambda: own_lake.store_stats(**reads)["requests"])
+    time.sleep(10)
+    own_lake.store("reset")
+    time.sleep(20)
+    assert own_lake.store_stats(**reads)["requests"] < 100
 
 
 def test_runs_over_many_random_keys_keep_to_the_indexers_memory(own_lake: Lake) -> None:

@@ -61,6 +61,16 @@ def test_every_reader_gets_the_whole_set_and_its_query_gives_it_again(
         handle.mine(window="2s")
 
 
+def test_the_examples_may_be_an_earlier_result_or_a_frame(handle, tmp_path):
+    failures = handle.search(filter=" OR ".join(FAILURES))
+    expected = handle.mine(**ASKED).to_list()
+    for like in (failures, failures.to_pandas(), failures.to_polars().select("frame_id")):
+        mined = handle.mine(**ASKED | {"like": like})
+        assert mined.to_list() == handle.mine(**mined.query).to_list() == expected
+        handle.export(tmp_path / "hits.parquet", like=like, limit=5)
+        handle.repeat(tmp_path / "hits.parquet", tmp_path / "again.parquet")
+
+
 def test_a_set_becomes_a_new_table_that_names_its_source(lake, service, table, handle):
     select = ["notes", "episode_id", "frame_id", "embedding"]
     mined = handle.mine(**ASKED, window=WINDOW, select=select)

@@ -4,22 +4,27 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.Arrays;
 import java.util.concurrent.Executors;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.apache.hadoop.conf.Configuration;
-import org.apache.iceberg.catalog.Namespace;
-import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.CatalogUtil;
+import org.apache.iceberg.catalog.*;
 import org.apache.iceberg.exceptions.*;
-import org.apache.iceberg.hadoop.HadoopCatalog;
 import org.apache.iceberg.rest.requests.*;
 import org.apache.iceberg.rest.responses.*;
 
-/** Iceberg's own REST handlers, over a folder of tables. Arguments: a port and a warehouse. */
+/** Iceberg's own REST handlers. Arguments: a port, and a catalog's properties as KEY=VALUE. */
 public class RestCatalog {
-  private static HadoopCatalog catalog;
+  private static Catalog catalog;
+  private static SupportsNamespaces namespaces;
 
   public static void main(String[] arguments) throws IOException {
-    catalog = new HadoopCatalog(new Configuration(), arguments[1]);
+    var pairs = Arrays.stream(arguments).skip(1).map(it -> it.split("=", 2));
+    var properties = pairs.collect(Collectors.toMap(it -> it[0], it -> it[1]));
+    catalog = CatalogUtil.buildIcebergCatalog("lake", properties, new Configuration());
+    namespaces = (SupportsNamespaces) catalog;
     var address = new InetSocketAddress("127.0.0.1", Integer.parseInt(arguments[0]));
     var server = HttpServer.create(address, 0);
     server.setExecutor(Executors.newFixedThreadPool(8));
@@ -52,37 +57,55 @@ public class RestCatalog {
     call.close();
   }
 
-  /** Routes `config` and `namespaces[/NAMESPACE[/tables[/TABLE]]]`. Others are ignored. */
+  /** Has the routes for namespaces and tables. Reports of metrics are ignored. */
   private static Object answer(HttpExchange call) throws IOException {
     String[] route = call.getRequestURI().getPath().substring("/v1/".length()).split("/");
     boolean isPost = call.getRequestMethod().equals("POST");
     if (route[0].equals("config")) {
       return ConfigResponse.builder().build();
     }
+    if (route[0].equals("tables")) {
+      CatalogHandlers.renameTable(catalog, body(call, RenameTableRequest.class));
+      return null;
+    }
     if (route.length == 1) {
       return isPost
-          ? CatalogHandlers.createNamespace(catalog, body(call, CreateNamespaceRequest.class))
-          : CatalogHandlers.listNamespaces(catalog, parentOf(call));
+          ? CatalogHandlers.createNamespace(namespaces, body(call, CreateNamespaceRequest.class))
+          : CatalogHandlers.listNamespaces(namespaces, parentOf(call));
     }
     var namespace = Namespace.of(route[1]);
     if (route.length == 2) {
-      return CatalogHandlers.loadNamespace(catalog, namespace);
+      return CatalogHandlers.loadNamespace(namespaces, namespace);
     }
     if (route[2].equals("views")) {
       throw new NoSuchTableException("there are no views");
     }
+    if (route[2].equals("register")) {
+      var request = body(call, RegisterTableRequest.class);
+      return CatalogHandlers.registerTable(catalog, namespace, request);
+    }
     if (route.length == 3) {
       return isPost
-          ? CatalogHandlers.createTable(catalog, namespace, body(call, CreateTableRequest.class))
+          ? create(namespace, body(call, CreateTableRequest.class))
           : CatalogHandlers.listTables(catalog, namespace);
     }
     var table = TableIdentifier.of(namespace, route[3]);
     if (route.length > 4) {
       return null;
     }
+    if (call.getRequestMethod().equals("DELETE")) {
+      CatalogHandlers.dropTable(catalog, table);
+      return null;
+    }
     return isPost
         ? CatalogHandlers.updateTable(catalog, table, body(call, UpdateTableRequest.class))
         : CatalogHandlers.loadTable(catalog, table);
+  }
+
+  private static Object create(Namespace namespace, CreateTableRequest request) {
+    return request.stageCreate()
+        ? CatalogHandlers.stageTableCreate(catalog, namespace, request)
+        : CatalogHandlers.createTable(catalog, namespace, request);
   }
 
   private static Namespace parentOf(HttpExchange call) {

@@ -39,19 +39,24 @@ def iceberg_jars():
     return ":".join(installed("spark/lib/*/site-packages/*/jars/iceberg-spark-*-3.5_2.12-*.jar"))
 
 
+def rest_server(folder, sources=(), jars=()):
+    """Compiles the REST catalog and other `sources` into `classes/`, and gives its command."""
+    (spark_jars,) = installed("spark/lib/*/site-packages/pyspark/jars")
+    (javac,) = installed("trino/lib/jvm/bin/javac")
+    class_path = ":".join([f"{folder}/classes", iceberg_jars(), *jars, f"{spark_jars}/*"])
+    compile_ = [javac, "-proc:none", "-cp", class_path, "-d", f"{folder}/classes"]
+    subprocess.run([*compile_, HERE / "RestCatalog.java", *sources], check=True)
+    java = [JAVA_HOME / "bin" / "java", *SHORT_LIVED, "-Dsun.net.httpserver.nodelay=true"]
+    return [*java, "-cp", class_path, "org.apache.iceberg.rest.RestCatalog"]
+
+
 @contextmanager
 def rest_lake(folder):
     """A `Lake` whose catalog is the REST one, with a namespace `robots`."""
-    (spark_jars,) = installed("spark/lib/*/site-packages/pyspark/jars")
-    (javac,) = installed("trino/lib/jvm/bin/javac")
-    class_path, port = f"{folder}/classes:{iceberg_jars()}:{spark_jars}/*", free_ports()
-    compile_ = [javac, "-proc:none", "-cp", class_path, "-d", f"{folder}/classes"]
-    subprocess.run([*compile_, HERE / "RestCatalog.java"], check=True)
-    java = [JAVA_HOME / "bin" / "java", *SHORT_LIVED, "-Dsun.net.httpserver.nodelay=true"]
-    java += ["-cp", class_path]
+    server, port = rest_server(folder), free_ports()
     uri, warehouse = f"http://127.0.0.1:{port}", f"file://{folder}/tables"
     with Processes(folder, {}) as catalog:
-        catalog.start("catalog", [*java, "org.apache.iceberg.rest.RestCatalog", port, warehouse])
+        catalog.start("catalog", [*server, port, "type=hadoop", f"warehouse={warehouse}"])
         eventually(lambda: requests.get(f"{uri}/v1/config"))
         with Lake(folder, catalog_uri=uri, warehouse=warehouse) as lake:
             lake.catalog.create_namespace("robots")

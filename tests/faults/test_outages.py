@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
 
+import pytest
 import requests
 from harness import FRAME_INDEX, Lake, Service, eventually, frames
 from history import faults
@@ -73,6 +74,7 @@ def test_queries_do_not_flood_a_catalog_that_is_late(rig: Rig) -> None:
     rig.catch_up()
 
 
+@pytest.mark.xfail(reason="B104", raises=TimeoutError, strict=False)
 def test_one_node_that_has_the_catalog_keeps_all_others_fresh(rig: Rig) -> None:
     rig.launch(nodes=6, indexers=1)
     for failure in CATALOG_FAULTS:

@@ -67,6 +67,10 @@ def address_of(lake, uri):
     lake.lakepin("index", "create", "robots.probe", "--filter=id", f"--catalog={uri}")
     properties = probe.refresh().properties
     catalog.drop_table("robots.probe")
+    return recorded_address(properties)
+
+
+def recorded_address(properties):
     if "lakepin.record" in properties:
         return json.loads(properties["lakepin.record"])[1]["binding"]["addresses"][0]
     return json.loads(properties["lakepin.head"])[1]["owner"]["catalog"]
@@ -77,6 +81,14 @@ def readdress(lake, old, uri):
     new = address_of(lake, uri)
     for path in lake.objects.rglob("*.json"):
         path.write_text(path.read_text().replace(old, new))
+
+
+def restore_at_own_address(lake, archive):
+    """At a new address, clean-up would spare every object."""
+    table = restore(lake, archive)
+    if archive.name > "format-4":
+        readdress(lake, recorded_address(table.properties), lake.catalog_uri)
+    return table.refresh()
 
 
 def resume(lake, history):

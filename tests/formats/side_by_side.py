@@ -170,7 +170,7 @@ def test_an_older_index_that_the_previous_release_has_rebuilt_serves_at_once(tmp
         choices += [{"ref": name} for name in table.refs() if not name.startswith("lakepin-")]
         request = {"text": {"query": "towels OR cup OR jam"}, "count": True}
         found = [service.search(table, **request, snapshot=choice) for choice in choices]
-        return [(it["hits"], it["count"], it["reading"]) for it in found]
+        return choices, [(it["hits"], it["count"], it["reading"]) for it in found]
 
     with Lake(tmp_path) as lake:
         table = restore(lake, archive)
@@ -180,9 +180,13 @@ def test_an_older_index_that_the_previous_release_has_rebuilt_serves_at_once(tmp
             if archive.parent.name == "directories":
                 eventually(lambda: old.status(table)["uncovered_segments"] == 0)
             stop(old.indexers[0])
-            before = answers(old)
+            choices, before = answers(old)
+        # A reading now also notes the ref that named its snapshot.
+        for choice, (*_, reading) in zip(choices, before, strict=True):
+            if "ref" in choice:
+                reading["text"].append({"field": -1, "by": f"ref {choice['ref']}"})
         new = Service(lake, nodes=1, indexers=0)
-        assert answers(new) == before
+        assert answers(new) == (choices, before)
         lake.lakepin("verify", TABLE)
         new.start_indexer(0)
         writer.append(table, live_rows(table)[:1].drop_columns(["_file", "_position"]))

@@ -16,10 +16,10 @@ import harness.lake
 import harness.service
 import pyarrow as pa
 import pytest
-from changes.catalogs import await_record, copy_catalog, stop
+from changes.catalogs import await_record, copy_catalog, point_at, stop
 from changes.checks import index_folder, index_status, refusal
 from formats.histories import MANY_COMMITS, commit, towels
-from harness import Lake, Service, eventually
+from harness import LAKEPIN, Lake, Service, eventually
 from harness.archives import TABLE, restore, save
 
 ARCHIVES = Path(__file__).absolute().parent / "tagged"
@@ -46,6 +46,25 @@ def test_tags_keep_a_definition_that_format_1_forgot_when_the_folder_is_lost(tmp
         service.restart_node(0)
         service.start_indexer(0)
         assert [towels(service, ref=tag) for tag in ("paper", "later")] == [1, 1]
+
+
+def test_a_command_finds_an_index_that_is_upgraded_between_two_of_its_reads(tmp_path):
+    with Lake(tmp_path) as lake:
+        table = restore(lake, ARCHIVES / "format-1.tar.gz")
+        old_metadata = table.metadata_location
+        stop(upgraded(lake, table).indexers[0])
+        file = next(lake.objects.rglob(f"{table.metadata.table_uuid}.json"))
+        new_registry = file.rename(tmp_path / "registry.json")
+        point_at(table, old_metadata)
+
+        registry = {"client": "slow", "key": file.name}
+        stall = registry | {"fault": "stall", "methods": ["GET"]}
+        later_reads = [stall | {"stall_ms": 0, "times": 1}, stall | {"stall_ms": 2000}]
+        lake.store("faults", json=later_reads)
+        status = lake.start("status", [LAKEPIN, "index", "status", TABLE], AWS_ACCESS_KEY_ID="slow")
+        eventually(lambda: lake.store_stats(**registry)["requests"])
+        new_registry.replace(file)
+        assert status.wait(timeout=120) == 0
 
 
 def with_lost_roots(lake, roots, metadata_files):

@@ -5,7 +5,6 @@ The archive is written with the release's own binary:
     PYTHONPATH=tests python tests/formats/test_kept_snapshots.py tests/formats/kept/format-N.tar.gz
 """
 
-import json
 import sys
 import tempfile
 from pathlib import Path
@@ -13,7 +12,7 @@ from pathlib import Path
 import pytest
 from changes.catalogs import await_a_look
 from changes.checks import index_folder
-from formats.histories import ARCHIVES, readdress, resume, serve
+from formats.histories import ARCHIVES, restore_at_own_address, resume, serve
 from harness import FRAME_INDEX, Lake, Oracle, Service, eventually, frames
 from harness.archives import TABLE, restore, save
 from harness.job import behind_rest
@@ -22,15 +21,8 @@ REQUEST = {"text": {"query": "cup"}, "filter": "model = 'v7'", "count": True}
 KEPT = sorted(Path(__file__).parent.glob("kept/*.tar.gz"))
 # The first of those, after release 0.4.0 has built it again.
 REBUILT = ARCHIVES / "rebuilt.tar.gz"
-
-
-def restore_at_own_address(lake, archive):
-    """An upgrade does not move the catalog. At a new address, clean-up would spare every object."""
-    table = restore(lake, archive)
-    if archive.name == "format-4.tar.gz":
-        address = json.loads(table.properties["lakepin.head"])[1]["owner"]["catalog"]
-        readdress(lake, address, lake.catalog_uri)
-    return table.refresh()
+# From format 5 on, `keep` gives each tag an endless age of its own.
+UNMARKED = [archive for archive in KEPT if archive.name < "format-5"]
 
 
 @pytest.mark.parametrize("archive", [*KEPT, REBUILT], ids=lambda p: p.name)
@@ -66,7 +58,7 @@ def test_kept_snapshots_outlive_an_upgrade(tmp_path, archive):
         eventually(lambda: sum(name.startswith("lakepin-") for name in table.refresh().refs()) == 1)
 
 
-@pytest.mark.parametrize("archive", KEPT, ids=lambda p: p.name)
+@pytest.mark.parametrize("archive", UNMARKED, ids=lambda p: p.name)
 def test_no_kept_tag_takes_on_a_later_maximum_age_of_the_table(tmp_path, archive):
     with Lake(tmp_path) as lake:
         table = restore_at_own_address(lake, archive)

@@ -38,8 +38,8 @@ def wait_until_covered(service, table):
     eventually(lambda: service.status(table)["uncovered_segments"] == 0)
 
 
-def check_directories(service, table):
-    oracle = Oracle(table.scan("frame_id IS NOT NULL").to_arrow())
+def check_directories(service, table, oracle=None):
+    oracle = oracle or Oracle(table.scan("frame_id IS NOT NULL").to_arrow())
 
     def explain(request):
         answer = service.search(table, explain=True, **request)

@@ -8,7 +8,10 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::RwLock;
 
-use crate::{ObjectId, Wave};
+use crate::ObjectId;
+
+/// Ranges to fetch side by side, in the order of their objects.
+pub type Wave = Vec<(ObjectId, Range<u64>)>;
 
 /// Names a value in memory: an object, or something derived from objects, and a place in it.
 pub type CacheKey = (ObjectId, u64);
@@ -71,7 +74,7 @@ impl Cache for NoCache {
 #[derive(Default)]
 pub struct UnboundedCache {
     /// The values, each with its weight.
-    pub memory: RwLock<foldhash::HashMap<CacheKey, (Value, usize)>>,
+    pub memory: RwLock<foldhash::HashMap<CacheKey, (CachedValue, usize)>>,
     /// The objects.
     pub disk: RwLock<foldhash::HashMap<ObjectId, Bytes>>,
     /// What it says of its disk.
@@ -80,7 +83,7 @@ pub struct UnboundedCache {
     pub is_slow: bool,
 }
 
-type Value = Arc<dyn Any + Send + Sync>;
+type CachedValue = Arc<dyn Any + Send + Sync>;
 
 impl UnboundedCache {
     /// The memory that its values take, in bytes.
@@ -95,11 +98,11 @@ impl UnboundedCache {
 }
 
 impl Cache for UnboundedCache {
-    fn value(&self, key: CacheKey) -> Option<Value> {
+    fn value(&self, key: CacheKey) -> Option<CachedValue> {
         self.memory.read().get(&key).map(|(value, _)| value.clone())
     }
 
-    fn keep_value(&self, key: CacheKey, value: Value, bytes: usize) {
+    fn keep_value(&self, key: CacheKey, value: CachedValue, bytes: usize) {
         self.memory.write().insert(key, (value, bytes));
     }
 

@@ -7,20 +7,21 @@
 //! reads of a cold one can be counted.
 
 mod cache;
+mod encoding;
 mod format;
 mod join;
 mod object;
 mod patience;
 mod reads;
+pub mod varint;
 
-pub use cache::{Cache, CacheKey, NoCache, UnboundedCache, Weight};
+pub use cache::{Cache, CacheKey, NoCache, UnboundedCache, Wave, Weight};
+pub use encoding::{from_bytes, take_from_bytes, to_bytes, to_bytes_in};
 pub use format::{FORMAT_VERSION, ObjectKind};
 pub use join::Joining;
-pub use object::{
-    Block, ObjectId, ObjectRef, ObjectWriter, from_bytes, take_from_bytes, to_bytes, to_bytes_in,
-};
+pub use object::{Block, ObjectId, ObjectRef, ObjectWriter};
 pub use patience::{ITEM_STEPS, Patience, between_steps, go_on};
-pub use reads::{Reads, Stored, Wave, all, run_in_memory};
+pub use reads::{Reads, StoredInput, all, run_in_memory};
 
 /// Why a computation over blocks has no result.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]

@@ -13,13 +13,12 @@ use parking_lot::{Mutex, RwLock};
 
 use crate::format::{ObjectKind, parse_header_payload};
 use crate::patience::{ITEM_STEPS, go_on};
-use crate::{Block, Cache, CacheKey, Error, Joining, NoCache, ObjectId, ObjectRef, Result, Weight};
+use crate::{
+    Block, Cache, CacheKey, Error, Joining, NoCache, ObjectId, ObjectRef, Result, Wave, Weight,
+};
 
 /// A read from the page cache costs as much as copying this much more.
 const READ_COST_BYTES: u64 = 8 << 10;
-
-/// Ranges to fetch side by side, in the order of their objects.
-pub type Wave = Vec<(ObjectId, Range<u64>)>;
 
 /// Hands out the blocks that need no wait, and remembers the others for the next wave.
 ///
@@ -276,9 +275,9 @@ impl Reads {
 /// An input of [`Reads::memo`] that was read from an immutable object: where it is stored, and the
 /// value. Only the place is hashed.
 #[derive(Clone, Copy)]
-pub struct Stored<P, T>(pub P, pub T);
+pub struct StoredInput<P, T>(pub P, pub T);
 
-impl<P: Hash, T> Hash for Stored<P, T> {
+impl<P: Hash, T> Hash for StoredInput<P, T> {
     fn hash<H: Hasher>(&self, state: &mut H) {
         self.0.hash(state);
     }

@@ -9,9 +9,9 @@ use arrow::datatypes::{DataType, Field};
 use clap::Parser;
 use itertools::Itertools;
 use lakepin_blocks::{ObjectId, ObjectWriter, Reads};
-use lakepin_cells::{Matches, Member, Shard, Source, Stripe, Trainer, Tree, write_shards};
-use lakepin_nearest::{Census, Probe, Rule, Tier};
-use lakepin_sandbox::world::{Vectors, World};
+use lakepin_cells::{IncomingEntries, Matches, Member, Shard, Stripe, Trainer, Tree, write_shards};
+use lakepin_nearest::{Census, MarkProbe, Rule, Tier};
+use lakepin_sandbox::world::{VectorModel, World};
 use lakepin_segment::RowSet;
 use lakepin_segment::vector::{Approximate, CellId, Metric, Request, VectorBuilder, VectorPart};
 use rayon::prelude::*;
@@ -38,7 +38,7 @@ struct Options {
     #[arg(long, default_value_t = 256)]
     dimensions: usize,
     #[arg(long, default_value = "gaussian")]
-    vectors: Vectors,
+    vectors: VectorModel,
     /// So many robots send their frames in turn
     #[arg(long, default_value = "1")]
     streams: NonZeroU64,
@@ -139,8 +139,14 @@ fn probe(options: &Options, world: &World, segments: &[Built], tree: &Tree, shar
             let direction = bearings.unwrap().from_cell.direction;
             let shares = stripe.census().first_shares(&Rule::USUAL).map(|share| depth * share);
             let Rule { least_agreement, margin, .. } = Rule::USUAL;
-            let probes =
-                [Probe { direction, shares, least_agreement, echo: 0.0, most: usize::MAX, margin }];
+            let probes = [MarkProbe {
+                direction,
+                shares,
+                least_agreement,
+                echo: 0.0,
+                most: usize::MAX,
+                margin,
+            }];
             let (probed, seconds) =
                 timed(|| stripe.probe(&request, &matches, &probes).unwrap().remove(0));
             let alike = events.iter().filter(|it| it.0 == kind && it.1 != cell).collect_vec();
@@ -193,14 +199,18 @@ fn main() {
         }
         trainer.finish(rows, 1).unwrap()
     });
-    let enter = |it: &Built| Source::of_part(&tree, it.object, &it.part);
+    let enter = |it: &Built| IncomingEntries::of_part(&tree, it.object, &it.part);
     let (sources, entering) = timed(|| segments.iter().map(enter).collect_vec());
-    let mark = |(source, it): (Source, &Built)| source.with_marks(&reads, &tree, &it.part).unwrap();
+    let mark = |(source, it): (IncomingEntries, &Built)| {
+        source.with_marks(&reads, &tree, &it.part).unwrap()
+    };
     let (sources, marking) = timed(|| sources.into_iter().zip(&segments).map(mark).collect_vec());
-    let write = |sources: &[Source]| write_shards(&tree, sources, 1, 0..1).unwrap().remove(0);
+    let write =
+        |sources: &[IncomingEntries]| write_shards(&tree, sources, 1, 0..1).unwrap().remove(0);
     let ((object, bytes), writing) = timed(move || write(&sources));
     reads.supply(object.id, 0, bytes);
-    let (_, merging) = timed(|| write(&[Source::of_shard(&reads, object, |_| true).unwrap()]));
+    let (_, merging) =
+        timed(|| write(&[IncomingEntries::of_shard(&reads, object, |_| true).unwrap()]));
     let [training, entering, marking, writing, merging] =
         [training, entering, marking, writing, merging].map(|seconds| seconds * 1e9 / rows as f64);
     println!(

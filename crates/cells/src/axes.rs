@@ -11,7 +11,7 @@ use lakepin_segment::vectorised;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-use crate::space::direction;
+use crate::direction::direction;
 
 /// A head has the first of these lengths that holds this share of the variance, and is at most half of all.
 const HEADS: [usize; 2] = [256, 512];

@@ -6,9 +6,10 @@ use lakepin_segment::vector::kernels::dot;
 use lakepin_segment::vector::residual;
 
 use crate::axes::add;
+use crate::census::reach;
 use crate::codes::Anchor;
+use crate::direction::direction;
 use crate::matching::Matches;
-use crate::space::direction;
 use crate::stripe::Stripe;
 use crate::tree::Tree;
 
@@ -20,6 +21,8 @@ const NEAR_GROUPS: usize = 3;
 const NEAR_ENTRIES: usize = 256;
 /// A query within this share of the rows' distance from the table's centre is much like all others there.
 const CENTRAL: f64 = 0.5;
+/// The nearest of many unrelated cells and groups leave more than these shares of a query's residual from the centre.
+const SCENELESS: (f64, f64) = (0.75, 0.9);
 
 impl Stripe<'_> {
     /// Where to probe for a `rotated` query, unless some entries have no marks. It may know its `background`.
@@ -37,7 +40,7 @@ impl Stripe<'_> {
         let group = near.first().map_or_else(|| vec![0.0; point.len()], |it| it.1.point.clone());
         let length = |values: &Vec<f32>| dot(values, values).sqrt();
         let from_centre = residual(rotated, &space.centre);
-        let reach_of_cells = length(&from_centre).min(space.unit);
+        let centre_length = length(&from_centre);
         let from_group = residual(rotated, &space.rotated(group.clone()));
         let from_group =
             std::cmp::min_by(from_group, from_centre, |a, b| length(a).total_cmp(&length(b)));
@@ -53,15 +56,29 @@ impl Stripe<'_> {
         let largest = self.lists().max_by_key(|lists| lists.count(Tier::Bulk));
         let entries: u64 = self.members.iter().map(|it| u64::from(it.shard.entries())).sum();
         let [residual_length, group_length] = [&from_cell, &from_group].map(length);
+        // Under dot, a short query has the same hits as one of the rows' length.
+        let row_length = length(&space.centre).hypot(space.unit);
+        let scale =
+            space.axis().map_or(1.0, |_| (dot(rotated, rotated).sqrt() / row_length).min(1.0));
+        let is_remote =
+            residual_length > centre_length.min(scale * space.unit) || length(&point) < CENTRAL;
+        let whitened = whitening.whiten(&from_group, space.unit);
         Some(Bearings {
             census: self.census(),
-            reach: largest.map(|lists| self.reach(lists, Tier::Bulk)).unwrap_or_default(),
-            matching_share: matches.iter().map(|it| it.count as f32).sum::<f32>()
+            floors: marking.floors,
+            reach: largest
+                .map(|it| reach(it, Tier::Bulk, self.most_marks(Tier::Bulk)))
+                .unwrap_or_default(),
+            matching_share: matches.iter().map(|it| it.count() as f32).sum::<f32>()
                 / entries.max(1) as f32,
-            is_remote: residual_length > reach_of_cells || length(&point) < CENTRAL,
+            is_remote,
+            lacks_scene: is_remote
+                || residual_length > SCENELESS.0 * centre_length
+                    && group_length > SCENELESS.1 * centre_length,
+            whitened_length: length(&whitened) as f32,
             of_product: seed(whitening.colour(&direction(&from_group), 1.0)),
             from_cell: seed(whitening.whiten(&from_cell, space.unit)),
-            from_group: seed(whitening.whiten(&from_group, space.unit)),
+            from_group: seed(whitened),
             residual_length,
             group_length,
             from_centre: length(&point) * space.unit,

@@ -1,12 +1,12 @@
 //! How many marks a stripe has, and how much of each shard a probe reads.
 
-use lakepin_nearest::{Census, PROBED_POWER, Reach, Tier};
+use lakepin_nearest::{Census, PROBED_POWER, Tier, TierReach};
 
-use crate::marks::Lists;
+use crate::marks::MarkLists;
 use crate::stripe::Stripe;
 
 impl Stripe<'_> {
-    pub(crate) fn lists(&self) -> impl Iterator<Item = &Lists> {
+    pub(crate) fn lists(&self) -> impl Iterator<Item = &MarkLists> {
         self.members.iter().filter_map(|member| member.shard.marks())
     }
 
@@ -23,11 +23,15 @@ impl Stripe<'_> {
         of_shards.sum()
     }
 
-    /// The reach into a tier of some of its `lists`. A smaller shard's keys have fewer bits, so it takes a
-    /// greater share to give its marks the same chance.
-    pub(crate) fn reach(&self, lists: &Lists, tier: Tier) -> Reach {
-        let largest = self.lists().map(|it| it.count(tier)).fold(1, u32::max);
-        let smaller = largest as f32 / lists.count(tier).max(1) as f32;
-        Reach::new(lists.key_bits(tier), smaller.powf(PROBED_POWER))
+    /// How many marks of a `tier` its largest shard has.
+    pub(crate) fn most_marks(&self, tier: Tier) -> u32 {
+        self.lists().map(|it| it.count(tier)).fold(1, u32::max)
     }
+}
+
+/// The reach into a `tier` of some `lists`, of which the stripe's `largest` shard has so many marks. A smaller
+/// shard's keys have fewer bits, so it takes a greater share to give its marks the same chance.
+pub(crate) fn reach(lists: &MarkLists, tier: Tier, largest: u32) -> TierReach {
+    let smaller = largest as f32 / lists.count(tier).max(1) as f32;
+    TierReach::new(lists.key_bits(tier), smaller.powf(PROBED_POWER))
 }

@@ -12,10 +12,14 @@ use std::f32::consts::FRAC_2_PI;
 
 use bytemuck::{Pod, Zeroable, bytes_of, pod_read_unaligned};
 use itertools::izip;
-use lakepin_segment::vector::kernels::{Rows, dot, masked_sums, quantise};
+use lakepin_segment::vector::kernels::{FlatRows, dot, masked_sums, quantise};
 use lakepin_segment::vectorised;
 
-use crate::lanes::Ends;
+/// So many codes are read at a time.
+pub const LANES: usize = 16;
+
+/// The last four words of 16 codes, word by word.
+pub type Ends = [[u32; LANES]; 4];
 
 /// A second layer makes two bits of each value. On a bell curve, the best such code splits
 /// the magnitudes at this many deviations, and gives the second bit this weight beside the first.
@@ -114,7 +118,7 @@ pub fn code_bytes<T>(width: usize) -> usize {
 /// One layer of some codes.
 #[derive(Clone, Copy)]
 pub struct Layer<'a> {
-    pub rows: Rows<'a>,
+    pub rows: FlatRows<'a>,
     /// How many each has.
     pub signs: usize,
 }
@@ -123,7 +127,7 @@ impl<'a> Layer<'a> {
     /// So many `codes` that end in a `T`.
     pub fn new<T>(bytes: &'a [u8], codes: u32) -> Self {
         let stride = bytes.len() / codes.max(1) as usize;
-        Self { rows: Rows { bytes, stride }, signs: 8 * stride.saturating_sub(size_of::<T>()) }
+        Self { rows: FlatRows { bytes, stride }, signs: 8 * stride.saturating_sub(size_of::<T>()) }
     }
 
     /// Whether it is so many whole `codes`, whose signs fit a space of this `width`.

@@ -9,7 +9,8 @@ use itertools::{Either, Itertools};
 use lakepin_blocks::Weight;
 use lakepin_segment::{Set, vectorised};
 
-use crate::probe::ones;
+use crate::lanes::probe::ones;
+use crate::ranks::last_places;
 
 /// A set that has at most one in so many entries is smaller as a list.
 const LISTED_FROM_ONE_IN: usize = 32;
@@ -37,32 +38,32 @@ vectorised! {
 
 /// The entries that are in all of some sets. With no set, those are all entries.
 #[derive(Clone, Default)]
-pub struct Entries(Vec<Kept>);
+pub struct MatchingEntries(Vec<KeptEntries>);
 
 #[derive(Clone)]
-enum Kept {
+enum KeptEntries {
     Bits(Arc<Bitmap>),
     /// In ascending order.
     List(Arc<[u32]>),
 }
 
-impl Weight for Entries {
+impl Weight for MatchingEntries {
     fn weight(&self) -> usize {
-        let weight = |set: &Kept| match set {
-            Kept::Bits(bits) => bits.words.weight(),
-            Kept::List(list) => size_of_val(&list[..]),
+        let weight = |set: &KeptEntries| match set {
+            KeptEntries::Bits(bits) => bits.words.weight(),
+            KeptEntries::List(list) => size_of_val(&list[..]),
         };
         self.0.iter().map(weight).sum()
     }
 }
 
-impl From<Bitmap> for Entries {
+impl From<Bitmap> for MatchingEntries {
     fn from(bits: Bitmap) -> Self {
-        Self(vec![Kept::Bits(bits.into())])
+        Self(vec![KeptEntries::Bits(bits.into())])
     }
 }
 
-impl Entries {
+impl MatchingEntries {
     pub const ALL: Self = Self(Vec::new());
 
     /// The set of `bits`, in the form that takes less memory.
@@ -72,27 +73,49 @@ impl Entries {
         }
         let words = (0..).step_by(64).zip(bits.words);
         let list = words.flat_map(|(first, word)| ones(word).map(move |bit| first + bit as u32));
-        Self(vec![Kept::List(list.collect())])
+        Self(vec![KeptEntries::List(list.collect())])
     }
 
     /// The memory that working them out reads.
     pub fn work_bytes(&self) -> usize {
-        if let [Kept::Bits(_)] = &self.0[..] { 0 } else { self.weight() }
+        if let [KeptEntries::Bits(_)] = &self.0[..] { 0 } else { self.weight() }
+    }
+
+    /// Whether they hold each of some `entries`. For a few, that takes less than working them out.
+    pub fn contain_each(&self, entries: &[u32]) -> Vec<bool> {
+        let mut held = vec![true; entries.len()];
+        for set in &self.0 {
+            let asked = held.iter_mut().zip(entries);
+            match set {
+                KeptEntries::Bits(bits) => {
+                    asked.for_each(|(held, it)| *held &= has_bit(&bits.words, *it))
+                }
+                KeptEntries::List(list) => (asked.zip(last_places(list, entries)))
+                    .for_each(|((held, it), place)| *held &= list.get(place as usize) == Some(it)),
+            }
+        }
+        held
     }
 
     /// Works them out, unless they are all.
     pub fn bitmap(&self) -> Option<Arc<Bitmap>> {
-        if let [Kept::Bits(only)] = &self.0[..] {
+        if let [KeptEntries::Bits(only)] = &self.0[..] {
             return Some(only.clone());
         }
         let (mut dense, lists): (Vec<_>, Vec<_>) = self.0.iter().partition_map(|set| match set {
-            Kept::Bits(bits) => Either::Left(&bits.words[..]),
-            Kept::List(list) => Either::Right(list),
+            KeptEntries::Bits(bits) => Either::Left(&bits.words[..]),
+            KeptEntries::List(list) => Either::Right(list),
         });
         let listed = lists.into_iter().map(|list| words_of(list)).collect_vec();
         dense.extend(listed.iter().map(Vec::as_slice));
         (!dense.is_empty()).then(|| intersection(&dense).into())
     }
+}
+
+/// Whether the bit of an `entry` is set in some `words`.
+#[inline(always)]
+pub fn has_bit(words: &[u64], entry: u32) -> bool {
+    words.get(entry as usize / 64).is_some_and(|word| word >> (entry % 64) & 1 == 1)
 }
 
 fn words_of(list: &[u32]) -> Vec<u64> {
@@ -124,7 +147,7 @@ vectorised! {
     }
 }
 
-impl Set for Entries {
+impl Set for MatchingEntries {
     fn in_all(sets: Vec<Self>) -> Self {
         Self(sets.into_iter().flat_map(|set| set.0).collect())
     }
@@ -154,20 +177,20 @@ mod tests {
 
     const ENTRIES: u32 = 40_000;
 
-    fn random_set(rng: &mut Rng, depth: u32) -> (Entries, BTreeSet<u32>) {
+    fn random_set(rng: &mut Rng, depth: u32) -> (MatchingEntries, BTreeSet<u32>) {
         if depth == 0 || rng.u8(..4) == 0 {
             let (end, count) = (rng.u32(1..ENTRIES), *rng.choice(&[0, 3, 900, 30_000]).unwrap());
             let set: BTreeSet<_> = (0..count).map(|_| rng.u32(..end)).collect();
             let words = RowSet::from_sorted(set.iter().copied()).to_words(end);
-            return (Entries::compact(Bitmap::new(words)), set);
+            return (MatchingEntries::compact(Bitmap::new(words)), set);
         }
         let (sets, plain): (Vec<_>, Vec<_>) =
             (0..rng.u8(..4)).map(|_| random_set(rng, depth - 1)).unzip();
         match rng.bool() {
-            true => (Entries::in_any(sets), plain.into_iter().flatten().collect()),
+            true => (MatchingEntries::in_any(sets), plain.into_iter().flatten().collect()),
             false => {
                 let in_all = |entry: &u32| plain.iter().all(|set| set.contains(entry));
-                (Entries::in_all(sets), (0..ENTRIES).filter(in_all).collect())
+                (MatchingEntries::in_all(sets), (0..ENTRIES).filter(in_all).collect())
             }
         }
     }
@@ -177,6 +200,10 @@ mod tests {
         let rng = &mut Rng::with_seed(1);
         for _ in 0..100 {
             let (set, plain) = random_set(rng, 2);
+            let asked = (0..ENTRIES).step_by(7).chain(plain.iter().copied().take(50)).collect_vec();
+            assert!(
+                set.contain_each(&asked).into_iter().eq(asked.iter().map(|it| plain.contains(it)))
+            );
             let Some(bits) = set.bitmap() else {
                 assert_eq!(plain.len() as u32, ENTRIES);
                 continue;

@@ -13,12 +13,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::codes::{First, end_of};
 use crate::training::{
-    ENTRIES_A_GROUP, POINTS_A_GROUP, ROUNDS, Trainer, next_means, usual_and_outlying,
+    ENTRIES_A_GROUP, INERTIA, POINTS_A_GROUP, ROUNDS, Trainer, next_means, usual_and_outlying,
 };
-use crate::tree::{Coded, Groups, Mean, Points, Tree};
+use crate::tree::{Coded, Mean, Points, RegionGroups, Tree};
 
 /// Each part reports about so many of its points' offsets.
 const REPORTED_OFFSETS: usize = 4096;
+/// The means have settled by the last round, whose few points would otherwise leave them noisy.
+const LAST_INERTIA: f32 = 6.0;
 
 /// How a tree is to grow.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -123,8 +125,11 @@ impl Growth {
         };
         let mut means = (part as u32..groups.len()).step_by(self.parts).map(decoded).collect_vec();
         if !places.is_empty() {
-            let room = if round + 1 < Self::ROUNDS { self.groups.div_ceil(self.parts) } else { 0 };
-            means = next_means(&means, &point, &homes.collect_vec(), &offsets, room);
+            let pace = match round + 1 < Self::ROUNDS {
+                true => (self.groups.div_ceil(self.parts), INERTIA),
+                false => (0, LAST_INERTIA),
+            };
+            means = next_means(&means, &point, &homes.collect_vec(), &offsets, pace);
         }
         let moved = Moved {
             coded: Coded::new(&groups.regions, &means, space.head(), space.axis()),
@@ -142,7 +147,7 @@ impl Tree {
         let parts: Vec<Moved> = blocks.into_iter().map(|it| from_bytes(&it)).try_collect()?;
         let mut offsets = parts.iter().flat_map(|part| &part.offsets).copied().collect_vec();
         let lots = parts.into_iter().map(|part| part.coded).collect_vec();
-        self.groups = Groups::new(self.groups.regions, &lots, self.stripes).0;
+        self.groups = RegionGroups::new(self.groups.regions, &lots, self.stripes).0;
         if !offsets.is_empty() {
             let [usual, outlying] = usual_and_outlying(&mut offsets);
             let factor = (usual / self.habits.usual_offset.max(f32::MIN_POSITIVE)).sqrt();
@@ -209,17 +214,6 @@ mod tests {
 
     #[test]
     fn a_tree_that_grew_in_parts_fits_about_as_well_as_one_that_was_trained_whole() {
-        assert_misfit_under(1.06);
-    }
-
-    /// Known bug B92.
-    #[test]
-    #[should_panic(expected = "after < bound")]
-    fn it_fits_within_a_twentieth() {
-        assert_misfit_under(1.05);
-    }
-
-    fn assert_misfit_under(bound: f64) {
         let rng = &mut Rng::with_seed(1);
         let segments = (0..SEGMENTS).map(|_| segment(rng)).collect_vec();
         let misfit = |tree: &Tree| -> f64 {
@@ -239,7 +233,7 @@ mod tests {
             println!(
                 "{metric}: squared offsets are {before:.3} and then {after:.3} times the whole tree's"
             );
-            assert!(before > 1.8 && after < bound);
+            assert!(before > 1.8 && after < 1.05);
         }
     }
 }

@@ -3,7 +3,7 @@
 //! One [`Tree`] divides the space into *regions*, and those into *groups*. A [`Trainer`] finds it in a
 //! sample of cells. Every cell of every covered segment is an *entry* of its nearest group, whenever
 //! it arrived. A [`Shard`] holds some segments' entries for a range of groups, with the sets of those
-//! that hold each term and label. It is written from [`Source`]s, which are segments or other shards.
+//! that hold each term and label. It is written from [`IncomingEntries`]s, which are segments or other shards.
 //! It also holds the *marks* of their stretches. The sets of columns that are added later lie in a
 //! [`ShardSupplement`].
 //!
@@ -17,8 +17,10 @@ mod bearings;
 mod candidates;
 mod census;
 mod codes;
+mod direction;
 mod entries;
 mod growth;
+mod inquiries;
 mod labels;
 mod lanes;
 mod marks;
@@ -26,8 +28,8 @@ mod matching;
 mod meter;
 mod outliers;
 mod picks;
-mod probe;
 mod ranking;
+mod ranks;
 mod scan;
 mod search;
 mod set_store;
@@ -39,6 +41,7 @@ mod space;
 mod stripe;
 mod supplement;
 mod supplement_writer;
+mod surrounding;
 mod training;
 mod tree;
 mod wide;
@@ -47,9 +50,9 @@ mod writer;
 pub use growth::{Gatherer, Growth};
 pub use marks::Unfiled;
 pub use matching::{CellSearch, Matches};
-pub use meter::{Meter, Stage};
+pub use meter::{WorkKind, WorkMeter};
 pub use shard::Shard;
-pub use source::Source;
+pub use source::IncomingEntries;
 pub use stripe::{Member, Stripe};
 pub use supplement::ShardSupplement;
 pub use supplement_writer::{CellSets, SupplementWriter};

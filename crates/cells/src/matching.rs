@@ -1,6 +1,6 @@
 //! Which entries of a shard may hold a row that a query matches.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use itertools::Itertools;
 use lakepin_blocks::{Reads, Result, Weight, all};
@@ -11,9 +11,9 @@ use lakepin_segment::vector::Request;
 use lakepin_segment::{RowSet, Set};
 use serde::{Deserialize, Serialize};
 
-use crate::entries::{Bitmap, Entries};
+use crate::entries::{Bitmap, MatchingEntries, has_bit};
 use crate::set_store::SetStore;
-use crate::sets::{Kind, Stored};
+use crate::sets::{SetKind, StoredSet};
 use crate::shard::Shard;
 use crate::supplement::ShardSupplement;
 
@@ -39,69 +39,86 @@ pub struct CellSearch {
 
 /// The entries of one shard that may hold a match.
 pub struct Matches {
-    /// Absent if all may.
-    bits: Option<Arc<Bitmap>>,
-    pub(crate) count: u32,
+    sets: MatchingEntries,
+    /// What those have in common, once it is needed. It is absent if all entries may match.
+    bits: OnceLock<Option<Arc<Bitmap>>>,
+    /// How many entries the shard has.
+    all: u32,
     /// The share of the rows of such a cell that is likely to match.
     pub(crate) row_share: f32,
-    /// The memory that was read to find them.
-    pub(crate) work_bytes: usize,
 }
 
 impl Matches {
     /// These `entries` of `shard`.
     pub fn new(shard: &Shard, entries: &RowSet, row_share: f32) -> Self {
-        Self::of(shard, &shard.bitmap(entries.to_words(shard.entries())).into(), row_share)
+        Self::of(shard, shard.bitmap(entries.to_words(shard.entries())).into(), row_share)
     }
 
-    fn of(shard: &Shard, entries: &Entries, row_share: f32) -> Self {
-        let bits = entries.bitmap().filter(|bits| bits.count < shard.entries());
-        Self {
-            count: bits.as_ref().map_or(shard.entries(), |bits| bits.count),
-            bits,
-            row_share,
-            work_bytes: entries.work_bytes(),
-        }
+    fn of(shard: &Shard, sets: MatchingEntries, row_share: f32) -> Self {
+        Self { sets, bits: OnceLock::new(), all: shard.entries(), row_share }
     }
 
+    fn bits(&self) -> Option<&Bitmap> {
+        let bits = || self.sets.bitmap().filter(|bits| bits.count < self.all);
+        self.bits.get_or_init(bits).as_deref()
+    }
+
+    pub(crate) fn count(&self) -> u32 {
+        self.bits().map_or(self.all, |bits| bits.count)
+    }
+
+    /// The memory that is read to count them.
+    pub(crate) fn work_bytes(&self) -> usize {
+        self.sets.work_bytes()
+    }
+
+    /// A test for whether they hold an entry.
     #[inline]
-    pub(crate) fn contains(&self, entry: u32) -> bool {
-        let has_bit = |word: &u64| word >> (entry % 64) & 1 == 1;
-        self.words().is_none_or(|words| words.get(entry as usize / 64).is_some_and(has_bit))
+    pub(crate) fn test(&self) -> impl Fn(u32) -> bool {
+        let words = self.words();
+        move |entry| words.is_none_or(|words| has_bit(words, entry))
+    }
+
+    /// Whether they hold each of a few `entries`.
+    pub(crate) fn contain_each(&self, entries: &[u32]) -> Vec<bool> {
+        self.sets.contain_each(entries)
     }
 
     /// A bit for each, unless all entries may match. Words that it lacks at its end are zero.
     pub(crate) fn words(&self) -> Option<&[u64]> {
-        self.bits.as_ref().map(|bits| &bits.words[..])
+        self.bits().map(|bits| &bits.words[..])
     }
 }
 
 /// The entries that may pass a test or hold a term, and the share of the rows of such a cell that do.
 #[derive(Clone)]
-struct Holders {
-    entries: Entries,
+struct HoldingEntries {
+    entries: MatchingEntries,
     row_share: f32,
 }
 
-impl Holders {
-    const ALL: Self = Self { entries: Entries::ALL, row_share: 1.0 };
+impl HoldingEntries {
+    const ALL: Self = Self { entries: MatchingEntries::ALL, row_share: 1.0 };
 
     /// The entries of `bits`, which have so many such `rows`. A cell usually has `cell_rows`.
     fn new(shard: &Shard, bits: Bitmap, rows: f32, cell_rows: f32) -> Self {
         let row_share = (rows / (bits.count.max(1) as f32 * cell_rows)).min(1.0);
         let is_common = f64::from(bits.count) > COMMON_SHARE * f64::from(shard.entries());
-        Self { entries: if is_common { Entries::ALL } else { Entries::compact(bits) }, row_share }
+        Self {
+            entries: if is_common { MatchingEntries::ALL } else { MatchingEntries::compact(bits) },
+            row_share,
+        }
     }
 }
 
-impl Weight for Holders {
+impl Weight for HoldingEntries {
     fn weight(&self) -> usize {
         self.entries.weight()
     }
 }
 
 /// The shares take the tests to be unrelated. Under OR they are too low, which only makes the list longer.
-impl Set for Holders {
+impl Set for HoldingEntries {
     fn in_all(sets: Vec<Self>) -> Self {
         let row_share = sets.iter().map(|set| set.row_share).product();
         Self { entries: Set::in_all(sets.into_iter().map(|set| set.entries).collect()), row_share }
@@ -124,7 +141,7 @@ impl Shard {
         cell_rows: f32,
     ) -> Result<Matches> {
         if asked.iter().all(Option::is_none) {
-            return Ok(Matches { bits: None, count: 0, row_share: 1.0, work_bytes: 0 });
+            return Ok(Matches::of(self, Bitmap::default().into(), 1.0));
         }
         let may_pass = |test: Test| self.may_pass(reads, supplements, test, cell_rows);
         let may_hold = |field, term: &Term| {
@@ -135,13 +152,16 @@ impl Shard {
             });
             holders.map(Arc::unwrap_or_clone)
         };
-        let filtered = search.filter.as_ref().map(|it| it.may_hold(&Holders::ALL, &may_pass));
-        let worded = search.text.as_ref().map(|text| text.may_match(&Holders::ALL, &may_hold));
-        let of_segments =
-            self.of_segments(reads, asked).map(|entries| Holders { entries, row_share: 1.0 });
+        let filtered =
+            search.filter.as_ref().map(|it| it.may_hold(&HoldingEntries::ALL, &may_pass));
+        let worded =
+            search.text.as_ref().map(|text| text.may_match(&HoldingEntries::ALL, &may_hold));
+        let of_segments = self
+            .of_segments(reads, asked)
+            .map(|entries| HoldingEntries { entries, row_share: 1.0 });
         let sets = all(filtered.into_iter().chain(worded).chain([of_segments]))?;
-        let Holders { entries, row_share } = Holders::in_all(sets);
-        Ok(Matches::of(self, &entries, row_share))
+        let HoldingEntries { entries, row_share } = HoldingEntries::in_all(sets);
+        Ok(Matches::of(self, entries, row_share))
     }
 
     /// The sets of the last of its `supplements` that `has` some column, or else its own.
@@ -154,10 +174,10 @@ impl Shard {
     }
 
     /// The entries of the segments that are `asked`.
-    fn of_segments(&self, reads: &Reads, asked: &[Option<u32>]) -> Result<Entries> {
+    fn of_segments(&self, reads: &Reads, asked: &[Option<u32>]) -> Result<MatchingEntries> {
         let count = asked.iter().flatten().count();
         if count == asked.len() {
-            return Ok(Entries::ALL);
+            return Ok(MatchingEntries::ALL);
         }
         let is_asked = asked.iter().map(Option::is_some).collect_vec();
         // Most queries ask for all the segments that the version still has.
@@ -171,7 +191,7 @@ impl Shard {
     }
 
     /// The entries of the segments that are asked, at the cost of those that differ from `usual`.
-    fn all_or_none_but(&self, is_asked: &[bool], usual: bool) -> Entries {
+    fn all_or_none_but(&self, is_asked: &[bool], usual: bool) -> MatchingEntries {
         let mut words =
             vec![if usual { u64::MAX } else { 0 }; self.entries().div_ceil(64) as usize];
         let few = is_asked.iter().positions(|it| *it != usual);
@@ -187,11 +207,11 @@ impl Shard {
         supplements: &[Arc<ShardSupplement>],
         test: Test,
         cell_rows: f32,
-    ) -> Result<Holders> {
+    ) -> Result<HoldingEntries> {
         let (field, keys, known) = match test {
-            Test::Within(field, keys) => (field, keys, Kind::Listed),
-            Test::NullOrWithin(field, keys) => (field, keys, Kind::SingleValued),
-            Test::Null(_) | Test::NotNull(_) => return Ok(Holders::ALL),
+            Test::Within(field, keys) => (field, keys, SetKind::Listed),
+            Test::NullOrWithin(field, keys) => (field, keys, SetKind::SingleValued),
+            Test::Null(_) | Test::NotNull(_) => return Ok(HoldingEntries::ALL),
         };
         let sets = self.latest_sets(supplements, |it| it.has_filter(field));
         let inputs = (self, sets, (field, keys, known), cell_rows.to_bits());
@@ -206,11 +226,11 @@ impl Shard {
         &self,
         reads: &Reads,
         sets: SetStore,
-        (field, keys, known): (i32, KeySet, Kind),
+        (field, keys, known): (i32, KeySet, SetKind),
         cell_rows: f32,
-    ) -> Result<Holders> {
+    ) -> Result<HoldingEntries> {
         let Some(labels) = sets.labels.iter().find(|labels| labels.field == field) else {
-            return Ok(Holders::ALL);
+            return Ok(HoldingEntries::ALL);
         };
         let unknown =
             reads.memo((self, sets, known.key(field, &[])), |reads, (shard, sets, key)| {
@@ -219,12 +239,12 @@ impl Shard {
             });
         let most_blocks = if keys.is_of_subquery() { usize::MAX } else { MOST_BLOCKS };
         let Some(listed) = labels.part.rows_with(reads, sets.object, keys, most_blocks)? else {
-            return Ok(Holders::ALL);
+            return Ok(HoldingEntries::ALL);
         };
         let bits = self.bitmap(listed.or(&*unknown?).to_words(self.entries()));
         let rows =
             labels.rows_with(keys, listed.len()) + (bits.count - listed.len()) as f32 * cell_rows;
-        Ok(Holders::new(self, bits, rows, cell_rows))
+        Ok(HoldingEntries::new(self, bits, rows, cell_rows))
     }
 
     /// Its entries among `words`.
@@ -241,28 +261,31 @@ impl Shard {
         SetStore { object, keyed: sets, .. }: SetStore,
         (field, term): (i32, &Term),
         cell_rows: f32,
-    ) -> Result<Holders> {
-        let key = |text: &String| Kind::Term.key(field, text.as_bytes());
+    ) -> Result<HoldingEntries> {
+        let key = |text: &String| SetKind::Term.key(field, text.as_bytes());
         let (start, word) = match term {
             Term::Word(word) => (None, Some(key(word))),
             Term::Prefix { start, stem } => (Some(key(start)), stem.as_ref().map(key)),
         };
         if start.as_ref().is_some_and(|it| sets.locate_start(it).nth(MOST_BLOCKS).is_some()) {
-            return Ok(Holders { entries: Entries::ALL, row_share: cell_rows.recip() });
+            return Ok(HoldingEntries {
+                entries: MatchingEntries::ALL,
+                row_share: cell_rows.recip(),
+            });
         }
         let starting = start.map(|it| sets.starting_with(reads, object, &it)).transpose();
         let whole = word.map(|word| sets.get(reads, object, &word)).transpose()?.flatten();
         let stored = starting?.into_iter().flatten().map(|it| it.1).chain(whole).collect_vec();
-        let rows = stored.iter().map(|set| Ok(Stored::parse(set)?.1 as f32));
+        let rows = stored.iter().map(|set| Ok(StoredSet::parse(set)?.1 as f32));
         let (rows, bits) = (rows.sum::<Result<f32>>()?, self.bitmap(self.union(&stored)?));
-        Ok(Holders::new(self, bits, rows, cell_rows))
+        Ok(HoldingEntries::new(self, bits, rows, cell_rows))
     }
 
     /// The entries that are in any of some `stored` sets.
     fn union(&self, stored: &[impl AsRef<[u8]>]) -> Result<Vec<u64>> {
         let mut words = vec![0; self.entries().div_ceil(64) as usize];
         for bytes in stored {
-            Stored::parse(bytes.as_ref())?.0.add_to(&mut words);
+            StoredSet::parse(bytes.as_ref())?.0.add_to(&mut words);
         }
         Ok(words)
     }

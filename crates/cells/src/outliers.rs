@@ -2,10 +2,10 @@
 //!
 //! A search that needs them needs those of nearly all groups, and reads them three times as fast here.
 
-use lakepin_segment::vector::kernels::Rows;
+use lakepin_segment::vector::kernels::FlatRows;
 
 use crate::codes::{First, Layer};
-use crate::probe::ones;
+use crate::lanes::probe::ones;
 
 pub struct Outliers {
     /// Each one's entry, ascending, and the shard's number for its group.
@@ -15,7 +15,7 @@ pub struct Outliers {
 
 impl Outliers {
     /// The entries in `words`, of a shard whose groups have these `starts` and entries these `codes`.
-    pub fn new(words: &[u64], starts: &[u32], codes: Rows) -> Self {
+    pub fn new(words: &[u64], starts: &[u32], codes: FlatRows) -> Self {
         let count = words.iter().map(|word| word.count_ones() as usize).sum();
         let (mut places, mut group) = (Vec::with_capacity(count), 0);
         let mut copies = Vec::with_capacity(count * codes.stride);

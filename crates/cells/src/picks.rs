@@ -2,11 +2,11 @@
 
 use std::ops::Range;
 
-use lakepin_segment::vector::kernels::Rows;
+use lakepin_segment::vector::kernels::FlatRows;
 
 use crate::codes::{First, Layer, SECOND_WEIGHT, Second};
-use crate::lanes::{Ends, LANES, Lanes, Read, Sixteen, append, each, fetch};
-use crate::probe::Terms;
+use crate::lanes::probe::ScoreFactors;
+use crate::lanes::{Ends, LANES, LaneScores, Lanes, Sixteen, append, each, fetch};
 
 /// So many picks are worth scoring together, and stay in the processor's nearest cache.
 pub const LOT: usize = 2048;
@@ -23,7 +23,7 @@ pub struct Picks {
 }
 
 /// Some picks with their scores. Lanes beyond the last pick repeat it.
-pub struct Scored {
+pub struct ScoredPicks {
     pub codes: [u32; LANES],
     pub parents: [f32; LANES],
     pub scores: [f32; LANES],
@@ -97,7 +97,7 @@ impl Picks {
 
     /// The lines of memory that their `codes` take: in bytes for those that follow one another, and
     /// then the number of the others'.
-    pub fn lines(&self, codes: Rows) -> (usize, usize) {
+    pub fn lines(&self, codes: FlatRows) -> (usize, usize) {
         let pairs = self.codes.iter().zip(self.codes.iter().skip(1));
         let near = pairs.filter(|(a, b)| b.wrapping_sub(**a) <= 2);
         let (count, span) = near.fold((0, 0), |sum, (a, b)| (sum.0 + 1, sum.1 + b - a));
@@ -111,10 +111,10 @@ impl Picks {
         &mut self,
         lanes: impl Lanes,
         (layers, at_hand): ([Layer; LAYERS], usize),
-        mut visit: impl FnMut(&Sixteen, &[f32; LANES], usize, [&Read; LAYERS]),
+        mut visit: impl FnMut(&Sixteen, &[f32; LANES], usize, [&LaneScores; LAYERS]),
     ) {
         let (Some(&code), Some(&parent)) = (self.codes.last(), self.parents.last()) else { return };
-        let (mut left, mut reads) = (self.len(), [[Read::default(); BLOCK]; LAYERS]);
+        let (mut left, mut reads) = (self.len(), [[LaneScores::default(); BLOCK]; LAYERS]);
         self.append([code; LANES], [parent; LANES], LANES - 1);
         let (picks, parents) = (self.codes.as_chunks().0, self.parents.as_chunks().0);
         for layer in &layers[at_hand..] {
@@ -139,22 +139,29 @@ impl Picks {
     pub fn score(
         &mut self,
         lanes: impl Lanes,
-        terms: Terms,
+        terms: ScoreFactors,
         codes: Layer,
-        mut visit: impl FnMut(Scored),
+        mut visit: impl FnMut(ScoredPicks),
     ) {
         self.drain(
             lanes,
             ([codes], 0),
             #[inline(always)]
-            |&some, &parents, count, [Read { sums, ends }]| {
+            |&some, &parents, count, [LaneScores { sums, ends }]| {
                 let score = |it| {
                     let first = First::of_lane(ends, it);
                     terms.score(parents[it], first.bias, first.factor(), sums[it])
                 };
                 let radii = each(|lane| First::of_lane(ends, lane).radius());
                 let factors = each(|lane| First::of_lane(ends, lane).factor());
-                visit(Scored { codes: some, parents, scores: each(score), radii, factors, count });
+                visit(ScoredPicks {
+                    codes: some,
+                    parents,
+                    scores: each(score),
+                    radii,
+                    factors,
+                    count,
+                });
             },
         );
     }
@@ -165,9 +172,9 @@ impl Picks {
     pub fn score_both(
         &mut self,
         lanes: impl Lanes,
-        terms: Terms,
+        terms: ScoreFactors,
         (layers, at_hand): ([Layer; 2], usize),
-        mut visit: impl FnMut(Scored, &Ends),
+        mut visit: impl FnMut(ScoredPicks, &Ends),
     ) {
         self.drain(
             lanes,
@@ -182,7 +189,7 @@ impl Picks {
                 let radii = each(|lane| First::of_lane(&coarse.ends, lane).radius());
                 let factors = each(|lane| First::of_lane(&coarse.ends, lane).factor());
                 visit(
-                    Scored { codes, parents, scores: each(score), radii, factors, count },
+                    ScoredPicks { codes, parents, scores: each(score), radii, factors, count },
                     &fine.ends,
                 );
             },
@@ -202,27 +209,27 @@ mod tests {
 
     use super::*;
     use crate::codes::Anchor;
+    use crate::lanes::probe::CodeProbe;
     use crate::lanes::with_lanes;
-    use crate::probe::Probe;
 
     #[test]
     fn first_layers_come_near_the_true_scores() {
         let mut rng = fastrand::Rng::with_seed(1);
         for (width, is_dot) in [64, 128, 192, 768].into_iter().cartesian_product([false, true]) {
             let mut point = || (0..width).map(|_| rng.f32() - 0.5).collect_vec();
-            let (query, axis) = (point(), crate::space::direction(&point()));
+            let (query, axis) = (point(), crate::direction::direction(&point()));
             let (axis, points) =
                 (is_dot.then_some(&axis[..]), (0..200).map(|_| point()).collect_vec());
             let (parent, mut bytes, mut picks) =
                 (Anchor::exact(vec![0.0; width], width, axis), Vec::new(), Picks::default());
             points.iter().for_each(|point| _ = parent.encode_first(point, 0.3, &mut bytes));
-            let (probe, mut scores) = (&Probe::new(&query, axis), Vec::new());
+            let (probe, mut scores) = (&CodeProbe::new(&query, axis), Vec::new());
             let codes = Layer::new::<First>(&bytes, 200);
             let picked = (0..171).map(|_| rng.u32(..200)).collect_vec();
             picked
                 .iter()
                 .for_each(|it| picks.push(*it, if is_dot { 0.0 } else { probe.squared_length }));
-            let mut keep = |it: Scored| append(&mut scores, it.scores, it.count);
+            let mut keep = |it: ScoredPicks| append(&mut scores, it.scores, it.count);
             with_lanes!(probe, |lanes| picks.score(lanes, probe.terms, codes, &mut keep));
             for (code, score) in picked.into_iter().zip_eq(scores) {
                 let pairs = query.iter().zip(&points[code as usize]);

@@ -3,10 +3,10 @@
 use itertools::Itertools;
 use lakepin_segment::vectorised;
 
+use crate::direction::direction;
+use crate::lanes::probe::CodeProbe;
 use crate::lanes::{LANES, Lanes, append, each, with_lanes};
-use crate::picks::{LOT, Picks, Scored};
-use crate::probe::Probe;
-use crate::space::direction;
+use crate::picks::{LOT, Picks, ScoredPicks};
 use crate::tree::Tree;
 
 /// A group's best member is hoped to lean to the query by so many deviations.
@@ -14,8 +14,8 @@ const GROUP_LEAN: f32 = 3.0;
 /// The hope at which a share of the groups ends comes from a sample of about so many.
 const SAMPLED_GROUPS: usize = 1024;
 
-pub struct Ranking {
-    pub probe: Probe,
+pub struct EntryRanking {
+    pub probe: CodeProbe,
     /// The score of each region.
     pub regions: Vec<f32>,
     /// What a key of zero stands for, as segments measure keys.
@@ -34,7 +34,7 @@ pub struct Ranking {
     reached: f32,
 }
 
-impl Ranking {
+impl EntryRanking {
     /// The groups of a `stripe` for a `rotated` query.
     pub fn new(tree: &Tree, stripe: u32, rotated: Vec<f32>) -> Self {
         let (point, origin) = tree.space.query(rotated);
@@ -54,7 +54,7 @@ impl Ranking {
                     terms,
                     (tree.groups.layers(terms.is_dot), 0),
                     #[inline(always)]
-                    |Scored { scores: own, radii, count, .. }, _| {
+                    |ScoredPicks { scores: own, radii, count, .. }, _| {
                         append(&mut scores, own, count);
                         append(
                             &mut hopes,
@@ -137,7 +137,7 @@ fn lean(tree: &Tree, mut point: Vec<f32>, region_scores: &[f32]) -> f32 {
             .zip(tree.groups.regions.get(nearest))
             .for_each(|(value, region)| *value -= region);
     }
-    let cosines = tree.habits.residuals.products(&Probe::new(&direction(&point), None));
+    let cosines = tree.habits.residuals.products(&CodeProbe::new(&direction(&point), None));
     let variance =
         cosines.iter().map(|cosine| cosine * cosine).sum::<f32>() / cosines.len().max(1) as f32;
     variance.max((tree.dimensions as f32).recip() / 4.0).sqrt()

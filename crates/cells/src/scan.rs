@@ -3,12 +3,12 @@
 use lakepin_nearest::{Goal, Outlook};
 use lakepin_segment::vector::hoped_cosine;
 
+use crate::lanes::probe::ones;
 use crate::matching::{CellSearch, Matches};
-use crate::meter::{Meter, Stage};
+use crate::meter::{WorkKind, WorkMeter};
 use crate::picks::LOT;
-use crate::probe::ones;
-use crate::ranking::Ranking;
-use crate::sieve::{Groups, Sieve};
+use crate::ranking::EntryRanking;
+use crate::sieve::{ChosenGroups, Sieve};
 use crate::stripe::{Member, Stripe};
 
 /// So many second layers are worth scoring together.
@@ -18,31 +18,32 @@ const CODE_NOISE: f32 = 0.133;
 /// All of a first layer's error acts on a remote query, which gets so much more [doubt](crate::space::Space::doubt).
 const REMOTE_DOUBT: f32 = 2.0;
 
-pub struct Scan<'a> {
+pub struct ShardScan<'a> {
     pub stripe: &'a Stripe<'a>,
     pub search: &'a CellSearch,
     /// Those of each member.
     pub matches: &'a [Matches],
-    pub meter: &'a mut dyn Meter,
-    pub ranking: Ranking,
+    pub meter: &'a mut dyn WorkMeter,
+    pub ranking: EntryRanking,
     pub sieve: Sieve,
     pub goal: Goal,
 }
 
-impl<'a> Scan<'a> {
+impl<'a> ShardScan<'a> {
     /// Ranks the groups.
     pub fn new(
         stripe: &'a Stripe,
         search: &'a CellSearch,
         matches: &'a [Matches],
-        meter: &'a mut dyn Meter,
+        meter: &'a mut dyn WorkMeter,
     ) -> Self {
         let tree = stripe.tree;
-        let ranking = Ranking::new(tree, stripe.number, search.request.rotated());
+        let entries: usize = matches.iter().map(|it| it.count() as usize).sum();
+        meter.lap(WorkKind::Sets, &|| (matches.iter().map(Matches::work_bytes).sum(), 0));
+        let ranking = EntryRanking::new(tree, stripe.number, search.request.rotated());
         let stride: usize = tree.groups.layers(false).iter().map(|layer| layer.rows.stride).sum();
-        meter.lap(Stage::Groups, &|| (ranking.scores.len() * stride, 0));
-        let entries: usize = matches.iter().map(|it| it.count as usize).sum();
-        let shares: f32 = matches.iter().map(|it| it.row_share * it.count as f32).sum();
+        meter.lap(WorkKind::Groups, &|| (ranking.scores.len() * stride, 0));
+        let shares: f32 = matches.iter().map(|it| it.row_share * it.count() as f32).sum();
         let outlook = Outlook {
             limit: search.request.limit,
             is_distinct: search.is_distinct,
@@ -63,12 +64,12 @@ impl<'a> Scan<'a> {
     }
 
     pub fn matching(&self) -> usize {
-        self.matches.iter().map(|matches| matches.count as usize).sum()
+        self.matches.iter().map(|matches| matches.count() as usize).sum()
     }
 
     /// The members that have a match.
     pub fn members(&self) -> impl Iterator<Item = (&'a Member<'a>, &'a Matches)> + use<'a> {
-        self.stripe.members.iter().zip(self.matches).filter(|it| it.1.count > 0)
+        self.stripe.members.iter().zip(self.matches).filter(|it| it.1.count() > 0)
     }
 
     /// Scans those of the best `share` of the groups that are left.
@@ -81,10 +82,10 @@ impl<'a> Scan<'a> {
             let lines = |bytes: usize| own.len().min(bytes / 64);
             let (of_starts, of_words) =
                 (size_of_val(&starts[..]), matches.words().map_or(0, size_of_val));
-            self.meter.lap(Stage::Picking, &|| (0, lines(of_starts) + lines(of_words)));
+            self.meter.lap(WorkKind::Picking, &|| (0, lines(of_starts) + lines(of_words)));
             while !own.is_empty() {
                 let groups =
-                    Groups { starts, scores: &self.ranking.scores[first as usize..], first };
+                    ChosenGroups { starts, scores: &self.ranking.scores[first as usize..], first };
                 own = self.sieve.pick(&self.ranking.probe, groups, own, matches.words());
                 self.score(member, own.is_empty());
             }
@@ -124,13 +125,13 @@ impl<'a> Scan<'a> {
     pub fn outliers(&mut self) {
         for (member, matches) in self.members() {
             let (first, outliers) = (self.stripe.first_group(member), &member.shard.outliers);
+            let may_match = matches.test();
             for (start, some) in (0..).step_by(LOT).zip(outliers.places.chunks(LOT)) {
                 let Self { sieve, ranking, .. } = self;
                 sieve.picks.extend_where(
                     (start..).zip(some).map(|(number, &(entry, group))| {
                         let group = (first + group) as usize;
-                        let may_match = matches.contains(entry);
-                        (number, ranking.scores[group], may_match & ranking.is_left(group))
+                        (number, ranking.scores[group], may_match(entry) & ranking.is_left(group))
                     }),
                     some.len(),
                 );
@@ -171,6 +172,6 @@ impl<'a> Scan<'a> {
         let guessed = self.unhoped_cut().map_or(f32::MAX, |cut| cut + self.goal.deviation());
         self.sieve.cut =
             if self.search.inquiry.is_first { guessed } else { known.next_up().min(f32::MAX) };
-        self.meter.lap(Stage::Odds, &|| (0, 0));
+        self.meter.lap(WorkKind::Odds, &|| (0, 0));
     }
 }

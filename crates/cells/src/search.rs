@@ -4,10 +4,10 @@
 //! The `wide` entries of the other groups are scanned too, and for an odd query their outliers.
 
 use itertools::Itertools;
-use lakepin_nearest::Listing;
+use lakepin_nearest::CellListing;
 
-use crate::meter::Stage;
-use crate::scan::Scan;
+use crate::meter::WorkKind;
+use crate::scan::ShardScan;
 
 /// Codes cannot rank cells that lie nearer to the query than this share of their way to their groups. Where
 /// the tree fits, the best cells lie at least twice as far.
@@ -15,9 +15,9 @@ const BLURRED_OFFSET: f64 = 0.5;
 /// The usual offset of the best entries is that of so many.
 const SAMPLED_OFFSETS: usize = 31;
 
-impl Scan<'_> {
+impl ShardScan<'_> {
     /// The best cells of the stripe.
-    pub fn list(mut self) -> Listing {
+    pub fn list(mut self) -> CellListing {
         self.best_groups();
         if !self.ranking.has_ended() && self.may_be_odd() {
             self.outliers();
@@ -59,7 +59,7 @@ impl Scan<'_> {
         BLURRED_OFFSET * f64::from(space.squared_offset(factor)).sqrt() * space.unit
     }
 
-    fn finish(mut self) -> Listing {
+    fn finish(mut self) -> CellListing {
         self.goal.prune(&mut self.sieve.found, &mut self.sieve.limit);
         self.move_cut();
         let (mut surrounding, head_end) = (self.surrounding(), self.goal.head_end());
@@ -71,7 +71,7 @@ impl Scan<'_> {
         let from_centre = f64::from(ranking.probe.squared_length).sqrt() * tree.space.unit;
         let lead = self.search.inquiry.rule.bar_lead * self.goal.deviation();
         let bar = self.unhoped_cut().map(|cut| cut + lead);
-        let listing = Listing {
+        let listing = CellListing {
             likely_cut: bar
                 .map_or(f64::INFINITY, |it| ranking.origin + f64::from(it) * tree.space.unit),
             head_end,
@@ -89,7 +89,7 @@ impl Scan<'_> {
             effort: tree.habits.effort.times(matching as f64),
             scanned: sieve.scanned as u64,
         };
-        self.meter.lap(Stage::Odds, &|| (0, 0));
+        self.meter.lap(WorkKind::Odds, &|| (0, 0));
         listing
     }
 }

@@ -4,12 +4,11 @@
 //! whether a bitmap follows, or 16-bit gaps between entries. Either is read at about the speed of
 //! memory, which the segments' shorter varints are not.
 
-use lakepin_blocks::{Error, Result};
+use lakepin_blocks::{Error, Result, varint};
 use lakepin_segment::filter::Key;
-use lakepin_segment::varint;
 use serde::{Deserialize, Serialize};
 
-use crate::probe::ones;
+use crate::lanes::probe::ones;
 
 const BITMAP: u8 = 0;
 const GAPS: u8 = 1;
@@ -19,7 +18,7 @@ const SKIP: u16 = u16::MAX;
 /// Names a set of a shard's entries.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Name {
-    /// A key of the shard's dictionary, which starts with a [`Kind`] and a field.
+    /// A key of the shard's dictionary, which starts with a [`SetKind`] and a field.
     Keyed(Vec<u8>),
     /// The cells that hold a value of a filter column.
     Label(i32, Key),
@@ -28,7 +27,7 @@ pub enum Name {
 impl Name {
     /// Whether its column is a text column.
     pub fn is_term(&self) -> bool {
-        matches!(self, Self::Keyed(key) if key.first() == Some(&(Kind::Term as u8)))
+        matches!(self, Self::Keyed(key) if key.first() == Some(&(SetKind::Term as u8)))
     }
 
     /// The field of its column.
@@ -42,7 +41,7 @@ impl Name {
 
 /// What a set of the dictionary holds.
 #[derive(Clone, Copy, Hash)]
-pub enum Kind {
+pub enum SetKind {
     /// The cells that hold a term.
     Term,
     /// The cells whose values of a filter column are all listed as labels.
@@ -51,7 +50,7 @@ pub enum Kind {
     SingleValued,
 }
 
-impl Kind {
+impl SetKind {
     /// The dictionary's key for a set of this kind.
     pub fn key(self, field: i32, term: &[u8]) -> Vec<u8> {
         [&[self as u8][..], &field.to_be_bytes(), term].concat()
@@ -82,12 +81,12 @@ pub fn encode(entries: &[u32], rows: u64) -> Vec<u8> {
 
 /// A set in its stored form.
 #[derive(Clone, Copy)]
-pub enum Stored<'a> {
+pub enum StoredSet<'a> {
     Bitmap(&'a [[u8; 8]]),
     Gaps(&'a [[u8; 2]]),
 }
 
-impl<'a> Stored<'a> {
+impl<'a> StoredSet<'a> {
     /// The set that [`encode`] wrote, and its matching rows.
     pub fn parse(mut bytes: &'a [u8]) -> Result<(Self, u64)> {
         let rows = varint::take(&mut bytes)?;
@@ -151,7 +150,7 @@ mod tests {
                 .chain([0, 65_535, 131_070].into_iter().take(count));
             let entries = random.sorted().dedup().collect_vec();
             let bytes = encode(&entries, 77);
-            let ((stored, rows), mut read) = (Stored::parse(&bytes).unwrap(), Vec::new());
+            let ((stored, rows), mut read) = (StoredSet::parse(&bytes).unwrap(), Vec::new());
             stored.for_each(|entry| read.push(entry as u32));
             assert_eq!((&read, rows), (&entries, 77));
             let mut words = vec![0; 400_000 / 64];

@@ -14,15 +14,16 @@ use serde::{Deserialize, Serialize};
 use crate::arrays;
 use crate::codes::{self, Layer, Second, code_bytes, end_of};
 use crate::labels::Labels;
-use crate::marks::{Lists, StoredLists};
+use crate::marks::{MarkLists, StoredLists};
 use crate::outliers::Outliers;
+use crate::ranks::last_places;
 use crate::set_store::SetStore;
-use crate::sets::Stored;
+use crate::sets::StoredSet;
 use crate::tree::Tree;
 use crate::wide::{self, Wide};
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Header {
+pub(crate) struct ShardHeader {
     pub width: usize,
     pub first_group: u32,
     /// The number of entries of each group from that one on.
@@ -38,7 +39,7 @@ pub(crate) struct Header {
     pub marks: Option<StoredLists>,
 }
 
-impl ObjectKind for Header {
+impl ObjectKind for ShardHeader {
     const NAME: &str = "shard";
     const FORMAT: u32 = 5;
 
@@ -63,11 +64,11 @@ impl ObjectKind for Header {
 /// A mounted shard.
 pub struct Shard {
     pub(crate) id: ObjectId,
-    pub(crate) header: Header,
+    pub(crate) header: ShardHeader,
     /// The first entry of each of its groups, and then the end.
     pub(crate) starts: Vec<u32>,
     layers: [Vec<u8>; 2],
-    marks: Option<Lists>,
+    marks: Option<MarkLists>,
     pub(crate) outliers: Outliers,
     /// The entries of each segment.
     by_segment: OnceLock<Vec<Vec<u32>>>,
@@ -84,10 +85,10 @@ impl Hash for Shard {
 impl Shard {
     /// Reads a shard's header, codes and marks, in two waves.
     pub fn open(reads: &Reads, object: ObjectRef) -> Result<Self> {
-        let mut header: Header = reads.header(object)?;
+        let mut header: ShardHeader = reads.header(object)?;
         let read = |blocks: &Vec<Block>| arrays::read(reads, object.id, blocks);
         let [first, second] = header.layers.each_ref().map(read);
-        let marks = header.marks.as_ref().map(|stored| Lists::open(reads, object.id, stored));
+        let marks = header.marks.as_ref().map(|stored| MarkLists::open(reads, object.id, stored));
         let (marks, layers) = (marks.transpose()?, [first?.concat(), second?.concat()]);
         let sizes = std::mem::take(&mut header.sizes);
         let entries: usize = sizes.iter().map(|size| *size as usize).sum();
@@ -107,7 +108,7 @@ impl Shard {
         });
         let (starts, mut outliers): (Vec<_>, _) =
             ([0].into_iter().chain(ends).collect(), vec![0; entries.div_ceil(64)]);
-        Stored::parse(&header.outliers)?.0.add_to(&mut outliers);
+        StoredSet::parse(&header.outliers)?.0.add_to(&mut outliers);
         let outliers = Outliers::new(&outliers, &starts, first.rows);
         let (by_segment, wide) = Default::default();
         let shard =
@@ -138,7 +139,7 @@ impl Shard {
     }
 
     /// The marks of its entries, unless some of those were entered without any.
-    pub(crate) fn marks(&self) -> Option<&Lists> {
+    pub(crate) fn marks(&self) -> Option<&MarkLists> {
         self.marks.as_ref()
     }
 
@@ -157,8 +158,10 @@ impl Shard {
         self.header.first_group..self.header.first_group + self.starts.len() as u32 - 1
     }
 
-    pub(crate) fn group_of(&self, entry: u32) -> u32 {
-        self.header.first_group + self.starts.partition_point(|start| *start <= entry) as u32 - 1
+    /// The group of each of some `entries`.
+    pub(crate) fn groups_of(&self, entries: &[u32]) -> Vec<u32> {
+        let own = last_places(&self.starts, entries).into_iter();
+        own.map(|group| self.header.first_group + group).collect()
     }
 
     /// Its entries of any of the tree's groups.
@@ -173,7 +176,8 @@ impl Shard {
 
     /// Its wide entries, given the `tree` that it was written for.
     pub(crate) fn wide(&self, tree: &Tree) -> &[Wide] {
-        self.wide.get_or_init(|| wide::entries(tree, self))
+        self.wide
+            .get_or_init(|| wide::entries(tree, self.layers(), self.groups().start, &self.starts))
     }
 
     pub(crate) fn entries_of_segment(&self, number: usize) -> &[u32] {

@@ -1,14 +1,14 @@
 //! Scores a shard's entries, and keeps those that both layers put within a limit.
 
-use lakepin_nearest::{Entry, Listed};
+use lakepin_nearest::{CandidateCell, ListedCell};
 use lakepin_segment::vector::CellId;
 
 use crate::codes::{Layer, Second};
+use crate::lanes::probe::{CodeProbe, ones};
 use crate::lanes::{Lanes, each, prefetch_line, with_lanes};
-use crate::meter::{Meter, Stage};
+use crate::meter::{WorkKind, WorkMeter};
 use crate::outliers::Outliers;
-use crate::picks::{LOT, Picks, Scored, first_lanes};
-use crate::probe::{Probe, ones};
+use crate::picks::{LOT, Picks, ScoredPicks, first_lanes};
 use crate::stripe::Member;
 
 /// So many bits of a bitmap can be read at once, from any place on.
@@ -31,20 +31,20 @@ pub struct Sieve {
     /// The key of the last hit is hardly greater than this.
     pub cut: f32,
     pub scanned: usize,
-    pub found: Vec<Entry>,
+    pub found: Vec<CandidateCell>,
     /// The entries whose ordinary rows may reach the cut, whatever their keys.
     /// Tight cells rank behind wide ones, of which more is hoped.
-    pub reaching: Vec<Listed>,
+    pub reaching: Vec<ListedCell>,
     /// The entries that wait for their first layers to be scored.
     pub picks: Picks,
     /// Those that wait for their second.
     survivors: Picks,
-    pieces: Vec<Piece>,
+    pieces: Vec<EntryBits>,
 }
 
 /// Some entries of one group: a bit for each from `start` on.
 #[derive(Clone, Copy, Default)]
-struct Piece {
+struct EntryBits {
     start: u32,
     parent: f32,
     word: u64,
@@ -52,7 +52,7 @@ struct Piece {
 
 /// Some of a shard's groups.
 #[derive(Clone, Copy)]
-pub struct Groups<'a> {
+pub struct ChosenGroups<'a> {
     /// By the shard's numbers for them.
     pub starts: &'a [u32],
     pub scores: &'a [f32],
@@ -61,9 +61,9 @@ pub struct Groups<'a> {
 }
 
 /// A group's first entry, the end of its entries, and its score.
-type Span = (u32, u32, f32);
+type GroupSpan = (u32, u32, f32);
 
-impl Groups<'_> {
+impl ChosenGroups<'_> {
     #[inline(always)]
     fn prefetch(self, groups: &[u32]) {
         for group in groups {
@@ -75,7 +75,7 @@ impl Groups<'_> {
     /// The spans of those of `groups` that have entries, and how many they are. Their `words` are asked
     /// of the memory.
     #[inline(always)]
-    fn spans(self, groups: &[u32], words: Option<&[u64]>) -> ([Span; GROUPS_AT_ONCE], usize) {
+    fn spans(self, groups: &[u32], words: Option<&[u64]>) -> ([GroupSpan; GROUPS_AT_ONCE], usize) {
         let (mut spans, mut count) = ([(0, 0, 0.0); GROUPS_AT_ONCE], 0);
         for group in groups.iter().map(|group| (group - self.first) as usize) {
             let (start, end) = (self.starts[group], self.starts[group + 1]);
@@ -94,16 +94,20 @@ impl Groups<'_> {
 ///
 /// How many pieces a span has, and which have a bit, is too random to branch on.
 #[inline(always)]
-fn matching_pieces<'a>(spans: &[Span], words: &[u64], room: &'a mut Vec<Piece>) -> &'a [Piece] {
+fn matching_pieces<'a>(
+    spans: &[GroupSpan],
+    words: &[u64],
+    room: &'a mut Vec<EntryBits>,
+) -> &'a [EntryBits] {
     let all = spans.iter().map(|span| (span.1 - span.0).div_ceil(PIECE_BITS) as usize).sum();
-    room.resize(room.len().max(all), Piece::default());
+    room.resize(room.len().max(all), EntryBits::default());
     let (bitmap, mut count, mut span, mut done) = (bytemuck::cast_slice(words), 0, 0, 0);
     for _ in 0..all {
         let (first, end, parent) = spans[span];
         let (start, left) = (first + done, end - first - done);
         let bits = word_at(bitmap, start as usize / 8) >> (start % 8);
         let word = bits & !(u64::MAX << left.min(PIECE_BITS));
-        room[count] = Piece { start, parent, word };
+        room[count] = EntryBits { start, parent, word };
         count += usize::from(word != 0);
         span += usize::from(left <= PIECE_BITS);
         done = std::hint::select_unpredictable(left <= PIECE_BITS, 0, done + PIECE_BITS);
@@ -148,8 +152,8 @@ impl Sieve {
     /// it has a lot. Returns the groups that are left.
     pub fn pick<'a>(
         &mut self,
-        probe: &Probe,
-        groups: Groups,
+        probe: &CodeProbe,
+        groups: ChosenGroups,
         mut chosen: &'a [u32],
         words: Option<&[u64]>,
     ) -> &'a [u32] {
@@ -174,11 +178,11 @@ impl Sieve {
     }
 
     /// Scores the first layers of the picks, which are `codes`.
-    pub fn first_layers(&mut self, probe: &Probe, codes: Layer, meter: &mut dyn Meter) {
+    pub fn first_layers(&mut self, probe: &CodeProbe, codes: Layer, meter: &mut dyn WorkMeter) {
         let Self { picks, survivors, cosine, .. } = self;
         let (terms, cosine) = (probe.terms, *cosine);
-        meter.lap(Stage::Picking, &|| (0, 0));
-        meter.lap(Stage::First, &|| picks.lines(codes.rows));
+        meter.lap(WorkKind::Picking, &|| (0, 0));
+        meter.lap(WorkKind::First, &|| picks.lines(codes.rows));
         let doubt = self.doubt;
         let [bound, cut] = [self.limit, self.cut].map(|key| terms.hope_at(key));
         self.scanned += picks.len();
@@ -187,8 +191,8 @@ impl Sieve {
             terms,
             codes,
             #[inline(always)]
-            |scored: Scored| {
-                let Scored { parents, factors, mut scores, .. } = scored;
+            |scored: ScoredPicks| {
+                let ScoredPicks { parents, factors, mut scores, .. } = scored;
                 if doubt > 0.0 {
                     scores = each(|it| scores[it] - doubt * factors[it] * parents[it].abs().sqrt());
                 }
@@ -204,15 +208,15 @@ impl Sieve {
                 );
             },
         ));
-        meter.lap(Stage::First, &|| (0, 0));
+        meter.lap(WorkKind::First, &|| (0, 0));
     }
 
     /// The same for picks that are numbers of `outliers`.
     pub fn outliers_first_layers(
         &mut self,
-        probe: &Probe,
+        probe: &CodeProbe,
         outliers: &Outliers,
-        meter: &mut dyn Meter,
+        meter: &mut dyn WorkMeter,
     ) {
         let earlier = self.survivors.len();
         self.first_layers(probe, outliers.codes(), meter);
@@ -227,7 +231,7 @@ impl Sieve {
     }
 
     /// Scores those by both layers.
-    pub fn second_layers(&mut self, probe: &Probe, member: &Member, meter: &mut dyn Meter) {
+    pub fn second_layers(&mut self, probe: &CodeProbe, member: &Member, meter: &mut dyn WorkMeter) {
         let Self { survivors, found, reaching, cosine, error, limit, cut, .. } = self;
         let (layers, terms, all) = (member.shard.layers(), probe.terms, survivors.len());
         with_lanes!(probe, |lanes| survivors.score_both(
@@ -235,7 +239,7 @@ impl Sieve {
             terms,
             (layers, 1),
             #[inline(always)]
-            |Scored { parents, scores, radii, factors, count, .. }, ends| {
+            |ScoredPicks { parents, scores, radii, factors, count, .. }, ends| {
                 let keys = each(|it| terms.key(terms.hope(scores[it], radii[it], *cosine)));
                 let plains = each(|it| terms.key(terms.hope(scores[it], radii[it], 0.0)));
                 let floors = each(|it| {
@@ -248,9 +252,13 @@ impl Sieve {
                     let Some(segment) = member.indexes[second.segment as usize] else { continue };
                     let cell = CellId { segment, cell: second.cell() };
                     let listed =
-                        Listed { cell, key: keys[it], plain: plains[it], floor: floors[it] };
+                        ListedCell { cell, key: keys[it], plain: plains[it], floor: floors[it] };
                     if kept >> it & 1 == 1 {
-                        found.push(Entry { listed, radius: radii[it], factor: factors[it] });
+                        found.push(CandidateCell {
+                            listed,
+                            radius: radii[it],
+                            factor: factors[it],
+                        });
                     }
                     if reach >> it & 1 == 1 {
                         reaching.push(listed);
@@ -258,7 +266,7 @@ impl Sieve {
                 }
             },
         ));
-        meter.lap(Stage::Second, &|| (0, all * (layers[1].rows.stride + 48) / 64));
+        meter.lap(WorkKind::Second, &|| (0, all * (layers[1].rows.stride + 48) / 64));
     }
 }
 
@@ -270,7 +278,7 @@ mod tests {
 
     #[test]
     fn the_picks_are_the_matching_entries_of_the_chosen_groups() {
-        let (mut rng, probe) = (fastrand::Rng::with_seed(1), Probe::new(&[1.0; 64], None));
+        let (mut rng, probe) = (fastrand::Rng::with_seed(1), CodeProbe::new(&[1.0; 64], None));
         for _ in 0..300 {
             let sizes =
                 (0..rng.u32(..300)).map(|_| rng.u32(..300).saturating_sub(100)).collect_vec();
@@ -280,8 +288,10 @@ mod tests {
             let word = |_| (0..rounds).fold(u64::MAX, |word, _| word & rng.u64(..));
             let words = Some((0..length).map(word).collect_vec()).filter(|_| rng.u8(..4) > 0);
             let chosen = (7..7 + sizes.len() as u32).filter(|_| rng.bool()).collect_vec();
-            let (groups, mut sieve) =
-                (Groups { starts: &starts, scores: &scores, first: 7 }, Sieve::new(0.0, 0.0, 0.0));
+            let (groups, mut sieve) = (
+                ChosenGroups { starts: &starts, scores: &scores, first: 7 },
+                Sieve::new(0.0, 0.0, 0.0),
+            );
             let (mut left, mut picked) = (&chosen[..], Vec::new());
             while !left.is_empty() {
                 left = sieve.pick(&probe, groups, left, words.as_deref());

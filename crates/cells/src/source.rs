@@ -11,8 +11,8 @@ use lakepin_segment::{RowSet, Segment};
 use rayon::prelude::*;
 
 use crate::codes::Second;
-use crate::marks::{Marker, Unfiled};
-use crate::sets::{self, Kind, Name};
+use crate::marks::{MarkMaker, Unfiled};
+use crate::sets::{self, Name, SetKind};
 use crate::shard::Shard;
 use crate::tree::Tree;
 
@@ -26,7 +26,7 @@ pub(crate) const LEFT_OUT: u32 = u32::MAX;
 
 /// Entries on their way into a shard.
 #[derive(Default)]
-pub struct Source {
+pub struct IncomingEntries {
     /// By the numbers that its entries have for them. Those that are left out are absent.
     pub(crate) segments: Vec<Option<ObjectId>>,
     pub(crate) groups: Vec<u32>,
@@ -37,7 +37,7 @@ pub struct Source {
     pub(crate) marks: Option<Vec<Unfiled>>,
 }
 
-impl Source {
+impl IncomingEntries {
     /// The cells of a `segment`, with their terms and labels but no marks yet. Takes two waves at most.
     pub fn of_segment(reads: &Reads, tree: &Tree, segment: &Segment) -> Result<Self> {
         let Some(part) = tree.part_of(segment) else { return Ok(Self::default()) };
@@ -76,7 +76,7 @@ impl Source {
     /// Notes the ascending `cells` in which so many `rows` hold a `term` of a text column.
     pub fn add_term(&mut self, field: i32, term: &[u8], cells: &[u32], rows: u64) {
         self.sets
-            .push((Name::Keyed(Kind::Term.key(field, term)), sets::encode(cells, rows).into()));
+            .push((Name::Keyed(SetKind::Term.key(field, term)), sets::encode(cells, rows).into()));
     }
 
     /// Notes the ascending `cells` in which so many `rows` hold a value of a filter column.
@@ -87,7 +87,8 @@ impl Source {
     /// Notes that all values of a filter column have been added, and whether each row has exactly one.
     pub fn end_labels(&mut self, field: i32, is_single_valued: bool) {
         let every_cell = Bytes::from(sets::encode(&(0..self.groups.len() as u32).collect_vec(), 0));
-        for kind in [Kind::Listed].into_iter().chain(is_single_valued.then_some(Kind::SingleValued))
+        for kind in
+            [SetKind::Listed].into_iter().chain(is_single_valued.then_some(SetKind::SingleValued))
         {
             self.sets.push((Name::Keyed(kind.key(field, &[])), every_cell.clone()));
         }
@@ -139,7 +140,7 @@ impl Source {
             return Ok(Vec::new());
         };
         let of_lot = |cells: &[u32]| {
-            let mut marker = Marker::new(&tree.space, marking);
+            let mut marker = MarkMaker::new(&tree.space, marking);
             all(cells.iter().map(|&cell| {
                 let (outline, group) =
                     (part.outline(reads, object, cell)?, self.groups[cell as usize]);

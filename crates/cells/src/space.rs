@@ -6,6 +6,7 @@ use lakepin_segment::vector::kernels::dot;
 use serde::{Deserialize, Serialize};
 
 use crate::axes::Axes;
+use crate::direction::direction;
 
 /// No coordinate is larger, so that single precision holds any sum of their squares.
 const FARTHEST: f32 = 1e12;
@@ -20,11 +21,11 @@ const TWO_BIT_ERROR: f32 = 0.36;
 pub struct Space {
     pub centre: Vec<f32>,
     pub unit: f64,
-    pub frame: Frame,
+    pub frame: FrameOfReference,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub enum Frame {
+pub enum FrameOfReference {
     Plain,
     /// Under dot, with the direction of the centre.
     Dot(Vec<f32>),
@@ -39,7 +40,7 @@ impl Space {
 
     /// How many coordinates a first layer has bits for.
     pub fn head(&self) -> usize {
-        if let Frame::Principal(axes) = &self.frame { axes.head() } else { self.width() }
+        if let FrameOfReference::Principal(axes) = &self.frame { axes.head() } else { self.width() }
     }
 
     /// About how far a point lies from its parent, squared, if its first layer has this `factor`.
@@ -55,7 +56,7 @@ impl Space {
     /// How much nearer to `point` an entry may be than its first layer says, for not seeing beyond the head.
     /// The unit is that layer's factor times the group's distance, which is about half a deviation of its score.
     pub fn doubt(&self, point: &[f32]) -> f32 {
-        let Frame::Principal(axes) = &self.frame else { return 0.0 };
+        let FrameOfReference::Principal(axes) = &self.frame else { return 0.0 };
         let head = &point[..axes.head()];
         // A query that avoids the head leaves the first layers next to nothing to say.
         let even = dot(point, point) * head.len() as f64 / point.len() as f64;
@@ -64,14 +65,14 @@ impl Space {
 
     /// Under dot, the direction of the centre.
     pub fn axis(&self) -> Option<&[f32]> {
-        if let Frame::Dot(axis) = &self.frame { Some(axis) } else { None }
+        if let FrameOfReference::Dot(axis) = &self.frame { Some(axis) } else { None }
     }
 
     /// The point of a `rotated` vector.
     pub fn point(&self, mut rotated: Vec<f32>) -> Vec<f32> {
         let pairs = rotated.iter_mut().zip(&self.centre);
         pairs.for_each(|(value, centre)| *value = self.length(*value - centre));
-        if let Frame::Principal(axes) = &self.frame {
+        if let FrameOfReference::Principal(axes) = &self.frame {
             axes.turn(&mut rotated);
         }
         rotated
@@ -79,7 +80,7 @@ impl Space {
 
     /// The inverse of that.
     pub fn rotated(&self, mut point: Vec<f32>) -> Vec<f32> {
-        if let Frame::Principal(axes) = &self.frame {
+        if let FrameOfReference::Principal(axes) = &self.frame {
             axes.turn_back(&mut point);
         }
         let pairs = point.iter_mut().zip(&self.centre);
@@ -103,16 +104,10 @@ impl Space {
 
     pub fn is_valid(&self) -> bool {
         let fits = match &self.frame {
-            Frame::Plain => true,
-            Frame::Dot(axis) => axis.len() == self.width(),
-            Frame::Principal(axes) => axes.fit(self.width()),
+            FrameOfReference::Plain => true,
+            FrameOfReference::Dot(axis) => axis.len() == self.width(),
+            FrameOfReference::Principal(axes) => axes.fit(self.width()),
         };
         fits && self.width() > 0 && self.width().is_multiple_of(64)
     }
-}
-
-/// `vector` at length 1, unless it is zero.
-pub fn direction(vector: &[f32]) -> Vec<f32> {
-    let length = dot(vector, vector).sqrt().max(f64::MIN_POSITIVE);
-    vector.iter().map(|value| (f64::from(*value) / length) as f32).collect()
 }

@@ -15,9 +15,9 @@ use serde::{Deserialize, Serialize};
 use crate::arrays;
 use crate::codes::{Second, code_bytes, end_of};
 use crate::set_store::SetStoreWriter;
-use crate::sets::{Name, Stored};
-use crate::shard::Header;
-use crate::source::{LEFT_OUT, Source};
+use crate::sets::{Name, StoredSet};
+use crate::shard::ShardHeader;
+use crate::source::{IncomingEntries, LEFT_OUT};
 use crate::supplement::{ShardSupplement, SupplementHeader};
 
 /// What a writer holds for each member of a set: in a list that grows, and then in its object.
@@ -27,7 +27,7 @@ const SET_BYTES: u64 = 160;
 /// The same for each entry.
 const ENTRY_BYTES: u64 = 16;
 
-impl Source {
+impl IncomingEntries {
     /// Takes the sets of a supplement of the shard that it was made of. The whole `object` must be at hand.
     pub fn supplement(&mut self, reads: &Reads, object: ObjectRef) -> Result<()> {
         let supplement = ShardSupplement::open(reads, object)?;
@@ -60,7 +60,7 @@ impl CellSets {
         (segment, part): (ObjectId, &VectorPart),
         supplement: &Segment,
     ) -> Result<Self> {
-        let sets = Source::sets_of(reads, (segment, part), supplement)?;
+        let sets = IncomingEntries::sets_of(reads, (segment, part), supplement)?;
         Ok(Self { segment, cells: part.cells(), sets })
     }
 
@@ -68,7 +68,7 @@ impl CellSets {
     pub fn writing_bytes(&self) -> Result<u64> {
         let mut members = 0;
         for (_, set) in &self.sets {
-            Stored::parse(set)?.0.for_each(|_| members += 1);
+            StoredSet::parse(set)?.0.for_each(|_| members += 1);
         }
         let sets = self.sets.len() as u64;
         Ok(members * MEMBER_BYTES + sets * SET_BYTES + self.cells as u64 * ENTRY_BYTES)
@@ -97,7 +97,7 @@ struct Members {
 impl SupplementWriter {
     /// Reads which cell each entry of a shard stands for, in two waves. All shards come before any segment.
     pub fn add_shard(&mut self, reads: &Reads, object: ObjectRef) -> Result<()> {
-        let header: Header = reads.header(object)?;
+        let header: ShardHeader = reads.header(object)?;
         let codes = arrays::read(reads, object.id, &header.layers[1])?.concat();
         let codes = codes.chunks_exact(code_bytes::<Second>(header.width));
         let first: u32 = self.shards.iter().map(|(_, entries)| entries).sum();
@@ -119,7 +119,7 @@ impl SupplementWriter {
             *entry_of.get_mut(cell as usize).ok_or_else(unknown)? = entry;
         }
         for (name, set) in sets {
-            let (stored, rows) = Stored::parse(&set)?;
+            let (stored, rows) = StoredSet::parse(&set)?;
             let mut own = Members { rows, ..Members::default() };
             stored.for_each(|cell| {
                 own.cells += 1;

@@ -9,13 +9,14 @@ use fastrand::Rng;
 use itertools::Itertools;
 use lakepin_blocks::{ObjectId, Reads, Result, all};
 use lakepin_segment::vector::kernels::{add_bytes, dot, quantise};
-use lakepin_segment::vector::{Effort, Metric, Moments, Outline, VectorPart};
+use lakepin_segment::vector::{CellOutline, Effort, Metric, Moments, VectorPart};
 use rayon::prelude::*;
 
 use crate::axes::Axes;
+use crate::direction::direction;
 use crate::marks::Outlines;
-use crate::space::{Frame, Space, direction};
-use crate::tree::{Coded, Groups, Habits, Mean, Points, Tree};
+use crate::space::{FrameOfReference, Space};
+use crate::tree::{Coded, Habits, Mean, Points, RegionGroups, Tree};
 
 pub(crate) const ENTRIES_A_GROUP: u64 = 96;
 pub(crate) const ROUNDS: usize = 6;
@@ -23,7 +24,7 @@ pub(crate) const ROUNDS: usize = 6;
 pub(crate) const POINTS_A_GROUP: usize = 12;
 const POINTS_A_REGION: usize = 64;
 /// A mean counts as so many points beside those that it draws, which damps the noise of a few.
-const INERTIA: f32 = 2.0;
+pub(crate) const INERTIA: f32 = 2.0;
 /// A point's chance to found a group grows with its squared distance from its own, up to so many times the
 /// usual one, by this power. In many dimensions distances differ little, and the farthest points are alone.
 const FOUNDING_MISFIT: (f32, i32) = (2.0, 6);
@@ -98,7 +99,7 @@ impl Trainer {
     }
 
     /// Adds a cell to those that show how marks are to be made. Without any, the tree has no marks.
-    pub fn add_outline(&mut self, outline: Outline) {
+    pub fn add_outline(&mut self, outline: CellOutline) {
         self.outlines.add(outline);
     }
 
@@ -161,7 +162,7 @@ impl Trainer {
             cluster(&point, order.len(), [count, wanted], space.head());
 
         let coded = Coded::new(&regions, &means, space.head(), space.axis());
-        let (groups, _) = Groups::new(regions, &[coded], stripes);
+        let (groups, _) = RegionGroups::new(regions, &[coded], stripes);
         let [usual_offset, outlying_offset] = usual_and_outlying(&mut offsets);
         let habits = Habits {
             residuals: Points::new(&self.residuals),
@@ -196,8 +197,11 @@ impl Trainer {
             dot(&gap, &gap).sqrt() as f32 + length
         };
         let unit = middle(self.parts.iter().map(reach).collect());
-        let frame =
-            if self.metric == Metric::Dot { Frame::Dot(direction(&centre)) } else { Frame::Plain };
+        let frame = if self.metric == Metric::Dot {
+            FrameOfReference::Dot(direction(&centre))
+        } else {
+            FrameOfReference::Plain
+        };
         Some(Space { centre, unit: unit.into(), frame })
     }
 
@@ -222,7 +226,7 @@ impl Trainer {
             axes.turn(&mut centroid);
             *step = quantise(&centroid, bytes).step;
         });
-        space.frame = Frame::Principal(axes);
+        space.frame = FrameOfReference::Principal(axes);
     }
 
     fn point(&self, cell: usize) -> Vec<f32> {
@@ -244,12 +248,12 @@ fn quantile(values: &mut [f32], share: f64) -> f32 {
     *values.select_nth_unstable_by(rank, f32::total_cmp).1
 }
 
-type Sample<'a> = dyn Fn(usize) -> Vec<f32> + Sync + 'a;
+type TrainingSample<'a> = dyn Fn(usize) -> Vec<f32> + Sync + 'a;
 
 /// About `count` regions and `wanted` means for a `sample` of so many `points`, which repeats beyond them.
 /// Also returns the squared distances of some points from their groups.
 fn cluster(
-    sample: &Sample,
+    sample: &TrainingSample,
     points: usize,
     [count, wanted]: [usize; 2],
     head: usize,
@@ -292,9 +296,9 @@ fn halfway(mut point: Vec<f32>, other: &[f32]) -> Vec<f32> {
     point
 }
 
-/// The mean of `points`, among which `old` counts as [`INERTIA`] of them.
-fn mean_of(old: &[f32], points: impl Iterator<Item = impl AsRef<[f32]>>) -> Vec<f32> {
-    let (mut sum, mut count) = (old.iter().map(|value| value * INERTIA).collect_vec(), INERTIA);
+/// The mean of `points`, among which `old` counts as `inertia` of them.
+fn mean_of(old: &[f32], inertia: f32, points: impl Iterator<Item = impl AsRef<[f32]>>) -> Vec<f32> {
+    let (mut sum, mut count) = (old.iter().map(|value| value * inertia).collect_vec(), inertia);
     for point in points {
         sum.iter_mut().zip(point.as_ref()).for_each(|(sum, value)| *sum += value);
         count += 1.0;
@@ -311,7 +315,7 @@ fn members_by(homes: impl Iterator<Item = usize>, count: usize) -> Vec<Vec<usize
 fn moved_regions(regions: &Points, means: &[Mean]) -> Points {
     let members = members_by(regions.homes(means).into_iter(), regions.len());
     Points::new(members.iter().enumerate().map(|(region, members)| {
-        mean_of(&regions.get(region), members.iter().map(|member| &means[*member].point))
+        mean_of(&regions.get(region), INERTIA, members.iter().map(|member| &means[*member].point))
     }))
 }
 
@@ -320,34 +324,37 @@ fn moved_regions(regions: &Points, means: &[Mean]) -> Points {
 fn moved_means(
     regions: &Points,
     means: &[Mean],
-    sample: &Sample,
+    sample: &TrainingSample,
     points: usize,
     (room, usual, head): (usize, f32, usize),
 ) -> (Vec<Mean>, Vec<f32>) {
     let (groups, mean_of_group) =
-        Groups::new(regions.clone(), &[Coded::new(regions, means, head, None)], 1);
+        RegionGroups::new(regions.clone(), &[Coded::new(regions, means, head, None)], 1);
     let assign = |index| {
         let (distance, group) = groups.nearest(&sample(index), usual);
         (distance.max(0.0), mean_of_group[group as usize])
     };
     let (offsets, homes): (Vec<f32>, Vec<usize>) = (0..points).into_par_iter().map(assign).unzip();
-    (next_means(means, sample, &homes, &offsets, room), offsets)
+    (next_means(means, sample, &homes, &offsets, (room, INERTIA)), offsets)
 }
 
 /// What becomes of `means`, given each point's home among them and its squared offset from that.
 pub(crate) fn next_means(
     means: &[Mean],
-    sample: &Sample,
+    sample: &TrainingSample,
     homes: &[usize],
     offsets: &[f32],
-    room: usize,
+    (room, inertia): (usize, f32),
 ) -> Vec<Mean> {
     let (points, members) = (homes.len(), members_by(homes.iter().copied(), means.len()));
     let usual = quantile(&mut offsets.to_vec(), 0.5);
     let moved = |(old, members): (&Mean, &Vec<usize>)| {
         let squares: f32 = members.iter().map(|member| offsets[*member]).sum();
         let radius = ((squares + INERTIA * usual) / (members.len() as f32 + INERTIA)).sqrt();
-        Mean { point: mean_of(&old.point, members.iter().map(|member| sample(*member))), radius }
+        Mean {
+            point: mean_of(&old.point, inertia, members.iter().map(|member| sample(*member))),
+            radius,
+        }
     };
     let least = points / means.len() / 6;
     let kept = means.par_iter().zip(&members).filter(|(_, members)| members.len() > least);

@@ -8,17 +8,18 @@ use lakepin_blocks::{
     Block, Error, ObjectKind, ObjectRef, ObjectWriter, Reads, Result, all, from_bytes,
 };
 use lakepin_segment::Segment;
-use lakepin_segment::vector::kernels::{Rows, add_bytes, byte_products, dot, quantise};
+use lakepin_segment::vector::kernels::{FlatRows, add_bytes, byte_products, dot, quantise};
 use lakepin_segment::vector::{Effort, Spread, VectorPart};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use crate::arrays;
 use crate::codes::{Anchor, First, Layer, Second, code_bytes, end_of};
+use crate::lanes::probe::{CodeProbe, ones};
 use crate::lanes::{Lanes, with_lanes};
 use crate::marks::Marking;
-use crate::picks::{Picks, Scored};
-use crate::probe::{Probe, ones};
+use crate::picks::{Picks, ScoredPicks};
+use crate::ranks::last_places;
 use crate::space::Space;
 
 /// A point looks for its group in the nearest regions, and in more while it fits badly: if its squared
@@ -55,8 +56,8 @@ impl Points {
         self.steps.len()
     }
 
-    fn rows(&self) -> Rows<'_> {
-        Rows { bytes: &self.bytes, stride: self.bytes.len() / self.len().max(1) }
+    fn rows(&self) -> FlatRows<'_> {
+        FlatRows { bytes: &self.bytes, stride: self.bytes.len() / self.len().max(1) }
     }
 
     pub fn get(&self, index: usize) -> Vec<f32> {
@@ -67,7 +68,7 @@ impl Points {
     }
 
     /// The inner product of each with `probe`.
-    pub fn products(&self, probe: &Probe) -> Vec<f32> {
+    pub fn products(&self, probe: &CodeProbe) -> Vec<f32> {
         let (picks, mut sums) = ((0..self.len() as u32).collect_vec(), vec![0; self.len()]);
         let mut products = vec![0.0; self.len()];
         for pass in &probe.passes {
@@ -83,18 +84,18 @@ impl Points {
     ///
     /// Where one axis dwarfs the others, the probe's rounding is far beside the distances of near
     /// points, and it keeps what that left.
-    pub fn distances(&self, point: &[f32]) -> (Probe, Vec<f32>) {
-        let measured = |probe: Probe| {
+    pub fn distances(&self, point: &[f32]) -> (CodeProbe, Vec<f32>) {
+        let measured = |probe: CodeProbe| {
             let mut distances = self.products(&probe);
             for (product, squared) in distances.iter_mut().zip(&self.squared_lengths) {
                 *product = probe.squared_length + squared - 2.0 * *product;
             }
             (probe, distances)
         };
-        let (probe, distances) = measured(Probe::new(point, None));
+        let (probe, distances) = measured(CodeProbe::new(point, None));
         let least = probe.squared_error() / HARMLESS_ROUNDING;
         match distances.iter().any(|distance| *distance < least) {
-            true => measured(Probe::with_rest(point)),
+            true => measured(CodeProbe::with_rest(point)),
             false => (probe, distances),
         }
     }
@@ -116,7 +117,7 @@ impl Points {
 
 /// Regions and their groups.
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Groups {
+pub(crate) struct RegionGroups {
     pub regions: Points,
     /// The first group of each region in each stripe, stripe after stripe, and then the end.
     starts: Vec<u32>,
@@ -159,7 +160,7 @@ impl Coded {
     }
 }
 
-impl Groups {
+impl RegionGroups {
     /// Deals the groups that some `lots` have in each of the `regions` to `stripes`. Also returns each
     /// group's place in its lot.
     pub fn new(regions: Points, lots: &[Coded], stripes: u32) -> (Self, Vec<usize>) {
@@ -176,7 +177,7 @@ impl Groups {
             let mut codes = Vec::with_capacity(lots.iter().map(|it| it.layers[layer].len()).sum());
             for (Coded { homes, layers }, place) in &order {
                 let rows =
-                    Rows { bytes: &layers[layer], stride: layers[layer].len() / homes.len() };
+                    FlatRows { bytes: &layers[layer], stride: layers[layer].len() / homes.len() };
                 codes.extend_from_slice(rows.get(*place as u32));
             }
             Bytes::from(codes)
@@ -223,7 +224,7 @@ impl Groups {
 
     /// A group that is near a `probe` for distances, given the regions' `distances`. The search for a nearer
     /// one ends early once its squared distance is below `enough`.
-    pub fn near(&self, probe: &Probe, distances: &[f32], enough: f32) -> (f32, u32) {
+    pub fn near(&self, probe: &CodeProbe, distances: &[f32], enough: f32) -> (f32, u32) {
         let (mut regions, mut picks) =
             (distances.iter().copied().enumerate().collect_vec(), Picks::default());
         let (mut best, mut probed) = ((f32::INFINITY, 0), 0);
@@ -243,7 +244,7 @@ impl Groups {
                     probe.terms,
                     self.layers(false)[0],
                     #[inline(always)]
-                    |Scored { codes, scores, .. }| {
+                    |ScoredPicks { codes, scores, .. }| {
                         for lane in ones(lanes.at_most(scores, best.0).into()) {
                             best = if scores[lane] < best.0 {
                                 (scores[lane], codes[lane])
@@ -276,6 +277,12 @@ impl Groups {
         self.slot_of(group) % self.regions.len()
     }
 
+    /// The same for each of many `groups`.
+    pub fn regions_of(&self, groups: &[u32]) -> impl Iterator<Item = usize> + use<> {
+        let regions = self.regions.len() as u32;
+        last_places(&self.starts, groups).into_iter().map(move |slot| (slot % regions) as usize)
+    }
+
     /// About the `count` groups of a `stripe` that are nearest to `point`.
     pub fn nearest_of_stripe(&self, point: &[f32], stripe: u32, count: usize) -> Vec<u32> {
         let (probe, distances) = self.regions.distances(point);
@@ -290,7 +297,8 @@ impl Groups {
             lanes,
             probe.terms,
             self.layers(false)[0],
-            |Scored { codes, scores, count, .. }| scored.extend(izip!(codes, scores).take(count)),
+            |ScoredPicks { codes, scores, count, .. }| scored
+                .extend(izip!(codes, scores).take(count)),
         ));
         let nearest = scored.into_iter().k_smallest_relaxed_by(count, |a, b| a.1.total_cmp(&b.1));
         nearest.map(|(group, _)| group).collect()
@@ -349,20 +357,20 @@ pub struct Tree {
     /// A stripe is what one node searches. Each has a share of every region's groups.
     pub(crate) stripes: u32,
     pub(crate) space: Space,
-    pub(crate) groups: Groups,
+    pub(crate) groups: RegionGroups,
     pub(crate) habits: Habits,
     pub(crate) marking: Option<Marking>,
 }
 
 /// A tree as it is stored.
 #[derive(Serialize, Deserialize)]
-struct Header {
+struct StoredTree {
     tree: Tree,
     /// The blocks of each layer of its groups' codes, which it lacks.
     codes: Vec<Vec<Block>>,
 }
 
-impl ObjectKind for Header {
+impl ObjectKind for StoredTree {
     const NAME: &str = "tree";
     const FORMAT: u32 = 5;
 
@@ -380,12 +388,12 @@ impl Tree {
         let mut out = ObjectWriter::default();
         let write = |layer: &mut Bytes| arrays::write(&std::mem::take(layer), &mut out);
         let codes = self.groups.codes_mut().map(write).collect();
-        out.finish(&Header { tree: self, codes })
+        out.finish(&StoredTree { tree: self, codes })
     }
 
     /// Reads a tree, in two waves.
     pub fn open(reads: &Reads, object: ObjectRef) -> Result<Self> {
-        let Header { mut tree, codes } = reads.header(object)?;
+        let StoredTree { mut tree, codes } = reads.header(object)?;
         let codes = all(codes.iter().map(|blocks| arrays::read(reads, object.id, blocks)))?;
         tree.groups.codes_mut().zip(codes).for_each(|(layer, read)| *layer = read.concat().into());
         let width = tree.space.width();
@@ -448,11 +456,11 @@ impl Tree {
     }
 
     /// A probe for `point`, and the score of each region.
-    pub(crate) fn probe(&self, point: &[f32]) -> (Probe, Vec<f32>) {
+    pub(crate) fn probe(&self, point: &[f32]) -> (CodeProbe, Vec<f32>) {
         let regions = &self.groups.regions;
         let Some(axis) = self.space.axis() else { return regions.distances(point) };
         let (probe, along) =
-            (Probe::new(point, Some(axis)), |region| dot(axis, &regions.get(region)) as f32);
+            (CodeProbe::new(point, Some(axis)), |region| dot(axis, &regions.get(region)) as f32);
         let products = regions.products(&probe).into_iter().enumerate();
         let scores = products
             .map(|(region, product)| -probe.terms.of_bias * along(region) - product)

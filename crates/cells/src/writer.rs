@@ -7,17 +7,17 @@ use std::ops::Range;
 use bytes::Bytes;
 use itertools::Itertools;
 use lakepin_blocks::{ObjectId, ObjectRef, ObjectWriter, Result};
-use lakepin_segment::vector::kernels::Rows;
+use lakepin_segment::vector::kernels::FlatRows;
 use rayon::prelude::*;
 
 use crate::arrays;
 use crate::codes::{First, Second, code_bytes, end_of};
+use crate::lanes::probe::ones;
 use crate::marks::{self, Home, Loose, Marking, StoredLists};
-use crate::probe::ones;
 use crate::set_store::SetStoreWriter;
-use crate::sets::{self, Name, Stored};
-use crate::shard::Header;
-use crate::source::{LEFT_OUT, Source};
+use crate::sets::{self, Name, StoredSet};
+use crate::shard::ShardHeader;
+use crate::source::{IncomingEntries, LEFT_OUT};
 use crate::space::Space;
 use crate::tree::Tree;
 
@@ -28,7 +28,7 @@ const SETS_AT_ONCE: usize = 32;
 /// entries that `sources` have for their groups.
 pub fn write_shards(
     tree: &Tree,
-    sources: &[Source],
+    sources: &[IncomingEntries],
     shards_a_stripe: u32,
     numbers: Range<u32>,
 ) -> Result<Vec<(ObjectRef, Bytes)>> {
@@ -38,7 +38,7 @@ pub fn write_shards(
     }
     let mut writers = numbers
         .clone()
-        .map(|number| Writer::new(tree.groups_of_shard(shards_a_stripe, number)))
+        .map(|number| ShardAssembler::new(tree.groups_of_shard(shards_a_stripe, number)))
         .collect_vec();
     let segments = sources.iter().flat_map(|source| source.segments.iter().flatten().copied());
     let segments = segments.sorted_unstable().dedup().collect_vec();
@@ -57,7 +57,7 @@ pub fn write_shards(
         }
     }
     let are_marked = sources.iter().all(|it| it.marks.is_some() || it.groups.is_empty());
-    let finish = |(index, (mut writer, outliers)): (usize, (Writer, Vec<u32>))| {
+    let finish = |(index, (mut writer, outliers)): (usize, (ShardAssembler, Vec<u32>))| {
         let marks = tree.marking().filter(|_| are_marked).map(|marking| {
             let stripe = (numbers.start + index as u32) / shards_a_stripe;
             writer.write_marks(tree, (marking, stripe), places.marks(sources, index))
@@ -77,9 +77,9 @@ struct Places {
 impl Places {
     /// Puts the entries in the order of their groups, and hands their codes to the `writers`.
     fn of(
-        sources: &[Source],
+        sources: &[IncomingEntries],
         segments: &[ObjectId],
-        writers: &mut [Writer],
+        writers: &mut [ShardAssembler],
         space: &Space,
     ) -> Self {
         let width = space.width();
@@ -101,8 +101,9 @@ impl Places {
             {
                 let [first, second] = &sources[index].layers;
                 let first =
-                    Rows { bytes: first, stride: code_bytes::<First>(space.head()) }.get(entry);
-                let second = Rows { bytes: second, stride: code_bytes::<Second>(width) }.get(entry);
+                    FlatRows { bytes: first, stride: code_bytes::<First>(space.head()) }.get(entry);
+                let second =
+                    FlatRows { bytes: second, stride: code_bytes::<Second>(width) }.get(entry);
                 let mut end: Second = end_of(second);
                 end.segment = numbers[index][end.segment as usize];
                 writer.sizes[(group - groups.start) as usize] += 1;
@@ -117,7 +118,11 @@ impl Places {
     }
 
     /// The marks that `sources` have for the new shard of this `index`, each with its entry there.
-    fn marks<'a>(&self, sources: &'a [Source], index: usize) -> impl Iterator<Item = Loose<'a>> {
+    fn marks<'a>(
+        &self,
+        sources: &'a [IncomingEntries],
+        index: usize,
+    ) -> impl Iterator<Item = Loose<'a>> {
         let own = self.starts[index]..self.starts[index + 1];
         let lots = sources.iter().zip(&self.of_sources).flat_map(|(source, places)| {
             source.marks.iter().flatten().map(move |lot| (lot, places))
@@ -135,7 +140,7 @@ impl Places {
     fn deal(&self, pieces: &[(usize, &[u8])]) -> Result<(Vec<Vec<u32>>, f64)> {
         let (mut places, mut rows) = (Vec::new(), 0);
         for (source, bytes) in pieces {
-            let ((stored, more), of_source) = (Stored::parse(bytes)?, &self.of_sources[*source]);
+            let ((stored, more), of_source) = (StoredSet::parse(bytes)?, &self.of_sources[*source]);
             stored.for_each(|entry| places.push(of_source.get(entry).copied().unwrap_or(LEFT_OUT)));
             rows += more;
         }
@@ -167,7 +172,7 @@ fn sort(places: &mut Vec<u32>, end: u32) {
 }
 
 /// Lays out one shard.
-struct Writer {
+struct ShardAssembler {
     groups: Range<u32>,
     sizes: Vec<u32>,
     layers: [Vec<u8>; 2],
@@ -175,7 +180,7 @@ struct Writer {
     sets: SetStoreWriter,
 }
 
-impl Writer {
+impl ShardAssembler {
     fn new(groups: Range<u32>) -> Self {
         let (layers, out, sets) = Default::default();
         Self { sizes: vec![0; groups.len()], groups, layers, out, sets }
@@ -208,7 +213,7 @@ impl Writer {
         let Self { groups, sizes, layers, mut out, sets } = self;
         let (sets, labels) = sets.finish(sizes.iter().sum(), &mut out);
         let layers = layers.map(|codes| arrays::write(&codes, &mut out));
-        out.finish(&Header {
+        out.finish(&ShardHeader {
             width: tree.space.width(),
             first_group: groups.start,
             sizes,

@@ -10,11 +10,13 @@ use fastrand::Rng;
 use iceberg::spec::{ListType, NestedField, PrimitiveType, Schema, Type};
 use itertools::Itertools;
 use lakepin_blocks::{ObjectId, ObjectRef, Reads, all, run_in_memory};
-use lakepin_cells::{CellSearch, Member, Shard, Source, Stripe, Trainer, Tree, write_shards};
-use lakepin_nearest::{Coverage, Inquiry, Report, Search, Step};
+use lakepin_cells::{
+    CellSearch, IncomingEntries, Member, Shard, Stripe, Trainer, Tree, write_shards,
+};
+use lakepin_nearest::{Coverage, Inquiry, Search, SearchStep, StripeReport};
 use lakepin_segment::filter::Predicate;
 use lakepin_segment::text::{Analyzer, TextQuery};
-use lakepin_segment::vector::{Approximate, CellId, Metric, Request, Scope, Segments};
+use lakepin_segment::vector::{Approximate, CellId, Metric, Request, Segments, VectorScope};
 use lakepin_segment::{
     Address, Columns, RowSet, Segment, SegmentBuilder, TextColumn, VectorColumn,
 };
@@ -128,7 +130,7 @@ impl Fixture {
         let tree = Tree::open(&Reads::of_objects([(object.id, bytes)]), object).unwrap();
 
         let mut objects = Vec::new();
-        let mut write = |sources: Vec<Source>, parts: u32| -> Vec<ObjectRef> {
+        let mut write = |sources: Vec<IncomingEntries>, parts: u32| -> Vec<ObjectRef> {
             let written = write_shards(&tree, &sources, parts, 0..stripes * parts).unwrap();
             objects.extend(written.iter().map(|(object, bytes)| (object.id, bytes.clone())));
             written
@@ -137,13 +139,14 @@ impl Fixture {
                 .collect()
         };
         let enter = |(segment, _): &(Segment, _)| {
-            let source = Source::of_segment(&reads, &tree, segment).unwrap();
+            let source = IncomingEntries::of_segment(&reads, &tree, segment).unwrap();
             source.with_marks(&reads, &tree, segment.vector(VECTOR).unwrap()).unwrap()
         };
         let mut levels =
             segments.chunks(3).map(|some| write(some.iter().map(enter).collect(), 1)).collect_vec();
         let gone = segments.remove(rng.usize(..6)).0.id();
-        let kept = |shard| Source::of_shard(&reads, shard, |segment| segment != gone).unwrap();
+        let kept =
+            |shard| IncomingEntries::of_shard(&reads, shard, |segment| segment != gone).unwrap();
         let merged = write(levels.drain(..2).flatten().map(kept).collect(), 2);
         segments.remove(rng.usize(..segments.len()));
         rng.shuffle(&mut segments);
@@ -169,7 +172,7 @@ impl Fixture {
     }
 
     /// Each stripe's listing of the segments that are `asked`, with nothing cached.
-    fn answer(&self, search: &CellSearch, asked: &RowSet) -> Vec<Report> {
+    fn answer(&self, search: &CellSearch, asked: &RowSet) -> Vec<StripeReport> {
         let index_of = |id: &ObjectId| self.segments.iter().position(|it| it.0.id() == *id);
         let indexes = |shard: &Shard| {
             let indexes = shard.segments().iter().map(index_of);
@@ -221,11 +224,8 @@ impl Fixture {
     /// The share of the best rows that a search through the directory finds, and the cells that it scans.
     fn recall(&self, cell_search: CellSearch) -> (f64, u64) {
         let rows = self.rows(&cell_search);
-        let scopes = (0..).zip(&self.segments).zip(&rows).map(|((segment, (it, _)), rows)| Scope {
-            segment,
-            object: it.id(),
-            part: it.vector(VECTOR).unwrap(),
-            rows,
+        let scopes = (0..).zip(&self.segments).zip(&rows).map(|((segment, (it, _)), rows)| {
+            VectorScope { segment, object: it.id(), part: it.vector(VECTOR).unwrap(), rows }
         });
         let address = |row: &u32| Address { file: "".into(), position: (*row).into() };
         let segments = Segments {
@@ -239,7 +239,7 @@ impl Fixture {
         let coverage =
             Coverage::new(all.clone(), Some((&all, 0)), |_| 199_000_000 / rows.len() as u64);
         let mut search = Search::new(cell_search.request.clone(), None, coverage);
-        while let Some(Step { round, inquiry }) = search.step().cloned() {
+        while let Some(SearchStep { round, inquiry }) = search.step().cloned() {
             let request = search.request().clone();
             let found =
                 round.map(|(round, _)| segments.run(&self.reads, &request, &round).unwrap());

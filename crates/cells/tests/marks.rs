@@ -5,11 +5,11 @@ use arrow::datatypes::Float32Type;
 use fastrand::Rng;
 use itertools::Itertools;
 use lakepin_blocks::{ObjectId, ObjectRef, ObjectWriter, Reads};
-use lakepin_cells::{Matches, Member, Shard, Source, Stripe, Trainer, Tree, write_shards};
-use lakepin_nearest::{Bearings, Census, Direction, Probe, Sighting, Tier};
+use lakepin_cells::{IncomingEntries, Matches, Member, Shard, Stripe, Trainer, Tree, write_shards};
+use lakepin_nearest::{Bearings, Census, Direction, MarkProbe, Sighting, Tier};
 use lakepin_segment::RowSet;
 use lakepin_segment::vector::{
-    Approximate, CellId, Metric, Piece, Request, VectorBuilder, VectorPart,
+    Approximate, CellId, MarkedPiece, Metric, Request, VectorBuilder, VectorPart,
 };
 
 const THINGS: u64 = 6;
@@ -74,14 +74,16 @@ impl Fixture {
         let store = |(object, bytes): (ObjectRef, _)| (reads.supply(object.id, 0, bytes), object).1;
         let tree =
             Tree::open(&reads, store(trainer.finish(200_000, STRIPES).unwrap().write())).unwrap();
-        let write = |sources: Vec<Source>, each: u32| {
+        let write = |sources: Vec<IncomingEntries>, each: u32| {
             write_shards(&tree, &sources, each, 0..STRIPES * each).unwrap().into_iter().map(store)
         };
         let enter = |Built { object, part, .. }: &Built| {
-            Source::of_part(&tree, *object, part).with_marks(&reads, &tree, part).unwrap()
+            IncomingEntries::of_part(&tree, *object, part).with_marks(&reads, &tree, part).unwrap()
         };
         let levels = segments.chunks(2).flat_map(|some| write(some.iter().map(enter).collect(), 1));
-        let kept = |shard| Source::of_shard(&reads, shard, |id| id != segments[0].object).unwrap();
+        let kept = |shard| {
+            IncomingEntries::of_shard(&reads, shard, |id| id != segments[0].object).unwrap()
+        };
         let merged = write(levels.map(kept).collect(), 2);
         let shards = merged.map(|object| Shard::open(&reads, object).unwrap()).collect_vec();
         let asked = &segments[..SEGMENTS - 1];
@@ -124,7 +126,7 @@ impl Fixture {
     }
 
     /// The mark that stands for a `row` of a cell.
-    fn piece_of(&self, CellId { segment, cell }: CellId, row: &[f32]) -> Piece {
+    fn piece_of(&self, CellId { segment, cell }: CellId, row: &[f32]) -> MarkedPiece {
         let Built { object, part, .. } = &self.segments[segment as usize];
         let (outline, row) =
             (part.outline(&self.reads, *object, cell).unwrap(), self.request(row).rotated());
@@ -136,18 +138,18 @@ impl Fixture {
             )
         });
         match (distances.position_min_by(f64::total_cmp), &outline.host) {
-            (Some(number), _) => Piece::Stretch(number as u8),
-            (None, Some(_)) => Piece::Departure,
-            (None, None) => Piece::Offset,
+            (Some(number), _) => MarkedPiece::Stretch(number as u8),
+            (None, Some(_)) => MarkedPiece::Departure,
+            (None, None) => MarkedPiece::Offset,
         }
     }
 
     /// The true direction of a cell's stretch or departure.
-    fn direction(&self, CellId { segment, cell }: CellId, piece: Piece) -> Direction {
+    fn direction(&self, CellId { segment, cell }: CellId, piece: MarkedPiece) -> Direction {
         let Built { object, part, .. } = &self.segments[segment as usize];
         let mut outline = part.outline(&self.reads, *object, cell).unwrap();
         let (vector, background) = match piece {
-            Piece::Stretch(number) => (
+            MarkedPiece::Stretch(number) => (
                 outline.stretches.remove(number.into()).residual,
                 vec![0.0; outline.centroid.len()],
             ),
@@ -159,7 +161,7 @@ impl Fixture {
     /// Reads all marks. Only the cells with even numbers match.
     fn probe(&self, request: &Request, direction: &Direction) -> Vec<Sighting> {
         let (direction, shares) = (direction.clone(), [1.0; _]);
-        let probes = [Probe {
+        let probes = [MarkProbe {
             direction,
             shares,
             least_agreement: 3.0,
@@ -255,7 +257,7 @@ fn in_few_dimensions_chance_makes_few_candidates() {
     assert_eq!(census.marks[Tier::LongOffsets as usize..].iter().sum::<u64>(), u64::from(entries));
     assert!(census.marks[Tier::Bulk as usize] > 1_000);
     let rows = &fixture.segments[1].rows;
-    let direction = fixture.direction(CellId { segment: 1, cell: 0 }, Piece::Stretch(0));
+    let direction = fixture.direction(CellId { segment: 1, cell: 0 }, MarkedPiece::Stretch(0));
     assert!(direction.cosine(&direction) > 0.99);
     assert!(fixture.probe(&fixture.request(&rows[0].0), &direction).len() < 10);
 }

@@ -6,8 +6,10 @@ use fastrand::Rng;
 use iceberg::spec::{NestedField, PrimitiveType, Schema};
 use itertools::Itertools;
 use lakepin_blocks::{ObjectId, Reads};
-use lakepin_cells::{CellSearch, Member, Shard, Source, Stripe, Trainer, Tree, write_shards};
-use lakepin_nearest::{Inquiry, Listing};
+use lakepin_cells::{
+    CellSearch, IncomingEntries, Member, Shard, Stripe, Trainer, Tree, write_shards,
+};
+use lakepin_nearest::{CellListing, Inquiry};
 use lakepin_segment::filter::{Key, Predicate};
 use lakepin_segment::vector::{Approximate, Metric, Request, VectorPart};
 
@@ -61,24 +63,26 @@ fn fixture(width: usize) -> Fixture {
     trainer.add_with(&part, (0..256).map(|_| near(rng, &vec![0.0; width], 1.0)).collect(), 0.4);
     let tree = trainer.finish(100 * CELLS as u64, 2).unwrap();
 
-    let (mut source, all) =
-        (Source::of_part(&tree, ObjectId::random(), &part), (0..CELLS as u32).collect_vec());
+    let (mut source, all) = (
+        IncomingEntries::of_part(&tree, ObjectId::random(), &part),
+        (0..CELLS as u32).collect_vec(),
+    );
     source.add_label(LABEL, Key::Number(0), &all, 100 * CELLS as u64);
     source.add_label(LABEL, Key::Number(1), &all, CELLS as u64);
     source.end_labels(LABEL, false);
     let reads = Reads::of_objects([]);
-    let write = |sources: &[Source]| {
+    let write = |sources: &[IncomingEntries]| {
         let written = write_shards(&tree, sources, 1, 0..2).unwrap().into_iter();
         written.map(|(object, bytes)| (reads.supply(object.id, 0, bytes), object).1).collect_vec()
     };
-    let again = |object| Source::of_shard(&reads, object, |_| true).unwrap();
+    let again = |object| IncomingEntries::of_shard(&reads, object, |_| true).unwrap();
     let merged = write(&write(&[source]).into_iter().map(again).collect_vec());
     let bytes = merged.iter().map(|object| object.size()).sum();
     let shards = merged.into_iter().map(|object| Shard::open(&reads, object).unwrap()).collect();
     Fixture { centroids, tree, bytes, reads, shards }
 }
 
-fn list(fixture: &Fixture, query: &[f32], sql: Option<&str>) -> Vec<Listing> {
+fn list(fixture: &Fixture, query: &[f32], sql: Option<&str>) -> Vec<CellListing> {
     let label = NestedField::optional(LABEL, "label", PrimitiveType::Long.into());
     let schema = Schema::builder().with_fields([Arc::new(label)]).build().unwrap();
     let query = Approximate { values: query.to_vec(), error: 0.0 };

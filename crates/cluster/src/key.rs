@@ -9,13 +9,13 @@ const PROTOCOL: &[u8] = b"lakepin-peer/4";
 
 /// Makes tags that only holders of the secret can.
 #[derive(Clone, Copy)]
-pub struct Key {
+pub struct ClusterKey {
     own: [u8; blake3::KEY_LEN],
     /// The one before or after it, while a cluster changes keys.
     other: Option<[u8; blake3::KEY_LEN]>,
 }
 
-impl Key {
+impl ClusterKey {
     /// The key of a cluster with this secret.
     pub fn new(secret: Option<&str>) -> Self {
         let secret = secret.unwrap_or_default().as_bytes();

@@ -21,15 +21,15 @@ use tokio::sync::watch;
 
 pub use cache::{CacheStats, NodeCache};
 pub use calls::{
-    Arrival, Batch, CallError, Handler, MAX_MESSAGE_BYTES, PEER_MARK, crypto_provider,
+    Arrival, CallBatch, CallError, Handler, MAX_MESSAGE_BYTES, PEER_MARK, crypto_provider,
 };
 pub use huge_pages::allow_huge_pages;
 pub use lakepin_blocks::Patience;
 pub use members::Members;
-pub use profile::{NodeId, Profile, Size, Stage};
+pub use profile::{Capacity, LifeStage, NodeId, Profile};
 
 use calls::{Callee, Caller, Credentials};
-pub use key::{Key, TAG_BYTES};
+pub use key::{ClusterKey, TAG_BYTES};
 use membership::Membership;
 
 /// How a node finds its peers and proves itself to them.
@@ -50,7 +50,7 @@ pub struct ClusterConfig {
     /// Names the nodes that may fail together with it.
     pub zone: Option<String>,
     /// What it can take on.
-    pub size: Size,
+    pub size: Capacity,
 }
 
 impl ClusterConfig {
@@ -64,8 +64,8 @@ impl ClusterConfig {
 /// One node's part in the cluster.
 pub struct Cluster {
     me: NodeId,
-    key: Key,
-    size: Size,
+    key: ClusterKey,
+    size: Capacity,
     membership: Membership,
     caller: Arc<Caller>,
     callee: Arc<Callee>,
@@ -75,7 +75,7 @@ impl Cluster {
     /// Joins the cluster. Returns once a peer has listed the members, or after a short wait if none
     /// answers; the node then keeps trying.
     pub async fn start(config: ClusterConfig) -> io::Result<Arc<Self>> {
-        let key = Key::new(config.key.as_deref()).accepting(config.other_key.as_deref());
+        let key = ClusterKey::new(config.key.as_deref()).accepting(config.other_key.as_deref());
         let (me, membership) = Membership::start(&config, key).await?;
         let credentials = Credentials::new(key);
         let caller = Caller::start(credentials.clone(), membership.watch());
@@ -84,7 +84,7 @@ impl Cluster {
     }
 
     /// The key that all of the cluster's nodes hold.
-    pub fn key(&self) -> Key {
+    pub fn key(&self) -> ClusterKey {
         self.key
     }
 
@@ -130,7 +130,7 @@ impl Cluster {
     }
 
     /// What this node can take on.
-    pub fn size(&self) -> Size {
+    pub fn size(&self) -> Capacity {
         self.size
     }
 
@@ -140,8 +140,8 @@ impl Cluster {
     }
 
     /// A batch that has no calls yet.
-    pub fn batch(&self) -> Batch<'_> {
-        Batch::new(self)
+    pub fn batch(&self) -> CallBatch<'_> {
+        CallBatch::new(self)
     }
 
     /// Runs the handler of `node` on `request`, as a batch of one call.
@@ -174,13 +174,13 @@ impl Cluster {
         self.caller.suspected(node).await;
     }
 
-    /// How far this node has come. It starts as [`Stage::Joining`].
-    pub fn stage(&self) -> Stage {
+    /// How far this node has come. It starts as [`LifeStage::Joining`].
+    pub fn stage(&self) -> LifeStage {
         self.membership.stage()
     }
 
     /// Tells the peers that this node has reached `stage`, unless it has passed it.
-    pub fn reach(&self, stage: Stage) {
+    pub fn reach(&self, stage: LifeStage) {
         self.membership.reach(stage);
     }
 

@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use lakepin_blocks::ObjectId;
 
-use crate::{NodeId, Profile, Stage};
+use crate::{LifeStage, NodeId, Profile};
 
 /// The nodes that are up. Nodes that hold equal sets compute equal owners.
 ///
@@ -22,9 +22,10 @@ pub struct Members {
 impl FromIterator<(NodeId, Profile)> for Members {
     fn from_iter<I: IntoIterator<Item = (NodeId, Profile)>>(members: I) -> Self {
         let mut members = Vec::from_iter(members);
-        members.sort_unstable_by_key(|(node, profile)| (profile.stage == Stage::Leaving, *node));
+        members
+            .sort_unstable_by_key(|(node, profile)| (profile.stage == LifeStage::Leaving, *node));
         members.dedup_by_key(|(node, _)| *node);
-        let staying = members.partition_point(|(_, profile)| profile.stage != Stage::Leaving);
+        let staying = members.partition_point(|(_, profile)| profile.stage != LifeStage::Leaving);
         // If all are leaving, nobody can take over.
         let staying = if staying == 0 { members.len() } else { staying };
         let (nodes, profiles) = members.into_iter().unzip();
@@ -76,13 +77,13 @@ impl Members {
     }
 
     /// How many are at this `stage`.
-    pub fn count(&self, stage: Stage) -> usize {
+    pub fn count(&self, stage: LifeStage) -> usize {
         self.profiles.iter().filter(|profile| profile.stage == stage).count()
     }
 
     /// False while the cluster starts as a whole, which is until half of the nodes have their shares.
     pub fn is_serving(&self) -> bool {
-        2 * self.count(Stage::Joining) <= self.nodes.len()
+        2 * self.count(LifeStage::Joining) <= self.nodes.len()
     }
 
     /// Whether the `other` members have the same indexes and rankings.

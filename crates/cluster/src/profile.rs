@@ -36,7 +36,7 @@ impl fmt::Debug for NodeId {
 
 /// How far a node has come in its life. It never goes back.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum Stage {
+pub enum LifeStage {
     /// It has yet to copy its share.
     Joining,
     /// It has copied its share.
@@ -53,14 +53,14 @@ pub struct Profile {
     /// Nodes of one zone may fail together.
     pub zone: Option<u32>,
     /// How far it has come.
-    pub stage: Stage,
+    pub stage: LifeStage,
     /// What it can take on.
-    pub size: Size,
+    pub size: Capacity,
 }
 
 /// What a node can take on.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Size {
+pub struct Capacity {
     /// Its disk cache.
     pub disk_mib: u32,
     /// Its memory cache.
@@ -75,8 +75,8 @@ impl Profile {
         Self {
             name: name.map_or_else(|| seed(node.0), seed),
             zone: zone.map(|zone| seed(zone) as u32),
-            stage: Stage::Serving,
-            size: Size::default(),
+            stage: LifeStage::Serving,
+            size: Capacity::default(),
         }
     }
 }

@@ -17,6 +17,7 @@ pub const CASES: &[&str] = &[
     "events", "events:shuffled", "events:streams=20", "events:l2:lengths", "events:dot:lengths",
     "borderline", "lasting", "glitches", "faint", "fades", "cuts", "cuts:l2:lengths", "dissolves",
     "close-calls", "hubs", "still", "noisy-stills",
+    "wide-stills", "wide-stills:dot", "faint-stills",
     "clutter", "concepts", "concepts:dot:shuffled", "conveyor", "pans",
     "two-models", "activations", "activations:dot", "sensors", "sensors:l2", "switch", "switch:l2",
     "gauge", "gauge:l2:512", "long-noise", "long-noise:dot", "heavy-tails",
@@ -34,7 +35,7 @@ pub struct Case {
     pub(crate) table: String,
     pub(crate) metric: Metric,
     pub(crate) dimensions: Option<usize>,
-    pub(crate) order: Order,
+    pub(crate) order: ArrivalOrder,
     pub(crate) commits: Option<Commits>,
     pub(crate) has_deletes: bool,
     pub(crate) varies_lengths: bool,
@@ -43,7 +44,7 @@ pub struct Case {
 
 /// The order in which rows arrive.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Order {
+pub enum ArrivalOrder {
     /// So many episodes are under way at once.
     Streams(usize),
     Shuffled,
@@ -79,7 +80,7 @@ impl FromStr for Case {
             table: parts.next().unwrap_or_default().into(),
             metric: Metric::Cosine,
             dimensions: None,
-            order: Order::Streams(1),
+            order: ArrivalOrder::Streams(1),
             commits: None,
             has_deletes: false,
             varies_lengths: false,
@@ -91,14 +92,14 @@ impl FromStr for Case {
                 "l2" => case.metric = Metric::L2,
                 "dot" => case.metric = Metric::Dot,
                 "lengths" => case.varies_lengths = true,
-                "shuffled" => case.order = Order::Shuffled,
-                "streams" => case.order = Order::Streams(6667),
+                "shuffled" => case.order = ArrivalOrder::Shuffled,
+                "streams" => case.order = ArrivalOrder::Streams(6667),
                 "commits" => case.commits = Some(Commits::NewClips),
                 "relabels" => case.commits = Some(Commits::Relabels),
                 "deletes" => case.has_deletes = true,
                 "moved" => case.has_moved_kinds = true,
                 _ => match option.strip_prefix("streams=") {
-                    Some(count) => case.order = Order::Streams(number(count)?),
+                    Some(count) => case.order = ArrivalOrder::Streams(number(count)?),
                     None => case.dimensions = Some(number(option)?),
                 },
             }

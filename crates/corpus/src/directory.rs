@@ -4,17 +4,19 @@ use anyhow::Context;
 use bytes::Bytes;
 use itertools::Itertools;
 use lakepin_blocks::{ObjectId, ObjectRef, Reads, Result};
-use lakepin_cells::{CellSearch, Member, Shard, Source, Stripe, Trainer, Tree, write_shards};
-use lakepin_nearest::Report;
+use lakepin_cells::{
+    CellSearch, IncomingEntries, Member, Shard, Stripe, Trainer, Tree, write_shards,
+};
+use lakepin_nearest::StripeReport;
 use rayon::prelude::*;
 
-use crate::index::{Index, Mounted};
-use crate::kept::Kept;
+use crate::index::{CorpusIndex, CorpusSegment};
+use crate::kept::TableFolder;
 use crate::labels::VECTOR;
 
 /// How a directory is divided.
 #[derive(Clone, Copy, Debug, clap::Args)]
-pub struct Shape {
+pub struct DirectoryShape {
     /// The stripes of the directory
     #[arg(long, default_value_t = 1)]
     stripes: u32,
@@ -30,9 +32,9 @@ pub struct Directory {
     indexes: Vec<Option<u32>>,
 }
 
-impl Shape {
+impl DirectoryShape {
     /// The tree's object, and then the shards'. It is trained on so many `early` segments.
-    fn write(self, index: &Index, early: usize) -> anyhow::Result<Vec<(ObjectRef, Bytes)>> {
+    fn write(self, index: &CorpusIndex, early: usize) -> anyhow::Result<Vec<(ObjectRef, Bytes)>> {
         let Self { stripes, shards } = self;
         let (reads, early) = (index.reads(), &index.segments[..early]);
         let dimensions = early[0].part().dimensions().context("the table has no vectors")?;
@@ -44,9 +46,13 @@ impl Shape {
         }
         let rows = early.iter().map(|it| it.rows.len() as u64).sum();
         let tree = trainer.finish(rows, stripes).context("too few cells for a directory")?;
-        let enter = |it: &Mounted| {
+        let enter = |it: &CorpusSegment| {
             let reads = index.reads();
-            Source::of_segment(&reads, &tree, &it.segment)?.with_marks(&reads, &tree, it.part())
+            IncomingEntries::of_segment(&reads, &tree, &it.segment)?.with_marks(
+                &reads,
+                &tree,
+                it.part(),
+            )
         };
         let sources = index.segments.par_iter().map(enter).collect::<Result<Vec<_>>>()?;
         let shards = write_shards(&tree, &sources, shards, 0..stripes * shards)?;
@@ -55,7 +61,12 @@ impl Shape {
 }
 
 impl Directory {
-    pub fn build(index: &Index, early: usize, shape: Shape, kept: &Kept) -> anyhow::Result<Self> {
+    pub fn build(
+        index: &CorpusIndex,
+        early: usize,
+        shape: DirectoryShape,
+        kept: &TableFolder,
+    ) -> anyhow::Result<Self> {
         let (objects, mut bytes) = kept.with_bytes(&format!("{shape:?}"), || {
             let (objects, bytes): (Vec<_>, Vec<_>) = shape.write(index, early)?.into_iter().unzip();
             Ok((objects, bytes.concat().into()))
@@ -80,7 +91,7 @@ impl Directory {
         })
     }
 
-    pub fn answer(&self, reads: &Reads, search: &CellSearch) -> Result<Vec<Report>> {
+    pub fn answer(&self, reads: &Reads, search: &CellSearch) -> Result<Vec<StripeReport>> {
         self.stripes().map(|stripe| stripe.answer(reads, search)).try_collect()
     }
 }

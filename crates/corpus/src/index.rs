@@ -6,22 +6,22 @@ use anyhow::Context;
 use bytes::Bytes;
 use itertools::Itertools;
 use lakepin_blocks::{ObjectRef, Reads, Result, UnboundedCache};
-use lakepin_segment::filter::{Column, Predicate};
+use lakepin_segment::filter::{KeyColumn, Predicate};
 use lakepin_segment::text::TextQuery;
 use lakepin_segment::vector::{Approximate, FirstLayer, Metric, Request, VectorPart};
 use lakepin_segment::{BuiltSegment, RowSet, Segment, SegmentBuilder};
 use rayon::prelude::*;
 
-use crate::kept::Kept;
+use crate::kept::TableFolder;
 use crate::labels::{self, SCHEMA, VECTOR};
-use crate::layout::Layout;
-use crate::query::Query;
-use crate::table::Table;
+use crate::layout::RowLayout;
+use crate::query::CorpusQuery;
+use crate::table::CorpusTable;
 
 const BATCH_ROWS: usize = 8000;
 
 /// A segment, as a node holds it.
-pub struct Mounted {
+pub struct CorpusSegment {
     pub segment: Segment,
     /// The table's row for each of the segment's numbers.
     pub rows: Vec<u32>,
@@ -29,15 +29,15 @@ pub struct Mounted {
     _signs: Option<Arc<FirstLayer>>,
 }
 
-impl Mounted {
+impl CorpusSegment {
     pub fn part(&self) -> &VectorPart {
         self.segment.vector(VECTOR).expect("every segment has vectors")
     }
 }
 
-pub struct Index {
+pub struct CorpusIndex {
     pub metric: Metric,
-    pub segments: Vec<Mounted>,
+    pub segments: Vec<CorpusSegment>,
     /// It holds every object.
     pub cache: Arc<UnboundedCache>,
     /// For each row of the table, the segment of its last copy and its number there.
@@ -52,19 +52,19 @@ pub struct Prepared {
     pub filter: Option<Predicate>,
     pub text: Option<TextQuery>,
     /// Each segment's column for `distinct_by`.
-    pub groups: Option<Vec<Arc<Column>>>,
+    pub groups: Option<Vec<Arc<KeyColumn>>>,
     /// Those in which its filter passes a row, as the directory's runs mostly know.
     pub segments: RowSet,
     /// The places of its examples.
     pub examples: Vec<(u32, u32)>,
 }
 
-impl Index {
+impl CorpusIndex {
     pub fn build(
-        table: &Table,
-        layout: &Layout,
+        table: &CorpusTable,
+        layout: &RowLayout,
         metric: Metric,
-        kept: &Kept,
+        kept: &TableFolder,
     ) -> anyhow::Result<Self> {
         let cache = Arc::new(UnboundedCache::default());
         // A worker that waited for a build's own parallel work would start further builds meanwhile.
@@ -104,7 +104,7 @@ impl Index {
         self.segments.iter().map(|mounted| mounted.rows.len() as u64).sum()
     }
 
-    pub fn prepare(&self, table: &Table, query: &Query) -> anyhow::Result<Prepared> {
+    pub fn prepare(&self, table: &CorpusTable, query: &CorpusQuery) -> anyhow::Result<Prepared> {
         let (reads, metric, columns) = (self.reads(), self.metric, labels::columns(self.metric));
         let examples = query.examples().map(|row| self.places[row]).collect_vec();
         let mut vector = Approximate { values: query.values.clone(), error: 0.0 };
@@ -126,7 +126,7 @@ impl Index {
         let text =
             query.text.as_ref().map(|it| TextQuery::parse(it, &columns.texts)).transpose()?;
         let groups = query.distinct.map(|distinct| {
-            let column = |Mounted { segment, .. }: &Mounted| {
+            let column = |CorpusSegment { segment, .. }: &CorpusSegment| {
                 segment
                     .filter(distinct.field())
                     .expect("it is indexed")
@@ -134,7 +134,7 @@ impl Index {
             };
             self.segments.iter().map(column).try_collect()
         });
-        let passes = |Mounted { segment, .. }: &Mounted| {
+        let passes = |CorpusSegment { segment, .. }: &CorpusSegment| {
             let (object, rows, part_of) = (segment.id(), segment.rows(), |id| segment.filter(id));
             let passing = filter.as_ref().map(|it| it.evaluate(&reads, object, rows, &part_of));
             !matches!(passing, Some(Ok(rows)) if rows.is_empty())
@@ -152,7 +152,7 @@ impl Index {
         index: u32,
         few: Option<RowSet>,
     ) -> Result<RowSet> {
-        let Mounted { segment, live, .. } = &self.segments[index as usize];
+        let CorpusSegment { segment, live, .. } = &self.segments[index as usize];
         let (filter, text) = (prepared.filter.as_ref(), prepared.text.as_ref());
         let mut sets = Vec::new();
         if let Some(few) = few {
@@ -173,9 +173,9 @@ impl Index {
 }
 
 /// A segment's object and the table's row for each of its numbers, and then its bytes.
-type Built = ((ObjectRef, Vec<u32>), Bytes);
+type EncodedSegment = ((ObjectRef, Vec<u32>), Bytes);
 
-fn build(table: &Table, rows: &[usize], metric: Metric) -> anyhow::Result<Built> {
+fn build(table: &CorpusTable, rows: &[usize], metric: Metric) -> anyhow::Result<EncodedSegment> {
     let mut builder = SegmentBuilder::new(&labels::columns(metric), &SCHEMA)?;
     for rows in rows.chunks(BATCH_ROWS) {
         builder.push(&labels::batch(table, rows))?;
@@ -185,12 +185,20 @@ fn build(table: &Table, rows: &[usize], metric: Metric) -> anyhow::Result<Built>
     Ok(((object, rows.collect()), bytes))
 }
 
-fn mount(((object, rows), bytes): Built, cache: &Arc<UnboundedCache>) -> anyhow::Result<Mounted> {
+fn mount(
+    ((object, rows), bytes): EncodedSegment,
+    cache: &Arc<UnboundedCache>,
+) -> anyhow::Result<CorpusSegment> {
     cache.disk.write().insert(object.id, bytes);
     let reads = Reads::new(cache.clone());
     let segment = Segment::open(&reads, object)?;
     let part = segment.vector(VECTOR).context("the segment has no vectors")?;
     let mut signs = FirstLayer::new(part);
     signs.extend(&reads, object.id, part, u64::MAX)?;
-    Ok(Mounted { _signs: signs.share_with(part), rows, live: RowSet::all(segment.rows()), segment })
+    Ok(CorpusSegment {
+        _signs: signs.share_with(part),
+        rows,
+        live: RowSet::all(segment.rows()),
+        segment,
+    })
 }

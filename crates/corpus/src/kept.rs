@@ -10,9 +10,9 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 /// The folder of one table. Without one, nothing is kept.
-pub struct Kept(pub Option<PathBuf>);
+pub struct TableFolder(pub Option<PathBuf>);
 
-impl Kept {
+impl TableFolder {
     /// The value that was kept under this `name`.
     pub fn get<T: DeserializeOwned>(&self, name: &str) -> Option<T> {
         from_bytes(&std::fs::read(self.0.as_ref()?.join(name)).ok()?).ok()

@@ -3,39 +3,39 @@
 use std::sync::Arc;
 
 use itertools::Itertools;
-use lakepin_sandbox::mix::{self, Kind, MixArgs};
+use lakepin_sandbox::mix::{self, MixArgs, QueryKind};
 use lakepin_segment::vector::Metric;
 
 use crate::math::{length, mean, normalise, plus, times, unit};
-use crate::query::{Distinct, Query};
+use crate::query::{CorpusQuery, Distinct};
 use crate::random::Rng;
-use crate::table::Table;
+use crate::table::CorpusTable;
 
 /// Picks the example of a query.
-pub type Aim = Arc<dyn Fn(&mut Rng) -> usize + Send + Sync>;
+pub type ExamplePicker = Arc<dyn Fn(&mut Rng) -> usize + Send + Sync>;
 
-impl Table {
+impl CorpusTable {
     /// Adds the kinds that every table gets.
     pub fn usual_kinds(self) -> Self {
-        let new = |table: &Self, rng: &mut Rng| Query::values(table.new_vector(rng));
+        let new = |table: &Self, rng: &mut Rng| CorpusQuery::values(table.new_vector(rng));
         let elsewhere = |table: &Self, rng: &mut Rng| table.like_elsewhere(table.any_row(rng));
         self.kind("new", new)
-            .kind("new, top 100", move |it, rng| Query { limit: 100, ..new(it, rng) })
+            .kind("new, top 100", move |it, rng| CorpusQuery { limit: 100, ..new(it, rng) })
             .kind("new, one model", move |it, rng| new(it, rng).filter("model = 'v9'"))
             .kind("new, 2% of rows", move |it, rng| new(it, rng).filter("percent < 2"))
             .kind("new, odd rows", move |it, rng| new(it, rng).filter("parity = 1"))
             .kind("new, first frames", move |it, rng| new(it, rng).filter("frame < 3"))
-            .kind("new, one a model", move |it, rng| Query {
+            .kind("new, one a model", move |it, rng| CorpusQuery {
                 distinct: Some(Distinct::Model),
                 ..new(it, rng)
             })
             .kind("like", |it, rng| it.like(it.any_row(rng)))
             .kind("like, elsewhere", elsewhere)
-            .kind("like, top 100", move |it, rng| Query { limit: 100, ..elsewhere(it, rng) })
+            .kind("like, top 100", move |it, rng| CorpusQuery { limit: 100, ..elsewhere(it, rng) })
             .kind("like, four models", move |it, rng| elsewhere(it, rng).four_models())
             .kind("like, one an episode", move |it, rng| elsewhere(it, rng).one_an_episode())
             .kind("like, typical filter", move |it, rng| {
-                elsewhere(it, rng).matching(&it.of_the_mix(Kind::TypicalValues, rng))
+                elsewhere(it, rng).matching(&it.of_the_mix(QueryKind::TypicalValues, rng))
             })
             .remote_kinds()
     }
@@ -46,7 +46,7 @@ impl Table {
             move |table: &Self, rng: &mut Rng| loop {
                 let values = make(table, rng);
                 if length(&values) > 0.0 {
-                    break Query::values(values);
+                    break CorpusQuery::values(values);
                 }
             }
         };
@@ -93,14 +93,14 @@ impl Table {
         mean(&self.vectors(&[(); 64].map(|()| self.any_row(rng))), self.size.dimensions)
     }
 
-    pub fn of_the_mix(&self, kind: Kind, rng: &mut Rng) -> mix::Query {
+    pub fn of_the_mix(&self, kind: QueryKind, rng: &mut Rng) -> mix::MixQuery {
         let mix = MixArgs { kinds: vec![kind], query_seed: self.size.seed.0 };
         mix.query(&self.world, self.rows() as u64, rng.below(usize::MAX) as u64).1
     }
 
     /// Adds the kinds that start at some rows and move away from them. Their names begin with `prefix`.
-    pub fn moved_kinds(self, prefix: &str, metric: Metric, aim: &Aim) -> Self {
-        type Make = fn(&mut Mover) -> Query;
+    pub fn moved_kinds(self, prefix: &str, metric: Metric, aim: &ExamplePicker) -> Self {
+        type Make = fn(&mut Mover) -> CorpusQuery;
         let kinds: [(&str, Make); 13] = [
             ("like", |it| it.examples(1, Vec::new())),
             ("like, odd rows", |it| it.examples(1, Vec::new()).filter("parity = 1")),
@@ -111,7 +111,7 @@ impl Table {
             ("unlike one", |it| it.unlike(1, 1)),
             ("unlike ten", |it| it.unlike(10, 10)),
             ("unlike its scene", |it| it.unlike(3, 30)),
-            ("away from its scene", |it| Query::values(it.unlike(3, 30).values)),
+            ("away from its scene", |it| CorpusQuery::values(it.unlike(3, 30).values)),
             ("like three", |it| it.examples(3, Vec::new())),
             ("outwards", |it| it.outwards(1.5)),
             ("far outwards", |it| it.outwards(2.0)),
@@ -127,27 +127,27 @@ impl Table {
 
 /// Makes one query from a `row`.
 struct Mover<'a> {
-    table: &'a Table,
+    table: &'a CorpusTable,
     metric: Metric,
-    aim: &'a Aim,
+    aim: &'a ExamplePicker,
     row: usize,
     rng: &'a mut Rng,
 }
 
 impl Mover<'_> {
-    fn noisy(&mut self, share: f32) -> Query {
+    fn noisy(&mut self, share: f32) -> CorpusQuery {
         let vector = self.table.vector(self.row);
         let noise = times(share * length(&vector), self.rng.direction(vector.len()));
-        Query::values(plus(vector, 1.0, &noise))
+        CorpusQuery::values(plus(vector, 1.0, &noise))
     }
 
-    fn outwards(&mut self, factor: f32) -> Query {
+    fn outwards(&mut self, factor: f32) -> CorpusQuery {
         let centre = self.table.centre(self.rng);
-        Query::values(plus(times(factor, self.table.vector(self.row)), 1.0 - factor, &centre))
+        CorpusQuery::values(plus(times(factor, self.table.vector(self.row)), 1.0 - factor, &centre))
     }
 
     /// Unlike the `count` nearest of so many `tries`.
-    fn unlike(&mut self, count: usize, tries: usize) -> Query {
+    fn unlike(&mut self, count: usize, tries: usize) -> CorpusQuery {
         let (table, own) = (self.table, self.table.vector(self.row));
         let others = (0..tries).map(|_| table.any_row(self.rng));
         let scored = others.map(|row| (Metric::L2.distance(&own, &table.vector(row)), row));
@@ -156,7 +156,7 @@ impl Mover<'_> {
     }
 
     /// The vector that a node makes of so many rows to be like, and of those to be `unlike`.
-    fn examples(&mut self, count: usize, unlike: Vec<usize>) -> Query {
+    fn examples(&mut self, count: usize, unlike: Vec<usize>) -> CorpusQuery {
         let like = (1..count).map(|_| (self.aim)(self.rng)).chain([self.row]).collect_vec();
         let dimensions = self.table.size.dimensions;
         let [towards, away] = [&like, &unlike].map(|rows| {
@@ -167,6 +167,10 @@ impl Mover<'_> {
             mean(&vectors, dimensions)
         });
         let weight = if unlike.is_empty() { 1.0 } else { 2.0 };
-        Query { like, unlike, ..Query::values(plus(times(weight, towards), -1.0, &away)) }
+        CorpusQuery {
+            like,
+            unlike,
+            ..CorpusQuery::values(plus(times(weight, towards), -1.0, &away))
+        }
     }
 }

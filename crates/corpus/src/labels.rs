@@ -14,7 +14,7 @@ use lakepin_segment::vector::Metric;
 use lakepin_segment::{Columns, TextColumn, VectorColumn};
 
 use crate::query::Distinct;
-use crate::table::Table;
+use crate::table::CorpusTable;
 
 pub const VECTOR: i32 = 1;
 const NOTES: i32 = 2;
@@ -66,7 +66,7 @@ pub fn episode_of(world: &World, number: usize) -> Episode {
     world.episode_of(number as u64 * EPISODE_FRAMES + EPISODE_FRAMES / 2)
 }
 
-struct Frame<'a> {
+struct LabelledFrame<'a> {
     row: usize,
     episode: &'a Episode,
     /// The frame of the reference table whose labels and words it has.
@@ -74,22 +74,23 @@ struct Frame<'a> {
 }
 
 /// One array for each of the [`columns`].
-pub fn batch(table: &Table, rows: &[usize]) -> Vec<ArrayRef> {
+pub fn batch(table: &CorpusTable, rows: &[usize]) -> Vec<ArrayRef> {
     let runs = table.runs(rows).map(|(number, rows)| (episode_of(&table.world, number), rows));
     let runs = runs.collect_vec();
     let mut frames = Vec::with_capacity(rows.len());
     for (episode, rows) in &runs {
         let first = table.rows_of(episode.number as usize).start;
-        let frame = |&row| Frame { row, episode, id: episode.frames.start + (row - first) as u64 };
+        let frame =
+            |&row| LabelledFrame { row, episode, id: episode.frames.start + (row - first) as u64 };
         frames.extend(rows.iter().map(frame));
     }
-    let numbers = |of: &dyn Fn(&Frame) -> usize| {
+    let numbers = |of: &dyn Fn(&LabelledFrame) -> usize| {
         Arc::new(Int64Array::from_iter_values(frames.iter().map(|it| of(it) as i64)))
     };
-    let texts = |of: &dyn Fn(&Frame) -> Option<String>| {
+    let texts = |of: &dyn Fn(&LabelledFrame) -> Option<String>| {
         Arc::new(frames.iter().map(of).collect::<StringArray>())
     };
-    let notes = |frame: &Frame| {
+    let notes = |frame: &LabelledFrame| {
         let mut notes = String::new();
         frame.episode.notes(frame.id, 0, &mut notes);
         Some(notes)

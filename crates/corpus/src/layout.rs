@@ -2,15 +2,15 @@
 
 use itertools::Itertools;
 
-use crate::case::{Case, Commits, Order};
-use crate::table::{Late, Table};
+use crate::case::{ArrivalOrder, Case, Commits};
+use crate::table::{CorpusTable, Late};
 
 const COMMIT_ROWS: [usize; 3] = [20, 200, 2000];
 const CLIP_FRAMES: usize = 10;
 /// The share of the episodes that are deleted, and of the other episodes' rows.
 const DELETED_SHARE: f32 = 0.18;
 
-pub struct Layout {
+pub struct RowLayout {
     /// A row that is in two segments is dead in the first.
     pub segments: Vec<Vec<usize>>,
     /// So many of them came before the directory was trained.
@@ -20,8 +20,8 @@ pub struct Layout {
     pub deleted: Vec<usize>,
 }
 
-impl Layout {
-    pub fn new(table: &Table, case: &Case, segment_rows: usize) -> Self {
+impl RowLayout {
+    pub fn new(table: &CorpusTable, case: &Case, segment_rows: usize) -> Self {
         let commits = case.commits.map(|it| small_commits(table, it)).unwrap_or_default();
         let new = commits.iter().flatten().filter(|_| case.commits == Some(Commits::NewClips));
         let new: foldhash::HashSet<_> = new.collect();
@@ -31,7 +31,8 @@ impl Layout {
             rows.chunks(rows.len().div_ceil(count.max(1)).max(1)).map(Vec::from).collect_vec()
         };
         let late = table.late.unwrap_or(Late { first_row: table.rows(), is_in_turn: false });
-        let late_order = if late.is_in_turn { Order::Streams(table.rows()) } else { case.order };
+        let late_order =
+            if late.is_in_turn { ArrivalOrder::Streams(table.rows()) } else { case.order };
         let mut segments = cut(0..late.first_row, case.order);
         let early = segments.len();
         segments.extend(cut(late.first_row..table.rows(), late_order));
@@ -41,19 +42,19 @@ impl Layout {
     }
 }
 
-fn arrivals(table: &Table, mut rows: Vec<usize>, order: Order) -> Vec<usize> {
+fn arrivals(table: &CorpusTable, mut rows: Vec<usize>, order: ArrivalOrder) -> Vec<usize> {
     match order {
-        Order::Streams(1) => {}
-        Order::Streams(streams) => rows.sort_by_cached_key(|&row| {
+        ArrivalOrder::Streams(1) => {}
+        ArrivalOrder::Streams(streams) => rows.sort_by_cached_key(|&row| {
             let start = table.rows_of(table.episode_of(row)).start;
             start + (row - start) * streams
         }),
-        Order::Shuffled => table.size.seed.of("order", 0).shuffle(&mut rows),
+        ArrivalOrder::Shuffled => table.size.seed.of("order", 0).shuffle(&mut rows),
     }
     rows
 }
 
-fn small_commits(table: &Table, commits: Commits) -> Vec<Vec<usize>> {
+fn small_commits(table: &CorpusTable, commits: Commits) -> Vec<Vec<usize>> {
     let frames = if commits == Commits::NewClips { CLIP_FRAMES } else { 1 };
     let (mut rng, clips) = (table.size.seed.of("commits", 0), table.rows() / frames);
     let picked = (0..clips).map(|_| rng.below(clips)).unique();
@@ -61,7 +62,7 @@ fn small_commits(table: &Table, commits: Commits) -> Vec<Vec<usize>> {
     COMMIT_ROWS.map(|count| rows.by_ref().take(count).collect()).into()
 }
 
-fn deleted(table: &Table) -> Vec<usize> {
+fn deleted(table: &CorpusTable) -> Vec<usize> {
     let of_episode = |episode| {
         let mut rng = table.size.seed.of("deletes", episode);
         let is_whole = rng.share() < DELETED_SHARE;

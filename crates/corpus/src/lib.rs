@@ -23,5 +23,5 @@ mod truth;
 mod work;
 
 pub use case::{CASES, Case};
-pub use measure::{Measured, PROMISED_RECALL, Report, Settings, measure};
-pub use work::Work;
+pub use measure::{CaseReport, Measured, PROMISED_RECALL, Settings, measure};
+pub use work::MeasuredWork;

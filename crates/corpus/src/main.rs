@@ -5,7 +5,9 @@ use std::process::ExitCode;
 use anyhow::{Context, Result};
 use clap::Parser;
 use itertools::Itertools;
-use lakepin_corpus::{CASES, Case, Measured, PROMISED_RECALL, Report, Settings, Work, measure};
+use lakepin_corpus::{
+    CASES, Case, CaseReport, Measured, MeasuredWork, PROMISED_RECALL, Settings, measure,
+};
 
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
@@ -29,11 +31,11 @@ fn main() -> Result<ExitCode> {
     if cases.is_empty() {
         cases.extend(CASES.iter().map(ToString::to_string));
     }
-    let titles = Work::COLUMNS.iter().map(|(title, _)| format!("{title:>7}"));
+    let titles = MeasuredWork::COLUMNS.iter().map(|(title, _)| format!("{title:>7}"));
     println!("{:40} recall {}", "kind", titles.format(" "));
     let mut outcome = ExitCode::SUCCESS;
     for name in &cases {
-        let Report { rows, segments, cells, bytes, ways } =
+        let CaseReport { rows, segments, cells, bytes, ways } =
             measure(&name.parse()?, &settings).context(name.clone())?;
         let bytes = bytes as f64 / rows as f64;
         println!(
@@ -62,7 +64,7 @@ fn main() -> Result<ExitCode> {
 
 fn print(Measured { kind, recall, work }: &Measured) {
     let sign = if *recall < PROMISED_RECALL { '!' } else { ' ' };
-    let values = work.values().into_iter().zip(Work::COLUMNS);
+    let values = work.values().into_iter().zip(MeasuredWork::COLUMNS);
     let values = values.map(|(value, (_, places))| format!("{value:7.places$}"));
     println!("{kind:40} {recall:6.3}{sign}{}", values.format(" "));
 }

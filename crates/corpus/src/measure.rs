@@ -6,25 +6,25 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 use clap::ValueEnum;
 use itertools::Itertools;
-use lakepin_sandbox::mix::{Kind, MixArgs};
-use lakepin_sandbox::world::{Vectors, World};
+use lakepin_sandbox::mix::{MixArgs, QueryKind};
+use lakepin_sandbox::world::{VectorModel, World};
 use lakepin_segment::vector::Metric;
 use rayon::prelude::*;
 use regex::Regex;
 
-use crate::case::{Case, Order};
-use crate::directory::{Directory, Shape};
-use crate::index::{Index, Prepared};
-use crate::kept::Kept;
-use crate::kinds::Aim;
-use crate::layout::Layout;
+use crate::case::{ArrivalOrder, Case};
+use crate::directory::{Directory, DirectoryShape};
+use crate::index::{CorpusIndex, Prepared};
+use crate::kept::TableFolder;
+use crate::kinds::ExamplePicker;
+use crate::layout::RowLayout;
 use crate::math::scale;
-use crate::query::Query;
+use crate::query::CorpusQuery;
 use crate::random::Seed;
-use crate::search::{Way, Ways, search};
-use crate::table::Table;
-use crate::truth::Best;
-use crate::work::{Work, timed};
+use crate::search::{SearchWay, Ways, search};
+use crate::table::CorpusTable;
+use crate::truth::BestScores;
+use crate::work::{MeasuredWork, timed};
 use crate::{tables, truth};
 
 /// Each kind of query must have this recall.
@@ -53,7 +53,7 @@ pub struct Settings {
     #[arg(long)]
     pub keep: Option<PathBuf>,
     #[command(flatten)]
-    shape: Shape,
+    shape: DirectoryShape,
     #[command(flatten)]
     ways: Ways,
 }
@@ -66,7 +66,7 @@ pub struct Measured {
     /// Against a full scan.
     pub recall: f64,
     /// What the searches counted.
-    pub work: Work,
+    pub work: MeasuredWork,
 }
 
 impl Measured {
@@ -77,9 +77,9 @@ impl Measured {
 
     /// That of the reference mix's queries that have a vector, if `all` has any of their kinds.
     pub fn of_mix(all: &[Self]) -> Option<Self> {
-        let world = World::new(0, 1, Vectors::Gaussian);
+        let world = World::new(0, 1, VectorModel::Gaussian);
         let shares = all.iter().filter_map(|it| {
-            let kind = Kind::from_str(it.kind.strip_prefix("mix: ")?, false).ok()?;
+            let kind = QueryKind::from_str(it.kind.strip_prefix("mix: ")?, false).ok()?;
             Some((MixArgs { kinds: Vec::new(), query_seed: 0 }.share(&world, kind), it))
         });
         let whole: f64 = shares.clone().map(|(share, _)| share).sum();
@@ -87,7 +87,7 @@ impl Measured {
     }
 
     fn weighed<'a>(kind: &str, shares: impl Iterator<Item = (f64, &'a Self)>) -> Self {
-        let (mut recall, mut work) = (0.0, Work::default());
+        let (mut recall, mut work) = (0.0, MeasuredWork::default());
         for (share, one) in shares {
             (recall, work) = (recall + share * one.recall, work.plus(share, one.work));
         }
@@ -97,7 +97,7 @@ impl Measured {
 }
 
 /// What was measured of one case.
-pub struct Report {
+pub struct CaseReport {
     /// The table's rows.
     pub rows: usize,
     /// Its index's segments.
@@ -111,14 +111,14 @@ pub struct Report {
 }
 
 /// Builds the table and the index of a `case`, and compares its searches with a full scan.
-pub fn measure(case: &Case, settings: &Settings) -> Result<Report> {
+pub fn measure(case: &Case, settings: &Settings) -> Result<CaseReport> {
     ensure!(settings.rows >= LEAST_ROWS, "a table needs at least {LEAST_ROWS} rows");
     ensure!(settings.queries > 0, "each kind needs a query");
     let (table, layout) = table_of(case, settings)?;
     let name = format!("{case:?}{:?}", (settings.rows, settings.seed, settings.segment_rows));
     let name = xxhash_rust::xxh3::xxh3_64(name.as_bytes()).to_string();
-    let kept = Kept(settings.keep.as_ref().map(|folder| folder.join(name)));
-    let index = Index::build(&table, &layout, case.metric, &kept)?;
+    let kept = TableFolder(settings.keep.as_ref().map(|folder| folder.join(name)));
+    let index = CorpusIndex::build(&table, &layout, case.metric, &kept)?;
     let directory = Directory::build(&index, layout.early, settings.shape, &kept)?;
     drop(layout);
 
@@ -134,13 +134,13 @@ pub fn measure(case: &Case, settings: &Settings) -> Result<Report> {
     let by_kind = names.zip(queries.chunks(settings.queries)).collect_vec();
     let right = right_hits(&table, &index, &by_kind, &kept)?;
 
-    let run = |way: &Way| {
-        let run_one = |((query, prepared), right): (&(Query, Prepared), &Best)| {
+    let run = |way: &SearchWay| {
+        let run_one = |((query, prepared), right): (&(CorpusQuery, Prepared), &BestScores)| {
             let mut cpu_ms = 0.0;
             let (candidates, work) =
                 timed(&mut cpu_ms, || search(&index, &directory, prepared, way))?;
             let recall = right.recall(&table, case.metric, query, &candidates);
-            Ok(Measured { kind: String::new(), recall, work: Work { cpu_ms, ..work } })
+            Ok(Measured { kind: String::new(), recall, work: MeasuredWork { cpu_ms, ..work } })
         };
         let measured = queries.par_iter().zip(&right).with_max_len(1).map(run_one);
         let measured = measured.collect::<Result<Vec<_>>>()?;
@@ -150,7 +150,7 @@ pub fn measure(case: &Case, settings: &Settings) -> Result<Report> {
             by_kind.map(|((name, _), all)| Measured::mean(name, all)).collect(),
         ))
     };
-    Ok(Report {
+    Ok(CaseReport {
         rows: table.rows(),
         segments: index.segments.len(),
         cells: index.segments.iter().map(|mounted| mounted.part().cells()).sum(),
@@ -161,12 +161,12 @@ pub fn measure(case: &Case, settings: &Settings) -> Result<Report> {
 
 /// Those of each query of some named `kinds`. One pass finds all that were not kept.
 fn right_hits(
-    table: &Table,
-    index: &Index,
-    kinds: &[(String, &[(Query, Prepared)])],
-    kept: &Kept,
-) -> Result<Vec<Best>> {
-    let new = kinds.iter().filter(|(name, _)| kept.get::<Vec<Best>>(name).is_none());
+    table: &CorpusTable,
+    index: &CorpusIndex,
+    kinds: &[(String, &[(CorpusQuery, Prepared)])],
+    kept: &TableFolder,
+) -> Result<Vec<BestScores>> {
+    let new = kinds.iter().filter(|(name, _)| kept.get::<Vec<BestScores>>(name).is_none());
     let new = new.flat_map(|(_, queries)| *queries).collect_vec();
     let found = (!new.is_empty()).then(|| truth::right_hits(table, index, &new)).transpose()?;
     let (mut found, mut all) = (found.into_iter().flatten(), Vec::new());
@@ -179,21 +179,21 @@ fn right_hits(
     Ok(all)
 }
 
-fn table_of(case: &Case, settings: &Settings) -> Result<(Table, Layout)> {
+fn table_of(case: &Case, settings: &Settings) -> Result<(CorpusTable, RowLayout)> {
     let table = tables::table(&case.table, settings.rows, case.dimensions, Seed(settings.seed))?;
     let mut table = table.usual_kinds();
     if case.varies_lengths {
         table = with_varied_lengths(table);
     }
-    if case.order != Order::Streams(1) || table.late.is_some_and(|late| late.is_in_turn) {
+    if case.order != ArrivalOrder::Streams(1) || table.late.is_some_and(|late| late.is_in_turn) {
         table.keep_rows();
     }
     let segment_rows = settings.segment_rows.unwrap_or((table.rows() / 10).min(2_000_000));
-    let layout = Layout::new(&table, case, segment_rows.max(1));
+    let layout = RowLayout::new(&table, case, segment_rows.max(1));
     for rows in layout.segments.iter().rev().take(layout.commits) {
         let name = format!("commit of {}", rows.len());
         let rows = rows.clone();
-        let aim: Aim = Arc::new(move |rng| *rng.pick(&rows));
+        let aim: ExamplePicker = Arc::new(move |rng| *rng.pick(&rows));
         table = table.moved_kinds(&name, case.metric, &aim);
     }
     if let Some(late) = table.late {
@@ -205,14 +205,14 @@ fn table_of(case: &Case, settings: &Settings) -> Result<(Table, Layout)> {
     Ok((table, layout))
 }
 
-fn aimed_from(table: Table, name: &str, first_row: usize, metric: Metric) -> Table {
+fn aimed_from(table: CorpusTable, name: &str, first_row: usize, metric: Metric) -> CorpusTable {
     let count = table.rows() - first_row;
-    let aim: Aim = Arc::new(move |rng| first_row + rng.below(count));
+    let aim: ExamplePicker = Arc::new(move |rng| first_row + rng.below(count));
     table.moved_kinds(name, metric, &aim)
 }
 
 /// A few rows are far longer or shorter still.
-fn with_varied_lengths(table: Table) -> Table {
+fn with_varied_lengths(table: CorpusTable) -> CorpusTable {
     let dimensions = table.size.dimensions;
     table.changed("lengths", move |_, rng, rows| {
         let of_episode = 0.4 * rng.normal();

@@ -10,7 +10,7 @@ pub enum Distinct {
 }
 
 #[derive(Clone)]
-pub struct Query {
+pub struct CorpusQuery {
     pub values: Vec<f32>,
     /// The rows that it is to be like, if it was made of examples.
     pub like: Vec<usize>,
@@ -22,7 +22,7 @@ pub struct Query {
     pub limit: usize,
 }
 
-impl Query {
+impl CorpusQuery {
     pub fn values(values: Vec<f32>) -> Self {
         let (like, unlike, filter) = Default::default();
         Self { values, like, unlike, filter, text: None, distinct: None, limit: mix::LIMIT }
@@ -43,7 +43,7 @@ impl Query {
     }
 
     /// Takes on the filter and the words of a query of the reference mix.
-    pub fn matching(self, other: &mix::Query) -> Self {
+    pub fn matching(self, other: &mix::MixQuery) -> Self {
         let text = other.text.first().map(ToString::to_string);
         other.filter.iter().fold(Self { text, ..self }, Self::filter)
     }

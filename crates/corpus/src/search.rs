@@ -7,13 +7,15 @@ use anyhow::Context;
 use itertools::Itertools;
 use lakepin_blocks::{Reads, Result};
 use lakepin_cells::CellSearch;
-use lakepin_nearest::{Coverage, Rule, Search, Step};
-use lakepin_segment::vector::{Candidate, CellId, Found, Request, Round, Scope, Segments};
+use lakepin_nearest::{Coverage, Rule, Search, SearchStep};
+use lakepin_segment::vector::{
+    Candidate, CellId, Request, RoundFindings, ScanRound, Segments, VectorScope,
+};
 use lakepin_segment::{Address, RowSet};
 
 use crate::directory::Directory;
-use crate::index::{Index, Prepared};
-use crate::work::{Work, timed};
+use crate::index::{CorpusIndex, Prepared};
+use crate::work::{MeasuredWork, timed};
 
 /// A table counts as having so many rows, where the directory is to rank its cells.
 const LARGE_TABLE_ROWS: u64 = 100_000_000;
@@ -52,32 +54,34 @@ enum Ranker {
 }
 
 /// One way to search.
-pub struct Way {
+pub struct SearchWay {
     ranker: Ranker,
     rule: (String, Rule),
     nodes: NonZeroU32,
 }
 
-impl std::fmt::Debug for Way {
+impl std::fmt::Debug for SearchWay {
     fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
         write!(f, "{:?} {}", self.ranker, self.rule.0)
     }
 }
 
 impl Ways {
-    pub fn each(&self) -> Vec<Way> {
+    pub fn each(&self) -> Vec<SearchWay> {
         let pairs = self.ranker.iter().cartesian_product(&self.rule);
-        pairs.map(|(&ranker, rule)| Way { ranker, rule: rule.clone(), nodes: self.nodes }).collect()
+        pairs
+            .map(|(&ranker, rule)| SearchWay { ranker, rule: rule.clone(), nodes: self.nodes })
+            .collect()
     }
 }
 
 /// The candidates of a query.
 pub fn search(
-    index: &Index,
+    index: &CorpusIndex,
     directory: &Directory,
     prepared: &Prepared,
-    way: &Way,
-) -> Result<(Vec<Candidate>, Work)> {
+    way: &SearchWay,
+) -> Result<(Vec<Candidate>, MeasuredWork)> {
     let (all, rows) = (RowSet::all(index.segments.len() as u32), index.rows());
     let rows_of = |segment: u32| index.segments[segment as usize].rows.len() as u64;
     let asked = prepared.segments.clone();
@@ -91,8 +95,8 @@ pub fn search(
     };
     let mut search =
         Search::by(way.rule.1, prepared.request.clone(), prepared.background.clone(), coverage);
-    let (reads, mut work) = (index.reads(), Work::default());
-    while let Some(Step { round, inquiry }) = search.step().cloned() {
+    let (reads, mut work) = (index.reads(), MeasuredWork::default());
+    while let Some(SearchStep { round, inquiry }) = search.step().cloned() {
         let (request, mut found, mut reports) = (search.request(), Vec::new(), Vec::new());
         if let Some((round, segments)) = round {
             let held = segments.iter().into_group_map_by(|segment| *segment % way.nodes);
@@ -102,7 +106,7 @@ pub fn search(
                 found.push(timed(&mut work.scan_ms, run)?);
             }
             work.visits += f64::from(segments.len());
-            if let Round::Scan { cells, .. } = &round {
+            if let ScanRound::Scan { cells, .. } = &round {
                 work.named += cells.len() as f64;
             }
         }
@@ -120,7 +124,7 @@ pub fn search(
         search.advance(found, reports);
     }
     let (counted, candidates) = (search.work(), search.finish());
-    let work = Work {
+    let work = MeasuredWork {
         marks: counted.marks as f64,
         entries: counted.entries as f64,
         stretches: counted.stretches as f64,
@@ -136,18 +140,18 @@ pub fn search(
 }
 
 fn in_segments(
-    index: &Index,
+    index: &CorpusIndex,
     reads: &Reads,
     prepared: &Prepared,
     segments: &[u32],
     request: &Request,
-    round: &Round,
-) -> Result<Found> {
+    round: &ScanRound,
+) -> Result<RoundFindings> {
     let mounted = |segment: u32| &index.segments[segment as usize];
     let matches = |&segment: &u32| {
         let (object, part) = (mounted(segment).segment.id(), mounted(segment).part());
         let few = match round {
-            Round::Scan { cells, .. } => {
+            ScanRound::Scan { cells, .. } => {
                 Some(part.rows_of(reads, object, CellId::of_segment(cells, segment))?)
             }
             _ => None,
@@ -157,7 +161,7 @@ fn in_segments(
     let rows: Vec<_> = segments.iter().map(matches).try_collect()?;
     let scope = |(&segment, rows)| {
         let (object, part) = (mounted(segment).segment.id(), mounted(segment).part());
-        Scope { segment, object, part, rows }
+        VectorScope { segment, object, part, rows }
     };
     let scopes = segments.iter().zip(&rows).filter(|it| !it.1.is_empty()).map(scope).collect_vec();
     let group_of = prepared

@@ -3,27 +3,27 @@
 use std::borrow::Cow;
 use std::ops::Range;
 
-use lakepin_sandbox::world::{Vectors, World};
+use lakepin_sandbox::world::{VectorModel, World};
 use rayon::prelude::*;
 
-use crate::query::Query;
+use crate::query::CorpusQuery;
 use crate::random::{Rng, Seed};
 
 /// The frames of an episode, in most tables.
 pub const FRAMES: usize = 200;
 
 type Frames = Box<dyn Fn(usize) -> Vec<f32> + Sync>;
-type MakeQuery = Box<dyn Fn(&Table, &mut Rng) -> Query + Sync>;
+type MakeQuery = Box<dyn Fn(&CorpusTable, &mut Rng) -> CorpusQuery + Sync>;
 
 /// What a table is made from.
 #[derive(Clone, Copy)]
-pub struct Size {
+pub struct TableSize {
     pub rows: usize,
     pub dimensions: usize,
     pub seed: Seed,
 }
 
-impl Size {
+impl TableSize {
     pub fn episodes(self) -> usize {
         self.rows.div_ceil(FRAMES)
     }
@@ -35,8 +35,8 @@ impl Size {
 }
 
 /// Rows are numbered episode after episode. Episodes past the last serve as new rows.
-pub struct Table {
-    pub size: Size,
+pub struct CorpusTable {
+    pub size: TableSize,
     /// It gives the labels and the words.
     pub world: World,
     /// Each episode's first row, and then the number of rows.
@@ -58,10 +58,10 @@ pub struct Late {
     pub is_in_turn: bool,
 }
 
-impl Table {
+impl CorpusTable {
     /// A table whose episodes have `length` frames each. `fill` gets a generator and zeros for each.
     pub fn new(
-        size: Size,
+        size: TableSize,
         length: usize,
         fill: impl Fn(usize, &mut Rng, &mut [f32]) + Sync + 'static,
     ) -> Self {
@@ -70,7 +70,7 @@ impl Table {
     }
 
     pub fn uneven(
-        size: Size,
+        size: TableSize,
         length_of: impl Fn(usize) -> usize,
         frames: impl Fn(usize) -> Vec<f32> + Sync + 'static,
     ) -> Self {
@@ -81,7 +81,7 @@ impl Table {
         }
         Self {
             size,
-            world: World::new(size.seed.0, 1, Vectors::Gaussian),
+            world: World::new(size.seed.0, 1, VectorModel::Gaussian),
             starts,
             frames: Box::new(frames),
             kept: Vec::new(),
@@ -122,7 +122,7 @@ impl Table {
     pub fn kind(
         mut self,
         name: impl ToString,
-        make: impl Fn(&Self, &mut Rng) -> Query + Sync + 'static,
+        make: impl Fn(&Self, &mut Rng) -> CorpusQuery + Sync + 'static,
     ) -> Self {
         self.kinds.push((name.to_string(), Box::new(make)));
         self
@@ -190,12 +190,12 @@ impl Table {
         rng.pick(&Vec::from_iter(frames.chunks(self.size.dimensions))).to_vec()
     }
 
-    pub fn like(&self, row: usize) -> Query {
-        Query { like: vec![row], ..Query::values(self.vector(row)) }
+    pub fn like(&self, row: usize) -> CorpusQuery {
+        CorpusQuery { like: vec![row], ..CorpusQuery::values(self.vector(row)) }
     }
 
     /// Like a row, in other episodes.
-    pub fn like_elsewhere(&self, row: usize) -> Query {
+    pub fn like_elsewhere(&self, row: usize) -> CorpusQuery {
         self.like(row).filter(format!("episode_id <> {}", self.episode_of(row)))
     }
 }

@@ -6,10 +6,10 @@ use lakepin_segment::RowSet;
 use lakepin_segment::vector::{Candidate, Metric};
 use rayon::prelude::*;
 
-use crate::index::{Index, Prepared};
+use crate::index::{CorpusIndex, Prepared};
 use crate::math::{length, products};
-use crate::query::Query;
-use crate::table::Table;
+use crate::query::CorpusQuery;
+use crate::table::CorpusTable;
 
 const BLOCK_ROWS: usize = 2000;
 /// A score in single precision errs by less than this share of its terms.
@@ -17,13 +17,13 @@ const ROUNDING: f32 = 1e-5;
 
 /// The best scores so far, in ascending order, each with its row or group.
 #[derive(Clone, serde::Serialize, serde::Deserialize)]
-pub struct Best {
+pub struct BestScores {
     limit: usize,
     hits: Vec<(f64, u64)>,
 }
 
-impl Best {
-    fn new(query: &Query) -> Self {
+impl BestScores {
+    fn new(query: &CorpusQuery) -> Self {
         Self { limit: query.limit, hits: Vec::new() }
     }
 
@@ -46,7 +46,13 @@ impl Best {
 
     /// The share of these hits that the `candidates` of a `query` give. A hit is right if it is the best
     /// of its group, and at least ties with the last right one.
-    pub fn recall(&self, table: &Table, metric: Metric, query: &Query, found: &[Candidate]) -> f64 {
+    pub fn recall(
+        &self,
+        table: &CorpusTable,
+        metric: Metric,
+        query: &CorpusQuery,
+        found: &[Candidate],
+    ) -> f64 {
         let Some(&(last, _)) = self.hits.last() else { return f64::from(found.is_empty()) };
         let found = found.iter().sorted_by_key(|it| it.address.position).collect_vec();
         let rows = found.iter().map(|it| it.address.position as usize).collect_vec();
@@ -61,7 +67,7 @@ impl Best {
 }
 
 /// A query, with the rows that it matches in each segment.
-struct Seeker<'a> {
+struct TruthSeeker<'a> {
     values: &'a [f32],
     length: f32,
     prepared: &'a Prepared,
@@ -70,18 +76,18 @@ struct Seeker<'a> {
 
 /// Filters and words are the index's own, since other tests compare those with a full scan.
 pub fn right_hits(
-    table: &Table,
-    index: &Index,
-    queries: &[&(Query, Prepared)],
-) -> Result<Vec<Best>> {
-    let seekers = queries.par_iter().map(|(Query { values, .. }, prepared)| {
+    table: &CorpusTable,
+    index: &CorpusIndex,
+    queries: &[&(CorpusQuery, Prepared)],
+) -> Result<Vec<BestScores>> {
+    let seekers = queries.par_iter().map(|(CorpusQuery { values, .. }, prepared)| {
         let (reads, segments) = (index.reads(), 0..index.segments.len() as u32);
         let matches = segments.map(|it| index.matches(&reads, prepared, it, None)).try_collect()?;
-        Ok(Seeker { values, length: length(values), prepared, matches })
+        Ok(TruthSeeker { values, length: length(values), prepared, matches })
     });
     let (seekers, dimensions) = (seekers.collect::<Result<Vec<_>>>()?, table.size.dimensions);
     let all_values = seekers.iter().flat_map(|it| it.values).copied().collect_vec();
-    let none = || queries.iter().map(|(query, _)| Best::new(query)).collect_vec();
+    let none = || queries.iter().map(|(query, _)| BestScores::new(query)).collect_vec();
     let scan = |starts: &[usize]| {
         let mut bests = none();
         for &start in starts {
@@ -96,7 +102,7 @@ pub fn right_hits(
         }
         bests
     };
-    let merge = |mut bests: Vec<Best>, others: Vec<Best>| {
+    let merge = |mut bests: Vec<BestScores>, others: Vec<BestScores>| {
         for (best, other) in bests.iter_mut().zip(others) {
             other.hits.into_iter().for_each(|hit| best.add(hit));
         }
@@ -118,15 +124,15 @@ fn to_floors(metric: Metric, query: f32, lengths: &[f32], products: &mut [f32]) 
     }
 }
 
-impl Seeker<'_> {
+impl TruthSeeker<'_> {
     /// Scores those rows from `start` on whose `floors` do not rule them out.
     fn take_best(
         &self,
-        index: &Index,
+        index: &CorpusIndex,
         start: usize,
         rows: &[f32],
         floors: &[f32],
-        best: &mut Best,
+        best: &mut BestScores,
     ) {
         let (mut cut, dimensions) = (best.cut() as f32, self.values.len());
         for (at, &floor) in floors.iter().enumerate() {

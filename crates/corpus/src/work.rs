@@ -5,7 +5,7 @@ use bytemuck::{Pod, Zeroable};
 /// What one search did, or the mean of several.
 #[derive(Clone, Copy, Debug, Default, Pod, Zeroable)]
 #[repr(C)]
-pub struct Work {
+pub struct MeasuredWork {
     /// The marks that it read in the directory.
     pub marks: f64,
     /// The entries that it scored there.
@@ -42,7 +42,7 @@ pub struct Work {
     pub cpu_ms: f64,
 }
 
-impl Work {
+impl MeasuredWork {
     /// The title and the decimal places of each field.
     #[rustfmt::skip]
     pub const COLUMNS: [(&str, usize); 17] = [

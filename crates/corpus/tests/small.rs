@@ -3,7 +3,7 @@
 //! Counts follow from the seed alone. Each limit is about a tenth above its count, and is to be lowered with it.
 
 use clap::Parser;
-use lakepin_corpus::{Measured, PROMISED_RECALL, Settings, Work, measure};
+use lakepin_corpus::{Measured, MeasuredWork, PROMISED_RECALL, Settings, measure};
 
 /// The limits are on the means of the records that a query scores, of its cells, and of its rounds.
 fn hold(case: &str, kinds: &str, limits: (u32, u32, f64)) {
@@ -17,7 +17,7 @@ fn hold_with(flags: &str, case: &str, kinds: &str, limits: (u32, u32, f64)) {
     for Measured { kind, recall, .. } in kinds {
         assert!(*recall >= PROMISED_RECALL, "{case}: {kind:?} has a recall of {recall:.3}");
     }
-    let Work { marks, entries, stretches, cells, rows, rounds, .. } =
+    let MeasuredWork { marks, entries, stretches, cells, rows, rounds, .. } =
         Measured::mean(case, kinds).work;
     let records = marks + entries + stretches + rows;
     println!("{case}: {records:.0} records, {cells:.0} cells, {rounds:.2} rounds");
@@ -82,6 +82,14 @@ fn near_hits_among_stills_take_one_scan() {
     hold("noisy-stills", "^like$", (19_000, 5, 2.2));
 }
 
+/// B92. Such a table has a directory, but its segments rank their own cells.
+#[test]
+fn few_segments_need_no_closer_look() {
+    let flags = "--rows=225000 --segment-rows=80000 --seed=9 --queries=30 --ranker=cheapest";
+    hold_with(flags, "wide-stills", "^like$", (69_000, 336, 3.2));
+    hold_with(flags, "wide-stills:dot", "^like$", (71_000, 336, 3.2));
+}
+
 /// W99.
 #[test]
 fn tight_cells_behind_wide_ones() {
@@ -122,6 +130,13 @@ fn a_closer_look_keeps_cells_whose_signs_err_alike() {
 fn tight_cells_beyond_a_wrong_guess() {
     let flags = "--rows=500000 --seed=202 --queries=6 --stripes=2 --shards=4";
     hold_with(flags, "common-mean:commits", "^opposite of a row$", (621_000, 6550, 6.1));
+}
+
+/// W126.
+#[test]
+fn things_that_are_hardly_stronger_than_the_noise() {
+    let flags = "--rows=1000000 --segment-rows=80000 --seed=11 --queries=100";
+    hold_with(flags, "wide-stills", "prompt$", (2_160_000, 1800, 9.7));
 }
 
 /// W100.

@@ -12,18 +12,18 @@ use lakepin_segment::text::TextOutline;
 
 use crate::column::{ColumnBuilder, ColumnSummary};
 use crate::postings::{PostingsBuilder, SegmentPostings};
-use crate::run::{Body, Run};
+use crate::run::{Run, RunBody};
 use crate::terms::TermsBuilder;
 
 /// What a run records of one segment.
-pub struct Summary {
+pub struct SegmentSummary {
     segment: ObjectId,
     texts: Vec<TextOutline>,
     columns: Vec<(i32, ColumnSummary)>,
     postings: SegmentPostings,
 }
 
-impl Summary {
+impl SegmentSummary {
     /// An estimate of the memory that the filter columns of `segment` add to the building of a run.
     pub fn filter_memory_bytes(segment: &Segment, schema: &Schema) -> u64 {
         let of_column = |(field, part)| ColumnSummary::memory_bytes(part, kind_of(schema, field));
@@ -73,7 +73,7 @@ pub struct BuiltRun {
 
 impl RunBuilder {
     /// Adds one segment.
-    pub fn add_segment(&mut self, summary: Summary) {
+    pub fn add_segment(&mut self, summary: SegmentSummary) {
         let number = self.number(Some(summary.segment));
         self.postings.add_segment(number, summary.postings);
         for text in summary.texts {
@@ -107,7 +107,7 @@ impl RunBuilder {
         let numbers: Vec<_> =
             run.segments.iter().map(|&id| wanted(id).then(|| self.number(Some(id)))).collect();
         let mut heads = Vec::new();
-        for Body { object, texts, columns, postings, .. } in &run.bodies {
+        for RunBody { object, texts, columns, postings, .. } in &run.bodies {
             for (field, terms) in texts {
                 self.texts.entry(*field).or_default().add_run(reads, object.id, terms, &numbers)?;
             }
@@ -155,7 +155,7 @@ impl RunBuilder {
         let postings = self.postings.finish(count, &mut out)?;
         let body = out.finish(&());
 
-        let new = Body { object: body.0, lists, texts, columns, postings };
+        let new = RunBody { object: body.0, lists, texts, columns, postings };
         run.bodies.iter_mut().for_each(|old| old.yield_to(&new));
         let later = run.bodies.len().min(1)..;
         run.bodies

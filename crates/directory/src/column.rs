@@ -22,7 +22,7 @@ const LISTED_KEY_BYTES: u64 = 128;
 
 /// The column's share of a run's outline.
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Column {
+pub(crate) struct ColumnOutline {
     /// Whether a row may have any number of keys.
     is_list: bool,
     pub segments: Vec<(Extent, Detail)>,
@@ -60,7 +60,7 @@ impl Detail {
     }
 }
 
-impl Column {
+impl ColumnOutline {
     /// The segments in which a row may pass `test`. Takes one wave at most.
     pub fn may_pass(
         &self,
@@ -194,7 +194,7 @@ impl ColumnBuilder {
         &mut self,
         reads: &Reads,
         body: ObjectId,
-        column: &Column,
+        column: &ColumnOutline,
         numbers: &[Option<u32>],
     ) -> Result<()> {
         if column.values.rows() as usize != numbers.len() {
@@ -228,10 +228,15 @@ impl ColumnBuilder {
         Hashes::write(std::mem::take(&mut self.hashes), segments, out)
     }
 
-    pub fn finish(mut self, segments: u32, hashes: Hashes, out: &mut ObjectWriter) -> Column {
+    pub fn finish(
+        mut self,
+        segments: u32,
+        hashes: Hashes,
+        out: &mut ObjectWriter,
+    ) -> ColumnOutline {
         self.fill_to(segments);
         let held = self.values.iter().filter(|(_, holders)| !holders.is_empty());
         let values = FilterPart::of_postings(segments, held.map(|(key, it)| (key, &it[..])), out);
-        Column { is_list: self.is_list, segments: self.segments, values, hashes }
+        ColumnOutline { is_list: self.is_list, segments: self.segments, values, hashes }
     }
 }

@@ -9,19 +9,19 @@ use lakepin_segment::filter::{Extent, Predicate};
 use lakepin_segment::text::{Bm25, Peak, ScoredColumn, Statistics, Term, TextQuery};
 use lakepin_segment::{RowBits, RowSet};
 
-use crate::terms::Postings;
+use crate::terms::TermSegments;
 use crate::{Effort, Run};
 
 /// Tells which of a version's segments a query needs. A segment is known by its index in the version.
 pub struct Directory {
-    runs: Vec<Mounted>,
+    runs: Vec<NumberedRun>,
     /// By segment: the index of its run, and its number there.
     covered_by: Vec<Option<(usize, u32)>>,
     uncovered: RowSet,
     with_postings: RowSet,
 }
 
-struct Mounted {
+struct NumberedRun {
     run: Arc<Run>,
     /// By the run's number for a segment: its index in the version, if the version still has it.
     indexes: Vec<Option<u32>>,
@@ -29,7 +29,7 @@ struct Mounted {
 
 /// One of BM25's statistics, as far as the runs know it.
 #[derive(Debug, Clone, PartialEq, Eq)]
-pub struct Count {
+pub struct KnownCount {
     /// The rows that hold the term, or without a term those that are not null.
     pub rows: u64,
     /// Without a term, those rows' tokens.
@@ -51,7 +51,7 @@ impl Directory {
             for (number, index) in (0..).zip(&indexes) {
                 index.inspect(|&index| covered_by[index as usize] = Some((run_index, number)));
             }
-            Mounted { run, indexes }
+            NumberedRun { run, indexes }
         };
         let runs = runs.into_iter().enumerate().map(mount).collect_vec();
         let with_postings =
@@ -91,7 +91,7 @@ impl Directory {
         effort: Effort,
     ) -> Result<RowSet> {
         let mut found = self.no_segments();
-        all(self.runs.iter().map(|Mounted { run, indexes }| {
+        all(self.runs.iter().map(|NumberedRun { run, indexes }| {
             let mut numbers = run.may_match(reads, filter, None, Effort::Bounds)?;
             if effort > Effort::Bounds && !numbers.is_empty() {
                 numbers = run.may_match(reads, filter, text, effort)?;
@@ -118,9 +118,9 @@ impl Directory {
         field: i32,
         term: Option<&Term>,
         masked: &RowSet,
-    ) -> Result<Count> {
+    ) -> Result<KnownCount> {
         let (mut sums, mut missing) = ([0, 0], self.no_segments());
-        all(self.runs.iter().map(|Mounted { run, indexes }| {
+        all(self.runs.iter().map(|NumberedRun { run, indexes }| {
             let Some((body, terms)) = run.terms(field) else { return Ok(()) };
             // A row may hold several of a prefix's words, so their counts do not add up.
             let is_prefix = matches!(term, Some(Term::Prefix { .. }));
@@ -139,7 +139,11 @@ impl Directory {
             }
             Ok(())
         }))?;
-        Ok(Count { rows: sums[0], tokens: sums[1], missing: missing.finish().or(&self.uncovered) })
+        Ok(KnownCount {
+            rows: sums[0],
+            tokens: sums[1],
+            missing: missing.finish().or(&self.uncovered),
+        })
     }
 
     /// For each of `segments`, a score that none of its rows exceeds. Where one word is scored, it is
@@ -178,7 +182,7 @@ fn postings_of(
     reads: &Reads,
     run: &Run,
     ScoredColumn { field, terms }: &ScoredColumn,
-) -> Result<Vec<Arc<Postings>>> {
+) -> Result<Vec<Arc<TermSegments>>> {
     let Some((body, index)) = run.terms(*field) else { return Ok(Vec::new()) };
     all(terms.iter().map(|term| index.postings(reads, body, term)))
 }

@@ -4,8 +4,8 @@
 //! segments share one sorted list of (hash, segment), so a key costs one block however many they are.
 
 use itertools::Itertools;
-use lakepin_blocks::{Block, Error, ObjectId, ObjectWriter, Reads, Result, all};
-use lakepin_segment::{Packed, RowSet, varint};
+use lakepin_blocks::{Block, Error, ObjectId, ObjectWriter, Reads, Result, all, varint};
+use lakepin_segment::{Packed, RowSet};
 use serde::{Deserialize, Serialize};
 
 /// A run of a billion keys names a wrong segment for one key in 64. Smaller runs keep as many bits,

@@ -18,8 +18,8 @@ mod postings;
 mod run;
 mod terms;
 
-pub use builder::{BuiltRun, RunBuilder, Summary};
-pub use directory::{Count, Directory};
+pub use builder::{BuiltRun, RunBuilder, SegmentSummary};
+pub use directory::{Directory, KnownCount};
 pub use effort::Effort;
-pub use postings::{LiveRows, MOST_RUN_ROWS, Scored, Ties, Wanted};
+pub use postings::{LiveRows, MOST_RUN_ROWS, ScoredRow, TextWindow, Ties};
 pub use run::Run;

@@ -12,26 +12,26 @@ use lakepin_segment::text::{Term, TextQuery};
 use lakepin_segment::{Columns, RowSet, Segment};
 use serde::{Deserialize, Serialize};
 
-use crate::column::Column;
+use crate::column::ColumnOutline;
 use crate::effort::Effort;
-use crate::terms::Terms;
+use crate::terms::RunTerms;
 
 /// A mounted run. It numbers its segments from zero.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Run {
     pub(crate) segments: Vec<ObjectId>,
     /// The first stays for as long as the run does. A column that is in none is null throughout.
-    pub(crate) bodies: Vec<Body>,
+    pub(crate) bodies: Vec<RunBody>,
 }
 
 /// Locates the blocks of one object. Each part comes with its column's field id.
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Body {
+pub(crate) struct RunBody {
     pub object: ObjectRef,
     /// The blocks that list terms and values. The postings of rows follow them.
     pub lists: Range<u64>,
-    pub texts: Vec<(i32, Terms)>,
-    pub columns: Vec<(i32, Column)>,
+    pub texts: Vec<(i32, RunTerms)>,
+    pub columns: Vec<(i32, ColumnOutline)>,
     /// The head of each text column's postings of rows.
     pub postings: Vec<(i32, Block)>,
 }
@@ -45,11 +45,11 @@ impl ObjectKind for Run {
         let (object, lists, segments, texts, columns, postings) =
             lakepin_blocks::from_bytes(header)?;
         let postings = Option::ok_or(postings, Error::corrupt("a run lacks its postings"))?;
-        Ok(Self { segments, bodies: vec![Body { object, lists, texts, columns, postings }] })
+        Ok(Self { segments, bodies: vec![RunBody { object, lists, texts, columns, postings }] })
     }
 }
 
-impl Body {
+impl RunBody {
     /// Forgets the columns that a `later` body has.
     pub fn yield_to(&mut self, later: &Self) {
         self.texts.retain(|(field, _)| part_of(&later.texts, *field).is_none());
@@ -153,7 +153,7 @@ impl Run {
     }
 
     /// The terms of a text column, after the body that holds them.
-    pub(crate) fn terms(&self, field: i32) -> Option<(ObjectId, &Terms)> {
+    pub(crate) fn terms(&self, field: i32) -> Option<(ObjectId, &RunTerms)> {
         self.find(|body| part_of(&body.texts, field))
     }
 
@@ -163,11 +163,11 @@ impl Run {
     }
 
     /// The same for a filter column.
-    pub(crate) fn column(&self, field: i32) -> Option<(ObjectId, &Column)> {
+    pub(crate) fn column(&self, field: i32) -> Option<(ObjectId, &ColumnOutline)> {
         self.find(|body| part_of(&body.columns, field))
     }
 
-    fn find<T>(&self, part: impl Fn(&Body) -> Option<&T>) -> Option<(ObjectId, &T)> {
+    fn find<T>(&self, part: impl Fn(&RunBody) -> Option<&T>) -> Option<(ObjectId, &T)> {
         self.bodies.iter().find_map(|body| Some((body.object.id, part(body)?)))
     }
 }

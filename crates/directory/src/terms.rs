@@ -8,9 +8,9 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use itertools::Itertools;
-use lakepin_blocks::{Error, ObjectId, ObjectWriter, Reads, Result, Stored, Weight};
+use lakepin_blocks::{Error, ObjectId, ObjectWriter, Reads, Result, StoredInput, Weight, varint};
 use lakepin_segment::text::{Peak, Term, TextOutline};
-use lakepin_segment::{Dictionary, DictionaryWriter, RowSet, varint};
+use lakepin_segment::{Dictionary, DictionaryWriter, RowSet};
 use serde::{Deserialize, Serialize};
 
 /// A prefix whose words fill more blocks than this is taken to be in every segment.
@@ -21,20 +21,25 @@ const POSTING_BYTES: u64 = 24;
 
 /// The column's share of a run's outline.
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Terms {
+pub(crate) struct RunTerms {
     /// By segment: its rows that are not null, and their tokens.
     pub totals: Vec<[u64; 2]>,
     dictionary: Dictionary,
 }
 
-impl Terms {
+impl RunTerms {
     /// Takes one wave, and is kept in memory.
-    pub fn postings(&self, reads: &Reads, body: ObjectId, term: &Term) -> Result<Arc<Postings>> {
-        let terms = Stored(self.dictionary.locate_start(&[]).next(), self);
-        reads.memo((body, terms, term), |reads, (body, Stored(_, terms), term)| {
+    pub fn postings(
+        &self,
+        reads: &Reads,
+        body: ObjectId,
+        term: &Term,
+    ) -> Result<Arc<TermSegments>> {
+        let terms = StoredInput(self.dictionary.locate_start(&[]).next(), self);
+        reads.memo((body, terms, term), |reads, (body, StoredInput(_, terms), term)| {
             let of_word = |word: &String| {
                 let entry = terms.dictionary.get(reads, body, word.as_bytes())?;
-                Postings::decode(&entry.unwrap_or_default(), terms.totals.len() as u32)
+                TermSegments::decode(&entry.unwrap_or_default(), terms.totals.len() as u32)
             };
             match term {
                 Term::Word(word) => of_word(word),
@@ -42,7 +47,7 @@ impl Terms {
                     let of_stem = stem.as_ref().map(of_word).transpose();
                     let mut any = terms.starting_with(reads, body, start.as_bytes())?;
                     of_stem?.inspect(|stem| stem.add_to(&mut any));
-                    Ok(Postings::of_prefix(&any))
+                    Ok(TermSegments::of_prefix(&any))
                 }
             }
         })
@@ -56,7 +61,7 @@ impl Terms {
         }
         let mut any = vec![Peak { length: u32::MAX, count: 0 }; segments];
         for (_, entry) in self.dictionary.starting_with(reads, body, start)? {
-            Postings::decode(&entry, segments as u32)?.add_to(&mut any);
+            TermSegments::decode(&entry, segments as u32)?.add_to(&mut any);
         }
         Ok(any)
     }
@@ -64,7 +69,7 @@ impl Terms {
 
 /// The segments that hold one term.
 #[derive(Default)]
-pub(crate) struct Postings {
+pub(crate) struct TermSegments {
     segments: RowSet,
     /// By ascending segment.
     postings: Vec<Posting>,
@@ -79,7 +84,7 @@ struct Posting {
     peaks_end: u32,
 }
 
-impl Postings {
+impl TermSegments {
     fn decode(mut bytes: &[u8], segments: u32) -> Result<Self> {
         let (mut postings, mut peaks, mut next) = (Vec::new(), Vec::new(), 0u32);
         while !bytes.is_empty() {
@@ -141,7 +146,7 @@ impl Postings {
     }
 }
 
-impl Weight for Postings {
+impl Weight for TermSegments {
     fn weight(&self) -> usize {
         self.segments.weight() + self.postings.weight() + self.peaks.weight()
     }
@@ -198,7 +203,7 @@ impl TermsBuilder {
         &mut self,
         reads: &Reads,
         body: ObjectId,
-        terms: &Terms,
+        terms: &RunTerms,
         numbers: &[Option<u32>],
     ) -> Result<()> {
         for (number, totals) in numbers.iter().zip(&terms.totals) {
@@ -206,7 +211,7 @@ impl TermsBuilder {
         }
         for (term, bytes) in terms.dictionary.starting_with(reads, body, &[])? {
             let entry = self.entries.entry(term).or_default();
-            for (old, rows, peaks) in Postings::decode(&bytes, numbers.len() as u32)?.iter() {
+            for (old, rows, peaks) in TermSegments::decode(&bytes, numbers.len() as u32)?.iter() {
                 numbers[old as usize].inspect(|&segment| entry.push(segment, rows, peaks));
             }
         }
@@ -218,13 +223,13 @@ impl TermsBuilder {
         self.totals.push(totals);
     }
 
-    pub fn finish(mut self, segments: u32, out: &mut ObjectWriter) -> Terms {
+    pub fn finish(mut self, segments: u32, out: &mut ObjectWriter) -> RunTerms {
         let mut dictionary = DictionaryWriter::default();
         let held = self.entries.into_iter().filter(|(_, entry)| !entry.bytes.is_empty());
         for (term, entry) in held.sorted_unstable_by(|a, b| a.0.cmp(&b.0)) {
             dictionary.push(&term, &entry.bytes, out);
         }
         self.totals.resize(segments as usize, [0; 2]);
-        Terms { totals: self.totals, dictionary: dictionary.finish(out) }
+        RunTerms { totals: self.totals, dictionary: dictionary.finish(out) }
     }
 }

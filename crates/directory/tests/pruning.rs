@@ -9,9 +9,9 @@ use fastrand::Rng;
 use iceberg::spec::{ListType, NestedField, PrimitiveType, Schema, Type};
 use itertools::Itertools;
 use lakepin_blocks::{ObjectId, Reads, run_in_memory};
-use lakepin_directory::{Directory, Effort, Run, RunBuilder, Summary};
+use lakepin_directory::{Directory, Effort, Run, RunBuilder, SegmentSummary};
 use lakepin_segment::filter::Predicate;
-use lakepin_segment::text::{Analyzer, Bm25Ranking, Scope, Statistics, Term, TextQuery};
+use lakepin_segment::text::{Analyzer, Bm25Ranking, Statistics, Term, TextQuery, TextScope};
 use lakepin_segment::{Columns, RowSet, Segment, SegmentBuilder, TextColumn};
 
 const FILTERS: [i32; 7] = [3, 4, 5, 6, 7, 8, 9];
@@ -107,7 +107,7 @@ impl Fixture {
         let build = |segments: &[Segment]| {
             let mut builder = RunBuilder::default();
             for segment in segments {
-                builder.add_segment(Summary::of(&reads, segment, &schema()).unwrap());
+                builder.add_segment(SegmentSummary::of(&reads, segment, &schema()).unwrap());
             }
             finish(builder)
         };
@@ -253,7 +253,7 @@ fn words_counts_and_best_scores_agree_with_the_segments() {
             let (bounds, _) = run_in_memory(bodies, find).unwrap();
             for (index, segment) in (0..).zip(segments) {
                 let rows = &segment.texts().matches(reads, &query).unwrap();
-                let scopes = [Scope { texts: segment.texts(), rows }];
+                let scopes = [TextScope { texts: segment.texts(), rows }];
                 let mut ranking =
                     Bm25Ranking::new(reads, &query, &statistics, &scopes, None).unwrap();
                 let best = ranking.next().map(|tie| tie.unwrap().score);

@@ -7,8 +7,10 @@ use std::collections::HashMap;
 
 use bytes::Bytes;
 use itertools::Itertools;
-use lakepin_blocks::{Block, Error, ObjectKind, ObjectRef, ObjectWriter, Reads, Result, all};
-use lakepin_segment::{Packed, varint};
+use lakepin_blocks::{
+    Block, Error, ObjectKind, ObjectRef, ObjectWriter, Reads, Result, all, varint,
+};
+use lakepin_segment::Packed;
 use lakepin_version::SegmentEntry;
 use serde::{Deserialize, Serialize};
 
@@ -17,19 +19,20 @@ use crate::fingerprint::{self, Fingerprint};
 const ROWS_PER_BLOCK: u32 = 4096;
 
 #[derive(Serialize, Deserialize)]
-struct Header {
+struct FingerprintsHeader {
     rows: u32,
     blocks: Vec<Block>,
 }
 
-impl ObjectKind for Header {
+impl ObjectKind for FingerprintsHeader {
     const NAME: &str = "added fingerprints";
     const FORMAT: u32 = 5;
 }
 
 /// Lays out the `hashes` of all rows of a segment as an object.
 pub fn write(hashes: impl Iterator<Item = Fingerprint>) -> (ObjectRef, Bytes) {
-    let (mut out, mut header) = (ObjectWriter::default(), Header { rows: 0, blocks: Vec::new() });
+    let (mut out, mut header) =
+        (ObjectWriter::default(), FingerprintsHeader { rows: 0, blocks: Vec::new() });
     for chunk in &hashes.chunks(ROWS_PER_BLOCK as usize) {
         let mut known = HashMap::<_, _, foldhash::fast::RandomState>::default();
         let (mut distinct, mut places) = (Vec::new(), Vec::new());
@@ -55,7 +58,7 @@ fn read(
     object: ObjectRef,
     rows: impl Iterator<Item = u32> + Clone,
 ) -> Result<Vec<Fingerprint>> {
-    let header: Header = reads.header(object)?;
+    let header: FingerprintsHeader = reads.header(object)?;
     let lacking = || Error::Corrupt(format!("{} lacks a row", object.id));
     let block = |index| reads.bytes(object.id, *header.blocks.get(index).ok_or_else(lacking)?);
     let blocks = all(rows.clone().map(|row| (row / ROWS_PER_BLOCK) as usize).dedup().map(block))?;

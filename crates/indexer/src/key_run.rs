@@ -56,17 +56,17 @@ pub fn entries_in(shard: usize, shards: usize) -> RangeInclusive<u128> {
 
 /// A shard's header.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Shard {
+pub struct KeyShard {
     /// The leading bits of each block's first entry.
     fences: Vec<u64>,
 }
 
-impl ObjectKind for Shard {
+impl ObjectKind for KeyShard {
     const NAME: &str = "shard of keys";
     const FORMAT: u32 = 4;
 }
 
-impl Shard {
+impl KeyShard {
     /// Lays out sorted `entries` as a new object.
     pub fn write(entries: &[u128]) -> (ObjectRef, Bytes) {
         let fences = entries.iter().step_by(ROWS_PER_BLOCK as usize).map(|one| (one >> 64) as u64);
@@ -116,9 +116,9 @@ mod tests {
             let key =
                 |ordinal| entry(keys[(random.f64().powi(8) * keys.len() as f64) as usize], ordinal);
             let entries = (0..seed as u32 * 500).map(key).sorted().collect_vec();
-            let (object, bytes) = Shard::write(&entries);
+            let (object, bytes) = KeyShard::write(&entries);
             let reads = Reads::of_objects([(object.id, bytes)]);
-            let shard: Shard = reads.header(object).unwrap();
+            let shard: KeyShard = reads.header(object).unwrap();
             let ranges = keys.iter().take(50).map(|key| entries_of(*key));
             for range in ranges.chain([entries_in(0, 1), entries_in(3, 4)]) {
                 let expected = entries.iter().copied().filter(|one| range.contains(one));

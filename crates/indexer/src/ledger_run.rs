@@ -130,7 +130,7 @@ impl Totals {
 }
 
 /// A hash, and the bytes of what is filed under it.
-pub type Entry = (u128, Bytes);
+pub type FiledRecord = (u128, Bytes);
 
 /// How many shards a run of up to so many `records` has.
 pub fn shards_for(records: u64) -> usize {
@@ -145,28 +145,28 @@ pub fn write(
     let shards = shards_for(entries.len() as u64);
     (0..shards).map(move |shard| {
         let before = |shard| entries.partition_point(|(key, _)| shard_of(*key, shards) < shard);
-        Shard::write(&entries[before(shard)..before(shard + 1)])
+        LedgerShard::write(&entries[before(shard)..before(shard + 1)])
     })
 }
 
 /// The header of a shard.
 #[derive(Serialize, Deserialize)]
-pub struct Shard {
+pub struct LedgerShard {
     /// Each with its first hash.
     blocks: Vec<(u128, Block)>,
     filter: Block,
 }
 
-impl ObjectKind for Shard {
+impl ObjectKind for LedgerShard {
     const NAME: &str = "shard of the ledger";
     const FORMAT: u32 = 5;
 }
 
-impl Shard {
+impl LedgerShard {
     /// Lays out ascending `entries` as a new object.
-    pub fn write(entries: &[Entry]) -> (ObjectRef, Bytes) {
+    pub fn write(entries: &[FiledRecord]) -> (ObjectRef, Bytes) {
         let mut out = ObjectWriter::default();
-        let write = |some: &[Entry]| (some[0].0, out.block(&to_bytes(some)));
+        let write = |some: &[FiledRecord]| (some[0].0, out.block(&to_bytes(some)));
         let blocks = entries.chunks(BLOCK_RECORDS).map(write).collect();
         let filter = out.block(&Filter::of(entries.iter().map(|(key, _)| *key)).to_bytes());
         out.finish(&Self { blocks, filter })
@@ -189,7 +189,7 @@ impl Shard {
         reads: &Reads,
         object: ObjectId,
         range: &RangeInclusive<u128>,
-    ) -> Result<Vec<Entry>> {
+    ) -> Result<Vec<FiledRecord>> {
         let start = self.blocks.partition_point(|(first, _)| first < range.start());
         let end = self.blocks.partition_point(|(first, _)| first <= range.end());
         let blocks = self.blocks[start.saturating_sub(1)..end].iter();
@@ -199,7 +199,7 @@ impl Shard {
 }
 
 /// The entries of some `blocks` that are `wanted`.
-pub fn entries_in(blocks: &[Bytes], wanted: impl Fn(u128) -> bool) -> Result<Vec<Entry>> {
+pub fn entries_in(blocks: &[Bytes], wanted: impl Fn(u128) -> bool) -> Result<Vec<FiledRecord>> {
     let mut found = Vec::new();
     for block in blocks {
         let entries = from_bytes::<Vec<(u128, &[u8])>>(block)?.into_iter();
@@ -220,9 +220,9 @@ mod tests {
             let mut random = fastrand::Rng::with_seed(seed);
             let keys = (0..seed * 60).map(|_| random.u128(..)).sorted().collect_vec();
             let entries = keys.iter().map(|key| (*key, to_bytes(key).into())).collect_vec();
-            let (object, bytes) = Shard::write(&entries);
+            let (object, bytes) = LedgerShard::write(&entries);
             let reads = Reads::of_objects([(object.id, bytes)]);
-            let shard: Shard = reads.header(object).unwrap();
+            let shard: LedgerShard = reads.header(object).unwrap();
             let some = entries.iter().filter(|_| random.u8(..50) == 0).cloned().collect_vec();
             let asked =
                 some.iter().map(|it| it.0).chain([0, random.u128(..)]).sorted().collect_vec();

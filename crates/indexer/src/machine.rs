@@ -15,14 +15,11 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 use tracing::Instrument;
 
+use crate::demand::{Demand, SHARES_PER_CORE, Urgency};
 use crate::scratch::Scratch;
-use crate::sharing::{Load, Room, SHARES_PER_CORE};
+use crate::sharing::{Room, RunningTasks};
 use crate::{Error, IndexerConfig, Result};
 
-/// A task of this many rows keeps a core busy. A smaller one mostly waits for the store.
-const BUSY_TASK_ROWS: u64 = 20_000;
-/// Runs or levels of this many rows are merged in a few seconds.
-const MOST_PROMPT_ROWS: u64 = 32_000_000;
 /// A commit looks most of its files up twice, and the next commits often the same ones.
 const BLOCK_CACHE_BYTES: u64 = 16 << 20;
 /// An optimised build copies a planner's nested futures on the stack, which can take most of the usual 2 MiB.
@@ -30,28 +27,6 @@ const PLANNER_STACK_BYTES: usize = 8 << 20;
 const LOWEST_PRIORITY: i32 = 19;
 /// Each task holds a thread while its reads need others, so none may wait for one.
 const MOST_BLOCKING_THREADS: usize = 1 << 16;
-
-/// Whether queries are waiting for a task.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Urgency {
-    /// It brings the index up to the table's head.
-    Fresh,
-    /// Queries cost more until it is done: it adds new segments to a directory, or keeps its runs or
-    /// levels few. It has room of its own, so that it waits for neither commits nor merges.
-    Prompt,
-    /// It uses only what the others leave: a merge, an old snapshot or a new definition.
-    Background,
-}
-
-impl Urgency {
-    /// All, in the order of their numbers.
-    pub const ALL: [Self; 3] = [Self::Fresh, Self::Prompt, Self::Background];
-
-    /// That of work on a directory that rewrites so many rows of its runs or levels.
-    pub fn of_directory(rewritten_rows: u64) -> Self {
-        if rewritten_rows <= MOST_PROMPT_ROWS { Self::Prompt } else { Self::Background }
-    }
-}
 
 /// The threads of one urgency. Those of the background compute only when a core would idle.
 struct Threads {
@@ -95,29 +70,6 @@ fn keep_running(runtime: Runtime) -> std::io::Result<(Handle, oneshot::Sender<()
     Ok((handle, stop))
 }
 
-/// What a task needs of a machine.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct Demand {
-    /// Whether queries are waiting for it.
-    pub urgency: Urgency,
-    /// The rows that it goes through.
-    pub rows: u64,
-    /// An estimate of its peak memory.
-    pub memory_bytes: u64,
-}
-
-impl Demand {
-    /// Whether the task costs more than a few round trips to the store.
-    pub fn is_busy(self) -> bool {
-        self.rows >= BUSY_TASK_ROWS
-    }
-
-    /// Its part of the cores.
-    pub fn shares(self) -> u64 {
-        if self.is_busy() { SHARES_PER_CORE } else { 1 }
-    }
-}
-
 /// Huge pages get a quarter of `memory_bytes`.
 fn huge_page_mib(memory_bytes: u64) -> u32 {
     ((memory_bytes / 4) >> 20).clamp(1, u32::MAX.into()) as u32
@@ -138,7 +90,7 @@ pub struct Machine {
     /// A permit for each MiB of huge pages that scans may hold together.
     huge_pages: Arc<Semaphore>,
     /// By urgency, as are the threads.
-    loads: Mutex<[Load; 3]>,
+    loads: Mutex<[RunningTasks; 3]>,
     threads: [Threads; 3],
     planners: (Handle, oneshot::Sender<()>),
 }
@@ -232,7 +184,7 @@ impl Machine {
     /// Room for a task of `table`, if there is any now.
     pub fn try_admit(self: &Arc<Self>, table: ObjectId, demand: Demand) -> Option<Permit> {
         let mut loads = self.loads.lock();
-        let used_bytes: u64 = loads.iter().map(Load::memory_bytes).sum();
+        let used_bytes: u64 = loads.iter().map(RunningTasks::memory_bytes).sum();
         let load = &mut loads[demand.urgency as usize];
         let mut free_bytes = self.memory_bytes.saturating_sub(used_bytes);
         if demand.urgency != Urgency::Fresh {
@@ -295,6 +247,7 @@ mod tests {
     use std::num::NonZero;
 
     use super::*;
+    use crate::demand::BUSY_TASK_ROWS;
     use crate::sharing::{PATIENCE, WAITING_TIME};
 
     const TABLES: [ObjectId; 2] = [ObjectId([0; 16]), ObjectId([1; 16])];

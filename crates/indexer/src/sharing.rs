@@ -12,10 +12,8 @@ use lakepin_blocks::ObjectId;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
-use crate::machine::{Demand, Urgency};
+use crate::demand::{Demand, SHARES_PER_CORE, Urgency};
 
-/// How many small tasks count as one busy task.
-pub const SHARES_PER_CORE: u64 = 4;
 /// A table counts as waiting for this long after one of its tasks found no room.
 pub const WAITING_TIME: Duration = Duration::from_secs(1);
 /// Ordinary tasks end within about this time, so none is stopped for a table that has waited less.
@@ -29,7 +27,7 @@ pub struct Room {
 
 /// The running tasks of one urgency, by table.
 #[derive(Default)]
-pub struct Load(HashMap<ObjectId, TableLoad>);
+pub struct RunningTasks(HashMap<ObjectId, TableLoad>);
 
 #[derive(Default)]
 struct TableLoad {
@@ -60,7 +58,7 @@ impl TableLoad {
     }
 }
 
-impl Load {
+impl RunningTasks {
     pub fn shares(&self) -> u64 {
         self.0.values().map(TableLoad::shares).sum()
     }

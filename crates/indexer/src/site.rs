@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::machine::Machine;
 use crate::uploads::Uploads;
-use crate::work::{Folder, Listing};
+use crate::work_folder::{FolderContents, WorkFolder};
 use crate::{Error, Result};
 
 /// How often the planner reads the catalog. It is the first part of every commit's delay.
@@ -57,13 +57,13 @@ pub struct Site {
     /// Watches the uploads of those objects.
     pub uploads: Uploads,
     /// The index's tasks and lease.
-    pub folder: Folder,
+    pub folder: WorkFolder,
     /// The table and the index's state.
     pub follower: Follower,
     /// The table as it was last read. It is also sent again for each change of the index.
     pub table: watch::Sender<Table>,
     /// The folder as it was last listed.
-    pub listing: watch::Sender<Option<Arc<Listing>>>,
+    pub listing: watch::Sender<Option<Arc<FolderContents>>>,
     /// Cuts short the pause before the next listing.
     pub look_now: Notify,
     /// Objects that are known to be lost or corrupt. No new version may name them.
@@ -107,7 +107,7 @@ impl Site {
             catalog: catalog.clone(),
             timing,
             machine: machine.clone(),
-            folder: Folder::of(&store),
+            folder: WorkFolder::of(&store),
             store,
             uploads: Uploads::default(),
             table: watch::Sender::new(table),
@@ -204,7 +204,7 @@ impl Site {
 
     /// Whether anything waits for a planner.
     pub fn needs_planner(&self) -> bool {
-        let has_work = |listing: &Listing| {
+        let has_work = |listing: &FolderContents| {
             !listing.damaged.is_empty()
                 || !listing.wanted.is_empty()
                 || listing.tasks.values().any(|task| task.offer.is_some())
@@ -262,7 +262,7 @@ impl Site {
     }
 
     /// The latest listing, once there is one.
-    pub async fn first_listing(&self) -> Arc<Listing> {
+    pub async fn first_listing(&self) -> Arc<FolderContents> {
         let mut listings = self.listing.subscribe();
         loop {
             if let Some(listing) = listings.borrow_and_update().clone() {

@@ -18,18 +18,19 @@ mod snapshot;
 mod table;
 
 pub use backend::{
-    Backend, CatalogConfig, HOLD_LOCK, Listed, Namespaces, OwnLocks, RUN_STATEMENTS,
+    Backend, CatalogConfig, HOLD_LOCK, ListedTable, Namespaces, OwnLocks, RUN_STATEMENTS,
     UNLOCK_PATIENCE, hold_lock, run_statements,
 };
 pub use catalog::Catalog;
 pub use lakepin_storage::settings::is_ignored_in_tables;
 pub use lakepin_storage::{
-    Confines, Error, Found, Habits, Loaded, Properties, Readers, ReadingPolicy, Result, Revision,
-    Storage, StoredFile, TableName, is_within, longest_store_wait, store_throttles,
+    Confines, Error, FileLook, Habits, LoadedTable, Properties, Readers, ReadingPolicy, Result,
+    Revision, Storage, StoredFile, TableName, is_within, longest_store_wait, store_throttles,
 };
 pub use snapshot::{
-    Bounds, Delete, DeleteFile, DeleteIndex, DeleteKind, Deletes, Diff, Differing, Entries, Extent,
-    FileSums, Inventory, Item, Listing, LiveFile, Manifest, Outline, Scope, Slot, SlotSums, Slots,
-    StoredSlots, Weight, key_of,
+    Bounds, Delete, DeleteFile, DeleteIndex, DeleteKind, Deletes, Diff, Differing, FileScope,
+    FileSums, FilesOutline, Inventory, InventoryItem, KeyRanges, LiveFile, Manifest,
+    ManifestEntries, ManifestListing, ManifestOutline, Slot, SlotSums, Slots, StoredSlots, Weight,
+    key_of,
 };
 pub use table::Table;

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 
 use crate::backend::{Backend, limited};
 use crate::parsed::ParsedFiles;
-use crate::{Error, Loaded, Result, Storage, Table, TableName};
+use crate::{Error, LoadedTable, Result, Storage, Table, TableName};
 
 /// Metadata of this size takes milliseconds to parse, so that leaves the async threads.
 const LARGE_METADATA_BYTES: usize = 128 << 10;
@@ -20,7 +20,7 @@ pub(crate) struct Loader {
     /// Reaches files with the operator's own settings.
     pub plain: Storage,
     index_location: Option<String>,
-    known: Mutex<HashMap<TableName, (Loaded, Table)>>,
+    known: Mutex<HashMap<TableName, (LoadedTable, Table)>>,
     parsed: Arc<ParsedFiles>,
 }
 
@@ -54,7 +54,7 @@ impl Loader {
         Some(format!("{}/{table}.json", self.index_location_of(location)?))
     }
 
-    pub fn known(&self, name: &TableName) -> Option<Loaded> {
+    pub fn known(&self, name: &TableName) -> Option<LoadedTable> {
         self.known.lock().get(name).map(|(loaded, _)| loaded.clone())
     }
 
@@ -68,11 +68,11 @@ impl Loader {
     }
 
     /// The table's present state, which is neither parsed nor kept.
-    pub async fn fetch(&self, name: &TableName) -> Result<Loaded> {
+    pub async fn fetch(&self, name: &TableName) -> Result<LoadedTable> {
         limited(self.backend.load(name, self.known(name)), Error::Catalog).await
     }
 
-    pub async fn remember(&self, name: &TableName, loaded: Loaded) -> Result<Remembered> {
+    pub async fn remember(&self, name: &TableName, loaded: LoadedTable) -> Result<Remembered> {
         if let Some((known, table)) = self.known.lock().get_mut(name)
             && known.location == loaded.location
             && (known.json.as_ptr() == loaded.json.as_ptr() || known.json == loaded.json)

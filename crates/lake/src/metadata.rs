@@ -15,7 +15,7 @@ const SHAPELESS: &str = "untagged enum";
 
 /// Branches and tags by name.
 pub(crate) type Refs = BTreeMap<String, SnapshotReference>;
-type Object = Map<String, Value>;
+type JsonObject = Map<String, Value>;
 
 /// A table's metadata and its refs, to read from and never to write back: it may be a simpler form
 /// of the file's.
@@ -52,8 +52,8 @@ fn parse_refs(location: &str, json: &[u8]) -> Result<Refs> {
 }
 
 /// Leaves out what only writers need, and puts the rest in terms that the crate knows.
-fn simplified(json: &[u8]) -> Option<Object> {
-    let mut table: Object = serde_json::from_slice(json).ok()?;
+fn simplified(json: &[u8]) -> Option<JsonObject> {
+    let mut table: JsonObject = serde_json::from_slice(json).ok()?;
     lift_to_version_3(&mut table);
     sort_logs(&mut table);
     objects(&mut table, "schemas").for_each(simplify_type);
@@ -74,7 +74,7 @@ fn simplified(json: &[u8]) -> Option<Object> {
 
 /// PyIceberg gives columns initial defaults in earlier versions as well. Version 3 holds all of
 /// those, but for the fields that only the first writers of version 1 had.
-fn lift_to_version_3(table: &mut Object) {
+fn lift_to_version_3(table: &mut JsonObject) {
     let has_lists = ["schemas", "current-schema-id", "partition-specs"];
     match table.get("format-version").and_then(Value::as_u64) {
         Some(1) if has_lists.iter().all(|key| table.contains_key(*key)) => {
@@ -91,7 +91,7 @@ fn lift_to_version_3(table: &mut Object) {
 
 /// The times of a log run backwards after a slow transaction, or by a writer's slow clock. No entry
 /// is left later than the next, which changes for no time which entry is the last to have begun.
-fn sort_logs(table: &mut Object) {
+fn sort_logs(table: &mut JsonObject) {
     for log in ["snapshot-log", "metadata-log"] {
         let entries = objects(table, log).filter_map(|entry| entry.get_mut("timestamp-ms"));
         let mut times: Vec<_> = entries.collect();
@@ -111,7 +111,7 @@ fn sort_logs(table: &mut Object) {
 
 /// Which part of `table` has the wrong shape. The crate does not say, so this tries each part in an
 /// otherwise sound table.
-fn flaw(table: &Object) -> Option<String> {
+fn flaw(table: &JsonObject) -> Option<String> {
     let sound = json!({
         "format-version": 3, "table-uuid": uuid::Uuid::nil(), "location": "/",
         "last-sequence-number": 0, "last-updated-ms": 0, "last-column-id": 0, "next-row-id": 0,
@@ -147,13 +147,13 @@ fn flaw(table: &Object) -> Option<String> {
     })
 }
 
-fn objects<'a>(parent: &'a mut Object, key: &str) -> impl Iterator<Item = &'a mut Object> {
+fn objects<'a>(parent: &'a mut JsonObject, key: &str) -> impl Iterator<Item = &'a mut JsonObject> {
     let items = parent.get_mut(key).and_then(Value::as_array_mut).into_iter().flatten();
     items.filter_map(Value::as_object_mut)
 }
 
 /// Takes a nested type or a field. Shapes are stored as WKB, and no file stores an `unknown`.
-fn simplify_type(parent: &mut Object) {
+fn simplify_type(parent: &mut JsonObject) {
     parent.remove("write-default");
     objects(parent, "fields").for_each(simplify_type);
     for key in ["type", "element", "key", "value"] {
@@ -176,7 +176,7 @@ pub(crate) fn manifests_without_list(manifest_list: &str) -> Option<Vec<String>>
 
 /// One from before an upgrade has no sequence number, and may have no summary. It may name its
 /// manifests itself, and their JSON then takes the place of the list's location.
-fn complete_snapshot(snapshot: &mut Object) {
+fn complete_snapshot(snapshot: &mut JsonObject) {
     if let Some(manifests) = snapshot.remove("manifests") {
         snapshot.entry("manifest-list").or_insert_with(|| manifests.to_string().into());
     }
@@ -187,7 +187,7 @@ fn complete_snapshot(snapshot: &mut Object) {
 }
 
 /// Readers must ignore transforms that they do not know, such as those of several columns.
-fn simplify_partition_field(field: &mut Object) {
+fn simplify_partition_field(field: &mut JsonObject) {
     let sources = field.remove("source-ids").unwrap_or_default();
     field.entry("source-id").or_insert_with(|| sources[0].clone());
     let transform = field.get("transform").and_then(Value::as_str).unwrap_or_default();

@@ -10,7 +10,7 @@ use lakepin_storage::{TableStorages, is_within};
 use crate::defaults::check_initial_defaults;
 use crate::metadata::parse;
 use crate::parsed::ParsedFiles;
-use crate::{Error, Loaded, Result, Storage, TableName};
+use crate::{Error, LoadedTable, Result, Storage, TableName};
 
 const NAME_MAPPING_PROPERTY: &str = "schema.name-mapping.default";
 
@@ -33,7 +33,7 @@ pub struct Table {
 impl Table {
     pub(crate) fn parse(
         name: TableName,
-        loaded: Loaded,
+        loaded: LoadedTable,
         parsed: Arc<ParsedFiles>,
         storages: &TableStorages,
     ) -> Result<Self> {

@@ -4,7 +4,7 @@ use arrow::util::display::array_value_to_string;
 use async_trait::async_trait;
 use iceberg::metadata_columns::RESERVED_FIELD_ID_ROW_ID;
 use iceberg::{TableCreation, TableRequirement, TableUpdate};
-use lakepin_lake::{Backend, Catalog, Listed, Loaded, Result, Storage, Table, TableName};
+use lakepin_lake::{Backend, Catalog, ListedTable, LoadedTable, Result, Storage, Table, TableName};
 use lakepin_pages::{Projection, Scan, ScanOptions};
 use serde_json::Value;
 
@@ -13,9 +13,9 @@ struct OneFile(String);
 
 #[async_trait]
 impl Backend for OneFile {
-    async fn load(&self, _: &TableName, _: Option<Loaded>) -> Result<Loaded> {
+    async fn load(&self, _: &TableName, _: Option<LoadedTable>) -> Result<LoadedTable> {
         let storage = Storage::default();
-        Ok(Loaded {
+        Ok(LoadedTable {
             location: self.0.clone(),
             json: storage.get(&self.0).await?,
             storage,
@@ -23,21 +23,21 @@ impl Backend for OneFile {
         })
     }
 
-    async fn list(&self) -> Result<Vec<Listed>> {
+    async fn list(&self) -> Result<Vec<ListedTable>> {
         unreachable!()
     }
 
     async fn commit(
         &self,
         _: &TableName,
-        _: Option<Loaded>,
+        _: Option<LoadedTable>,
         _: &[TableRequirement],
         _: &[TableUpdate],
-    ) -> Result<Loaded> {
+    ) -> Result<LoadedTable> {
         unreachable!()
     }
 
-    async fn create(&self, _: &TableName, _: TableCreation) -> Result<Loaded> {
+    async fn create(&self, _: &TableName, _: TableCreation) -> Result<LoadedTable> {
         unreachable!()
     }
 

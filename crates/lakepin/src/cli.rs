@@ -8,7 +8,7 @@ use clap::error::{ContextKind, ContextValue};
 use clap::{Arg, ArgAction, Args, CommandFactory, FromArgMatches};
 
 use crate::commands::Command;
-use crate::settings::{COMPLETE_VARIABLE, Settings, setting_variables};
+use crate::settings::{COMPLETE_VARIABLE, Settings, setting_variables, variable_for};
 
 /// Reads the command line, and applies `--env-file` and `--working-dir`. Ends the process on a usage
 /// error. Call it before any thread starts, since it may change the environment.
@@ -55,11 +55,6 @@ fn without_secrets(mut error: clap::Error) -> clap::Error {
 /// Every command and flag, each flag with its variable.
 pub fn definition() -> clap::Command {
     with_variables(with_settings(Command::command()))
-}
-
-/// The variable that stands for `--flag`.
-pub fn variable_for(flag: &str) -> String {
-    format!("LAKEPIN_{}", flag.to_uppercase().replace('-', "_"))
 }
 
 /// The catalog is optional here, since `search` needs none and `--env-file` may name it.

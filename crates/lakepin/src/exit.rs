@@ -17,29 +17,29 @@ const CHECK_FAILED: u8 = 7;
 /// A failure with an exit code of its own.
 #[derive(Debug, thiserror::Error)]
 #[error("{message}")]
-pub struct Failure {
+pub struct CodedFailure {
     code: u8,
     message: String,
 }
 
 /// The arguments are wrong.
-pub fn usage(message: impl Display) -> Failure {
-    Failure { code: WRONG_USAGE, message: message.to_string() }
+pub fn usage(message: impl Display) -> CodedFailure {
+    CodedFailure { code: WRONG_USAGE, message: message.to_string() }
 }
 
 /// The answer was written, but it is not whole.
-pub fn partial(message: impl Display) -> Failure {
-    Failure { code: PARTIAL, message: message.to_string() }
+pub fn partial(message: impl Display) -> CodedFailure {
+    CodedFailure { code: PARTIAL, message: message.to_string() }
 }
 
 /// What the arguments name does not exist.
-pub fn not_found(message: impl Display) -> Failure {
-    Failure { code: NOT_FOUND, message: message.to_string() }
+pub fn not_found(message: impl Display) -> CodedFailure {
+    CodedFailure { code: NOT_FOUND, message: message.to_string() }
 }
 
 /// The checks ran, and found something wrong.
-pub fn check_failed(message: impl Display) -> Failure {
-    Failure { code: CHECK_FAILED, message: message.to_string() }
+pub fn check_failed(message: impl Display) -> CodedFailure {
+    CodedFailure { code: CHECK_FAILED, message: message.to_string() }
 }
 
 /// Prints `error` and returns its code.
@@ -63,7 +63,7 @@ fn code_of(error: &anyhow::Error) -> u8 {
             .or_else(|| cause.downcast_ref().map(of_version))
             .or_else(|| cause.is::<reqwest::Error>().then_some(WORTH_A_RETRY))
     };
-    let own = error.downcast_ref::<Failure>().map(|failure| failure.code);
+    let own = error.downcast_ref::<CodedFailure>().map(|failure| failure.code);
     own.or_else(|| error.chain().find_map(of_cause)).unwrap_or(FAILED)
 }
 

@@ -7,6 +7,8 @@ mod env_file;
 mod exit;
 mod http;
 mod interruption;
+mod oidc_settings;
+mod policy;
 mod process;
 mod settings;
 mod telemetry;
@@ -37,7 +39,7 @@ fn run() -> anyhow::Result<()> {
     if settings.catalog.is_command && settings.catalog.keeps_locks() {
         interruption::give_up_first(settings.catalog.own_locks.clone())?;
     }
-    let outcome = runtime.block_on(command.run(&settings));
+    let outcome = runtime.block_on(command.run(&settings, cli::definition));
     interruption::yield_to_signal();
     // Whatever still runs holds only caches and work that can be redone.
     runtime.shutdown_background();

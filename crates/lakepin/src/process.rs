@@ -17,11 +17,18 @@ pub const LIFELINE_VARIABLE: &str = "LAKEPIN_STOP_WITH_STDIN";
 /// A query node's threads that may block, beside one for each core. The stacks of the usual 512 would map 1 GiB.
 const SPARE_THREADS_UNDER_LIMIT: usize = 64;
 
+/// The kernel's table of open files gets room for so many at once. Once a process has threads, each
+/// doubling stops all of those that open a socket, for 10 ms and more.
+const EXPECTED_OPEN_FILES: i32 = 8000;
+
 /// Raises the limit on open files, since every store read in flight has a socket, and starts the
 /// worker threads.
 pub fn runtime(asked: Option<NonZeroUsize>, is_query_node: bool) -> io::Result<Runtime> {
     if let Err(error) = rlimit::increase_nofile_limit(1 << 20) {
         tracing::warn!(%error, "cannot raise the limit on open files");
+    }
+    if is_query_node {
+        drop(rustix::io::fcntl_dupfd_cloexec(io::stderr(), EXPECTED_OPEN_FILES));
     }
     let (mut runtime, workers) = (Builder::new_multi_thread(), threads(asked));
     if is_query_node && crate::allocator::address_limit().is_some() {

@@ -9,8 +9,7 @@ use clap::ValueEnum;
 use lakepin_lake::{Catalog, CatalogConfig};
 use tracing_subscriber::filter::Targets;
 
-use crate::cli::variable_for;
-use crate::http::OidcSettings;
+use crate::oidc_settings::OidcSettings;
 
 /// It has no `Debug`, since it holds secrets.
 #[derive(clap::Args)]
@@ -184,4 +183,9 @@ pub fn parse_address(text: &str) -> std::io::Result<SocketAddr> {
     found
         .min_by_key(SocketAddr::is_ipv6)
         .ok_or_else(|| std::io::Error::other("the name has no address"))
+}
+
+/// The variable that stands for `--flag`.
+pub fn variable_for(flag: &str) -> String {
+    format!("LAKEPIN_{}", flag.to_uppercase().replace('-', "_"))
 }

@@ -23,9 +23,10 @@ export const FLAGS = ["exact", "any_word"];
 const CHOICES = ["like", "unlike", "where"];
 /**
  * What a click holds on to, until the next search from the form: the id of the snapshot on show,
- * that of the schema which named its columns, and the time that `now()` stood for.
+ * that of the schema which named its columns, the time that `now()` stood for, and as JSON the
+ * snapshots that its subqueries read.
  */
-const CLICKED = ["on", "schema", "now"];
+const CLICKED = ["on", "schema", "now", "sides"];
 /** What a copied link adds, as JSON: the vector and text columns of its day, and their `reading`. */
 const LINKED = ["index", "reading"];
 /** A picture to search by, as a `data:` address. */

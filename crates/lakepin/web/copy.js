@@ -13,14 +13,21 @@ const PYTHON_NAMES = {
   snapshot: { exact: "snapshot" },
 };
 
+const tagsAt = (tableName, snapshot) =>
+  (tableNamed(tableName)?.tags ?? []).filter((tag) => tag.snapshot.id === snapshot?.id);
+
 /** The names of the tags that keep the result's snapshot. */
-export function tagsOn({ table, snapshot }) {
-  const tags = (tableNamed(table.name)?.tags ?? []).filter((it) => it.snapshot.id === snapshot?.id);
-  return tags.map(({ name }) => name);
-}
+export const tagsOn = ({ table, snapshot }) => tagsAt(table.name, snapshot).map(({ name }) => name);
+
+/** The other tables that its subqueries read, with those of their snapshots that no tag keeps. */
+const unkeptSides = ({ table, sides }) =>
+  sides.filter(([name, read]) => read && name !== table.name && tagsAt(name, read).length === 0);
 
 /** One of those that is known to give the same result, if there is one. */
 export const tagOf = (result) => tagsOn(result).find((name) => result.holdsFor(name));
+
+/** Whether tags keep all that the result was made from. */
+export const isKept = (result) => Boolean(tagOf(result)) && unkeptSides(result).length === 0;
 
 export function asLink(result) {
   const { vector, text } = result.table.index;
@@ -53,7 +60,10 @@ export function asPython(result) {
   });
   const literal = (value) => {
     if (Array.isArray(value)) return `[${value.map(literal).join(", ")}]`;
-    return value === true ? "True" : JSON.stringify(value);
+    if (value === null) return "None";
+    if (typeof value !== "object") return value === true ? "True" : JSON.stringify(value);
+    const pairs = Object.entries(value).map((pair) => pair.map(literal).join(": "));
+    return `{${pairs.join(", ")}}`;
   };
   const node = new URL(".", location).href.replace(/\/$/, "");
   const pages = cursorsOf(result).length + 1;
@@ -83,14 +93,14 @@ export function asPython(result) {
 export async function copy(result, what, text) {
   find("#notice").replaceChildren();
   if (!(await toClipboard(text))) return;
-  const tag = tagOf(result);
-  const life = tag
-    ? `It names the tag ${tag}, and works as long as that exists.`
+  const life = isKept(result)
+    ? `It names the tag ${tagOf(result)}, and works as long as that exists.`
     : "It works until the lake expires this snapshot. Keep the snapshot to make it last.";
   find("#notice").textContent = `Copied the ${what}. ${result.snapshot ? life : ""}`;
 }
 
-export function offerToKeep({ table, snapshot }) {
+export function offerToKeep(result) {
+  const { table, snapshot } = result;
   const dialog = find("#keeping");
   const [form, output] = [dialog.querySelector("form"), dialog.querySelector("output")];
   const { tag, copy } = form.elements;
@@ -98,9 +108,10 @@ export function offerToKeep({ table, snapshot }) {
     /\d{6}$/,
     "-$&",
   );
+  const command = ([name, { id }]) =>
+    `lakepin keep ${[name, tag.value.trim()].map(shellWord).join(" ")} --snapshot=${id}`;
   tag.oninput = () => {
-    const words = [table.name, tag.value.trim()].map(shellWord).join(" ");
-    output.value = `lakepin keep ${words} --snapshot=${snapshot.id}`;
+    output.value = [[table.name, snapshot], ...unkeptSides(result)].map(command).join(" && ");
   };
   tag.oninput();
   form.onsubmit = ({ submitter }) => {

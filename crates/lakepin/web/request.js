@@ -44,6 +44,7 @@ export function toRequest(table, query) {
     [order === "fusion" ? "rank" : "order_by"]: order,
     weights: order === "fusion" && query.text_weight && { text: weight() },
     snapshot: snapshotChoice(table, query.snapshot),
+    side_snapshots: query.sides && JSON.parse(query.sides),
     reading: readingOf(query),
     now: query.now,
     exact: query.exact,

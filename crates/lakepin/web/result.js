@@ -50,9 +50,19 @@ export class Result {
 
   constructor(table, query, request, sent, answer) {
     Object.assign(this, { table, query, ...answer });
-    this.request = answer.now ? { ...request, now: answer.now } : request;
+    const chosen = ([name, read]) => [name, read && { id: read.id, schema_id: read.schema_id }];
+    this.request = {
+      ...request,
+      ...(answer.now && { now: answer.now }),
+      ...(this.sides.length > 0 && { side_snapshots: Object.fromEntries(this.sides.map(chosen)) }),
+    };
     this.#first = sent;
     if (sent.snapshot?.ref) this.#tags.set(sent.snapshot.ref, true);
+  }
+
+  /** The name of each table that a subquery read, with its snapshot or null. */
+  get sides() {
+    return Object.entries(this.side_snapshots ?? {});
   }
 
   /** Whether the tag `name` is known to give this result. */
@@ -103,14 +113,16 @@ export class Result {
   /** The query with some parts replaced, on the same snapshot. */
   changed(parts = {}) {
     const [on, schema] = [this.snapshot?.id ?? "", String(this.snapshot?.schema_id ?? "")];
-    return { ...this.query, on, schema, now: this.now ?? "", ...parts };
+    const sides = JSON.stringify(this.request.side_snapshots) ?? "";
+    return { ...this.query, on, schema, now: this.now ?? "", sides, ...parts };
   }
 
   /** The answer to another request on the same snapshot. It is asked for only once. */
   ask(request) {
     const key = JSON.stringify(request);
     if (!this.#answers.has(key)) {
-      const chosen = { ...request, snapshot: this.request.snapshot, reading: this.reading };
+      const { snapshot, side_snapshots } = this.request;
+      const chosen = { ...request, snapshot, side_snapshots, reading: this.reading };
       const asking = searchOn(this.snapshot?.id, this.table, chosen).then(([, answer]) => answer);
       this.#answers.set(key, asking);
       asking.catch(() => this.#answers.delete(key));
@@ -118,9 +130,10 @@ export class Result {
     return this.#answers.get(key);
   }
 
-  /** The refusal that its snapshot now gets, if the lake has let go of that. */
+  /** The refusal that it now gets, if the lake has let go of one of its snapshots. */
   async whyGone() {
-    const trial = { snapshot: this.request.snapshot, select: [], limit: 0 };
+    const { snapshot, side_snapshots } = this.request;
+    const trial = { snapshot, side_snapshots, select: [], limit: 0 };
     const error = await searchOn(this.snapshot?.id, this.table, trial).catch((error) => error);
     if (["snapshot_expired", "not_found"].includes(error.code)) return error;
   }
@@ -163,8 +176,8 @@ async function blamed(error, table, query, signal) {
   const example = { "vector.like": examplesOf(query), "vector.unlike": query.unlike }[part]?.[at];
   if (example && example !== query.vector) return about(`example: ${example}: ${cause}`);
   if (part !== "filter" || query.where.length === 0) return error;
-  const { filter, snapshot, reading } = toRequest(table, { ...query, where: [] });
-  const typed = { filter, snapshot, reading, select: [], limit: 0 };
+  const { filter, snapshot, side_snapshots, reading } = toRequest(table, { ...query, where: [] });
+  const typed = { filter, snapshot, side_snapshots, reading, select: [], limit: 0 };
   await searchOn(query.on, table, typed, signal);
   return about(`where: ${cause}`);
 }

@@ -2,7 +2,7 @@
 
 import { UNHELD } from "./address.js";
 import { showChosen, showExamples } from "./chosen.js";
-import { asCurl, asLink, asPython, copy, offerToKeep, tagOf, tagsOn } from "./copy.js";
+import { asCurl, asLink, asPython, copy, isKept, offerToKeep, tagsOn } from "./copy.js";
 import { counted, element, find, number, time } from "./dom.js";
 import { offerDownload } from "./download.js";
 import { showExplain } from "./explain.js";
@@ -122,10 +122,10 @@ export function noteNewest() {
 }
 
 function showKeep() {
-  find("#keep").hidden = !shown?.snapshot || Boolean(tagOf(shown));
+  find("#keep").hidden = !shown?.snapshot || isKept(shown);
 }
 
-function showSummary({ query, count, groups, snapshot, hits, model }) {
+function showSummary({ query, count, groups, snapshot, sides, hits, model }) {
   const rows = counted(count, "matching row");
   const amount = query.distinct_by
     ? [element("b", {}, `${counted(groups, "value")} of ${query.distinct_by}`), ` among ${rows}`]
@@ -133,9 +133,11 @@ function showSummary({ query, count, groups, snapshot, hits, model }) {
   const source = snapshot
     ? [" in snapshot ", element("code", {}, snapshot.id), ` of ${time(snapshot.committed_at)}`]
     : [", since the table has no snapshot"];
+  const side = ([name, read]) =>
+    read ? [`, with ${name} at snapshot `, element("code", {}, read.id)] : `, with ${name} empty`;
   const fused = query.order === "fusion" ? ". When fused, the words rank rows but exclude none" : "";
   const encoded = model ? `. Encoded by ${model}` : "";
-  find("#summary").replaceChildren(...amount, ...source, fused, encoded);
+  find("#summary").replaceChildren(...amount, ...source, ...sides.flatMap(side), fused, encoded);
   find("#download").hidden = hits.length === 0;
 }
 

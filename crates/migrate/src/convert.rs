@@ -7,8 +7,8 @@ use lakepin_lake::Table;
 use serde_json::{Value, json};
 
 use crate::gather::OldIndex;
-use crate::history::History;
-use crate::old::{Definition, State, Words};
+use crate::history::OldHistory;
+use crate::old::{Definition, OldState, OldWords};
 use crate::{folder, record};
 
 /// An index as format 5 stores it.
@@ -42,8 +42,8 @@ pub fn migrate_record(table: &Table) -> Option<Migrated> {
 }
 
 /// No address is bound for being the one that migrates, and no index gets the consent to commits.
-fn registration(index: &OldIndex, own: &State, table: &Table, address: &str) -> Value {
-    let history = History::new(index, own, table);
+fn registration(index: &OldIndex, own: &OldState, table: &Table, address: &str) -> Value {
+    let history = OldHistory::new(index, own, table);
     let owner = own.owner.as_ref().map(|owner| &owner.table).or(index.presumed_owner.as_ref());
     let is_dropping = record::is_dropping(table, index.id);
     // Release 0.4.0 would go on to delete the files of such an index. Any other drop may be a clone's.
@@ -83,13 +83,13 @@ fn registration(index: &OldIndex, own: &State, table: &Table, address: &str) -> 
 /// The `index create` that declared an index of format 1 may be repeated, although it now means other words.
 fn definition(old: &Definition) -> Value {
     let mut new = json!(old);
-    if old.columns.texts.iter().any(|it| matches!(it.analyzer.words, Words::Format1)) {
+    if old.columns.texts.iter().any(|it| matches!(it.analyzer.words, OldWords::Format1)) {
         new["has_unchosen_words"] = true.into();
     }
     new
 }
 
-fn state(index: &OldIndex, own: &State) -> Value {
+fn state(index: &OldIndex, own: &OldState) -> Value {
     let current = own.current.filter(|entry| entry.is_trusted);
     let others = || index.state.other_lines(own);
     let displaced: BTreeMap<_, _> = others()

@@ -6,11 +6,11 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use itertools::Itertools;
 use lakepin_blocks::{ObjectId, ObjectRef};
-use lakepin_lake::{Catalog, Error, Found, Result, Revision, Table, TableName, is_within};
+use lakepin_lake::{Catalog, Error, FileLook, Result, Revision, Table, TableName, is_within};
 use serde_json::Value;
 
 use crate::objects::{LogChunk, definition_of_root};
-use crate::old::{Definition, Entry, File, State};
+use crate::old::{Definition, OldFile, OldState, OldVersion};
 use crate::{folder, record};
 
 const LAST_OLD_FORMAT: u64 = 4;
@@ -25,7 +25,7 @@ pub enum Depth {
 }
 
 /// The file that format 5 calls the registry, and the indexes that it does not hold yet.
-pub struct Marker {
+pub struct OldRegistry {
     /// Its revision, if it exists.
     pub revision: Option<Revision>,
     /// What it holds, if it is a registry already.
@@ -52,7 +52,7 @@ pub struct OldIndex {
     pub revision: Option<Revision>,
     /// What that file holds, if it is of format 5 already.
     pub upgraded: Option<Value>,
-    pub(crate) state: State,
+    pub(crate) state: OldState,
     pub(crate) is_stamped: bool,
     /// Whether it was dropped at some address, while its files stayed.
     pub(crate) is_given_up: bool,
@@ -61,9 +61,9 @@ pub struct OldIndex {
     /// None if only the table was read. The rest is empty unless it is [`Depth::History`].
     pub(crate) depth: Option<Depth>,
     /// The entries of its log.
-    pub(crate) logged: BTreeMap<i64, Entry>,
+    pub(crate) logged: BTreeMap<i64, OldVersion>,
     /// If it has other lines, their versions and then those that are set aside.
-    pub(crate) aside: Vec<Entry>,
+    pub(crate) aside: Vec<OldVersion>,
     /// The definitions that its versions have, but that format 1 did not keep.
     pub(crate) forgotten: Vec<Definition>,
     /// The definitions as the roots of tags have them, where the table has dropped a column since.
@@ -72,8 +72,8 @@ pub struct OldIndex {
 
 /// A file of JSON as it was read. One that is damaged holds nothing.
 #[derive(Default)]
-struct Read {
-    old: File,
+struct JsonFile {
+    old: OldFile,
     upgraded: Option<Value>,
     revision: Option<Revision>,
 }
@@ -84,8 +84,8 @@ pub async fn gather(
     table: &Table,
     location: &str,
     depth: Depth,
-) -> Result<Marker> {
-    let Read { old: marker, upgraded: registry, revision } = read(table, location).await?;
+) -> Result<OldRegistry> {
+    let JsonFile { old: marker, upgraded: registry, revision } = read(table, location).await?;
     let listed =
         |key: &'static str| registry.iter().filter_map(move |it| it[key].as_array()).flatten();
     let folders = (record::named_folder(table).into_iter())
@@ -126,12 +126,12 @@ pub async fn gather(
     }
     indexes.sort_by_key(|index| (record::names(table, index.id), index.state.generation));
     indexes.reverse();
-    Ok(Marker { revision, registry, earlier, begun, indexes })
+    Ok(OldRegistry { revision, registry, earlier, begun, indexes })
 }
 
 impl OldIndex {
     /// An index of which nothing is known but its `state`.
-    pub(crate) fn new(id: ObjectId, format: u32, state: State) -> Self {
+    pub(crate) fn new(id: ObjectId, format: u32, state: OldState) -> Self {
         Self {
             id,
             folder: state.definition.location.clone(),
@@ -154,21 +154,21 @@ impl OldIndex {
     /// Takes the latest of the state and its copies, since any file may be lost or put back from a backup.
     async fn among(
         table: &Table,
-        marker: &File,
+        marker: &OldFile,
         (id, folder): (ObjectId, &str),
-        file: Read,
-        copy: Read,
+        file: JsonFile,
+        copy: JsonFile,
     ) -> Result<Option<Self>> {
         let is_its =
-            |(_, state): &(u32, State)| folder::id_of(&state.definition.location) == Some(id);
-        let state_in = |file: &File| Some((file.format, file.state.clone()?)).filter(is_its);
+            |(_, state): &(u32, OldState)| folder::id_of(&state.definition.location) == Some(id);
+        let state_in = |file: &OldFile| Some((file.format, file.state.clone()?)).filter(is_its);
         if file.old.dropped.is_some() || file.upgraded.iter().any(|it| it["dropped"].is_string()) {
             return Ok(None);
         }
         let copies =
             [record::recorded(table).filter(is_its), state_in(&copy.old), state_in(&file.old)];
         // A create may have died before its commit, and formats 1 to 3 left no tombstones.
-        let is_live = |(_, state): &(u32, State)| {
+        let is_live = |(_, state): &(u32, OldState)| {
             record::names(table, id) || (state.generation > 1 && state.seen.is_some())
         };
         let stamped =
@@ -191,14 +191,14 @@ impl OldIndex {
     }
 
     /// The version that a snapshot has in the `own` state.
-    pub(crate) fn entry(&self, own: &State, snapshot_id: i64) -> Option<Entry> {
+    pub(crate) fn entry(&self, own: &OldState, snapshot_id: i64) -> Option<OldVersion> {
         own.recent.get(&snapshot_id).or(self.logged.get(&snapshot_id)).copied()
     }
 
-    async fn read_log(&mut self, table: &Table, own: &State) -> Result<()> {
+    async fn read_log(&mut self, table: &Table, own: &OldState) -> Result<()> {
         let logged = self.entries_in(table, &own.log).await?;
         self.logged.extend(logged.into_iter().filter_map(|it| Some((it.snapshot_id?, it))));
-        let (aside_in, mut aside) = (|it: &State| it.set_aside.map(|it| it.chunk), Vec::new());
+        let (aside_in, mut aside) = (|it: &OldState| it.set_aside.map(|it| it.chunk), Vec::new());
         for other in self.state.other_lines(own).collect_vec() {
             let chunks = [aside_in(other).as_slice(), &other.log].concat();
             aside.extend(self.entries_in(table, &chunks).await?);
@@ -211,7 +211,7 @@ impl OldIndex {
         Ok(())
     }
 
-    async fn entries_in(&self, table: &Table, chunks: &[ObjectRef]) -> Result<Vec<Entry>> {
+    async fn entries_in(&self, table: &Table, chunks: &[ObjectRef]) -> Result<Vec<OldVersion>> {
         let headers = try_join_all(chunks.iter().map(|&chunk| self.header(table, chunk))).await?;
         let parsed =
             headers.into_iter().flatten().flat_map(|(format, it)| LogChunk::parse(format, &it));
@@ -219,7 +219,7 @@ impl OldIndex {
     }
 
     /// A root tells its definition. If all of them are lost, an earlier metadata file may.
-    async fn read_forgotten(&mut self, table: &Table, own: &State) -> Result<()> {
+    async fn read_forgotten(&mut self, table: &Table, own: &OldState) -> Result<()> {
         let retained =
             table.metadata.snapshots().filter_map(|it| self.entry(own, it.snapshot_id()));
         let versions = retained.chain(own.bound.values().copied());
@@ -248,7 +248,7 @@ impl OldIndex {
     }
 
     /// Before format 4, an alter forgot the dropped columns that its first version still had.
-    async fn read_as_built(&mut self, table: &Table, own: &State) -> Result<()> {
+    async fn read_as_built(&mut self, table: &Table, own: &OldState) -> Result<()> {
         let metadata = &table.metadata;
         let has_lost_a_column = |snapshot_id: i64| {
             let schema =
@@ -268,8 +268,8 @@ impl OldIndex {
     async fn definition_of(
         &self,
         table: &Table,
-        own: &State,
-        version: Entry,
+        own: &OldState,
+        version: OldVersion,
     ) -> Result<Option<Definition>> {
         let root = self.header(table, version.root).await?;
         Ok(root.and_then(|(format, it)| definition_of_root(format, &it, &own.definition).ok()))
@@ -317,16 +317,16 @@ async fn presume_owner(
 }
 
 /// What seems damaged is overwritten, so one reply is not enough to believe that.
-async fn read(table: &Table, location: &str) -> Result<Read> {
-    let mut found = Read::default();
+async fn read(table: &Table, location: &str) -> Result<JsonFile> {
+    let mut found = JsonFile::default();
     for _ in 0..2 {
         let Some((bytes, revision)) = fetch(table, location).await? else { break };
         found.revision = Some(revision);
         let Ok(json) = serde_json::from_slice::<Value>(&bytes) else { continue };
         if json["format"].as_u64() > Some(LAST_OLD_FORMAT) {
-            return Ok(Read { upgraded: Some(json), ..found });
+            return Ok(JsonFile { upgraded: Some(json), ..found });
         } else if let Ok(old) = serde_json::from_value(json) {
-            return Ok(Read { old, ..found });
+            return Ok(JsonFile { old, ..found });
         }
     }
     Ok(found)
@@ -334,7 +334,7 @@ async fn read(table: &Table, location: &str) -> Result<Read> {
 
 async fn fetch(table: &Table, location: &str) -> Result<Option<(Bytes, Revision)>> {
     Ok(match table.storage_for(location).get_if_changed(location, None).await? {
-        Found::Changed(bytes, revision) => Some((bytes, revision)),
-        Found::Nothing | Found::Unchanged => None,
+        FileLook::Changed(bytes, revision) => Some((bytes, revision)),
+        FileLook::Nothing | FileLook::Unchanged => None,
     })
 }

@@ -9,7 +9,7 @@ use lakepin_lake::Table;
 use serde::Serialize;
 
 use crate::gather::{Depth, OldIndex};
-use crate::old::{Definition, Entry, Since, State};
+use crate::old::{Definition, OldState, OldVersion, Since};
 use crate::{folder, record};
 
 /// The moment from which a definition served.
@@ -33,16 +33,16 @@ pub(crate) struct TagNote {
     mark: Option<i64>,
 }
 
-pub(crate) struct History<'a> {
+pub(crate) struct OldHistory<'a> {
     index: &'a OldIndex,
-    own: &'a State,
+    own: &'a OldState,
     table: &'a Table,
     /// The table's record, which knows the tags that a restore has brought back.
-    record: Option<State>,
+    record: Option<OldState>,
 }
 
-impl<'a> History<'a> {
-    pub fn new(index: &'a OldIndex, own: &'a State, table: &'a Table) -> Self {
+impl<'a> OldHistory<'a> {
+    pub fn new(index: &'a OldIndex, own: &'a OldState, table: &'a Table) -> Self {
         let record = record::recorded(table).map(|(_, state)| state);
         let record = record.filter(|it| folder::id_of(&it.definition.location) == Some(index.id));
         Self { index, own, table, record }
@@ -152,7 +152,7 @@ impl<'a> History<'a> {
     }
 
     /// The table's own first.
-    fn states(&self) -> impl Iterator<Item = &State> {
+    fn states(&self) -> impl Iterator<Item = &OldState> {
         [self.own].into_iter().chain(&self.record).chain(self.index.state.lines())
     }
 
@@ -160,7 +160,7 @@ impl<'a> History<'a> {
         self.versions().filter(move |(_, it)| it.definition == definition).map(|it| it.0)
     }
 
-    fn versions(&self) -> impl Iterator<Item = (&Snapshot, Entry)> {
+    fn versions(&self) -> impl Iterator<Item = (&Snapshot, OldVersion)> {
         let snapshots = self.table.metadata.snapshots();
         snapshots.filter_map(|it| Some((&**it, self.index.entry(self.own, it.snapshot_id())?)))
     }
@@ -172,7 +172,7 @@ impl TagNote {
     }
 }
 
-fn written_notes(state: &State) -> impl Iterator<Item = (&String, TagNote)> {
+fn written_notes(state: &OldState) -> impl Iterator<Item = (&String, TagNote)> {
     let bound = state.bound.iter().filter_map(|(name, entry)| {
         let note = TagNote::new(entry.snapshot_id?, Some(entry.definition));
         Some((name, TagNote { schema_id: Some(entry.schema_id), ..note }))

@@ -15,5 +15,5 @@ mod old;
 mod record;
 
 pub use convert::{Migrated, migrate, migrate_record};
-pub use gather::{Depth, Marker, OldIndex, gather};
+pub use gather::{Depth, OldIndex, OldRegistry, gather};
 pub use objects::migrate_log_chunk;

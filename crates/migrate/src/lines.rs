@@ -7,10 +7,10 @@ use std::iter::successors;
 use itertools::Itertools;
 use lakepin_lake::Table;
 
-use crate::old::{Declared, Handover, State};
+use crate::old::{Declared, Handover, OldState};
 use crate::record;
 
-impl State {
+impl OldState {
     /// The state for `table` in the catalog at `address`.
     pub fn for_table(&self, table: &Table, address: &str) -> Self {
         let is_its = |line: &&Self| {
@@ -92,7 +92,7 @@ fn names_only_a_server(address: &str) -> bool {
 
 impl Handover {
     /// Whether the state `after` it is that of `table` at `address`.
-    fn is_for(&self, after: &State, table: &Table, address: &str) -> bool {
+    fn is_for(&self, after: &OldState, table: &Table, address: &str) -> bool {
         let is_there = after.knows(address) && !self.before.knows(address);
         match &self.mark {
             Some(_) if record::is_absent(table) => {
@@ -105,7 +105,7 @@ impl Handover {
     }
 
     /// Whether `table` has a commit that came after it, and that `state` has seen.
-    fn is_followed_in(&self, state: &State, table: &Table) -> bool {
+    fn is_followed_in(&self, state: &OldState, table: &Table) -> bool {
         let before = &self.before;
         let since_ms = self.updated_ms.max(before.seen.as_ref().map_or(0, |it| it.updated_ms));
         let since = self.sequence_number.unwrap_or(i64::MAX).max(before.table_sequence_number);
@@ -121,7 +121,7 @@ impl Handover {
     }
 
     /// Whether the `stored` state has gone back to the line from before it, in the catalog of `table`.
-    fn is_undone_by(&self, stored: &State, table: &Table) -> bool {
+    fn is_undone_by(&self, stored: &OldState, table: &Table) -> bool {
         self.mark.is_none()
             && stored.line() == self.before.line()
             && self.is_followed_in(stored, table)

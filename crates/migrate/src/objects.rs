@@ -4,25 +4,26 @@ use iceberg::spec::Schema;
 use lakepin_blocks::{Error, ObjectId, ObjectRef, Result, from_bytes, to_bytes};
 use serde::{Deserialize, Serialize};
 
-use crate::old::{Analyzer, Columns, Definition, Entry, TextColumn, Words};
+use crate::old::{Analyzer, Columns, Definition, OldVersion, OldWords, TextColumn};
 
 /// A snapshot's id, its parent's, and its sequence number.
-type Link = (i64, Option<i64>, i64);
+type OldLineage = (i64, Option<i64>, i64);
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct LogChunk {
-    pub entries: Vec<Entry>,
-    links: Vec<Link>,
+    pub entries: Vec<OldVersion>,
+    links: Vec<OldLineage>,
     reigns: Vec<(i64, i64, i64)>,
-    side_links: Vec<Link>,
+    side_links: Vec<OldLineage>,
 }
 
 /// The `header` of a chunk of the log in format 5, without the versions that hold work of formats 1 to 3.
 /// The log of a migrated index goes on naming its old chunks.
 pub fn migrate_log_chunk(format: u32, header: &[u8]) -> Result<Vec<u8>> {
-    let mut chunk = LogChunk::parse(format, header)?;
-    chunk.entries.retain(|entry| entry.is_trusted);
-    Ok(to_bytes(&chunk))
+    let LogChunk { mut entries, links, reigns, side_links } = LogChunk::parse(format, header)?;
+    entries.retain(|entry| entry.is_trusted);
+    let without_sequels: Vec<_> = reigns.into_iter().map(|reign| (reign, None::<i64>)).collect();
+    Ok(to_bytes(&(entries, links, without_sequels, side_links)))
 }
 
 impl LogChunk {
@@ -32,7 +33,7 @@ impl LogChunk {
             return from_bytes(header);
         }
         let (entries, links): (Vec<(_, _, _, ObjectRef)>, _) = from_bytes(header)?;
-        let entry = |(snapshot_id, schema_id, definition, root)| Entry {
+        let entry = |(snapshot_id, schema_id, definition, root)| OldVersion {
             snapshot_id,
             schema_id,
             definition,
@@ -81,7 +82,7 @@ pub(crate) fn definition_of_root(
 fn with_words(Columns { vectors, texts, filters }: Columns<bool>) -> Columns {
     let text = |TextColumn { field, analyzer: stem }| TextColumn {
         field,
-        analyzer: Analyzer { stem, words: Words::Format1 },
+        analyzer: Analyzer { stem, words: OldWords::Format1 },
     };
     Columns { vectors, texts: texts.into_iter().map(text).collect(), filters }
 }

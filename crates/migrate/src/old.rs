@@ -13,9 +13,9 @@ use crate::folder;
 /// A marker, a state file or one of its copies.
 #[derive(Default, Deserialize)]
 #[serde(default)]
-pub(crate) struct File {
+pub(crate) struct OldFile {
     pub format: u32,
-    pub state: Option<State>,
+    pub state: Option<OldState>,
     /// A tombstone.
     pub dropped: Option<String>,
     /// In a marker, the indexes that were declared in the tables with its UUID.
@@ -32,10 +32,10 @@ pub(crate) struct GivenUp {
 }
 
 #[derive(Clone, Deserialize)]
-pub(crate) struct State {
+pub(crate) struct OldState {
     pub definition: Definition,
     pub pending: Option<Definition>,
-    pub current: Option<Entry>,
+    pub current: Option<OldVersion>,
     #[serde(default)]
     pub generation: u64,
     #[serde(default)]
@@ -54,7 +54,7 @@ pub(crate) struct State {
     #[serde(default)]
     pub table_sequence_number: i64,
     /// The table for which it was written. Since format 4.
-    pub seen: Option<Seen>,
+    pub seen: Option<OldMetadata>,
     /// The generation of that table's record.
     #[serde(default)]
     pub seen_record: u64,
@@ -67,7 +67,7 @@ pub(crate) struct State {
     pub retired: Vec<Retired>,
     /// The versions that tags keep, although their snapshots were indexed again.
     #[serde(default)]
-    pub bound: BTreeMap<String, Entry>,
+    pub bound: BTreeMap<String, OldVersion>,
     #[serde(default)]
     pub tagged: BTreeMap<String, Tagged>,
     /// The tags that a backup from before format 4 may bring back.
@@ -80,7 +80,7 @@ pub(crate) struct State {
     #[serde(default)]
     pub spent: Vec<i64>,
     #[serde(default)]
-    pub recent: BTreeMap<i64, Entry>,
+    pub recent: BTreeMap<i64, OldVersion>,
     #[serde(default)]
     pub links: Vec<Value>,
     #[serde(default)]
@@ -94,7 +94,7 @@ pub(crate) struct State {
 
 /// A published version.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct Entry {
+pub(crate) struct OldVersion {
     pub snapshot_id: Option<i64>,
     pub schema_id: i32,
     pub definition: ObjectId,
@@ -149,12 +149,12 @@ pub(crate) struct TextColumn<A> {
 pub(crate) struct Analyzer {
     pub stem: bool,
     #[serde(default)]
-    pub words: Words,
+    pub words: OldWords,
 }
 
 /// Those of formats 1 and 2 had flaws, and are written as the same choice without them.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub(crate) enum Words {
+pub(crate) enum OldWords {
     #[default]
     #[serde(rename(deserialize = "format1", serialize = "plain"))]
     Format1,
@@ -198,7 +198,7 @@ pub(crate) struct Owner {
 
 /// One metadata file of a table.
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Seen {
+pub(crate) struct OldMetadata {
     file: String,
     pub updated_ms: i64,
 }
@@ -216,30 +216,30 @@ pub(crate) struct Handover {
     pub to: String,
     /// The table property that was committed there, unless that catalog takes no commits.
     pub mark: Option<String>,
-    pub marked: Option<Seen>,
+    pub marked: Option<OldMetadata>,
     /// The table's `last-updated-ms` there.
     #[serde(default)]
     pub updated_ms: i64,
     pub sequence_number: Option<i64>,
-    pub before: State,
+    pub before: OldState,
 }
 
 /// The states of the catalogs from which the index was taken back.
 #[derive(Clone, Deserialize)]
 pub(crate) struct Parked {
-    pub states: Vec<State>,
+    pub states: Vec<OldState>,
 }
 
 /// The definitions for the tables that have `mark`, or for all if there is none.
 #[derive(Clone, Deserialize)]
 pub(crate) struct Declared {
     pub mark: Option<String>,
-    pub marked: Option<Seen>,
+    pub marked: Option<OldMetadata>,
     pub definition: Definition,
     pub pending: Option<Definition>,
 }
 
-impl State {
+impl OldState {
     /// The record of `keep` has versions, but names no current one.
     pub fn has_versions(&self) -> bool {
         self.current.is_some() || !self.recent.is_empty()
@@ -288,7 +288,7 @@ impl Since {
     }
 }
 
-impl Seen {
+impl OldMetadata {
     /// Whether `table` is this very file or logs it.
     pub fn is_logged_by(&self, table: &Table) -> bool {
         files_of(table).any(|(file, _)| file == self.file)

@@ -7,13 +7,13 @@ use serde::de::DeserializeOwned;
 use serde_json::{Map, Value};
 
 use crate::folder;
-use crate::old::{Definition, Entry, State};
+use crate::old::{Definition, OldState, OldVersion};
 
 const DEFINITION: &str = "lakepin.index";
 const PENDING: &str = "lakepin.pending";
 
 /// The state that `table` records, and its format.
-pub(crate) fn recorded(table: &Table) -> Option<(u32, State)> {
+pub(crate) fn recorded(table: &Table) -> Option<(u32, OldState)> {
     let definition: Value = property(table, DEFINITION)?;
     let location = named_folder(table)?;
     let is_own = |it: &Map<_, _>| it.get("location").is_some_and(|found| *found == *location);
@@ -29,7 +29,7 @@ pub(crate) fn recorded(table: &Table) -> Option<(u32, State)> {
     }
     head.insert("definition".into(), definition);
     head.insert("pending".into(), bare(PENDING).into());
-    let mut state: State = serde_json::from_value(head.into()).ok()?;
+    let mut state: OldState = serde_json::from_value(head.into()).ok()?;
     let served = state.current.map(|entry| entry.definition);
     if let Some(pending) = state.pending.take_if(|pending| Some(pending.id) == served) {
         state.definition = pending;
@@ -37,7 +37,7 @@ pub(crate) fn recorded(table: &Table) -> Option<(u32, State)> {
     state.current.take_if(|entry| entry.definition != state.definition.id);
     let keys = table.metadata.properties().keys();
     let keys = keys.filter(|key| has_versions && key.starts_with("lakepin.version."));
-    let entries = keys.filter_map(|key| property::<Entry>(table, key));
+    let entries = keys.filter_map(|key| property::<OldVersion>(table, key));
     state.recent = entries.filter_map(|entry| Some((entry.snapshot_id?, entry))).collect();
     Some((format, state))
 }

@@ -1,16 +1,16 @@
-//! What a search asks in one step, and what the directory answers. Segments answer with a `Found`.
+//! What a search asks in one step, and what the directory answers. Segments answer with `RoundFindings`.
 
 use lakepin_segment::RowSet;
-use lakepin_segment::vector::{CellId, Effort, Round};
+use lakepin_segment::vector::{CellId, Effort, ScanRound};
 use serde::{Deserialize, Serialize};
 
-use crate::{Bearings, Probe, Probed, Rule};
+use crate::{Bearings, MarkProbe, Probed, Rule};
 
 /// What is to be done next. Its two parts can be done at the same time.
 #[derive(Debug, Clone, Default)]
-pub struct Step {
+pub struct SearchStep {
     /// What some segments are to do.
-    pub round: Option<(Round, RowSet)>,
+    pub round: Option<(ScanRound, RowSet)>,
     /// What each stripe is to do for the covered segments.
     pub inquiry: Option<Inquiry>,
 }
@@ -37,7 +37,7 @@ pub enum OfMarks {
         background: Option<Vec<f32>>,
     },
     /// What each of these finds.
-    Probes(Vec<Probe>),
+    Probes(Vec<MarkProbe>),
 }
 
 impl Inquiry {
@@ -49,18 +49,18 @@ impl Inquiry {
 
 /// A stripe's answer to an [`Inquiry`].
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
-pub struct Report {
+pub struct StripeReport {
     /// Its best cells.
-    pub listing: Option<Listing>,
+    pub listing: Option<CellListing>,
     /// There are none unless all its entries have marks.
     pub bearings: Option<Bearings>,
     /// What each probe found.
     pub probed: Vec<Probed>,
 }
 
-/// A cell of a [`Listing`].
+/// A cell of a [`CellListing`].
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub struct Listed {
+pub struct ListedCell {
     /// The cell.
     pub cell: CellId,
     /// The best score that it is hoped to hold, as a length.
@@ -73,9 +73,9 @@ pub struct Listed {
 
 /// The best cells of many segments, ranked without a visit to them.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
-pub struct Listing {
+pub struct CellListing {
     /// In no order.
-    pub cells: Vec<Listed>,
+    pub cells: Vec<ListedCell>,
     /// The cells that may hold a hit wherever they rank, each after the best key that a row of it may have. They
     /// surround the query, or are so tight that cells of which more is hoped have pushed them back.
     pub surrounding: Vec<(f32, CellId)>,
@@ -99,7 +99,7 @@ pub struct Listing {
     pub scanned: u64,
 }
 
-impl Listing {
+impl CellListing {
     /// One of its keys, as segments measure them.
     pub(crate) fn scaled(&self, key: f32) -> f64 {
         self.origin + self.unit * f64::from(key)

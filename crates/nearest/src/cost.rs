@@ -28,14 +28,14 @@ const MARK: (f64, f64) = (0.005, 0.2);
 
 /// How large some segments are together.
 #[derive(Debug, Clone, Copy, Default)]
-pub struct Size {
+pub struct SearchedSize {
     /// Their number.
     pub segments: u32,
     /// Their rows.
     pub rows: u64,
 }
 
-impl Size {
+impl SearchedSize {
     /// What they take to rank their own cells.
     fn ranking(self) -> f64 {
         SEGMENT.0 * f64::from(self.segments) + SEGMENT.1 * self.rows as f64
@@ -52,9 +52,10 @@ impl Size {
         self.rows > QUICK_ROWS && time < self.ranking() + RANKED_CELL * ranked
     }
 
-    /// Whether a table of this size gains by having a directory.
+    /// Whether a table of this size gains by having a directory. Even if its segments are few, the marks save
+    /// it the closer look.
     pub fn needs_directory(self) -> bool {
-        self.favours_directory(self.rows)
+        self.rows > 2 * QUICK_ROWS || self.favours_directory(self.rows)
     }
 }
 
@@ -83,8 +84,8 @@ impl Coverage {
         Self { segments, covered, rows, covered_rows, directory_rows }
     }
 
-    fn size(&self) -> Size {
-        Size { segments: self.covered.len(), rows: self.covered_rows }
+    fn size(&self) -> SearchedSize {
+        SearchedSize { segments: self.covered.len(), rows: self.covered_rows }
     }
 
     /// Whether an ordinary search should begin in the directory.
@@ -106,7 +107,7 @@ impl Coverage {
 
     /// What a closer look at the matches of this `effort` takes, with the scan of so many `cells` after it.
     pub(crate) fn look(&self, effort: Effort, cells: usize) -> f64 {
-        let visits = Size { segments: self.segments.len(), rows: self.rows }.ranking();
+        let visits = SearchedSize { segments: self.segments.len(), rows: self.rows }.ranking();
         let pass = LOOKED_BYTE * effort.entry_bytes as f64 + scan(effort, cells);
         visits + pass.min(SCANNED_BYTE * effort.scan_bytes as f64)
     }

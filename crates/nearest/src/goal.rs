@@ -1,8 +1,8 @@
 //! What one stripe looks for, and how far the entries that it has found go towards that.
 
-use crate::odds::{AGES, Odds, Tally};
+use crate::odds::{AGES, KeyHistogram, Odds};
 use crate::rule::{GROWTH, Rule};
-use crate::{Inquiry, Listed};
+use crate::{Inquiry, ListedCell};
 
 /// A cell that may match is taken to have at least so many matching rows, since words go together.
 const LEAST_ROWS: f32 = 0.1;
@@ -15,9 +15,9 @@ const STRIPE_MARGIN: f32 = 1.6;
 
 /// An entry that may be listed.
 #[derive(Clone, Copy)]
-pub struct Entry {
+pub struct CandidateCell {
     /// What a listing would say of it.
-    pub listed: Listed,
+    pub listed: ListedCell,
     /// How far its rows usually lie from its centroid.
     pub radius: f32,
     /// What a set bit of its first layer stands for.
@@ -63,7 +63,7 @@ pub struct Goal {
     noise: f32,
     /// The usual radius of the cells that were found.
     pub radius: f32,
-    tally: Option<Tally>,
+    tally: Option<KeyHistogram>,
     /// Where among them the step before this one starts, and this one.
     step_starts: [usize; AGES - 1],
     /// How many the tally has, and how many were kept when they were last pruned.
@@ -109,7 +109,7 @@ impl Goal {
     }
 
     /// Tallies the entries that were `found`, and moves the `limit` of the keys that are kept.
-    pub fn count(&mut self, found: &[Entry], limit: &mut f32) {
+    pub fn count(&mut self, found: &[CandidateCell], limit: &mut f32) {
         let [early, before] = self.step_starts;
         let radius = usual_radius(found);
         let tally =
@@ -140,12 +140,12 @@ impl Goal {
     }
 
     /// Whether so much has been found since the last pruning that the limit should move.
-    pub fn is_due(&self, found: &[Entry]) -> bool {
+    pub fn is_due(&self, found: &[CandidateCell]) -> bool {
         found.len() > self.kept.max(self.least_cells) * 3 / 2
     }
 
     /// Counts, and drops what then lies beyond the limit.
-    pub fn prune(&mut self, found: &mut Vec<Entry>, limit: &mut f32) {
+    pub fn prune(&mut self, found: &mut Vec<CandidateCell>, limit: &mut f32) {
         self.count(found, limit);
         let (limit, [early, before]) = (*limit, self.step_starts);
         let mut kept = 0;
@@ -165,13 +165,13 @@ impl Goal {
     /// Begins the next step. What the last one found must have been counted.
     pub fn end_step(&mut self) {
         self.step_starts = [self.step_starts[1], self.counted];
-        self.tally.iter_mut().for_each(Tally::end_step);
+        self.tally.iter_mut().for_each(KeyHistogram::end_step);
     }
 
     /// Whether this `share` of the groups has held enough, and the last two steps have added almost nothing.
     pub fn is_met(&self, share: f32) -> bool {
         let witnesses = self.asked_cells as f32 / GROWTH as f32;
-        let is_calm = |tally: &Tally| {
+        let is_calm = |tally: &KeyHistogram| {
             tally.late_hits() <= self.rule.late_hits
                 && tally.late_among(witnesses) <= self.rule.late_cells
         };
@@ -191,11 +191,11 @@ impl Goal {
     }
 }
 
-fn keys(found: &[Entry]) -> impl Iterator<Item = f32> + Clone {
+fn keys(found: &[CandidateCell]) -> impl Iterator<Item = f32> + Clone {
     found.iter().map(|entry| entry.listed.key)
 }
 
-fn usual_radius(found: &[Entry]) -> f32 {
+fn usual_radius(found: &[CandidateCell]) -> f32 {
     let sampled = found.iter().step_by(found.len() / 128 + 1);
     let (sum, count) =
         sampled.fold((0.0, 0.0), |(sum, count), it| (sum + it.radius * it.radius, count + 1.0));

@@ -1,6 +1,6 @@
 //! The policy of vector search: what is read for a query, and when that is enough. It does no I/O.
 //!
-//! One [`Search`] decides for the whole table. In each [`Step`], segments and the stripes of the directory of cells
+//! One [`Search`] decides for the whole table. In each [`SearchStep`], segments and the stripes of the directory of cells
 //! rank or scan what it names. What they return never depends on who holds what, so neither do the hits.
 //!
 //! A search ends when all that it has not read is expected to hold a small share of the hits. The [`Rule`] has
@@ -9,6 +9,7 @@
 
 mod calls;
 mod cost;
+mod depth;
 mod glance;
 mod goal;
 mod leads;
@@ -25,11 +26,11 @@ mod stopping;
 mod tests;
 mod trail;
 
-pub use calls::{Inquiry, Listed, Listing, OfMarks, Report, Step};
-pub use cost::{Coverage, Size};
-pub use goal::{Entry, Goal, Outlook};
-pub use marks::{Census, MOST_AXES, PROBED_POWER, Reach, Signs, TIERS, Tier};
-pub use probes::{Bearings, Direction, Probe, Probed, Seed, Sighting};
+pub use calls::{CellListing, Inquiry, ListedCell, OfMarks, SearchStep, StripeReport};
+pub use cost::{Coverage, SearchedSize};
+pub use goal::{CandidateCell, Goal, Outlook};
+pub use marks::{Census, MOST_AXES, PROBED_POWER, ResidualSigns, TIERS, Tier, TierReach};
+pub use probes::{Bearings, Direction, KeySample, MarkProbe, Probed, Seed, Sighting};
 pub use rule::Rule;
-pub use search::{Search, Work};
+pub use search::{Search, SearchWork};
 pub use stopping::chance_below;

@@ -47,12 +47,12 @@ impl Tier {
 
 /// The signs of a whitened residual.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Signs {
+pub struct ResidualSigns {
     bits: [u8; MOST_AXES / 8],
     bytes: u8,
 }
 
-impl Signs {
+impl ResidualSigns {
     /// Those that have these bits.
     pub fn new(own: &[u8]) -> Self {
         let mut bits = [0; MOST_AXES / 8];
@@ -146,14 +146,14 @@ impl Sum for Census {
 
 /// How much a probe sees of one tier of one shard.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
-pub struct Reach {
+pub struct TierReach {
     /// It reads so many times the share that was asked for.
     pub times: f32,
     /// By how many deviations a mark's own list stands out for its own direction.
     lead: f32,
 }
 
-impl Reach {
+impl TierReach {
     /// That into lists whose keys have parts of so many bits.
     pub fn new(key_bits: impl Iterator<Item = u32>, times: f32) -> Self {
         // The greatest of n draws is expected where each has the chance 0.56 / n.

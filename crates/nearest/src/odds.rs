@@ -25,7 +25,7 @@ pub struct Odds {
 }
 
 /// Some cells, counted by their keys.
-pub struct Tally {
+pub struct KeyHistogram {
     origin: f32,
     bin_width: f32,
     /// Those of each age. The last bin has the ones that are out of reach.
@@ -53,26 +53,31 @@ impl Odds {
         &self,
         keys: [impl Iterator<Item = f32> + Clone; AGES],
         deviation: f32,
-    ) -> Option<Tally> {
+    ) -> Option<KeyHistogram> {
         let fewest = (self.wanted / self.hits[0]).ceil() as usize + 1;
         let all = keys.clone().into_iter().flatten();
         let middle = all.k_smallest_relaxed_by(fewest, f32::total_cmp).nth(fewest - 1)?;
         let bin_width = (deviation / FINENESS as f32).max(1e-6 * middle.abs()).max(1e-20);
         let (origin, counts) = (middle - bin_width * (BINS / 2) as f32, [[0; BINS + 1]; AGES]);
-        let mut tally = Tally { origin, bin_width, counts, hits: [0.0; BINS + 1], cut: middle };
+        let mut tally =
+            KeyHistogram { origin, bin_width, counts, hits: [0.0; BINS + 1], cut: middle };
         keys.into_iter().enumerate().for_each(|(age, keys)| tally.count(age, keys));
         self.weigh(&mut tally);
         Some(tally)
     }
 
     /// Adds the `keys` of this step to a `tally`, unless they move its cut too far for its bins.
-    pub fn extended(&self, mut tally: Tally, keys: impl Iterator<Item = f32>) -> Option<Tally> {
+    pub fn extended(
+        &self,
+        mut tally: KeyHistogram,
+        keys: impl Iterator<Item = f32>,
+    ) -> Option<KeyHistogram> {
         tally.count(AGES - 1, keys);
         (self.weigh(&mut tally) >= REACH * FINENESS).then_some(tally)
     }
 
     /// Finds the cut of a `tally` and the hits in its bins. Returns the cut's bin.
-    fn weigh(&self, tally: &mut Tally) -> usize {
+    fn weigh(&self, tally: &mut KeyHistogram) -> usize {
         let hits_at = |cut: usize, bin: usize| {
             let distance = (bin + REACH * FINENESS).saturating_sub(cut);
             self.hits.get(distance).copied().filter(|_| bin < BINS).unwrap_or(0.0)
@@ -87,7 +92,7 @@ impl Odds {
     }
 }
 
-impl Tally {
+impl KeyHistogram {
     fn count(&mut self, age: usize, keys: impl Iterator<Item = f32>) {
         let (origin, per_width) = (self.origin, self.bin_width.recip());
         keys.for_each(|key| {

@@ -1,15 +1,15 @@
 //! Sorts the thousands of cells that a ranking has, in about linear time.
 
-use lakepin_segment::vector::{Ranked, by_key};
+use lakepin_segment::vector::{KeyedCell, by_key};
 
 /// Sorts `cells` by their keys. Most keys lie close to the last, so they are first dealt into bins by that.
-pub(crate) fn sorted(cells: &[Ranked]) -> Vec<Ranked> {
+pub(crate) fn sorted(cells: &[KeyedCell]) -> Vec<KeyedCell> {
     let Some(&first) = cells.first() else { return Vec::new() };
     let (least, most) = cells
         .iter()
         .fold((first.0, first.0), |(least, most), it| (it.0.min(least), it.0.max(most)));
     let per_key = cells.len() as f64 / (most - least);
-    let bin = |it: &Ranked| (((it.0 - least) * per_key) as usize).min(cells.len() - 1);
+    let bin = |it: &KeyedCell| (((it.0 - least) * per_key) as usize).min(cells.len() - 1);
     let mut all = cells.to_vec();
     if !per_key.is_normal() || cells.iter().any(|it| it.0.is_nan()) {
         all.sort_unstable_by(by_key);

@@ -6,10 +6,12 @@
 use std::f32::consts::FRAC_2_PI;
 
 use lakepin_segment::vector::kernels::dot;
-use lakepin_segment::vector::{CellId, Piece};
+use lakepin_segment::vector::{CellId, MarkedPiece};
 use serde::{Deserialize, Serialize};
 
-use crate::marks::{Census, Reach, Signs, TIERS, Tier};
+use crate::marks::{Census, ResidualSigns, TIERS, Tier, TierReach};
+use crate::rule::GROWTH;
+use crate::stopping::FEWEST_GAPS;
 
 /// The direction of a whitened residual, at length 1. It is the same in all stripes of a tree.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -44,7 +46,7 @@ impl Direction {
     }
 
     /// An estimate of its cosine with the residual that has these `signs`, which is right on average.
-    pub fn cosine_with(&self, signs: &Signs) -> f32 {
+    pub fn cosine_with(&self, signs: &ResidualSigns) -> f32 {
         dot(&self.0, &signs.direction()) as f32 / FRAC_2_PI.sqrt()
     }
 }
@@ -65,7 +67,9 @@ pub struct Bearings {
     /// Its marks.
     pub census: Census,
     /// The reach into the bulk of its largest shard.
-    pub reach: Reach,
+    pub reach: TierReach,
+    /// The least whitened length of each tier.
+    pub floors: [f32; TIERS],
     /// The share of its entries that may match.
     pub matching_share: f32,
     /// The query's residual from its cell, or from the nearest cells of this stripe.
@@ -76,6 +80,8 @@ pub struct Bearings {
     pub from_group: Seed,
     /// The length of that residual.
     pub group_length: f64,
+    /// The same when it is whitened.
+    pub whitened_length: f32,
     /// Its distance from the table's centre.
     pub from_centre: f64,
     /// The residual that has the greatest product with it.
@@ -83,11 +89,13 @@ pub struct Bearings {
     /// Whether it belongs to no cell, as a prompt does. It then lies further from all than from the table's
     /// centre, or than rows do from that. Or it lies near that centre, where only a cell of unrelated rows has its centroid.
     pub is_remote: bool,
+    /// Whether it is remote, or hardly nearer to any group and cell than to the table's centre.
+    pub lacks_scene: bool,
 }
 
 /// What to look for among the marks.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
-pub struct Probe {
+pub struct MarkProbe {
     /// What they should agree with.
     pub direction: Direction,
     /// The share of each tier that is read.
@@ -108,9 +116,11 @@ pub struct Sighting {
     /// Its cell.
     pub cell: CellId,
     /// What of the cell it records.
-    pub piece: Piece,
+    pub piece: MarkedPiece,
     /// Where it was filed.
     pub tier: Tier,
+    /// The whitened length of its residual.
+    pub length: f32,
     /// Whether the cell may hold a match.
     pub is_match: bool,
     /// How far its signs agree with the probe, in deviations of chance.
@@ -122,9 +132,9 @@ pub struct Sighting {
     /// An estimate of the key of an ordinary row of its cell.
     pub centroid_key: f64,
     /// Its signs.
-    pub signs: Signs,
+    pub signs: ResidualSigns,
     /// Tells what chance it had of being read.
-    pub reach: Reach,
+    pub reach: TierReach,
 }
 
 impl Sighting {
@@ -145,11 +155,45 @@ pub struct Probed {
     pub marks_read: u64,
     /// In how many lists.
     pub lists_read: u64,
+    /// The centroid keys of the matching cells that it saw in the bulk, whether or not they are among the best.
+    pub ordinary: KeySample,
+}
+
+/// The number of some keys, their sum, and that of their squares.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub struct KeySample([f64; 3]);
+
+impl KeySample {
+    pub(crate) fn add(&mut self, other: Self) {
+        self.0 = std::array::from_fn(|power| self.0[power] + other.0[power]);
+    }
+
+    /// Their mean and their deviation, unless they are too few to tell.
+    pub(crate) fn mean_and_deviation(self) -> Option<[f64; 2]> {
+        let [count, sum, squares] = self.0;
+        let variance = (squares - sum * sum / count).max(0.0) / (count - 1.0);
+        (count >= FEWEST_GAPS as f64).then(|| [sum / count, variance.sqrt()])
+    }
 }
 
 impl Probed {
+    /// Takes in a `sighting`, unless enough better ones are known for its `probe`.
+    #[inline]
+    pub fn offer(&mut self, sighting: Sighting, probe: &MarkProbe) {
+        let Sighting { is_match, tier, centroid_key: key, .. } = sighting;
+        if is_match && tier == Tier::Bulk {
+            self.ordinary.add(KeySample([1.0, key, key * key]));
+        }
+        if !is_match || self.left_out.is_none_or(|bar| sighting.floor(probe.margin) < bar) {
+            self.sightings.push(sighting);
+            if self.sightings.len() / GROWTH > probe.most {
+                self.keep_best(probe);
+            }
+        }
+    }
+
     /// Keeps as many of its sightings as the `probe` wants.
-    pub fn keep_best(&mut self, &Probe { most, margin, .. }: &Probe) {
+    pub fn keep_best(&mut self, &MarkProbe { most, margin, .. }: &MarkProbe) {
         let by_floor = |a: &Sighting, b: &Sighting| a.floor(margin).total_cmp(&b.floor(margin));
         let cut = |some: &mut Vec<Sighting>| {
             let next = (some.len() > most).then(|| *some.select_nth_unstable_by(most, by_floor).1);
@@ -157,7 +201,7 @@ impl Probed {
             next.map(|next| next.floor(margin))
         };
         let mut others = self.sightings.extract_if(.., |it| !it.is_match).collect();
-        self.left_out = cut(&mut self.sightings);
+        self.left_out = cut(&mut self.sightings).or(self.left_out);
         cut(&mut others);
         self.sightings.append(&mut others);
     }

@@ -3,13 +3,13 @@
 use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 use lakepin_segment::RowSet;
-use lakepin_segment::vector::{CellId, Effort, Found, Ranked, by_key};
+use lakepin_segment::vector::{CellId, Effort, KeyedCell, RoundFindings, by_key};
 
 use crate::leads::Leads;
 use crate::rule::{GROWTH, Rule};
 use crate::scans::Scans;
-use crate::stopping::{Evidence, Verdict, judge};
-use crate::{Coverage, Listed, Listing, order};
+use crate::stopping::{Evidence, NextMove, judge};
+use crate::{CellListing, Coverage, ListedCell, order};
 
 /// A search seldom goes on for more than so many times the cells that it has scanned.
 const FORESEEN_SCANS: f64 = 2.5;
@@ -25,7 +25,7 @@ fn lot(CellId { segment, cell }: CellId) -> u64 {
 
 /// Who ranks the cells, and by what.
 #[derive(Debug, Clone, Default, PartialEq)]
-pub(crate) enum Way {
+pub(crate) enum RankingWay {
     /// The segments, by the centroids.
     #[default]
     Segments,
@@ -37,8 +37,8 @@ pub(crate) enum Way {
 
 /// The latest ranking of cells.
 #[derive(Default)]
-pub(crate) struct Ranking {
-    pub way: Way,
+pub(crate) struct CellRanking {
+    pub way: RankingWay,
     /// How many cells were asked for.
     pub wanted: usize,
     /// The segments that it is of, which still have unscanned cells.
@@ -49,7 +49,7 @@ pub(crate) struct Ranking {
     keys: HashMap<CellId, f64>,
     scanned: Vec<f64>,
     /// The others, best first.
-    rest: Vec<Ranked>,
+    rest: Vec<KeyedCell>,
     /// Those that were scanned as leads before their turn.
     dropped: HashSet<CellId>,
     /// The best plain key among its last cells, which stand for those behind it. A complete ranking has none.
@@ -68,15 +68,21 @@ pub(crate) struct Ranking {
     pub tight: Vec<(f64, CellId)>,
 }
 
-impl Ranking {
+impl CellRanking {
     /// One that is still to be filled.
-    pub fn asked(way: Way, wanted: usize) -> Self {
+    pub fn asked(way: RankingWay, wanted: usize) -> Self {
         Self { way, wanted, ..Self::default() }
     }
 
     /// Merges what segments have `found` with the directory's `listings`. It ends where the first of them does.
-    pub fn fill(&mut self, found: Found, listings: &[Listing], coverage: &Coverage, scans: &Scans) {
-        let Found { mut ranked, mut surrounding, open, .. } = found;
+    pub fn fill(
+        &mut self,
+        found: RoundFindings,
+        listings: &[CellListing],
+        coverage: &Coverage,
+        scans: &Scans,
+    ) {
+        let RoundFindings { mut ranked, mut surrounding, open, .. } = found;
         (self.open, self.effort) = (open.segments.into_iter().collect(), open.effort);
         self.is_complete = ranked.len() < self.wanted && listings.iter().all(|it| it.is_complete);
         let mut end = f64::INFINITY;
@@ -114,7 +120,7 @@ impl Ranking {
         let head = ranked.partition_point(|it| Some(it.0) <= head_end).max(self.wanted / GROWTH);
         self.head_end = ranked.get(head - 1).map_or(f64::INFINITY, |it| it.0);
         for listing in listings {
-            for Listed { cell, key, floor, .. } in &listing.cells {
+            for ListedCell { cell, key, floor, .. } in &listing.cells {
                 let key = listing.scaled(*key);
                 self.tight.extend((key > self.head_end).then(|| (listing.scaled(*floor), *cell)));
                 if key >= last_start && !self.is_complete {
@@ -130,7 +136,7 @@ impl Ranking {
         self.note(&scanned);
     }
 
-    fn note(&mut self, cells: &[Ranked]) {
+    fn note(&mut self, cells: &[KeyedCell]) {
         self.keys.extend(cells.iter().map(|(key, cell, _)| (*cell, *key)));
         let scanned = std::mem::take(&mut self.scanned).into_iter();
         self.scanned = scanned.merge(cells.iter().map(|(key, ..)| *key)).collect();
@@ -144,6 +150,11 @@ impl Ranking {
     /// How many cells of its head are not scanned.
     pub fn head(&self) -> usize {
         self.rest.partition_point(|it| it.0 <= self.head_end)
+    }
+
+    /// The key of the unscanned cell that has so many before it.
+    pub fn key_at(&self, place: usize) -> Option<f64> {
+        self.rest.get(place).map(|it| it.0)
     }
 
     /// Whether every cell that may match is scanned.
@@ -166,7 +177,7 @@ impl Ranking {
         let lots = behind.iter().map(|it| lot(it.1));
         let last_lot =
             (!self.scanned.is_empty()).then(|| lots.k_smallest(behind.len() / stride).last());
-        let is_sampled = |it: &mut Ranked| {
+        let is_sampled = |it: &mut KeyedCell| {
             let is_drawn = match last_lot {
                 None => places.next().is_some_and(|place| place % stride == 0),
                 Some(last) => Some(lot(it.1)) <= last,
@@ -233,14 +244,14 @@ impl Ranking {
 
     /// What is left to do. Whatever the gaps say, which may come from cells of another kind, no cell may
     /// remain whose plain key beats the cut.
-    pub fn judge(&self, evidence: &Evidence, rule: &Rule) -> Verdict {
+    pub fn judge(&self, evidence: &Evidence, rule: &Rule) -> NextMove {
         let rest = self.rest.iter().map(|(key, ..)| *key).collect_vec();
         let beats = |plain: f32| f64::from(plain) < evidence.cut;
         match judge(&self.scanned, &rest, self.is_complete, evidence, rule) {
-            Verdict::Stop if self.last_plain.is_some_and(beats) => Verdict::RankMore,
-            Verdict::Stop => match self.rest.iter().rposition(|it| beats(it.2)) {
-                Some(last) => Verdict::Scan(last + 1),
-                None => Verdict::Stop,
+            NextMove::Stop if self.last_plain.is_some_and(beats) => NextMove::RankMore,
+            NextMove::Stop => match self.rest.iter().rposition(|it| beats(it.2)) {
+                Some(last) => NextMove::Scan(last + 1),
+                None => NextMove::Stop,
             },
             verdict => verdict,
         }

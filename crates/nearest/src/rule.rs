@@ -29,6 +29,8 @@ pub struct Rule {
     pub first_cells: usize,
     /// The same after a closer look at all segments.
     pub looked_cells: usize,
+    /// Where rows differ by mere chance, only so many of the best cells may get the signs' wide margin.
+    pub early_cells: usize,
     /// Each scan also takes so many cells from all over the rest of the ranking. Its first cells may be of
     /// a kind whose keys promise too much or too little, and would then mislead about the others.
     pub sampled_cells: usize,
@@ -70,6 +72,8 @@ pub struct Rule {
     pub margin: f32,
     /// Two marks show the same thing if their signs agree by so many deviations of chance.
     pub alike: f32,
+    /// The residuals that show one thing differ in length. Others may have this share of one's.
+    pub kin_length: f32,
     /// Ordinary residuals are more than noise if this share of them recur.
     pub recurring: f32,
     /// Rows lean towards the table's centre, and not only by chance, if this share of the marks are inward.
@@ -84,6 +88,11 @@ pub struct Rule {
     pub good_chance: f32,
     /// A remote query must have this one to find each residual that it may be made of.
     pub remote_chance: f32,
+    /// Such a residual brings its rows nearer by this share of a long one at most.
+    pub remote_lift: f64,
+    /// A query without a scene, whose first probe had no fair chance to find the faintest thing that would make a
+    /// hit, gets this one.
+    pub faint_chance: f32,
     /// Remote queries, such as prompts, have much in common, so a cell that one misses is lost to most. They may
     /// leave unread only this part of what others may.
     pub remote_part: f32,
@@ -100,6 +109,7 @@ impl Rule {
         promised_hits: 3.0,
         bar_lead: 0.6,
         first_cells: 256,
+        early_cells: 256,
         looked_cells: 1024,
         sampled_cells: 64,
         plainest_cells: 16,
@@ -120,6 +130,7 @@ impl Rule {
         first_sightings: 64,
         margin: 3.0,
         alike: 3.5,
+        kin_length: 0.9,
         recurring: 0.02,
         inward_marks: 0.008,
         inward_reach: 0.85,
@@ -127,6 +138,8 @@ impl Rule {
         fair_chance: 0.65,
         good_chance: 0.95,
         remote_chance: 0.8,
+        remote_lift: 0.7,
+        faint_chance: 0.85,
         remote_part: 0.15,
     };
 

@@ -3,7 +3,7 @@
 use foldhash::HashSet;
 use itertools::Itertools;
 use lakepin_segment::RowSet;
-use lakepin_segment::vector::{Candidate, CellId, Found, Request, Round, Yield};
+use lakepin_segment::vector::{Candidate, CellId, Request, RoundFindings, ScanRound, Yield};
 
 use crate::glance::Glance;
 use crate::stopping::{Causes, Evidence};
@@ -18,18 +18,31 @@ pub(crate) struct Scans {
     glance: Option<Glance>,
     /// That of the latest scan.
     bar: f64,
-    /// Whether any scan has had the narrow margin.
-    was_narrow: bool,
-    /// Whether all further ones have the wide one, and the cells that are due again for that.
+    /// Cells beyond this key keep the narrow margin, except in a closer look.
+    pub late_key: f64,
+    /// The margins of the first scan: whether it was close, and its late key.
+    first_margins: Option<(bool, f64)>,
+    /// Whether all further ones have the wide margin, and the cells that are due again for that.
     is_wide: bool,
     doubted: Vec<CellId>,
 }
 
 impl Scans {
     pub fn new(request: Request) -> Self {
-        let (candidates, cells, yields, was_narrow, is_wide, doubted) = Default::default();
+        let (candidates, cells, yields, first_margins, is_wide, doubted) = Default::default();
         let (glance, bar) = (None, f64::INFINITY);
-        Self { request, candidates, cells, yields, glance, bar, was_narrow, is_wide, doubted }
+        Self {
+            request,
+            candidates,
+            cells,
+            yields,
+            glance,
+            bar,
+            late_key: bar,
+            first_margins,
+            is_wide,
+            doubted,
+        }
     }
 
     /// Gives the signs the wide margin from now on, also in the scanned cells that just missed the ceiling.
@@ -62,11 +75,17 @@ impl Scans {
     }
 
     /// Takes in the rows of the `replies` to a `round`, and returns the rest of those together.
-    pub fn add(&mut self, round: &Round, replies: impl IntoIterator<Item = Found>) -> Found {
+    pub fn add(
+        &mut self,
+        round: &ScanRound,
+        replies: impl IntoIterator<Item = RoundFindings>,
+    ) -> RoundFindings {
         let name = |row: &Candidate| (row.cell.segment, row.row);
         let known: HashSet<_> = self.candidates.iter().map(name).collect();
-        let mut found =
-            Found { candidates: std::mem::take(&mut self.candidates), ..Found::default() };
+        let mut found = RoundFindings {
+            candidates: std::mem::take(&mut self.candidates),
+            ..RoundFindings::default()
+        };
         for mut reply in replies {
             reply.candidates.retain(|row| !known.contains(&name(row)));
             found.add(reply, &mut self.request);
@@ -82,20 +101,35 @@ impl Scans {
     }
 
     /// A scan of `cells`, and of those that are due again. With a `guess` of the last hit's score, it is a glance.
-    pub fn round(&mut self, mut cells: Vec<CellId>, guess: Option<f64>, is_close: bool) -> Round {
+    pub fn round(
+        &mut self,
+        mut cells: Vec<CellId>,
+        guess: Option<f64>,
+        is_close: bool,
+    ) -> ScanRound {
         self.cells.reserve(cells.len());
         cells.retain(|cell| self.cells.insert(*cell));
         let (earlier_bar, mut again) = (self.bar, self.take_unrefined());
         again.append(&mut self.doubted);
+        let late_key = if is_close { f64::INFINITY } else { self.late_key };
         let is_close = is_close || self.is_wide;
-        // The wide margin gives rows other floors.
-        self.was_narrow |= !is_close;
-        let earlier_bar = if is_close && self.was_narrow { f64::NEG_INFINITY } else { earlier_bar };
+        // Other margins give rows other floors.
+        let are_same =
+            *self.first_margins.get_or_insert((is_close, late_key)) == (is_close, late_key);
+        let earlier_bar = if are_same { earlier_bar } else { f64::NEG_INFINITY };
         again.sort_unstable();
         cells.extend(&again);
         cells.sort_unstable();
         self.bar = guess.unwrap_or(self.bar);
-        Round::Scan { cells, bar: self.bar, again, earlier_bar, glances: guess.is_some(), is_close }
+        ScanRound::Scan {
+            cells,
+            bar: self.bar,
+            again,
+            earlier_bar,
+            glances: guess.is_some(),
+            is_close,
+            late_key,
+        }
     }
 
     /// Raises the bar as far as the rows so far demand, and gives the scanned cells that are then due again.

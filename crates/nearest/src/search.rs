@@ -16,15 +16,15 @@
 use std::mem::discriminant;
 
 use lakepin_segment::RowSet;
-use lakepin_segment::vector::{Candidate, CellId, Found, Request, Round};
+use lakepin_segment::vector::{Candidate, CellId, Request, RoundFindings, ScanRound};
 
 use crate::cost::{self, MILLISECOND_BYTES};
-use crate::ranking::{Ranking, Way};
+use crate::ranking::{CellRanking, RankingWay};
 use crate::rule::{GROWTH, Rule};
 use crate::scans::Scans;
-use crate::stopping::{Causes, Verdict};
+use crate::stopping::{Causes, NextMove};
 use crate::trail::{Need, Standing, Trail};
-use crate::{Coverage, Inquiry, Listing, OfMarks, Report, Sighting, Step};
+use crate::{CellListing, Coverage, Inquiry, OfMarks, SearchStep, Sighting, StripeReport};
 
 /// How a search spends its work. None of this ends a search early.
 #[derive(Clone, Copy)]
@@ -42,7 +42,7 @@ pub(crate) const BUDGET: Budget =
 
 /// What a search has read.
 #[derive(Debug, Clone, Copy, Default)]
-pub struct Work {
+pub struct SearchWork {
     /// The directory's entries.
     pub entries: u64,
     /// Its marks.
@@ -75,13 +75,13 @@ pub struct Search {
     rule: Rule,
     budget: Budget,
     coverage: Coverage,
-    step: Option<Step>,
+    step: Option<SearchStep>,
     scans: Scans,
-    ranking: Ranking,
+    ranking: CellRanking,
     marks: Marks,
     /// Whether the ranking is the first of its way, so that its head is to be scanned.
     is_new_way: bool,
-    work: Work,
+    work: SearchWork,
 }
 
 impl Search {
@@ -118,7 +118,7 @@ impl Search {
         let mut search =
             Self { rule, budget, coverage, step, scans, ranking, marks, is_new_way: true, work };
         if limit > 0 {
-            let way = if is_listed { Way::Directory } else { Way::Segments };
+            let way = if is_listed { RankingWay::Directory } else { RankingWay::Segments };
             let step = search.rank(way, cells, segments);
             search.step = Some(search.with_marks(step));
         }
@@ -131,18 +131,18 @@ impl Search {
     }
 
     /// The step that is due, unless the search has ended.
-    pub fn step(&self) -> Option<&Step> {
+    pub fn step(&self) -> Option<&SearchStep> {
         self.step.as_ref()
     }
 
     /// What it has read so far.
-    pub fn work(&self) -> Work {
+    pub fn work(&self) -> SearchWork {
         self.work
     }
 
     /// The cells that the steps after this one are likely to scan, in ascending order, given this one's `reports`.
     /// Who must wait for cells can fetch these with the step's own.
-    pub fn foresee(&self, reports: &[Report]) -> Vec<CellId> {
+    pub fn foresee(&self, reports: &[StripeReport]) -> Vec<CellId> {
         let floor = |it: &Sighting| (it.floor(self.rule.margin), it.cell);
         let sightings = reports.iter().flat_map(|it| &it.probed).flat_map(|it| &it.sightings);
         let marked = sightings.filter(|it| it.is_match).map(floor).collect();
@@ -153,8 +153,12 @@ impl Search {
 
     /// Ends the step with what each holder of its segments has `found`, and with each stripe's report. If the
     /// directory cannot be read there are none, and the search does without it.
-    pub fn advance(&mut self, found: impl IntoIterator<Item = Found>, reports: Vec<Report>) {
-        let Some(Step { round, inquiry }) = self.step.take() else { return };
+    pub fn advance(
+        &mut self,
+        found: impl IntoIterator<Item = RoundFindings>,
+        reports: Vec<StripeReport>,
+    ) {
+        let Some(SearchStep { round, inquiry }) = self.step.take() else { return };
         let round = round.map(|(round, _)| round);
         let found = round.as_ref().map(|round| self.scans.add(round, found)).unwrap_or_default();
         self.work.steps += 1;
@@ -164,17 +168,18 @@ impl Search {
         self.work.stretches += found.scored.stretches;
         let is_listed = inquiry.as_ref().is_some_and(|it| it.cells > 0);
         let listings = self.take_in(inquiry.and_then(|it| it.marks), reports);
-        let is_ranked = is_listed || matches!(round, Some(Round::Rank { .. } | Round::Look { .. }));
+        let is_ranked =
+            is_listed || matches!(round, Some(ScanRound::Rank { .. } | ScanRound::Look { .. }));
         let next = if is_listed && listings.is_empty() {
             let covered = std::mem::take(&mut self.coverage.covered);
             let open = covered.or(&found.open.segments.into_iter().collect());
             self.marks = Marks::Unused;
-            Some(self.rank(Way::Segments, self.ranking.wanted, open))
+            Some(self.rank(RankingWay::Segments, self.ranking.wanted, open))
         } else if is_ranked {
             self.ranking.fill(found, &listings, &self.coverage, &self.scans);
             self.begin_ranking()
-        } else if round == Some(Round::ScanAll) {
-            self.ranking = Ranking::default();
+        } else if round == Some(ScanRound::ScanAll) {
+            self.ranking = CellRanking::default();
             None
         } else {
             self.go_on()
@@ -190,7 +195,11 @@ impl Search {
     }
 
     /// Takes in what the `reports` say of the marks, and returns their listings.
-    fn take_in(&mut self, asked: Option<OfMarks>, mut reports: Vec<Report>) -> Vec<Listing> {
+    fn take_in(
+        &mut self,
+        asked: Option<OfMarks>,
+        mut reports: Vec<StripeReport>,
+    ) -> Vec<CellListing> {
         self.work.marks +=
             reports.iter().flat_map(|it| &it.probed).map(|it| it.marks_read).sum::<u64>();
         match (asked, &mut self.marks) {
@@ -216,8 +225,8 @@ impl Search {
     }
 
     /// Has a `step` bring the bearings or the first probes too, unless a closer look would take less time.
-    fn with_marks(&mut self, mut step: Step) -> Step {
-        let is_scan = matches!(step.round, Some((Round::Scan { .. }, _)));
+    fn with_marks(&mut self, mut step: SearchStep) -> SearchStep {
+        let is_scan = matches!(step.round, Some((ScanRound::Scan { .. }, _)));
         let is_worth = |time| is_scan && self.has_cells_left() && !self.look_beats(time);
         let marks = match &self.marks {
             Marks::Unasked(background)
@@ -246,16 +255,17 @@ impl Search {
         !self.ranking.open.is_empty() && !self.ranking.is_spent()
     }
 
-    fn begin_ranking(&mut self) -> Option<Step> {
-        let Ranking { way, wanted, open, effort, is_complete, is_blurred, .. } = &self.ranking;
+    fn begin_ranking(&mut self) -> Option<SearchStep> {
+        let CellRanking { way, wanted, open, effort, is_complete, is_blurred, .. } = &self.ranking;
         if open.is_empty() {
             None
-        } else if *way == Way::Segments && (*is_complete || effort.scan_bytes <= self.budget.quick)
+        } else if *way == RankingWay::Segments
+            && (*is_complete || effort.scan_bytes <= self.budget.quick)
         {
             Some(self.scan_all())
         } else if *is_blurred {
             // Only segments know which of their cells are blurred.
-            Some(self.rank(Way::Segments, *wanted, open.clone()))
+            Some(self.rank(RankingWay::Segments, *wanted, open.clone()))
         } else if self.is_new_way && self.ranking.head() > 0 {
             self.scan(self.ranking.head())
         } else {
@@ -263,7 +273,7 @@ impl Search {
         }
     }
 
-    fn go_on(&mut self) -> Option<Step> {
+    fn go_on(&mut self) -> Option<SearchStep> {
         if !self.has_cells_left() {
             return None;
         } else if self.request().exhaustive {
@@ -290,35 +300,37 @@ impl Search {
             // Leads can make a long scan needless, so only a short one goes with them.
             let short = (GROWTH * self.rule.first_cells).max(2 * self.ranking.scanned());
             let count = match verdict {
-                Verdict::Scan(cells) if cells <= short => cells,
+                NextMove::Scan(cells) if cells <= short => cells,
                 _ => 0,
             };
             return self.scan_cells(count, leads, None);
         }
-        let Ranking { way, open, effort, .. } = &self.ranking;
+        let CellRanking { way, open, effort, .. } = &self.ranking;
         let first = GROWTH * self.rule.first_cells.max(self.request().limit);
         let more = self.ranking.longer();
         // The directory cannot judge every filter, such as a window of time, and then lists cells in vain.
         let share = self.scans.matching_share();
         let leaves_directory =
-            |cells| *way == Way::Directory && !self.coverage.favours_list(cells, share);
+            |cells| *way == RankingWay::Directory && !self.coverage.favours_list(cells, share);
         match verdict {
-            Verdict::Stop => self.seek_residuals(evidence.cut),
+            NextMove::Stop => self.seek_residuals(evidence.cut),
             _ if leaves_directory((first as f64 / share) as usize) => {
-                Some(self.rank(Way::Segments, first, open.clone()))
+                Some(self.rank(RankingWay::Segments, first, open.clone()))
             }
-            Verdict::Scan(cells) if self.look_beats(cost::scan(*effort, cells)) => {
+            NextMove::Scan(cells) if self.look_beats(cost::scan(*effort, cells)) => {
                 Some(self.look(open.clone()))
             }
-            Verdict::Scan(cells) => self.scan(cells),
-            Verdict::RankMore if leaves_directory(more) => {
-                Some(self.rank(Way::Segments, first, open.clone()))
+            NextMove::Scan(cells) => self.scan(cells),
+            NextMove::RankMore if leaves_directory(more) => {
+                Some(self.rank(RankingWay::Segments, first, open.clone()))
             }
             // Ranking most of the cells would cost more than it saves.
-            Verdict::RankMore if *way != Way::Directory && more as u64 * 2 >= effort.cells => {
+            NextMove::RankMore
+                if *way != RankingWay::Directory && more as u64 * 2 >= effort.cells =>
+            {
                 Some(self.scan_all())
             }
-            Verdict::RankMore => Some(self.rank(way.clone(), more, open.clone())),
+            NextMove::RankMore => Some(self.rank(way.clone(), more, open.clone())),
         }
     }
 
@@ -340,19 +352,19 @@ impl Search {
     }
 
     /// What is still needed to find the rows that beat the `cut` by their residuals.
-    fn seek_residuals(&mut self, cut: f64) -> Option<Step> {
+    fn seek_residuals(&mut self, cut: f64) -> Option<SearchStep> {
         let mut unmarked = self.ranking.open.clone();
         if let Marks::Probed(trail) = &mut self.marks {
             match trail.need(&Standing::of(cut, &self.ranking, &self.scans)) {
                 Need::Nothing if self.ranking.lacks_tight_cells(cut) => {
-                    return Some(self.rank(Way::Directory, self.ranking.longer(), unmarked));
+                    return Some(self.rank(RankingWay::Directory, self.ranking.longer(), unmarked));
                 }
                 Need::Nothing => unmarked = unmarked.and_not(&self.coverage.covered),
                 Need::Probes(probes) => {
                     let time = trail.time_of(&probes);
                     if !self.look_beats(time) {
                         let inquiry = self.inquiry(0, Some(OfMarks::Probes(probes)));
-                        return Some(Step { round: None, inquiry: Some(inquiry) });
+                        return Some(SearchStep { round: None, inquiry: Some(inquiry) });
                     }
                 }
                 Need::Look => {}
@@ -370,7 +382,7 @@ impl Search {
     }
 
     fn is_looking(&self) -> bool {
-        matches!(self.ranking.way, Way::Look(_))
+        matches!(self.ranking.way, RankingWay::Look(_))
     }
 
     fn may_look(&self) -> bool {
@@ -382,21 +394,21 @@ impl Search {
         self.may_look() && self.coverage.look(self.ranking.effort, self.rule.looked_cells) < time
     }
 
-    fn look(&mut self, segments: RowSet) -> Step {
+    fn look(&mut self, segments: RowSet) -> SearchStep {
         (self.work.has_looked, self.marks) = (true, Marks::Unused);
         let Rule { looked_cells, first_cells, .. } = self.rule;
         let head =
             if segments.len() < self.ranking.open.len() { first_cells } else { looked_cells };
         let cells = GROWTH * head.max(GROWTH * self.request().limit);
-        self.rank(Way::Look(self.scans.cells_of(&segments)), cells, segments)
+        self.rank(RankingWay::Look(self.scans.cells_of(&segments)), cells, segments)
     }
 
     /// Asks for a ranking of so many `cells` of some `segments`.
-    fn rank(&mut self, way: Way, cells: usize, mut segments: RowSet) -> Step {
+    fn rank(&mut self, way: RankingWay, cells: usize, mut segments: RowSet) -> SearchStep {
         self.is_new_way =
             self.scans.is_empty() || discriminant(&way) != discriminant(&self.ranking.way);
         let (mut rows, mut inquiry) = (self.coverage.rows, None);
-        if way == Way::Directory {
+        if way == RankingWay::Directory {
             segments = segments.and_not(&self.coverage.covered);
             rows -= self.coverage.covered_rows;
             inquiry = Some(self.inquiry(cells, None));
@@ -404,25 +416,36 @@ impl Search {
         let quick = if self.is_new_way { self.budget.quick } else { 0 };
         let quick_bytes_a_row = quick as f64 / rows.max(1) as f64;
         let round = match &way {
-            Way::Look(except) => Round::Look { cells, quick_bytes_a_row, except: except.clone() },
-            _ => Round::Rank { cells, quick_bytes_a_row },
+            RankingWay::Look(except) => {
+                ScanRound::Look { cells, quick_bytes_a_row, except: except.clone() }
+            }
+            _ => ScanRound::Rank { cells, quick_bytes_a_row },
         };
-        self.ranking = Ranking::asked(way, cells);
-        Step { round: (!segments.is_empty()).then_some((round, segments)), inquiry }
+        self.ranking = CellRanking::asked(way, cells);
+        SearchStep { round: (!segments.is_empty()).then_some((round, segments)), inquiry }
     }
 
     /// Scans the next `count` cells of the ranking. The first scan is a glance if the directory has guessed its
     /// bar, or if the table is large.
-    fn scan(&mut self, count: usize) -> Option<Step> {
+    fn scan(&mut self, count: usize) -> Option<SearchStep> {
         let guess = self.ranking.likely_cut.map(|key| self.request().score_at(key));
         let is_worth = guess.is_some() || self.coverage.covered_rows >= self.budget.glanced_rows;
         let glances = is_worth && self.scans.is_empty() && !self.request().exhaustive;
+        if self.scans.is_empty() && self.causes() == Causes::Chance {
+            self.scans.late_key =
+                self.ranking.key_at(self.rule.early_cells).unwrap_or(f64::INFINITY);
+        }
         let leads = self.ranking.surrounding.take(self.rule.first_cells);
         self.scan_cells(count, leads, glances.then(|| guess.unwrap_or(f64::NEG_INFINITY)))
     }
 
     /// Scans the next `count` cells, some `leads` and the cells that are due again, unless there are none.
-    fn scan_cells(&mut self, count: usize, leads: Vec<CellId>, guess: Option<f64>) -> Option<Step> {
+    fn scan_cells(
+        &mut self,
+        count: usize,
+        leads: Vec<CellId>,
+        guess: Option<f64>,
+    ) -> Option<SearchStep> {
         let mut cells = if count > 0 { self.ranking.take(count, &self.rule) } else { Vec::new() };
         self.ranking.drop_leads(&leads);
         cells.extend(leads);
@@ -432,10 +455,10 @@ impl Search {
             return None;
         }
         self.ranking.surrounding.retain(|cell| !self.scans.has(cell));
-        Some(Step { round: Some((round, segments)), inquiry: None })
+        Some(SearchStep { round: Some((round, segments)), inquiry: None })
     }
 
-    fn scan_all(&self) -> Step {
-        Step { round: Some((Round::ScanAll, self.ranking.open.clone())), inquiry: None }
+    fn scan_all(&self) -> SearchStep {
+        SearchStep { round: Some((ScanRound::ScanAll, self.ranking.open.clone())), inquiry: None }
     }
 }

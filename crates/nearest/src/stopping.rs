@@ -14,7 +14,7 @@
 use crate::rule::{GROWTH, Rule};
 
 /// Fewer gaps than this tell nothing of their tail.
-const FEWEST_GAPS: usize = 24;
+pub(crate) const FEWEST_GAPS: usize = 24;
 /// The signs cause at most this share of the gaps' variance, as they do where rows spread evenly along all axes.
 const MOST_NOISE: f64 = 0.36;
 /// Shares of the lowest gaps, and how many deviations below the median their mean lies on a bell curve.
@@ -68,7 +68,7 @@ pub(crate) enum Causes {
 
 /// What a search should do.
 #[derive(Debug, PartialEq)]
-pub(crate) enum Verdict {
+pub(crate) enum NextMove {
     Stop,
     /// Scan so many more cells of the ranking.
     Scan(usize),
@@ -83,9 +83,9 @@ pub(crate) fn judge(
     is_complete: bool,
     evidence: &Evidence,
     rule: &Rule,
-) -> Verdict {
+) -> NextMove {
     if rest.is_empty() && is_complete {
-        return Verdict::Stop;
+        return NextMove::Stop;
     }
     // The first cells are the query's own neighbourhood, and unlike those that are in question.
     let early = scanned.get(scanned.len() / GROWTH).copied().unwrap_or(f64::NEG_INFINITY);
@@ -100,7 +100,7 @@ pub(crate) fn judge(
         // A few wide cells are too few for a fit, but others like them may follow.
         let are_ruled_out = Some(&evidence.last_in_reach) < scanned.get(scanned.len() / 2);
         return if are_early && is_hopeless && are_ruled_out {
-            Verdict::Stop
+            NextMove::Stop
         } else {
             grow(scanned, rest)
         };
@@ -120,27 +120,27 @@ pub(crate) fn judge(
     let allowed = hits * rule.missed_in_cells;
     let mut missed = if is_complete { 0.0 } else { beyond(&[seen, unseen.clone()].concat()) };
     if missed + unseen.iter().sum::<f64>() <= allowed {
-        return if is_calm { Verdict::Stop } else { grow(scanned, rest) };
+        return if is_calm { NextMove::Stop } else { grow(scanned, rest) };
     }
     // A fit to few cells may be far off, so it is tested on more before it leads to a long scan or list.
     let most = GROWTH * scanned.len();
     if missed > allowed {
         return if rest.len() < scanned.len() / 2 {
-            Verdict::RankMore
+            NextMove::RankMore
         } else {
-            Verdict::Scan(rest.len().min(most))
+            NextMove::Scan(rest.len().min(most))
         };
     }
     let last = unseen.iter().rposition(|chance| {
         missed += chance;
-        missed > rule.aim * allowed
+        missed > gaps.aim * allowed
     });
-    Verdict::Scan(rest.len().min(most).min(stride * last.map_or(1, |last| last + 1)))
+    NextMove::Scan(rest.len().min(most).min(stride * last.map_or(1, |last| last + 1)))
 }
 
-fn grow(scanned: &[f64], rest: &[f64]) -> Verdict {
+fn grow(scanned: &[f64], rest: &[f64]) -> NextMove {
     let more = (GROWTH - 1) * scanned.len().max(1);
-    if rest.is_empty() { Verdict::RankMore } else { Verdict::Scan(more.min(rest.len())) }
+    if rest.is_empty() { NextMove::RankMore } else { NextMove::Scan(more.min(rest.len())) }
 }
 
 /// The hits behind a ranking whose stretches have these `chances`. Each doubling of its length is
@@ -165,6 +165,8 @@ struct Gaps {
     tail: f64,
     /// The scanned cells may promise so many times the hits that they held.
     flattery: f64,
+    /// The rule's aim. A fit to many cells changes little with more, and so needs less slack.
+    aim: f64,
 }
 
 impl Gaps {
@@ -194,7 +196,8 @@ impl Gaps {
         let deviation = deviation * (1.0 - trust * of_signs).sqrt();
         let (share, flattery) =
             (count as f64 / cells.max(count) as f64, rule.promised_hits.powf(1.0 - trust));
-        Some(Self { share, slope, median, deviation, tail, flattery })
+        let aim = rule.aim.powf(1.0 - trust / 2.0);
+        Some(Self { share, slope, median, deviation, tail, flattery, aim })
     }
 
     /// The chance that a cell of this `key` has a row that beats the `cut`.
@@ -264,10 +267,10 @@ mod tests {
             };
             assert_eq!(
                 judge(&keys[..1024], &[], false, &evidence, &Rule::USUAL),
-                Verdict::RankMore
+                NextMove::RankMore
             );
             let verdict = judge(&keys[..1024], &keys[1024..], true, &evidence, &Rule::USUAL);
-            assert!(matches!(verdict, Verdict::Scan(more) if more > 2048), "{verdict:?}");
+            assert!(matches!(verdict, NextMove::Scan(more) if more > 2048), "{verdict:?}");
         }
     }
 
@@ -309,9 +312,9 @@ mod tests {
                         &evidence,
                         &Rule::USUAL,
                     ) {
-                        Verdict::Stop => break cut,
-                        Verdict::Scan(more) => done += more,
-                        Verdict::RankMore => listed = keys.len().min(GROWTH * listed),
+                        NextMove::Stop => break cut,
+                        NextMove::Scan(more) => done += more,
+                        NextMove::RankMore => listed = keys.len().min(GROWTH * listed),
                     }
                 };
                 missed +=

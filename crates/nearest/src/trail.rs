@@ -6,14 +6,17 @@
 //! marks that are like it, which is a truer picture of their thing than the query, and as deeply as it takes.
 
 use std::collections::BTreeMap;
+use std::iter::successors;
+use std::slice::from_ref;
 
 use itertools::Itertools;
-use lakepin_segment::vector::{CellId, Piece};
+use lakepin_segment::vector::{CellId, MarkedPiece};
 
 use crate::cost;
-use crate::marks::{Reach, Tier};
-use crate::probes::{Bearings, Direction, Probe, Probed, Seed, Sighting};
-use crate::ranking::Ranking;
+use crate::depth::{ProbeDepth, least_share};
+use crate::marks::{Tier, TierReach};
+use crate::probes::{Bearings, Direction, KeySample, MarkProbe, Probed, Seed, Sighting};
+use crate::ranking::CellRanking;
 use crate::rule::{GROWTH, Rule};
 use crate::scans::Scans;
 use crate::stopping::chance_below;
@@ -35,12 +38,12 @@ pub(crate) struct Standing<'a> {
     cut: f64,
     /// That of an ordinary row of the best cells that are not scanned.
     frontier: f64,
-    ranking: &'a Ranking,
+    ranking: &'a CellRanking,
     scans: &'a Scans,
 }
 
 impl<'a> Standing<'a> {
-    pub fn of(cut: f64, ranking: &'a Ranking, scans: &'a Scans) -> Self {
+    pub fn of(cut: f64, ranking: &'a CellRanking, scans: &'a Scans) -> Self {
         Self { cut, frontier: ranking.frontier(), ranking, scans }
     }
 }
@@ -48,12 +51,12 @@ impl<'a> Standing<'a> {
 /// What the marks call for.
 pub(crate) enum Need {
     Nothing,
-    Probes(Vec<Probe>),
+    Probes(Vec<MarkProbe>),
     /// No probe would find enough of what was missed.
     Look,
 }
 
-struct Seen {
+struct SeenRow {
     sighting: Sighting,
     /// Whether its cell was scanned for the sake of a mark.
     has_led: bool,
@@ -65,7 +68,9 @@ struct Seen {
 struct Witness {
     sighting: Sighting,
     is_hit: bool,
-    /// The chance that it had, and the share of the hits that each other mark like it holds.
+    /// The chance that it had.
+    own_chance: f32,
+    /// That of the others that it stands for, and the share of the hits that each of those holds.
     chance: f32,
     weight: f32,
 }
@@ -73,7 +78,7 @@ struct Witness {
 impl Witness {
     /// The share of the hits that it stands for, after a further probe that has this `chance`.
     fn missed(&self, chance: f32) -> f32 {
-        self.weight * (self.chance.max(chance).max(1e-6).recip() - 1.0)
+        self.weight * (1.0 - self.chance.max(chance)) / self.own_chance.max(chance).max(1e-6)
     }
 }
 
@@ -86,8 +91,11 @@ pub(crate) struct Trail {
     bearings: Bearings,
     seeds: Vec<Seed>,
     /// The probes that were made, each with the least floor of the sightings that it left out.
-    probes: Vec<(Probe, Option<f64>)>,
-    seen: BTreeMap<(CellId, Piece), Seen>,
+    probes: Vec<(MarkProbe, Option<f64>)>,
+    seen: BTreeMap<(CellId, MarkedPiece), SeenRow>,
+    /// Of cells that the probes have come upon by chance.
+    ordinary: KeySample,
+    has_deepened: bool,
     has_sounded: bool,
 }
 
@@ -113,6 +121,8 @@ impl Trail {
             seeds,
             probes,
             seen,
+            ordinary: KeySample::default(),
+            has_deepened: false,
             has_sounded: false,
         })
     }
@@ -127,41 +137,61 @@ impl Trail {
     }
 
     /// One with each seed. Only the last suits the offsets, and only the first reads a bulk of noise.
-    pub fn first_probes(&self) -> Vec<Probe> {
-        let (Bearings { is_remote, reach, .. }, rule) = (&self.bearings, &self.rule);
+    pub fn first_probes(&self) -> Vec<MarkProbe> {
         let probe = |(place, seed): (usize, &Seed)| {
             let (mut probe, is_last) =
                 (self.probe(seed.direction.clone()), place + 1 == self.seeds.len());
             for (tier, share) in Tier::ALL.into_iter().zip(&mut probe.shares) {
                 *share = match tier {
-                    // A remote query may itself be a residual, as a difference of rows is.
-                    Tier::Long | Tier::Bulk if is_last && *is_remote => {
-                        let is_enough =
-                            |share| reach.chance(rule.clearness, share) >= rule.remote_chance;
-                        least_share(*share, is_enough).unwrap_or(1.0)
-                    }
-                    Tier::Bulk if place > 0 && !self.recurs() => 0.0,
+                    Tier::Bulk if place > 0 && !self.recurs() && !self.bearings.lacks_scene => 0.0,
                     Tier::LongOffsets | Tier::Offsets if !is_last => 0.0,
                     _ => *share,
                 };
             }
-            probe
+            if !is_last {
+                return probe;
+            }
+            // A probe that takes far longer waits until the hits show whether it is needed.
+            let deep =
+                MarkProbe { shares: self.depth().for_own_residuals(probe.shares), ..probe.clone() };
+            let [brief, long] = [&probe, &deep].map(|it| self.time_of(from_ref(it)));
+            if long < GROWTH as f64 * brief { deep } else { probe }
         };
         self.seeds.iter().enumerate().map(probe).collect()
     }
 
-    fn probe(&self, direction: Direction) -> Probe {
+    fn depth(&self) -> ProbeDepth<'_> {
+        ProbeDepth { bearings: &self.bearings, rule: &self.rule }
+    }
+
+    /// The last of those probes once more, if the hits show that it was too shallow. This is asked only once.
+    fn deeper(&mut self, &Standing { cut, scans, .. }: &Standing) -> Option<MarkProbe> {
+        // Where residuals recur, a frame holds many things, and `sound` decides.
+        let may_be_a_thing = self.is_remote() || self.bearings.lacks_scene && !self.recurs();
+        let is_due = !std::mem::replace(&mut self.has_deepened, true) && may_be_a_thing;
+        let last = &self.seeds.last().filter(|_| is_due)?.direction;
+        let (first, _) = self.probes.iter().find(|(probe, _)| probe.direction == *last)?;
+        let shares = match self.ordinary.mean_and_deviation() {
+            Some(keys) => self.depth().for_hits(first.shares, &scans.request, keys, cut),
+            None => self.depth().for_own_residuals(first.shares),
+        };
+        let is_deeper = shares[Tier::Bulk as usize] > first.shares[Tier::Bulk as usize];
+        is_deeper.then(|| MarkProbe { shares, ..first.clone() })
+    }
+
+    fn probe(&self, direction: Direction) -> MarkProbe {
         let (census, Rule { least_agreement, margin, .. }) = (&self.bearings.census, self.rule);
         let (shares, echo) = (census.first_shares(&self.rule), census.echo());
         let most = self.rule.first_sightings.max(GROWTH * self.limit);
-        Probe { direction, shares, least_agreement, echo, most, margin }
+        MarkProbe { direction, shares, least_agreement, echo, most, margin }
     }
 
     /// Takes in what a `probe` has `found` in each stripe.
-    pub fn add(&mut self, probe: Probe, found: Vec<Probed>) {
+    pub fn add(&mut self, probe: MarkProbe, found: Vec<Probed>) {
         self.probes.push((probe, found.iter().filter_map(|it| it.left_out).reduce(f64::min)));
+        found.iter().for_each(|it| self.ordinary.add(it.ordinary));
         for sighting in found.into_iter().flat_map(|it| it.sightings) {
-            let new = Seen { sighting, has_led: false, followed: None };
+            let new = SeenRow { sighting, has_led: false, followed: None };
             let seen = self.seen.entry((sighting.cell, sighting.piece)).or_insert(new);
             seen.sighting.agreement = seen.sighting.agreement.max(sighting.agreement);
         }
@@ -172,7 +202,7 @@ impl Trail {
     pub fn leads(&mut self, at: &Standing) -> Vec<CellId> {
         let (margin, led) = (self.rule.margin, self.seen.values().filter(|it| it.has_led).count());
         let due = self.seen.values().map(|it| &it.sighting).filter(|it| {
-            let is_whole = !matches!(it.piece, Piece::Stretch(_));
+            let is_whole = !matches!(it.piece, MarkedPiece::Stretch(_));
             let is_due =
                 it.floor(margin) <= at.cut || is_whole && it.key <= at.cut.midpoint(at.frontier);
             it.is_match
@@ -202,7 +232,7 @@ impl Trail {
     }
 
     /// The time that some `probes` take.
-    pub fn time_of(&self, probes: &[Probe]) -> f64 {
+    pub fn time_of(&self, probes: &[MarkProbe]) -> f64 {
         let Bearings { census, matching_share, .. } = &self.bearings;
         let counts = probes.iter().map(|probe| {
             let marks = census.marks_in(&probe.shares);
@@ -215,9 +245,12 @@ impl Trail {
         if !self.has_probed() {
             return Need::Probes(self.first_probes());
         }
-        let longer = |(probe, left_out): &mut (Probe, Option<f64>)| {
+        if let Some(probe) = self.deeper(standing) {
+            return Need::Probes(vec![probe]);
+        }
+        let longer = |(probe, left_out): &mut (MarkProbe, Option<f64>)| {
             left_out.take_if(|floor| *floor <= standing.cut)?;
-            Some(Probe { most: GROWTH * GROWTH * probe.most, ..probe.clone() })
+            Some(MarkProbe { most: GROWTH * GROWTH * probe.most, ..probe.clone() })
         };
         let mut probes = self.probes.iter_mut().filter_map(longer).collect_vec();
         let mut witnesses = self.witnesses(standing);
@@ -236,15 +269,15 @@ impl Trail {
         let (echo, margin) = (self.bearings.census.echo(), self.rule.margin);
         let is_hit = |it: &Sighting| it.floor(margin) <= cut && hit_cells.contains(&it.cell);
         let is_near_miss = |it: &Sighting| it.agreement >= echo && it.key <= cut.midpoint(frontier);
-        let telling = self.seen.values().filter(|Seen { sighting: it, has_led, .. }| {
+        let telling = self.seen.values().filter(|SeenRow { sighting: it, has_led, .. }| {
             let is_far = it.centroid_key > frontier || *has_led && !ranking.has(&it.cell);
             is_far && (is_hit(it) || is_near_miss(it))
         });
-        let witnesses = telling.map(|&Seen { sighting, followed, .. }| {
+        let witnesses = telling.map(|&SeenRow { sighting, followed, .. }| {
             let is_hit = is_hit(&sighting);
             let share = if is_hit { 1.0 } else { self.bearings.matching_share };
             let (chance, weight) = (self.chance_of(&sighting), share / self.limit as f32);
-            (Witness { sighting, is_hit, chance, weight }, followed)
+            (Witness { sighting, is_hit, own_chance: chance, chance, weight }, followed)
         });
         let likeliest = witnesses.sorted_by(|a, b| b.0.chance.total_cmp(&a.0.chance));
         let one_a_cell = likeliest.unique_by(|it| it.0.sighting.cell);
@@ -252,7 +285,21 @@ impl Trail {
             b.is_hit.cmp(&a.is_hit).then(a.sighting.key.total_cmp(&b.sighting.key))
         });
         let new = best.filter(|(it, followed)| *followed < Some(it.is_hit)).map(|(it, _)| it);
-        new.sorted_by(|a, b| b.missed(0.0).total_cmp(&a.missed(0.0))).collect()
+        let all = new.flat_map(|it| successors(Some(it), |it| self.for_next_tier(it)));
+        all.sorted_by(|a, b| b.missed(0.0).total_cmp(&a.missed(0.0))).collect()
+    }
+
+    /// A `witness` that is nearly short enough for the next tier also stands for marks there.
+    fn for_next_tier(&self, witness: &Witness) -> Option<Witness> {
+        let (Sighting { tier, length, reach, agreement, .. }, bearings) =
+            (witness.sighting, &self.bearings);
+        let is_near = self.rule.kin_length * length < bearings.floors[tier as usize];
+        (is_near && !tier.is_bulk() && agreement >= bearings.census.echo()).then(|| {
+            let tier = Tier::ALL[tier as usize + 1];
+            let reach = if tier == Tier::Bulk { bearings.reach } else { reach };
+            let sighting = Sighting { tier, reach, ..witness.sighting };
+            Witness { sighting, chance: self.chance_of(&sighting), ..*witness }
+        })
     }
 
     /// The chance that the best of the probes had to find a mark.
@@ -266,7 +313,7 @@ impl Trail {
     }
 
     /// A probe for the thing of the first of some `witnesses`, unless none would do. It takes out those of that thing.
-    fn follow(&mut self, witnesses: &mut Vec<Witness>) -> Option<Probe> {
+    fn follow(&mut self, witnesses: &mut Vec<Witness>) -> Option<MarkProbe> {
         let (lead, rule) = (witnesses[0].sighting, self.rule);
         let cosine = |seed: &&Seed| seed.direction.cosine_with(&lead.signs);
         let seed = self.seeds.iter().max_by(|a, b| cosine(a).total_cmp(&cosine(b)))?;
@@ -308,7 +355,7 @@ impl Trail {
                 missed(share) <= if share < 1.0 { rule.missed_in_marks } else { rule.most_left }
             })?;
         }
-        Some(Probe { least_agreement: view.least, ..probe })
+        Some(MarkProbe { least_agreement: view.least, ..probe })
     }
 
     /// Where ordinary residuals recur, the query may hold a thing of which no probe has found a witness. So the
@@ -338,7 +385,7 @@ impl Trail {
                     false => (depth * first[tier as usize]).min(1.0),
                 });
                 let probe = |it: &Seed| self.probe(it.direction.clone());
-                let deeper = |it| Probe { shares, least_agreement, ..probe(it) };
+                let deeper = |it| MarkProbe { shares, least_agreement, ..probe(it) };
                 Need::Probes(self.seeds.iter().map(deeper).collect())
             }
         }
@@ -359,16 +406,10 @@ impl View {
         Self { full_agreement, least: least.max(LOWEST_AGREEMENT).min(rule.least_agreement) }
     }
 
-    fn chance(self, reach: Reach, cosine: f32, share: f32) -> f32 {
+    fn chance(self, reach: TierReach, cosine: f32, share: f32) -> f32 {
         let shown = chance_below((cosine * self.full_agreement - self.least) / AGREEMENT_DEVIATION);
         reach.chance(cosine, share) * shown
     }
-}
-
-/// Doubles a `first` share until it is enough, unless even all marks are not.
-fn least_share(first: f32, is_enough: impl Fn(f32) -> bool) -> Option<f32> {
-    let double = |share: &f32| (*share < 1.0).then(|| (2.0 * share).min(1.0));
-    std::iter::successors(Some(first), double).find(|share| is_enough(*share))
 }
 
 /// The cells of one episode mostly follow one another.

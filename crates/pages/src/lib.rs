@@ -20,7 +20,7 @@ mod scan;
 mod source;
 
 pub use error::{Error, Result};
-pub use fetch::{Cost, Fetched, Fetcher, MappedFile, Warmed};
+pub use fetch::{BackgroundThreads, FetchCost, Fetched, Fetcher, MappedFile, Warmed};
 pub use format::decode_footer;
 pub use map::PageMap;
 pub use project::{Constant, FileFacts, Projection, Signature, UUID_EXTENSION};

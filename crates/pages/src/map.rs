@@ -9,7 +9,7 @@ use lakepin_blocks::{ObjectId, ObjectKind, ObjectRef, ObjectWriter, Reads, Weigh
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Parsed, ensure};
-use crate::format::{Codec, FileSchema, Node, PageHeader, StoredPage};
+use crate::format::{Codec, FileSchema, PageHeader, SchemaNode, StoredPage};
 
 /// Where the rows of one file lie. Cheap to clone.
 #[derive(Debug, Clone)]
@@ -17,13 +17,13 @@ pub struct PageMap {
     pub(crate) id: ObjectId,
     /// The same for all files with the same schema.
     pub(crate) schema_id: ObjectId,
-    pub(crate) layout: Arc<Layout>,
+    pub(crate) layout: Arc<FileLayout>,
 }
 
 impl PageMap {
     /// Loads the object's header, which is all of it.
     pub fn open(reads: &Reads, object: ObjectRef) -> lakepin_blocks::Result<Self> {
-        let layout: Layout = reads.header(object)?;
+        let layout: FileLayout = reads.header(object)?;
         if !layout.is_consistent() {
             return Err(lakepin_blocks::Error::corrupt("a page map contradicts itself"));
         }
@@ -40,25 +40,27 @@ impl PageMap {
 impl Weight for PageMap {
     fn weight(&self) -> usize {
         let chunks = self.layout.groups.iter().flat_map(|group| &group.chunks);
-        let chunk =
-            |chunk: &Chunk| size_of::<Chunk>() + chunk.pages.as_ref().map_or(0, |p| p.weight());
-        self.layout.schema.leaves.len() * 2 * size_of::<Node>() + chunks.map(chunk).sum::<usize>()
+        let chunk = |chunk: &ColumnChunk| {
+            size_of::<ColumnChunk>() + chunk.pages.as_ref().map_or(0, |p| p.weight())
+        };
+        self.layout.schema.leaves.len() * 2 * size_of::<SchemaNode>()
+            + chunks.map(chunk).sum::<usize>()
     }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Layout {
+pub(crate) struct FileLayout {
     pub schema: FileSchema,
     /// The row groups that have rows.
     pub groups: Vec<Group>,
 }
 
-impl ObjectKind for Layout {
+impl ObjectKind for FileLayout {
     const NAME: &str = "page map";
     const FORMAT: u32 = 4;
 }
 
-impl Layout {
+impl FileLayout {
     pub fn write(&self) -> (ObjectRef, Bytes) {
         ObjectWriter::default().finish(self)
     }
@@ -84,7 +86,7 @@ pub(crate) struct Group {
     pub first_row: u64,
     pub rows: u32,
     /// One for each leaf of the schema.
-    pub chunks: Vec<Chunk>,
+    pub chunks: Vec<ColumnChunk>,
 }
 
 impl Group {
@@ -95,16 +97,16 @@ impl Group {
 
 /// One leaf column of one row group.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub(crate) struct Chunk {
+pub(crate) struct ColumnChunk {
     pub range: Range<u64>,
     pub codec: Codec,
     /// Whether its rows are so large, as vectors and pictures are, that only hot ones are cached.
     pub is_wide: bool,
     /// `None` for a large binary column without an offset index, which the indexer does not read.
-    pub pages: Option<Arc<Pages>>,
+    pub pages: Option<Arc<ChunkPages>>,
 }
 
-impl Chunk {
+impl ColumnChunk {
     /// Whether the indexer has read it, and taken the checksums of its pages.
     pub fn is_summed(&self) -> bool {
         let first = self.pages.as_ref().and_then(|pages| pages.data.first());
@@ -112,28 +114,28 @@ impl Chunk {
     }
 
     fn is_consistent(&self, rows: u32) -> bool {
-        let holds = |extent: Extent| {
+        let holds = |extent: PageExtent| {
             extent.len > 0
                 && self.range.start <= extent.offset
                 && extent.range().end <= self.range.end
         };
-        let fits = |pages: &Arc<Pages>| pages.cover(rows) && pages.extents().all(holds);
+        let fits = |pages: &Arc<ChunkPages>| pages.cover(rows) && pages.extents().all(holds);
         !self.range.is_empty() && self.pages.as_ref().is_none_or(fits)
     }
 }
 
 /// The pages of a chunk.
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Pages {
-    pub dictionary: Option<Extent>,
+pub(crate) struct ChunkPages {
+    pub dictionary: Option<PageExtent>,
     pub data: Vec<DataPage>,
     /// For each data page of a column of vectors, how to read single rows from it. Otherwise empty.
     pub recipes: Vec<Option<Box<[u8]>>>,
     pub dictionary_recipe: Option<Box<[u8]>>,
 }
 
-impl Pages {
-    pub fn extents(&self) -> impl Iterator<Item = Extent> {
+impl ChunkPages {
+    pub fn extents(&self) -> impl Iterator<Item = PageExtent> {
         self.data.iter().map(|page| page.extent).chain(self.dictionary)
     }
 
@@ -155,14 +157,14 @@ impl Pages {
     }
 
     /// The pages that a reader of `rows`, which are not empty, must go through.
-    pub fn stretch(&self, rows: &Range<u32>) -> Stretch {
+    pub fn stretch(&self, rows: &Range<u32>) -> ScannedRange {
         let starts =
             self.data[..=self.page_of(rows.start)].iter().rposition(|page| !page.continues);
         let last = self.page_of(rows.end - 1);
         let pages = &self.data[starts.unwrap_or(0)..last + self.spanned_from(last).len()];
         let needs_dictionary = pages.iter().any(|page| page.needs_dictionary);
-        Stretch {
-            dictionary: self.dictionary.filter(|_| needs_dictionary).map(Extent::range),
+        ScannedRange {
+            dictionary: self.dictionary.filter(|_| needs_dictionary).map(PageExtent::range),
             data: pages[0].extent.offset..pages[pages.len() - 1].extent.range().end,
             first_row: pages[0].first_row,
         }
@@ -177,7 +179,7 @@ impl Pages {
 }
 
 /// What a scan reads of a chunk.
-pub(crate) struct Stretch {
+pub(crate) struct ScannedRange {
     /// The dictionary, if it is needed and `data` lacks it.
     pub dictionary: Option<Range<u64>>,
     /// Whole pages, the first of which starts with a row.
@@ -185,8 +187,8 @@ pub(crate) struct Stretch {
     pub first_row: u32,
 }
 
-impl Stretch {
-    pub fn whole(chunk: &Chunk) -> Self {
+impl ScannedRange {
+    pub fn whole(chunk: &ColumnChunk) -> Self {
         Self { dictionary: None, data: chunk.range.clone(), first_row: 0 }
     }
 
@@ -196,7 +198,7 @@ impl Stretch {
     }
 }
 
-impl Weight for Pages {
+impl Weight for ChunkPages {
     fn weight(&self) -> usize {
         let recipes = self.recipes.iter().chain([&self.dictionary_recipe]);
         let recipe = |recipe: &Option<Box<[u8]>>| {
@@ -208,7 +210,7 @@ impl Weight for Pages {
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct DataPage {
-    pub extent: Extent,
+    pub extent: PageExtent,
     /// The number of the group's rows that start in earlier pages.
     pub first_row: u32,
     /// Whether it starts within a row.
@@ -218,14 +220,14 @@ pub(crate) struct DataPage {
 
 /// The stored bytes of a page, with its header.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct Extent {
+pub(crate) struct PageExtent {
     pub offset: u64,
     pub len: u32,
     /// `None` for a page that only the file's offset index told of.
     pub checksum: Option<NonZeroU32>,
 }
 
-impl Extent {
+impl PageExtent {
     pub fn of(offset: u64, bytes: &[u8]) -> Self {
         Self::summed(offset..offset + bytes.len() as u64, crc32fast::hash(bytes))
     }

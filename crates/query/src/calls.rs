@@ -1,4 +1,4 @@
-//! Calls between nodes. A request starts with its [`Terms`], and a reply ends with what the call took,
+//! Calls between nodes. A request starts with its [`CallTerms`], and a reply ends with what the call took,
 //! so the caller can tell a queue from work.
 
 use std::fmt::Display;
@@ -7,8 +7,9 @@ use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
 use lakepin_blocks::{Patience, to_bytes_in};
-use lakepin_cluster::{Arrival, Batch, Cluster, NodeId};
+use lakepin_cluster::{Arrival, CallBatch, Cluster, NodeId};
 use lakepin_serving::admission::Timing;
+use lakepin_serving::routing::Detour;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -31,12 +32,13 @@ const TRAILER_BYTES: usize = 4 * size_of::<u32>();
 
 /// On what terms a call is to be answered.
 #[derive(Default, Serialize, Deserialize)]
-struct Terms {
+struct CallTerms {
     priority: Priority,
     /// How long the caller will wait. The callee counts from later on, so it never stops too soon.
     patience: Option<Duration>,
     /// How long ago the query came to the caller. The searches of older queries go first.
     query_age: Duration,
+    detour: Option<Detour>,
 }
 
 /// Calls the cluster's nodes, this one included.
@@ -53,7 +55,7 @@ impl Peers {
     /// Asks `peer` for the reply that `call` names, at the priority of the running query.
     pub async fn call<T: DeserializeOwned>(&self, peer: NodeId, call: &Call) -> Result<T> {
         let mut calls = self.calls(None);
-        calls.send(peer, call);
+        calls.send(peer, call, None);
         calls.next().await.reply
     }
 
@@ -71,7 +73,7 @@ impl Peers {
 
 /// Calls that are under way together. They are numbered from zero, and cancelled when this is dropped.
 pub struct Calls<'a> {
-    batch: Batch<'a>,
+    batch: CallBatch<'a>,
     me: NodeId,
     until: Option<Instant>,
     /// Each call's node, when it left, and its bytes.
@@ -102,12 +104,13 @@ pub struct Ended<T> {
 }
 
 impl Calls<'_> {
-    pub fn send(&mut self, peer: NodeId, call: &Call) {
+    pub fn send(&mut self, peer: NodeId, call: &Call, detour: Option<Detour>) {
         let now = Instant::now();
-        let terms = Terms {
+        let terms = CallTerms {
             priority: meter::priority(),
             patience: self.until.map(|until| until - now),
             query_age: meter::query_came().elapsed(),
+            detour,
         };
         let request = Bytes::from(encode(&(terms, call)));
         self.sent.push((peer, now, request.len()));
@@ -159,9 +162,9 @@ pub async fn serve<F: Future<Output = Result<Bytes>> + Send + 'static>(
     admission: Arc<Admission>,
     request: Bytes,
     caller: Patience,
-    answer: impl FnOnce(Call) -> F + Send + 'static,
+    answer: impl FnOnce(Call, Option<Detour>) -> F + Send + 'static,
 ) -> Bytes {
-    let (began, Terms { priority, patience, query_age }) =
+    let (began, CallTerms { priority, patience, query_age, detour }) =
         (Instant::now(), decode(&request).unwrap_or_default());
     let deadline = patience.and_then(|it| began.into_std().checked_add(it));
     let meter = Meter::of_call(priority, caller.until(deadline), query_age);
@@ -169,8 +172,8 @@ pub async fn serve<F: Future<Output = Result<Bytes>> + Send + 'static>(
     let work = without_panic(async move {
         let reserve = || admission.reserve(Use::Request, request.len() * DECODED_REQUEST_COPIES);
         let _memory = (request.len() > SMALL_REQUEST_BYTES).then(reserve).transpose()?;
-        let (_, call): (Terms, Call) = decode(&request)?;
-        let reply = answer(call).await?;
+        let (_, call): (CallTerms, Call) = decode(&request)?;
+        let reply = answer(call, detour).await?;
         // A query's reply can wait long for the network, or for its coordinator's turn.
         let reserve = || admission.reserve(Use::Replies, reply.len());
         let memory =
@@ -226,10 +229,10 @@ mod tests {
         let (resume, may_resume) = std::sync::mpsc::channel::<()>();
         let (mut may_resume, mut calls) = (Some(may_resume), Vec::new());
         for age_s in [0, 100, 300, 200] {
-            let terms = Terms { query_age: Duration::from_secs(age_s), ..Terms::default() };
+            let terms = CallTerms { query_age: Duration::from_secs(age_s), ..CallTerms::default() };
             let (node, order, arrived) = (admission.clone(), order.clone(), arrived.clone());
             let may_resume = may_resume.take();
-            let answer = move |_| async move {
+            let answer = move |_, _| async move {
                 let mut search = std::pin::pin!(node.cores.search(true, || {
                     order.lock().push(age_s);
                     may_resume.map(|it| (arrived.send(()), it.recv()))
@@ -263,9 +266,9 @@ mod tests {
             let reserve = || admission.reserve(Use::Rows, 1 << 20).ok();
             std::iter::from_fn(reserve).collect::<Vec<_>>().len()
         };
-        let terms = Terms { patience: Some(Duration::from_secs(60)), ..Terms::default() };
+        let terms = CallTerms { patience: Some(Duration::from_secs(60)), ..CallTerms::default() };
         let (request, all_mib) = (encode(&(terms, Call::Tables)), room_mib());
-        let answer = |_| async { Ok(vec![0; 10 << 20].into()) };
+        let answer = |_, _| async { Ok(vec![0; 10 << 20].into()) };
         let reply = serve(admission.clone(), request.into(), Patience::default(), answer).await;
         assert_eq!(room_mib(), all_mib - 10);
         drop(reply);

@@ -4,6 +4,7 @@ use arrow::error::ArrowError;
 use serde::{Deserialize, Serialize};
 
 use crate::api::{ErrorCode, QueryError};
+use crate::limits::{ROW_BYTES, SUBQUERY_BYTES, SUBQUERY_KEYS};
 
 /// A failed step.
 #[derive(Debug, Clone, Serialize, Deserialize, thiserror::Error)]
@@ -139,6 +140,39 @@ impl From<ArrowError> for Failure {
         };
         code.because(format!("cannot assemble the rows: {error}")).into()
     }
+}
+
+/// Counts a failure to read a directory, which only saves work.
+pub fn note_directory_failure(failure: &Failure) {
+    tracing::debug!(%failure, "a query goes on without the directory");
+    metrics::counter!("lakepin_directory_failures_total").increment(1);
+}
+
+/// Refuses the result of a subquery that has these `keys`, if they are too many.
+pub fn check_subquery_keys(
+    keys: &lakepin_segment::filter::KeyList,
+) -> std::result::Result<(), QueryError> {
+    if keys.count() <= SUBQUERY_KEYS && keys.bytes() <= SUBQUERY_BYTES {
+        return Ok(());
+    }
+    let cause = format!(
+        "it selects more than {SUBQUERY_KEYS} distinct values, or more than {} MiB of them: \
+         narrow its WHERE condition, or select a coarser key",
+        SUBQUERY_BYTES >> 20
+    );
+    Err(ErrorCode::TooLarge.because(cause))
+}
+
+/// Refuses rows that take more than `most_bytes`, their share of [`ROW_BYTES`].
+pub fn check_row_bytes(bytes: usize, most_bytes: usize) -> std::result::Result<(), QueryError> {
+    if bytes <= most_bytes {
+        return Ok(());
+    }
+    let cause = format!(
+        "the hits take more than {} MiB: lower `limit`, or `select` fewer columns",
+        ROW_BYTES >> 20
+    );
+    Err(ErrorCode::TooLarge.because(cause))
 }
 
 #[cfg(test)]

@@ -13,7 +13,7 @@ use lakepin_version::{FileEntry, FileList, PageMapRef, Root, SegmentEntry};
 
 use crate::api::SearchRequest;
 use crate::protocol::{
-    Call, GroupChoice, Matching, Order, Place, SortKey, Step, Task, VersionName, Window,
+    Call, GroupChoice, Matching, Order, Place, SegmentTask, SortKey, Step, VersionName, Window,
 };
 
 const FILTER: &str = "NOT (id IN (1, 2) OR model LIKE 'v%') AND id IS NOT NULL";
@@ -165,7 +165,7 @@ fn calls_of_peers() {
     let text = text("a \"b c\" OR (d* -e)").unwrap();
     let matching = Matching { filter: filter(FILTER), text: Some(text), ..Default::default() };
     let address = Address { file: "s3://lake/a.parquet".into(), position: 4 };
-    let task = Task::First {
+    let task = SegmentTask::First {
         if_warm: false,
         order: Order::Bm25(vec![Statistics { rows: 9, tokens: 30, rows_with: vec![1, 2, 3, 4] }]),
         window: Window {

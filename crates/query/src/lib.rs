@@ -10,6 +10,7 @@
 //! - `mount` opens a version and reads its parts.
 //! - `encoder` calls the servers that turn prompts and pictures into vectors.
 //! - `key_lists` holds the results of subqueries, and fetches those that a call names.
+//! - `answer` encodes an answer, and `parking` holds what a query keeps between its pages.
 //! - `activity` lists and logs the queries under way.
 //! - `calls` carries calls between nodes, and `admission` shares the node among its clients.
 //!
@@ -17,6 +18,7 @@
 
 mod activity;
 mod admission;
+mod answer;
 pub mod api;
 mod calls;
 mod coordinator;
@@ -31,15 +33,17 @@ pub mod limits;
 mod mount;
 mod node;
 mod packed_rows;
+mod parking;
 mod protocol;
 mod residency;
 mod sampler;
 mod watchers;
 
-pub use activity::{Entry, Record};
+pub use activity::{ListedQuery, QueryRecord};
 pub use admission::cores::SPARE_WORKERS;
 pub use admission::{ClientId, Lane, Memory, Priority, Reservation, SMALL_REQUEST_BYTES, Use};
-pub use coordinator::{Arrival, Held, Rights};
+pub use answer::{Answer, Encoding};
+pub use coordinator::{Arrival, HeldVersion, Rights};
 pub use encoder::{EncoderSettings, Encoders};
 pub use node::Node;
 pub use sampler::smallest_segments;

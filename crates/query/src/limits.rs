@@ -50,35 +50,6 @@ pub(crate) const ROW_COPIES: usize = 3;
 /// Rows up to this size need no room on a node, so that large answers cannot crowd them out.
 pub(crate) const SMALL_ROW_BYTES: usize = 512 << 10;
 
-/// Refuses the result of a subquery that has these `keys`, if they are too many.
-pub(crate) fn check_subquery_keys(
-    keys: &lakepin_segment::filter::KeyList,
-) -> Result<(), crate::api::QueryError> {
-    if keys.count() <= SUBQUERY_KEYS && keys.bytes() <= SUBQUERY_BYTES {
-        return Ok(());
-    }
-    let cause = format!(
-        "it selects more than {SUBQUERY_KEYS} distinct values, or more than {} MiB of them: \
-         narrow its WHERE condition, or select a coarser key",
-        SUBQUERY_BYTES >> 20
-    );
-    Err(crate::api::ErrorCode::TooLarge.because(cause))
-}
-
-/// Refuses rows that take more than `most_bytes`, their share of [`ROW_BYTES`].
-pub(crate) fn check_row_bytes(
-    bytes: usize,
-    most_bytes: usize,
-) -> Result<(), crate::api::QueryError> {
-    if bytes <= most_bytes {
-        return Ok(());
-    }
-    let cause = format!(
-        "the hits take more than {} MiB: lower `limit`, or `select` fewer columns",
-        ROW_BYTES >> 20
-    );
-    Err(crate::api::ErrorCode::TooLarge.because(cause))
-}
 /// The most columns that one text query may search.
 pub const TEXT_COLUMNS: usize = 32;
 /// The largest `max_staleness_ms`.

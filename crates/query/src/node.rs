@@ -11,27 +11,28 @@ use lakepin_cluster::{Cluster, Handler, NodeCache};
 use lakepin_lake::Catalog;
 use lakepin_pages::Fetcher;
 use lakepin_serving::residency::BUSY_FROM;
-use lakepin_serving::routing::Router;
+use lakepin_serving::routing::{Detour, Router};
 use parking_lot::Mutex;
 
 use crate::activity::Books;
+use crate::activity::outcomes::start_outcome_counts;
 use crate::admission::Admission;
 use crate::api::{ErrorCode, QueryError};
 use crate::calls::{self, Peers, reply};
-use crate::coordinator::{self, Listings};
 use crate::encoder::Encoders;
 use crate::failure::{Failure, Result};
-use crate::follow::Tables;
+use crate::follow::FollowedTables;
 use crate::key_lists::KeyLists;
 use crate::leaf::Searcher;
-use crate::mount::Kind;
+use crate::mount::PartKind;
+use crate::parking::Parking;
 use crate::protocol::{Call, Stock};
-use crate::residency::{Residency, chunk_for_peer};
-use crate::sampler::RecallSampler;
+use crate::residency::{Need, Residency, chunk_for_peer};
+use crate::sampler::{RecallSampler, start_recall_counts};
 
 /// One stateless query node.
 pub struct Node {
-    pub(crate) tables: Arc<Tables>,
+    pub(crate) tables: Arc<FollowedTables>,
     pub(crate) cluster: Arc<Cluster>,
     pub(crate) cache: Arc<NodeCache>,
     pub(crate) admission: Arc<Admission>,
@@ -40,7 +41,7 @@ pub struct Node {
     pub(crate) router: Mutex<Router>,
     searcher: Searcher,
     pub(crate) recall: RecallSampler,
-    pub(crate) listings: Listings,
+    pub(crate) parking: Parking,
     pub(crate) key_lists: KeyLists,
     pub(crate) encoders: Encoders,
 }
@@ -63,17 +64,17 @@ impl Node {
             key_lists: KeyLists::new(cache.clone(), admission.clone(), peers.clone()),
             admission,
             books: Books::start(),
-            tables: Tables::start(catalog, peers.clone(), cache.clone(), residency),
+            tables: FollowedTables::start(catalog, peers.clone(), cache.clone(), residency),
             peers,
             router: Mutex::new(Router::new(cluster.me(), Instant::now())),
             cluster,
             cache,
             recall: RecallSampler::default(),
-            listings: Listings::default(),
+            parking: Parking::default(),
             encoders,
         });
-        coordinator::start_counts();
-        node.cluster.serve(Arc::new(Answers(node.clone())));
+        start_outcome_counts();
+        node.cluster.serve(Arc::new(CallHandler(node.clone())));
         node
     }
 
@@ -88,7 +89,7 @@ impl Node {
         self.admission.record_metrics();
         for table in self.tables.all() {
             Books::start_counts(&table.name);
-            coordinator::start_recall_counts(&table.name);
+            start_recall_counts(&table.name);
         }
     }
 
@@ -112,14 +113,15 @@ impl Node {
             && self.tables.all().iter().any(|table| table.share.is_relied_on())
     }
 
-    async fn answer(self: &Arc<Self>, call: Call) -> Result<Bytes> {
+    async fn answer(self: &Arc<Self>, call: Call, detour: Option<Detour>) -> Result<Bytes> {
+        let need = |may_decline| Need { may_decline, detour };
         match call {
             Call::StoreWait => Ok(reply(lakepin_lake::longest_store_wait())),
             Call::Activity => Ok(reply(self.books.activity(self.cluster.me()))),
             Call::Cancel { id } => Ok(reply(self.books.cancel(&id))),
             Call::Tables => Ok(reply(self.tables.listed_tables()?)),
             Call::BeginTurn { node } => {
-                self.tables.links.begin_turn(node).await;
+                self.tables.links.begin_turn(node).await?;
                 Ok(reply(()))
             }
             Call::EndTurn { node } => {
@@ -166,8 +168,12 @@ impl Node {
             }
             Call::Search { version, segments, step, may_decline } => {
                 let (table, version) = self.tables.version_named(&version, may_decline).await?;
-                if table.share.take_parts(&version, Kind::Segment, &segments, may_decline)?
-                    && step.task.is_only_if_warm()
+                if table.share.take_parts(
+                    &version,
+                    PartKind::Segment,
+                    &segments,
+                    need(may_decline),
+                )? && step.task.is_only_if_warm()
                     && version.objects.ranges.is_at_ease()
                 {
                     return Err(Failure::NotWarm);
@@ -179,7 +185,9 @@ impl Node {
             Call::RunBlocks { version, blocks, may_decline, if_warm } => {
                 let (table, version) = self.tables.version_named(&version, may_decline).await?;
                 let runs = blocks.iter().map(|(run, ..)| *run).dedup().collect_vec();
-                if table.share.take_parts(&version, Kind::Run, &runs, may_decline)? && if_warm {
+                if table.share.take_parts(&version, PartKind::Run, &runs, need(may_decline))?
+                    && if_warm
+                {
                     return Err(Failure::NotWarm);
                 }
                 version
@@ -191,19 +199,24 @@ impl Node {
             Call::SearchRuns { version, runs, query, may_decline } => {
                 let (table, version) = self.tables.version_named(&version, may_decline).await?;
                 let indexes = runs.iter().map(|step| step.run).collect_vec();
-                table.share.take_parts(&version, Kind::Run, &indexes, may_decline)?;
+                table.share.take_parts(&version, PartKind::Run, &indexes, need(may_decline))?;
                 self.searcher.search_runs(&version, &runs, &query).await
             }
             Call::ListCells { version, copies, search, only, may_decline } => {
                 let (table, version) = self.tables.version_named(&version, may_decline).await?;
-                table.share.take_parts(&version, Kind::Stripe, &copies, may_decline)?;
+                table.share.take_parts(&version, PartKind::Stripe, &copies, need(may_decline))?;
                 let _keys = self.key_lists.supply(search.filter.iter().collect()).await?;
                 let list = self.searcher.list_cells(&version, &copies, &search, only.as_deref());
                 version.objects.store_health.observe(list).await
             }
             Call::LowestAddresses { version, segments, may_decline } => {
                 let (table, version) = self.tables.version_named(&version, may_decline).await?;
-                table.share.take_parts(&version, Kind::Segment, &segments, may_decline)?;
+                table.share.take_parts(
+                    &version,
+                    PartKind::Segment,
+                    &segments,
+                    need(may_decline),
+                )?;
                 version
                     .objects
                     .store_health
@@ -220,7 +233,7 @@ impl Node {
                 may_decline,
             } => {
                 let (table, version) = self.tables.version_named(&version, may_decline).await?;
-                table.share.take_files(&version, &files, may_decline)?;
+                table.share.take_files(&version, &files, need(may_decline))?;
                 let fetch = self.searcher.fetch_rows(
                     &version,
                     &columns,
@@ -235,13 +248,13 @@ impl Node {
     }
 }
 
-struct Answers(Arc<Node>);
+struct CallHandler(Arc<Node>);
 
 #[async_trait]
-impl Handler for Answers {
+impl Handler for CallHandler {
     async fn handle(&self, request: Bytes, patience: Patience) -> Bytes {
         let node = self.0.clone();
-        let answer = |call| async move { node.answer(call).await };
+        let answer = |call, detour| async move { node.answer(call, detour).await };
         calls::serve(self.0.admission.clone(), request, patience, answer).await
     }
 }

@@ -1,12 +1,11 @@
 //! What nodes ask of each other. Each [`Call`] names the type of its reply. One that `may_decline` is
 //! declined by a node that is cold for it, since the caller has other nodes to ask.
 
+mod counting;
 pub mod mining;
+mod ranking;
 
-use std::cmp::Ordering;
-use std::collections::BTreeMap;
-use std::ops::AddAssign;
-use std::ops::Range;
+use std::ops::{AddAssign, Range};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,17 +15,15 @@ use lakepin_blocks::{Block, ObjectId, ObjectRef};
 use lakepin_cells::CellSearch;
 use lakepin_cluster::NodeId;
 use lakepin_segment::Address;
-use lakepin_segment::filter::{
-    Count, Expression, Grouping, Key, KeyList, Pick, Predicate, Selected, Totals,
-};
+use lakepin_segment::filter::{Grouping, KeyList, Pick, Predicate, Selected};
 use lakepin_segment::text::{Statistics, TextQuery};
-use lakepin_segment::vector::{Approximate, CellId, Request, Round, Sweep};
-use lakepin_version::{Root, Wanted};
+use lakepin_segment::vector::{Approximate, CellId, Request, ScanRound, Sweep};
+use lakepin_version::{Root, WantedSnapshot};
 use serde::{Deserialize, Serialize};
 
-use crate::limits::{AGGREGATE_GROUPS, FACET_VALUES, GROUPS};
-use crate::packed_rows::PackedRows;
+pub use counting::{Counting, Facet, Tally};
 use mining::MineTask;
+pub use ranking::{GroupChoice, Order, Place, RankedRow, SortKey, Window};
 
 /// The last node to have read a table in its watchers' place, and the age of that read.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -40,13 +37,13 @@ pub enum Call {
     BeginTurn { node: NodeId },
     /// Nothing. Another node may have its turn.
     EndTurn { node: NodeId },
-    /// A table's `Report`, once its newest root is not the `known` one or some time has passed, and
+    /// A table's `SharedObservation`, once its newest root is not the `known` one or some time has passed, and
     /// the callee's [`Hint`]. The caller gives its own, and says whether its clients have lately used
     /// the table.
     Observe { table: Arc<str>, known: Option<ObjectRef>, stand_in: Hint, is_used: bool },
-    /// A `Resolution` and the table's `Report`, from a catalog read that starts after this call.
+    /// A `Resolution` and the table's `SharedObservation`, from a catalog read that starts after this call.
     /// The index's state is read too, unless the node has one of at least this generation.
-    Resolve { table: Arc<str>, wanted: Wanted, generation: u64 },
+    Resolve { table: Arc<str>, wanted: WantedSnapshot, generation: u64 },
     /// Nothing, once the node serves a version of at least this generation.
     Served { table: Arc<str>, generation: u64 },
     /// A small object that every node needs, [`Relayed`]. For a root, the caller names one that it has.
@@ -151,7 +148,7 @@ pub struct Step {
     /// Steps with one session share what they read, and the matching rows.
     pub session: u64,
     pub matching: Matching,
-    pub task: Task,
+    pub task: SegmentTask,
     /// The column that this step or the next will group by. It is read along with the postings.
     pub grouped: Option<i32>,
     /// Whether its filter and its words are quick to match.
@@ -167,8 +164,8 @@ impl Step {
     /// All that it tests rows by.
     pub fn predicates(&self) -> impl Iterator<Item = &Predicate> {
         let (picks, grouping) = match &self.task {
-            Task::Example { filters, .. } => (&filters[..], None),
-            Task::Tally(counting) => (&[][..], counting.grouping.as_ref()),
+            SegmentTask::Example { filters, .. } => (&filters[..], None),
+            SegmentTask::Tally(counting) => (&[][..], counting.grouping.as_ref()),
             _ => Default::default(),
         };
         let measured = grouping.into_iter().flat_map(Grouping::predicates);
@@ -177,15 +174,15 @@ impl Step {
 
     /// The part of it that concerns `segments`.
     pub fn for_segments(self: &Arc<Self>, segments: &[u32]) -> Arc<Self> {
-        if let (Task::Tally(counting), Some(among)) = (&self.task, &self.matching.among) {
+        if let (SegmentTask::Tally(counting), Some(among)) = (&self.task, &self.matching.among) {
             let (matching, task) =
-                (self.matching.among(among, segments), Task::Tally(counting.clone()));
+                (self.matching.among(among, segments), SegmentTask::Tally(counting.clone()));
             return Arc::new(Self { matching, task, ..**self });
         }
-        let Task::Nearest {
+        let SegmentTask::Nearest {
             field,
             ref request,
-            round: ref whole @ (Round::Scan { .. } | Round::Look { .. }),
+            round: ref whole @ (ScanRound::Scan { .. } | ScanRound::Look { .. }),
             distinct_by,
             if_warm,
             ref ahead,
@@ -196,16 +193,16 @@ impl Step {
         let (request, round) = (request.clone(), whole.for_segments(segments));
         let sorted = segments.iter().take_while(|_| !ahead.is_empty()).sorted_unstable();
         let ahead = sorted.flat_map(|it| CellId::of_segment(ahead, *it)).copied().collect();
-        let task = Task::Nearest { field, request, round, distinct_by, if_warm, ahead };
+        let task = SegmentTask::Nearest { field, request, round, distinct_by, if_warm, ahead };
         Arc::new(Self { matching: self.matching.clone(), task, ..**self })
     }
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub enum Task {
+pub enum SegmentTask {
     /// For each of the `filters`, up to two [`Example`]s that it picks. Without `reads_store`, there
     /// is no answer unless all that it needs is at hand.
-    Example { filters: Vec<Pick>, vectors: Vectors, reads_store: bool },
+    Example { filters: Vec<Pick>, vectors: UsableVectors, reads_store: bool },
     /// Nothing, once the session has the matching rows for a search of this vector column.
     Prefetch { field: i32 },
     /// For each segment, its index and the live [`Statistics`] of the matching text's columns. If it
@@ -216,7 +213,7 @@ pub enum Task {
     Nearest {
         field: i32,
         request: Request,
-        round: Round,
+        round: ScanRound,
         distinct_by: Option<i32>,
         if_warm: bool,
         ahead: Vec<CellId>,
@@ -225,7 +222,7 @@ pub enum Task {
     Within { field: i32, sweep: Sweep, most_listed: usize },
     /// What that task says.
     Mine(Arc<MineTask>),
-    /// The [`Ranked`] rows in a `window` of the ranking.
+    /// The [`RankedRow`] rows in a `window` of the ranking.
     First { order: Order, window: Window, if_warm: bool },
     /// Each matching row, with its group.
     Test { distinct_by: Option<i32> },
@@ -235,7 +232,7 @@ pub enum Task {
     Select(Selected),
 }
 
-impl Task {
+impl SegmentTask {
     /// Whether it takes about a millisecond, given a short filter and few words.
     pub fn is_light(&self) -> bool {
         const LIGHT_DEPTH: usize = 128;
@@ -277,7 +274,7 @@ impl Task {
 
     /// How many listed cells it scans.
     pub fn cells(&self) -> usize {
-        if let Self::Nearest { round: Round::Scan { cells, .. }, .. } = self {
+        if let Self::Nearest { round: ScanRound::Scan { cells, .. }, .. } = self {
             cells.len()
         } else {
             0
@@ -289,7 +286,7 @@ impl Task {
             Self::Example { .. } => "example",
             Self::Prefetch { .. } => "prefetch",
             Self::Statistics { .. } => "statistics",
-            Self::Nearest { round: Round::Scan { .. } | Round::ScanAll, .. } => "scan",
+            Self::Nearest { round: ScanRound::Scan { .. } | ScanRound::ScanAll, .. } => "scan",
             Self::Nearest { .. } | Self::First { .. } => "rank",
             Self::Within { .. } => "within",
             Self::Mine(_) => "mine",
@@ -311,9 +308,9 @@ pub struct RunStep {
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum RunTask {
-    /// The same as [`Task::Statistics`] gives.
+    /// The same as [`SegmentTask::Statistics`] gives.
     Statistics,
-    /// The first `depth` [`Ranked`] rows by BM25 beyond `after`, whatever the order of their words. A node
+    /// The first `depth` [`RankedRow`] rows by BM25 beyond `after`, whatever the order of their words. A node
     /// that has no copy of the run reads the store only if there is a `cold_depth`, and then gives so many.
     First { statistics: Statistics, after: Option<Place>, depth: usize, cold_depth: Option<usize> },
 }
@@ -333,7 +330,7 @@ pub struct Matching {
     pub filter: Option<Predicate>,
     pub text: Option<TextQuery>,
     /// The rows must have a vector here that can be ranked.
-    pub vector: Option<Vectors>,
+    pub vector: Option<UsableVectors>,
     /// Whether it is enough that either `text` or `vector` holds, as under fusion.
     pub either: bool,
     /// The example rows.
@@ -364,49 +361,14 @@ impl Matching {
 
 /// The vectors of a column that can hit: those of the length that most have in a version.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Vectors {
+pub struct UsableVectors {
     pub field: i32,
     pub dimensions: Option<usize>,
 }
 
-impl Vectors {
+impl UsableVectors {
     pub fn of(root: &Root, field: i32) -> Self {
         Self { field, dimensions: root.dimensions.get(&field).copied() }
-    }
-}
-
-/// A stretch of an exact ranking: its first `depth` rows beyond `after`.
-#[derive(Debug, Clone, Default, Serialize, Deserialize)]
-pub struct Window {
-    pub after: Option<Place>,
-    pub depth: usize,
-    /// Only the first row of each of this column's `groups` counts.
-    pub distinct_by: Option<i32>,
-    pub groups: GroupChoice,
-    /// The columns that will be fetched.
-    pub selection: Option<Selection>,
-}
-
-/// Some of the values of `distinct_by`.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub enum GroupChoice {
-    Except(Vec<u64>),
-    /// Asks whether an earlier page has returned these.
-    Only(Vec<u64>),
-}
-
-impl GroupChoice {
-    pub fn allows(&self, group: u64) -> bool {
-        match self {
-            Self::Except(groups) => !groups.contains(&group),
-            Self::Only(groups) => groups.contains(&group),
-        }
-    }
-}
-
-impl Default for GroupChoice {
-    fn default() -> Self {
-        Self::Except(Vec::new())
     }
 }
 
@@ -450,68 +412,6 @@ pub struct Near {
     pub bounds: (f64, f64),
 }
 
-/// An exact ranking. Ties go by file, then position.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub enum Order {
-    /// Every row ties.
-    Address,
-    /// By the matching text, descending, given the statistics of each of its columns.
-    Bm25(Vec<Statistics>),
-    /// By a filter column, nulls last.
-    Column { field: i32, descending: bool },
-}
-
-/// What an [`Order`] sorts a row by.
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
-pub enum SortKey {
-    None,
-    Score(f64),
-    Value(Key),
-}
-
-/// A place in an exact ranking.
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
-pub struct Place {
-    pub key: SortKey,
-    pub address: Address,
-}
-
-/// A row of an exact ranking.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Ranked {
-    pub row: RowId,
-    pub place: Place,
-    pub group: Option<u64>,
-    /// Those of [`Window::selection`], if its node found no other row and had them cached.
-    pub values: Option<Box<PackedRows>>,
-}
-
-impl Order {
-    pub fn compare_keys(&self, a: &SortKey, b: &SortKey) -> Ordering {
-        match (a, b, self) {
-            (SortKey::Score(a), SortKey::Score(b), _) => b.total_cmp(a),
-            (SortKey::Value(a), SortKey::Value(b), Self::Column { descending: true, .. }) => {
-                b.cmp(a)
-            }
-            (SortKey::Value(a), SortKey::Value(b), _) => a.cmp(b),
-            _ => (*a == SortKey::None).cmp(&(*b == SortKey::None)),
-        }
-    }
-
-    pub fn compare(&self, a: &Place, b: &Place) -> Ordering {
-        self.compare_keys(&a.key, &b.key).then_with(|| a.address.cmp(&b.address))
-    }
-
-    /// Sorts `rows`, and keeps the first `depth` that each lead their group.
-    pub fn keep_first(&self, rows: &mut Vec<Ranked>, depth: usize) {
-        rows.sort_unstable_by(|a, b| self.compare(&a.place, &b.place));
-        rows.dedup_by_key(|it| it.row);
-        let mut groups = foldhash::HashSet::default();
-        rows.retain(|row| row.group.is_none_or(|group| groups.insert(group)));
-        rows.truncate(depth);
-    }
-}
-
 /// What a subquery has found in some segments.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct SelectedKeys {
@@ -519,77 +419,6 @@ pub struct SelectedKeys {
     /// Whether one of those has null.
     pub has_null: bool,
     pub keys: KeyList,
-}
-
-/// What a [`Tally`] counts, beside the rows.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct Counting {
-    pub facets: Vec<Expression>,
-    pub grouping: Option<Grouping>,
-    pub distinct_by: Option<i32>,
-}
-
-/// What a [`Tally`] takes in memory for each value of a facet, and for each group.
-const VALUE_BYTES: usize = 160;
-const GROUP_BYTES: usize = 16;
-
-/// How many rows match, in all and by each value of each facet.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct Tally {
-    pub all: Count,
-    pub facets: Vec<Facet>,
-    /// Those of the groups of `group_by`.
-    pub totals: Totals,
-}
-
-pub type Facet = BTreeMap<Option<Key>, Count>;
-
-impl Tally {
-    pub fn empty(counting: &Counting) -> Self {
-        let facets = vec![BTreeMap::new(); counting.facets.len()];
-        Self { all: Count::default(), facets, totals: Totals::default() }
-    }
-
-    /// An estimate of its memory.
-    pub fn bytes(&self) -> usize {
-        self.totals.bytes()
-            + self.all.groups.len() * GROUP_BYTES
-            + self.facets.iter().map(Self::bytes_of).sum::<usize>()
-    }
-
-    pub fn bytes_of(facet: &Facet) -> usize {
-        let bytes = |(value, count): (&Option<Key>, &Count)| {
-            let text_bytes = if let Some(Key::Bytes(text)) = value { text.len() } else { 0 };
-            VALUE_BYTES + text_bytes + count.groups.len() * GROUP_BYTES
-        };
-        facet.iter().map(bytes).sum()
-    }
-
-    /// The groups that it holds, in all its counts together.
-    pub fn groups(&self) -> usize {
-        let counts = self.facets.iter().flat_map(BTreeMap::values).chain([&self.all]);
-        counts.map(|count| count.groups.len()).sum()
-    }
-}
-
-impl AddAssign for Tally {
-    /// What is past a limit stops growing, since it will be refused.
-    fn add_assign(&mut self, more: Self) {
-        if !more.all.groups.is_empty() && self.groups() > GROUPS {
-            return;
-        }
-        self.all += more.all;
-        if self.totals.count() <= AGGREGATE_GROUPS {
-            self.totals += more.totals;
-        }
-        for (counts, more) in self.facets.iter_mut().zip(more.facets) {
-            if counts.len() <= FACET_VALUES {
-                for (value, count) in more {
-                    *counts.entry(value).or_default() += count;
-                }
-            }
-        }
-    }
 }
 
 /// An outcome, and what it took.
@@ -615,15 +444,5 @@ impl AddAssign for Cost {
         self.requests += other.requests;
         self.bytes += other.bytes;
         self.search_us += other.search_us;
-    }
-}
-
-impl SortKey {
-    pub fn score(&self) -> Option<f64> {
-        if let Self::Score(score) = self { Some(*score) } else { None }
-    }
-
-    pub fn value(&self) -> Option<Key> {
-        if let Self::Value(value) = self { Some(value.clone()) } else { None }
     }
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use itertools::Itertools;
 use lakepin_version::Root;
+use metrics::counter;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep_until, timeout_at};
@@ -24,11 +25,11 @@ pub fn smallest_segments(root: &Root) -> Vec<u32> {
 
 /// Holds a sender while the next suitable query is wanted.
 #[derive(Default)]
-pub struct RecallSampler(Mutex<Option<oneshot::Sender<Sample>>>);
+pub struct RecallSampler(Mutex<Option<oneshot::Sender<SampledQuery>>>);
 
 /// A query that was answered, and its hits' scores.
 #[derive(Clone)]
-pub struct Sample {
+pub struct SampledQuery {
     pub version: Arc<Version>,
     pub request: SearchRequest,
     pub as_written: bool,
@@ -38,7 +39,7 @@ pub struct Sample {
 impl RecallSampler {
     /// The next query of a period that fell to this one of `nodes`. A turn that passes unused is
     /// lost, or all nodes would have one when queries resume.
-    pub async fn next(&self, period: Duration, nodes: impl Fn() -> u32) -> Sample {
+    pub async fn next(&self, period: Duration, nodes: impl Fn() -> u32) -> SampledQuery {
         loop {
             let end = Instant::now() + period;
             if fastrand::u32(..nodes()) == 0 {
@@ -72,9 +73,25 @@ impl RecallSampler {
             let scores = answer.hits.iter().filter_map(|hit| hit.score).collect();
             let (version, request) =
                 (version.clone(), SearchRequest { now: answer.now, ..request.clone() });
-            _ = wanted.send(Sample { version, request, as_written, scores });
+            _ = wanted.send(SampledQuery { version, request, as_written, scores });
         }
     }
+}
+
+/// Starts a table's counts at zero.
+pub fn start_recall_counts(table: &Arc<str>) {
+    count_recall(table, 0, 0);
+    count_new_rows(table, 0, 0);
+}
+
+pub fn count_new_rows(table: &Arc<str>, found: u64, expected: u64) {
+    counter!("lakepin_recall_new_found_total", "table" => table.clone()).increment(found);
+    counter!("lakepin_recall_new_expected_total", "table" => table.clone()).increment(expected);
+}
+
+pub fn count_recall(table: &Arc<str>, found: u64, expected: u64) {
+    counter!("lakepin_recall_found_total", "table" => table.clone()).increment(found);
+    counter!("lakepin_recall_expected_total", "table" => table.clone()).increment(expected);
 }
 
 #[cfg(test)]

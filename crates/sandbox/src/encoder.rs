@@ -26,7 +26,7 @@ struct Scenes {
 }
 
 #[derive(Deserialize)]
-struct Call {
+struct EmbeddingRequest {
     input: [String; 1],
     modality: Option<String>,
 }
@@ -39,7 +39,7 @@ pub async fn serve(listener: TcpListener, world: World, frames: u64) -> std::io:
 
 async fn embed(
     State(scenes): State<Arc<Scenes>>,
-    Json(Call { input: [prompt], modality }): Json<Call>,
+    Json(EmbeddingRequest { input: [prompt], modality }): Json<EmbeddingRequest>,
 ) -> Result<Json<Value>, (StatusCode, &'static str)> {
     let refusal = |cause| (StatusCode::BAD_REQUEST, cause);
     if modality.is_some() {
@@ -70,11 +70,11 @@ impl Scenes {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::world::Vectors;
+    use crate::world::VectorModel;
 
     #[test]
     fn a_prompt_names_a_scene_by_its_object_and_colour() {
-        let scenes = Scenes::new(World::new(1, 8, Vectors::Gaussian), 100_000);
+        let scenes = Scenes::new(World::new(1, 8, VectorModel::Gaussian), 100_000);
         let found = |prompt| scenes.described_by(prompt).map(|it| (it.colour_name(), it.object));
         assert_eq!(found("Blue cups, dropped"), Some(("blue", "cup")));
         assert_eq!(found("a drawer that is stuck"), None);

@@ -22,7 +22,7 @@ use lakepin_lake::{CatalogConfig, TableName};
 
 /// The `lakepin sandbox` commands.
 #[derive(Debug, clap::Subcommand)]
-pub enum Command {
+pub enum SandboxCommand {
     /// Serve a directory as an S3 store that is slow on purpose and counts what it serves
     Store(store::StoreArgs),
     /// Spread an S3 store's keys over several stores
@@ -44,17 +44,17 @@ pub enum Command {
 
 /// Runs a command to its end. `token` is the nodes' bearer token.
 pub async fn run(
-    command: Command,
+    command: SandboxCommand,
     catalog: &CatalogConfig,
     token: Option<&str>,
 ) -> anyhow::Result<()> {
     match command {
-        Command::Store(args) => store::run(store::start(args)).await,
-        Command::Gateway(args) => store::run(store::gateway::start(args)).await,
-        Command::Scan(args) => check::run(args, catalog).await,
-        Command::Write(args) => write::run(*args, catalog).await,
-        Command::Describe { table } => describe::run(&table, catalog).await,
-        Command::Load(args) => load::run(*args, catalog, token).await,
-        Command::Queries(args) => queries::run(*args, catalog).await,
+        SandboxCommand::Store(args) => store::run(store::start(args)).await,
+        SandboxCommand::Gateway(args) => store::run(store::gateway::start(args)).await,
+        SandboxCommand::Scan(args) => check::run(args, catalog).await,
+        SandboxCommand::Write(args) => write::run(*args, catalog).await,
+        SandboxCommand::Describe { table } => describe::run(&table, catalog).await,
+        SandboxCommand::Load(args) => load::run(*args, catalog, token).await,
+        SandboxCommand::Queries(args) => queries::run(*args, catalog).await,
     }
 }

@@ -6,7 +6,7 @@ use clap::Parser;
 use lakepin_lake::CatalogConfig;
 use tempfile::TempDir;
 
-use crate::Command;
+use crate::SandboxCommand;
 use crate::table::GeneratedTable;
 
 const TABLE: &str = "robots.frames";
@@ -14,7 +14,7 @@ const TABLE: &str = "robots.frames";
 #[derive(Parser)]
 struct Line {
     #[command(subcommand)]
-    command: Command,
+    command: SandboxCommand,
 }
 
 pub struct TestLake(pub TempDir);

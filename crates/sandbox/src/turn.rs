@@ -6,12 +6,12 @@ use anyhow::{Context, Result, ensure};
 
 /// Of things that are numbered from 0, every `of`th, starting at `number`. It is written `3/8`.
 #[derive(Clone, Copy, Debug)]
-pub struct Turn {
+pub struct EveryNth {
     pub number: u64,
     pub of: u64,
 }
 
-impl Turn {
+impl EveryNth {
     pub const ALONE: Self = Self { number: 0, of: 1 };
 
     pub fn takes(self, thing: u64) -> bool {
@@ -19,7 +19,7 @@ impl Turn {
     }
 }
 
-impl FromStr for Turn {
+impl FromStr for EveryNth {
     type Err = anyhow::Error;
 
     fn from_str(text: &str) -> Result<Self> {

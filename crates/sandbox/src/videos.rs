@@ -11,11 +11,11 @@ use tokio::net::TcpListener;
 use tokio::task::block_in_place;
 
 use crate::store::parse_range;
-use crate::world::{Vectors, World};
+use crate::world::{VectorModel, World};
 
 /// Serves the addresses that `sandbox write --videos` gives to a table of this `seed`.
 pub async fn serve(listener: TcpListener, seed: u64) -> std::io::Result<()> {
-    let world = Arc::new(World::new(seed, 1, Vectors::Gaussian));
+    let world = Arc::new(World::new(seed, 1, VectorModel::Gaussian));
     axum::serve(listener, Router::new().route("/{name}", get(video)).with_state(world)).await
 }
 

@@ -5,7 +5,7 @@ use std::path::Path;
 use futures::TryStreamExt;
 use futures::future::join_all;
 use lakepin_sandbox::store::gateway::{self, GatewayArgs};
-use lakepin_sandbox::store::{self, Count, Speed, Statistics, StoreArgs};
+use lakepin_sandbox::store::{self, RequestCount, Speed, Statistics, StoreArgs};
 use object_store::aws::{AmazonS3, AmazonS3Builder};
 use object_store::{GetOptions, GetRange, ObjectStore, ObjectStoreExt, PutMode, UpdateVersion};
 use serde_json::{Value, json};
@@ -155,13 +155,13 @@ async fn counts_cover_all_servers_by_client_and_key() {
     for server in &servers {
         server.client("query").get_range(&"k".into(), 2..6).await.unwrap();
     }
-    let reads = Count { requests: 2, bytes_read: 8, bytes_written: 0 };
+    let reads = RequestCount { requests: 2, bytes_read: 8, bytes_written: 0 };
     let all = servers[0].statistics("").await;
-    assert_eq!(all.total, Count { requests: 3, bytes_read: 8, bytes_written: 10 });
+    assert_eq!(all.total, RequestCount { requests: 3, bytes_read: 8, bytes_written: 10 });
     assert_eq!((all.clients["query"], all.operations["Get"]), (reads, reads));
     assert_eq!(servers[1].statistics("client=query&key=k$").await.keys["b/k"], reads);
     assert_eq!(servers[0].status("POST", "/_reset").await, Some(200));
-    assert_eq!(servers[1].statistics("").await.total, Count::default());
+    assert_eq!(servers[1].statistics("").await.total, RequestCount::default());
 }
 
 #[tokio::test]

@@ -18,12 +18,13 @@ use futures::executor::block_on;
 use itertools::Itertools;
 use lakepin_blocks::{Error, ObjectRef, Reads, all, from_bytes, to_bytes};
 use lakepin_cluster::NodeCache;
-use lakepin_sandbox::mix::{Kind, MixArgs};
-use lakepin_sandbox::world::{self, Vectors, World};
+use lakepin_sandbox::mix::{MixArgs, QueryKind};
+use lakepin_sandbox::world::{self, VectorModel, World};
 use lakepin_segment::filter::Predicate;
 use lakepin_segment::text::{Analyzer, TextQuery};
 use lakepin_segment::vector::{
-    Approximate, CellId, FirstLayer, Found, Metric, Request, Round, Scope, Segments, VectorPart,
+    Approximate, CellId, FirstLayer, Metric, Request, RoundFindings, ScanRound, Segments,
+    VectorPart, VectorScope,
 };
 use lakepin_segment::*;
 use rayon::prelude::*;
@@ -83,12 +84,12 @@ struct Call {
     capped: Request,
     filter: Option<Predicate>,
     text: Option<TextQuery>,
-    round: Round,
+    round: ScanRound,
 }
 
 fn main() -> Result<()> {
     let args = Args::parse();
-    let world = World::new(1, args.dimensions, Vectors::Gaussian);
+    let world = World::new(1, args.dimensions, VectorModel::Gaussian);
     (0..args.segments).into_par_iter().try_for_each(|index| build(&args, &world, index))?;
     lakepin_cluster::allow_huge_pages(true);
     let cache_dir = args.cache_dir.as_ref().unwrap_or(&args.dir);
@@ -125,19 +126,19 @@ fn main() -> Result<()> {
         "CPU µs a call:  cells  first use  matching  under a ceiling  with none  from the disk"
     );
     let cases = [
-        ("typical", Kind::TypicalValues, None, None),
-        ("unfiltered", Kind::VectorNew, None, None),
-        ("broad filter", Kind::BroadFilter, None, None),
+        ("typical", QueryKind::TypicalValues, None, None),
+        ("unfiltered", QueryKind::VectorNew, None, None),
+        ("broad filter", QueryKind::BroadFilter, None, None),
         (
             "IN and NOT",
-            Kind::VectorNew,
+            QueryKind::VectorNew,
             Some("model IN ('v2', 'v7') AND NOT site = 'lab-03'"),
             None,
         ),
-        ("range", Kind::VectorNew, Some("robot_id BETWEEN 100 AND 200"), None),
-        ("LIKE", Kind::VectorNew, Some("site LIKE '%-1%'"), None),
-        ("phrase", Kind::VectorNew, None, Some("\"cup slipped\"")),
-        ("prefix and NOT", Kind::VectorNew, None, Some("gr* -arm")),
+        ("range", QueryKind::VectorNew, Some("robot_id BETWEEN 100 AND 200"), None),
+        ("LIKE", QueryKind::VectorNew, Some("site LIKE '%-1%'"), None),
+        ("phrase", QueryKind::VectorNew, None, Some("\"cup slipped\"")),
+        ("prefix and NOT", QueryKind::VectorNew, None, Some("gr* -arm")),
     ];
     for ((name, kind, filter, text), &cells) in cases.into_iter().cartesian_product(&args.cells) {
         if !name.contains(&args.only) {
@@ -152,18 +153,19 @@ fn main() -> Result<()> {
             let reads = Reads::new(cache.clone());
             let mut call = Call::new(values, filter, text)?;
             let cells = drive(&reads, || call.best_cells(&reads, &node, cells))?;
-            call.round = Round::Scan {
+            call.round = ScanRound::Scan {
                 cells,
                 bar: f64::INFINITY,
                 again: Vec::new(),
                 earlier_bar: 0.0,
                 glances: false,
                 is_close: false,
+                late_key: f64::INFINITY,
             };
             let found = drive(&reads, || call.scan(&reads, &node, &call.open, false))?;
             // Of the best ten rows of 32 nodes, most nodes hold none or one.
             let mut best = Request { limit: 1, ..call.open.clone() };
-            Found::default().add(found, &mut best);
+            RoundFindings::default().add(found, &mut best);
             call.capped.ceiling = best.ceiling;
             anyhow::Ok(call)
         };
@@ -223,7 +225,7 @@ impl Call {
         let filter =
             filter.map(|sql| Predicate::parse(sql, &world::schema(), &FILTERS)).transpose()?;
         let text = text.map(|query| TextQuery::parse(query, &[notes()])).transpose()?;
-        Ok(Self { capped: open.clone(), open, filter, text, round: Round::ScanAll })
+        Ok(Self { capped: open.clone(), open, filter, text, round: ScanRound::ScanAll })
     }
 
     /// A directory knows which cells have each label and word, but not in which rows.
@@ -246,12 +248,12 @@ impl Call {
             let ids = may_match.iter().map(|cell| CellId { segment: index, cell }).collect_vec();
             let rows = &part.rows_of(reads, segment.id(), &ids)?;
             let segments = Segments {
-                scopes: &[Scope { segment: index, object: segment.id(), part, rows }],
+                scopes: &[VectorScope { segment: index, object: segment.id(), part, rows }],
                 group_of: None,
                 addresses_of: &|_, _| unreachable!("a ranking finds no rows"),
                 will_need: &|_, _| {},
             };
-            let rank = Round::Rank { cells, quick_bytes_a_row: 0.0 };
+            let rank = ScanRound::Rank { cells, quick_bytes_a_row: 0.0 };
             Ok(segments.begin(reads, &self.open, &rank)?.0.ranked_cells().sorted())
         };
         Ok(all((0..).zip(node).map(of_segment))?.into_iter().flatten().collect())
@@ -266,7 +268,7 @@ impl Call {
         let (filter, text) = (self.filter.as_ref(), self.text.as_ref());
         all((0..).zip(node).map(|(index, mounted @ Mounted { segment, dead, .. })| {
             let rows = match &self.round {
-                Round::Scan { cells, .. } if !whole => {
+                ScanRound::Scan { cells, .. } if !whole => {
                     let cells = CellId::of_segment(cells, index);
                     let few = mounted.part().rows_of(reads, segment.id(), cells)?;
                     segment.matches_among(reads, few, filter, text)?
@@ -290,9 +292,9 @@ impl Call {
         node: &[Mounted],
         request: &Request,
         whole: bool,
-    ) -> lakepin_blocks::Result<Found> {
+    ) -> lakepin_blocks::Result<RoundFindings> {
         let rows = self.matching(reads, node, whole)?;
-        let scopes = (0..).zip(node).zip(&rows).map(|((segment, mounted), rows)| Scope {
+        let scopes = (0..).zip(node).zip(&rows).map(|((segment, mounted), rows)| VectorScope {
             segment,
             object: mounted.segment.id(),
             part: mounted.part(),

@@ -14,7 +14,7 @@ use fastrand::Rng;
 use itertools::Itertools;
 use lakepin_blocks::{ObjectWriter, Reads, Result, UnboundedCache};
 use lakepin_segment::text::{
-    Analyzer, Bm25Ranking, Scope, Statistics, TextBuilder, TextPart, TextQuery, Texts,
+    Analyzer, Bm25Ranking, Statistics, TextBuilder, TextPart, TextQuery, TextScope, Texts,
 };
 use lakepin_segment::{Numbering, RowMap, RowSet, TextColumn};
 
@@ -101,7 +101,7 @@ fn search(
     let (mut statistics, mut scopes) = (Vec::new(), Vec::new());
     for (texts, rows) in segments.iter().map(Built::texts).zip(&among) {
         Statistics::add_columns(&mut statistics, &texts.statistics(reads, query, None)?);
-        scopes.push(Scope { texts, rows });
+        scopes.push(TextScope { texts, rows });
     }
     let (mut ranking, mut best) =
         (Bm25Ranking::new(reads, query, &statistics, &scopes, None)?, vec![]);

@@ -9,7 +9,7 @@ use arrow::datatypes::{DataType, Field};
 use clap::Parser;
 use itertools::Itertools;
 use lakepin_blocks::{ObjectId, ObjectWriter, Reads};
-use lakepin_sandbox::world::{Vectors, World};
+use lakepin_sandbox::world::{VectorModel, World};
 use lakepin_segment::vector::{Metric, VectorBuilder};
 use rayon::prelude::*;
 
@@ -29,8 +29,8 @@ struct Options {
     rows: u64,
     #[arg(long, default_value_t = 256)]
     dimensions: usize,
-    #[arg(long, value_enum, default_value_t = Vectors::Gaussian)]
-    vectors: Vectors,
+    #[arg(long, value_enum, default_value_t = VectorModel::Gaussian)]
+    vectors: VectorModel,
 }
 
 fn frames_in(order: &str, world: &World, rows: u64) -> Vec<u64> {

@@ -9,10 +9,8 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use itertools::Itertools;
-use lakepin_blocks::{Block, Error, ObjectId, ObjectWriter, Reads, Result, all};
+use lakepin_blocks::{Block, Error, ObjectId, ObjectWriter, Reads, Result, all, varint};
 use serde::{Deserialize, Serialize};
-
-use crate::varint;
 
 /// A block ends at this size, and a payload of this size has a block of its own.
 const BLOCK_BYTES: usize = 4 << 10;

@@ -16,7 +16,6 @@ mod rows;
 mod segment;
 mod sets;
 pub mod text;
-pub mod varint;
 pub mod vector;
 
 pub use columns::{Columns, VectorColumn};

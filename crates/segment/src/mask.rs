@@ -10,9 +10,9 @@ use crate::{MAX_SEGMENT_ROWS, RowSet};
 
 /// The encoded set of the dead rows.
 #[derive(Serialize, Deserialize)]
-struct Header(Vec<u8>);
+struct MaskHeader(Vec<u8>);
 
-impl ObjectKind for Header {
+impl ObjectKind for MaskHeader {
     const NAME: &str = "mask";
     const FORMAT: u32 = 4;
 }
@@ -34,12 +34,12 @@ impl Hash for Mask {
 impl Mask {
     /// Lays out a mask as a new object.
     pub fn write(dead: &RowSet) -> (ObjectRef, Bytes) {
-        ObjectWriter::default().finish(&Header(dead.encode()))
+        ObjectWriter::default().finish(&MaskHeader(dead.encode()))
     }
 
     /// Reads a mask, in one wave.
     pub fn open(reads: &Reads, object: ObjectRef) -> Result<Self> {
-        let Header(encoded) = reads.header(object)?;
+        let MaskHeader(encoded) = reads.header(object)?;
         Ok(Self { id: object.id, dead: RowSet::decode(&encoded, MAX_SEGMENT_ROWS)? })
     }
 

@@ -3,9 +3,7 @@
 //! The stored form is a count, then chunks of 128 values. A chunk has its least value, a width, and
 //! each value's excess over the least in that many bits. One outlier thus widens only its own chunk.
 
-use lakepin_blocks::{Error, Result, Weight};
-
-use crate::varint;
+use lakepin_blocks::{Error, Result, Weight, varint};
 
 const CHUNK_VALUES: usize = 128;
 const WORD_BYTES: usize = size_of::<u64>();
@@ -16,13 +14,13 @@ const MAX_UNALIGNED_BITS: u32 = u64::BITS - 7;
 #[derive(Default)]
 pub struct Packed {
     len: usize,
-    chunks: Vec<Chunk>,
+    chunks: Vec<PackedChunk>,
     /// Ends in a spare word, so that every value can be loaded as a word.
     bits: Vec<u8>,
 }
 
 #[derive(Clone, Copy)]
-struct Chunk {
+struct PackedChunk {
     least: u64,
     offset: u32,
     width: u32,
@@ -68,7 +66,7 @@ impl Packed {
                 return Err(Error::Corrupt(format!("a list has values of {width} bits")));
             }
             let offset = u32::try_from(bits.len()).map_err(Error::corrupt)?;
-            chunks.push(Chunk { least, offset, width: width as u32 });
+            chunks.push(PackedChunk { least, offset, width: width as u32 });
             let values = CHUNK_VALUES.min(len - start) as u64;
             bits.extend_from_slice(varint::take_bytes(bytes, (values * width).div_ceil(8))?);
         }

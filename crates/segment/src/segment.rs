@@ -35,14 +35,14 @@ pub struct Segment {
 
 /// Each part comes with its column's field id.
 #[derive(Debug, Default, Serialize, Deserialize)]
-struct Header {
+struct SegmentHeader {
     rows: u32,
     vectors: Vec<(i32, VectorPart)>,
     texts: Vec<(i32, TextPart)>,
     filters: Vec<(i32, FilterPart)>,
 }
 
-impl ObjectKind for Header {
+impl ObjectKind for SegmentHeader {
     const NAME: &str = "segment";
     const FORMAT: u32 = 4;
 }
@@ -50,7 +50,7 @@ impl ObjectKind for Header {
 impl Segment {
     /// Reads a segment's header, in one wave.
     pub fn open(reads: &Reads, object: ObjectRef) -> lakepin_blocks::Result<Self> {
-        let mut header: Header = reads.header(object)?;
+        let mut header: SegmentHeader = reads.header(object)?;
         let texts_agree = header.texts.iter().all(|(_, part)| part.rows() == header.rows);
         if header.rows > MAX_SEGMENT_ROWS || !texts_agree {
             return Err(Error::Corrupt(format!("the segment {} miscounts its rows", object.id)));
@@ -192,20 +192,20 @@ pub struct SegmentBuilder {
     column_count: usize,
     /// Holds the finished cells of the first vector column.
     out: ObjectWriter,
-    vectors: Vec<(Input, VectorBuilder)>,
-    texts: Vec<(Input, TextBuilder)>,
-    filters: Vec<(Input, FilterBuilder)>,
+    vectors: Vec<(PartInput, VectorBuilder)>,
+    texts: Vec<(PartInput, TextBuilder)>,
+    filters: Vec<(PartInput, FilterBuilder)>,
 }
 
 /// The column that a part is built from.
-struct Input {
+struct PartInput {
     field: i32,
     name: String,
     /// Its place in a batch.
     index: usize,
 }
 
-impl Input {
+impl PartInput {
     fn blame(&self, error: BuildError) -> BuildError {
         match error {
             BuildError::Values(cause) => {
@@ -226,7 +226,7 @@ impl SegmentBuilder {
             let kind = crate::filter::column_type(schema, field).ok_or_else(absent)?;
             let name = schema.name_by_field_id(field.abs()).unwrap_or_default().to_owned();
             let index = fields.iter().take_while(|&&other| other != field).count();
-            Ok::<_, BuildError>((Input { field, name, index }, kind))
+            Ok::<_, BuildError>((PartInput { field, name, index }, kind))
         };
         let (mut vectors, mut texts, mut filters) = (Vec::new(), Vec::new(), Vec::new());
         for column in &columns.vectors {
@@ -338,7 +338,7 @@ impl SegmentBuilder {
 
     fn finish_after(self, vectors: Vec<(i32, VectorPart)>, numbering: Numbering) -> BuiltSegment {
         let mut out = self.out;
-        let mut header = Header { rows: self.rows, vectors, ..Header::default() };
+        let mut header = SegmentHeader { rows: self.rows, vectors, ..SegmentHeader::default() };
         // However many columns there are, their copies add at most a byte a row to a mount.
         let mut inlined_room_bytes = self.rows as usize;
         // Filters lie next to the start of the text part, so that one request can span both.

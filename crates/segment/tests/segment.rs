@@ -122,12 +122,12 @@ impl Mounted {
             exhaustive: false,
         };
         let segments = vector::Segments {
-            scopes: &[vector::Scope { segment: 0, object, part, rows }],
+            scopes: &[vector::VectorScope { segment: 0, object, part, rows }],
             group_of: None,
             addresses_of: &|_, rows| self.map.addresses(reads, rows),
             will_need: &|_, rows| self.map.hint(reads, rows),
         };
-        let found = segments.run(reads, &request, &vector::Round::ScanAll)?;
+        let found = segments.run(reads, &request, &vector::ScanRound::ScanAll)?;
         Ok(found.candidates.into_iter().map(|candidate| candidate.address).collect())
     }
 
@@ -137,7 +137,7 @@ impl Mounted {
         texts.hint(reads, &query);
         let statistics = texts.statistics(reads, &query, Some(&self.mask))?;
         let rows = &texts.matches(reads, &query)?.and_not(self.mask.dead());
-        let scopes = [text::Scope { texts, rows }];
+        let scopes = [text::TextScope { texts, rows }];
         let ranking = Bm25Ranking::new(reads, &query, &statistics, &scopes, None)?;
         all(ranking.take(ties).map(|tie| self.map.first(reads, &tie?.rows[0].1, None, 10)))
     }

@@ -17,7 +17,7 @@ use itertools::Itertools;
 use lakepin_segment::vector::Metric;
 
 pub use crew::Crew;
-pub use shelf::{Shelf, Slot};
+pub use shelf::{Slot, VectorSlots};
 use sketch::{Sketch, Sketcher};
 use tree::Tree;
 
@@ -29,7 +29,7 @@ const SOUGHT_TOGETHER: usize = 192;
 
 /// A vector of the ranking.
 #[derive(Debug, Clone, Copy)]
-pub struct Offer {
+pub struct RankedVector {
     /// Where it waits.
     pub slot: Slot,
     /// Its place in an order that tends to put similar vectors side by side. It has no say in the outcome.
@@ -48,7 +48,7 @@ pub struct Separation {
 
 /// Compares true vectors.
 struct Gauge {
-    shelf: Shelf,
+    shelf: VectorSlots,
     metric: Metric,
     least: f64,
 }
@@ -73,26 +73,26 @@ impl Separation {
 
     /// Keeps the vectors of a `shelf` at a score of `least` or more from each other. That is above
     /// zero, and the `metric` is not dot.
-    pub fn new(shelf: Shelf, metric: Metric, least: f64, crew: Crew) -> Self {
+    pub fn new(shelf: VectorSlots, metric: Metric, least: f64, crew: Crew) -> Self {
         let (tree, neighbours) = Default::default();
         Self { gauge: Gauge { shelf, metric, least }, crew, sketcher: None, tree, neighbours }
     }
 
     /// Where vectors wait until they are offered.
-    pub fn shelf(&mut self) -> &mut Shelf {
+    pub fn shelf(&mut self) -> &mut VectorSlots {
         &mut self.gauge.shelf
     }
 
     /// Tells which of the ranking's next `offers` are kept, and frees the slots of the others. A few
     /// thousand at a time share their search of the tree.
-    pub fn keep(&mut self, offers: &[Offer]) -> io::Result<Vec<bool>> {
+    pub fn keep(&mut self, offers: &[RankedVector]) -> io::Result<Vec<bool>> {
         let prospects = self.prospects(offers)?;
         let Self { ref gauge, crew, ref mut sketcher, ref mut tree, ref mut neighbours } = *self;
         let sketcher = &*match sketcher {
             Some(sketcher) => sketcher,
             None => sketcher.insert(Sketcher::fit(&gauge.shelf, gauge.metric, gauge.least)?),
         };
-        let seek = |offers: &[Offer]| {
+        let seek = |offers: &[RankedVector]| {
             let sketches: Vec<_> =
                 offers.iter().map(|it| sketcher.sketch(&gauge.shelf, it.slot)).try_collect()?;
             let found = tree.find(&sketches, |a, b| gauge.are_near(a, b))?;
@@ -132,7 +132,7 @@ impl Separation {
     }
 
     /// It takes the `offers` in the order of their places, in which neighbours find each other in the caches.
-    fn prospects(&self, offers: &[Offer]) -> io::Result<Vec<Prospect>> {
+    fn prospects(&self, offers: &[RankedVector]) -> io::Result<Vec<Prospect>> {
         let Self { gauge, crew, neighbours, .. } = self;
         let by_place =
             (0..offers.len()).sorted_unstable_by_key(|&at| offers[at].place).collect_vec();
@@ -169,7 +169,11 @@ impl Gauge {
 
 impl Neighbours {
     /// Whether the vector that is listed just before or just after an `offer` lies near it.
-    fn has_near(&self, Offer { slot, place }: Offer, gauge: &Gauge) -> io::Result<bool> {
+    fn has_near(
+        &self,
+        RankedVector { slot, place }: RankedVector,
+        gauge: &Gauge,
+    ) -> io::Result<bool> {
         let mut sides = [self.0.range(..place).next_back(), self.0.range(place..).next()];
         sides.sort_unstable_by_key(|side| side.map(|(other, _)| other.abs_diff(place)));
         for (_, &other) in sides.into_iter().flatten() {
@@ -218,14 +222,14 @@ mod tests {
         let may_grow =
             move |_| chunks_in_memory.checked_sub(1).map(|it| chunks_in_memory = it).is_some();
         let mut separation = Separation::new(
-            Shelf::new(ranking[0].1.len(), may_grow),
+            VectorSlots::new(ranking[0].1.len(), may_grow),
             metric,
             least,
             Crew { threads: 1, run: |_, work| work() },
         );
         let mut verdicts = Vec::new();
         for slice in ranking.chunks(3 * block) {
-            let offer = |(place, vector): &(u64, Vec<f32>)| Offer {
+            let offer = |(place, vector): &(u64, Vec<f32>)| RankedVector {
                 slot: separation.shelf().put(vector).unwrap(),
                 place: *place,
             };

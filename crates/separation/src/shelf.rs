@@ -8,12 +8,12 @@ use std::os::unix::fs::FileExt;
 /// Memory is taken in chunks of about this size.
 const CHUNK_BYTES: usize = 1 << 20;
 
-/// A place on a [`Shelf`].
+/// A place on a [`VectorSlots`].
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Slot(pub(crate) u32);
 
 /// Holds vectors until their slots are freed.
-pub struct Shelf {
+pub struct VectorSlots {
     dimensions: usize,
     may_grow: Box<dyn FnMut(usize) -> bool + Send + Sync>,
     chunks: Vec<Vec<f32>>,
@@ -24,7 +24,7 @@ pub struct Shelf {
     free: [Vec<Slot>; 2],
 }
 
-impl Shelf {
+impl VectorSlots {
     /// `may_grow` is asked before so many more bytes of memory are taken.
     pub fn new(
         dimensions: usize,

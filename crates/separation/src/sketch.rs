@@ -10,7 +10,7 @@ use lakepin_segment::vector::Metric;
 use lakepin_segment::vector::kernels::dot;
 use lakepin_segment::vectorised;
 
-use crate::{Shelf, Slot};
+use crate::{Slot, VectorSlots};
 
 pub const AXES: usize = 64;
 /// The axes are fitted to this many vectors, or to fewer that have so many values.
@@ -43,7 +43,7 @@ pub struct Sketcher {
 impl Sketcher {
     /// Finds the principal axes of a `shelf`'s vectors by subspace iteration. Any axes give the same
     /// outcome, and good ones give it sooner.
-    pub fn fit(shelf: &Shelf, metric: Metric, least: f64) -> io::Result<Self> {
+    pub fn fit(shelf: &VectorSlots, metric: Metric, least: f64) -> io::Result<Self> {
         let dimensions = shelf.dimensions();
         let squared =
             if metric == Metric::Cosine { 2.0 * (least + COSINE_ROUNDING) } else { least };
@@ -77,7 +77,7 @@ impl Sketcher {
         Ok(Self { axes, ..sketcher })
     }
 
-    pub fn sketch(&self, shelf: &Shelf, slot: Slot) -> io::Result<Sketch> {
+    pub fn sketch(&self, shelf: &VectorSlots, slot: Slot) -> io::Result<Sketch> {
         let offset = self.offset(&shelf.get(slot)?);
         // A vector that is too near has about the same length, and so at most as much rounding.
         let rounding =

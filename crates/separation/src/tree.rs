@@ -19,10 +19,10 @@ pub struct Tree {
     len: usize,
     /// The least and the greatest coordinates of its sketches.
     bounds: [[f32; BOXED_AXES]; 2],
-    shape: Shape,
+    shape: BranchShape,
 }
 
-enum Shape {
+enum BranchShape {
     Leaf { blocks: Vec<Box<Block>>, slots: Vec<Slot> },
     Fork { axis: usize, middle: f32, sides: Box<[Tree; 2]> },
 }
@@ -33,7 +33,7 @@ struct Block([[f32; LANES]; AXES]);
 
 impl Default for Tree {
     fn default() -> Self {
-        let shape = Shape::Leaf { blocks: Vec::new(), slots: Vec::new() };
+        let shape = BranchShape::Leaf { blocks: Vec::new(), slots: Vec::new() };
         Self { len: 0, bounds: [[f32::INFINITY; _], [f32::NEG_INFINITY; _]], shape }
     }
 }
@@ -47,7 +47,7 @@ impl Tree {
     pub fn add(&mut self, sketches: Vec<Sketch>) {
         self.cover(&sketches);
         match &mut self.shape {
-            Shape::Leaf { blocks, slots } if self.len <= LEAF_SKETCHES => {
+            BranchShape::Leaf { blocks, slots } if self.len <= LEAF_SKETCHES => {
                 for Sketch { coordinates, slot, .. } in sketches {
                     let (block, lane) = (slots.len() / LANES, slots.len() % LANES);
                     if lane == 0 {
@@ -57,8 +57,8 @@ impl Tree {
                     slots.push(slot);
                 }
             }
-            Shape::Leaf { .. } => self.build_again(sketches),
-            Shape::Fork { axis, middle, sides } => {
+            BranchShape::Leaf { .. } => self.build_again(sketches),
+            BranchShape::Fork { axis, middle, sides } => {
                 let (low, high) =
                     sketches.into_iter().partition(|it| it.coordinates[*axis] < *middle);
                 for (side, sketches) in sides.iter_mut().zip::<[Vec<_>; 2]>([low, high]) {
@@ -95,10 +95,10 @@ impl Tree {
         let open = open.filter(|&at| reaches(&sought[at], &self.bounds)).collect_vec();
         match &self.shape {
             _ if open.is_empty() => {}
-            Shape::Fork { sides, .. } => {
+            BranchShape::Fork { sides, .. } => {
                 sides.iter().try_for_each(|side| side.search(sought, &open, found, is_near))?;
             }
-            Shape::Leaf { blocks, slots } => {
+            BranchShape::Leaf { blocks, slots } => {
                 let mut pairs = Vec::new();
                 for (block, slots) in blocks.iter().zip(slots.chunks(LANES)) {
                     within_reach(sought, &open, block, &mut pairs);
@@ -122,8 +122,10 @@ impl Tree {
 
     fn move_to(self, sketches: &mut Vec<Sketch>) {
         match self.shape {
-            Shape::Fork { sides, .. } => (*sides).into_iter().for_each(|it| it.move_to(sketches)),
-            Shape::Leaf { blocks, slots } => {
+            BranchShape::Fork { sides, .. } => {
+                (*sides).into_iter().for_each(|it| it.move_to(sketches))
+            }
+            BranchShape::Leaf { blocks, slots } => {
                 sketches.extend(slots.into_iter().enumerate().map(|(index, slot)| {
                     let coordinates =
                         blocks[index / LANES].0.each_ref().map(|it| it[index % LANES]);
@@ -166,7 +168,7 @@ impl Tree {
         let high = sketches.split_off(half);
         sketches.shrink_to_fit();
         let sides = Box::new([sketches, high].map(Self::balanced));
-        Self { shape: Shape::Fork { axis, middle, sides }, ..tree }
+        Self { shape: BranchShape::Fork { axis, middle, sides }, ..tree }
     }
 }
 

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use itertools::Itertools;
 use lakepin_blocks::ObjectId;
-use lakepin_cluster::{Members, NodeId, Profile, Size, Stage};
+use lakepin_cluster::{Capacity, LifeStage, Members, NodeId, Profile};
 
 /// A home has at least so many nodes. They bear a sudden load while the groups are still cold.
 const LEAST_WIDTH: usize = 16;
@@ -61,7 +61,7 @@ impl Spread {
         let seats: Members = (0..home.len()).filter(|_| !others.is_empty()).map(seat).collect();
         let seated = seat_nodes(members, others, &seats);
         let mut narrowed = members.iter().collect_vec();
-        others.iter().for_each(|node| narrowed[*node].1.stage = Stage::Leaving);
+        others.iter().for_each(|node| narrowed[*node].1.stage = LifeStage::Leaving);
         let home = if others.is_empty() {
             members.clone()
         } else {
@@ -91,11 +91,11 @@ impl Spread {
 
     /// The spread from before the present nodes began to join and to leave, if any do and others do not.
     pub(crate) fn established(&self) -> Option<Arc<Self>> {
-        if self.members.iter().all(|(_, profile)| profile.stage == Stage::Serving) {
+        if self.members.iter().all(|(_, profile)| profile.stage == LifeStage::Serving) {
             return None;
         }
-        let warm = self.members.iter().filter(|(_, profile)| profile.stage != Stage::Joining);
-        let serving = |(node, profile)| (node, Profile { stage: Stage::Serving, ..profile });
+        let warm = self.members.iter().filter(|(_, profile)| profile.stage != LifeStage::Joining);
+        let serving = |(node, profile)| (node, Profile { stage: LifeStage::Serving, ..profile });
         let members = Arc::new(Members::from_iter(warm.map(serving)));
         let order = in_turns_of_zones(&members, self.table);
         let width = if self.has_groups() { self.width().min(order.len()) } else { order.len() };
@@ -125,16 +125,18 @@ impl Spread {
         self.seated[seat].get(group).copied()
     }
 
-    /// The group that a `coordinator` turns to, if its queries keep so many `cores` busy.
+    /// The group that a `coordinator` turns to, if its calls keep so many `cores` busy or wait for them.
     ///
     /// It assumes that all nodes get as many queries as it does, which errs towards more groups. It
-    /// keeps to one group, so that it needs few connections.
-    pub(crate) fn group_for(&self, coordinator: NodeId, cores: f64) -> Option<usize> {
+    /// keeps to one group, so that it needs few connections. Only a load that is large for one group
+    /// reaches into the next ones, by a `draw` from 0 to 1.
+    pub(crate) fn group_for(&self, coordinator: NodeId, cores: f64, draw: f64) -> Option<usize> {
         let nodes = self.members.nodes().len();
-        let needed = cores * nodes as f64 / (BUSY_SHARE * self.home_cores);
+        let own = cores / (BUSY_SHARE * self.home_cores);
+        let groups = (own * nodes as f64).clamp(1.0, nodes.div_ceil(self.width()) as f64);
         // Multiples of the golden ratio lie evenly between 0 and 1, also those of a few nodes.
         let place = (self.members.index_of(coordinator)? as f64 * 0.618_034).fract();
-        ((place * needed.min(nodes.div_ceil(self.width()) as f64)) as usize).checked_sub(1)
+        (((place * groups + draw * own) % groups) as usize).checked_sub(1)
     }
 }
 
@@ -152,7 +154,7 @@ fn in_turns_of_zones(members: &Members, table: ObjectId) -> Vec<usize> {
 fn width(members: &Members, order: &[usize], bytes: u64) -> usize {
     let mut lacking_mib = bytes >> 20;
     let is_needed = |node: &&usize| {
-        let Size { disk_mib, memory_mib, .. } = members.profile(**node).size;
+        let Capacity { disk_mib, memory_mib, .. } = members.profile(**node).size;
         let room_mib =
             (u64::from(disk_mib) / DISKS_PER_INDEX).min(u64::from(memory_mib) * INDEX_PER_MEMORY);
         let is_needed = lacking_mib > 0;
@@ -185,7 +187,7 @@ mod tests {
     fn spread(nodes: impl Iterator<Item = u16>, bytes: u64) -> Arc<Spread> {
         let member = |number: u16| {
             let node = NodeId(([127, 0, 0, 1], number).into());
-            let size = Size { disk_mib: 10 << 10, memory_mib: 1 << 10, cores: 4 };
+            let size = Capacity { disk_mib: 10 << 10, memory_mib: 1 << 10, cores: 4 };
             (
                 node,
                 Profile { size, zone: Some((number % 3).into()), ..Profile::new(node, None, None) },
@@ -210,10 +212,19 @@ mod tests {
     fn coordinators_share_as_many_groups_as_their_load_needs_evenly() {
         let spread = spread(0..1000, GIB);
         for (busy_cores, groups) in [(1.0, 1), (15.0, 1), (64.0, 4), (1e6, 63)] {
-            let group = |node: &NodeId| spread.group_for(*node, busy_cores / 1000.0);
+            let group = |node: &NodeId| spread.group_for(*node, busy_cores / 1000.0, 0.0);
             let counts = spread.members.nodes().iter().counts_by(group);
             assert_eq!(counts.len(), groups);
             assert!(counts.values().all(|count| *count <= 1000 / groups + 3));
+        }
+    }
+
+    #[test]
+    fn any_coordinator_that_has_all_the_load_uses_as_many_groups_as_that_needs() {
+        let spread = spread(0..1000, GIB);
+        for &node in spread.members.nodes() {
+            let group = |draw| spread.group_for(node, 64.0, f64::from(draw) / 100.0);
+            assert!((4..=5).contains(&(0..100).map(group).unique().count()));
         }
     }
 

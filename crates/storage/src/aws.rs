@@ -39,7 +39,7 @@ pub struct Aws {
 }
 
 #[derive(Clone)]
-struct Role {
+struct AssumedRole {
     arn: String,
     external_id: Option<String>,
     session_name: String,
@@ -53,13 +53,14 @@ impl Aws {
             let own = settings.get(&format!("{service}.{name}"));
             own.or_else(|| settings.get(&format!("client.{name}"))).cloned()
         };
-        let role = setting("role-arn").or_else(|| setting("assume-role.arn")).map(|arn| Role {
-            arn,
-            external_id: setting("assume-role.external-id"),
-            session_name: setting("role-session-name")
-                .or_else(|| setting("assume-role.session-name"))
-                .unwrap_or_else(|| "lakepin".to_owned()),
-        });
+        let role =
+            setting("role-arn").or_else(|| setting("assume-role.arn")).map(|arn| AssumedRole {
+                arn,
+                external_id: setting("assume-role.external-id"),
+                session_name: setting("role-session-name")
+                    .or_else(|| setting("assume-role.session-name"))
+                    .unwrap_or_else(|| "lakepin".to_owned()),
+            });
         let keys = keys(settings, service)?;
         let load = load(setting("region"), setting("profile-name"), keys);
         // Loading waits only for two local files. Tokio's budget must not suspend it on this thread.
@@ -241,10 +242,10 @@ async fn load(
     (loader.region(region).load().await, named.is_some())
 }
 
-async fn sign_in(sdk: SdkConfig, role: Option<Role>) -> Result<Lease<AwsCredential>> {
+async fn sign_in(sdk: SdkConfig, role: Option<AssumedRole>) -> Result<Lease<AwsCredential>> {
     let provider = match role {
         None => sdk.credentials_provider().expect("loading sets a provider"),
-        Some(Role { arn, external_id, session_name }) => {
+        Some(AssumedRole { arn, external_id, session_name }) => {
             let mut role = AssumeRoleProvider::builder(arn).session_name(session_name);
             if let Some(id) = external_id {
                 role = role.external_id(id);

@@ -17,7 +17,7 @@ pub use name::{NotAName, TableName, fold};
 pub use retry_after::retry_after;
 pub use settings::Properties;
 pub use storage::{
-    ANY_TABLE, Allowed, Confines, Doubt, Found, Grants, Habits, Home, Loaded, Neighbours, Readers,
-    ReadingPolicy, Renew, Revision, Storage, StoredFile, TableStorages, folder_of, indexes_beside,
-    is_within, longest_store_wait, store_throttles,
+    ANY_TABLE, Allowed, Confines, Doubt, FileLook, Grants, Habits, Home, LoadedTable, Neighbours,
+    Readers, ReadingPolicy, Renew, Revision, Storage, StoredFile, TableStorages, folder_of,
+    indexes_beside, is_within, longest_store_wait, store_throttles,
 };

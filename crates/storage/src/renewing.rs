@@ -33,15 +33,15 @@ impl<T> Lease<T> {
 
 /// A value that is fetched again halfway through its life. Only a caller that finds none, or an
 /// expired one, waits for that. If a renewal fails, the old value stays.
-pub(crate) struct Renewing<T>(Arc<Shared<T>>);
+pub(crate) struct Renewing<T>(Arc<Renewal<T>>);
 
-struct Shared<T> {
-    state: Mutex<State<T>>,
+struct Renewal<T> {
+    state: Mutex<RenewalState<T>>,
     renewing: Arc<tokio::sync::Mutex<()>>,
     fetch: Box<dyn Fn() -> BoxFuture<'static, Result<Lease<T>>> + Send + Sync>,
 }
 
-struct State<T> {
+struct RenewalState<T> {
     value: Result<Arc<T>>,
     renew_at: Instant,
     expires_at: Option<Instant>,
@@ -49,7 +49,7 @@ struct State<T> {
     failing_since: Option<Instant>,
 }
 
-impl<T> State<T> {
+impl<T> RenewalState<T> {
     fn of(lease: Lease<T>) -> Self {
         let life =
             lease.expires_at.map(|end| end.duration_since(SystemTime::now()).unwrap_or_default());
@@ -91,9 +91,9 @@ impl<T: Send + Sync + 'static> Renewing<T> {
         F: Future<Output = Result<Lease<T>>> + Send + 'static,
     {
         // It may have waited long for its first use.
-        let mut state = first.map_or_else(State::empty, State::of);
+        let mut state = first.map_or_else(RenewalState::empty, RenewalState::of);
         state.renew_at = state.expires_at.map_or(state.renew_at, |end| end.min(state.renew_at));
-        Self(Arc::new(Shared {
+        Self(Arc::new(Renewal {
             state: Mutex::new(state),
             renewing: Arc::default(),
             fetch: Box::new(move || fetch().boxed()),
@@ -118,7 +118,7 @@ impl<T: Send + Sync + 'static> Renewing<T> {
     }
 }
 
-impl<T> Shared<T> {
+impl<T> Renewal<T> {
     async fn renew_if_due(self: Arc<Self>) {
         if Instant::now() < self.state.lock().renew_at {
             return;
@@ -127,7 +127,7 @@ impl<T> Shared<T> {
         let mut state = self.state.lock();
         state.put_off();
         match fetched {
-            Ok(lease) => *state = State::of(lease),
+            Ok(lease) => *state = RenewalState::of(lease),
             Err(error) if state.value.is_ok() => tracing::warn!(%error, "cannot renew credentials"),
             Err(error) => state.value = Err(error),
         }

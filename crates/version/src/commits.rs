@@ -4,7 +4,7 @@ use iceberg::spec::SnapshotRetention;
 use iceberg::{TableRequirement, TableUpdate};
 use lakepin_lake::{Catalog, Properties, Table};
 
-use crate::metadata::mark::Mark;
+use crate::metadata::mark::TagMark;
 use crate::metadata::tags::{KeptTag, OwnTag, kept, tags};
 use crate::rules::properties;
 
@@ -36,7 +36,7 @@ pub(crate) fn upgrades(table: &Table) -> Vec<(TableRequirement, TableUpdate)> {
         table.refs[&tag.name].retention == SnapshotRetention::Tag { max_ref_age_ms: None }
     };
     let upgrade = |tag: KeptTag| {
-        (unmoved(table, &tag.name), endless_tag(&tag.name, tag.snapshot_id, Mark::PLAIN))
+        (unmoved(table, &tag.name), endless_tag(&tag.name, tag.snapshot_id, TagMark::PLAIN))
     };
     if !properties::are_before_format_4(table) {
         return Vec::new();
@@ -44,7 +44,7 @@ pub(crate) fn upgrades(table: &Table) -> Vec<(TableRequirement, TableUpdate)> {
     kept(table).into_iter().filter(is_ageless).map(upgrade).collect()
 }
 
-pub(crate) fn endless_tag(name: &str, snapshot_id: i64, mark: Mark) -> TableUpdate {
+pub(crate) fn endless_tag(name: &str, snapshot_id: i64, mark: TagMark) -> TableUpdate {
     TableUpdate::SetSnapshotRef { ref_name: name.to_owned(), reference: mark.on(snapshot_id) }
 }
 

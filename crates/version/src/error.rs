@@ -47,13 +47,11 @@ pub struct Unindexed {
     pub table: TableName,
     /// The table that has the index which this one names, if any.
     pub original: Option<TableName>,
-    /// Whether there is an index that it could be bound to.
-    pub is_known: bool,
 }
 
 impl From<TableName> for Unindexed {
     fn from(table: TableName) -> Self {
-        Self { table, original: None, is_known: false }
+        Self { table, original: None }
     }
 }
 
@@ -61,11 +59,12 @@ impl From<TableName> for Unindexed {
 impl fmt::Display for Unindexed {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let table = &self.table;
-        write!(f, "table {table} has no index: declare one with `lakepin index create`")?;
-        if self.is_known || self.original.is_some() {
-            write!(f, ". If it should have the one that it had, run `lakepin index bind {table}`")?;
-        }
-        Ok(())
+        // A table that has lost its stamp and its registry looks like one that never had an index.
+        write!(
+            f,
+            "table {table} has no index: declare one with `lakepin index create`. If it should have one \
+             that it had before, run `lakepin index bind {table}`"
+        )
     }
 }
 

@@ -33,13 +33,13 @@ pub use index::Index;
 pub use index::find::{Standing, indexed_tables};
 pub use index::follower::Follower;
 pub use index::protection::Protection;
-pub use index::resolution::{Resolution, Wanted};
+pub use index::resolution::{Resolution, WantedSnapshot};
 pub use index::resolve::resolve;
 pub use index::tagged::Lacking;
 pub use metadata::tags::{KeptTag, OwnTag, kept, may_tag, tags};
 pub use planner::collect::{Collected, Collector, Unpublished};
 pub use planner::publish::{Publication, Publisher};
-pub use rules::lookup::{Right, Traces, Verdict, look_up};
+pub use rules::lookup::{IndexLookup, Right, Traces, look_up};
 pub use storage::progress::Progress;
 pub use storage::registries::registries_of;
 pub use storage::registry_file::RegistryFile;
@@ -57,7 +57,7 @@ pub use stored::log::versions::Versions;
 pub use stored::notes::{Notes, Takeover};
 pub use stored::registry::{Binding, Life, Registration, Registry};
 pub use stored::root::{
-    Coming, LedgerRun, Root, RunEntry, SegmentEntry, SnapshotInfo, Strays, Vectors, as_json,
+    Coming, LedgerRun, Root, RunEntry, SegmentEntry, SegmentVectors, SnapshotInfo, Strays, as_json,
 };
 pub use stored::state::{IndexState, IndexerError};
 pub use stored::supplement::Supplement;

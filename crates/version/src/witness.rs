@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use iceberg::TableUpdate;
 use lakepin_blocks::ObjectId;
-use lakepin_lake::{Catalog, Error as LakeError, Found, Table};
+use lakepin_lake::{Catalog, Error as LakeError, FileLook, Table};
 use tokio::time::{Instant, sleep};
 
 use crate::error::{Error, Result};
@@ -81,7 +81,7 @@ async fn ask(store: &IndexStore, proof: ObjectId) -> Result<Option<bool>> {
         let until = Instant::now() + PATIENCE;
         while Instant::now() < until {
             sleep(POLL).await;
-            if let Found::Changed(bytes, _) = storage.get_if_changed(&answer, None).await? {
+            if let FileLook::Changed(bytes, _) = storage.get_if_changed(&answer, None).await? {
                 storage.delete(&answer).await?;
                 return Ok(Some(bytes == YES));
             }

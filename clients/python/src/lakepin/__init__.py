@@ -21,8 +21,8 @@ from .errors import (
     Unauthorized,
     Unreachable,
 )
-from .examples import example
 from .export import Export
+from .keys import example
 from .mined import Mined, Window
 from .query import Query
 from .result import Result

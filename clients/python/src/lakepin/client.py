@@ -9,7 +9,7 @@ from urllib.parse import quote
 
 import pyarrow as pa
 
-from . import export, mined, snapshots
+from . import export, groups, mined, snapshots
 from .batch import Batch, Sender
 from .bearer import Token
 from .errors import (
@@ -104,6 +104,13 @@ class Table:
     def search(self, **query: Unpack[Query]) -> Result:
         """The best `limit` hits. `Query` describes the arguments."""
         return self._page(query, None)[0]
+
+    def aggregate(self, **query: Unpack[Query]) -> Result:
+        """The result of `group_by` and `aggregates`, with a row for each group in place of hits."""
+        if not (query.get("group_by") or query.get("aggregates")):
+            raise BadRequest("give `group_by`, `aggregates` or both")
+        no_hits: Query = {**query, "limit": 0}
+        return groups.as_rows(self.search(**no_hits), query)
 
     def pages(self, **query: Unpack[Query]) -> Iterator[Result]:
         """The whole ranking from one snapshot, `limit` hits a page.

@@ -8,6 +8,7 @@ from datetime import UTC, datetime
 from typing import Any, Literal, Protocol, TypedDict, cast
 
 from .errors import BadRequest
+from .keys import Frame, examples_in, is_frame, plain
 from .pictures import Picture, in_base64
 from .snapshots import SnapshotLike, id_of, side_choice
 
@@ -27,12 +28,12 @@ class Query(TypedDict, total=False):
     """Ranks by distance to this text, which the column's encoder turns into a vector."""
     image: Picture | None
     """The same for a picture: its file's path or bytes, or a Pillow image."""
-    like: str | Sequence[str] | None
+    like: str | Sequence[str] | Frame | None
     """Ranks by distance to the one row that a filter picks, or to the mean of several such rows.
-    `lakepin.example` writes the filter for a hit."""
+    A table of keys or of hits stands for a filter for each of its rows."""
     combine: Literal["mean", "nearest"] | None
     """With `nearest`, a row's score is its least distance from any of the `like` rows."""
-    unlike: str | Sequence[str] | None
+    unlike: str | Sequence[str] | Frame | None
     """Counter-examples, picked in the same way."""
     max_distance: float | None
     """Only rows whose score is at most this match."""
@@ -131,6 +132,8 @@ def request_for(query: Query) -> dict[str, Any]:
             value = {table: side_choice(it) for table, it in cast(Any, value).items()}
         if name == "vector":
             value = _one_vector(value)
+        if name in ("like", "unlike") and is_frame(value):
+            value = examples_in(cast(Frame, value))
         if name == "image":
             value = in_base64(value)
         if name in _PARTS:
@@ -188,14 +191,6 @@ def encode(request: Any) -> str:
         return json.dumps(request, separators=(",", ":"), allow_nan=False, default=plain)
     except ValueError as cause:
         raise BadRequest("vector: its values, `max_distance` and weights must be finite") from cause
-
-
-def plain(value: Any) -> Any:
-    """Arrays and their scalars, as Python's own types."""
-    for method in ("tolist", "to_pylist", "to_list", "as_py"):
-        if hasattr(value, method):
-            return getattr(value, method)()
-    raise TypeError(f"cannot send a {type(value).__name__}")
 
 
 def _one_vector(vector: Any) -> Any:

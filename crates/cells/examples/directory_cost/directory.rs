@@ -5,9 +5,10 @@ use std::ops::Range;
 use bytes::Bytes;
 use itertools::Itertools;
 use lakepin_blocks::{ObjectId, ObjectRef};
-use lakepin_cells::{Source, Trainer, Tree, write_shards};
+use lakepin_cells::{IncomingEntries, Trainer, Tree, write_shards};
 use lakepin_sandbox::world;
-use lakepin_segment::vector::Metric;
+use lakepin_segment::vector::kernels::dot;
+use lakepin_segment::vector::{CellOutline, Metric, Stretch, VectorPart};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
@@ -69,13 +70,25 @@ fn train(outlines: &[Outline], rows: u64, stripes: u32) -> Tree {
     for Outline { part, residuals, .. } in outlines {
         let wanted = trainer.wanted_residuals(outlines.len()).min(residuals.len());
         trainer.add_with(part, residuals[..wanted].to_vec(), share);
+        for (cell, residual) in (0..).zip(residuals) {
+            trainer.add_outline(with_one_stretch(part, cell, residual));
+        }
     }
     trainer.finish(rows, stripes).expect("rows have vectors")
 }
 
-fn source(tree: &Tree, outline: &Outline) -> Source {
+/// A `cell` whose only stretch has the direction of a `residual`.
+fn with_one_stretch(part: &VectorPart, cell: u32, residual: &[f32]) -> CellOutline {
+    let (radius, length) = (part.radii(cell)[0], dot(residual, residual).sqrt() as f32);
+    let residual = residual.iter().map(|value| value * radius / length).collect();
+    let stretches = vec![Stretch { along: 0.0, residual, radius }];
+    CellOutline { centroid: part.rotated_centroid(cell), radius, stretches, host: None }
+}
+
+/// Its lists of marks are empty, but a search lists its cells as it does where there are marks.
+fn source(tree: &Tree, outline: &Outline) -> IncomingEntries {
     let schema = world::schema();
-    let mut source = Source::of_part(tree, outline.id, &outline.part);
+    let mut source = IncomingEntries::of_part(tree, outline.id, &outline.part);
     for (mark, rows) in outline.marks() {
         let own = outline.cells_with(mark).iter().collect_vec();
         match mark {
@@ -88,5 +101,6 @@ fn source(tree: &Tree, outline: &Outline) -> Source {
     for name in FILTERS {
         source.end_labels(field(&schema, name), name != "outcome");
     }
+    source.add_marks(Vec::new());
     source
 }

@@ -16,9 +16,9 @@ use clap::{Parser, ValueEnum};
 use itertools::Itertools;
 use lakepin_blocks::{ObjectId, Reads, UnboundedCache, from_bytes, to_bytes};
 use lakepin_cells::{CellSearch, Member, Shard, Stripe, Tree};
-use lakepin_nearest::{Inquiry, Size};
-use lakepin_sandbox::mix::{Condition, Kind, LIMIT, MixArgs, Query};
-use lakepin_sandbox::world::{self, Vectors, World};
+use lakepin_nearest::{Inquiry, SearchedSize};
+use lakepin_sandbox::mix::{FilterClause, LIMIT, MixArgs, MixQuery, QueryKind};
+use lakepin_sandbox::world::{self, VectorModel, World};
 use lakepin_segment::TextColumn;
 use lakepin_segment::filter::Predicate;
 use lakepin_segment::text::{Analyzer, TextQuery};
@@ -51,7 +51,7 @@ struct Options {
     #[arg(long, default_value_t = 256)]
     dimensions: usize,
     #[arg(long, default_value = "gaussian")]
-    vectors: Vectors,
+    vectors: VectorModel,
     #[arg(long, default_value_t = 2_000_000)]
     segment_rows: u64,
     /// Takes the stripes for some of those of a table that is so many times as large, and multiplies their costs
@@ -73,7 +73,7 @@ struct Options {
     rebuild: bool,
     /// Only these kinds of query
     #[arg(long, value_delimiter = ',')]
-    kinds: Vec<Kind>,
+    kinds: Vec<QueryKind>,
     /// Runs the first or the second half of the queries, so that one can be kept for checking
     #[arg(long)]
     half: Option<u64>,
@@ -114,9 +114,10 @@ impl Options {
     }
 
     /// Queries of all kinds of the mix that have a vector, in turns.
-    fn queries(&self, world: &World) -> Vec<(Kind, Query)> {
+    fn queries(&self, world: &World) -> Vec<(QueryKind, MixQuery)> {
         let mix = MixArgs { kinds: Vec::new(), query_seed: 0 };
-        let kinds = Kind::value_variants().iter().filter(|kind| mix.share(world, **kind) > 0.0);
+        let kinds =
+            QueryKind::value_variants().iter().filter(|kind| mix.share(world, **kind) > 0.0);
         let rows = self.rows * u64::from(self.times) * if self.unseen { 100 } else { 1 };
         let all = (0..self.queries).cartesian_product(kinds).map(|(number, kind)| {
             let mix = MixArgs { kinds: vec![*kind], query_seed: 1 + *kind as u64 };
@@ -125,7 +126,7 @@ impl Options {
         all.filter(|(_, query)| query.vector.is_some()).collect()
     }
 
-    fn outlines(&self, world: &World, queries: &[(Kind, Query)]) -> Vec<Outline> {
+    fn outlines(&self, world: &World, queries: &[(QueryKind, MixQuery)]) -> Vec<Outline> {
         let words = queries.iter().flat_map(|it| truth::words_of(&it.1)).unique().collect_vec();
         let outline = |segment: usize| {
             let path = self.folder.join(format!("segment-{segment}"));
@@ -136,7 +137,11 @@ impl Options {
     }
 
     /// The directory, and the cells of each query's true hits.
-    fn prepare(&self, world: &World, queries: &[(Kind, Query)]) -> (Built, Vec<Vec<CellId>>) {
+    fn prepare(
+        &self,
+        world: &World,
+        queries: &[(QueryKind, MixQuery)],
+    ) -> (Built, Vec<Vec<CellId>>) {
         std::fs::create_dir_all(&self.folder).expect("the folder can be made");
         let (start, outlines) = (Instant::now(), LazyCell::new(|| self.outlines(world, queries)));
         let tell = |what| eprintln!("{what} after {:.0?}", start.elapsed());
@@ -159,25 +164,25 @@ impl Options {
     }
 
     /// Which segments the runs leave to a `query`, unless asking those costs less than the directory.
-    fn asked(&self, query: &Query, segments: usize) -> Option<Vec<bool>> {
-        let may_pass = |segment: u64, condition: &Condition| match condition {
-            Condition::Captured(first, last) => {
+    fn asked(&self, query: &MixQuery, segments: usize) -> Option<Vec<bool>> {
+        let may_pass = |segment: u64, condition: &FilterClause| match condition {
+            FilterClause::Captured(first, last) => {
                 let frames = self.frames_of(segment);
                 world::captured_at_micros(frames.start) <= *last
                     && *first < world::captured_at_micros(frames.end)
             }
-            Condition::Equals("episode_id", _) => false,
-            Condition::Is("model", model) => model != "v0",
+            FilterClause::Equals("episode_id", _) => false,
+            FilterClause::Is("model", model) => model != "v0",
             _ => true,
         };
         let is_asked = |segment| query.filter.iter().all(|it| may_pass(segment, it));
         let asked = (0..segments as u64).map(is_asked).collect_vec();
         let segments = asked.iter().filter(|it| **it).count() as u32;
         let rows = u64::from(segments) * self.segment_rows;
-        Size { segments, rows }.favours_directory(self.rows).then_some(asked)
+        SearchedSize { segments, rows }.favours_directory(self.rows).then_some(asked)
     }
 
-    fn search(&self, query: &Query) -> CellSearch {
+    fn search(&self, query: &MixQuery) -> CellSearch {
         let (schema, body) = (world::schema(), query.request());
         let others = ["episode_id", "captured_at"];
         let filters = FILTERS.iter().chain(&others).map(|it| field(&schema, it)).collect_vec();

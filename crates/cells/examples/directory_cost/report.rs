@@ -3,16 +3,16 @@
 use std::time::Instant;
 
 use itertools::Itertools;
-use lakepin_cells::{Meter, Stage};
-use lakepin_nearest::Listing;
-use lakepin_sandbox::mix::{Kind, MixArgs};
+use lakepin_cells::{WorkKind, WorkMeter};
+use lakepin_nearest::CellListing;
+use lakepin_sandbox::mix::{MixArgs, QueryKind};
 use lakepin_sandbox::world::World;
 use lakepin_segment::vector::CellId;
 use rustix::time::{ClockId, clock_gettime};
 
 /// What a line of 64 bytes takes at best, if it is streamed and if it is scattered and prefetched.
 const LINE_MS: (f64, f64) = (1.7e-6, 6.5e-6);
-const STAGES: usize = Stage::ALL.len();
+const STAGES: usize = WorkKind::ALL.len();
 
 /// The time of each stage of one query, and the lines that it had to read.
 pub struct Laps {
@@ -55,8 +55,8 @@ impl Laps {
     }
 }
 
-impl Meter for Laps {
-    fn lap(&mut self, stage: Stage, memory: &dyn Fn() -> (usize, usize)) {
+impl WorkMeter for Laps {
+    fn lap(&mut self, stage: WorkKind, memory: &dyn Fn() -> (usize, usize)) {
         self.ms[stage as usize] += self.last.elapsed().as_secs_f64() * 1e3;
         let (streamed_bytes, scattered_lines) = memory();
         self.streamed[stage as usize] += streamed_bytes as f64 / 64.0;
@@ -80,13 +80,13 @@ impl Outcome {
     /// so many `times` their stripes.
     pub fn of(
         laps: Laps,
-        listings: &[Listing],
+        listings: &[CellListing],
         cells: usize,
         truth: &[CellId],
         times: usize,
     ) -> Self {
         let (laps, truth) = (laps.stop(times as f64), &truth[..truth.len().div_ceil(times)]);
-        let last = |it: &Listing| it.cells.iter().map(|cell| cell.key).fold(f32::MIN, f32::max);
+        let last = |it: &CellListing| it.cells.iter().map(|cell| cell.key).fold(f32::MIN, f32::max);
         let end = listings.iter().filter(|it| !it.is_complete).map(last).fold(f32::MAX, f32::min);
         let all = listings.iter().flat_map(|it| &it.cells).filter(|cell| cell.key <= end);
         let list = all.sorted_by(|a, b| a.key.total_cmp(&b.key)).collect_vec();
@@ -116,7 +116,7 @@ fn column(name: &str, digits: usize, of: impl Fn(&Outcome) -> f64 + 'static) -> 
 
 /// Prints the means of each kind and of the mix. A query that asks the segments instead has no outcome:
 /// it counts for no kind, and costs the mix nothing.
-pub fn print(world: &World, outcomes: &[(Kind, Option<Outcome>)]) {
+pub fn print(world: &World, outcomes: &[(QueryKind, Option<Outcome>)]) {
     let lists = [
         column("CPU ms", 2, |it| it.laps.cpu_ms),
         column("limit", 2, |it| (0..STAGES).map(|stage| it.laps.limit(stage)).sum()),
@@ -130,7 +130,7 @@ pub fn print(world: &World, outcomes: &[(Kind, Option<Outcome>)]) {
         column("in list", 3, |it| it.recall(it.listed)),
     ];
     table(world, outcomes, &lists, 7);
-    let stages = Stage::ALL.into_iter().enumerate().flat_map(|(index, stage)| {
+    let stages = WorkKind::ALL.into_iter().enumerate().flat_map(|(index, stage)| {
         let limit = column("limit", 2, move |it| it.laps.limit(index));
         [column(&format!("{stage:?}"), 2, move |it| it.laps.ms[index]), limit]
     });
@@ -138,7 +138,12 @@ pub fn print(world: &World, outcomes: &[(Kind, Option<Outcome>)]) {
 }
 
 /// The first `costs` columns are summed for the mix, and the others averaged.
-fn table(world: &World, outcomes: &[(Kind, Option<Outcome>)], columns: &[Column], costs: usize) {
+fn table(
+    world: &World,
+    outcomes: &[(QueryKind, Option<Outcome>)],
+    columns: &[Column],
+    costs: usize,
+) {
     let line = |name: &str, fields: Vec<String>| {
         let width = |column: &Column| column.0.len().max(7) + 1;
         let fields =

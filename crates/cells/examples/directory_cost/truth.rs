@@ -3,12 +3,12 @@
 use std::ops::Range;
 
 use itertools::Itertools;
-use lakepin_sandbox::mix::{Condition, LIMIT, Query};
+use lakepin_sandbox::mix::{FilterClause, LIMIT, MixQuery};
 use lakepin_sandbox::world::{self, Episode, World};
 use lakepin_segment::RowSet;
 use lakepin_segment::filter::Key;
 use lakepin_segment::vector::CellId;
-use lakepin_segment::vector::kernels::{Rows, byte_products, dot, quantise};
+use lakepin_segment::vector::kernels::{FlatRows, byte_products, dot, quantise};
 use parking_lot::Mutex;
 use rayon::prelude::*;
 
@@ -20,30 +20,30 @@ const MOST_CELLS: (usize, usize) = (16_000, 128_000);
 const BLOCK_CELLS: u32 = 512;
 
 /// The mix's vector queries require single words.
-pub fn words_of(query: &Query) -> impl Iterator<Item = &'static str> {
+pub fn words_of(query: &MixQuery) -> impl Iterator<Item = &'static str> {
     query.text.iter().flat_map(|words| words.required.iter().flatten()).copied()
 }
 
-pub fn vector_of(query: &Query) -> &[f32] {
+pub fn vector_of(query: &MixQuery) -> &[f32] {
     &query.vector.as_ref().expect("a vector query").values
 }
 
-fn passes(condition: &Condition, episode: &Episode, frame: u64) -> bool {
+fn passes(condition: &FilterClause, episode: &Episode, frame: u64) -> bool {
     match condition {
-        Condition::Reviewed => episode.is_reviewed(frame, 0),
-        Condition::Captured(first, last) => {
+        FilterClause::Reviewed => episode.is_reviewed(frame, 0),
+        FilterClause::Captured(first, last) => {
             (*first..=*last).contains(&world::captured_at_micros(frame))
         }
-        Condition::Differs(_, number) => episode.number != *number,
-        Condition::Equals("episode_id", number) => episode.number == *number,
+        FilterClause::Differs(_, number) => episode.number != *number,
+        FilterClause::Equals("episode_id", number) => episode.number == *number,
         // These hold for whole episodes, so the cells' sets have decided them.
-        Condition::Is(..) | Condition::Equals(..) => true,
+        FilterClause::Is(..) | FilterClause::Equals(..) => true,
     }
 }
 
 /// One query's search for the cells that may hold a hit.
 struct Seeker<'a> {
-    query: &'a Query,
+    query: &'a MixQuery,
     marks: Vec<Mark>,
     rotated: Vec<f32>,
     bytes: Vec<i8>,
@@ -57,13 +57,15 @@ struct Seeker<'a> {
 }
 
 impl<'a> Seeker<'a> {
-    fn new(query: &'a Query, outlines: &[Outline], deviations: f32) -> Self {
+    fn new(query: &'a MixQuery, outlines: &[Outline], deviations: f32) -> Self {
         let schema = world::schema();
-        let label = |condition: &Condition| {
+        let label = |condition: &FilterClause| {
             let (name, key) = match condition {
-                Condition::Reviewed => ("reviewed", Key::Number(1)),
-                Condition::Is(name, value) => (*name, Key::Bytes(value.as_bytes().into())),
-                Condition::Equals("robot_id", value) => ("robot_id", Key::Number((*value).into())),
+                FilterClause::Reviewed => ("reviewed", Key::Number(1)),
+                FilterClause::Is(name, value) => (*name, Key::Bytes(value.as_bytes().into())),
+                FilterClause::Equals("robot_id", value) => {
+                    ("robot_id", Key::Number((*value).into()))
+                }
                 _ => return None,
             };
             Some(Mark::Label(field(&schema, name), key))
@@ -93,7 +95,7 @@ impl<'a> Seeker<'a> {
             world::captured_at_micros(stretch.map_or(0, |it| it.frames.start))
         };
         let (start, end) = (time(outline.stretches.first()), time(outline.stretches.last()));
-        let is_out = |it: &_| matches!(it, Condition::Captured(a, b) if *b < start || end < *a);
+        let is_out = |it: &_| matches!(it, FilterClause::Captured(a, b) if *b < start || end < *a);
         let all = if self.query.filter.iter().any(is_out) { 0 } else { outline.part.cells() };
         self.marks
             .iter()
@@ -141,7 +143,7 @@ impl<'a> Seeker<'a> {
 fn compare(seekers: &[Seeker], segment: u32, outline: &Outline) {
     let (part, cells) = (&outline.part, outline.part.cells() as u32);
     let bytes = (0..cells).map(|cell| part.centroid(cell).0).collect_vec().concat();
-    let centroids = Rows { bytes: bytemuck::cast_slice(&bytes), stride: part.centre().len() };
+    let centroids = FlatRows { bytes: bytemuck::cast_slice(&bytes), stride: part.centre().len() };
     let unit = dot(&seekers[0].rotated, &seekers[0].rotated).sqrt() as f32;
     let shapes = (0..cells).map(|it| (part.centroid(it).1, part.radii(it)[0] / unit));
     let (shapes, mut products) = (shapes.collect_vec(), vec![0; BLOCK_CELLS as usize]);
@@ -172,7 +174,7 @@ fn compare(seekers: &[Seeker], segment: u32, outline: &Outline) {
 pub fn hits(
     world: &World,
     outlines: &[Outline],
-    queries: &[&Query],
+    queries: &[&MixQuery],
     deviations: f32,
 ) -> Vec<Vec<CellId>> {
     let seekers: Vec<_> =

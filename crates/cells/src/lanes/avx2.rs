@@ -3,13 +3,13 @@
 use std::arch::x86_64::*;
 
 use bytemuck::cast;
-use lakepin_segment::vector::kernels::Rows;
+use lakepin_segment::vector::kernels::FlatRows;
 
 use super::{LANES, Sixteen};
 
 /// For each four values of a query, their sum under each of the 16 patterns of bits. There are tables only if the
 /// processor has AVX2.
-pub struct Tables(Vec<OfWord>);
+pub struct Avx2Tables(Vec<OfWord>);
 
 /// The tables of 64 values.
 struct OfWord {
@@ -18,7 +18,7 @@ struct OfWord {
     lift: i16,
 }
 
-impl Tables {
+impl Avx2Tables {
     /// No value of `query` is beyond ±63.
     pub fn of(query: &[i8]) -> Option<Self> {
         is_x86_feature_detected!("avx2").then(|| {
@@ -29,7 +29,7 @@ impl Tables {
 
     /// For each of `picks`, the sum of the values whose bits are set among its first so many `signs`.
     #[inline(always)]
-    pub fn masked_sums(&self, signs: usize, codes: Rows, picks: &Sixteen) -> [i32; LANES] {
+    pub fn masked_sums(&self, signs: usize, codes: FlatRows, picks: &Sixteen) -> [i32; LANES] {
         // SAFETY: see the type.
         unsafe { masked_sums(&self.0[..signs / 64], codes, picks) }
     }
@@ -68,7 +68,7 @@ impl OfWord {
 }
 
 #[target_feature(enable = "avx2")]
-fn masked_sums(words: &[OfWord], codes: Rows, picks: &Sixteen) -> [i32; LANES] {
+fn masked_sums(words: &[OfWord], codes: FlatRows, picks: &Sixteen) -> [i32; LANES] {
     assert!(codes.get(picks.iter().copied().fold(0, u32::max)).len() >= 8 * words.len() + 8);
     let mut totals = [_mm256_setzero_si256(); 2];
     for (step, pair) in words.chunks(2).enumerate() {
@@ -128,10 +128,11 @@ mod tests {
             let (stride, least) = (signs / 8 + rng.usize(8..=16), rng.choice([0, 255]).unwrap());
             let bytes = Vec::from_iter((0..20 * stride).map(|_| rng.u8(least..)));
             let (codes, picks) =
-                (Rows { bytes: &bytes, stride }, [(); LANES].map(|()| rng.u32(..20)));
+                (FlatRows { bytes: &bytes, stride }, [(); LANES].map(|()| rng.u32(..20)));
             let mut expected = [0; LANES];
             kernels::masked_sums(&query[..signs], codes, &picks, &mut expected);
-            let sums = Tables::of(&query).map(|tables| tables.masked_sums(signs, codes, &picks));
+            let sums =
+                Avx2Tables::of(&query).map(|tables| tables.masked_sums(signs, codes, &picks));
             assert_eq!(sums, is_x86_feature_detected!("avx2").then_some(expected));
         }
     }

@@ -3,21 +3,21 @@
 use std::arch::x86_64::*;
 
 use bytemuck::{Pod, cast};
-use lakepin_segment::vector::kernels::Rows;
+use lakepin_segment::vector::kernels::FlatRows;
 
-use super::{LANES, Lanes, Read, Sixteen, fetch};
+use super::{LANES, LaneScores, Lanes, Sixteen, fetch};
 use crate::codes::Layer;
-use crate::probe::{Pass, Probe, running_sums};
+use crate::lanes::probe::{CodeProbe, Pass, running_sums};
 
 /// For each four values of a query, their sum under each of the 16 patterns of bits.
-pub struct Tables {
+pub struct Avx512Tables {
     /// By 32-bit word of a code: the tables of its bytes' low halves, and of their high halves.
     words: Vec<[__m512i; 2]>,
     /// What was added to them so that none is negative, as running sums by pair of words.
     lifts: Vec<i32>,
 }
 
-impl Tables {
+impl Avx512Tables {
     /// No value of `query` is beyond ±63.
     #[target_feature(enable = "avx512bw,avx512vbmi")]
     fn of(query: &[i8]) -> Self {
@@ -41,13 +41,13 @@ impl Tables {
 /// makes the instructions in this file safe.
 #[derive(Clone, Copy)]
 pub struct Wide<'a> {
-    probe: &'a Probe,
+    probe: &'a CodeProbe,
     /// For each of its passes.
-    tables: &'a [Tables],
+    tables: &'a [Avx512Tables],
 }
 
 impl<'a> Wide<'a> {
-    pub fn of(probe: &'a Probe) -> Option<Self> {
+    pub fn of(probe: &'a CodeProbe) -> Option<Self> {
         let tables = probe.tables.get_or_init(|| {
             let is_able = is_x86_feature_detected!("avx512bw")
                 && is_x86_feature_detected!("avx512vl")
@@ -57,8 +57,9 @@ impl<'a> Wide<'a> {
                 && is_x86_feature_detected!("bmi2")
                 && is_x86_feature_detected!("popcnt");
             // SAFETY: the processor has the features that the function is compiled for.
-            is_able
-                .then(|| probe.passes.iter().map(|it| unsafe { Tables::of(&it.bytes) }).collect())
+            is_able.then(|| {
+                probe.passes.iter().map(|it| unsafe { Avx512Tables::of(&it.bytes) }).collect()
+            })
         });
         Some(Self { probe, tables: tables.as_deref()? })
     }
@@ -78,7 +79,7 @@ impl<'a> Wide<'a> {
 
 impl Lanes for Wide<'_> {
     #[inline(always)]
-    fn read(self, codes: Layer, picks: &[Sixteen], later: &[Sixteen], reads: &mut [Read]) {
+    fn read(self, codes: Layer, picks: &[Sixteen], later: &[Sixteen], reads: &mut [LaneScores]) {
         // SAFETY: see the type.
         unsafe { read(self, codes, picks, later, reads) }
     }
@@ -124,7 +125,13 @@ impl Lanes for Wide<'_> {
 
 #[inline(never)]
 #[target_feature(enable = "avx512bw,avx512vbmi,avx512vnni")]
-fn read(wide: Wide, layer: Layer, picks: &[Sixteen], mut later: &[Sixteen], reads: &mut [Read]) {
+fn read(
+    wide: Wide,
+    layer: Layer,
+    picks: &[Sixteen],
+    mut later: &[Sixteen],
+    reads: &mut [LaneScores],
+) {
     let greatest = picks.as_flattened().iter().copied().fold(0, u32::max);
     let (codes, words) = (layer.rows, layer.signs / 64 * 2);
     assert!(words >= 2 && codes.get(greatest).len() >= 4 * words + 8);
@@ -132,11 +139,13 @@ fn read(wide: Wide, layer: Layer, picks: &[Sixteen], mut later: &[Sixteen], read
     for (pass, tables) in wide.probe.passes.iter().zip(wide.tables) {
         let (words, lift) = (&tables.words[..words], tables.lifts[words / 2]);
         let (with_stride, work) =
-            (|stride| Rows { stride, ..codes }, (picks, std::mem::take(&mut later)));
+            (|stride| FlatRows { stride, ..codes }, (picks, std::mem::take(&mut later)));
         // SAFETY: the assertion showed that every picked code is there, and has these words and two more.
         unsafe {
             // The commonest shapes are much faster where the compiler knows them.
             match (words.len(), codes.stride) {
+                (2, 16) => add_pass(pass, (&words[..2], lift), with_stride(16), work, reads),
+                (2, 24) => add_pass(pass, (&words[..2], lift), with_stride(24), work, reads),
                 (8, 40) => add_pass(pass, (&words[..8], lift), with_stride(40), work, reads),
                 (8, 48) => add_pass(pass, (&words[..8], lift), with_stride(48), work, reads),
                 _ => add_pass(pass, (words, lift), codes, work, reads),
@@ -152,9 +161,9 @@ fn read(wide: Wide, layer: Layer, picks: &[Sixteen], mut later: &[Sixteen], read
 unsafe fn add_pass(
     pass: &Pass,
     (tables, lift): (&[[__m512i; 2]], i32),
-    codes: Rows,
+    codes: FlatRows,
     (picks, later): (&[Sixteen], &[Sixteen]),
-    reads: &mut [Read],
+    reads: &mut [LaneScores],
 ) {
     let (quads, pair) = tables.as_chunks::<4>();
     for (index, (picks, read)) in picks.iter().zip(reads).enumerate() {
@@ -191,7 +200,7 @@ unsafe fn add_pass(
 /// Each is there, and has 16 bytes from there on.
 #[inline]
 #[target_feature(enable = "avx512bw")]
-unsafe fn transposed(codes: Rows, picks: &Sixteen, offset: usize) -> [__m512i; 4] {
+unsafe fn transposed(codes: FlatRows, picks: &Sixteen, offset: usize) -> [__m512i; 4] {
     let start = |lane: usize| picks[lane] as usize * codes.stride + offset;
     // SAFETY: the caller's promise.
     let words = |lane| unsafe { _mm_loadu_si128(codes.bytes.as_ptr().add(start(lane)).cast()) };

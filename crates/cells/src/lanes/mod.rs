@@ -7,15 +7,15 @@
 pub mod avx2;
 #[cfg(target_arch = "x86_64")]
 pub mod avx512;
+pub mod probe;
 
 use bytemuck::Pod;
-use lakepin_segment::vector::kernels::{Rows, masked_sums};
+use lakepin_segment::vector::kernels::{FlatRows, masked_sums};
 use lakepin_segment::vectorised;
 
+pub use crate::codes::{Ends, LANES};
 use crate::codes::{Layer, end_of};
-use crate::probe::{Pass, Probe, ones};
-
-pub const LANES: usize = 16;
+use crate::lanes::probe::{CodeProbe, Pass, ones};
 
 /// The numbers of some codes.
 pub type Sixteen = [u32; LANES];
@@ -23,19 +23,16 @@ pub type Sixteen = [u32; LANES];
 /// What a probe makes of 16 codes.
 #[derive(Clone, Copy, Default)]
 #[repr(align(64))]
-pub struct Read {
+pub struct LaneScores {
     /// Each one's signs, weighted as a score needs them and added up.
     pub sums: [f32; LANES],
     pub ends: Ends,
 }
 
-/// The last four words of 16 codes, word by word.
-pub type Ends = [[u32; LANES]; 4];
-
 /// A probe on one kind of processor.
 pub trait Lanes: Copy {
     /// Reads the `picks` of some `codes`, wherever they lie, and asks the memory for as many `later` ones.
-    fn read(self, codes: Layer, picks: &[Sixteen], later: &[Sixteen], reads: &mut [Read]);
+    fn read(self, codes: Layer, picks: &[Sixteen], later: &[Sixteen], reads: &mut [LaneScores]);
 
     /// A bit for each of `values` that is at most `bound`.
     fn at_most(self, values: [f32; LANES], bound: f32) -> u16;
@@ -84,7 +81,7 @@ vectorised! {
 #[inline(always)]
 fn sums_of(pass: &Pass, codes: Layer, picks: &Sixteen) -> [i32; LANES] {
     #[cfg(target_arch = "x86_64")]
-    if let Some(tables) = pass.tables.get_or_init(|| avx2::Tables::of(&pass.bytes)) {
+    if let Some(tables) = pass.tables.get_or_init(|| avx2::Avx2Tables::of(&pass.bytes)) {
         return tables.masked_sums(codes.signs, codes.rows, picks);
     }
     let mut sums = [0; LANES];
@@ -94,11 +91,11 @@ fn sums_of(pass: &Pass, codes: Layer, picks: &Sixteen) -> [i32; LANES] {
 
 /// The version for any processor.
 #[derive(Clone, Copy)]
-pub struct Plain<'a>(pub &'a Probe);
+pub struct Plain<'a>(pub &'a CodeProbe);
 
 impl Lanes for Plain<'_> {
     #[inline(always)]
-    fn read(self, codes: Layer, picks: &[Sixteen], later: &[Sixteen], reads: &mut [Read]) {
+    fn read(self, codes: Layer, picks: &[Sixteen], later: &[Sixteen], reads: &mut [LaneScores]) {
         for (index, (picks, read)) in picks.iter().zip(reads).enumerate() {
             later.get(index).into_iter().for_each(|later| fetch(codes.rows, later));
             read.sums = [0.0; LANES];
@@ -143,7 +140,7 @@ impl Lanes for Plain<'_> {
 
 /// Starts to bring some codes into the processor's cache, line by line if they follow one another.
 #[inline(always)]
-pub fn fetch(Rows { bytes, stride }: Rows, picks: &Sixteen) {
+pub fn fetch(FlatRows { bytes, stride }: FlatRows, picks: &Sixteen) {
     if picks[LANES - 1].wrapping_sub(picks[0]) == LANES as u32 - 1 {
         let start = bytes.as_ptr().wrapping_add(picks[0] as usize * stride);
         return (0..=LANES * stride / 64)
@@ -201,8 +198,8 @@ mod tests {
             let signs = if end_bytes == 8 { width.min(256) } else { width };
             let stride = signs / 8 + end_bytes;
             let bytes = (0..50 * stride).map(|_| rng.u8(..)).collect_vec();
-            let codes = Layer { rows: Rows { bytes: &bytes, stride }, signs };
-            let probes = [Probe::new(&query, None), Probe::with_rest(&query)];
+            let codes = Layer { rows: FlatRows { bytes: &bytes, stride }, signs };
+            let probes = [CodeProbe::new(&query, None), CodeProbe::with_rest(&query)];
             for (probe, _) in probes.iter().cartesian_product(0..100) {
                 let picks: [u32; LANES] = std::array::from_fn(|_| rng.u32(..50));
                 let word = rng.u64(..) & rng.choice([0, u64::MAX, 0x0101_0101_8000_0001]).unwrap();
@@ -217,9 +214,9 @@ mod tests {
 
     #[inline(always)]
     fn results(lanes: impl Lanes, codes: Layer, picks: [u32; LANES], word: u64) -> Vec<u32> {
-        let mut reads = [Read { sums: [1.0; LANES], ends: [[2; LANES]; 4] }; 2];
+        let mut reads = [LaneScores { sums: [1.0; LANES], ends: [[2; LANES]; 4] }; 2];
         lanes.read(codes, &[[0; LANES], picks], &[picks], &mut reads);
-        let Read { sums, ends } = reads[1];
+        let LaneScores { sums, ends } = reads[1];
         let mask = lanes.at_most(sums, sums[3]);
         let kept = lanes.kept(picks, mask).into_iter().take(mask.count_ones() as usize);
         let mut places = lanes.places(word);

@@ -7,17 +7,18 @@ use std::f32::consts::FRAC_2_PI;
 use std::ops::Range;
 
 use itertools::Itertools;
-use lakepin_segment::vector::kernels::{Rows, masked_sums, quantise};
+use lakepin_segment::vector::kernels::{FlatRows, masked_sums, quantise};
 
 use super::keys::BestKeys;
-use super::lines::{Line, Test};
+use super::lines::{LineCourse, SignLine, Test};
 
 /// The count covers the values beyond this many deviations. On a bell curve, that says most of the agreement.
 const COUNTED_FROM: f32 = 0.6;
 /// A mark that only just agrees enough passes the count unless that errs by so many of its deviations.
 const COUNT_MARGIN: f32 = 2.5;
-/// The numbers of a list's lines are written so many at a time, which is mostly all at once.
-const LINES_AT_ONCE: usize = 16;
+
+/// The number and the agreement of each of some marks of one shard.
+pub type Agreeing = Vec<(u32, f32)>;
 
 /// A vector at one byte a value, for products with signs.
 pub(super) struct Rounded {
@@ -34,7 +35,7 @@ impl Rounded {
     }
 
     /// Its products with the `picks` of some `signs`, each of which counts as 1 or -1.
-    pub fn products(&self, signs: Rows, picks: &[u32]) -> impl Iterator<Item = f32> + use<> {
+    pub fn products(&self, signs: FlatRows, picks: &[u32]) -> impl Iterator<Item = f32> + use<> {
         let (mut sums, Self { step, sum, .. }) = (vec![0; picks.len()], self);
         masked_sums(&self.bytes, signs, picks, &mut sums);
         let (step, all) = (*step, *sum);
@@ -42,7 +43,7 @@ impl Rounded {
     }
 
     /// For a direction of length 1: the deviation of its product with a random mark's signs, given a `sample` of those.
-    pub fn chance(&self, sample: Rows) -> f32 {
+    pub fn chance(&self, sample: FlatRows) -> f32 {
         let picks = (0..(sample.bytes.len() / sample.stride) as u32).collect_vec();
         // Unlike the mean square, the mean size is hardly moved by the marks that truly agree.
         let sizes: f32 = self.products(sample, &picks).map(f32::abs).sum();
@@ -51,7 +52,7 @@ impl Rounded {
 }
 
 /// A direction that is ready to probe the shards of one stripe.
-pub struct Aim {
+pub struct StripeProbe {
     pub(super) keys: BestKeys,
     pub(super) sieve: Sieve,
 }
@@ -61,17 +62,18 @@ pub(super) struct Sieve {
     direction: Rounded,
     /// The deviation of its product with a random mark's signs.
     chance: f32,
-    signs: Line,
-    counted: Line,
+    signs: SignLine,
+    counted: SignLine,
     /// How many signs of a mark are counted.
     count: f32,
     /// The cosine between the direction and its counted signs.
     likeness: f32,
+    course: LineCourse,
 }
 
-impl Aim {
+impl StripeProbe {
     /// The aim of a `direction` of length 1, which has these `turned` values. `sample` has random marks' signs.
-    pub(super) fn new(direction: &[f32], turned: Vec<f32>, sample: Rows) -> Self {
+    pub(super) fn new(direction: &[f32], turned: Vec<f32>, sample: FlatRows) -> Self {
         let (mut signs, mut counted) = ([0; 8], [0; 8]);
         let (least, mut sum) = (COUNTED_FROM / (direction.len() as f32).sqrt(), 0.0);
         for (axis, value) in direction.iter().enumerate() {
@@ -81,11 +83,20 @@ impl Aim {
         }
         let count = counted.iter().map(|word| word.count_ones()).sum::<u32>() as f32;
         let likeness = (sum / count.sqrt().max(1.0)).min(1.0);
-        let [signs, counted] = [signs, counted]
-            .map(|words| Line(std::array::from_fn(|word| words[word % (direction.len() / 64)])));
+        let [signs, counted] = [signs, counted].map(|words| {
+            SignLine(std::array::from_fn(|word| words[word % (direction.len() / 64)]))
+        });
         let direction = Rounded::new(direction);
         let chance = direction.chance(sample);
-        let sieve = Sieve { direction, chance, signs, counted, count, likeness };
+        let sieve = Sieve {
+            direction,
+            chance,
+            signs,
+            counted,
+            count,
+            likeness,
+            course: LineCourse::default(),
+        };
         Self { keys: BestKeys::new(turned), sieve }
     }
 }
@@ -95,57 +106,32 @@ impl Sieve {
         self.direction.bytes.len()
     }
 
-    /// Shows `found` the number and the agreement of each mark of some `lists` that has the `least` one.
+    /// Adds to `found` each mark of some `lists` that has the `least` agreement.
     pub fn sift(
-        &self,
-        lines: &[Line],
+        &mut self,
+        lines: &[SignLine],
         lists: &[Range<u32>],
         least: f32,
-        mut found: impl FnMut(u32, f32),
+        found: &mut Agreeing,
     ) {
-        let passed = self.passing(lines, lists, least);
-        let signs = Rows { bytes: bytemuck::cast_slice(lines), stride: self.axes() / 8 };
-        for (mark, product) in passed.iter().zip(self.direction.products(signs, &passed)) {
-            if product / self.chance >= least {
-                found(*mark, product / self.chance);
-            }
+        let (axes, test) = (self.axes(), self.test(least));
+        let passed = test.passing((axes, lines), lists, &mut self.course);
+        let signs = FlatRows { bytes: bytemuck::cast_slice(lines), stride: axes / 8 };
+        let mut end = found.len();
+        found.resize(end + passed.len(), (0, 0.0));
+        // Which of them agree is too random to branch on.
+        for (mark, product) in passed.iter().zip(self.direction.products(signs, passed)) {
+            found[end] = (*mark, product / self.chance);
+            end += usize::from(product / self.chance >= least);
         }
+        found.truncate(end);
     }
 
-    /// The marks of those `lists` that pass the count, or share a line with one that does.
-    fn passing(&self, lines: &[Line], lists: &[Range<u32>], least: f32) -> Vec<u32> {
+    /// The count that nearly all marks pass which have the `least` agreement.
+    fn test(&self, least: f32) -> Test {
         let error = (1.0 - self.likeness.powi(2)).sqrt();
         let least_counted = (self.likeness * least - COUNT_MARGIN * error) * self.chance;
         let most = ((self.count - least_counted * self.count.sqrt()) / 2.0).min(self.count) as u32;
-        let test = Test { signs: self.signs, counted: self.counted, most };
-
-        let shift = (8 * size_of::<Line>() / self.axes()).ilog2();
-        let (picks, ends) = lines_of(lists, shift);
-        let mut marks = Vec::new();
-        for place in test.passing(self.axes(), lines, &picks) {
-            let (line, list) = (picks[place], &lists[ends.partition_point(|end| *end <= place)]);
-            marks.extend(list.start.max(line << shift)..list.end.min((line + 1) << shift));
-        }
-        marks
+        Test { signs: self.signs, counted: self.counted, most }
     }
-}
-
-/// The lines of all `lists`, and where those of each end. A mark's number gives its line's by this `shift`.
-fn lines_of(lists: &[Range<u32>], shift: u32) -> (Vec<u32>, Vec<usize>) {
-    let of_list = |list: &Range<u32>| list.start >> shift..(list.end + (1 << shift) - 1) >> shift;
-    let count: usize = lists.iter().map(|list| of_list(list).len()).sum();
-    let (mut lines, mut end) = (vec![0; count + LINES_AT_ONCE], 0);
-    let append = |own: Range<u32>| {
-        let mut done = 0;
-        while done < own.len() {
-            let some = lines[end + done..][..LINES_AT_ONCE].iter_mut();
-            some.zip(own.start + done as u32..).for_each(|(place, line)| *place = line);
-            done += LINES_AT_ONCE;
-        }
-        end += own.len();
-        end
-    };
-    let ends = lists.iter().map(of_list).map(append).collect();
-    lines.truncate(count);
-    (lines, ends)
 }

@@ -3,9 +3,9 @@
 use itertools::{Itertools, izip};
 use lakepin_blocks::{ObjectId, ObjectWriter, Reads, Result};
 
-use super::keys::{Shape, Winners};
-use super::lines::Line;
-use super::lists::{Lists, StoredLists, contradiction};
+use super::keys::{KeyShape, Winners};
+use super::lines::SignLine;
+use super::lists::{MarkLists, StoredLists, bounds_of, contradiction};
 use super::mark::{TIERS, Tail, Tier};
 use super::marking::Marking;
 use super::whitening::axes_of;
@@ -23,10 +23,10 @@ const FALSE_ECHOES: f32 = 0.01;
 #[derive(Default)]
 pub struct Unfiled {
     pub(super) signs: Vec<u8>,
-    pub(super) records: Vec<Record>,
+    pub(super) records: Vec<FiledMark>,
 }
 
-pub(super) struct Record {
+pub(super) struct FiledMark {
     pub tier: Tier,
     pub winners: Winners,
     pub tail: Tail,
@@ -52,7 +52,7 @@ impl Unfiled {
     pub(crate) fn of_lists(
         reads: &Reads,
         object: ObjectId,
-        lists: &Lists,
+        lists: &MarkLists,
         stored: &StoredLists,
     ) -> Result<Self> {
         let winners = arrays::read(reads, object, &stored.winners)?.concat();
@@ -62,14 +62,14 @@ impl Unfiled {
         let tiers = Tier::ALL.into_iter().flat_map(|tier| lists.marks_of(tier).map(move |_| tier));
         let mut records = Vec::with_capacity(lists.tails().len());
         for (tier, &winners, &tail) in izip!(tiers, winners.as_chunks().0, lists.tails()) {
-            records.push(Record { tier, winners, tail });
+            records.push(FiledMark { tier, winners, tail });
         }
         Ok(Self { signs: lists.signs().bytes.to_vec(), records })
     }
 
     /// What a mark takes here and in the store, for vectors of so many `dimensions`.
     pub fn bytes_a_mark(dimensions: usize) -> u64 {
-        (axes_of(dimensions) / 8 + size_of::<Record>()) as u64
+        (axes_of(dimensions) / 8 + size_of::<FiledMark>()) as u64
     }
 
     pub(crate) fn bytes(&self) -> usize {
@@ -88,7 +88,7 @@ impl Unfiled {
 }
 
 impl Loose<'_> {
-    fn record(&self) -> &Record {
+    fn record(&self) -> &FiledMark {
         &self.among.records[self.index as usize]
     }
 }
@@ -117,12 +117,12 @@ pub fn file(
 }
 
 /// A counting sort by tier and key.
-fn sorted(axes: usize, marks: Vec<Loose>) -> (Lists, Vec<Winners>) {
+fn sorted(axes: usize, marks: Vec<Loose>) -> (MarkLists, Vec<Winners>) {
     let (mut counts, mut firsts) = ([0; TIERS], [0; TIERS + 1]);
     marks.iter().for_each(|mark| counts[mark.record().tier as usize] += 1);
-    let shapes = counts.map(Shape::suiting);
+    let shapes = counts.map(KeyShape::suiting);
     (0..TIERS).for_each(|tier| firsts[tier + 1] = firsts[tier] + shapes[tier].lists());
-    let list_of = |&Record { tier, winners, .. }: &Record| {
+    let list_of = |&FiledMark { tier, winners, .. }: &FiledMark| {
         firsts[tier as usize] + shapes[tier as usize].key(winners) as usize
     };
     let mut starts = vec![0; firsts[TIERS] + 1];
@@ -131,7 +131,7 @@ fn sorted(axes: usize, marks: Vec<Loose>) -> (Lists, Vec<Winners>) {
 
     let (stride, tail_bytes) = (axes / 8, size_of::<Tail>());
     let (mut signs, mut tails) =
-        (Line::zeroed_for(marks.len() * stride), vec![0; marks.len() * tail_bytes]);
+        (SignLine::zeroed_for(marks.len() * stride), vec![0; marks.len() * tail_bytes]);
     let mut winners = vec![Winners::default(); marks.len()];
     for mark in marks.iter().rev() {
         let (record, signs_from) = (mark.record(), mark.index as usize * stride);
@@ -145,12 +145,16 @@ fn sorted(axes: usize, marks: Vec<Loose>) -> (Lists, Vec<Winners>) {
         winners[place] = record.winners;
     }
     let inward = marks.iter().filter(|mark| mark.record().tail.is_inward()).count() as u32;
-    (Lists { axes, shapes, recurrences: [0.0; TIERS], inward, starts, signs, tails }, winners)
+    let bounds = bounds_of(shapes, &starts);
+    (
+        MarkLists { axes, shapes, recurrences: [0.0; TIERS], inward, starts, bounds, signs, tails },
+        winners,
+    )
 }
 
 /// Probes a `tier` with the signs of some of its own marks.
 fn recurrence(
-    lists: &Lists,
+    lists: &MarkLists,
     tier: Tier,
     (marking, stripe): (&Marking, u32),
     homes: &[Home],

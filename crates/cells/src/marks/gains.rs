@@ -12,14 +12,15 @@
 
 use std::f32::consts::FRAC_2_PI;
 
-use lakepin_segment::vector::Piece;
-use lakepin_segment::vector::kernels::{Rows, dot};
+use lakepin_segment::vector::MarkedPiece;
+use lakepin_segment::vector::kernels::{FlatRows, dot};
 
 use super::aim::Rounded;
-use super::mark::Mark;
+use super::mark::AgreeingMark;
 use super::marking::Marking;
 use crate::axes::add;
-use crate::space::{Space, direction};
+use crate::direction::direction;
+use crate::space::Space;
 
 /// A query that is ready to score marks. Scores are those of the tree's entries.
 pub struct Gains {
@@ -58,10 +59,13 @@ impl Gains {
         }
     }
 
-    /// The mean score of the rows of a `mark`, whose cell's centroid has the score `of_centroid`.
-    pub fn score(&self, mark: &Mark, of_centroid: f32) -> f32 {
-        let signs = Rows { bytes: mark.signs.bits(), stride: mark.signs.bits().len() };
-        let product: f32 = self.coloured.products(signs, &[0]).sum();
+    /// The query's products with the `picks` of some marks' `signs`.
+    pub fn products(&self, signs: FlatRows, picks: &[u32]) -> impl Iterator<Item = f32> + use<> {
+        self.coloured.products(signs, picks)
+    }
+
+    /// The mean score of the rows of a `mark` with such a `product`, whose cell's centroid has the score `of_centroid`.
+    pub fn score(&self, mark: &AgreeingMark, product: f32, of_centroid: f32) -> f32 {
         of_centroid
             + mark.tail.along.get() * (of_centroid + self.of_along)
             + mark.tail.bias.get() * self.of_bias
@@ -69,12 +73,12 @@ impl Gains {
     }
 
     /// One deviation of the error that the signs add to that.
-    pub fn error(&self, mark: &Mark) -> f32 {
+    pub fn error(&self, mark: &AgreeingMark) -> f32 {
         step_of(mark) * self.error
     }
 }
 
 /// The residual of a whole cell is already in its centroid's score.
-fn step_of(mark: &Mark) -> f32 {
-    if matches!(mark.piece, Piece::Stretch(_)) { mark.tail.step.get().abs() } else { 0.0 }
+fn step_of(mark: &AgreeingMark) -> f32 {
+    if matches!(mark.piece, MarkedPiece::Stretch(_)) { mark.tail.step.get().abs() } else { 0.0 }
 }

@@ -38,9 +38,9 @@ vectorised! {
 
 /// Which parts the keys of a tier have.
 #[derive(Debug, Clone, Copy, PartialEq, serde::Serialize, serde::Deserialize)]
-pub struct Shape(u8);
+pub struct KeyShape(u8);
 
-impl Shape {
+impl KeyShape {
     /// The shape for a tier of so many `marks`.
     pub fn suiting(marks: usize) -> Self {
         let mut shapes = (0..SHAPES.len() as u8).map(Self);
@@ -83,27 +83,32 @@ impl BestKeys {
     }
 
     /// The `count` keys whose axes have the greatest sums. Asking for more leaves their order as it is.
-    pub fn first(&mut self, shape: Shape, count: usize) -> &[u32] {
+    pub fn first(&mut self, shape: KeyShape, count: usize) -> &[u32] {
         let known = &mut self.by_shape[usize::from(shape.0)];
         if known.len() < count {
-            let extend = |keys: Ranked, part: usize| {
+            let extend = |keys: KeysByLoss, part: usize| {
                 let (first, bits) = PARTS[part];
-                keys.times(&Ranked::of_axes(&self.turned[first..][..1 << (bits - 1)]), bits, count)
+                keys.times(
+                    &KeysByLoss::of_axes(&self.turned[first..][..1 << (bits - 1)]),
+                    bits,
+                    count,
+                )
             };
-            *known = shape.parts().fold(Ranked { keys: vec![0], starts: vec![0, 1] }, extend).keys;
+            *known =
+                shape.parts().fold(KeysByLoss { keys: vec![0], starts: vec![0, 1] }, extend).keys;
         }
         &known[..count]
     }
 }
 
 /// Keys in the order of their *loss*, which is by how many steps their sum is below the best.
-struct Ranked {
+struct KeysByLoss {
     keys: Vec<u32>,
     /// Where those of each loss start, and then the end.
     starts: Vec<usize>,
 }
 
-impl Ranked {
+impl KeysByLoss {
     /// Both signs of each of some axes.
     fn of_axes(values: &[f32]) -> Self {
         let best = values.iter().fold(0.0, |best: f32, value| best.max(value.abs()));
@@ -156,7 +161,7 @@ mod tests {
     #[test]
     fn keys_come_once_each_and_best_first() {
         let mut rng = fastrand::Rng::with_seed(1);
-        for shape in (0..9).map(Shape) {
+        for shape in (0..9).map(KeyShape) {
             let turned = (0..TURNED_AXES).map(|_| 6.0 * (rng.f32() - rng.f32())).collect_vec();
             let sum = |mut key: u32| {
                 let parts = shape.parts().collect_vec().into_iter().rev().map(|part| {

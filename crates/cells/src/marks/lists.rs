@@ -8,25 +8,23 @@ use std::ops::Range;
 use bytes::BufMut;
 use itertools::Itertools;
 use lakepin_blocks::{Block, Error, ObjectId, Reads, Result, all};
-use lakepin_segment::vector::kernels::Rows;
+use lakepin_segment::vector::kernels::FlatRows;
 use serde::{Deserialize, Serialize};
 
-use super::aim::Aim;
-use super::keys::Shape;
-use super::lines::Line;
-use super::mark::{Mark, TIERS, Tail, Tier};
+use super::aim::{Agreeing, StripeProbe};
+use super::keys::KeyShape;
+use super::lines::SignLine;
+use super::mark::{AgreeingMark, TIERS, Tail, Tier};
 use crate::arrays;
 
 /// A probe reads so many lists at a time, whose marks then stay in the processor's cache.
 const LISTS_AT_ONCE: usize = 512;
-/// The same for the marks of a tier that is read whole.
-const MARKS_AT_ONCE: u32 = 8192;
 
 /// What a shard's header says of its marks.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct StoredLists {
     pub(super) axes: usize,
-    pub(super) shapes: [Shape; TIERS],
+    pub(super) shapes: [KeyShape; TIERS],
     pub(super) recurrences: [f32; TIERS],
     pub(super) inward: u32,
     pub(super) starts: Vec<Block>,
@@ -43,15 +41,17 @@ impl StoredLists {
 }
 
 /// The marks of one shard.
-pub struct Lists {
+pub struct MarkLists {
     pub(super) axes: usize,
-    pub(super) shapes: [Shape; TIERS],
+    pub(super) shapes: [KeyShape; TIERS],
     pub(super) recurrences: [f32; TIERS],
     /// How many [are inward](Tail::is_inward).
     pub(crate) inward: u32,
     /// The first mark of each list of each tier, and then the end.
     pub(super) starts: Vec<u32>,
-    pub(super) signs: Vec<Line>,
+    /// Those of them at which each tier starts, and then the end.
+    pub(super) bounds: [u32; TIERS + 1],
+    pub(super) signs: Vec<SignLine>,
     pub(super) tails: Vec<u8>,
 }
 
@@ -59,7 +59,11 @@ pub(super) fn contradiction(object: ObjectId) -> Error {
     Error::Corrupt(format!("the marks of the shard {object} contradict themselves"))
 }
 
-impl Lists {
+pub(super) fn bounds_of(shapes: [KeyShape; TIERS], starts: &[u32]) -> [u32; TIERS + 1] {
+    std::array::from_fn(|tier| starts[shapes[..tier].iter().map(|it| it.lists()).sum::<usize>()])
+}
+
+impl MarkLists {
     /// Reads them in one wave.
     pub(crate) fn open(reads: &Reads, object: ObjectId, stored: &StoredLists) -> Result<Self> {
         let &StoredLists { axes, shapes, recurrences, inward, .. } = stored;
@@ -67,7 +71,7 @@ impl Lists {
         let arrays = all(arrays.map(|blocks| arrays::read(reads, object, blocks)))?;
         let [starts, tails] = [0, 2].map(|array| arrays[array].concat());
         let sign_bytes: usize = arrays[1].iter().map(|block| block.len()).sum();
-        let mut signs = Line::zeroed_for(sign_bytes);
+        let mut signs = SignLine::zeroed_for(sign_bytes);
         let mut room: &mut [u8] = bytemuck::cast_slice_mut(&mut signs);
         arrays[1].iter().for_each(|block| room.put_slice(block));
         let starts = starts.as_chunks().0.iter().map(|it| u32::from_le_bytes(*it)).collect_vec();
@@ -78,8 +82,9 @@ impl Lists {
             && starts[0] == 0
             && starts.is_sorted()
             && [sign_bytes, tails.len()] == [marks * axes / 8, marks * size_of::<Tail>()];
-        let lists = Self { axes, shapes, recurrences, inward, starts, signs, tails };
-        is_valid.then_some(lists).ok_or_else(|| contradiction(object))
+        let bounds =
+            is_valid.then(|| bounds_of(shapes, &starts)).ok_or_else(|| contradiction(object))?;
+        Ok(Self { axes, shapes, recurrences, inward, starts, bounds, signs, tails })
     }
 
     /// Whether each is of one of so many `entries`.
@@ -107,47 +112,81 @@ impl Lists {
         size_of_val(&self.starts[..]) + size_of_val(&self.signs[..]) + self.tails.len()
     }
 
-    /// Ranks a tier's lists for an aim, and reads the best `share` of them. The marks that have the
+    /// Ranks each tier's lists for an aim, and reads its share of the best. The marks that have the
     /// `least` agreement are added to `found`, but for about one in 200 of those that only just have it. Returns
     /// how many marks and lists it read.
+    pub(crate) fn sift(
+        &self,
+        StripeProbe { keys, sieve }: &mut StripeProbe,
+        shares: [f32; TIERS],
+        least: f32,
+        found: &mut Agreeing,
+    ) -> [u64; 2] {
+        let (mut waiting, mut marks_read, mut lists_read) =
+            (Vec::with_capacity(LISTS_AT_ONCE), 0, 0);
+        if sieve.axes() != self.axes {
+            return [0, 0];
+        }
+        let mut sift = |lists: &mut Vec<Range<u32>>| {
+            marks_read += lists.iter().map(|list| list.len() as u64).sum::<u64>();
+            sieve.sift(&self.signs, lists, least, found);
+            lists.clear();
+        };
+        for (tier, share) in Tier::ALL.into_iter().zip(shares) {
+            let (shape, starts) = (self.shapes[tier as usize], self.starts_of(tier));
+            let count = ((share * shape.lists() as f32).ceil() as usize).min(shape.lists());
+            lists_read += count as u64;
+            if count == shape.lists() {
+                for first in (0..count).step_by(LISTS_AT_ONCE) {
+                    waiting.push(starts[first]..starts[count.min(first + LISTS_AT_ONCE)]);
+                    sift(&mut waiting);
+                }
+                continue;
+            }
+            for keys in keys.first(shape, count).chunks(LISTS_AT_ONCE) {
+                waiting.extend(
+                    keys.iter().map(|key| starts[*key as usize]..starts[*key as usize + 1]),
+                );
+                if waiting.len() >= LISTS_AT_ONCE {
+                    sift(&mut waiting);
+                }
+            }
+        }
+        sift(&mut waiting);
+        [marks_read, lists_read]
+    }
+
+    /// The same for one `tier`, with all that is known of the marks.
     pub fn probe(
         &self,
-        Aim { keys, sieve }: &mut Aim,
+        aim: &mut StripeProbe,
         tier: Tier,
         share: f32,
         least: f32,
-        found: &mut Vec<Mark>,
+        found: &mut Vec<AgreeingMark>,
     ) -> [u64; 2] {
-        let (shape, starts, mut read) = (self.shapes[tier as usize], self.starts_of(tier), 0);
-        let count = ((share * shape.lists() as f32).ceil() as usize).min(shape.lists());
-        let mut sift = |lists: &[Range<u32>]| {
-            read += lists.iter().map(|list| list.len() as u64).sum::<u64>();
-            sieve.sift(&self.signs, lists, least, |mark, agreement| {
-                found.push(self.mark(tier, mark, agreement));
-            });
-        };
-        if count == 0 || sieve.axes() != self.axes {
-            return [0, 0];
-        } else if count == shape.lists() {
-            let marks = self.marks_of(tier);
-            for start in marks.clone().step_by(MARKS_AT_ONCE as usize) {
-                sift(std::slice::from_ref(&(start..marks.end.min(start + MARKS_AT_ONCE))));
-            }
-        } else {
-            for keys in keys.first(shape, count).chunks(LISTS_AT_ONCE) {
-                let list = |key: &u32| starts[*key as usize]..starts[*key as usize + 1];
-                sift(&keys.iter().map(list).collect_vec());
-            }
-        }
-        [read, count as u64]
+        let (shares, mut agreeing) =
+            (Tier::ALL.map(|it| if it == tier { share } else { 0.0 }), Vec::new());
+        let read = self.sift(aim, shares, least, &mut agreeing);
+        found.extend(agreeing.into_iter().map(|(number, it)| self.mark(tier, number, it)));
+        read
     }
 
-    pub(super) fn mark(&self, tier: Tier, number: u32, agreement: f32) -> Mark {
-        Mark::new(tier, agreement, self.signs().get(number), self.tails()[number as usize])
+    /// The entry of the mark of this `number`.
+    pub(crate) fn entry_of(&self, number: u32) -> u32 {
+        self.tails()[number as usize].entry()
     }
 
-    pub(super) fn signs(&self) -> Rows<'_> {
-        Rows { bytes: bytemuck::cast_slice(&self.signs), stride: self.axes / 8 }
+    pub(crate) fn tier_of(&self, number: u32) -> Tier {
+        Tier::ALL[self.bounds[1..TIERS].iter().filter(|start| **start <= number).count()]
+    }
+
+    pub(crate) fn mark(&self, tier: Tier, number: u32, agreement: f32) -> AgreeingMark {
+        AgreeingMark::new(tier, agreement, self.signs().get(number), self.tails()[number as usize])
+    }
+
+    pub(crate) fn signs(&self) -> FlatRows<'_> {
+        FlatRows { bytes: bytemuck::cast_slice(&self.signs), stride: self.axes / 8 }
     }
 
     pub(super) fn tails(&self) -> &[Tail] {
@@ -155,8 +194,7 @@ impl Lists {
     }
 
     pub(super) fn marks_of(&self, tier: Tier) -> Range<u32> {
-        let starts = self.starts_of(tier);
-        starts[0]..starts[starts.len() - 1]
+        self.bounds[tier as usize]..self.bounds[tier as usize + 1]
     }
 
     fn starts_of(&self, tier: Tier) -> &[u32] {

@@ -1,8 +1,10 @@
 //! One mark, as it is stored and as a probe returns it.
 
+use std::f32::consts::FRAC_2_PI;
+
 use bytemuck::{Pod, Zeroable};
-pub use lakepin_nearest::{MOST_AXES, Signs, TIERS, Tier};
-use lakepin_segment::vector::Piece;
+pub use lakepin_nearest::{MOST_AXES, ResidualSigns, TIERS, Tier};
+use lakepin_segment::vector::MarkedPiece;
 
 use crate::codes::upper_half;
 
@@ -46,42 +48,47 @@ impl Tail {
     }
 
     /// The last few stretches of a cell in which every row is one share a number.
-    pub fn code_of(piece: Piece) -> u8 {
+    pub fn code_of(piece: MarkedPiece) -> u8 {
         match piece {
-            Piece::Stretch(number) => number.min(253),
-            Piece::Departure => 254,
-            Piece::Offset => 255,
+            MarkedPiece::Stretch(number) => number.min(253),
+            MarkedPiece::Departure => 254,
+            MarkedPiece::Offset => 255,
         }
     }
 
-    fn piece(&self) -> Piece {
+    fn piece(&self) -> MarkedPiece {
         match self.piece {
-            254 => Piece::Departure,
-            255 => Piece::Offset,
-            number => Piece::Stretch(number),
+            254 => MarkedPiece::Departure,
+            255 => MarkedPiece::Offset,
+            number => MarkedPiece::Stretch(number),
         }
     }
 }
 
 /// A mark that agrees with a probe.
 #[derive(Debug, Clone, Copy, PartialEq)]
-pub struct Mark {
+pub struct AgreeingMark {
     /// The entry of its cell in the shard.
     pub entry: u32,
     /// What of that cell it records.
-    pub piece: Piece,
+    pub piece: MarkedPiece,
     /// Where it was filed.
     pub tier: Tier,
     /// How far its signs agree with the probe, in deviations of chance.
     pub agreement: f32,
     /// Its signs.
-    pub signs: Signs,
+    pub signs: ResidualSigns,
     pub(super) tail: Tail,
 }
 
-impl Mark {
+impl AgreeingMark {
+    /// The whitened length of its residual.
+    pub fn length(&self) -> f32 {
+        self.tail.step.get().abs() * (FRAC_2_PI * 8.0 * self.signs.bits().len() as f32).sqrt()
+    }
+
     pub(super) fn new(tier: Tier, agreement: f32, signs: &[u8], tail: Tail) -> Self {
         let (entry, piece) = (tail.entry(), tail.piece());
-        Self { entry, piece, tier, agreement, signs: Signs::new(signs), tail }
+        Self { entry, piece, tier, agreement, signs: ResidualSigns::new(signs), tail }
     }
 }

@@ -3,9 +3,9 @@
 use std::f64::consts::FRAC_1_SQRT_2;
 
 use lakepin_segment::vector::kernels::dot;
-use lakepin_segment::vector::{Outline, Piece, residual};
+use lakepin_segment::vector::{CellOutline, MarkedPiece, residual};
 
-use super::filing::{Record, Unfiled};
+use super::filing::{FiledMark, Unfiled};
 use super::keys::winners;
 use super::mark::{Half, Tail, Tier};
 use super::marking::Marking;
@@ -16,21 +16,21 @@ use crate::space::Space;
 /// No bias is larger, so that scores stay finite.
 const GREATEST_BIAS: f64 = 1e30;
 
-pub struct Marker<'a> {
+pub struct MarkMaker<'a> {
     space: &'a Space,
     marking: &'a Marking,
     marks: Unfiled,
 }
 
-impl<'a> Marker<'a> {
+impl<'a> MarkMaker<'a> {
     pub fn new(space: &'a Space, marking: &'a Marking) -> Self {
         Self { space, marking, marks: Unfiled::default() }
     }
 
     /// Adds the marks of an `entry` of a `stripe`, whose group has this rotated mean.
     /// [`super::Gains`] says what their biases are for.
-    pub fn add(&mut self, entry: u32, stripe: u32, outline: Outline, group: &[f32]) {
-        let (space, Outline { centroid, radius, stretches, host }) = (self.space, outline);
+    pub fn add(&mut self, entry: u32, stripe: u32, outline: CellOutline, group: &[f32]) {
+        let (space, CellOutline { centroid, radius, stretches, host }) = (self.space, outline);
         let mut arm = centroid.clone();
         add(&mut arm, -1.0, &space.centre);
         let beyond_centre = dot(&arm, &arm) + 2.0 * dot(&arm, &space.centre);
@@ -55,29 +55,29 @@ impl<'a> Marker<'a> {
             let step = Half::of(if is_inward { -1.0 } else { 1.0 });
             self.push(
                 stripe,
-                Piece::Stretch(number),
+                MarkedPiece::Stretch(number),
                 &residual,
                 Tail { step, ..tail(along, bias) },
             );
         }
         let whole = tail(0.0, if space.axis().is_some() { 0.0 } else { squared(radius) });
         if let Some(host) = host {
-            self.push(stripe, Piece::Departure, &residual(&centroid, &host), whole);
+            self.push(stripe, MarkedPiece::Departure, &residual(&centroid, &host), whole);
         }
-        self.push(stripe, Piece::Offset, &residual(&centroid, group), whole);
+        self.push(stripe, MarkedPiece::Offset, &residual(&centroid, group), whole);
     }
 
-    fn push(&mut self, stripe: u32, piece: Piece, residual: &[f32], tail: Tail) {
+    fn push(&mut self, stripe: u32, piece: MarkedPiece, residual: &[f32], tail: Tail) {
         let whitened = self.marking.whitening.whiten(residual, self.space.unit);
         let whitened_length = dot(&whitened, &whitened).sqrt() as f32;
         let suits = |tier: &Tier| {
-            tier.is_of_offsets() == (piece == Piece::Offset)
+            tier.is_of_offsets() == (piece == MarkedPiece::Offset)
                 && (tier.is_bulk() || whitened_length > self.marking.floors[*tier as usize])
         };
         // Signs have the cosine √(2/π) with values from a bell curve.
         let step = whitened_length / (std::f32::consts::FRAC_2_PI * whitened.len() as f32).sqrt();
         put_signs(&whitened, &mut self.marks.signs);
-        self.marks.records.push(Record {
+        self.marks.records.push(FiledMark {
             tier: Tier::ALL.into_iter().find(suits).expect("each sort has a bulk"),
             winners: winners(&self.marking.turned(stripe, &whitened)),
             tail: Tail {

@@ -4,14 +4,14 @@ use std::f32::consts::FRAC_2_PI;
 
 use bytes::Bytes;
 use itertools::Itertools;
-use lakepin_segment::vector::kernels::Rows;
+use lakepin_segment::vector::kernels::FlatRows;
 use serde::{Deserialize, Serialize};
 
-use super::aim::{Aim, Rounded};
+use super::aim::{Rounded, StripeProbe};
 use super::keys::TURNED_AXES;
 use super::mark::{TIERS, Tier};
 use super::whitening::{Whitening, turn};
-use crate::space::direction;
+use crate::direction::direction;
 
 /// How a tree's marks are made.
 #[derive(Debug, Serialize, Deserialize)]
@@ -21,7 +21,7 @@ pub struct Marking {
     /// lists lack thus has a new chance in the next.
     pub(super) turns: Vec<Vec<f32>>,
     /// The least whitened length of each tier.
-    pub(super) floors: [f32; TIERS],
+    pub floors: [f32; TIERS],
     /// The length that one stretch's rotated residual in 50 exceeds.
     pub long: f32,
     /// The signs of some stretches, which show how far marks agree with a direction by chance.
@@ -35,11 +35,11 @@ impl Marking {
     }
 
     /// Makes a direction of any length ready to probe the shards of a `stripe`.
-    pub fn aim(&self, stripe: u32, towards: &[f32]) -> Aim {
+    pub fn aim(&self, stripe: u32, towards: &[f32]) -> StripeProbe {
         let mut towards = direction(towards);
         towards.resize(self.axes(), 0.0);
         let deviations = towards.iter().map(|it| it * (self.axes() as f32).sqrt()).collect_vec();
-        Aim::new(&towards, self.turned(stripe, &deviations), self.sample())
+        StripeProbe::new(&towards, self.turned(stripe, &deviations), self.sample())
     }
 
     /// The agreement with a `direction` of a mark whose residual has just that. Any other's is about this times
@@ -48,8 +48,8 @@ impl Marking {
         (FRAC_2_PI * self.axes() as f32).sqrt() / Rounded::new(direction).chance(self.sample())
     }
 
-    fn sample(&self) -> Rows<'_> {
-        Rows { bytes: &self.sample, stride: self.axes() / 8 }
+    fn sample(&self) -> FlatRows<'_> {
+        FlatRows { bytes: &self.sample, stride: self.axes() / 8 }
     }
 
     /// The axes among which a `stripe`'s keys choose.

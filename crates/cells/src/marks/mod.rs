@@ -2,7 +2,7 @@
 //!
 //! A *residual* is what a vector has beside its background, such as a stretch's mean beside its cell's
 //! centroid. A *mark* records one, as the signs of its whitened values and a few numbers. Each shard files
-//! its entries' marks in [`Lists`]: by length into [`Tier`]s, and then by a *key* that like directions tend
+//! its entries' marks in [`MarkLists`]: by length into [`Tier`]s, and then by a *key* that like directions tend
 //! to share. A *probe* reads the best lists for an `aim`, and returns the marks that agree with it.
 //!
 //! The tree's [`Marking`] is all that is trained. This module makes no choice of how much to read.
@@ -21,12 +21,12 @@ mod sample;
 mod tests;
 mod whitening;
 
+pub(crate) use aim::Agreeing;
 pub use filing::Unfiled;
 pub(crate) use filing::{Home, Loose, file};
 pub use gains::Gains;
-pub use lists::Lists;
+pub use lists::MarkLists;
 pub(crate) use lists::StoredLists;
-pub use mark::Mark;
-pub(crate) use marker::Marker;
+pub(crate) use marker::MarkMaker;
 pub use marking::Marking;
 pub(crate) use sample::Outlines;

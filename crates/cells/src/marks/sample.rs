@@ -3,7 +3,7 @@
 use fastrand::Rng;
 use itertools::Itertools;
 use lakepin_segment::vector::kernels::{add_bytes, dot, quantise};
-use lakepin_segment::vector::{Outline, VectorPart, residual};
+use lakepin_segment::vector::{CellOutline, VectorPart, residual};
 use rayon::prelude::*;
 
 use super::keys::TURNED_AXES;
@@ -51,13 +51,13 @@ impl<T> Reservoir<T> {
 }
 
 /// As much of a residual as whitening reads, at one byte a value.
-struct Kept {
+struct SampledResidual {
     bytes: Vec<i8>,
     step: f32,
     length: f32,
 }
 
-impl Kept {
+impl SampledResidual {
     fn new(residual: &[f32]) -> Self {
         let mut bytes = vec![0; inputs_of(residual.len())];
         let step = quantise(&residual[..bytes.len()], &mut bytes).step;
@@ -73,7 +73,7 @@ impl Kept {
 
 /// What is kept of the sampled cells.
 pub struct Outlines {
-    residuals: Reservoir<Kept>,
+    residuals: Reservoir<SampledResidual>,
     centroids: Reservoir<Vec<f32>>,
     rng: Rng,
 }
@@ -97,10 +97,10 @@ impl Outlines {
         firsts.flat_map(move |first| first as u32..cells.min(first + RUN_CELLS) as u32)
     }
 
-    pub fn add(&mut self, Outline { centroid, stretches, host, .. }: Outline) {
+    pub fn add(&mut self, CellOutline { centroid, stretches, host, .. }: CellOutline) {
         let of_stretches = stretches.into_iter().map(|stretch| stretch.residual);
         for one in of_stretches.chain(host.map(|host| residual(&centroid, &host))) {
-            self.residuals.offer(KEPT_RESIDUALS, &mut self.rng, || Kept::new(&one));
+            self.residuals.offer(KEPT_RESIDUALS, &mut self.rng, || SampledResidual::new(&one));
         }
         self.centroids.offer(KEPT_CENTROID_VALUES / centroid.len(), &mut self.rng, || centroid);
     }
@@ -119,11 +119,14 @@ impl Outlines {
     ) -> Option<Marking> {
         let (stretches, centroids, mut rng) = (self.residuals.kept, self.centroids.kept, self.rng);
         centroids.first()?;
-        let offsets: Vec<_> =
-            centroids.par_iter().map(|it| Kept::new(&residual(it, &group_of(it)))).collect();
-        let whitening = Whitening::of(stretches.iter().map(Kept::values), space.width(), &mut rng);
-        let whiten = |residual: &Kept| whitening.whiten(&residual.values(), space.unit);
-        let whitened_length = |residual: &Kept| {
+        let offsets: Vec<_> = centroids
+            .par_iter()
+            .map(|it| SampledResidual::new(&residual(it, &group_of(it))))
+            .collect();
+        let whitening =
+            Whitening::of(stretches.iter().map(SampledResidual::values), space.width(), &mut rng);
+        let whiten = |residual: &SampledResidual| whitening.whiten(&residual.values(), space.unit);
+        let whitened_length = |residual: &SampledResidual| {
             let whitened = whiten(residual);
             dot(&whitened, &whitened).sqrt() as f32
         };

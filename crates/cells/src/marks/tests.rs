@@ -4,13 +4,15 @@ use fastrand::Rng;
 use itertools::Itertools;
 use lakepin_blocks::{ObjectWriter, Reads};
 use lakepin_nearest::Tier;
-use lakepin_segment::vector::kernels::dot;
-use lakepin_segment::vector::{Outline, Piece, Stretch};
+use lakepin_segment::vector::kernels::{FlatRows, dot};
+use lakepin_segment::vector::{CellOutline, MarkedPiece, Stretch};
 
 use super::keys::winners;
+use super::mark::AgreeingMark;
 use super::*;
 use crate::axes::add;
-use crate::space::{Frame, Space, direction};
+use crate::direction::direction;
+use crate::space::{FrameOfReference, Space};
 
 const ENTRIES: u32 = 1_500;
 const STRETCHES: usize = 8;
@@ -22,8 +24,8 @@ fn bell(rng: &mut Rng, width: usize, size: f32) -> Vec<f32> {
 struct Fixture {
     space: Space,
     marking: Marking,
-    lists: Lists,
-    outline: Box<dyn Fn(u32) -> Outline>,
+    lists: MarkLists,
+    outline: Box<dyn Fn(u32) -> CellOutline>,
 }
 
 impl Fixture {
@@ -31,7 +33,11 @@ impl Fixture {
     /// are stored, read back and filed again, as by a merge.
     fn new(width: usize, is_dot: bool, size: f32, things: u64) -> Self {
         let centre = bell(&mut Rng::with_seed(0), width, 20.0 * size);
-        let frame = if is_dot { Frame::Dot(direction(&centre)) } else { Frame::Plain };
+        let frame = if is_dot {
+            FrameOfReference::Dot(direction(&centre))
+        } else {
+            FrameOfReference::Plain
+        };
         let space = Space { centre: centre.clone(), unit: 50.0 * f64::from(size), frame };
         let drift = |seed| direction(&bell(&mut Rng::with_seed(seed).fork(), width, 1.0));
         let drifts = (u64::MAX - 8..u64::MAX).map(drift).collect_vec();
@@ -51,12 +57,12 @@ impl Fixture {
                 Stretch { along, residual, radius: dot(&offset, &offset).sqrt() as f32 }
             };
             let stretches = (0..STRETCHES).map(stretch).collect();
-            Outline { centroid, radius: size, stretches, host: None }
+            CellOutline { centroid, radius: size, stretches, host: None }
         };
         let mut sample = Outlines::default();
         (0..ENTRIES).step_by(2).for_each(|entry| sample.add(outline(entry)));
         let marking = sample.finish(&space, 2, &|_| space.centre.clone()).unwrap();
-        let mut marker = Marker::new(&space, &marking);
+        let mut marker = MarkMaker::new(&space, &marking);
         (0..ENTRIES).for_each(|entry| marker.add(entry, 1, outline(entry), &space.centre));
         let homes = (0..ENTRIES).map(|it| Home { group: it, segment: it, cell: 0 }).collect_vec();
         let store = |marks: Unfiled| {
@@ -65,7 +71,7 @@ impl Fixture {
             let stored = file(&marking, 1, loose.collect(), &homes, &mut out);
             let (object, bytes) = out.finish(&());
             let reads = Reads::of_objects([(object.id, bytes)]);
-            let lists = Lists::open(&reads, object.id, &stored).unwrap();
+            let lists = MarkLists::open(&reads, object.id, &stored).unwrap();
             (Unfiled::of_lists(&reads, object.id, &lists, &stored).unwrap(), lists)
         };
         let lists = store(store(marker.finish()).0).1;
@@ -77,13 +83,13 @@ impl Fixture {
         self.marking.whitening.whiten(residual, self.space.unit)
     }
 
-    fn all(&self, tier: Tier) -> Vec<Mark> {
+    fn all(&self, tier: Tier) -> Vec<AgreeingMark> {
         self.lists.marks_of(tier).map(|number| self.lists.mark(tier, number, 0.0)).collect()
     }
 }
 
-fn number_of(mark: &Mark) -> usize {
-    let Piece::Stretch(number) = mark.piece else { panic!("{mark:?} is no stretch") };
+fn number_of(mark: &AgreeingMark) -> usize {
+    let MarkedPiece::Stretch(number) = mark.piece else { panic!("{mark:?} is no stretch") };
     number.into()
 }
 
@@ -94,7 +100,7 @@ fn a_probe_finds_what_a_naive_pass_over_its_lists_does() {
         let fixture = Fixture::new(width, false, 1.0, 100);
         let (lists, marks) = (&fixture.lists, fixture.all(Tier::Bulk));
         let outlines = (0..ENTRIES).map(&fixture.outline).collect_vec();
-        let whitened = |mark: &Mark| {
+        let whitened = |mark: &AgreeingMark| {
             fixture.whitened(&outlines[mark.entry as usize].stretches[number_of(mark)].residual)
         };
         let shape = lists.shapes[Tier::Bulk as usize];
@@ -112,7 +118,7 @@ fn a_probe_finds_what_a_naive_pass_over_its_lists_does() {
                 fixture.marking.full_agreement(&towards) / std::f32::consts::FRAC_2_PI.sqrt();
             let best = aim.keys.first(shape, (end * shape.lists() as f32).ceil() as usize);
             let listed = marks.iter().zip(&keys).filter(|(_, key)| best.contains(key));
-            let agreeing = |(mark, _): (&Mark, _)| {
+            let agreeing = |(mark, _): (&AgreeingMark, _)| {
                 ((mark.entry, mark.piece), unit * dot(&towards, &mark.signs.direction()) as f32)
             };
             let listed: foldhash::HashMap<_, _> = listed.map(agreeing).collect();
@@ -158,7 +164,7 @@ fn scores_err_by_as_much_as_they_say() {
         let error = |_| {
             let (mark, mut query) =
                 (rng.choice(&marks).unwrap(), (fixture.outline)(rng.u32(..)).centroid);
-            let Outline { centroid, stretches, .. } = (fixture.outline)(mark.entry);
+            let CellOutline { centroid, stretches, .. } = (fixture.outline)(mark.entry);
             let Stretch { along, residual, .. } = &stretches[number_of(mark)];
             add(&mut query, rng.f32(), residual);
             let (point, _) = space.query(query.clone());
@@ -169,7 +175,13 @@ fn scores_err_by_as_much_as_they_say() {
             };
             let (gains, mut mean) = (Gains::new(space, &fixture.marking, &query), residual.clone());
             add(&mut mean, 1.0 + along, &centroid);
-            (gains.score(mark, score(&centroid)) - score(&mean)) / gains.error(mark)
+            let product = gains
+                .products(
+                    FlatRows { bytes: mark.signs.bits(), stride: mark.signs.bits().len() },
+                    &[0],
+                )
+                .sum();
+            (gains.score(mark, product, score(&centroid)) - score(&mean)) / gains.error(mark)
         };
         let errors = (0..400).map(error).collect_vec();
         let (mean, deviation) =

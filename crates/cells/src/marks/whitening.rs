@@ -6,13 +6,13 @@
 
 use fastrand::Rng;
 use itertools::{Itertools, izip};
-use lakepin_segment::vector::kernels::{Rows, byte_products, dot, hadamard, quantise};
+use lakepin_segment::vector::kernels::{FlatRows, byte_products, dot, hadamard, quantise};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use super::mark::MOST_AXES;
 use crate::axes::add;
-use crate::space::direction;
+use crate::direction::direction;
 
 /// Of longer vectors, only so many values count. They are rotated, so those are as good as any.
 const MOST_INPUTS: usize = 1024;
@@ -112,7 +112,7 @@ impl Matrix {
 
     /// Its product with the start of `vector`, divided by `unit`.
     fn times(&self, vector: &[f32], unit: f64) -> Vec<f32> {
-        let rows = Rows { bytes: &self.bytes, stride: self.bytes.len() / self.steps.len() };
+        let rows = FlatRows { bytes: &self.bytes, stride: self.bytes.len() / self.steps.len() };
         let (mut bytes, mut sums) = (vec![0; rows.stride], vec![0; self.steps.len()]);
         let step = f64::from(quantise(&vector[..rows.stride], &mut bytes).step) / unit;
         byte_products(&bytes, rows, &(0..sums.len() as u32).collect_vec(), &mut sums);

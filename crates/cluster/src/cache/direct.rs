@@ -9,7 +9,7 @@ use io_uring::{IoUring, opcode, types};
 use itertools::Itertools;
 
 use super::extents::PAGE_BYTES;
-use super::reading::{BATCH_PLACES, Read};
+use super::reading::{BATCH_PLACES, DiskRead};
 
 /// Longer reads are few, or are meant to fill the page cache.
 const MOST_BYTES: usize = 32 << 10;
@@ -26,9 +26,9 @@ struct Ring {
 }
 
 /// The cache file, opened for such reads.
-pub(super) struct Direct(File);
+pub(super) struct DirectFile(File);
 
-impl Direct {
+impl DirectFile {
     /// Not every file system allows it.
     pub fn of(file: &File) -> Option<Self> {
         let path = format!("/proc/self/fd/{}", file.as_raw_fd());
@@ -36,7 +36,7 @@ impl Direct {
     }
 
     /// Does as many of the short reads of `batch` as it can.
-    pub fn read(&self, batch: &mut [Read]) {
+    pub fn read(&self, batch: &mut [DiskRead]) {
         let mut short = batch.iter_mut().filter(|read| read.room.len() <= MOST_BYTES).collect_vec();
         RING.with_borrow_mut(|ring| {
             ring.iter_mut().for_each(|ring| ring.read(&self.0, &mut short))
@@ -53,10 +53,10 @@ impl Ring {
         ring.submit().is_ok().then(|| Self { ring, pages: Vec::new() })
     }
 
-    fn read(&mut self, file: &File, reads: &mut [&mut Read]) {
+    fn read(&mut self, file: &File, reads: &mut [&mut DiskRead]) {
         const PAGE: usize = PAGE_BYTES as usize;
-        let skipped = |read: &Read| (read.place % PAGE_BYTES) as usize;
-        let span = |read: &Read| (skipped(read) + read.room.len()).next_multiple_of(PAGE);
+        let skipped = |read: &DiskRead| (read.place % PAGE_BYTES) as usize;
+        let span = |read: &DiskRead| (skipped(read) + read.room.len()).next_multiple_of(PAGE);
         let needed = PAGE + reads.iter().map(|read| span(read)).sum::<usize>();
         self.pages.resize(needed.max(self.pages.len()), 0);
         let pages = self.pages.as_mut_ptr();

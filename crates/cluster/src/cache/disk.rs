@@ -20,11 +20,11 @@ use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::timeout;
 
-use super::extents::{Extents, Held, Location};
+use super::extents::{DiskHolding, Extents, Location};
 use super::reading::{self, READERS};
 use super::watchdog::Watchdog;
-use super::writer::{Job, Order, Write, Writer};
-use super::{CacheStats, Direct, PageCache, file};
+use super::writer::{DiskJob, DiskOrder, DiskWriter, Write};
+use super::{CacheStats, DirectFile, PageCache, file};
 
 /// The bytes that may wait for the writer.
 const QUEUE_BYTES: usize = 64 << 20;
@@ -37,10 +37,10 @@ const CLOSE_WAIT: Duration = Duration::from_secs(5);
 const KEPT_ONE_IN: u32 = 8;
 
 pub(super) struct Disk {
-    shared: Arc<Shared>,
+    shared: Arc<DiskState>,
     page_cache: PageCache,
     watchdog: Watchdog,
-    orders: mpsc::Sender<Order>,
+    orders: mpsc::Sender<DiskOrder>,
     queue_room: Arc<Semaphore>,
     /// Each write that is late holds a share of it.
     late_writes: Arc<()>,
@@ -50,9 +50,9 @@ pub(super) struct Disk {
     misses: AtomicU64,
 }
 
-pub(super) struct Shared {
+pub(super) struct DiskState {
     pub file: File,
-    direct: Option<Direct>,
+    direct: Option<DirectFile>,
     pub extents: RwLock<Extents>,
     pub capacity: AtomicU64,
     pub dropped_bytes: AtomicU64,
@@ -63,12 +63,12 @@ impl Disk {
         let (space, saved) = file::take_up(&file, file_bytes)?;
         let (page_cache, capacity) = (PageCache::of(&file, file_bytes), space.end - space.start);
         let extents = Extents::new(space, saved).into();
-        let direct = Direct::of(&file);
+        let direct = DirectFile::of(&file);
         let shared =
-            Shared { file, direct, extents, capacity: capacity.into(), dropped_bytes: 0.into() };
+            DiskState { file, direct, extents, capacity: capacity.into(), dropped_bytes: 0.into() };
         let (shared, (orders, queue)) = (Arc::new(shared), mpsc::channel());
         let (writer, thread) = (shared.clone(), std::thread::Builder::new());
-        thread.name("cache-writer".into()).spawn(|| Writer::run(writer, queue))?;
+        thread.name("cache-writer".into()).spawn(|| DiskWriter::run(writer, queue))?;
         let (queue_room, claims) = (Arc::new(Semaphore::new(QUEUE_BYTES)), Mutex::default());
         Ok(Self {
             shared,
@@ -106,7 +106,7 @@ impl Disk {
             && self.shared.extents.read().locate(object, range, false).is_some()
     }
 
-    pub fn held(&self, object: ObjectId) -> Held {
+    pub fn held(&self, object: ObjectId) -> DiskHolding {
         self.shared.extents.read().held(object)
     }
 
@@ -183,7 +183,7 @@ impl Disk {
         match self.queue_room.clone().try_acquire_many_owned(queue_share(&bytes)) {
             Ok(_queued) => {
                 let write = Write { object, offset, bytes, replaces: false, _queued };
-                drop(self.orders.send((Job::Write(write), None)));
+                drop(self.orders.send((DiskJob::Write(write), None)));
             }
             Err(_) => drop(self.shared.dropped_bytes.fetch_add(bytes.len() as u64, Relaxed)),
         }
@@ -193,8 +193,14 @@ impl Disk {
         let room = self.queue_room.clone().acquire_many_owned(queue_share(&bytes));
         let mut written = pin!(async {
             if let Ok(_queued) = room.await {
-                self.finish(Job::Write(Write { object, offset, bytes, replaces: true, _queued }))
-                    .await;
+                self.finish(DiskJob::Write(Write {
+                    object,
+                    offset,
+                    bytes,
+                    replaces: true,
+                    _queued,
+                }))
+                .await;
             }
         });
         if timeout(LATE_AFTER, &mut written).await.is_err() {
@@ -208,12 +214,12 @@ impl Disk {
     }
 
     pub async fn close(&self) {
-        if timeout(CLOSE_WAIT, self.finish(Job::Close)).await.is_err() {
+        if timeout(CLOSE_WAIT, self.finish(DiskJob::Close)).await.is_err() {
             tracing::warn!("the cache disk does not answer, so the next start finds it empty");
         }
     }
 
-    async fn finish(&self, job: Job) {
+    async fn finish(&self, job: DiskJob) {
         let (done, finished) = oneshot::channel();
         drop(self.orders.send((job, Some(done))));
         let _ = finished.await;
@@ -222,5 +228,5 @@ impl Disk {
 
 /// A write larger than the queue takes all of it.
 fn queue_share(bytes: &Bytes) -> u32 {
-    bytes.len().clamp(size_of::<Order>(), QUEUE_BYTES) as u32
+    bytes.len().clamp(size_of::<DiskOrder>(), QUEUE_BYTES) as u32
 }

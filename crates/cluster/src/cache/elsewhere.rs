@@ -22,9 +22,9 @@ impl PageCache {
     pub fn evict(_: &File, _: &[Range<u64>]) {}
 }
 
-pub(super) struct Direct;
+pub(super) struct DirectFile;
 
-impl Direct {
+impl DirectFile {
     pub fn of(_: &File) -> Option<Self> {
         None
     }

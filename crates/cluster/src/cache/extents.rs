@@ -23,7 +23,7 @@ const MIN_SPLIT_BYTES: u64 = 32 << 10;
 /// The sweeps of the clock hand that a much-read extent survives.
 const MAX_USES: u8 = 3;
 
-struct Extent {
+struct DiskExtent {
     /// Where it starts in its object, and in the file.
     offset: u64,
     place: u64,
@@ -33,7 +33,7 @@ struct Extent {
     serial: u64,
 }
 
-impl Extent {
+impl DiskExtent {
     fn end(&self) -> u64 {
         self.offset + u64::from(self.len)
     }
@@ -45,7 +45,7 @@ impl Extent {
 
 /// How much the disk has of an object.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Held {
+pub(super) struct DiskHolding {
     /// Its own bytes.
     pub bytes: u64,
     /// The bytes of the disk that they take, which are whole pages.
@@ -53,10 +53,10 @@ pub(super) struct Held {
 }
 
 #[derive(Default)]
-struct Object {
+struct DiskObject {
     /// They ascend, and never overlap.
-    extents: Vec<Extent>,
-    held: Held,
+    extents: Vec<DiskExtent>,
+    held: DiskHolding,
 }
 
 /// Where a range lay at one moment. Bytes read between two equal answers are that range's.
@@ -73,7 +73,7 @@ pub(super) struct Saved(Vec<(u64, ObjectId, u64, u32)>);
 /// No method's work grows with the size of the cache, but for [`Extents::save`].
 #[derive(Default)]
 pub(super) struct Extents {
-    objects: HashMap<ObjectId, Object>,
+    objects: HashMap<ObjectId, DiskObject>,
     pub holes: Holes,
     /// The object and offset at each place that may be evicted. The hand goes by place, so that what
     /// it frees joins up. It takes protected extents off the clock as it meets them.
@@ -116,7 +116,7 @@ impl Extents {
         self.held_bytes
     }
 
-    pub fn held(&self, object: ObjectId) -> Held {
+    pub fn held(&self, object: ObjectId) -> DiskHolding {
         self.objects.get(&object).map(|object| object.held).unwrap_or_default()
     }
 
@@ -195,10 +195,11 @@ impl Extents {
     /// Records that `place` holds `len` bytes of a gap of `id`, from `offset` on.
     pub fn insert(&mut self, id: ObjectId, offset: u64, place: u64, len: u32) {
         self.serials += 1;
-        let extent = Extent { offset, place, len, uses: AtomicU8::new(0), serial: self.serials };
-        let new = || Object { extents: Vec::with_capacity(1), held: Held::default() };
-        let Object { extents, held } = self.objects.entry(id).or_insert_with(new);
-        *held = Held { bytes: held.bytes + u64::from(len), room: held.room + extent.room() };
+        let extent =
+            DiskExtent { offset, place, len, uses: AtomicU8::new(0), serial: self.serials };
+        let new = || DiskObject { extents: Vec::with_capacity(1), held: DiskHolding::default() };
+        let DiskObject { extents, held } = self.objects.entry(id).or_insert_with(new);
+        *held = DiskHolding { bytes: held.bytes + u64::from(len), room: held.room + extent.room() };
         extents.insert(extents.partition_point(|other| other.offset < offset), extent);
         self.held_bytes += u64::from(len);
         if !self.protected.contains_key(&id) {
@@ -216,11 +217,16 @@ impl Extents {
         self.remove(id, range.clone(), |it| range.start <= it.offset && it.end() <= range.end);
     }
 
-    fn remove(&mut self, id: ObjectId, range: Range<u64>, goes: impl FnMut(&mut Extent) -> bool) {
-        let Some(Object { extents, held }) = self.objects.get_mut(&id) else { return };
+    fn remove(
+        &mut self,
+        id: ObjectId,
+        range: Range<u64>,
+        goes: impl FnMut(&mut DiskExtent) -> bool,
+    ) {
+        let Some(DiskObject { extents, held }) = self.objects.get_mut(&id) else { return };
         for extent in extents.extract_if(overlap(extents, range), goes) {
             let len = u64::from(extent.len);
-            *held = Held { bytes: held.bytes - len, room: held.room - extent.room() };
+            *held = DiskHolding { bytes: held.bytes - len, room: held.room - extent.room() };
             self.held_bytes -= len;
             self.clock.remove(&extent.place);
             self.holes.free(extent.place..extent.place + extent.room());
@@ -230,15 +236,15 @@ impl Extents {
         }
     }
 
-    fn overlapping(&self, id: ObjectId, range: Range<u64>) -> impl Iterator<Item = &Extent> {
+    fn overlapping(&self, id: ObjectId, range: Range<u64>) -> impl Iterator<Item = &DiskExtent> {
         let extents = self.objects.get(&id).map_or(&[][..], |object| &object.extents);
         extents[overlap(extents, range)].iter()
     }
 }
 
 /// The indexes of those `extents` that overlap `range`.
-fn overlap(extents: &[Extent], range: Range<u64>) -> Range<usize> {
-    let is_before = |extent: &Extent| extent.end() <= range.start;
+fn overlap(extents: &[DiskExtent], range: Range<u64>) -> Range<usize> {
+    let is_before = |extent: &DiskExtent| extent.end() <= range.start;
     // Nearly all extents of a whole copy are of the greatest size, and a search of all would miss the
     // processor's cache ten times.
     let guess = (range.start / MAX_EXTENT_BYTES) as usize;

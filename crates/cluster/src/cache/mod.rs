@@ -29,9 +29,9 @@ use quick_cache::{OptionsBuilder, Weighter};
 
 use disk::Disk;
 #[cfg(not(target_os = "linux"))]
-use elsewhere::{Direct, PageCache};
+use elsewhere::{DirectFile, PageCache};
 #[cfg(target_os = "linux")]
-use {direct::Direct, page_cache::PageCache};
+use {direct::DirectFile, page_cache::PageCache};
 
 /// A value must fit its shard, so shards are no smaller than this before any is set aside.
 const MIN_SHARD_BYTES: u64 = 64 << 20;
@@ -39,14 +39,14 @@ const MAX_SHARDS: u64 = 32;
 /// An entry's key, links and counts, its share of the table, and the allocator's rounding.
 const ENTRY_OVERHEAD_BYTES: u64 = 160;
 
-type Value = Arc<dyn Any + Send + Sync>;
-type Memory = quick_cache::sync::Cache<CacheKey, (Value, usize), ByBytes, RandomState>;
+type CachedAny = Arc<dyn Any + Send + Sync>;
+type Memory = quick_cache::sync::Cache<CacheKey, (CachedAny, usize), ByBytes, RandomState>;
 
 #[derive(Clone)]
 struct ByBytes;
 
-impl Weighter<CacheKey, (Value, usize)> for ByBytes {
-    fn weight(&self, _: &CacheKey, (_, bytes): &(Value, usize)) -> u64 {
+impl Weighter<CacheKey, (CachedAny, usize)> for ByBytes {
+    fn weight(&self, _: &CacheKey, (_, bytes): &(CachedAny, usize)) -> u64 {
         *bytes as u64 + ENTRY_OVERHEAD_BYTES
     }
 }
@@ -225,11 +225,11 @@ impl Cache for NodeCache {
         self.free_disk_bytes() <= self.disk_capacity() / 64
     }
 
-    fn value(&self, key: CacheKey) -> Option<Value> {
+    fn value(&self, key: CacheKey) -> Option<CachedAny> {
         self.memory.get(&key).map(|(value, _)| value)
     }
 
-    fn keep_value(&self, key: CacheKey, value: Value, bytes: usize) {
+    fn keep_value(&self, key: CacheKey, value: CachedAny, bytes: usize) {
         self.memory.insert(key, (value, bytes));
     }
 

@@ -7,7 +7,7 @@ use std::sync::LazyLock;
 
 use tokio::runtime::{Builder, Runtime};
 
-use super::{Direct, PageCache};
+use super::{DirectFile, PageCache};
 
 /// One thread asks the disk for this many places at once.
 pub(super) const BATCH_PLACES: usize = 64;
@@ -20,7 +20,7 @@ pub(super) static READERS: LazyLock<Runtime> = LazyLock::new(|| {
     threads.build().expect("a runtime without drivers needs nothing from the system")
 });
 
-pub(super) struct Read<'a> {
+pub(super) struct DiskRead<'a> {
     pub place: u64,
     pub room: &'a mut [u8],
     pub is_done: bool,
@@ -30,7 +30,7 @@ pub(super) struct Read<'a> {
 /// read stays in the page cache. It waits for the disk, and stops early once it `is_abandoned`.
 pub(super) fn read_together(
     file: &File,
-    direct: Option<&Direct>,
+    direct: Option<&DirectFile>,
     places: &[Range<u64>],
     is_abandoned: impl Fn() -> bool,
 ) -> (Vec<u8>, Vec<bool>) {
@@ -63,10 +63,10 @@ pub(super) fn bytes_at(places: &[Range<u64>]) -> usize {
     places.iter().map(|place| (place.end - place.start) as usize).sum()
 }
 
-fn split<'a>(mut bytes: &'a mut [u8], places: &[Range<u64>]) -> impl Iterator<Item = Read<'a>> {
+fn split<'a>(mut bytes: &'a mut [u8], places: &[Range<u64>]) -> impl Iterator<Item = DiskRead<'a>> {
     places.iter().map_while(move |place| {
         let room = bytes.split_off_mut(..(place.end - place.start) as usize)?;
-        Some(Read { place: place.start, room, is_done: false })
+        Some(DiskRead { place: place.start, room, is_done: false })
     })
 }
 
@@ -79,12 +79,13 @@ mod tests {
         let (mut rng, file) = (fastrand::Rng::with_seed(1), tempfile::tempfile().unwrap());
         let truth: Vec<u8> = (0..1_000_000).map(|_| rng.u8(..)).collect();
         file.write_all_at(&truth, 0).unwrap();
-        for direct in [Direct::of(&file), None] {
+        for direct in [DirectFile::of(&file), None] {
             let starts = (0..500).map(|_| rng.u64(..1_100_000)).collect::<Vec<_>>();
             let mut places: Vec<_> = starts.iter().map(|&at| at..at + rng.u64(1..40_000)).collect();
             places.extend([999_000..1_000_000, 999_000..1_000_001]);
             let (mut bytes, are_done) = read_together(&file, direct.as_ref(), &places, || false);
-            for (Read { place, room, .. }, is_done) in split(&mut bytes, &places).zip(are_done) {
+            for (DiskRead { place, room, .. }, is_done) in split(&mut bytes, &places).zip(are_done)
+            {
                 let expected = truth.get(place as usize..place as usize + room.len());
                 assert_eq!(is_done.then_some(&*room), expected);
             }

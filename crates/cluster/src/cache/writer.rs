@@ -11,7 +11,7 @@ use lakepin_blocks::ObjectId;
 use parking_lot::RwLockWriteGuard;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
-use super::disk::Shared;
+use super::disk::DiskState;
 use super::file;
 
 /// How often a disk that refused a write is tried again.
@@ -26,23 +26,23 @@ pub(super) struct Write {
     pub _queued: OwnedSemaphorePermit,
 }
 
-pub(super) enum Job {
+pub(super) enum DiskJob {
     Write(Write),
     Close,
 }
 
 /// A job, and a channel that closes when it is done.
-pub(super) type Order = (Job, Option<oneshot::Sender<()>>);
+pub(super) type DiskOrder = (DiskJob, Option<oneshot::Sender<()>>);
 
-pub(super) struct Writer {
-    shared: Arc<Shared>,
+pub(super) struct DiskWriter {
+    shared: Arc<DiskState>,
     /// The places that were free when a write failed, and last that write's own. Until that can be
     /// written they are no part of the cache, which so tells its true size to those who fill it.
     closed: Vec<Range<u64>>,
 }
 
-impl Writer {
-    pub fn run(shared: Arc<Shared>, orders: mpsc::Receiver<Order>) {
+impl DiskWriter {
+    pub fn run(shared: Arc<DiskState>, orders: mpsc::Receiver<DiskOrder>) {
         let (mut writer, mut tried_at) = (Self { shared, closed: Vec::new() }, Instant::now());
         loop {
             if tried_at.elapsed() >= RETRY_EVERY {
@@ -50,12 +50,12 @@ impl Writer {
                 tried_at = Instant::now();
             }
             match orders.recv_timeout(RETRY_EVERY) {
-                Ok((Job::Write(write), _done)) => {
+                Ok((DiskJob::Write(write), _done)) => {
                     if writer.write(&write).is_none() {
                         writer.shared.dropped_bytes.fetch_add(write.bytes.len() as u64, Relaxed);
                     }
                 }
-                Ok((Job::Close, _done)) => {
+                Ok((DiskJob::Close, _done)) => {
                     let saved = writer.shared.extents.read().save();
                     if let Err(error) = file::save(&writer.shared.file, &saved) {
                         tracing::warn!(%error, "cannot keep the disk cache for the next start");

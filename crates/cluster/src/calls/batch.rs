@@ -14,7 +14,7 @@ use tokio::time::Instant;
 
 use super::CallError;
 use super::callee::Answering;
-use super::link::Waiting;
+use super::link::PendingCall;
 use crate::{Cluster, NodeId};
 
 /// Tells the replies that need no attention until the last call of their batch has ended.
@@ -48,10 +48,10 @@ impl ReplyTo {
 }
 
 /// Some calls. Dropping it cancels the handlers of those that have not ended.
-pub struct Batch<'a> {
+pub struct CallBatch<'a> {
     cluster: &'a Cluster,
     /// By number.
-    calls: Vec<(NodeId, Progress)>,
+    calls: Vec<(NodeId, CallProgress)>,
     inbox: Arc<Mutex<Inbox>>,
 }
 
@@ -65,7 +65,7 @@ pub struct Arrival {
     pub reply: Result<Bytes, CallError>,
 }
 
-enum Progress {
+enum CallProgress {
     /// With this number on its link.
     Sent(u64),
     /// This node answers it in a task of its own, so that it holds up no other call.
@@ -73,7 +73,7 @@ enum Progress {
     Ended,
 }
 
-impl<'a> Batch<'a> {
+impl<'a> CallBatch<'a> {
     pub(crate) fn new(cluster: &'a Cluster) -> Self {
         Self { cluster, calls: Vec::new(), inbox: Arc::default() }
     }
@@ -99,9 +99,13 @@ impl<'a> Batch<'a> {
             let callee = self.cluster.callee.clone();
             let answer =
                 |patience| async move { reply.send(callee.answer(request, patience).await) };
-            Progress::Running(Answering::start(answer))
+            CallProgress::Running(Answering::start(answer))
         } else {
-            Progress::Sent(self.cluster.caller.send(node, request, Waiting { reply, is_held }))
+            CallProgress::Sent(self.cluster.caller.send(
+                node,
+                request,
+                PendingCall { reply, is_held },
+            ))
         };
         self.calls.push((node, progress));
     }
@@ -116,18 +120,18 @@ impl<'a> Batch<'a> {
         })
         .await;
         let (node, progress) = &mut self.calls[number];
-        *progress = Progress::Ended;
+        *progress = CallProgress::Ended;
         Arrival { number, at, reply: outcome.map_err(|cause| CallError { node: *node, cause }) }
     }
 }
 
-impl Drop for Batch<'_> {
+impl Drop for CallBatch<'_> {
     fn drop(&mut self) {
         for (node, progress) in &self.calls {
             match progress {
-                Progress::Sent(call) => self.cluster.caller.cancel(*node, *call),
-                Progress::Running(own_part) => own_part.cancel(),
-                Progress::Ended => {}
+                CallProgress::Sent(call) => self.cluster.caller.cancel(*node, *call),
+                CallProgress::Running(own_part) => own_part.cancel(),
+                CallProgress::Ended => {}
             }
         }
     }

@@ -15,9 +15,9 @@ use tokio::net::TcpStream;
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 
-use super::handshake::Stream;
+use super::handshake::PeerStream;
 use super::link::IDLE_LIMIT;
-use super::wire::{Kind, Message, Wire, check_size};
+use super::wire::{FrameKind, Message, Wire, check_size};
 use super::{Credentials, Handler};
 
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(10);
@@ -29,7 +29,7 @@ pub(crate) struct Callee {
 
 /// One caller's connection, and the handlers that run for it.
 struct Connection {
-    wire: Wire<Stream>,
+    wire: Wire<PeerStream>,
     running: HashMap<u64, Answering>,
 }
 
@@ -84,8 +84,8 @@ impl Callee {
         patience: Patience,
     ) {
         let reply = match self.answer(request, patience).await.and_then(check_size) {
-            Ok(body) => Message { kind: Kind::Reply, call, body },
-            Err(cause) => Message { kind: Kind::Failure, call, body: cause.into() },
+            Ok(body) => Message { kind: FrameKind::Reply, call, body },
+            Err(cause) => Message { kind: FrameKind::Failure, call, body: cause.into() },
         };
         let mut connection = connection.lock();
         connection.running.remove(&call);
@@ -93,7 +93,7 @@ impl Callee {
     }
 
     /// Answers until the connection ends, which cancels the handlers that still run.
-    async fn serve(self: Arc<Self>, wire: Wire<Stream>) -> io::Result<()> {
+    async fn serve(self: Arc<Self>, wire: Wire<PeerStream>) -> io::Result<()> {
         let connection = Arc::new(Mutex::new(Connection { wire, running: HashMap::default() }));
         scopeguard::defer! {
             let running = std::mem::take(&mut connection.lock().running);
@@ -121,12 +121,12 @@ impl Callee {
                 poll_fn(|cx| shared.lock().wire.poll_receive(cx)).await?;
             let Connection { wire, running } = &mut *shared.lock();
             match kind {
-                Kind::Request => {
+                FrameKind::Request => {
                     let reply = |patience| self.clone().reply(shared.clone(), call, body, patience);
                     running.insert(call, Answering::start(reply));
                 }
-                Kind::Cancel => _ = running.remove(&call).inspect(Answering::cancel),
-                Kind::Ping => wire.send(Message::empty(Kind::Pong, 0)),
+                FrameKind::Cancel => _ = running.remove(&call).inspect(Answering::cancel),
+                FrameKind::Ping => wire.send(Message::empty(FrameKind::Pong, 0)),
                 _ => return Err(io::Error::other("a caller sent a reply")),
             }
         }

@@ -18,7 +18,7 @@ use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::{sleep, timeout};
 
 use super::Credentials;
-use super::link::{IDLE_LIMIT, Link, RECONNECT_PAUSE, TICK, Waiting};
+use super::link::{IDLE_LIMIT, PeerLink, PendingCall, RECONNECT_PAUSE, TICK};
 use super::wire::check_size;
 use crate::{Members, NodeId};
 
@@ -29,9 +29,9 @@ const RESTING_AFTER_TICKS: u32 = 2;
 pub(crate) struct Caller {
     credentials: Credentials,
     members: watch::Receiver<Arc<Members>>,
-    links: RwLock<HashMap<NodeId, Arc<Link>>>,
+    links: RwLock<HashMap<NodeId, Arc<PeerLink>>>,
     /// Bounded by the peers.
-    new_links: mpsc::UnboundedSender<(Arc<Self>, Arc<Link>)>,
+    new_links: mpsc::UnboundedSender<(Arc<Self>, Arc<PeerLink>)>,
     next_call: AtomicU64,
     quiet_ticks: AtomicU32,
     clock_is_needed: Notify,
@@ -66,7 +66,12 @@ impl Caller {
     }
 
     /// Returns the call's number.
-    pub(super) fn send(self: &Arc<Self>, node: NodeId, request: Bytes, waiting: Waiting) -> u64 {
+    pub(super) fn send(
+        self: &Arc<Self>,
+        node: NodeId,
+        request: Bytes,
+        waiting: PendingCall,
+    ) -> u64 {
         let (call, is_held) = (self.next_call.fetch_add(1, Relaxed), waiting.is_held);
         match check_size(request) {
             Ok(request) => self.with_link(node, |link| link.send(call, request, waiting)),
@@ -83,7 +88,7 @@ impl Caller {
     }
 
     pub fn keep_linked(self: &Arc<Self>, node: NodeId) {
-        self.with_link(node, Link::note_use);
+        self.with_link(node, PeerLink::note_use);
     }
 
     pub fn suspect_since(&self, node: NodeId) -> Option<Instant> {
@@ -101,12 +106,12 @@ impl Caller {
     }
 
     /// Acts under the lock, so that no call goes to a link that has retired.
-    fn with_link(self: &Arc<Self>, node: NodeId, act: impl FnOnce(&Link)) {
+    fn with_link(self: &Arc<Self>, node: NodeId, act: impl FnOnce(&PeerLink)) {
         if let Some(link) = self.links.read().get(&node) {
             return act(link);
         }
         act(self.links.write().entry(node).or_insert_with(|| {
-            let link = Arc::new(Link::new(node, self.new_suspect.clone()));
+            let link = Arc::new(PeerLink::new(node, self.new_suspect.clone()));
             _ = self.new_links.send((self.clone(), link.clone()));
             link
         }));
@@ -114,7 +119,7 @@ impl Caller {
 
     /// Reconnects for as long as the peer is a member, so that suspicion clears even when nobody calls
     /// a suspect.
-    async fn keep_up(self: Arc<Self>, link: Arc<Link>) {
+    async fn keep_up(self: Arc<Self>, link: Arc<PeerLink>) {
         loop {
             link.expect_answer();
             self.start_clock();
@@ -139,7 +144,7 @@ impl Caller {
         }
     }
 
-    fn retire(&self, link: &Link) -> bool {
+    fn retire(&self, link: &PeerLink) -> bool {
         let mut links = self.links.write();
         !link.has_calls() && links.remove(&link.node).is_some()
     }

@@ -20,7 +20,7 @@ use tokio_rustls::rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use crate::NodeId;
-use crate::key::{Key, TAG_BYTES};
+use crate::key::{ClusterKey, TAG_BYTES};
 
 /// The first byte that a peer sends. Neither HTTP nor TLS can start with it.
 pub const PEER_MARK: u8 = 0xFF;
@@ -31,7 +31,7 @@ const NAME: &str = "lakepin-peer";
 const ED25519_PKCS8_START: &[u8] =
     b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 
-pub(super) type Stream = TlsStream<BufReader<TcpStream>>;
+pub(super) type PeerStream = TlsStream<BufReader<TcpStream>>;
 
 /// What a node needs to open and accept connections.
 #[derive(Clone)]
@@ -43,12 +43,13 @@ pub(crate) struct Credentials {
 }
 
 impl Credentials {
-    pub fn new(key: Key) -> Self {
-        let configure = |key: Key| {
+    pub fn new(key: ClusterKey) -> Self {
+        let configure = |key: ClusterKey| {
             let seed = key.for_peers("certificate");
             configure(seed.as_bytes()).expect("any 32 bytes are an Ed25519 key")
         };
-        let acceptor = |key: Key| (key.for_peers("preface"), Arc::new(configure(key).1).into());
+        let acceptor =
+            |key: ClusterKey| (key.for_peers("preface"), Arc::new(configure(key).1).into());
         Self {
             preface: key.for_peers("preface"),
             connector: Arc::new(configure(key).0).into(),
@@ -56,7 +57,7 @@ impl Credentials {
         }
     }
 
-    pub(super) async fn connect(&self, callee: NodeId) -> io::Result<Stream> {
+    pub(super) async fn connect(&self, callee: NodeId) -> io::Result<PeerStream> {
         // TCP would retry ever more rarely, and so be slow to find that a cut has healed.
         let mut tcp = loop {
             if let Ok(connected) = timeout(CONNECT_AGAIN_AFTER, TcpStream::connect(callee.0)).await
@@ -67,7 +68,7 @@ impl Credentials {
         tcp.set_nodelay(true)?;
         tcp.write_all(&[&[PEER_MARK], self.preface.as_slice()].concat()).await?;
         let name = ServerName::try_from(NAME).map_err(io::Error::other)?;
-        self.connector.connect(name, buffered(tcp)).await.map(Stream::from).map_err(|cause| {
+        self.connector.connect(name, buffered(tcp)).await.map(PeerStream::from).map_err(|cause| {
             io::Error::other(format!(
                 "it is stopping, or has another cluster key or release, or a proxy stands between \
                  the nodes ({cause})"
@@ -75,13 +76,13 @@ impl Credentials {
         })
     }
 
-    pub(super) async fn accept(&self, mut tcp: TcpStream) -> io::Result<Stream> {
+    pub(super) async fn accept(&self, mut tcp: TcpStream) -> io::Result<PeerStream> {
         let mut preface = [0; 1 + TAG_BYTES];
         tcp.read_exact(&mut preface).await?;
         let Some((_, acceptor)) = self.acceptors.iter().find(|(it, _)| *it == preface[1..]) else {
             return Err(io::Error::other("it has another cluster key or release"));
         };
-        acceptor.accept(buffered(tcp)).await.map(Stream::from)
+        acceptor.accept(buffered(tcp)).await.map(PeerStream::from)
     }
 }
 
@@ -127,8 +128,8 @@ mod tests {
 
     #[tokio::test]
     async fn a_copied_preface_lets_neither_side_pose_as_a_peer() {
-        let member = Credentials::new(Key::new(Some("one")));
-        let mut stranger = Credentials::new(Key::new(Some("two")));
+        let member = Credentials::new(ClusterKey::new(Some("one")));
+        let mut stranger = Credentials::new(ClusterKey::new(Some("two")));
         (stranger.preface, stranger.acceptors[0].0) = (member.preface, member.preface);
         for (caller, callee, is_accepted) in
             [(&member, &member, true), (&stranger, &member, false), (&member, &stranger, false)]

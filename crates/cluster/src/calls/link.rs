@@ -14,8 +14,8 @@ use tokio::sync::Notify;
 
 use super::Credentials;
 use super::batch::ReplyTo;
-use super::handshake::Stream;
-use super::wire::{Kind, Message, Wire};
+use super::handshake::PeerStream;
+use super::wire::{FrameKind, Message, Wire};
 use crate::NodeId;
 
 pub(super) const TICK: Duration = Duration::from_millis(25);
@@ -29,25 +29,25 @@ pub(super) const RECONNECT_PAUSE: Duration = Duration::from_millis(250);
 pub(super) const IDLE_LIMIT: Duration = Duration::from_secs(60);
 
 /// A call that has no reply yet.
-pub(super) struct Waiting {
+pub(super) struct PendingCall {
     pub reply: ReplyTo,
     /// Whether the handler holds it on purpose, so that no pings go out for it.
     pub is_held: bool,
 }
 
-pub(super) struct Link {
+pub(super) struct PeerLink {
     pub node: NodeId,
     suspect_since: Mutex<Option<Instant>>,
     new_suspect: Arc<Notify>,
-    state: Mutex<State>,
+    state: Mutex<LinkState>,
 }
 
 #[derive(Default)]
-struct State {
-    wire: Option<Wire<Stream>>,
+struct LinkState {
+    wire: Option<Wire<PeerStream>>,
     /// The requests that wait for a connection.
     unsent: Vec<Message>,
-    waiting: HashMap<u64, Waiting>,
+    waiting: HashMap<u64, PendingCall>,
     /// `None` while the peer owes nothing.
     silent_ticks: Option<u32>,
     is_used: bool,
@@ -55,17 +55,17 @@ struct State {
     keeper: Option<Waker>,
 }
 
-impl Link {
+impl PeerLink {
     pub fn new(node: NodeId, new_suspect: Arc<Notify>) -> Self {
         Self { node, suspect_since: Mutex::default(), new_suspect, state: Mutex::default() }
     }
 
-    pub fn send(&self, call: u64, request: Bytes, waiting: Waiting) {
+    pub fn send(&self, call: u64, request: Bytes, waiting: PendingCall) {
         let state = &mut *self.state.lock();
         state.is_used = true;
         state.silent_ticks = state.silent_ticks.or((!waiting.is_held).then_some(0));
         state.waiting.insert(call, waiting);
-        let request = Message { kind: Kind::Request, call, body: request };
+        let request = Message { kind: FrameKind::Request, call, body: request };
         match &mut state.wire {
             Some(wire) => wire.send(request),
             None => {
@@ -76,9 +76,9 @@ impl Link {
     }
 
     pub fn cancel(&self, call: u64) {
-        let State { wire, unsent, waiting, .. } = &mut *self.state.lock();
+        let LinkState { wire, unsent, waiting, .. } = &mut *self.state.lock();
         match (waiting.remove(&call), wire) {
-            (Some(_), Some(wire)) => wire.send(Message::empty(Kind::Cancel, call)),
+            (Some(_), Some(wire)) => wire.send(Message::empty(FrameKind::Cancel, call)),
             _ => unsent.retain(|request| request.call != call),
         }
     }
@@ -95,7 +95,7 @@ impl Link {
     /// Shows the callee that this node has not vanished.
     pub fn ping(&self) {
         if let Some(wire) = &mut self.state.lock().wire {
-            wire.send(Message::empty(Kind::Ping, 0));
+            wire.send(Message::empty(FrameKind::Ping, 0));
         }
     }
 
@@ -140,7 +140,7 @@ impl Link {
     /// Ends the connection and all calls.
     pub fn fail(&self, error: &io::Error) {
         self.set_suspect(true, error);
-        let State { waiting, .. } = std::mem::take(&mut *self.state.lock());
+        let LinkState { waiting, .. } = std::mem::take(&mut *self.state.lock());
         waiting.into_values().for_each(|call| call.reply.send(Err(error.to_string())));
     }
 
@@ -163,7 +163,7 @@ impl Link {
         }
         state.silent_ticks = Some(ticks + 1);
         match (ticks + 1, &mut state.wire) {
-            (PING_AFTER_TICKS, Some(wire)) => wire.send(Message::empty(Kind::Ping, 0)),
+            (PING_AFTER_TICKS, Some(wire)) => wire.send(Message::empty(FrameKind::Ping, 0)),
             (SUSPECT_AFTER_TICKS, _) => self.set_suspect(true, &"it is silent"),
             (GIVE_UP_AFTER_TICKS, _) => state.wake_keeper(),
             _ => {}
@@ -173,9 +173,9 @@ impl Link {
 
     fn deliver(&self, message: Message) -> io::Result<()> {
         let outcome = match message.kind {
-            Kind::Reply => Some(Ok(message.body)),
-            Kind::Failure => Some(Err(String::from_utf8_lossy(&message.body).into_owned())),
-            Kind::Pong => None,
+            FrameKind::Reply => Some(Ok(message.body)),
+            FrameKind::Failure => Some(Err(String::from_utf8_lossy(&message.body).into_owned())),
+            FrameKind::Pong => None,
             _ => return Err(io::Error::other("a callee sent a request")),
         };
         let mut state = self.state.lock();
@@ -183,7 +183,7 @@ impl Link {
         state.silent_ticks = state.is_owed().then_some(0);
         self.set_suspect(false, &"it answered");
         drop(state);
-        if let Some((Waiting { reply, .. }, outcome)) = answered {
+        if let Some((PendingCall { reply, .. }, outcome)) = answered {
             reply.send(outcome);
         }
         Ok(())
@@ -203,7 +203,7 @@ impl Link {
     }
 }
 
-impl State {
+impl LinkState {
     fn is_owed(&self) -> bool {
         self.waiting.values().any(|waiting| !waiting.is_held)
     }

@@ -12,7 +12,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use lakepin_blocks::Patience;
 
-pub use batch::{Arrival, Batch};
+pub use batch::{Arrival, CallBatch};
 pub(crate) use callee::Callee;
 pub(crate) use caller::Caller;
 pub(crate) use handshake::Credentials;

@@ -21,7 +21,7 @@ const HEADER_BYTES: usize = 13;
 const MIN_READ_BYTES: usize = 2 << 10;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(super) enum Kind {
+pub(super) enum FrameKind {
     Request,
     Cancel,
     Ping,
@@ -31,20 +31,20 @@ pub(super) enum Kind {
     Pong,
 }
 
-impl Kind {
+impl FrameKind {
     const ALL: [Self; 6] =
         [Self::Request, Self::Cancel, Self::Ping, Self::Reply, Self::Failure, Self::Pong];
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub(super) struct Message {
-    pub kind: Kind,
+    pub kind: FrameKind,
     pub call: u64,
     pub body: Bytes,
 }
 
 impl Message {
-    pub fn empty(kind: Kind, call: u64) -> Self {
+    pub fn empty(kind: FrameKind, call: u64) -> Self {
         Self { kind, call, body: Bytes::new() }
     }
 
@@ -162,7 +162,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Wire<S> {
     fn parse(&mut self) -> io::Result<Option<Message>> {
         let malformed = || io::Error::other("a malformed frame arrived");
         while let Some(mut header) = self.incoming.get(..HEADER_BYTES) {
-            let kind = *Kind::ALL.get(usize::from(header.get_u8())).ok_or_else(malformed)?;
+            let kind = *FrameKind::ALL.get(usize::from(header.get_u8())).ok_or_else(malformed)?;
             let (call, len) = (header.get_u64_le(), header.get_u32_le() as usize);
             let is_large = len > FRAME_BYTES;
             let assembled = if is_large { self.large_incoming.len() } else { 0 };
@@ -218,7 +218,7 @@ mod tests {
         let mut rng = fastrand::Rng::with_seed(1);
         let sizes = [3 * FRAME_BYTES, 0, FRAME_BYTES + 1, 1, FRAME_BYTES, 1_000_000, 5000];
         let message = |(len, call)| Message {
-            kind: Kind::ALL[rng.usize(..6)],
+            kind: FrameKind::ALL[rng.usize(..6)],
             call,
             body: (0..len).map(|_| rng.u8(..)).collect(),
         };

@@ -22,8 +22,8 @@ use tokio::sync::watch;
 use tokio::time::{sleep, sleep_until, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use crate::key::Key;
-use crate::{ClusterConfig, Members, NodeId, Profile, Stage};
+use crate::key::ClusterKey;
+use crate::{ClusterConfig, LifeStage, Members, NodeId, Profile};
 use packet::{Identity, MAX_PACKET_BYTES};
 use protocol::Protocol;
 
@@ -36,14 +36,14 @@ const PROBED_SEEDS: usize = 8;
 pub(crate) struct Membership {
     members: watch::Receiver<Arc<Members>>,
     seeds: watch::Receiver<Vec<SocketAddr>>,
-    stage: watch::Sender<Stage>,
+    stage: watch::Sender<LifeStage>,
     has_had_peers: Arc<AtomicBool>,
     expects_peers: bool,
     leave: DropGuard,
 }
 
 impl Membership {
-    pub async fn start(config: &ClusterConfig, key: Key) -> io::Result<(NodeId, Self)> {
+    pub async fn start(config: &ClusterConfig, key: ClusterKey) -> io::Result<(NodeId, Self)> {
         let socket = UdpSocket::bind(config.listen).await.map_err(|error| {
             io::Error::new(error.kind(), format!("cannot listen on UDP {}: {error}", config.listen))
         })?;
@@ -58,7 +58,7 @@ impl Membership {
 
         let generation = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         let profile = Profile::new(me, config.name.as_deref(), config.zone.as_deref());
-        let profile = Profile { stage: Stage::Joining, size: config.size, ..profile };
+        let profile = Profile { stage: LifeStage::Joining, size: config.size, ..profile };
         let identity = Identity { node: me, generation, profile };
         let protocol = Protocol::new(identity, key, rand::random(), Instant::now());
         let (publish, mut members) = watch::channel(protocol.members());
@@ -98,11 +98,11 @@ impl Membership {
         timeout(JOIN_WAIT, probes.any(|probe| std::future::ready(probe.is_ok()))).await == Ok(true)
     }
 
-    pub fn stage(&self) -> Stage {
+    pub fn stage(&self) -> LifeStage {
         *self.stage.borrow()
     }
 
-    pub fn reach(&self, next: Stage) {
+    pub fn reach(&self, next: LifeStage) {
         self.stage.send_if_modified(|stage| std::mem::replace(stage, next.max(*stage)) < next);
     }
 
@@ -124,7 +124,7 @@ async fn drive(
     mut protocol: Protocol,
     socket: UdpSocket,
     seeds: watch::Receiver<Vec<SocketAddr>>,
-    mut stages: watch::Receiver<Stage>,
+    mut stages: watch::Receiver<LifeStage>,
     (publish, has_had_peers): (watch::Sender<Arc<Members>>, Arc<AtomicBool>),
     leave: CancellationToken,
 ) {

@@ -12,10 +12,10 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 
-use super::packet::{Body, Identity, MAX_SWIM_BYTES, MEMBERS_PER_PACKET, Packet};
-use crate::key::Key;
+use super::packet::{Identity, MAX_SWIM_BYTES, MEMBERS_PER_PACKET, Packet, PacketBody};
+use crate::key::ClusterKey;
 use crate::profile::seed;
-use crate::{Members, NodeId, Profile, Stage};
+use crate::{LifeStage, Members, NodeId, Profile};
 
 const REPAIR_PERIOD: Duration = Duration::from_millis(500);
 /// Changes within this time are published as one, since each makes every node place objects anew.
@@ -42,7 +42,7 @@ enum Timer {
 pub(super) struct Protocol {
     foca: Foca,
     effects: AccumulatingRuntime<Identity>,
-    key: Key,
+    key: ClusterKey,
     rng: SmallRng,
     /// Keyed by due time, then by order of creation.
     timers: BTreeMap<(Instant, u64), Timer>,
@@ -63,7 +63,7 @@ pub(super) struct Protocol {
 }
 
 impl Protocol {
-    pub fn new(me: Identity, key: Key, random_seed: u64, now: Instant) -> Self {
+    pub fn new(me: Identity, key: ClusterKey, random_seed: u64, now: Instant) -> Self {
         let mut rng = SmallRng::seed_from_u64(random_seed);
         Self {
             foca: new_foca(me, &mut rng),
@@ -106,7 +106,7 @@ impl Protocol {
         if from.node == self.me().node {
             return;
         }
-        let is_news = !matches!(body, Body::List(_));
+        let is_news = !matches!(body, PacketBody::List(_));
         if !self.up.contains(&from) {
             let gossip = is_news && self.foca.updates_backlog() < MOST_WAITING_GOSSIP;
             self.apply([Member::alive(from)], gossip);
@@ -115,10 +115,10 @@ impl Protocol {
             self.differing = Some(from.node);
         }
         match body {
-            Body::Swim(data) => log(self.foca.handle_data(&data, &mut self.effects)),
-            Body::Pull if digest == self.digest => {}
-            Body::Pull => self.send_list(from.node),
-            Body::List(list) => self.merge(from.node, list, now),
+            PacketBody::Swim(data) => log(self.foca.handle_data(&data, &mut self.effects)),
+            PacketBody::Pull if digest == self.digest => {}
+            PacketBody::Pull => self.send_list(from.node),
+            PacketBody::List(list) => self.merge(from.node, list, now),
         }
         self.carry_out_effects(now);
     }
@@ -140,7 +140,7 @@ impl Protocol {
     }
 
     /// Announces that the node has reached `stage`.
-    pub fn reach(&mut self, stage: Stage, now: Instant) {
+    pub fn reach(&mut self, stage: LifeStage, now: Instant) {
         let profile = Profile { stage, ..self.me().profile };
         self.outbid(Identity { profile, ..self.me() });
         self.carry_out_effects(now);
@@ -160,7 +160,7 @@ impl Protocol {
         *self.foca.identity()
     }
 
-    fn send(&mut self, to: SocketAddr, body: Body) {
+    fn send(&mut self, to: SocketAddr, body: PacketBody) {
         let packet = Packet { from: self.me(), digest: self.digest, body };
         self.outgoing.push((to, packet.seal(&self.key)));
     }
@@ -168,7 +168,7 @@ impl Protocol {
     fn send_list(&mut self, to: NodeId) {
         let list: Vec<_> = self.foca.iter_membership_state().cloned().collect();
         for part in list.chunks(MEMBERS_PER_PACKET) {
-            self.send(to.0, Body::List(part.to_vec()));
+            self.send(to.0, PacketBody::List(part.to_vec()));
         }
     }
 
@@ -193,7 +193,7 @@ impl Protocol {
             } else if !is_down || self.members.index_of(node).is_none() {
                 self.apply([member], false);
             } else if self.doubted.insert(node) {
-                self.send(node.0, Body::List(vec![member.clone()]));
+                self.send(node.0, PacketBody::List(vec![member.clone()]));
                 self.schedule(now + DENIAL_TIME, Timer::Believe(member));
             }
         }
@@ -208,7 +208,7 @@ impl Protocol {
             self.outbid(Identity { generation: claim.id().generation, ..me });
         }
         if is_outdated || is_down {
-            self.send(from.0, Body::List(Vec::new()));
+            self.send(from.0, PacketBody::List(Vec::new()));
         }
     }
 
@@ -235,7 +235,7 @@ impl Protocol {
             targets.extend(self.lost.keys().choose(&mut self.rng).map(|node| node.0));
         }
         for target in targets {
-            self.send(target, Body::Pull);
+            self.send(target, PacketBody::Pull);
         }
     }
 
@@ -260,7 +260,7 @@ impl Protocol {
 
     fn carry_out_effects(&mut self, now: Instant) {
         while let Some((to, data)) = self.effects.to_send() {
-            self.send(to.node.0, Body::Swim(data));
+            self.send(to.node.0, PacketBody::Swim(data));
         }
         while let Some((delay, timer)) = self.effects.to_schedule() {
             self.schedule(now + delay, Timer::Swim(timer));
@@ -278,12 +278,12 @@ impl Protocol {
 fn members_of(up: impl IntoIterator<Item = Identity>) -> Members {
     let mut up = Vec::from_iter(up);
     up.sort_unstable_by_key(|Identity { node, generation, profile }| {
-        (profile.name, profile.stage == Stage::Leaving, Reverse(*generation), *node)
+        (profile.name, profile.stage == LifeStage::Leaving, Reverse(*generation), *node)
     });
     let namesakes = up.chunk_by(|one, other| one.profile.name == other.profile.name);
     let member = |(later, &Identity { node, profile, .. }): (usize, &Identity)| match later {
         0 => (node, profile),
-        1 => (node, Profile { stage: Stage::Leaving, ..profile }),
+        1 => (node, Profile { stage: LifeStage::Leaving, ..profile }),
         _ => (node, Profile { name: seed(node.0), ..profile }),
     };
     namesakes.flat_map(|namesakes| namesakes.iter().enumerate()).map(member).collect()

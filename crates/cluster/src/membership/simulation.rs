@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 use super::packet::Identity;
 use super::protocol::Protocol;
-use crate::key::Key;
-use crate::{NodeId, Profile, Stage};
+use crate::key::ClusterKey;
+use crate::{LifeStage, NodeId, Profile};
 
 const STEP: Duration = Duration::from_millis(10);
 const SEEDS: usize = 3;
@@ -44,9 +44,9 @@ impl Network {
 
     fn start_named(&mut self, index: usize, generation: u64, name: Option<&str>) -> Node {
         let node = NodeId(address(index));
-        let profile = Profile { stage: Stage::Joining, ..Profile::new(node, name, None) };
+        let profile = Profile { stage: LifeStage::Joining, ..Profile::new(node, name, None) };
         let me = Identity { node, generation, profile };
-        let protocol = Protocol::new(me, Key::new(None), self.rng.u64(..), self.now);
+        let protocol = Protocol::new(me, ClusterKey::new(None), self.rng.u64(..), self.now);
         Node { protocol, is_running: true, side: 0 }
     }
 
@@ -164,7 +164,9 @@ fn a_node_that_leaves_is_dropped_at_once() {
 fn all_hear_of_new_stages_and_nobody_is_dropped_meanwhile() {
     for (seed, node_count) in (0..12).zip([2, 6, 24, 60].into_iter().cycle()) {
         let mut network = Network::converged(node_count, seed);
-        for (stage, count) in [(Stage::Serving, node_count), (Stage::Leaving, node_count / 2)] {
+        for (stage, count) in
+            [(LifeStage::Serving, node_count), (LifeStage::Leaving, node_count / 2)]
+        {
             let now = network.now;
             network.nodes[..count].iter_mut().for_each(|node| node.protocol.reach(stage, now));
             network.hold_for(10, |network| {

@@ -10,9 +10,9 @@ use rayon::prelude::*;
 
 use super::video::{Walk, video};
 use crate::math::{add, length, normalise, plus, scale, unit};
-use crate::query::Query;
+use crate::query::CorpusQuery;
 use crate::random::Rng;
-use crate::table::{FRAMES, Size, Table};
+use crate::table::{CorpusTable, FRAMES, TableSize};
 
 /// A row becomes `kept` times itself, plus `weight` times a `thing`.
 struct Edit {
@@ -42,7 +42,7 @@ impl Plant {
     }
 }
 
-pub fn any_direction(table: &Table, rng: &mut Rng) -> Vec<f32> {
+pub fn any_direction(table: &CorpusTable, rng: &mut Rng) -> Vec<f32> {
     rng.direction(table.size.dimensions)
 }
 
@@ -52,7 +52,7 @@ fn fade(frames: usize, peak: f32) -> Vec<f32> {
     angles.map(|angle| peak * (1.0 - angle.cos()) / 2.0).collect()
 }
 
-impl Table {
+impl CorpusTable {
     /// Shows some things, and adds the kinds that seek them.
     pub fn planted(self, plant: Plant, thing: impl Fn(&Self, &mut Rng) -> Vec<f32>) -> Self {
         let mut rng = self.size.seed.of(&plant.name, usize::MAX);
@@ -91,7 +91,12 @@ impl Table {
 }
 
 /// Video with rare events: short and long, weak and strong.
-pub fn events(size: Size, lengths: [usize; 3], strengths: &[f32], appearances: usize) -> Table {
+pub fn events(
+    size: TableSize,
+    lengths: [usize; 3],
+    strengths: &[f32],
+    appearances: usize,
+) -> CorpusTable {
     iproduct!(lengths, strengths).fold(video(size), |table, (frames, &strength)| {
         let plant = Plant::new(format!("{frames} frames of {strength}"), vec![strength; frames]);
         table.planted(Plant { appearances, ..plant }, any_direction)
@@ -99,7 +104,7 @@ pub fn events(size: Size, lengths: [usize; 3], strengths: &[f32], appearances: u
 }
 
 /// Things that stay for whole episodes, or for some whole episodes and a moment of others.
-pub fn lasting(size: Size) -> Table {
+pub fn lasting(size: TableSize) -> CorpusTable {
     let whole = |strength| Plant::new(format!("episodes of {strength}"), vec![strength; FRAMES]);
     let mut mixed = Plant::new("200 or 4 frames of 0.7", vec![0.7; FRAMES]);
     mixed.courses.push(vec![0.7; 4]);
@@ -108,7 +113,7 @@ pub fn lasting(size: Size) -> Table {
 }
 
 /// One frame in twenty is ruined, and sticks out further than the events that are sought.
-pub fn glitches(size: Size) -> Table {
+pub fn glitches(size: TableSize) -> CorpusTable {
     let table = video(size).planted(Plant::new("event", vec![0.6]), any_direction);
     table.each_row("glitches", |_, rng, row| {
         if rng.share() < 0.05 {
@@ -119,7 +124,7 @@ pub fn glitches(size: Size) -> Table {
 }
 
 /// Frames vary along few axes. An event is a small step along the others, which only it uses.
-pub fn faint(size: Size) -> Table {
+pub fn faint(size: TableSize) -> CorpusTable {
     let used = size.dimensions / 4;
     let axes = unit((0..size.dimensions).map(|axis| f32::from(axis < used)).collect());
     let mut shared = size.thing("shared", 0);
@@ -134,7 +139,7 @@ pub fn faint(size: Size) -> Table {
 }
 
 /// Events that come and go smoothly, and point the way in which ordinary frames also vary.
-pub fn fades(size: Size) -> Table {
+pub fn fades(size: TableSize) -> CorpusTable {
     iproduct!([9, 61], [0.35, 0.7]).fold(video(size), |table, (frames, strength)| {
         let plant = Plant::new(format!("{frames} frames of {strength}"), fade(frames, strength));
         table.planted(plant, |it, rng| unit(plus(it.new_vector(rng), -1.0, &it.new_vector(rng))))
@@ -142,26 +147,27 @@ pub fn fades(size: Size) -> Table {
 }
 
 /// Single frames of one sight are cut into other episodes, whole or as a double exposure.
-pub fn cuts(size: Size) -> Table {
+pub fn cuts(size: TableSize) -> CorpusTable {
     [0.3, 0.4, 0.6, 0.95].into_iter().fold(video(size), |table, share| {
         let plant = Plant::new(format!("covers {share}"), vec![share]);
-        table.planted(plant.covering(), Table::new_vector)
+        table.planted(plant.covering(), CorpusTable::new_vector)
     })
 }
 
 /// As [`cuts`], but the sight stays for a few frames, or fades in and out.
-pub fn dissolves(size: Size) -> Table {
+pub fn dissolves(size: TableSize) -> CorpusTable {
     let plants = [0.3, 0.45].into_iter().flat_map(|share| {
         [
             Plant::new(format!("3 frames cover {share}"), vec![share; 3]),
             Plant::new(format!("a fade covers {share}"), fade(21, share)),
         ]
     });
-    plants.fold(video(size), |table, plant| table.planted(plant.covering(), Table::new_vector))
+    plants
+        .fold(video(size), |table, plant| table.planted(plant.covering(), CorpusTable::new_vector))
 }
 
 /// Ten frames are nudged straight at a new row, until they are just nearer than any other.
-pub fn close_calls(size: Size) -> Table {
+pub fn close_calls(size: TableSize) -> CorpusTable {
     const STRIDE: usize = 50;
     let table = video(size);
     let rows = (0..table.rows()).step_by(STRIDE).collect_vec();
@@ -180,12 +186,14 @@ pub fn close_calls(size: Size) -> Table {
                 Edit { row: *row + 1, kept, weight: 1.0 - kept, thing: target.clone() }
             }));
         }
-        table.edited(edits).kind(name, move |_, rng| Query::values(rng.pick(&targets).to_vec()))
+        table
+            .edited(edits)
+            .kind(name, move |_, rng| CorpusQuery::values(rng.pick(&targets).to_vec()))
     })
 }
 
 /// Prompts lie in a cone of their own, towards which a few rows lean.
-pub fn hubs(size: Size) -> Table {
+pub fn hubs(size: TableSize) -> CorpusTable {
     let language = move || size.thing("language", 0);
     let (mut rng, thing) = (size.seed.of("hubs", 0), Arc::<[f32]>::from(language()));
     let weights = [vec![0.3; 15], vec![0.15; size.rows / 2000]].concat().into_iter();
@@ -193,16 +201,16 @@ pub fn hubs(size: Size) -> Table {
     video(size)
         .edited(weights.map(edit))
         .kind("prompt", move |it, rng| {
-            Query::values(plus(language(), 0.6, &any_direction(it, rng)))
+            CorpusQuery::values(plus(language(), 0.6, &any_direction(it, rng)))
         })
         .kind("scene: prompt", move |it, rng| {
-            Query::values(plus(language(), 0.3, &it.new_vector(rng)))
+            CorpusQuery::values(plus(language(), 0.3, &it.new_vector(rng)))
         })
 }
 
 /// Cameras that stand still, so frames are copies or nearly so, apart from a rare blink.
-pub fn still(size: Size) -> Table {
-    let table = Table::new(size, FRAMES, move |_, rng, rows| {
+pub fn still(size: TableSize) -> CorpusTable {
+    let table = CorpusTable::new(size, FRAMES, move |_, rng, rows| {
         let scene = plus(size.thing("shared", 0), 0.5, &size.thing("scene", rng.below(200)));
         stand_at(&scene, *rng.pick(&[0.0, 1e-4, 1e-2]), rng, rows);
     });
@@ -210,11 +218,22 @@ pub fn still(size: Size) -> Table {
 }
 
 /// Episodes that stand at unrelated points, with noise in which faint events hide.
-pub fn noisy_stills(size: Size) -> Table {
-    let table = Table::new(size, 150, move |_, rng, rows| {
+pub fn noisy_stills(size: TableSize) -> CorpusTable {
+    let table = CorpusTable::new(size, 150, move |_, rng, rows| {
         stand_at(&rng.direction(size.dimensions), 0.3, rng, rows);
     });
     [0.15, 0.3, 0.6, 1.2].into_iter().fold(table, |table, strength| {
+        table.planted(Plant::new(format!("event of {strength}"), vec![strength]), any_direction)
+    })
+}
+
+/// The same with so much noise that their radii rule out few cells.
+pub fn wide_stills(size: TableSize, strengths: &[f32]) -> CorpusTable {
+    let table = CorpusTable::new(size, 150, move |_, rng, rows| {
+        let point = plus(rng.direction(size.dimensions), 1.5, &size.thing("mean", 0));
+        stand_at(&point, 0.7, rng, rows);
+    });
+    strengths.iter().fold(table, |table, &strength| {
         table.planted(Plant::new(format!("event of {strength}"), vec![strength]), any_direction)
     })
 }

@@ -11,18 +11,26 @@ mod unordered;
 mod video;
 
 use anyhow::{Result, bail};
-use lakepin_sandbox::world::Vectors;
+use lakepin_sandbox::world::VectorModel;
 
 use crate::random::Seed;
-use crate::table::{FRAMES, Size, Table};
+use crate::table::{CorpusTable, FRAMES, TableSize};
 
 /// The table of this `name`. It has its usual `dimensions` unless others are given.
-pub fn table(name: &str, rows: usize, dimensions: Option<usize>, seed: Seed) -> Result<Table> {
-    let [short, size, long] =
-        [128, 256, 512].map(|usual| Size { rows, dimensions: dimensions.unwrap_or(usual), seed });
+pub fn table(
+    name: &str,
+    rows: usize,
+    dimensions: Option<usize>,
+    seed: Seed,
+) -> Result<CorpusTable> {
+    let [short, size, long] = [128, 256, 512].map(|usual| TableSize {
+        rows,
+        dimensions: dimensions.unwrap_or(usual),
+        seed,
+    });
     Ok(match name {
-        "reference" => reference::reference(size, Vectors::Gaussian),
-        "curved" => reference::reference(size, Vectors::Curved),
+        "reference" => reference::reference(size, VectorModel::Gaussian),
+        "curved" => reference::reference(size, VectorModel::Curved),
         "scenes" => objects::scenes(short, rows / 120),
         "popular" => objects::scenes(short, 4000),
         "labels" => objects::labels(short),
@@ -43,6 +51,8 @@ pub fn table(name: &str, rows: usize, dimensions: Option<usize>, seed: Seed) -> 
         "hubs" => events::hubs(size),
         "still" => events::still(size),
         "noisy-stills" => events::noisy_stills(size),
+        "wide-stills" => events::wide_stills(size, &[0.35]),
+        "faint-stills" => events::wide_stills(size, &[0.25, 0.3, 0.4, 0.5]),
         "clutter" => video::clutter(size),
         "concepts" => video::concepts(size),
         "conveyor" => video::conveyor(size),

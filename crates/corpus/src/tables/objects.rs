@@ -1,14 +1,14 @@
 //! Frames that share an object with frames of other scenes, which are weak hits by their centroids.
 
-use lakepin_sandbox::world::Vectors;
+use lakepin_sandbox::world::VectorModel;
 
 use super::reference;
 use super::video::Walk;
 use crate::math::{add, plus, spectrum};
-use crate::table::{FRAMES, Size, Table};
+use crate::table::{CorpusTable, FRAMES, TableSize};
 
 /// Scenes in the views of some `cameras`, which lie so far `apart`.
-fn views(size: Size, scenes: usize, cameras: usize, apart: f32) -> Table {
+fn views(size: TableSize, scenes: usize, cameras: usize, apart: f32) -> CorpusTable {
     let walk = Walk { scenes, scene: 1.0, offset: 0.6, step: 0.05, noise: 0.0 };
     let table = walk.along(size, spectrum(size.dimensions, 4.0, -0.25));
     table.changed("camera of", move |_, rng, rows| {
@@ -18,7 +18,7 @@ fn views(size: Size, scenes: usize, cameras: usize, apart: f32) -> Table {
 }
 
 /// Each `run` of frames shows one of so many `objects`.
-fn showing(table: Table, objects: usize, strength: f32, run: usize) -> Table {
+fn showing(table: CorpusTable, objects: usize, strength: f32, run: usize) -> CorpusTable {
     let size = table.size;
     table.changed("objects of", move |_, rng, rows| {
         for run in rows.chunks_mut(run * size.dimensions) {
@@ -29,22 +29,22 @@ fn showing(table: Table, objects: usize, strength: f32, run: usize) -> Table {
 }
 
 /// W73: the example's own scene has hits that are nearly as good as its object's.
-pub fn scenes(size: Size, objects: usize) -> Table {
+pub fn scenes(size: TableSize, objects: usize) -> CorpusTable {
     showing(views(size, size.episodes() / 8, 1, 1.0), objects, 1.2, 10)
 }
 
 /// W74: no scene is seen twice, and objects are small.
-pub fn labels(size: Size) -> Table {
+pub fn labels(size: TableSize) -> CorpusTable {
     showing(views(size, size.episodes() * 40, 1, 1.0), size.rows / 96, 0.8, 4)
 }
 
 /// W67: each camera's frames are a part of the table, far from the other parts.
-pub fn cameras(size: Size, cameras: usize) -> Table {
+pub fn cameras(size: TableSize, cameras: usize) -> CorpusTable {
     showing(views(size, size.episodes() / 15, cameras, 1.5), size.rows / 120 / cameras, 1.2, 10)
 }
 
 /// W67: each frame of a conveyor shows a part, and a third of the table is a far camera's.
-pub fn far_camera(size: Size) -> Table {
+pub fn far_camera(size: TableSize) -> CorpusTable {
     const STRENGTHS: [f32; 4] = [0.46, 0.57, 0.69, 0.92];
     let is_far = |episode: usize| episode % 3 == 2;
     let cameras = [0, 1].map(|number| size.thing("camera", number));
@@ -67,9 +67,9 @@ pub fn far_camera(size: Size) -> Table {
 
 /// One episode in a hundred of the reference table is from a quiet camera, whose objects recur but are
 /// shorter than the other cameras' motion.
-pub fn quiet(size: Size) -> Table {
+pub fn quiet(size: TableSize) -> CorpusTable {
     let episodes = size.episodes() / 100;
-    reference::frames(size, Vectors::Gaussian)
+    reference::frames(size, VectorModel::Gaussian)
         .changed("quiet", move |episode, rng, rows| {
             if episode % 100 > 0 {
                 return;

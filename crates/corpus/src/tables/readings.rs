@@ -2,12 +2,12 @@
 
 use super::video::{Walk, video};
 use crate::math::{dot, plus, products, times, unit};
-use crate::query::Query;
+use crate::query::CorpusQuery;
 use crate::random::Rng;
-use crate::table::{FRAMES, Size, Table};
+use crate::table::{CorpusTable, FRAMES, TableSize};
 
 /// A function that turns rows by one random rotation.
-fn rotation(size: Size) -> impl Fn(&mut [f32]) + Clone {
+fn rotation(size: TableSize) -> impl Fn(&mut [f32]) + Clone {
     let mut basis = Vec::<f32>::new();
     for axis in 0..size.dimensions {
         let rest = basis.chunks(size.dimensions).fold(size.thing("axis", axis), |rest, earlier| {
@@ -23,19 +23,19 @@ fn rotation(size: Size) -> impl Fn(&mut [f32]) + Clone {
 }
 
 /// Video whose principal axes are not those of its values.
-fn turned_video(size: Size) -> Table {
+fn turned_video(size: TableSize) -> CorpusTable {
     let turn = rotation(size);
     video(size).changed("turn", move |_, _, rows| turn(rows))
 }
 
 /// One episode in a hundred was embedded by another model, whose vectors lie elsewhere.
-pub fn two_models(size: Size) -> Table {
+pub fn two_models(size: TableSize) -> CorpusTable {
     let class = move |episode| usize::from(size.seed.of("model", episode).share() < 0.01);
     let [turn, turn_query] = [(); 2].map(|()| rotation(size));
-    let other = move |table: &Table, rng: &mut Rng| {
+    let other = move |table: &CorpusTable, rng: &mut Rng| {
         let mut values = table.new_vector(rng);
         turn_query(&mut values);
-        Query::values(values)
+        CorpusQuery::values(values)
     };
     let mut table = video(size).changed("model", move |episode, _, rows| {
         if class(episode) == 1 {
@@ -49,12 +49,12 @@ pub fn two_models(size: Size) -> Table {
 }
 
 /// The output of a ReLU: mostly zeros, with heavy tails. Some queries ask for single features.
-pub fn activations(size: Size) -> Table {
+pub fn activations(size: TableSize) -> CorpusTable {
     let root = (size.dimensions as f32).sqrt();
     let features = move |count, rng: &mut Rng| {
         let mut values = vec![0.0; size.dimensions];
         (0..count).for_each(|_| values[rng.below(size.dimensions)] += 1.0);
-        Query::values(values)
+        CorpusQuery::values(values)
     };
     turned_video(size)
         .each_row("relu", move |_, _, row| {
@@ -65,7 +65,7 @@ pub fn activations(size: Size) -> Table {
 }
 
 /// Raw readings: offsets and units that differ by orders of magnitude, and rare spikes.
-pub fn sensors(size: Size) -> Table {
+pub fn sensors(size: TableSize) -> CorpusTable {
     let mut rng = size.seed.of("sensors", 0);
     let sensor = |_| (3.0 * rng.normal(), 10f32.powf(3.0 * rng.share() - 2.0));
     let sensors = Vec::from_iter((0..size.dimensions).map(sensor));
@@ -78,12 +78,12 @@ pub fn sensors(size: Size) -> Table {
 }
 
 /// Frames with one reading in raw units, which is off or a thousand times a frame's length.
-pub fn switch(size: Size) -> Table {
+pub fn switch(size: TableSize) -> CorpusTable {
     video(size).each_row("switch", |_, rng, row| row[row.len() - 1] = *rng.pick(&[0.0, 1000.0]))
 }
 
 /// W20: still episodes in 60 scenes, with one reading in raw units that is mere noise.
-pub fn gauge(size: Size) -> Table {
+pub fn gauge(size: TableSize) -> CorpusTable {
     let walk = Walk { scenes: 60, scene: 1.0, offset: 0.6, step: 0.0, noise: 0.3 };
     walk.along(size, vec![1.0; size.dimensions]).each_row("gauge", |_, rng, row| {
         row.iter_mut().for_each(|value| *value += 0.5);
@@ -92,7 +92,7 @@ pub fn gauge(size: Size) -> Table {
 }
 
 /// One episode in eight is noise, of twice the length of the other frames.
-pub fn long_noise(size: Size) -> Table {
+pub fn long_noise(size: TableSize) -> CorpusTable {
     video(size).each_row("noise", |episode, rng, row| {
         if episode.is_multiple_of(8) {
             row.copy_from_slice(&times(2.0, rng.direction(row.len())));
@@ -101,7 +101,7 @@ pub fn long_noise(size: Size) -> Table {
 }
 
 /// Episodes whose noise follows Student's t with three degrees of freedom.
-pub fn heavy_tails(size: Size) -> Table {
+pub fn heavy_tails(size: TableSize) -> CorpusTable {
     let deviation = 0.15 / (size.dimensions as f32).sqrt();
     video(size).changed("tails", move |_, rng, rows| {
         let [top, a, b, c] = [(); 4].map(|()| rng.normals(FRAMES * size.dimensions, 1.0));

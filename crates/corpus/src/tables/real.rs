@@ -15,9 +15,9 @@ use parquet::arrow::arrow_reader::ParquetRecordBatchReader;
 
 use super::events::Plant;
 use crate::math::{add, normalise, plus, unit};
-use crate::query::Query;
+use crate::query::CorpusQuery;
 use crate::random::Rng;
-use crate::table::{FRAMES, Size, Table};
+use crate::table::{CorpusTable, FRAMES, TableSize};
 
 const CLIPS: &str = "robot-frames/robot-frames.parquet";
 const NETWORK: &str = "LAKEPIN_TEST_RESNET";
@@ -41,7 +41,7 @@ fn clips(dimensions: usize) -> Result<Vec<Vec<f32>>> {
     Ok(clips.into_values().collect())
 }
 
-fn with_prompts(table: Table) -> Result<Table> {
+fn with_prompts(table: CorpusTable) -> Result<CorpusTable> {
     let Some(network) = std::env::var_os(NETWORK) else {
         eprintln!("without {NETWORK}, real frames get no prompts");
         return Ok(table);
@@ -54,16 +54,16 @@ fn with_prompts(table: Table) -> Result<Table> {
     let [start, end] = serde_json::from_value(header["fc.weight"]["data_offsets"].clone())?;
     let weights: Arc<[f32]> =
         bytemuck::pod_collect_to_vec(tensors.get(start..end).context(NETWORK)?).into();
-    let prompt = move |table: &Table, rng: &mut Rng| {
+    let prompt = move |table: &CorpusTable, rng: &mut Rng| {
         let class = rng.pick(weights.as_chunks::<FEATURES>().0);
-        Query::values(class[..table.size.dimensions].to_vec())
+        CorpusQuery::values(class[..table.size.dimensions].to_vec())
     };
-    type Vary = fn(Query) -> Query;
+    type Vary = fn(CorpusQuery) -> CorpusQuery;
     let kinds: [(&str, Vary); 4] = [
         ("class: prompt", |query| query),
-        ("class: prompt, top 100", |query| Query { limit: 100, ..query }),
-        ("class: prompt, one an episode", Query::one_an_episode),
-        ("class: prompt, four models", Query::four_models),
+        ("class: prompt, top 100", |query| CorpusQuery { limit: 100, ..query }),
+        ("class: prompt, one an episode", CorpusQuery::one_an_episode),
+        ("class: prompt, four models", CorpusQuery::four_models),
     ];
     Ok(kinds.into_iter().fold(table, |table, (name, vary)| {
         let prompt = prompt.clone();
@@ -72,23 +72,23 @@ fn with_prompts(table: Table) -> Result<Table> {
 }
 
 /// The clips themselves, whatever rows are asked for. A tenth are held out as new.
-pub fn real(size: Size) -> Result<Table> {
+pub fn real(size: TableSize) -> Result<CorpusTable> {
     let mut clips = clips(size.dimensions)?;
     size.seed.of("clips", 0).shuffle(&mut clips);
     let (kept, new) = (clips.len() - clips.len() / 10, clips.len() / 10);
     let lengths = Vec::from_iter(clips[..kept].iter().map(|clip| clip.len() / size.dimensions));
     let frames =
         move |clip: usize| clips[if clip < kept { clip } else { kept + clip % new }].clone();
-    let size = Size { rows: lengths.iter().sum(), ..size };
-    with_prompts(Table::uneven(size, |clip| lengths[clip], frames))
+    let size = TableSize { rows: lengths.iter().sum(), ..size };
+    with_prompts(CorpusTable::uneven(size, |clip| lengths[clip], frames))
 }
 
 /// Each episode blends four clips, which run there and back. Events are differences of real frames.
-pub fn blends(size: Size) -> Result<Table> {
+pub fn blends(size: TableSize) -> Result<CorpusTable> {
     let (mut clips, dimensions) = (clips(size.dimensions)?, size.dimensions);
     clips.iter_mut().flat_map(|clip| clip.chunks_mut(dimensions)).for_each(normalise);
     let firsts = Vec::from_iter(clips.iter().map(|clip| clip[..dimensions].to_vec()));
-    let table = Table::new(size, FRAMES, move |_, rng, rows| {
+    let table = CorpusTable::new(size, FRAMES, move |_, rng, rows| {
         for _ in 0..4 {
             let (clip, start) = (rng.pick(&clips), rng.below(1000));
             let (frames, weight) = (clip.len() / dimensions, (0.001 + rng.exponential()).powf(1.2));

@@ -1,14 +1,14 @@
 //! The sandbox's table, with the reference mix.
 
 use clap::ValueEnum;
-use lakepin_sandbox::mix::Kind;
-use lakepin_sandbox::world::{Vectors, World};
+use lakepin_sandbox::mix::QueryKind;
+use lakepin_sandbox::world::{VectorModel, World};
 
 use crate::labels::episode_of;
-use crate::query::{Distinct, Query};
-use crate::table::{Size, Table};
+use crate::query::{CorpusQuery, Distinct};
+use crate::table::{CorpusTable, TableSize};
 
-pub fn frames(size: Size, vectors: Vectors) -> Table {
+pub fn frames(size: TableSize, vectors: VectorModel) -> CorpusTable {
     let [world, embedder] = [(); 2].map(|()| World::new(size.seed.0, size.dimensions, vectors));
     let frames = move |number| {
         let episode = episode_of(&embedder, number);
@@ -18,13 +18,16 @@ pub fn frames(size: Size, vectors: Vectors) -> Table {
         }
         rows
     };
-    let mut table = Table::uneven(size, |number| episode_of(&world, number).frames.count(), frames);
+    let mut table =
+        CorpusTable::uneven(size, |number| episode_of(&world, number).frames.count(), frames);
     table.world = world;
     table
 }
 
-pub fn reference(size: Size, vectors: Vectors) -> Table {
-    let kinds = Kind::value_variants().iter().filter(|it| !matches!(it, Kind::Bm25 | Kind::Key));
+pub fn reference(size: TableSize, vectors: VectorModel) -> CorpusTable {
+    let kinds = QueryKind::value_variants()
+        .iter()
+        .filter(|it| !matches!(it, QueryKind::Bm25 | QueryKind::Key));
     kinds.fold(frames(size, vectors), |table, &kind| {
         table.kind(format!("mix: {kind}"), move |table, rng| {
             let asked = table.of_the_mix(kind, rng);
@@ -37,7 +40,7 @@ pub fn reference(size: Size, vectors: Vectors) -> Table {
                 ([row], []) => table.vector(*row),
                 _ => target.values,
             };
-            Query { like, unlike, distinct, ..Query::values(values) }.matching(&asked)
+            CorpusQuery { like, unlike, distinct, ..CorpusQuery::values(values) }.matching(&asked)
         })
     })
 }

@@ -2,30 +2,30 @@
 
 use super::events::{Plant, any_direction, stand_at};
 use crate::math::{add, multiply, plus, spectrum};
-use crate::query::Query;
+use crate::query::CorpusQuery;
 use crate::random::Rng;
-use crate::table::{FRAMES, Size, Table};
+use crate::table::{CorpusTable, FRAMES, TableSize};
 
-fn rows(size: Size, fill: impl Fn(&mut Rng, &mut [f32]) + Sync + 'static) -> Table {
-    Table::new(size, FRAMES, move |_, rng, rows| {
+fn rows(size: TableSize, fill: impl Fn(&mut Rng, &mut [f32]) + Sync + 'static) -> CorpusTable {
+    CorpusTable::new(size, FRAMES, move |_, rng, rows| {
         rows.chunks_mut(size.dimensions).for_each(|row| fill(rng, row));
     })
 }
 
 /// No structure at all.
-pub fn noise(size: Size) -> Table {
+pub fn noise(size: TableSize) -> CorpusTable {
     rows(size, |rng, row| row.copy_from_slice(&rng.direction(row.len())))
 }
 
 /// Tight clusters of 40 rows.
-pub fn mixture(size: Size) -> Table {
+pub fn mixture(size: TableSize) -> CorpusTable {
     rows(size, move |rng, row| {
         stand_at(&size.thing("cluster", rng.below(size.rows / 40)), 0.4, rng, row);
     })
 }
 
 /// W19: texts on topics of Zipf sizes.
-pub fn documents(size: Size) -> Table {
+pub fn documents(size: TableSize) -> CorpusTable {
     const TOPICS: usize = 100_000;
     let shared = size.thing("shared", 0);
     let table = rows(size, move |rng, row| {
@@ -38,12 +38,12 @@ pub fn documents(size: Size) -> Table {
     table
         .planted(Plant::new("rare phrase", vec![0.7]), any_direction)
         .kind("rare topic: prompt", move |_, rng| {
-            Query::values(size.thing("topic", TOPICS - 1 - rng.below(1000)))
+            CorpusQuery::values(size.thing("topic", TOPICS - 1 - rng.below(1000)))
         })
 }
 
 /// One frame of each episode.
-pub fn snapshots(size: Size) -> Table {
+pub fn snapshots(size: TableSize) -> CorpusTable {
     let axes = spectrum(size.dimensions, 4.0, -0.5);
     let near_a_scene = move |rng: &mut Rng, deviation| {
         let mut values =
@@ -58,7 +58,7 @@ pub fn snapshots(size: Size) -> Table {
         "scene: prompt",
         move |table, rng| {
             let about = plus(near_a_scene(rng, 0.0), 0.84, &language);
-            Query::values(plus(about, 0.5, &any_direction(table, rng)))
+            CorpusQuery::values(plus(about, 0.5, &any_direction(table, rng)))
         },
     )
 }

@@ -1,9 +1,9 @@
 //! Video, and the tables whose frames show many things.
 
 use crate::math::{add, multiply, plus, spectrum};
-use crate::query::Query;
+use crate::query::CorpusQuery;
 use crate::random::Rng;
-use crate::table::{FRAMES, Size, Table};
+use crate::table::{CorpusTable, FRAMES, TableSize};
 
 /// The deviations of an episode's parts: its scene, its own offset, a random walk and noise.
 #[derive(Clone, Copy)]
@@ -16,16 +16,16 @@ pub struct Walk {
 }
 
 impl Walk {
-    pub fn of_video(size: Size) -> Self {
+    pub fn of_video(size: TableSize) -> Self {
         Self { scenes: size.episodes() / 10, scene: 0.37, offset: 0.25, step: 0.03, noise: 0.07 }
     }
 
-    pub fn scene_of(self, size: Size, episode: usize) -> usize {
+    pub fn scene_of(self, size: TableSize, episode: usize) -> usize {
         size.seed.of("scene of", episode).below(self.scenes)
     }
 
     /// Overwrites the `rows` of an episode in a `scene`.
-    pub fn fill(self, size: Size, scene: usize, rng: &mut Rng, rows: &mut [f32]) {
+    pub fn fill(self, size: TableSize, scene: usize, rng: &mut Rng, rows: &mut [f32]) {
         let mut place = size.seed.of("scene", scene).normals(size.dimensions, self.scene);
         rng.add_normals(&mut place, self.offset);
         for row in rows.chunks_mut(size.dimensions) {
@@ -36,8 +36,8 @@ impl Walk {
     }
 
     /// A table of such episodes, whose `axes` have these deviations.
-    pub fn along(self, size: Size, axes: Vec<f32>) -> Table {
-        Table::new(size, FRAMES, move |episode, rng, rows| {
+    pub fn along(self, size: TableSize, axes: Vec<f32>) -> CorpusTable {
+        CorpusTable::new(size, FRAMES, move |episode, rng, rows| {
             self.fill(size, self.scene_of(size, episode), rng, rows);
             rows.chunks_mut(size.dimensions).for_each(|row| multiply(row, &axes));
         })
@@ -45,7 +45,7 @@ impl Walk {
 }
 
 /// Frames of about length 1 in one cone.
-pub fn video(size: Size) -> Table {
+pub fn video(size: TableSize) -> CorpusTable {
     let shared = size.thing("shared", 0);
     Walk::of_video(size)
         .along(size, spectrum(size.dimensions, 4.0, -0.5))
@@ -53,7 +53,7 @@ pub fn video(size: Size) -> Table {
 }
 
 /// One frame in ten shows a rare thing, and in some episodes every frame shows another.
-pub fn clutter(size: Size) -> Table {
+pub fn clutter(size: TableSize) -> CorpusTable {
     let pools = [("busy", size.rows / 600), ("thing", size.rows / 120)];
     let shown = move |row: usize| {
         let (mut rng, is_busy) = (size.seed.of("shown", row), (row / FRAMES).is_multiple_of(50));
@@ -74,13 +74,13 @@ pub fn clutter(size: Size) -> Table {
             rows.find(|row| shown(*row).is_some_and(|it| it.0 == name)).expect("they never end")
         };
         table.seeking(name, thing, row).kind(format!("{name}: new"), move |table, rng| {
-            Query::values(plus(table.new_vector(rng), 0.6, &thing(rng)))
+            CorpusQuery::values(plus(table.new_vector(rng), 0.6, &thing(rng)))
         })
     })
 }
 
 /// Each frame adds a few of 50,000 concepts to its scene. Most are rare, and most are weak.
-pub fn concepts(size: Size) -> Table {
+pub fn concepts(size: TableSize) -> CorpusTable {
     let concept =
         move |first, count, rng: &mut Rng| size.thing("concept", first + rng.below(count));
     video(size)
@@ -93,18 +93,18 @@ pub fn concepts(size: Size) -> Table {
                 }
             }
         })
-        .kind("common: prompt", move |_, rng| Query::values(concept(1, 99, rng)))
-        .kind("rare: prompt", move |_, rng| Query::values(concept(1000, 2400, rng)))
+        .kind("common: prompt", move |_, rng| CorpusQuery::values(concept(1, 99, rng)))
+        .kind("rare: prompt", move |_, rng| CorpusQuery::values(concept(1000, 2400, rng)))
         .kind("two common: prompt", move |_, rng| {
-            Query::values(plus(concept(1, 99, rng), 1.0, &concept(1, 99, rng)))
+            CorpusQuery::values(plus(concept(1, 99, rng), 1.0, &concept(1, 99, rng)))
         })
         .kind("row and concept: new", move |table, rng| {
-            Query::values(plus(table.new_vector(rng), 1.0, &concept(100, 64, rng)))
+            CorpusQuery::values(plus(table.new_vector(rng), 1.0, &concept(100, 64, rng)))
         })
 }
 
 /// Every frame shows another thing, and each thing is seen in about twelve episodes.
-pub fn conveyor(size: Size) -> Table {
+pub fn conveyor(size: TableSize) -> CorpusTable {
     const STRENGTHS: [f32; 4] = [0.4, 0.5, 0.6, 0.8];
     let thing =
         move |level, rng: &mut Rng| size.thing("thing", 4 * rng.below(size.rows / 48) + level);
@@ -112,7 +112,7 @@ pub fn conveyor(size: Size) -> Table {
         .each_row("conveyor", move |episode, rng, row| {
             add(row, STRENGTHS[episode % 4], &thing(episode % 4, rng));
         })
-        .kind("thing: prompt", move |_, rng| Query::values(thing(rng.below(4), rng)));
+        .kind("thing: prompt", move |_, rng| CorpusQuery::values(thing(rng.below(4), rng)));
     STRENGTHS.iter().enumerate().fold(table, |table, (level, strength)| {
         table.kind(format!("thing of {strength}: like"), move |table, rng| {
             let episode = rng.below(table.episodes() / 4) * 4 + level;
@@ -122,7 +122,7 @@ pub fn conveyor(size: Size) -> Table {
 }
 
 /// Each episode pans from one of many sights to another, so its frames lie along a line.
-pub fn pans(size: Size) -> Table {
+pub fn pans(size: TableSize) -> CorpusTable {
     let sight = move |rng: &mut Rng| size.thing("sight", rng.below(size.episodes() / 6));
     video(size)
         .changed("pans", move |_, rng, rows| {
@@ -134,9 +134,9 @@ pub fn pans(size: Size) -> Table {
                 add(row, 0.8 * along, &end);
             }
         })
-        .kind("sight: prompt", move |_, rng| Query::values(sight(rng)))
+        .kind("sight: prompt", move |_, rng| CorpusQuery::values(sight(rng)))
         .kind("sight: prompt, one an episode", move |_, rng| {
-            Query::values(sight(rng)).one_an_episode()
+            CorpusQuery::values(sight(rng)).one_an_episode()
         })
         .kind("last frame: like, one an episode", |table, rng| {
             let last = table.rows_of(rng.below(table.episodes())).end - 1;
@@ -144,7 +144,7 @@ pub fn pans(size: Size) -> Table {
         })
 }
 
-impl Table {
+impl CorpusTable {
     /// Adds the kinds that seek a `thing` by a prompt, and by a `row` that shows one.
     pub fn seeking(
         self,
@@ -152,7 +152,7 @@ impl Table {
         thing: impl Fn(&mut Rng) -> Vec<f32> + Clone + Sync + 'static,
         row: impl Fn(&mut Rng) -> usize + Clone + Sync + 'static,
     ) -> Self {
-        let prompt = move |_: &Self, rng: &mut Rng| Query::values(thing(rng));
+        let prompt = move |_: &Self, rng: &mut Rng| CorpusQuery::values(thing(rng));
         let like = move |table: &Self, rng: &mut Rng| table.like_elsewhere(row(rng));
         self.kind(format!("{name}: prompt"), prompt.clone())
             .kind(format!("{name}: prompt, one an episode"), move |table, rng| {

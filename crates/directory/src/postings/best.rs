@@ -9,12 +9,12 @@ use itertools::Itertools;
 use lakepin_blocks::{Error, Result, all};
 use lakepin_segment::{Address, RowSet};
 
-use super::spans::Span;
-use super::{LiveRows, Reader, Wanted};
+use super::spans::RowSpan;
+use super::{LiveRows, PostingsReader, TextWindow};
 
 /// A row of a ranking by BM25.
 #[derive(Debug, Clone, PartialEq)]
-pub struct Scored {
+pub struct ScoredRow {
     /// Its score.
     pub score: f64,
     /// Where it lies.
@@ -32,15 +32,15 @@ const SPARE_MISSES: usize = 128;
 
 /// The best rows of a search, and all that tie with the last. They have no addresses yet.
 #[derive(Default)]
-pub struct Ties(BTreeMap<u64, Tie>);
+pub struct Ties(BTreeMap<u64, TiedRows>);
 
 /// The best live rows so far.
-pub(super) struct Best<'a> {
-    reader: Reader<'a>,
+pub(super) struct BestRows<'a> {
+    reader: PostingsReader<'a>,
     segments: &'a [Option<&'a LiveRows>],
-    wanted: Wanted<'a>,
+    wanted: TextWindow<'a>,
     /// By the bits of their scores.
-    ties: BTreeMap<u64, Tie>,
+    ties: BTreeMap<u64, TiedRows>,
     /// The sum of the ties' sure rows.
     sure: usize,
     cut: f64,
@@ -49,18 +49,18 @@ pub(super) struct Best<'a> {
 }
 
 #[derive(Default)]
-struct Tie {
+struct TiedRows {
     /// How many of its rows are known to be live and beyond `after`. Counting stops at the depth.
     sure: usize,
     /// Each after its segment and its band.
-    rows: Vec<(usize, usize, Span)>,
+    rows: Vec<(usize, usize, RowSpan)>,
 }
 
-impl<'a> Best<'a> {
+impl<'a> BestRows<'a> {
     pub fn new(
-        reader: Reader<'a>,
+        reader: PostingsReader<'a>,
         segments: &'a [Option<&'a LiveRows>],
-        wanted: Wanted<'a>,
+        wanted: TextWindow<'a>,
     ) -> Self {
         Self {
             reader,
@@ -79,8 +79,8 @@ impl<'a> Best<'a> {
     }
 
     /// Adds some `rows` of a `band`.
-    pub fn add(&mut self, score: f64, band: usize, rows: &[Span]) -> Result<()> {
-        let Wanted { after, depth, .. } = self.wanted;
+    pub fn add(&mut self, score: f64, band: usize, rows: &[RowSpan]) -> Result<()> {
+        let TextWindow { after, depth, .. } = self.wanted;
         let ceiling = after.map_or(f64::INFINITY, |(score, _)| score);
         if rows.is_empty() || score < self.cut || score > ceiling {
             return Ok(());
@@ -119,14 +119,14 @@ impl<'a> Best<'a> {
     }
 }
 
-impl Reader<'_> {
+impl PostingsReader<'_> {
     /// The `wanted` rows of `ties`, in order.
     pub fn locate(
         self,
         segments: &[Option<&LiveRows>],
-        wanted: Wanted,
+        wanted: TextWindow,
         ties: &Ties,
-    ) -> Result<Vec<Scored>> {
+    ) -> Result<Vec<ScoredRow>> {
         let mut left = wanted.depth;
         let found = all(ties.0.iter().rev().map(|(score, tie)| {
             let score = f64::from_bits(*score);
@@ -142,13 +142,13 @@ impl Reader<'_> {
     fn lowest(
         self,
         segments: &[Option<&LiveRows>],
-        (score, tie): (f64, &Tie),
+        (score, tie): (f64, &TiedRows),
         after: Option<&Address>,
         count: usize,
-    ) -> Result<Vec<Scored>> {
+    ) -> Result<Vec<ScoredRow>> {
         let by_segment = tie.rows.chunk_by(|a, b| a.0 == b.0);
         let by_segment = by_segment.filter_map(|rows| Some((segments[rows[0].0]?, rows)));
-        let (mut found, mut missed) = (Vec::<Scored>::new(), 0);
+        let (mut found, mut missed) = (Vec::<ScoredRow>::new(), 0);
         for (live, spans) in by_segment.sorted_by_key(|(live, _)| live.row_map.files().first()) {
             let (segment, first_file) = (spans[0].0, live.row_map.files().first());
             let is_beaten = found.last().map(|it| &it.address.file) < first_file;
@@ -159,7 +159,7 @@ impl Reader<'_> {
             match rows.and_then(|rows| live.row_map.first(self.reads, &rows, after, count)) {
                 Err(Error::Pending) => missed += 1,
                 first => {
-                    let scored = |(row, address)| Scored { score, address, segment, row };
+                    let scored = |(row, address)| ScoredRow { score, address, segment, row };
                     found.extend(first?.into_iter().map(scored));
                     found.sort_by(|a, b| a.address.cmp(&b.address));
                     found.truncate(count);
@@ -170,7 +170,7 @@ impl Reader<'_> {
     }
 
     /// The live rows in some `spans` of one segment, by their numbers there.
-    fn rows(self, live: &LiveRows, spans: &[(usize, usize, Span)]) -> Result<RowSet> {
+    fn rows(self, live: &LiveRows, spans: &[(usize, usize, RowSpan)]) -> Result<RowSet> {
         let (postings, mut rows) = (self.postings, Vec::new());
         for spans in spans.chunk_by(|a, b| a.1 == b.1) {
             let (segment, band, _) = spans[0];

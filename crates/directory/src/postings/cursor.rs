@@ -12,7 +12,7 @@ use super::sequence::{GROUP, Sequence, Volume};
 const LINES: usize = 8;
 const LINE: usize = GROUP / LINES;
 
-pub struct Cursor<'a> {
+pub struct PostingCursor<'a> {
     sequence: &'a Sequence,
     reads: &'a Reads,
     object: ObjectId,
@@ -31,7 +31,7 @@ pub struct Cursor<'a> {
 #[repr(align(64))]
 struct Lines([u32; GROUP]);
 
-impl<'a> Cursor<'a> {
+impl<'a> PostingCursor<'a> {
     pub fn new(sequence: &'a Sequence, reads: &'a Reads, object: ObjectId) -> Self {
         let (values, ends) = (Lines([0; GROUP]), [0; LINES]);
         Self {

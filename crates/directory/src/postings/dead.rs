@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use itertools::Itertools;
-use lakepin_blocks::{Result, Stored, Weight};
+use lakepin_blocks::{Result, StoredInput, Weight};
 use lakepin_segment::{Mask, RowSet};
 
-use super::Reader;
-use super::cursor::Cursor;
-use super::spans::{Span, sift};
+use super::PostingsReader;
+use super::cursor::PostingCursor;
+use super::spans::{RowSpan, sift};
 
 /// The dead rows of one segment.
 pub(crate) struct Dead {
@@ -20,14 +20,14 @@ pub(crate) struct Dead {
 
 impl Dead {
     /// How many of the rows in `span` are dead. `start` is the segment's in the `band`.
-    pub(super) fn count(&self, band: usize, start: u32, span: Span) -> u32 {
+    pub(super) fn count(&self, band: usize, start: u32, span: RowSpan) -> u32 {
         if self.bands[band].is_empty() { 0 } else { count_bits(&self.bands[band], start, span) }
     }
 }
 
 /// The set bits for the rows in `span`, where the first bit is that of the row at `start`.
 #[inline(always)]
-fn count_bits(words: &[u64], start: u32, span: Span) -> u32 {
+fn count_bits(words: &[u64], start: u32, span: RowSpan) -> u32 {
     let (first, last) = ((span.start - start) as usize, (span.end - 1 - start) as usize);
     if first == last {
         return (words[first / 64] >> (first % 64)) as u32 & 1;
@@ -52,16 +52,16 @@ impl Weight for DeadRows {
     }
 }
 
-impl Reader<'_> {
+impl PostingsReader<'_> {
     /// The rows that `mask` takes from `segment`. They are kept in memory.
     pub fn dead(self, segment: usize, mask: &Mask) -> Result<Arc<Dead>> {
         let inputs = (self.stored(), segment, mask);
-        self.reads.memo(inputs, |reads, (Stored(_, postings), segment, mask)| {
+        self.reads.memo(inputs, |reads, (StoredInput(_, postings), segment, mask)| {
             let (reader, first_row) = (postings.reader(reads), postings.starts[segment]);
             let is_dead = mask.dead().to_words(postings.starts[segment + 1] - first_row);
             let mut dead = Dead { bands: Vec::new(), totals: [0; 2] };
             for band in &postings.bands {
-                let Span { start, end } = band.span(segment);
+                let RowSpan { start, end } = band.span(segment);
                 band.rows.want(reads, postings.object, start..end.min(band.rows.len()));
                 band.lengths.want(reads, postings.object, start..band.lengths.len().min(end + 1));
             }
@@ -92,7 +92,8 @@ impl Reader<'_> {
         let lists = self.lists(word)?;
         let mut cursors = lists.0.iter().map(|it| (it.band, self.cursor(&it.rows))).collect_vec();
         let count = |&(segment, mask): &(usize, &Mask)| {
-            let lists: Stored<_, &mut [(usize, Cursor)]> = Stored(word, &mut cursors);
+            let lists: StoredInput<_, &mut [(usize, PostingCursor)]> =
+                StoredInput(word, &mut cursors);
             let inputs = (self.stored(), lists, segment, mask);
             let count = self.reads.memo(inputs, |reads, (postings, lists, segment, mask)| {
                 let (dead, mut count) = (postings.1.reader(reads).dead(segment, mask)?, 0);

@@ -4,22 +4,24 @@ use std::cmp::Reverse;
 use std::sync::Arc;
 
 use itertools::Itertools;
-use lakepin_blocks::{Block, Error, ObjectRef, ObjectWriter, Reads, Result, to_bytes};
+use lakepin_blocks::{Block, Error, ObjectRef, ObjectWriter, Reads, Result, to_bytes, varint};
+use lakepin_segment::DictionaryWriter;
 use lakepin_segment::text::Class;
-use lakepin_segment::{DictionaryWriter, varint};
 
 use super::sequence::SequenceWriter;
-use super::spans::{SetWriter, Span, sift};
-use super::{Head, Lists, MOST_RUN_ROWS, Postings, Reader, SegmentPostings};
+use super::spans::{RowSpan, SetWriter, sift};
+use super::{
+    ColumnPostings, MOST_RUN_ROWS, PostingsHead, PostingsReader, SegmentPostings, WordLists,
+};
 
 /// Builds a run's postings. It holds all of its inputs, packed, until it finishes.
 #[derive(Default)]
 pub(crate) struct PostingsBuilder {
-    inputs: Vec<Input>,
+    inputs: Vec<MergedRun>,
     input_bytes: u64,
 }
 
-struct Input {
+struct MergedRun {
     reads: Arc<Reads>,
     /// The field of each column, with the object that holds it and its head there.
     columns: Vec<(i32, ObjectRef, Block)>,
@@ -42,7 +44,7 @@ impl PostingsBuilder {
         numbers: Vec<Option<u32>>,
     ) {
         self.input_bytes += columns.iter().map(|it| it.1).dedup().map(ObjectRef::size).sum::<u64>();
-        self.inputs.push(Input { reads, columns, numbers });
+        self.inputs.push(MergedRun { reads, columns, numbers });
     }
 
     /// An estimate of the memory that it takes at its peak.
@@ -63,7 +65,7 @@ impl PostingsBuilder {
         let fields = heads.map(|(field, ..)| *field).sorted().dedup();
         let merge = |field| {
             let sources =
-                self.inputs.iter().filter_map(|input| Source::open(input, field).transpose());
+                self.inputs.iter().filter_map(|input| MergedColumn::open(input, field).transpose());
             Ok((field, merge(&mut sources.collect::<Result<Vec<_>>>()?, segments as usize, out)?))
         };
         fields.map(merge).collect()
@@ -71,19 +73,19 @@ impl PostingsBuilder {
 }
 
 /// One column of an input.
-struct Source<'a> {
-    input: &'a Input,
-    postings: Arc<Postings>,
+struct MergedColumn<'a> {
+    input: &'a MergedRun,
+    postings: Arc<ColumnPostings>,
     /// For each of its bands: the new band, and each stretch of kept rows with its new first number.
-    moves: Vec<(usize, Vec<(Span, u32)>)>,
+    moves: Vec<(usize, Vec<(RowSpan, u32)>)>,
 }
 
-impl<'a> Source<'a> {
-    fn open(input: &'a Input, field: i32) -> Result<Option<Self>> {
+impl<'a> MergedColumn<'a> {
+    fn open(input: &'a MergedRun, field: i32) -> Result<Option<Self>> {
         let Some((_, object, head)) = input.columns.iter().find(|it| it.0 == field) else {
             return Ok(None);
         };
-        let postings = Postings::open(&input.reads, object.id, *head)?;
+        let postings = ColumnPostings::open(&input.reads, object.id, *head)?;
         if postings.segments() != input.numbers.len() {
             return Err(Error::corrupt("a run's postings miscount its segments"));
         }
@@ -91,7 +93,7 @@ impl<'a> Source<'a> {
         Ok(Some(Self { input, postings, moves }))
     }
 
-    fn reader(&self) -> Reader<'_> {
+    fn reader(&self) -> PostingsReader<'_> {
         self.postings.reader(&self.input.reads)
     }
 
@@ -102,16 +104,20 @@ impl<'a> Source<'a> {
     }
 }
 
-fn merge(sources: &mut [Source], segments: usize, out: &mut ObjectWriter) -> Result<Block> {
+fn merge(sources: &mut [MergedColumn], segments: usize, out: &mut ObjectWriter) -> Result<Block> {
     let starts = joined_starts(sources, segments, |postings| Some(&postings.starts))?;
     let bands = sources.iter().flat_map(|source| &source.postings.bands);
     let classes = bands.map(|band| band.class).sorted().dedup().collect_vec();
     let band = |(index, class)| merge_band(sources, (index, class), &starts, out);
     let bands = classes.into_iter().enumerate().map(band).try_collect()?;
 
-    let entries = sources.iter().enumerate().map(|(index, Source { input, postings, .. })| {
-        postings.words.entries(&input.reads, postings.object).map_ok(move |it| (it.0, index, it.1))
-    });
+    let entries =
+        sources.iter().enumerate().map(|(index, MergedColumn { input, postings, .. })| {
+            postings
+                .words
+                .entries(&input.reads, postings.object)
+                .map_ok(move |it| (it.0, index, it.1))
+        });
     let mut entries = entries
         .kmerge_by(|a, b| match (a, b) {
             (Ok(a), Ok(b)) => (&a.0, a.1) < (&b.0, b.1),
@@ -124,22 +130,22 @@ fn merge(sources: &mut [Source], segments: usize, out: &mut ObjectWriter) -> Res
         let same = entries.peeking_take_while(|it| it.as_ref().is_ok_and(|it| it.0 == word));
         let holders = [(index, entry)].into_iter().chain(same.flatten().map(|it| (it.1, it.2)));
         let decode = |(index, entry): (usize, bytes::Bytes)| {
-            Ok((&sources[index], Lists::decode(&entry, sources[index].moves.len())?))
+            Ok((&sources[index], WordLists::decode(&entry, sources[index].moves.len())?))
         };
         let entry = merge_word(&holders.map(decode).collect::<Result<Vec<_>>>()?, &mut set, out)?;
         if !entry.is_empty() {
             words.push(&word, &entry, out);
         }
     }
-    let head = Head { starts, bands, words: words.finish(out) };
+    let head = PostingsHead { starts, bands, words: words.finish(out) };
     Ok(out.block(&to_bytes(&head)))
 }
 
 /// Where each new segment starts, given where the old ones do.
 fn joined_starts(
-    sources: &[Source],
+    sources: &[MergedColumn],
     segments: usize,
-    starts_of: impl Fn(&Postings) -> Option<&[u32]>,
+    starts_of: impl Fn(&ColumnPostings) -> Option<&[u32]>,
 ) -> Result<Vec<u32>> {
     let mut starts = vec![0; segments + 1];
     for source in sources {
@@ -157,19 +163,20 @@ fn joined_starts(
 
 /// Writes a band's two sequences, and notes the moves of its rows. The new segments have `row_starts`.
 fn merge_band(
-    sources: &mut [Source],
+    sources: &mut [MergedColumn],
     (index, class): (usize, Class),
     row_starts: &[u32],
     out: &mut ObjectWriter,
 ) -> Result<(Class, Vec<u32>, Vec<u8>)> {
-    let find = |postings: &Postings| postings.bands.iter().position(|band| band.class == class);
+    let find =
+        |postings: &ColumnPostings| postings.bands.iter().position(|band| band.class == class);
     let starts = joined_starts(sources, row_starts.len() - 1, |postings| {
         find(postings).map(|band| &postings.bands[band].starts[..])
     })?;
     let (mut numbers, mut heads) = (SequenceWriter::default(), Vec::new());
     for source in sources.iter_mut() {
         let Some(at) = find(&source.postings) else { continue };
-        let (band, mut moves) = (&source.postings.bands[at], Vec::<(Span, u32)>::new());
+        let (band, mut moves) = (&source.postings.bands[at], Vec::<(RowSpan, u32)>::new());
         let mut rows = source.reader().cursor(&band.rows);
         for (old, new) in source.kept() {
             let shift = row_starts[new].wrapping_sub(source.postings.starts[old]);
@@ -203,7 +210,7 @@ fn merge_band(
 
 /// Writes a word's lists, and returns its entry.
 fn merge_word(
-    holders: &[(&Source, Lists)],
+    holders: &[(&MergedColumn, WordLists)],
     set: &mut SetWriter,
     out: &mut ObjectWriter,
 ) -> Result<Vec<u8>> {
@@ -217,7 +224,7 @@ fn merge_word(
             for &(kept, start) in &source.moves[list.band].1 {
                 let moved = |number: u32| number - kept.start + start;
                 sift::<true>(&mut rows, &[kept], |span| {
-                    set.push(Span { start: moved(span.start), end: moved(span.end) }, out);
+                    set.push(RowSpan { start: moved(span.start), end: moved(span.end) }, out);
                 })?;
             }
         }

@@ -19,18 +19,18 @@ mod words;
 
 use std::sync::Arc;
 
-use lakepin_blocks::{Block, Error, ObjectId, Reads, Result, Stored, Weight, from_bytes};
+use lakepin_blocks::{Block, Error, ObjectId, Reads, Result, StoredInput, Weight, from_bytes};
 use lakepin_segment::text::Class;
 use lakepin_segment::{Dictionary, Mask, RowMap};
 use serde::{Deserialize, Serialize};
 
-pub use best::{Scored, Ties};
-use cursor::Cursor;
+pub use best::{ScoredRow, Ties};
+use cursor::PostingCursor;
 pub(crate) use merge::PostingsBuilder;
-pub use search::Wanted;
+pub use search::TextWindow;
 pub use segment::SegmentPostings;
 use sequence::{Sequence, take_u32};
-use spans::Span;
+use spans::RowSpan;
 
 /// The most rows that a run may cover, so that twice their numbers fit 32 bits.
 pub const MOST_RUN_ROWS: u32 = 1 << 30;
@@ -51,7 +51,7 @@ pub struct LiveRows {
 
 /// The block that locates all the postings of one column.
 #[derive(Default, Serialize, Deserialize)]
-struct Head {
+struct PostingsHead {
     /// The number of each segment's first row among all rows of the run, and then the end.
     starts: Vec<u32>,
     /// Each band's class and starts, and the heads of its two sequences.
@@ -61,7 +61,7 @@ struct Head {
 }
 
 /// The postings of one column.
-pub(crate) struct Postings {
+pub(crate) struct ColumnPostings {
     object: ObjectId,
     head: Block,
     starts: Vec<u32>,
@@ -83,10 +83,10 @@ struct Band {
 
 /// A word's lists, by ascending band and then by descending count.
 #[derive(Default)]
-struct Lists(Vec<List>);
+struct WordLists(Vec<BandList>);
 
 /// The rows of one band that hold a word so many times.
-struct List {
+struct BandList {
     band: usize,
     count: u32,
     rows: Sequence,
@@ -94,16 +94,16 @@ struct List {
 
 /// Postings, with the reads that their blocks come from.
 #[derive(Clone, Copy)]
-pub(crate) struct Reader<'a> {
+pub(crate) struct PostingsReader<'a> {
     reads: &'a Reads,
-    postings: &'a Postings,
+    postings: &'a ColumnPostings,
 }
 
-impl Postings {
+impl ColumnPostings {
     /// Takes one wave, and is kept in memory.
     pub fn open(reads: &Reads, object: ObjectId, head: Block) -> Result<Arc<Self>> {
         reads.decoded(object, head, |bytes| {
-            let Head { starts, bands, words } = from_bytes(bytes)?;
+            let PostingsHead { starts, bands, words } = from_bytes(bytes)?;
             let is_sound = |it: &[u32]| {
                 it.len() == starts.len()
                     && it.is_sorted()
@@ -128,12 +128,12 @@ impl Postings {
         self.starts.len() - 1
     }
 
-    pub fn reader<'a>(&'a self, reads: &'a Reads) -> Reader<'a> {
-        Reader { reads, postings: self }
+    pub fn reader<'a>(&'a self, reads: &'a Reads) -> PostingsReader<'a> {
+        PostingsReader { reads, postings: self }
     }
 }
 
-impl Weight for Postings {
+impl Weight for ColumnPostings {
     fn weight(&self) -> usize {
         let of_band = |band: &Band| band.rows.weight() + band.lengths.weight();
         2 * self.head.len as usize + self.bands.iter().map(of_band).sum::<usize>()
@@ -142,25 +142,25 @@ impl Weight for Postings {
 
 impl Band {
     /// The numbers of a segment's rows.
-    fn span(&self, segment: usize) -> Span {
-        Span { start: self.starts[segment], end: self.starts[segment + 1] }
+    fn span(&self, segment: usize) -> RowSpan {
+        RowSpan { start: self.starts[segment], end: self.starts[segment + 1] }
     }
 
     /// Cuts `span` at the segments' ends, and visits each part with its segment.
     #[inline]
-    fn by_segment(&self, mut span: Span, mut visit: impl FnMut(usize, Span)) {
+    fn by_segment(&self, mut span: RowSpan, mut visit: impl FnMut(usize, RowSpan)) {
         let mut segment = self.starts.partition_point(|&start| start <= span.start) - 1;
         while span.start < span.end {
             let end = span.end.min(self.starts[segment + 1]);
             if span.start < end {
-                visit(segment, Span { start: span.start, end });
+                visit(segment, RowSpan { start: span.start, end });
             }
             (segment, span.start) = (segment + 1, end);
         }
     }
 
     /// The length of the row with this `number`. `lengths` reads the band's own.
-    fn length(&self, lengths: &mut Cursor, number: u32) -> Result<u32> {
+    fn length(&self, lengths: &mut PostingCursor, number: u32) -> Result<u32> {
         if self.class.is_exact() {
             return Ok(self.class.shortest());
         }
@@ -169,7 +169,7 @@ impl Band {
     }
 }
 
-impl Lists {
+impl WordLists {
     fn decode(mut bytes: &[u8], bands: usize) -> Result<Self> {
         let (bytes, mut lists) = (&mut bytes, Vec::new());
         while !bytes.is_empty() {
@@ -177,27 +177,27 @@ impl Lists {
             if band >= bands {
                 return Err(Error::corrupt("a word's postings name a band that the run lacks"));
             }
-            lists.push(List { band, count, rows: Sequence::take(bytes, LIST_VOLUME_PAGES)? });
+            lists.push(BandList { band, count, rows: Sequence::take(bytes, LIST_VOLUME_PAGES)? });
         }
         Ok(Self(lists))
     }
 
-    fn of_band(&self, band: usize) -> &[List] {
+    fn of_band(&self, band: usize) -> &[BandList] {
         let from = &self.0[self.0.partition_point(|list| list.band < band)..];
         &from[..from.partition_point(|list| list.band == band)]
     }
 }
 
-impl Weight for Lists {
+impl Weight for WordLists {
     fn weight(&self) -> usize {
-        self.0.iter().map(|list| size_of::<List>() + list.rows.weight()).sum()
+        self.0.iter().map(|list| size_of::<BandList>() + list.rows.weight()).sum()
     }
 }
 
-impl<'a> Reader<'a> {
+impl<'a> PostingsReader<'a> {
     /// Takes one wave, and is kept in memory. From the store, the lists' pages come in the same wave.
-    fn lists(self, word: &str) -> Result<Arc<Lists>> {
-        self.reads.memo((self.stored(), word), |reads, (Stored(_, postings), word)| {
+    fn lists(self, word: &str) -> Result<Arc<WordLists>> {
+        self.reads.memo((self.stored(), word), |reads, (StoredInput(_, postings), word)| {
             let entry = postings.words.get(reads, postings.object, word.as_bytes());
             let entry = entry.inspect_err(|_| {
                 let lists = postings.words.written_before(word.as_bytes());
@@ -206,7 +206,7 @@ impl<'a> Reader<'a> {
                     reads.hint(postings.object, block);
                 }
             });
-            Lists::decode(&entry?.unwrap_or_default(), postings.bands.len())
+            WordLists::decode(&entry?.unwrap_or_default(), postings.bands.len())
         })
     }
 
@@ -215,11 +215,11 @@ impl<'a> Reader<'a> {
         sequence.want(self.reads, self.postings.object, 0..sequence.len());
     }
 
-    fn stored(self) -> Stored<(ObjectId, Block), &'a Postings> {
-        Stored((self.postings.object, self.postings.head), self.postings)
+    fn stored(self) -> StoredInput<(ObjectId, Block), &'a ColumnPostings> {
+        StoredInput((self.postings.object, self.postings.head), self.postings)
     }
 
-    fn cursor(self, sequence: &'a Sequence) -> Cursor<'a> {
-        Cursor::new(sequence, self.reads, self.postings.object)
+    fn cursor(self, sequence: &'a Sequence) -> PostingCursor<'a> {
+        PostingCursor::new(sequence, self.reads, self.postings.object)
     }
 }

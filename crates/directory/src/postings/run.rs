@@ -6,7 +6,7 @@ use itertools::Itertools;
 use lakepin_blocks::{Error, Reads, Result, all};
 use lakepin_segment::text::{ScoredColumn, Statistics, Term, TextQuery};
 
-use super::{LiveRows, Postings, Scored, Ties, Wanted};
+use super::{ColumnPostings, LiveRows, ScoredRow, TextWindow, Ties};
 use crate::Run;
 
 /// The run's number for a segment, and its statistics for each column.
@@ -20,7 +20,7 @@ impl Run {
         &self,
         reads: &Reads,
         segments: &[Option<&LiveRows>],
-        wanted: Wanted,
+        wanted: TextWindow,
     ) -> Result<Option<Ties>> {
         let [column] = wanted.query.columns() else { return Ok(None) };
         match self.postings_of(reads, column.field)? {
@@ -35,9 +35,9 @@ impl Run {
         &self,
         reads: &Reads,
         segments: &[Option<&LiveRows>],
-        wanted: Wanted,
+        wanted: TextWindow,
         ties: &Ties,
-    ) -> Result<Vec<Scored>> {
+    ) -> Result<Vec<ScoredRow>> {
         match self.postings_of(reads, wanted.query.columns()[0].field)? {
             Some(postings) => postings.reader(reads).locate(segments, wanted, ties),
             None => Ok(Vec::new()),
@@ -103,9 +103,11 @@ impl Run {
     }
 
     /// None if the column is null throughout.
-    fn postings_of(&self, reads: &Reads, field: i32) -> Result<Option<Arc<Postings>>> {
-        let postings =
-            self.head(field).map(|(body, head)| Postings::open(reads, body, *head)).transpose()?;
+    fn postings_of(&self, reads: &Reads, field: i32) -> Result<Option<Arc<ColumnPostings>>> {
+        let postings = self
+            .head(field)
+            .map(|(body, head)| ColumnPostings::open(reads, body, *head))
+            .transpose()?;
         if postings.as_ref().is_some_and(|it| it.segments() != self.segments.len()) {
             return Err(Error::corrupt("a run's postings miscount its segments"));
         }

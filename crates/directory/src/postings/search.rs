@@ -13,11 +13,11 @@ use lakepin_blocks::{Result, all};
 use lakepin_segment::Address;
 use lakepin_segment::text::{Bm25, Statistics, TextQuery};
 
-use super::best::{Best, Ties};
+use super::best::{BestRows, Ties};
 use super::sequence::GROUP;
-use super::spans::{Span, sift, sifted};
-use super::words::{Offer, Words, shortest_free};
-use super::{Band, List, Lists, LiveRows, Reader};
+use super::spans::{RowSpan, sift, sifted};
+use super::words::{QueryWords, WordRemainder, shortest_free};
+use super::{Band, BandList, LiveRows, PostingsReader, WordLists};
 
 /// Lifts bounds clear of rounding.
 const BOUND_MARGIN: f64 = 1.0 + 1e-12;
@@ -36,8 +36,8 @@ const READ_AHEAD_BYTES: u64 = 2 << 20;
 
 /// A stretch of a ranking by BM25, in which ties go by address.
 #[derive(Clone, Copy)]
-pub struct Wanted<'a> {
-    /// It must be one that [`Wanted::is_supported`].
+pub struct TextWindow<'a> {
+    /// It must be one that [`TextWindow::is_supported`].
     pub query: &'a TextQuery,
     /// Those of the query's column, over the whole snapshot.
     pub statistics: &'a Statistics,
@@ -47,10 +47,10 @@ pub struct Wanted<'a> {
     pub depth: usize,
 }
 
-impl Wanted<'_> {
+impl TextWindow<'_> {
     /// Whether runs can rank by `query`: it has whole words in one column, and needs one of them.
     pub fn is_supported(query: &TextQuery) -> bool {
-        Words::of(query).is_some()
+        QueryWords::of(query).is_some()
     }
 }
 
@@ -59,25 +59,29 @@ struct Front<'a> {
     index: usize,
     band: &'a Band,
     /// The rows of the segments that are searched, in windows.
-    rows: Vec<Span>,
+    rows: Vec<RowSpan>,
     /// All lists of each word.
-    lists: Vec<&'a [List]>,
+    lists: Vec<&'a [BandList]>,
 }
 
-struct Search<'a> {
-    reader: Reader<'a>,
-    words: &'a Words<'a>,
-    lists: &'a [Arc<Lists>],
+struct PostingsSearch<'a> {
+    reader: PostingsReader<'a>,
+    words: &'a QueryWords<'a>,
+    lists: &'a [Arc<WordLists>],
     bm25: Bm25,
-    best: Best<'a>,
+    best: BestRows<'a>,
     steps_left: u64,
 }
 
-impl Reader<'_> {
+impl PostingsReader<'_> {
     /// The `wanted` rows of `segments` and their ties, or none if the segments would find them sooner. That is so
     /// for many optional words, whose combinations multiply faster than their bounds fall.
-    pub fn search(self, segments: &[Option<&LiveRows>], wanted: Wanted) -> Result<Option<Ties>> {
-        let Some(words) = Words::of(wanted.query) else { return Ok(None) };
+    pub fn search(
+        self,
+        segments: &[Option<&LiveRows>],
+        wanted: TextWindow,
+    ) -> Result<Option<Ties>> {
+        let Some(words) = QueryWords::of(wanted.query) else { return Ok(None) };
         let lists = all(words.all.iter().map(|word| self.lists(word)))?;
         let searched = segments.iter().positions(Option::is_some).map(|it| it..it + 1);
         let join = |a: Range<usize>, b: Range<_>| {
@@ -86,22 +90,23 @@ impl Reader<'_> {
         let (searched, mut fronts) = (searched.coalesce(join).collect_vec(), Vec::new());
         for (index, band) in self.postings.bands.iter().enumerate() {
             let lists = lists.iter().map(|lists| lists.of_band(index)).collect_vec();
-            let offers = lists.iter().map(|lists| Offer { lists, is_fixed: false }).collect_vec();
+            let offers =
+                lists.iter().map(|lists| WordRemainder { lists, is_fixed: false }).collect_vec();
             let windows = |segments: &Range<usize>| {
                 let (start, end) = (band.starts[segments.start], band.starts[segments.end]);
-                let window = move |start| Span { start, end: end.min(start + WINDOW_ROWS) };
+                let window = move |start| RowSpan { start, end: end.min(start + WINDOW_ROWS) };
                 (start..end).step_by(WINDOW_ROWS as usize).map(window)
             };
             let rows = searched.iter().flat_map(windows).collect();
             fronts.push((Front { index, band, rows, lists }, offers));
         }
         let rows = segments.iter().flatten().map(|it| u64::from(it.row_map.rows())).sum::<u64>();
-        let mut search = Search {
+        let mut search = PostingsSearch {
             reader: self,
             words: &words,
             lists: &lists,
             bm25: Bm25::new(wanted.statistics, wanted.query.columns()[0].terms.len()),
-            best: Best::new(self, segments, wanted),
+            best: BestRows::new(self, segments, wanted),
             // A sweep of the segments costs about as much.
             steps_left: FREE_STEPS + rows / 2,
         };
@@ -124,14 +129,14 @@ impl Reader<'_> {
     }
 }
 
-impl<'a> Search<'a> {
-    fn score(&self, offers: &[Offer], length: u32) -> f64 {
+impl<'a> PostingsSearch<'a> {
+    fn score(&self, offers: &[WordRemainder], length: u32) -> f64 {
         let counts = offers.iter().map(|it| it.lists.first().map_or(0, |list| list.count));
         self.bm25.score(counts, length)
     }
 
     /// A score that no row exceeds with these `offers`, unless none can match and reach the cut.
-    fn bound(&self, front: &Front, offers: &[Offer]) -> Option<f64> {
+    fn bound(&self, front: &Front, offers: &[WordRemainder]) -> Option<f64> {
         let bound = self.score(offers, front.band.class.shortest()) * BOUND_MARGIN;
         (bound >= self.best.cut() && self.words.may_match(offers)).then_some(bound)
     }
@@ -141,7 +146,7 @@ impl<'a> Search<'a> {
     }
 
     /// Ranks the rows of the band's shortest list, and drops that from `offers`.
-    fn advance(&mut self, front: &Front<'a>, offers: &mut [Offer<'a>]) -> Result<()> {
+    fn advance(&mut self, front: &Front<'a>, offers: &mut [WordRemainder<'a>]) -> Result<()> {
         let (word, list) = shortest_free(offers).expect("only a list gives a bound");
         offers[word].is_fixed = true;
         let (mut set, mut batch, mut rows) = (self.reader.cursor(&list.rows), Vec::new(), 0);
@@ -153,7 +158,7 @@ impl<'a> Search<'a> {
             while rows < BATCH_ROWS
                 && let Some(window) = windows.next()
             {
-                let add = |span: Span| {
+                let add = |span: RowSpan| {
                     rows += span.rows().len();
                     batch.push(span);
                 };
@@ -170,7 +175,12 @@ impl<'a> Search<'a> {
     }
 
     /// Ranks `rows`, which are in the fixed lists of `offers`.
-    fn split(&mut self, front: &Front<'a>, rows: &[Span], offers: &mut [Offer<'a>]) -> Result<()> {
+    fn split(
+        &mut self,
+        front: &Front<'a>,
+        rows: &[RowSpan],
+        offers: &mut [WordRemainder<'a>],
+    ) -> Result<()> {
         while !rows.is_empty() && !self.has_given_up() && self.bound(front, offers).is_some() {
             let Some((word, list)) = shortest_free(offers) else {
                 return self.collect(front, rows.to_vec(), offers);
@@ -186,7 +196,12 @@ impl<'a> Search<'a> {
     }
 
     /// Ranks those of `rows` that hold no word but the fixed ones.
-    fn collect(&mut self, front: &Front<'a>, mut rows: Vec<Span>, offers: &[Offer]) -> Result<()> {
+    fn collect(
+        &mut self,
+        front: &Front<'a>,
+        mut rows: Vec<RowSpan>,
+        offers: &[WordRemainder],
+    ) -> Result<()> {
         for word in offers.iter().positions(|offer| !offer.is_fixed) {
             for list in front.lists[word].iter().rev() {
                 rows = self.sift::<false>(word, list, &rows)?;
@@ -204,7 +219,7 @@ impl<'a> Search<'a> {
                     .for_each(|it| _ = band.length(&mut lengths, it));
             });
             let score = self.score(offers, length?);
-            self.best.add(score, index, &[Span::of(row)])?;
+            self.best.add(score, index, &[RowSpan::of(row)])?;
         }
         Ok(())
     }
@@ -212,9 +227,9 @@ impl<'a> Search<'a> {
     fn sift<const INSIDE: bool>(
         &mut self,
         word: usize,
-        list: &'a List,
-        rows: &[Span],
-    ) -> Result<Vec<Span>> {
+        list: &'a BandList,
+        rows: &[RowSpan],
+    ) -> Result<Vec<RowSpan>> {
         let mut set = self.reader.cursor(&list.rows);
         let part = sifted::<INSIDE>(&mut set, list.rows.len(), rows);
         let part = part.inspect_err(|_| self.read_ahead(word, list))?;
@@ -228,7 +243,7 @@ impl<'a> Search<'a> {
     }
 
     /// The search starts again after each wave, so a wave takes what it is likely to miss next.
-    fn read_ahead(&self, word: usize, missed: &List) {
+    fn read_ahead(&self, word: usize, missed: &BandList) {
         self.reader.want(&missed.rows);
         let mut bytes = 0;
         for list in self.lists[word].0.iter().sorted_by_key(|list| list.rows.len()) {

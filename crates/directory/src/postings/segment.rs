@@ -1,13 +1,13 @@
 //! Deals one segment's postings into bands and lists.
 
 use itertools::Itertools;
-use lakepin_blocks::{Block, Error, ObjectRef, ObjectWriter, Reads, Result, all, to_bytes};
+use lakepin_blocks::{Block, Error, ObjectRef, ObjectWriter, Reads, Result, all, to_bytes, varint};
 use lakepin_segment::text::{Class, ColumnWords};
-use lakepin_segment::{DictionaryWriter, Segment, varint};
+use lakepin_segment::{DictionaryWriter, Segment};
 
-use super::Head;
+use super::PostingsHead;
 use super::sequence::SequenceWriter;
-use super::spans::{SetWriter, Span};
+use super::spans::{RowSpan, SetWriter};
 
 /// The postings of a run that would cover only one segment.
 pub struct SegmentPostings {
@@ -33,7 +33,8 @@ impl SegmentPostings {
 fn write(ColumnWords { lengths, words, .. }: ColumnWords, out: &mut ObjectWriter) -> Result<Block> {
     let rows = (0..).zip(&lengths).filter_map(|(row, length)| Some((row, (*length)?)));
     let by_class = rows.into_group_map_by(|(_, length)| Class::of(*length));
-    let mut head = Head { starts: vec![0, lengths.len() as u32], ..Head::default() };
+    let mut head =
+        PostingsHead { starts: vec![0, lengths.len() as u32], ..PostingsHead::default() };
     // By row: its band, and its number there.
     let mut places = vec![(u8::MAX, 0); lengths.len()];
     for (band, (class, rows)) in (0..).zip(by_class.into_iter().sorted_by_key(|it| it.0)) {
@@ -67,7 +68,7 @@ fn write(ColumnWords { lengths, words, .. }: ColumnWords, out: &mut ObjectWriter
             let (once, often) = dealt.get_mut(usize::from(band)).ok_or_else(null)?;
             match repeats.next_if(|(repeated, _)| *repeated == row) {
                 Some((_, count)) => often.push((count, number)),
-                None => Span::of(number).add_to(once),
+                None => RowSpan::of(number).add_to(once),
             }
         }
         let mut entry = Vec::new();
@@ -78,7 +79,7 @@ fn write(ColumnWords { lengths, words, .. }: ColumnWords, out: &mut ObjectWriter
             };
             often.sort_by_key(|(count, _)| std::cmp::Reverse(*count));
             for rows in often.chunk_by(|a, b| a.0 == b.0) {
-                rows.iter().for_each(|(_, number)| set.push(Span::of(*number), out));
+                rows.iter().for_each(|(_, number)| set.push(RowSpan::of(*number), out));
                 finish(rows[0].0, &mut set, out);
             }
             often.clear();

@@ -8,8 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bitpacking::{BitPacker, BitPacker4x};
-use lakepin_blocks::{Block, Error, ObjectId, ObjectWriter, Reads, Result, Weight, all};
-use lakepin_segment::varint;
+use lakepin_blocks::{Block, Error, ObjectId, ObjectWriter, Reads, Result, Weight, all, varint};
 
 pub const GROUP: usize = BitPacker4x::BLOCK_LEN;
 const PAGE_GROUPS: usize = if cfg!(test) { 3 } else { 32 };
@@ -264,7 +263,7 @@ impl SequenceWriter {
 mod tests {
     use itertools::Itertools;
 
-    use super::super::cursor::Cursor;
+    use super::super::cursor::PostingCursor;
     use super::*;
 
     #[test]
@@ -283,12 +282,13 @@ mod tests {
             let reads = Reads::of_objects([(object.id, bytes)]);
             let sequence = Sequence::take(&mut &head[..], 2).unwrap();
 
-            let (mut cursor, mut read) = (Cursor::new(&sequence, &reads, object.id), Vec::new());
+            let (mut cursor, mut read) =
+                (PostingCursor::new(&sequence, &reads, object.id), Vec::new());
             cursor.for_each(0..len as u32, |value| read.push(value)).unwrap();
             assert_eq!(read, values);
             assert!(cursor.from(len as u32).is_err());
             if gap < u32::MAX {
-                let mut cursor = Cursor::new(&sequence, &reads, object.id);
+                let mut cursor = PostingCursor::new(&sequence, &reads, object.id);
                 for key in (0..40).map(|_| rng.u32(..=gap * (len as u32 + 1))).sorted() {
                     let expected = values.iter().find(|value| **value >= key);
                     assert_eq!(cursor.seek(key).unwrap().first(), expected);

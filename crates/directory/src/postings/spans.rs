@@ -4,7 +4,7 @@
 
 use lakepin_blocks::{Error, ObjectWriter, Result};
 
-use super::cursor::Cursor;
+use super::cursor::PostingCursor;
 use super::sequence::SequenceWriter;
 
 /// In a set with this many numbers for each span that is sought, most look-ups wait for the memory.
@@ -14,12 +14,12 @@ const PREFETCHED: usize = 16;
 
 /// The rows from `start` to just before `end`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct Span {
+pub struct RowSpan {
     pub start: u32,
     pub end: u32,
 }
 
-impl Span {
+impl RowSpan {
     pub fn of(row: u32) -> Self {
         Self { start: row, end: row + 1 }
     }
@@ -41,11 +41,11 @@ impl Span {
 /// Visits those of the ascending `rows` that are in `set`, or else those that are not `INSIDE` it.
 #[inline(always)]
 pub fn sift<const INSIDE: bool>(
-    set: &mut Cursor,
-    mut rows: &[Span],
-    mut visit: impl FnMut(Span),
+    set: &mut PostingCursor,
+    mut rows: &[RowSpan],
+    mut visit: impl FnMut(RowSpan),
 ) -> Result<()> {
-    while let Some(&Span { mut start, end }) = rows.split_off_first() {
+    while let Some(&RowSpan { mut start, end }) = rows.split_off_first() {
         'span: while start < end {
             let numbers = set.seek(2 * start)?;
             if numbers.is_empty() {
@@ -59,9 +59,9 @@ pub fn sift<const INSIDE: bool>(
                 } else if last < start {
                     return Err(Error::corrupt("a run's postings do not ascend"));
                 } else if INSIDE {
-                    visit(Span { start: first, end: end.min(last + 1) });
+                    visit(RowSpan { start: first, end: end.min(last + 1) });
                 } else if first > start {
-                    visit(Span { start, end: first });
+                    visit(RowSpan { start, end: first });
                 }
                 start = last + 1;
                 if start >= end {
@@ -70,7 +70,7 @@ pub fn sift<const INSIDE: bool>(
             }
         }
         if !INSIDE && start < end {
-            visit(Span { start, end });
+            visit(RowSpan { start, end });
         }
         let missed;
         (missed, rows) = rows.split_at(set.misses(rows, |span| (2 * span.start, 2 * span.end)));
@@ -82,7 +82,11 @@ pub fn sift<const INSIDE: bool>(
 }
 
 /// The same as a list. `set` has `len` numbers.
-pub fn sifted<const INSIDE: bool>(set: &mut Cursor, len: u32, rows: &[Span]) -> Result<Vec<Span>> {
+pub fn sifted<const INSIDE: bool>(
+    set: &mut PostingCursor,
+    len: u32,
+    rows: &[RowSpan],
+) -> Result<Vec<RowSpan>> {
     let mut part = Vec::new();
     let is_sparse = rows.len() * SPARSE_FROM < len as usize;
     for rows in rows.chunks(if is_sparse { PREFETCHED } else { usize::MAX }) {
@@ -98,13 +102,13 @@ pub fn sifted<const INSIDE: bool>(set: &mut Cursor, len: u32, rows: &[Span]) -> 
 #[derive(Default)]
 pub struct SetWriter {
     numbers: SequenceWriter,
-    open: Option<Span>,
+    open: Option<RowSpan>,
 }
 
 impl SetWriter {
     /// Adds rows beyond all earlier ones.
     #[inline]
-    pub fn push(&mut self, span: Span, out: &mut ObjectWriter) {
+    pub fn push(&mut self, span: RowSpan, out: &mut ObjectWriter) {
         match &mut self.open {
             Some(open) if open.end == span.start => open.end = span.end,
             _ => {
@@ -126,7 +130,7 @@ impl SetWriter {
 
     #[inline]
     fn close(&mut self, out: &mut ObjectWriter) {
-        let Some(Span { start, end }) = self.open.take() else { return };
+        let Some(RowSpan { start, end }) = self.open.take() else { return };
         self.numbers.push(2 * start, out);
         if end - start > 1 {
             self.numbers.push(2 * end - 1, out);
@@ -156,14 +160,14 @@ mod tests {
             });
             let (mut writer, mut out, mut head) =
                 (SetWriter::default(), ObjectWriter::default(), Vec::new());
-            set.iter().for_each(|row| writer.push(Span::of(*row), &mut out));
+            set.iter().for_each(|row| writer.push(RowSpan::of(*row), &mut out));
             writer.finish(&mut head, &mut out);
             let (object, bytes) = out.finish(&());
             let reads = Reads::of_objects([(object.id, bytes)]);
             let (sequence, mut spans) = (Sequence::take(&mut &head[..], 2).unwrap(), Vec::new());
-            rows.iter().for_each(|row| Span::of(*row).add_to(&mut spans));
+            rows.iter().for_each(|row| RowSpan::of(*row).add_to(&mut spans));
 
-            let cursor = || Cursor::new(&sequence, &reads, object.id);
+            let cursor = || PostingCursor::new(&sequence, &reads, object.id);
             let (mut inside, mut outside) = (Vec::new(), Vec::new());
             sift::<true>(&mut cursor(), &spans, |span| inside.extend(span.rows())).unwrap();
             sift::<false>(&mut cursor(), &spans, |span| outside.extend(span.rows())).unwrap();

@@ -7,12 +7,12 @@ use fastrand::Rng;
 use iceberg::spec::{NestedField, PrimitiveType, Schema};
 use itertools::Itertools;
 use lakepin_blocks::{Error, Reads};
-use lakepin_segment::text::{Analyzer, Bm25, Condition, Statistics, Term, TextQuery};
+use lakepin_segment::text::{Analyzer, Bm25, Statistics, Term, TextCondition, TextQuery};
 use lakepin_segment::{
     Address, Columns, Mask, RowMap, RowSet, Segment, SegmentBuilder, TextColumn,
 };
 
-use crate::{LiveRows, Run, RunBuilder, Scored, Summary, Wanted};
+use crate::{LiveRows, Run, RunBuilder, ScoredRow, SegmentSummary, TextWindow};
 
 const NOTES: TextColumn = TextColumn {
     field: 1,
@@ -107,12 +107,14 @@ fn count(text: &[String], term: &Term) -> u32 {
 }
 
 /// Whether `text` meets `condition` in some order of its words, as far as a run can tell.
-fn may_meet(text: &[String], condition: &Condition) -> bool {
+fn may_meet(text: &[String], condition: &TextCondition) -> bool {
     match condition {
-        Condition::Has(phrases) => phrases[0].terms.iter().all(|term| count(text, term) > 0),
-        Condition::Lacks(phrases) => !matches!(&phrases[0].terms[..], [it] if count(text, it) > 0),
-        Condition::All(parts) => parts.iter().all(|part| may_meet(text, part)),
-        Condition::Any(sides) => sides.iter().any(|side| may_meet(text, side)),
+        TextCondition::Has(phrases) => phrases[0].terms.iter().all(|term| count(text, term) > 0),
+        TextCondition::Lacks(phrases) => {
+            !matches!(&phrases[0].terms[..], [it] if count(text, it) > 0)
+        }
+        TextCondition::All(parts) => parts.iter().all(|part| may_meet(text, part)),
+        TextCondition::Any(sides) => sides.iter().any(|side| may_meet(text, side)),
     }
 }
 
@@ -130,7 +132,7 @@ fn merged_run(rng: &mut Rng, reads: &Arc<Reads>) -> (Run, Vec<Known>) {
         let mut builder = RunBuilder::default();
         let mut segments = (0..4).map(|it| Known::new(rng, 4 * part + it, reads)).collect_vec();
         for known in &segments {
-            builder.add_segment(Summary::of(reads, &known.segment, &schema()).unwrap());
+            builder.add_segment(SegmentSummary::of(reads, &known.segment, &schema()).unwrap());
         }
         let run = finish(builder, reads);
         let gone = segments.remove(rng.usize(..4)).segment.id();
@@ -169,14 +171,14 @@ fn rankings_and_statistics_equal_a_scan() {
                     let score =
                         bm25.score(terms.iter().map(|it| count(text, it)), text.len() as u32);
                     let address = known.addresses[row as usize].clone();
-                    all.push(Scored { score, address, segment, row });
+                    all.push(ScoredRow { score, address, segment, row });
                 }
             }
             all.sort_by(|a, b| b.score.total_cmp(&a.score).then(a.address.cmp(&b.address)));
             for skipped in [0, rng.usize(..=all.len().min(30)), rng.usize(..=all.len())] {
                 let after = all[..skipped].last().map(|it| (it.score, &it.address));
                 let depth = rng.choice([1, 11, 200]).unwrap();
-                let wanted = Wanted { query, statistics: &statistics, after, depth };
+                let wanted = TextWindow { query, statistics: &statistics, after, depth };
                 let ties = run.search(reads, &asked, wanted).unwrap().expect(&spelled);
                 let found = run.locate(reads, &asked, wanted, &ties).unwrap();
                 assert_eq!(found, all[skipped..all.len().min(skipped + depth)], "{spelled}");
@@ -196,7 +198,7 @@ fn a_search_that_has_nothing_at_hand_takes_few_waves() {
         let query = &TextQuery::parse(spelled, &[NOTES]).unwrap();
         let mut statistics = Statistics::default();
         segments.iter().for_each(|it| statistics += &it.statistics(&query.columns()[0].terms));
-        let wanted = Wanted { query, statistics: &statistics, after: None, depth: 10 };
+        let wanted = TextWindow { query, statistics: &statistics, after: None, depth: 10 };
         let rank = |reads: &Reads| {
             run.locate(reads, &asked, wanted, &run.search(reads, &asked, wanted)?.unwrap())
         };
@@ -215,7 +217,10 @@ fn a_search_that_has_nothing_at_hand_takes_few_waves() {
 #[test]
 fn what_runs_cannot_rank_well_is_left_to_the_segments() {
     for spelled in ["w1*", "w1 -w2*", "-w1", "w1 OR -w2"] {
-        assert!(!Wanted::is_supported(&TextQuery::parse(spelled, &[NOTES]).unwrap()), "{spelled}");
+        assert!(
+            !TextWindow::is_supported(&TextQuery::parse(spelled, &[NOTES]).unwrap()),
+            "{spelled}"
+        );
     }
     let reads = &Arc::new(Reads::of_objects([]));
     let (run, segments) = merged_run(&mut Rng::with_seed(1), reads);
@@ -224,7 +229,7 @@ fn what_runs_cannot_rank_well_is_left_to_the_segments() {
     let mut statistics = Statistics::default();
     segments.iter().for_each(|it| statistics += &it.statistics(&query.columns()[0].terms));
     let asked = segments.iter().map(|it| Some(&it.live)).collect_vec();
-    let wanted = Wanted { query, statistics: &statistics, after: None, depth: 10 };
+    let wanted = TextWindow { query, statistics: &statistics, after: None, depth: 10 };
     assert!(run.search(reads, &asked, wanted).unwrap().is_none());
 }
 
@@ -233,12 +238,12 @@ fn a_tie_too_large_to_list_is_left_to_the_segments() {
     let (rng, reads) = (&mut Rng::with_seed(1), &Reads::of_objects([]));
     let texts = (0..200_000).map(|row| Some(vec![["a", "b", "a", "c"][row % 4].to_owned()]));
     let (known, mut builder) = (Known::of(rng, 0, texts.collect(), reads), RunBuilder::default());
-    builder.add_segment(Summary::of(reads, &known.segment, &schema()).unwrap());
+    builder.add_segment(SegmentSummary::of(reads, &known.segment, &schema()).unwrap());
     let run = finish(builder, reads);
     let is_answered = |word| {
         let query = &TextQuery::parse(word, &[NOTES]).unwrap();
         let statistics = &known.statistics(&query.columns()[0].terms);
-        let wanted = Wanted { query, statistics, after: None, depth: 10 };
+        let wanted = TextWindow { query, statistics, after: None, depth: 10 };
         run.search(reads, &[Some(&known.live)], wanted).unwrap().is_some()
     };
     assert!(is_answered("b") && !is_answered("a"));

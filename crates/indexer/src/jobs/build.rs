@@ -9,25 +9,28 @@ use futures::future::try_join_all;
 use lakepin_blocks::{ObjectRef, Reads};
 use lakepin_segment::vector::VectorBuilder;
 use lakepin_segment::{Columns, RowMap, Segment, SegmentBuilder};
-use lakepin_version::{FileEntry, PageMapRef, SegmentEntry, Strays, Vectors};
+use lakepin_version::{FileEntry, PageMapRef, SegmentEntry, SegmentVectors, Strays};
 use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
 
 use super::Context;
-use super::layout::Layout;
+use super::layout::SegmentLayout;
 use super::packs::{Packer, repack};
-use super::scan::{Piece, open_all};
+use super::scan::{FilePiece, open_all};
 use super::spill::Spill;
 use crate::fingerprint::{self, Fingerprint};
-use crate::plan::matching::Place;
+use crate::plan::matching::FileRow;
 use crate::plan::sizes::text_bytes_of;
 use crate::{Error, Result};
+
+/// The rows of small files are gathered up to this size, since waking the threads that index them has a cost.
+const LEAST_INDEXED_BYTES: usize = 512 << 10;
 
 /// Indexes some rows of some files.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Build {
     /// The rows.
-    pub pieces: Vec<Piece>,
+    pub pieces: Vec<FilePiece>,
     /// A new segment starts after this many.
     pub segment_rows: u32,
     /// A new segment also starts once its texts and long filter values take this much memory.
@@ -56,10 +59,9 @@ impl Build {
         let mut readers = std::pin::pin!(open_all(context, &self.pieces));
         let (mut built, mut packer, mut read) = (Built::default(), Packer::default(), Vec::new());
         // One for each length of vectors, of which there is nearly always one.
-        let mut drafts: Vec<Draft> = Vec::new();
+        let mut drafts: Vec<SegmentDraft> = Vec::new();
         while let Some(mut reader) = readers.try_next().await? {
             let file = read.len();
-            let in_file = |error: Error| error.in_file(&files[file]);
             while let Some((positions, columns)) = reader.next().await? {
                 let lengths = lengths_of(&context.shape.columns, &columns);
                 let mut taken = 0;
@@ -70,9 +72,10 @@ impl Build {
                     let left = (taken..positions.len()).take(room);
                     let rows = left.take_while(|row| draft.admit(&lengths, *row)).count();
                     let columns: Vec<_> = columns.iter().map(|c| c.slice(taken, rows)).collect();
-                    let push = || draft.push(file as u32, &positions[taken..][..rows], &columns);
-                    // Outside the pool, it would cluster on all cores and at normal priority.
-                    context.pool.install(push).map_err(in_file)?;
+                    draft.take(file, &positions[taken..][..rows], columns);
+                    if draft.waiting_bytes >= LEAST_INDEXED_BYTES {
+                        draft.index_waiting(context, &files)?;
+                    }
                     taken += rows;
                     if rows == room || text_bytes_of(&draft.builder) >= self.text_bytes {
                         drafts.remove(index).finish(context, &files, &mut built).await?;
@@ -107,7 +110,7 @@ fn lengths_of(indexed: &Columns, columns: &[ArrayRef]) -> Lengths {
 
 /// The index of the largest of `drafts` that can take a row, which may be a new one.
 fn draft_for(
-    drafts: &mut Vec<Draft>,
+    drafts: &mut Vec<SegmentDraft>,
     lengths: &Lengths,
     row: usize,
     context: &Context<'_>,
@@ -116,7 +119,7 @@ fn draft_for(
     if let Some(index) = fitting.max_by_key(|index| drafts[*index].places.len()) {
         return Ok(index);
     }
-    drafts.push(Draft::new(context)?);
+    drafts.push(SegmentDraft::new(context)?);
     Ok(drafts.len() - 1)
 }
 
@@ -124,29 +127,34 @@ fn draft_for(
 pub fn vectors_of(
     reads: &Reads,
     object: ObjectRef,
-) -> lakepin_blocks::Result<BTreeMap<i32, Vectors>> {
+) -> lakepin_blocks::Result<BTreeMap<i32, SegmentVectors>> {
     let (segment, mut vectors) = (Segment::open(reads, object)?, BTreeMap::new());
     for (field, part) in segment.fields().filter_map(|field| Some((field, segment.vector(field)?)))
     {
         let count = part.rankable(reads, object.id)?.len();
-        vectors.extend(part.dimensions().map(|dimensions| (field, Vectors { dimensions, count })));
+        vectors.extend(
+            part.dimensions().map(|dimensions| (field, SegmentVectors { dimensions, count })),
+        );
     }
     Ok(vectors)
 }
 
 /// A segment that still takes rows.
-struct Draft {
+struct SegmentDraft {
     /// The length of its vectors in each vector column, once it has one.
     lengths: Vec<Option<usize>>,
     fields: Vec<i32>,
     builder: SegmentBuilder,
     spill: Spill,
     /// In order of arrival, as are the fingerprints.
-    places: Vec<Place>,
+    places: Vec<FileRow>,
     fingerprints: Vec<Fingerprint>,
+    /// The rows that have only their places yet: their file, their number and their columns.
+    waiting: Vec<(usize, usize, Vec<ArrayRef>)>,
+    waiting_bytes: usize,
 }
 
-impl Draft {
+impl SegmentDraft {
     fn new(context: &Context<'_>) -> Result<Self> {
         let columns = &context.shape.columns;
         let builder = SegmentBuilder::new(columns, &context.shape.schema)?;
@@ -158,6 +166,8 @@ impl Draft {
             spill: Spill::default(),
             places: Vec::new(),
             fingerprints: Vec::new(),
+            waiting: Vec::new(),
+            waiting_bytes: 0,
         })
     }
 
@@ -175,24 +185,41 @@ impl Draft {
         fits
     }
 
-    fn push(&mut self, file: u32, positions: &[u64], columns: &[ArrayRef]) -> Result<()> {
+    fn take(&mut self, file: usize, positions: &[u64], columns: Vec<ArrayRef>) {
+        self.places.extend(positions.iter().map(|position| (file as u32, *position)));
+        self.waiting_bytes += columns.iter().map(|it| it.get_array_memory_size()).sum::<usize>();
+        self.waiting.push((file, positions.len(), columns));
+    }
+
+    fn index_waiting(&mut self, context: &Context<'_>, files: &[Arc<str>]) -> Result<()> {
+        self.waiting_bytes = 0;
+        // Outside the pool, it would cluster on all cores and at normal priority.
+        context.pool.install(|| {
+            for (file, rows, columns) in std::mem::take(&mut self.waiting) {
+                self.index(rows, &columns).map_err(|error| error.in_file(&files[file]))?;
+            }
+            Ok(())
+        })
+    }
+
+    fn index(&mut self, rows: usize, columns: &[ArrayRef]) -> Result<()> {
         let (pushed, fingerprints) = rayon::join(
-            || self.builder.push_rows(positions.len(), columns),
-            || fingerprint::of_rows(&self.fields, columns, positions.len()),
+            || self.builder.push_rows(rows, columns),
+            || fingerprint::of_rows(&self.fields, columns, rows),
         );
         pushed?;
         self.spill.relieve(&mut self.builder)?;
-        self.places.extend(positions.iter().map(|position| (file, *position)));
         self.fingerprints.extend(fingerprints?);
         Ok(())
     }
 
     async fn finish(
-        self,
+        mut self,
         context: &Context<'_>,
         files: &[Arc<str>],
         built: &mut Built,
     ) -> Result<()> {
+        self.index_waiting(context, files)?;
         let text_bytes = text_bytes_of(&self.builder);
         let segment = context.pool.install(|| self.builder.finish())?;
         let (object, reads) = (segment.object, Reads::of_objects([]));
@@ -205,7 +232,7 @@ impl Draft {
         let places: Vec<_> = arrivals().map(|arrival| Some(self.places[arrival])).collect();
         let fingerprints: Vec<_> = arrivals().map(|arrival| self.fingerprints[arrival]).collect();
         let by_file = self.places.chunk_by(|a, b| a.0 == b.0);
-        let count = |rows: &[Place]| (files[rows[0].0 as usize].clone(), rows.len() as u64);
+        let count = |rows: &[FileRow]| (files[rows[0].0 as usize].clone(), rows.len() as u64);
         built.files.push(by_file.map(count).collect());
         let row_map = context.put(RowMap::write(files, &places)).await?;
         let fingerprints = context.put(fingerprint::write(&fingerprints)).await?;
@@ -226,11 +253,11 @@ impl Merge {
     pub(super) async fn run(self, context: &Context<'_>) -> Result<SegmentEntry> {
         let mut positions: BTreeMap<Arc<str>, RoaringTreemap> = BTreeMap::new();
         let (reads, lists) = tokio::try_join!(
-            context.get(self.inputs.iter().flat_map(Layout::objects)),
+            context.get(self.inputs.iter().flat_map(SegmentLayout::objects)),
             try_join_all(self.inputs.iter().map(|input| context.site.files_of(input))),
         )?;
         for input in &self.inputs {
-            let layout = Layout::read(&reads, input)?;
+            let layout = SegmentLayout::read(&reads, input)?;
             for (file, live) in layout.files.iter().zip(layout.positions_by_file()) {
                 *positions.entry(file.clone()).or_default() |= live;
             }
@@ -243,7 +270,10 @@ impl Merge {
             let live = positions.remove(&entry.file.location).filter(|live| !live.is_empty());
             let Some(live) = live else { continue };
             files.push((entry.clone(), live.len()));
-            pieces.push(Piece { page_map: Some(entry.page_map), ..Piece::of(entry.file, live) });
+            pieces.push(FilePiece {
+                page_map: Some(entry.page_map),
+                ..FilePiece::of(entry.file, live)
+            });
         }
         let build = Build { pieces, segment_rows: u32::MAX, text_bytes: u64::MAX };
         let files = repack(context, files).await?;

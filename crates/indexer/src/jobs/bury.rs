@@ -17,7 +17,7 @@ use crate::Result;
 use crate::ledger_run::{Filed, Filing, Totals};
 use crate::plan::key_files::{FileName, RunFiles};
 use crate::plan::key_notes::Gone;
-use crate::plan::pages::Pages;
+use crate::plan::pages::LedgerRuns;
 
 /// Ends the records of some files that have gone.
 #[derive(Clone, Serialize, Deserialize)]
@@ -92,7 +92,7 @@ pub struct KillBuried {
 impl KillBuried {
     pub(super) async fn run(self, context: &Context<'_>) -> Result<Vec<SegmentEntry>> {
         let Self { segments, runs } = self;
-        let (pages, mut gone) = (Pages::new(context.site, runs, None), BTreeSet::new());
+        let (pages, mut gone) = (LedgerRuns::new(context.site, runs, None), BTreeSet::new());
         let lists = try_join_all(segments.iter().map(|entry| context.site.files_of(entry)));
         let (buried, lists) = tokio::try_join!(pages.entries(0, 1), lists)?;
         let buried: HashSet<u128> = buried.into_iter().map(|(key, _)| key).collect();

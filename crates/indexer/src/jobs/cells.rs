@@ -4,51 +4,25 @@ use std::ops::Range;
 
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use lakepin_blocks::{Block, ObjectId, ObjectRef, Reads};
-use lakepin_cells::{Source, Tree, write_shards};
+use lakepin_blocks::{Block, ObjectRef, Reads};
+use lakepin_cells::{IncomingEntries, Tree, write_shards};
 use lakepin_version::SegmentEntry;
-use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
 use super::Context;
 use super::cover::ahead;
 use crate::Result;
+use crate::plan::directory_jobs::{Enter, MergeShards};
 use crate::plan::levels::{MERGE_MEMORY_FACTOR, entering_memory_bytes, shards_a_stripe};
 use crate::plan::roster::rows_of;
 
 /// Entering so many rows takes as long as building one.
 const ENTERED_A_BUILT_ROW: u64 = 6;
 /// Shards are read side by side, up to this many.
-const PARALLEL_SHARDS: usize = 16;
+const PARALLEL_SHARDS: usize = 64;
 /// The vectors' codes are read with requests of this size, and this much is held at a time.
 const LOT_BYTES: u32 = 8 << 20;
 const READ_AHEAD_BYTES: usize = 64 << 20;
-
-/// Makes one level of some segments' cells.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Enter {
-    pub tree: ObjectRef,
-    pub dimensions: usize,
-    pub segments: Vec<SegmentEntry>,
-    /// Only the task learns how many marks there are. It cuts its level into shards of at most this size,
-    /// unless that takes more than so many.
-    pub shard_bytes: u64,
-    pub most_shards_a_stripe: u32,
-}
-
-/// Makes one shard of a level from the shards of other levels that overlap it.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct MergeShards {
-    pub tree: ObjectRef,
-    pub inputs: Vec<ObjectRef>,
-    /// The supplements of each.
-    pub supplements: Vec<Vec<ObjectRef>>,
-    /// Those of their segments that the table no longer has, sorted.
-    pub gone: Vec<ObjectId>,
-    pub shards_a_stripe: u32,
-    /// The new shard's number in its level.
-    pub number: u32,
-}
 
 impl Enter {
     /// The rows of a build that takes about as long.
@@ -61,15 +35,16 @@ impl Enter {
         self.segments.iter().map(|entry| entering_memory_bytes(entry, self.dimensions)).sum()
     }
 
-    pub(super) async fn run(self, context: &Context<'_>) -> Result<Vec<ObjectRef>> {
+    pub(super) async fn run(self, context: &Context<'_>) -> Result<(Vec<ObjectRef>, u64)> {
         let tree = &*context.tree(self.tree).await?;
         let room = Semaphore::new(READ_AHEAD_BYTES);
         let sources = stream::iter(&self.segments).map(|entry| enter(context, tree, entry, &room));
         let sources: Vec<_> = sources.buffered(ahead(&self.segments)).try_collect().await?;
-        let bytes = sources.iter().map(Source::bytes).sum();
+        let bytes = sources.iter().map(IncomingEntries::bytes).sum();
         let shards_a_stripe =
             shards_a_stripe(bytes, tree.stripes(), self.shard_bytes).min(self.most_shards_a_stripe);
-        put(context, tree, sources, shards_a_stripe, 0..tree.stripes() * shards_a_stripe).await
+        let numbers = 0..tree.stripes() * shards_a_stripe;
+        Ok((put(context, tree, sources, shards_a_stripe, numbers).await?, bytes))
     }
 }
 
@@ -79,10 +54,10 @@ async fn enter(
     tree: &Tree,
     entry: &SegmentEntry,
     room: &Semaphore,
-) -> Result<Source> {
+) -> Result<IncomingEntries> {
     let (object, segment) = (entry.segment, context.open(entry).await?);
     let entries =
-        |reads: &Reads| context.pool.install(|| Source::of_segment(reads, tree, &segment));
+        |reads: &Reads| context.pool.install(|| IncomingEntries::of_segment(reads, tree, &segment));
     let mut source = context.read_segment(entry, entries).await?;
     let Some(part) = tree.part_of(&segment) else { return Ok(source) };
     let mark = async |(cells, block): (Range<u32>, Block)| {
@@ -110,7 +85,7 @@ impl MergeShards {
         let is_wanted = |segment| self.gone.binary_search(&segment).is_err();
         let read = async |(&shard, supplements): (&ObjectRef, &Vec<ObjectRef>)| {
             let reads = context.get(supplements.iter().copied().chain([shard])).await?;
-            let mut source = Source::of_shard(&reads, shard, is_wanted)?;
+            let mut source = IncomingEntries::of_shard(&reads, shard, is_wanted)?;
             supplements.iter().try_for_each(|it| source.supplement(&reads, *it))?;
             Result::Ok(source)
         };
@@ -125,7 +100,7 @@ impl MergeShards {
 async fn put(
     context: &Context<'_>,
     tree: &Tree,
-    sources: Vec<Source>,
+    sources: Vec<IncomingEntries>,
     shards_a_stripe: u32,
     numbers: Range<u32>,
 ) -> Result<Vec<ObjectRef>> {

@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 
 use super::Context;
 use crate::Result;
-use crate::ledger_run::{FileRecord, Filed, Shard};
-use crate::plan::pages::Pages;
+use crate::ledger_run::{FileRecord, Filed, LedgerShard};
+use crate::plan::pages::LedgerRuns;
 use crate::site::Site;
 
 const PARALLEL_PARTS: usize = 64;
@@ -77,7 +77,7 @@ pub struct Difference {
 /// The differences in one shard.
 #[derive(Serialize, Deserialize)]
 pub struct Compared {
-    /// A [`Shard`] that has each under its [`Difference::turn`].
+    /// A [`LedgerShard`] that has each under its [`Difference::turn`].
     pub object: ObjectRef,
     /// The turns of the sampled ones, ascending. It has the first of those that go, and of the others.
     pub sample: Vec<u128>,
@@ -99,7 +99,8 @@ impl Difference {
     ) -> Result<Vec<Self>> {
         let read = |&object: &ObjectRef| {
             site.read(object, move |reads: &Reads| {
-                let entries = reads.header::<Shard>(object)?.within(reads, object.id, turns)?;
+                let entries =
+                    reads.header::<LedgerShard>(object)?.within(reads, object.id, turns)?;
                 entries.iter().map(|(_, bytes)| from_bytes(bytes)).collect()
             })
         };
@@ -150,12 +151,12 @@ impl Compare {
             turns.split_at(turns.partition_point(|it| it.0 < Difference::FIRST_OF_THE_OTHERS));
         let sample = [kinds.0, kinds.1].into_iter().flat_map(|it| it.iter().step_by(self.stride));
         let sample = sample.map(|(turn, _)| *turn).collect();
-        let object = context.put(Shard::write(&turns)).await?;
+        let object = context.put(LedgerShard::write(&turns)).await?;
         Ok(Some(Compared { object, sample, added_rows, gone_rows }))
     }
 
     async fn differences(&self, context: &Context<'_>) -> Result<Vec<Difference>> {
-        let pages = |runs: &[LedgerRun]| Pages::new(context.site, runs.to_vec(), None);
+        let pages = |runs: &[LedgerRun]| LedgerRuns::new(context.site, runs.to_vec(), None);
         let part = async |runs: &[LedgerRun]| pages(runs).part(self.shard, self.shards).await;
         let gone = self.gone.as_deref().unwrap_or_default();
         let (mut gone, mut new) = tokio::try_join!(part(gone), part(&self.new))?;

@@ -17,7 +17,7 @@ use rayon::ThreadPool;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::fingerprint::Fingerprint;
-use crate::plan::shape::Shape;
+use crate::plan::shape::AppliedDefinition;
 use crate::site::Site;
 use crate::{Error, Result, added_fingerprints};
 
@@ -27,7 +27,7 @@ const PARALLEL_UPLOADS: usize = 128;
 /// The surroundings of one task, on its own thread.
 pub struct Context<'a> {
     pub table: Table,
-    pub shape: &'a Shape,
+    pub shape: &'a AppliedDefinition,
     pub projection: Projection,
     /// For the parts of a build that can use several cores.
     pub pool: &'a ThreadPool,
@@ -37,7 +37,11 @@ pub struct Context<'a> {
 }
 
 impl<'a> Context<'a> {
-    pub fn new(site: &'a Arc<Site>, shape: &'a Shape, pool: &'a ThreadPool) -> Result<Self> {
+    pub fn new(
+        site: &'a Arc<Site>,
+        shape: &'a AppliedDefinition,
+        pool: &'a ThreadPool,
+    ) -> Result<Self> {
         let (table, projection) = (site.table(), shape.projection()?);
         let (written, uploads) = Default::default();
         Ok(Self { table, shape, projection, pool, site, written, uploads })

@@ -4,15 +4,15 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use lakepin_blocks::{ObjectId, Reads};
-use lakepin_directory::{BuiltRun, Run, RunBuilder, Summary};
+use lakepin_blocks::Reads;
+use lakepin_directory::{BuiltRun, Run, RunBuilder, SegmentSummary};
 use lakepin_segment::Segment;
 use lakepin_version::{RunEntry, SegmentEntry};
-use serde::{Deserialize, Serialize};
 
 use super::Context;
 use crate::Result;
 use crate::plan::cover::{run_memory_bytes, segment_memory_bytes, text_memory_bytes};
+use crate::plan::directory_jobs::Cover;
 use crate::plan::sizes::SCAN_BYTES;
 
 /// Segments are read side by side, up to this many and up to this many rows.
@@ -20,17 +20,6 @@ const PARALLEL_SEGMENTS: u32 = 64;
 const PARALLEL_ROWS: u32 = 4_000_000;
 /// The same for runs, all of which are held to the end anyway.
 const PARALLEL_RUNS: usize = 16;
-
-/// Makes runs of new segments, or one run that covers all that several do.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Cover {
-    /// The runs that it replaces.
-    pub runs: Vec<RunEntry>,
-    /// Those of their segments that the table no longer has, sorted.
-    pub gone: Vec<ObjectId>,
-    /// Segments that no run covers yet, if it replaces no run.
-    pub segments: Vec<SegmentEntry>,
-}
 
 impl Cover {
     /// An estimate of its peak memory.
@@ -56,7 +45,7 @@ impl Cover {
         let mut opened = pin!(stream::iter(&self.segments).map(open).buffered(ahead));
         let (mut runs, mut group, mut held) = (Vec::new(), Vec::new(), 0);
         while let Some((entry, segment)) = opened.try_next().await? {
-            let needed = Summary::filter_memory_bytes(&segment, schema);
+            let needed = SegmentSummary::filter_memory_bytes(&segment, schema);
             if held + needed > allowance && !group.is_empty() {
                 runs.push(run_of(context, std::mem::take(&mut group), ahead).await?);
                 held = 0;
@@ -88,7 +77,7 @@ async fn run_of(
 ) -> Result<RunEntry> {
     let summarize = async |(entry, segment)| {
         context
-            .read_segment(entry, |reads| Summary::of(reads, &segment, &context.shape.schema))
+            .read_segment(entry, |reads| SegmentSummary::of(reads, &segment, &context.shape.schema))
             .await
     };
     let mut summaries = pin!(stream::iter(segments).map(summarize).buffered(ahead));

@@ -6,13 +6,13 @@ use futures::TryStreamExt;
 use futures::future::try_join_all;
 use itertools::Itertools;
 use lakepin_blocks::{ObjectKind, ObjectRef, ObjectWriter, Reads};
-use lakepin_lake::LiveFile;
+use lakepin_lake::{KeyRanges, LiveFile};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 use super::Context;
-use super::scan::{Piece, open_all};
-use crate::key_run::{self, KeyKind, Shard};
+use super::scan::{FilePiece, open_all};
+use crate::key_run::{self, KeyKind, KeyShard};
 use crate::plan::key_files::{FileName, RunFiles, RunHeader, end_to_end};
 use crate::plan::ranges::FileRange;
 use crate::{Error, Result, fingerprint};
@@ -34,8 +34,8 @@ pub struct BuildKeys {
 pub enum KeyedBy {
     /// These, without their deletes.
     List(Vec<LiveFile>),
-    /// Those in a range that none of some runs holds.
-    Range(FileRange, Vec<Holding>),
+    /// Those in a range that none of some runs holds, and that may have any of some keys.
+    Range(FileRange, Vec<Holding>, KeyRanges),
 }
 
 impl BuildKeys {
@@ -43,7 +43,7 @@ impl BuildKeys {
     pub fn rows(&self) -> u64 {
         match &self.files {
             KeyedBy::List(files) => files.iter().map(|file| file.rows).sum(),
-            KeyedBy::Range(range, _) => range.rows,
+            KeyedBy::Range(range, ..) => range.rows,
         }
     }
 
@@ -60,7 +60,7 @@ impl BuildKeys {
         }
         let keyed = end_to_end(files.iter().map(|(name, file)| (*name, file.rows)));
         let (header, stored) = RunHeader::write(self.kind, &keyed);
-        let unmapped = |(_, file)| Piece { map_pages: false, ..Piece::whole(file) };
+        let unmapped = |(_, file)| FilePiece { map_pages: false, ..FilePiece::whole(file) };
         let pieces: Vec<_> = files.into_iter().map(unmapped).collect();
         let mut readers = std::pin::pin!(open_all(context, &pieces));
         let mut entries = Vec::new();
@@ -73,7 +73,7 @@ impl BuildKeys {
         }
         entries.sort_unstable();
         let files = RunFiles { object: context.put(stored).await?, header };
-        Ok(Some((files, context.put(Shard::write(&entries)).await?)))
+        Ok(Some((files, context.put(KeyShard::write(&entries)).await?)))
     }
 }
 
@@ -82,7 +82,9 @@ impl KeyedBy {
     async fn read(self, context: &Context<'_>) -> Result<Vec<(FileName, LiveFile)>> {
         let (files, runs) = match self {
             Self::List(files) => (files, Vec::new()),
-            Self::Range(range, runs) => (range.read(&context.table).await?, runs),
+            Self::Range(range, runs, keys) => {
+                (range.read(&context.table, |it| keys.may_lie_within(it)).await?, runs)
+            }
         };
         let named = files.into_iter().filter(|it| it.rows > 0).map(|it| (FileName::of(&it), it));
         let mut files = named.sorted_by_key(|(name, _)| *name).collect_vec();
@@ -177,7 +179,7 @@ impl MergeKeys {
         let mut entries = try_join_all(read).await?.concat();
         // It finds the sorted parts, and merges them.
         entries.sort();
-        context.put(Shard::write(&entries)).await
+        context.put(KeyShard::write(&entries)).await
     }
 
     /// The entries of one input that belong to this shard, with their new ordinals.
@@ -197,7 +199,7 @@ impl MergeKeys {
         };
         let mut entries = Vec::new();
         for &shard in &shards[first..=last] {
-            let find = |reads: &Reads| reads.header::<Shard>(shard)?.find(reads, shard, &range);
+            let find = |reads: &Reads| reads.header::<KeyShard>(shard)?.find(reads, shard, &range);
             entries.extend(context.read(shard, find).await?.into_iter().filter_map(renumber));
         }
         Ok(entries)

@@ -10,7 +10,7 @@ use roaring::RoaringTreemap;
 
 use super::Context;
 use crate::plan::contents::Holdings;
-use crate::plan::matching::Place;
+use crate::plan::matching::FileRow;
 use crate::{Error, Result};
 
 /// How many segments' or files' objects are read ahead of their use.
@@ -21,7 +21,7 @@ const ROWS_AHEAD: u64 = 4_000_000;
 const STORED_SPAN_BYTES: u64 = 2;
 
 /// Where the live rows of a segment lie.
-pub struct Layout {
+pub struct SegmentLayout {
     /// The files that spans refer to.
     pub files: Vec<Arc<str>>,
     /// How many rows the segment numbers, dead ones included.
@@ -32,7 +32,7 @@ pub struct Layout {
     has_moved: bool,
 }
 
-impl Layout {
+impl SegmentLayout {
     /// The objects that [`Self::read`] needs.
     pub fn objects(entry: &SegmentEntry) -> impl Iterator<Item = ObjectRef> + use<> {
         entry.mask.into_iter().chain([entry.row_map])
@@ -120,7 +120,7 @@ impl Layout {
         &mut self,
         taken: &[Span],
         new_files: &[Arc<str>],
-        found: impl Iterator<Item = Option<Place>>,
+        found: impl Iterator<Item = Option<FileRow>>,
         may_stay: bool,
     ) {
         let first_new = self.files.len() as u32;
@@ -192,7 +192,7 @@ mod tests {
 
     use super::*;
 
-    fn places(layout: &Layout) -> Vec<Option<Place>> {
+    fn places(layout: &SegmentLayout) -> Vec<Option<FileRow>> {
         let mut places = vec![None; layout.rows as usize];
         let live = layout.spans.iter().flat_map(|span| span.places()).collect_vec();
         assert!(live.iter().tuple_windows().all(|(a, b)| a.0 < b.0));
@@ -217,7 +217,7 @@ mod tests {
             let dead = RowSet::from_sorted((0..rows).filter(|_| random.u8(..4) == 0));
             dead.iter().for_each(|row| model[row as usize] = None);
             let (files, spans) = (["a", "b", "c"].map(Arc::from).into(), without(spans, &dead));
-            let mut layout = Layout { files, rows, spans, has_moved: false };
+            let mut layout = SegmentLayout { files, rows, spans, has_moved: false };
             assert_eq!(places(&layout), model);
 
             let is_taken = |position: u64| position % 7 < 5;

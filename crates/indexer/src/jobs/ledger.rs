@@ -8,9 +8,9 @@ use lakepin_lake::key_of;
 use lakepin_version::{LedgerRun, SegmentEntry};
 use serde::{Deserialize, Serialize};
 
-use super::{Context, Layout};
-use crate::ledger_run::{self, FileRecord, Filed, Filing, Shard, Totals, lot_of};
-use crate::plan::pages::Pages;
+use super::{Context, SegmentLayout};
+use crate::ledger_run::{self, FileRecord, Filed, Filing, LedgerShard, Totals, lot_of};
+use crate::plan::pages::LedgerRuns;
 use crate::{Error, Result};
 
 /// What it means if several runs have an entry for one location.
@@ -55,7 +55,7 @@ impl MergeLedger {
     }
 
     pub(super) async fn run(self, context: &Context<'_>) -> Result<MergedShard> {
-        let pages = Pages::new(context.site, self.inputs, None);
+        let pages = LedgerRuns::new(context.site, self.inputs, None);
         let mut entries = pages.entries(self.shard, self.shards).await?;
         entries.sort_by_key(|(key, _)| *key);
         let (mut merged, mut totals) = (Vec::new(), Totals::default());
@@ -69,7 +69,7 @@ impl MergeLedger {
             totals.replace(None, filed.record.as_ref());
             merged.push((*key, filed.encode()));
         }
-        let object = context.put(Shard::write(&merged)).await?;
+        let object = context.put(LedgerShard::write(&merged)).await?;
         Ok(MergedShard { object, records: merged.len() as u64, totals })
     }
 }
@@ -117,10 +117,10 @@ pub async fn restore(
 ) -> Result<(Option<LedgerRun>, Vec<ObjectId>)> {
     let read = async |entry: &SegmentEntry| {
         let (layout, listed) =
-            tokio::try_join!(Layout::load(context, entry), context.site.files_of(entry))?;
+            tokio::try_join!(SegmentLayout::load(context, entry), context.site.files_of(entry))?;
         Ok::<_, Error>((entry.segment.id, layout, listed))
     };
-    let ahead = Layout::ahead(segments.iter().map(Layout::cost));
+    let ahead = SegmentLayout::ahead(segments.iter().map(SegmentLayout::cost));
     let mut segments = std::pin::pin!(stream::iter(&segments).map(read).buffered(ahead));
     let (mut filing, mut unlisted) = (Filing::new(), Vec::new());
     while let Some((segment, layout, listed)) = segments.try_next().await? {

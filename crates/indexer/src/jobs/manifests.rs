@@ -6,20 +6,21 @@ use std::sync::Arc;
 use futures::{StreamExt, stream};
 use itertools::Itertools;
 use lakepin_lake::{
-    Delete, Error as LakeError, FileSums, Listing, LiveFile, Manifest, Outline, key_of,
+    Delete, Error as LakeError, FileSums, LiveFile, Manifest, ManifestListing, ManifestOutline,
+    key_of,
 };
 use lakepin_version::{FileEntry, LedgerRun, SegmentEntry, Strays};
 use serde::{Deserialize, Serialize};
 
 use super::ledger::store;
-use super::{Build, Context, Piece};
+use super::{Build, Context, FilePiece};
 use crate::ledger_run::{FileRecord, Filed, lot_of};
 use crate::plan::ranges::{FileRange, PARALLEL_MANIFESTS};
 use crate::{Error, Result};
 
 /// Goes through some manifests.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct List {
+pub struct ListManifests {
     /// The manifests.
     pub manifests: Vec<Manifest>,
     /// The fields whose bounds their outlines are to have.
@@ -34,9 +35,9 @@ pub struct List {
 
 /// What some manifests list.
 #[derive(Default, Serialize, Deserialize)]
-pub struct Listed {
+pub struct ListedFiles {
     /// The outline of each, and the sums over its data files.
-    pub outlines: Vec<(Arc<Outline>, FileSums)>,
+    pub outlines: Vec<(Arc<ManifestOutline>, FileSums)>,
     /// One of those files.
     pub example: Option<Arc<LiveFile>>,
     /// Their slots, as files of which nothing is indexed.
@@ -45,7 +46,7 @@ pub struct Listed {
     pub wide: Vec<Arc<Delete>>,
 }
 
-impl Listed {
+impl ListedFiles {
     /// Takes in what `later` manifests list.
     pub fn append(mut self, later: Self) -> Self {
         self.outlines.extend(later.outlines);
@@ -55,11 +56,11 @@ impl Listed {
     }
 }
 
-impl List {
-    pub(super) async fn run(self, context: &Context<'_>) -> Result<Option<Listed>> {
+impl ListManifests {
+    pub(super) async fn run(self, context: &Context<'_>) -> Result<Option<ListedFiles>> {
         let read = stream::iter(&self.manifests).map(|one| context.table.entries_once(one));
         let mut read = std::pin::pin!(read.buffered(PARALLEL_MANIFESTS));
-        let (mut listed, mut listing) = (Listed::default(), Listing::default());
+        let (mut listed, mut listing) = (ListedFiles::default(), ManifestListing::default());
         while let Some(entries) = read.next().await {
             let entries = match entries {
                 Err(LakeError::Missing(_) | LakeError::Unreadable(_)) if self.may_be_gone => {
@@ -69,7 +70,7 @@ impl List {
             };
             let (mut sums, files) = (FileSums::default(), entries.files.iter().map(|it| &it.0));
             files.clone().for_each(|file| sums += FileSums::of(file));
-            listed.outlines.push((Arc::new(Outline::of(&entries, &self.fields)), sums));
+            listed.outlines.push((Arc::new(ManifestOutline::of(&entries, &self.fields)), sums));
             listed.example = listed.example.or(files.clone().find(|file| file.rows > 0).cloned());
             if self.keeps_entries {
                 listing.add(&entries)?;
@@ -108,8 +109,9 @@ pub struct BuiltRange {
 impl BuildRange {
     pub(super) async fn run(self, context: &Context<'_>) -> Result<BuiltRange> {
         let Self { range, segment_rows, text_bytes } = self;
-        let (files, mut listing) = (range.read(&context.table).await?, Listing::default());
-        let pieces = files.iter().cloned().map(Piece::whole).collect();
+        let (files, mut listing) =
+            (range.read(&context.table, |_| true).await?, ManifestListing::default());
+        let pieces = files.iter().cloned().map(FilePiece::whole).collect();
         for file in &files {
             listing.add_file(Arc::new(file.clone()))?;
         }

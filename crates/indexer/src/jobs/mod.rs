@@ -1,5 +1,5 @@
-//! The work that any indexer can do for a planner. A task names only immutable inputs and writes
-//! only new objects, so it may run any number of times.
+//! The work that any indexer can do for a planner. A task names only immutable inputs, writes only
+//! new objects and deletes only condemned ones, so it may run any number of times.
 
 mod build;
 mod bury;
@@ -22,18 +22,16 @@ mod upgrade;
 
 pub use build::{Build, Built, Merge, RowsByFile, vectors_of};
 pub use bury::{Buried, Bury, KillBuried};
-pub use cells::{Enter, MergeShards};
 pub use compare::{Compare, Compared, Difference, Doubts};
-pub use cover::Cover;
 pub use keys::{BuildKeys, Holding, KeyedBy, MergeKeyFiles, MergeKeys};
-pub use layout::Layout;
+pub use layout::SegmentLayout;
 pub use ledger::{MergeLedger, MergedShard, Overlap};
-pub use manifests::{BuildRange, BuiltRange, List, Listed};
+pub use manifests::{BuildRange, BuiltRange, ListManifests, ListedFiles};
 pub use remap::{Kill, Killed, Rebase, Remap, Remapped};
 pub use sample::Recognise;
-pub use scan::{Piece, Surveyed};
+pub use scan::{FilePiece, Surveyed};
 pub use supplement::{SupplementRun, SupplementSegment, SupplementShards, Supplemented};
-pub use tree::{Grow, Stage, Train, Trained, Written};
+pub use tree::{Grow, Trained, TreeStage, Written};
 pub use upgrade::Unshare;
 
 use std::sync::Arc;
@@ -47,9 +45,11 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use self::context::Context;
 use crate::Result;
-use crate::machine::{Demand, Permit, Urgency};
+use crate::demand::{Demand, Urgency};
+use crate::machine::Permit;
+use crate::plan::directory_jobs::{Cover, Enter, MergeShards, Train};
 use crate::plan::matching::Unclaimed;
-use crate::plan::shape::Shape;
+use crate::plan::shape::AppliedDefinition;
 use crate::plan::sizes;
 use crate::site::Site;
 
@@ -60,6 +60,8 @@ const QUICK_MATCHED_ROWS: u64 = 2_000_000;
 const KEY_BYTES_PER_ROW: u64 = 48;
 /// A record of the ledger takes about the time and the memory of this many matched rows.
 const ROWS_A_RECORD: u64 = 8;
+/// Deleting an object takes about the time of building this many rows.
+const ROWS_A_DELETION: u64 = 32;
 /// What a build holds of each of its files.
 const BYTES_A_FILE: u64 = 2 << 10;
 /// About what a file takes in a list of format 4.
@@ -73,7 +75,7 @@ pub enum Job {
     /// Indexes the live rows of some segments again, as one. Yields its entry.
     Merge(Merge),
     /// Reads files that may hold moved rows. Yields a [`Surveyed`] for each.
-    Survey(Vec<Piece>),
+    Survey(Vec<FilePiece>),
     /// Points segments at the new places of their rows. Yields [`Remapped`].
     Remap(Remap),
     /// Brings a merged segment up to date with its inputs. Yields its new entry.
@@ -92,7 +94,7 @@ pub enum Job {
     Train(Train),
     /// Gives that tree more groups. Yields [`Written`].
     Grow(Grow),
-    /// Makes a level of that directory. Yields its shards.
+    /// Makes a level of that directory. Yields its shards, and the bytes that they add to a merged level.
     Enter(Enter),
     /// Makes one shard from others. Yields a list of it.
     MergeShards(MergeShards),
@@ -103,15 +105,15 @@ pub enum Job {
     /// The same for some shards. Yields an object for each.
     SupplementShards(SupplementShards),
     /// Reads a few rows. Yields their fingerprints.
-    Sample(Vec<Piece>),
+    Sample(Vec<FilePiece>),
     /// Looks for those among the indexed rows. Yields whether it found any.
     Recognise(Recognise),
     /// Packs the page maps that a segment has from format 4. Yields its new entry.
     Pack(SegmentEntry),
     /// Merges one range of the records of some runs of the ledger. Yields [`MergedShard`].
     MergeLedger(MergeLedger),
-    /// Reads manifests. Yields [`Listed`], unless one is gone.
-    List(List),
+    /// Reads manifests. Yields [`ListedFiles`], unless one is gone.
+    List(ListManifests),
     /// Indexes a range of manifests. Yields [`BuiltRange`].
     BuildRange(BuildRange),
     /// Compares one range of records with a snapshot's files. Yields [`Compared`], if they differ.
@@ -128,6 +130,8 @@ pub enum Job {
     RecordShared(Vec<ObjectRef>),
     /// Gives segments of format 4 lists of their own. Yields their new entries.
     Unshare(Unshare),
+    /// Deletes objects that the state has condemned. Yields nothing.
+    CleanUp(Vec<ObjectId>),
 }
 
 impl Job {
@@ -164,6 +168,7 @@ impl Job {
             Self::KillBuried(_) => "kill the buried",
             Self::RecordShared(_) => "record shared lists",
             Self::Unshare(_) => "unshare",
+            Self::CleanUp(_) => "clean up",
         }
     }
 
@@ -177,6 +182,7 @@ impl Job {
                 | Self::MergeKeyFiles(_)
                 | Self::Bury(_)
                 | Self::RecordShared(_)
+                | Self::CleanUp(_)
         )
     }
 }
@@ -185,7 +191,7 @@ impl Job {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Task {
     /// How rows are read and indexed.
-    pub shape: Arc<Shape>,
+    pub shape: Arc<AppliedDefinition>,
     /// What to do.
     pub job: Job,
     /// The lengths of a row's vectors, as far as they are known.
@@ -194,7 +200,7 @@ pub struct Task {
 
 /// What came of a task.
 #[derive(Serialize, Deserialize)]
-pub struct Outcome {
+pub struct TaskOutcome {
     /// The job's value, encoded.
     pub value: Bytes,
     /// The objects that it wrote.
@@ -210,7 +216,7 @@ impl Task {
     /// What it needs of a machine.
     pub fn demand(&self, urgency: Urgency) -> Demand {
         let rows = match &self.job {
-            Job::Build(build) => build.pieces.iter().map(Piece::cost).sum(),
+            Job::Build(build) => build.pieces.iter().map(FilePiece::cost).sum(),
             Job::Merge(merge) => merge.inputs.iter().map(|input| u64::from(input.live)).sum(),
             Job::Survey(pieces) => pieces.iter().map(|piece| piece.file.rows).sum(),
             Job::BuildKeys(build) => build.rows(),
@@ -231,9 +237,9 @@ impl Task {
                 arriving.max(remap.costs().sum())
             }
             Job::Rebase(Rebase { merged, gone_rows, .. }) => {
-                (2 * Layout::cost(merged)).max(*gone_rows).min(merged.rows.into())
+                (2 * SegmentLayout::cost(merged)).max(*gone_rows).min(merged.rows.into())
             }
-            Job::Kill(kill) => kill.segments.iter().map(Layout::cost).sum(),
+            Job::Kill(kill) => kill.segments.iter().map(SegmentLayout::cost).sum(),
             Job::Recognise(one) => one.donors.iter().map(|donor| u64::from(donor.live)).sum(),
             Job::MergeLedger(merge) => merge.records() * ROWS_A_RECORD,
             Job::List(list) => Manifest::files_in(&list.manifests).saturating_mul(ROWS_A_RECORD),
@@ -246,10 +252,11 @@ impl Task {
             Job::Restore(segments)
             | Job::Unshare(Unshare { segments, .. })
             | Job::KillBuried(KillBuried { segments, .. }) => {
-                segments.iter().map(Layout::cost).sum()
+                segments.iter().map(SegmentLayout::cost).sum()
             }
             Job::MergeKeyFiles(merge) => merge.files,
-            Job::Pack(entry) => Layout::cost(entry),
+            Job::Pack(entry) => SegmentLayout::cost(entry),
+            Job::CleanUp(objects) => objects.len() as u64 * ROWS_A_DELETION,
             // Mostly waiting for the store, whatever the size of the data files.
             Job::Deletes(_) | Job::Sample(_) => 0,
         };
@@ -290,7 +297,7 @@ impl Task {
     }
 
     /// Runs the task on this machine. There is no outcome if it had to give way to another table.
-    pub async fn run(self, site: &Arc<Site>, permit: Permit) -> Result<Option<Outcome>> {
+    pub async fn run(self, site: &Arc<Site>, permit: Permit) -> Result<Option<TaskOutcome>> {
         let site = site.clone();
         permit
             .run(async move |pool| {
@@ -324,12 +331,13 @@ impl Task {
                     Job::KillBuried(kill) => to_bytes(&kill.run(&context).await?),
                     Job::RecordShared(lists) => to_bytes(&upgrade::record(&context, lists).await?),
                     Job::Unshare(unshare) => to_bytes(&unshare.run(&context).await?),
+                    Job::CleanUp(objects) => to_bytes(&site.store.delete(&objects).await?),
                     Job::Sample(pieces) => {
                         to_bytes(&sample::fingerprints(&context, &pieces).await?)
                     }
                     Job::Recognise(recognise) => to_bytes(&recognise.run(&context).await?),
                 };
-                Ok(Outcome { value: value.into(), objects: context.finish().await? })
+                Ok(TaskOutcome { value: value.into(), objects: context.finish().await? })
             })
             .await
     }

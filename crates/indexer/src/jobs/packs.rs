@@ -8,7 +8,7 @@ use itertools::Itertools;
 use lakepin_blocks::{ObjectId, ObjectRef, all};
 use lakepin_version::{PageMapRef, SegmentEntry};
 
-use super::{Context, Layout};
+use super::{Context, SegmentLayout};
 use crate::Result;
 use crate::plan::contents::Holdings;
 
@@ -80,7 +80,7 @@ pub async fn repack(context: &Context<'_>, mut files: Holdings) -> Result<Holdin
 /// Gives a segment a list whose page maps are packed.
 pub async fn pack(context: &Context<'_>, mut entry: SegmentEntry) -> Result<SegmentEntry> {
     let (layout, listed) =
-        tokio::try_join!(Layout::load(context, &entry), context.site.files_of(&entry))?;
+        tokio::try_join!(SegmentLayout::load(context, &entry), context.site.files_of(&entry))?;
     let files = repack(context, layout.holdings(listed)?).await?;
     context.put(entry.list_files(files)).await?;
     Ok(entry)

@@ -12,7 +12,7 @@ use lakepin_version::{FileEntry, SegmentEntry};
 use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
 
-use super::{Context, Layout, Surveyed};
+use super::{Context, SegmentLayout, Surveyed};
 use crate::plan::matching::Unclaimed;
 use crate::{Error, Result, fingerprint};
 
@@ -38,11 +38,11 @@ pub struct Killed {
 
 impl Kill {
     pub(super) async fn run(self, context: &Context<'_>) -> Result<Killed> {
-        let ahead = Layout::ahead(self.segments.iter().map(Layout::cost));
+        let ahead = SegmentLayout::ahead(self.segments.iter().map(SegmentLayout::cost));
         let read = async |entry: &SegmentEntry| {
             let listed =
                 OptionFuture::from((!self.gone.is_empty()).then(|| context.site.files_of(entry)));
-            let (layout, listed) = tokio::join!(Layout::load(context, entry), listed);
+            let (layout, listed) = tokio::join!(SegmentLayout::load(context, entry), listed);
             Ok::<_, Error>((layout?, listed.transpose()?.unwrap_or_default()))
         };
         let layouts = stream::iter(&self.segments).map(read);
@@ -123,18 +123,21 @@ impl Remap {
         let live: u64 = self.donors.iter().map(|donor| u64::from(donor.live)).sum();
         let share = (self.gone_rows as f64 / live as f64).min(1.0);
         let moved = move |donor: &SegmentEntry| (f64::from(donor.live) * share) as u64;
-        self.donors.iter().map(move |donor| Layout::cost(donor).max(moved(donor)))
+        self.donors.iter().map(move |donor| SegmentLayout::cost(donor).max(moved(donor)))
     }
 
     pub(super) async fn run(self, context: &Context<'_>) -> Result<Remapped> {
         let read = async |donor: &SegmentEntry| {
-            let (mut layout, listed) =
-                tokio::try_join!(Layout::load(context, donor), context.site.files_of(donor))?;
+            let (mut layout, listed) = tokio::try_join!(
+                SegmentLayout::load(context, donor),
+                context.site.files_of(donor)
+            )?;
             let moving = layout.take(|file| self.gone.contains(file).then_some(|_| true));
             let fingerprints = context.fingerprints(donor, &moving).await?;
             Ok::<_, Error>((layout, listed, moving, fingerprints))
         };
-        let donors = stream::iter(&self.donors).map(read).buffered(Layout::ahead(self.costs()));
+        let donors =
+            stream::iter(&self.donors).map(read).buffered(SegmentLayout::ahead(self.costs()));
         let mut donors = std::pin::pin!(donors.peekable());
         let (unclaimed, _) = tokio::join!(self.read_arrivals(context), donors.as_mut().peek());
         let (mut unclaimed, mut segments, mut taken) = (unclaimed?, Vec::new(), Vec::new());
@@ -162,8 +165,9 @@ impl Remap {
             let rows = 0..file.live.len() as u32;
             Ok::<_, Error>((index, fingerprint::read(&reads, file.fingerprints, rows)?))
         };
-        let files =
-            stream::iter((0..).zip(&self.arrivals)).map(read).buffered(Layout::ahead(rows()));
+        let files = stream::iter((0..).zip(&self.arrivals))
+            .map(read)
+            .buffered(SegmentLayout::ahead(rows()));
         let mut files = std::pin::pin!(files);
         while let Some((file, fingerprints)) = files.try_next().await? {
             let positions = &self.arrivals[file as usize].live;
@@ -189,7 +193,7 @@ pub struct Rebase {
 impl Rebase {
     pub(super) async fn run(self, context: &Context<'_>) -> Result<SegmentEntry> {
         let entries = self.inputs.iter().chain([&self.merged]).collect_vec();
-        let layouts = entries.iter().map(|entry| Layout::load(context, entry));
+        let layouts = entries.iter().map(|entry| SegmentLayout::load(context, entry));
         let lists = entries.iter().map(|entry| context.site.files_of(entry));
         let (mut layouts, mut lists) =
             tokio::try_join!(try_join_all(layouts), try_join_all(lists))?;
@@ -197,7 +201,7 @@ impl Rebase {
         let (known, gone) = carry_over(own, lists.concat());
         let (merged, inputs) = layouts.split_last().expect("the merged segment comes last");
         let changed = Self::changed_places(merged, inputs, &gone);
-        let take = |layout: &mut Layout| {
+        let take = |layout: &mut SegmentLayout| {
             layout.take(|file| changed.get(file).map(|places| |at| places.contains(at)))
         };
         let taken: Vec<Vec<Span>> = layouts.iter_mut().map(take).collect();
@@ -220,8 +224,8 @@ impl Rebase {
 
     /// The places that do not hold the same row for `merged` as for its `inputs`.
     fn changed_places(
-        merged: &Layout,
-        inputs: &[Layout],
+        merged: &SegmentLayout,
+        inputs: &[SegmentLayout],
         gone: &BTreeSet<Arc<str>>,
     ) -> HashMap<Arc<str>, RoaringTreemap> {
         let mut changed: HashMap<Arc<str>, RoaringTreemap> = HashMap::new();

@@ -7,15 +7,15 @@ use futures::TryStreamExt;
 use lakepin_version::SegmentEntry;
 use serde::{Deserialize, Serialize};
 
-use super::scan::{Piece, open_all};
-use super::{Context, Layout};
+use super::scan::{FilePiece, open_all};
+use super::{Context, SegmentLayout};
 use crate::Result;
 use crate::fingerprint::{self, Fingerprint};
 
 /// The fingerprints of the live rows of `pieces`.
 pub(super) async fn fingerprints(
     context: &Context<'_>,
-    pieces: &[Piece],
+    pieces: &[FilePiece],
 ) -> Result<Vec<Fingerprint>> {
     let (fields, mut sample) = (context.shape.columns.fields(), Vec::new());
     let mut readers = std::pin::pin!(open_all(context, pieces));
@@ -43,7 +43,7 @@ impl Recognise {
     pub(super) async fn run(self, context: &Context<'_>) -> Result<bool> {
         let sample: HashSet<_, foldhash::fast::RandomState> = self.sample.into_iter().collect();
         for donor in &self.donors {
-            let mut layout = Layout::load(context, donor).await?;
+            let mut layout = SegmentLayout::load(context, donor).await?;
             let removed = layout.take(|file| self.gone.contains(file).then_some(|_| true));
             if context.fingerprints(donor, &removed).await?.iter().any(|one| sample.contains(one)) {
                 return Ok(true);

@@ -37,7 +37,7 @@ const LEAST_SKIPPED_ROWS: u64 = 4096;
 
 /// Some rows of one file.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Piece {
+pub struct FilePiece {
     /// The file. Rows that its delete files name are left out.
     pub file: LiveFile,
     /// Which rows.
@@ -48,7 +48,7 @@ pub struct Piece {
     pub page_map: Option<PageMapRef>,
 }
 
-impl Piece {
+impl FilePiece {
     /// Some rows of a file, with nothing said of its pages.
     pub fn of(file: LiveFile, positions: RoaringTreemap) -> Self {
         Self { file, positions, map_pages: false, page_map: None }
@@ -75,7 +75,7 @@ impl Piece {
 }
 
 /// A piece that is being read.
-pub struct Reader {
+pub struct PieceReader {
     /// The rows that it yields.
     pub live: RoaringTreemap,
     scan: Scan,
@@ -89,8 +89,8 @@ pub struct Reader {
 /// are few where it is mostly pictures.
 pub fn open_all(
     context: &Context<'_>,
-    pieces: &[Piece],
-) -> impl Stream<Item = Result<Reader>> + use<> {
+    pieces: &[FilePiece],
+) -> impl Stream<Item = Result<PieceReader>> + use<> {
     let (table, projection) = (context.table.clone(), context.projection.clone());
     let (site, for_starts) = (context.site.clone(), context.site.clone());
     // All is spawned, since the stream is not polled while a file is being read.
@@ -113,7 +113,7 @@ pub fn open_all(
 /// A piece whose footer and deletes have been read.
 struct Planned {
     scan: PlannedScan,
-    piece: Piece,
+    piece: FilePiece,
     first_position: u64,
 }
 
@@ -122,9 +122,9 @@ impl Planned {
         site: Arc<Site>,
         table: Table,
         projection: Projection,
-        mut piece: Piece,
+        mut piece: FilePiece,
     ) -> Result<Self> {
-        let Piece { file, positions, map_pages, page_map } = &piece;
+        let FilePiece { file, positions, map_pages, page_map } = &piece;
         let rows = positions.min().unwrap_or(0)..positions.max().map_or(0, |last| last + 1);
         let page_map = match page_map.filter(|_| rows.start >= LEAST_SKIPPED_ROWS) {
             Some(map) => Some(site.read(map.pack, |reads| map.open(reads)).await?),
@@ -143,8 +143,8 @@ impl Planned {
 
     /// Starts to read, once the task has `room`, and the machine has room for any huge pages. A task's
     /// pieces start in order, so none holds room that an earlier one waits for.
-    async fn start(self, room: Arc<Semaphore>, site: &Site) -> Result<Reader> {
-        let Piece { file, positions: live, map_pages, .. } = self.piece;
+    async fn start(self, room: Arc<Semaphore>, site: &Site) -> Result<PieceReader> {
+        let FilePiece { file, positions: live, map_pages, .. } = self.piece;
         let decoded_bytes = live.len().min(DECODED_ROWS_AHEAD) * DECODED_ROW_BYTES;
         let bytes = self
             .scan
@@ -164,11 +164,18 @@ impl Planned {
                 "data file {location} has {found} rows, but its manifest says {listed}"
             )));
         }
-        Ok(Reader { live, scan, next_position: self.first_position, map_pages, _room, _huge_pages })
+        Ok(PieceReader {
+            live,
+            scan,
+            next_position: self.first_position,
+            map_pages,
+            _room,
+            _huge_pages,
+        })
     }
 }
 
-impl Reader {
+impl PieceReader {
     /// The positions of the next rows, and their values in the order of the indexed fields.
     pub async fn next(&mut self) -> Result<Option<(Vec<u64>, Vec<ArrayRef>)>> {
         let Some(mut batch) = self.scan.next().await? else { return Ok(None) };
@@ -212,7 +219,7 @@ pub struct Surveyed {
 }
 
 /// Maps the pages of the files of `pieces`, and takes the fingerprints of their live rows.
-pub async fn survey(context: &Context<'_>, pieces: Vec<Piece>) -> Result<Vec<Surveyed>> {
+pub async fn survey(context: &Context<'_>, pieces: Vec<FilePiece>) -> Result<Vec<Surveyed>> {
     let fields = context.shape.columns.fields();
     let mut readers = std::pin::pin!(open_all(context, &pieces));
     let (mut read, mut packer) = (Vec::new(), Packer::default());

@@ -12,14 +12,14 @@ use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use lakepin_blocks::{ObjectRef, ObjectWriter, Reads};
 use lakepin_cells::{CellSets, SupplementWriter};
-use lakepin_directory::{Run, RunBuilder, Summary};
+use lakepin_directory::{Run, RunBuilder, SegmentSummary};
 use lakepin_segment::{Mask, Numbering, RowSet, Segment, SegmentBuilder};
 use lakepin_version::{FileEntry, RunEntry, SegmentEntry};
 use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
 
-use super::scan::{Piece, open_all};
-use super::{Context, Layout};
+use super::scan::{FilePiece, open_all};
+use super::{Context, SegmentLayout};
 use crate::fingerprint::{self, Fingerprint};
 use crate::plan::sizes::text_bytes_of;
 use crate::{Error, Result, added_fingerprints};
@@ -71,7 +71,7 @@ impl SupplementSegment {
     pub(super) async fn run(self, context: &Context<'_>) -> Result<Option<Supplemented>> {
         let (entry, base) = (&self.entry, self.entry.segment);
         let (layout, listed) =
-            tokio::try_join!(Layout::load(context, entry), context.site.files_of(entry))?;
+            tokio::try_join!(SegmentLayout::load(context, entry), context.site.files_of(entry))?;
         let (pieces, numbering, unread) = plan_scan(layout, listed);
         let Some(Scanned { builder, hashes }) = self.scan(context, &pieces).await? else {
             return Ok(None);
@@ -108,7 +108,7 @@ impl SupplementSegment {
 
     /// Reads the rows of `pieces`, and takes the segment's other rows for null. Gives nothing if that
     /// takes too much memory.
-    async fn scan(&self, context: &Context<'_>, pieces: &[Piece]) -> Result<Option<Scanned>> {
+    async fn scan(&self, context: &Context<'_>, pieces: &[FilePiece]) -> Result<Option<Scanned>> {
         let (shape, rows) = (context.shape, self.entry.rows);
         let mut builder = SegmentBuilder::new(&shape.columns, &shape.schema)?;
         let new = self.new_fields.iter().map(|field| (field, Vec::with_capacity(rows as usize)));
@@ -116,7 +116,7 @@ impl SupplementSegment {
         let row_bytes = NUMBERING_BYTES_A_ROW + (new.len() * size_of::<Fingerprint>()) as u64;
         let room_bytes = self.memory_bytes.saturating_sub(u64::from(rows) * row_bytes);
         let mut readers = pin!(open_all(context, pieces).zip(stream::iter(pieces)));
-        while let Some((reader, Piece { file, positions, .. })) = readers.next().await {
+        while let Some((reader, FilePiece { file, positions, .. })) = readers.next().await {
             let (mut reader, end) = (reader?, u64::from(builder.rows()) + positions.len());
             while let Some((positions, columns)) = reader.next().await? {
                 let pushed = context.pool.install(|| builder.push_rows(positions.len(), &columns));
@@ -148,8 +148,8 @@ impl SupplementSegment {
 
 /// The rows of `layout` in the files that are still `listed`, and the segment's numbers for them.
 /// Its other rows are dead. They arrive last, and are the third result.
-fn plan_scan(layout: Layout, listed: Vec<FileEntry>) -> (Vec<Piece>, Numbering, RowSet) {
-    let Layout { files, rows, mut spans, .. } = layout;
+fn plan_scan(layout: SegmentLayout, listed: Vec<FileEntry>) -> (Vec<FilePiece>, Numbering, RowSet) {
+    let SegmentLayout { files, rows, mut spans, .. } = layout;
     let mut listed: HashMap<_, _> =
         listed.into_iter().map(|entry| (entry.file.location.clone(), entry)).collect();
     let (mut pieces, mut is_read) = (Vec::new(), vec![false; rows as usize]);
@@ -162,7 +162,10 @@ fn plan_scan(layout: Layout, listed: Vec<FileEntry>) -> (Vec<Piece>, Numbering, 
             positions.insert_range(span.positions());
             number_of.extend(span.rows().inspect(|row| is_read[*row as usize] = true));
         }
-        pieces.push(Piece { page_map: Some(entry.page_map), ..Piece::of(entry.file, positions) });
+        pieces.push(FilePiece {
+            page_map: Some(entry.page_map),
+            ..FilePiece::of(entry.file, positions)
+        });
     }
     let unread = RowSet::from_sorted((0..rows).filter(|row| !is_read[*row as usize]));
     number_of.extend(unread.iter());
@@ -184,7 +187,9 @@ impl SupplementRun {
     pub(super) async fn run(self, context: &Context<'_>) -> Result<Option<RunEntry>> {
         let summarize = async |object: ObjectRef| {
             let segment = context.read(object, |reads| Segment::open(reads, object)).await?;
-            context.read(object, |reads| Summary::of(reads, &segment, &context.shape.schema)).await
+            context
+                .read(object, |reads| SegmentSummary::of(reads, &segment, &context.shape.schema))
+                .await
         };
         let summaries =
             stream::iter(&self.supplements).map(|it| OptionFuture::from(it.map(summarize)));

@@ -13,30 +13,14 @@ use serde::{Deserialize, Serialize};
 use super::Context;
 use super::cover::{ahead, read_each};
 use crate::Result;
+use crate::plan::directory_jobs::Train;
 use crate::plan::levels::{MERGE_MEMORY_FACTOR, gathered_bytes, stripes_and_copies};
 use crate::plan::roster::rows_of;
 
 /// Blocks of other tasks' objects are read side by side, up to this many.
-const PARALLEL_BLOCKS: usize = 16;
+const PARALLEL_BLOCKS: usize = 128;
 /// The same for the headers of the segments that are sampled.
 const PARALLEL_HEADERS: usize = 16;
-
-/// Finds a tree in some of a table's segments.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Train {
-    pub column: VectorColumn,
-    pub dimensions: usize,
-    /// The segments to sample.
-    pub segments: Vec<SegmentEntry>,
-    /// The share of their cells to take.
-    pub share: f64,
-    /// The rows of the whole table.
-    pub rows: u64,
-    /// What one part's points may take, if the tree must grow.
-    pub part_bytes: u64,
-    /// An estimate of its peak memory.
-    pub memory_bytes: u64,
-}
 
 /// What that found.
 #[derive(Serialize, Deserialize)]
@@ -57,12 +41,12 @@ pub struct Grow {
     pub dimensions: usize,
     pub growth: Growth,
     pub round: usize,
-    pub stage: Stage,
+    pub stage: TreeStage,
 }
 
 /// What such a task does. Each yields a [`Written`].
 #[derive(Clone, Serialize, Deserialize)]
-pub enum Stage {
+pub enum TreeStage {
     /// Writes a block for each part, with these segments' points.
     Gather(Vec<SegmentEntry>),
     /// Writes a block with the new groups of the part of this number, given those blocks.
@@ -99,8 +83,8 @@ impl Grow {
     /// An estimate of its peak memory.
     pub fn memory_bytes(&self) -> u64 {
         let bytes = match &self.stage {
-            Stage::Gather(segments) => gathered_bytes(rows_of(segments), self.dimensions),
-            Stage::Move(_, blocks) | Stage::Join(blocks) => {
+            TreeStage::Gather(segments) => gathered_bytes(rows_of(segments), self.dimensions),
+            TreeStage::Move(_, blocks) | TreeStage::Join(blocks) => {
                 blocks.iter().map(|(_, block)| u64::from(block.len)).sum()
             }
         };
@@ -110,7 +94,7 @@ impl Grow {
     pub(super) async fn run(self, context: &Context<'_>) -> Result<Written> {
         let Self { tree: object, growth, round, .. } = self;
         let (object, blocks) = match self.stage {
-            Stage::Gather(segments) => {
+            TreeStage::Gather(segments) => {
                 let tree = &*context.tree(object).await?;
                 let gatherer = RefCell::new(growth.gatherer(tree, round));
                 let gather = |_: &Reads, segment: &Segment| {
@@ -123,13 +107,13 @@ impl Grow {
                 read_each(context, &segments, ahead(&segments), gather).try_collect::<()>().await?;
                 gatherer.into_inner().finish()
             }
-            Stage::Move(part, blocks) => {
+            TreeStage::Move(part, blocks) => {
                 let (tree, blocks) = (context.tree(object).await?, read(context, &blocks).await?);
                 let (object, block) =
                     context.pool.install(|| growth.move_part(&tree, round, part, blocks))?;
                 (object, vec![block])
             }
-            Stage::Join(blocks) => {
+            TreeStage::Join(blocks) => {
                 let tree = context.read(object, |reads| Tree::open(reads, object)).await?;
                 (tree.regrouped(read(context, &blocks).await?)?.write(), Vec::new())
             }

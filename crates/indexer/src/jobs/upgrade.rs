@@ -9,7 +9,7 @@ use lakepin_version::{FileEntry, FileList, LedgerRun, SegmentEntry};
 use serde::{Deserialize, Serialize};
 
 use super::ledger::{share, store};
-use super::{Context, Layout};
+use super::{Context, SegmentLayout};
 use crate::Result;
 use crate::ledger_run::{FileRecord, Filing};
 
@@ -27,8 +27,8 @@ pub struct Unshare {
 impl Unshare {
     /// A lost list takes the segments of its files with it.
     pub(super) async fn run(self, context: &Context<'_>) -> Result<Vec<SegmentEntry>> {
-        let ahead = Layout::ahead(self.segments.iter().map(Layout::cost));
-        let layouts = stream::iter(&self.segments).map(|entry| Layout::load(context, entry));
+        let ahead = SegmentLayout::ahead(self.segments.iter().map(SegmentLayout::cost));
+        let layouts = stream::iter(&self.segments).map(|entry| SegmentLayout::load(context, entry));
         let layouts: Vec<_> = layouts.buffered(ahead).try_collect().await?;
         let wanted: HashSet<_> = layouts.iter().flat_map(|layout| &layout.files).collect();
         let (mut found, mut listed) = (HashMap::new(), Vec::new());

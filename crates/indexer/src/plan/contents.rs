@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lakepin_blocks::{ObjectId, ObjectRef};
-use lakepin_lake::{Diff, FileSums, Inventory, Item, Slot, Weight, key_of};
+use lakepin_lake::{Diff, FileSums, Inventory, InventoryItem, Slot, Weight, key_of};
 use lakepin_segment::Columns;
 use lakepin_version::{
     CellDirectory, Coming, FileEntry, LedgerRun, Root, RunEntry, SegmentEntry, Strays,
@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use super::files::{Files, Records, records_in};
 use super::key_notes::Notes;
-use super::ledger::{Ledger, Record};
+use super::ledger::{Ledger, LedgerRecord};
 use super::sizes::Widths;
 use crate::ledger_run::{FileRecord, Filed, Filing, Totals, lot_of};
 use crate::site::Site;
@@ -81,10 +81,10 @@ impl Contents {
         let mut key_notes = Notes::default();
         for record in ledger.records() {
             match record {
-                Record::File(key, filed) => _ = recent.insert(*key, filed.clone()),
-                Record::Lots(segment, held) => _ = lots.insert(*segment, held.clone()),
-                Record::Keys(key, note) => _ = key_notes.0.insert(*key, note.clone()),
-                Record::Listed(_) | Record::Deaths(..) => {}
+                LedgerRecord::File(key, filed) => _ = recent.insert(*key, filed.clone()),
+                LedgerRecord::Lots(segment, held) => _ = lots.insert(*segment, held.clone()),
+                LedgerRecord::Keys(key, note) => _ = key_notes.0.insert(*key, note.clone()),
+                LedgerRecord::Listed(_) | LedgerRecord::Deaths(..) => {}
             }
         }
         let files = self.files.switched_to(site, recent, root.ledger_runs.clone());
@@ -106,8 +106,8 @@ impl Contents {
     }
 
     /// Takes the `items` of format 4, in the place of an empty inventory.
-    pub async fn restore(&mut self, mut items: Vec<Item>) -> Result<()> {
-        let slots = Item::take_slots(&mut items);
+    pub async fn restore(&mut self, mut items: Vec<InventoryItem>) -> Result<()> {
+        let slots = InventoryItem::take_slots(&mut items);
         let filed = self.files.filed(slots.keys().copied().collect()).await?;
         let slots = slots.into_iter().map(|(key, slot)| (key, [Slot::default(), slot])).collect();
         self.refile(filed.clone(), records_in(&filed), &slots);
@@ -132,8 +132,8 @@ impl Contents {
     }
 
     /// Takes the inventory of these `items`, in the place of an empty one. They list files of these `sums`.
-    pub fn list(&mut self, sums: FileSums, items: Vec<Item>) {
-        items.iter().for_each(|item| self.ledger.add(Record::Listed(item.clone())));
+    pub fn list(&mut self, sums: FileSums, items: Vec<InventoryItem>) {
+        items.iter().for_each(|item| self.ledger.add(LedgerRecord::Listed(item.clone())));
         self.inventory = Inventory::new(Arc::new(self.files.clone()), sums, items);
     }
 
@@ -158,7 +158,7 @@ impl Contents {
             .filter(|key| !new.0.contains_key(*key))
             .for_each(|key| self.ledger.withdraw(*key));
         for (key, note) in new.0.iter().filter(|(key, note)| old.0.get(*key) != Some(note)) {
-            self.ledger.add(Record::Keys(*key, note.clone()));
+            self.ledger.add(LedgerRecord::Keys(*key, note.clone()));
         }
     }
 
@@ -245,7 +245,7 @@ impl Contents {
 
     fn set_lots(&mut self, segment: ObjectId, lots: RoaringTreemap) {
         let lots = Arc::new(lots);
-        self.ledger.add(Record::Lots(segment, lots.clone()));
+        self.ledger.add(LedgerRecord::Lots(segment, lots.clone()));
         self.lots.insert(segment, lots);
     }
 
@@ -288,7 +288,7 @@ impl Contents {
     pub fn begin(&mut self, diff: &Diff, target: Inventory) {
         self.inventory = target;
         diff.gone_items.iter().for_each(|item| self.ledger.withdraw(item.key()));
-        diff.new_items.iter().for_each(|item| self.ledger.add(Record::Listed(item.clone())));
+        diff.new_items.iter().for_each(|item| self.ledger.add(LedgerRecord::Listed(item.clone())));
     }
 
     /// Takes new row maps and masks for segments that it has, and drops those with no live row.

@@ -8,8 +8,8 @@ use lakepin_directory::MOST_RUN_ROWS;
 use lakepin_version::{RunEntry, SegmentEntry};
 
 use super::roster::{Roster, rows_of};
-use super::shape::Shape;
-use crate::jobs::Cover;
+use super::shape::AppliedDefinition;
+use crate::plan::directory_jobs::Cover;
 
 /// A table with fewer segments than this has no use for a directory.
 const LEAST_TABLE_SEGMENTS: usize = 4;
@@ -49,31 +49,31 @@ pub fn run_memory_bytes(entry: &RunEntry) -> u64 {
 
 /// What bounds one run.
 #[derive(Clone, Copy)]
-pub struct Limits {
+pub struct RunLimits {
     /// The memory for building it.
     pub memory_bytes: u64,
     /// The number of indexed columns.
     pub columns: u64,
 }
 
-impl Limits {
+impl RunLimits {
     /// Those for the columns of `shape`, if a task may take so much memory.
-    pub fn of(memory_bytes: u64, shape: &Shape) -> Self {
+    pub fn of(memory_bytes: u64, shape: &AppliedDefinition) -> Self {
         Self { memory_bytes, columns: shape.columns.fields().len() as u64 }
     }
 }
 
 /// What some segments and runs take, if they are joined.
 #[derive(Clone, Copy, Default)]
-struct Size {
+struct JoinedSize {
     rows: u64,
     memory_bytes: u64,
     outline_bytes: u64,
     posting_bytes: u64,
 }
 
-impl Size {
-    fn of_segment(entry: &SegmentEntry, limits: Limits) -> Self {
+impl JoinedSize {
+    fn of_segment(entry: &SegmentEntry, limits: RunLimits) -> Self {
         Self {
             rows: entry.rows.into(),
             memory_bytes: segment_memory_bytes(entry),
@@ -100,7 +100,7 @@ impl Size {
         }
     }
 
-    fn fits(self, limits: Limits) -> bool {
+    fn fits(self, limits: RunLimits) -> bool {
         self.rows <= MOST_RUN_ROWS.into()
             && self.memory_bytes <= limits.memory_bytes
             && self.outline_bytes <= MOST_OUTLINE_BYTES
@@ -115,7 +115,7 @@ pub fn covers(
     roster: &Roster,
     runs: &[RunEntry],
     busy: &HashSet<ObjectId>,
-    limits: Limits,
+    limits: RunLimits,
 ) -> Vec<Cover> {
     if roster.segments().len() < LEAST_TABLE_SEGMENTS {
         return Vec::new();
@@ -131,8 +131,8 @@ pub fn covers(
     let mut jobs = lots.into_iter().flat_map(|lot| first_runs(lot, limits)).collect_vec();
 
     let fit_together = |runs: &[&RunEntry]| {
-        let sizes = runs.iter().map(|run| Size::of_run(run, roster));
-        sizes.fold(Size::default(), Size::plus).fits(limits)
+        let sizes = runs.iter().map(|run| JoinedSize::of_run(run, roster));
+        sizes.fold(JoinedSize::default(), JoinedSize::plus).fits(limits)
     };
     let job = |runs: Vec<&RunEntry>| {
         let segments = runs.iter().flat_map(|run| run.segments.iter().copied());
@@ -148,10 +148,10 @@ pub fn covers(
 }
 
 /// The jobs for `new` segments. Any segment fits alone.
-pub fn first_runs(new: Vec<SegmentEntry>, limits: Limits) -> Vec<Cover> {
-    let (mut jobs, mut size) = (Vec::<Cover>::new(), Size::default());
+pub fn first_runs(new: Vec<SegmentEntry>, limits: RunLimits) -> Vec<Cover> {
+    let (mut jobs, mut size) = (Vec::<Cover>::new(), JoinedSize::default());
     for entry in new {
-        let own = Size::of_segment(&entry, limits);
+        let own = JoinedSize::of_segment(&entry, limits);
         size = size.plus(own);
         match jobs.last_mut().filter(|_| size.fits(limits)) {
             Some(job) => job.segments.push(entry),
@@ -170,7 +170,7 @@ mod tests {
     use crate::plan::roster::tests::{object, roster, segment};
 
     /// Runs jobs until none is left, and returns how many segments they wrote.
-    fn settle(segments: &[SegmentEntry], runs: &mut Vec<RunEntry>, limits: Limits) -> usize {
+    fn settle(segments: &[SegmentEntry], runs: &mut Vec<RunEntry>, limits: RunLimits) -> usize {
         let mut written = 0;
         while let Some(job) = covers(&roster(segments), runs, &HashSet::new(), limits).pop() {
             let is_alone = job.runs.len() + job.segments.len() == 1;
@@ -196,7 +196,7 @@ mod tests {
     #[test]
     fn runs_stay_few_and_cover_each_segment_once() {
         for (memory_bytes, most_runs) in [(u64::MAX, 5), (2_000_000, 14)] {
-            let limits = Limits { memory_bytes, columns: 10 };
+            let limits = RunLimits { memory_bytes, columns: 10 };
             let (mut segments, mut runs, mut written) = (Vec::new(), Vec::new(), 0);
             for _ in 0..600 {
                 segments.push(segment(1_000));
@@ -217,7 +217,7 @@ mod tests {
 
     #[test]
     fn new_segments_do_not_wait_for_a_long_merge() {
-        let limits = Limits { memory_bytes: u64::MAX, columns: 10 };
+        let limits = RunLimits { memory_bytes: u64::MAX, columns: 10 };
         let segments = (0..202).map(|_| segment(1_000)).collect_vec();
         let mut runs = Vec::new();
         for half in segments[..200].chunks(100) {

@@ -10,8 +10,8 @@ use lakepin_blocks::ObjectRef;
 use lakepin_lake::{Error as LakeError, Slots, StoredSlots, key_of};
 use lakepin_version::LedgerRun;
 
-use super::ledger::{Ledger, Record};
-use super::pages::{Pages, merged_shards};
+use super::ledger::{Ledger, LedgerRecord};
+use super::pages::{LedgerRuns, merged_shards};
 use crate::Result;
 use crate::ledger_run::{self, FileRecord, Filed, Filing};
 use crate::site::Site;
@@ -28,7 +28,7 @@ pub struct Files {
     written: imbl::HashMap<u128, Arc<Filed>>,
     /// The keys at which those two may differ.
     changed: imbl::Vector<u128>,
-    pages: Option<Arc<Pages>>,
+    pages: Option<Arc<LedgerRuns>>,
 }
 
 impl Files {
@@ -52,7 +52,7 @@ impl Files {
 
     /// Takes other runs, which must be stored already.
     pub fn set_runs(&mut self, site: &Arc<Site>, runs: Vec<LedgerRun>) {
-        self.pages = Some(Arc::new(Pages::new(site, runs, self.pages.as_deref())));
+        self.pages = Some(Arc::new(LedgerRuns::new(site, runs, self.pages.as_deref())));
     }
 
     /// What is filed under any of `keys`.
@@ -113,7 +113,7 @@ impl Files {
         for key in std::mem::take(&mut self.changed) {
             match self.recent.get(&key) {
                 filed if filed == self.written.get(&key) => {}
-                Some(filed) => ledger.add(Record::File(key, filed.clone())),
+                Some(filed) => ledger.add(LedgerRecord::File(key, filed.clone())),
                 None => ledger.withdraw(key),
             }
         }

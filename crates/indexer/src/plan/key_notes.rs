@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use lakepin_blocks::{ObjectId, to_bytes};
-use lakepin_lake::{Extent, Manifest};
+use lakepin_lake::{FilesOutline, Manifest};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
@@ -30,7 +30,7 @@ pub struct Unkeyed {
     /// Their places among its data files.
     pub files: RoaringBitmap,
     /// What deletes may reach them.
-    pub extent: Extent,
+    pub extent: FilesOutline,
 }
 
 /// The files of a run that have left the table. Its next merge drops them.
@@ -74,7 +74,7 @@ impl Notes {
         kind: &KeyKind,
         manifest: &Manifest,
         files: RoaringBitmap,
-        extent: Extent,
+        extent: FilesOutline,
     ) {
         let mut note = Unkeyed { kind: kind.clone(), manifest: manifest.digest(), files, extent };
         note.files.optimize();

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lakepin_blocks::{ObjectId, ObjectKind, ObjectRef, ObjectWriter, from_bytes};
-use lakepin_lake::{Item, key_of};
+use lakepin_lake::{InventoryItem, key_of};
 use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
 
@@ -19,9 +19,9 @@ use crate::ledger_run::Filed;
 
 /// One fact of a ledger.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
-pub enum Record {
+pub enum LedgerRecord {
     /// The snapshot has this manifest or delete file.
-    Listed(Item),
+    Listed(InventoryItem),
     /// So many rows of the file at this location have died since it was indexed. Only format 4 has it.
     Deaths(Arc<str>, u64),
     /// This is filed under the hash of a location, whatever the runs say.
@@ -32,7 +32,7 @@ pub enum Record {
     Keys(u128, Note),
 }
 
-impl Record {
+impl LedgerRecord {
     /// Equal for two records of which the later replaces the earlier.
     fn key(&self) -> u128 {
         match self {
@@ -45,7 +45,7 @@ impl Record {
 }
 
 /// Records by their keys. `None` withdraws a record of an earlier chunk.
-pub type Changes = BTreeMap<u128, Option<Record>>;
+pub type Changes = BTreeMap<u128, Option<LedgerRecord>>;
 
 /// What the object of a chunk holds.
 #[derive(Serialize, Deserialize)]
@@ -62,14 +62,14 @@ impl ObjectKind for StoredChanges {
 }
 
 /// A stored chunk.
-pub struct Chunk {
+pub struct LedgerChunk {
     /// Where it is stored.
     pub object: ObjectRef,
     /// What it holds.
     pub changes: Changes,
 }
 
-impl Chunk {
+impl LedgerChunk {
     /// The chunk that is stored as `object`.
     pub fn new(object: ObjectRef, StoredChanges(changes): StoredChanges) -> Self {
         Self { object, changes }
@@ -80,37 +80,37 @@ impl Chunk {
 #[derive(Clone, Default)]
 pub struct Ledger {
     /// Oldest first.
-    chunks: Vec<Arc<Chunk>>,
+    chunks: Vec<Arc<LedgerChunk>>,
     unwritten: Changes,
 }
 
 impl Ledger {
     /// The ledger that these `chunks` hold, oldest first.
-    pub fn of(chunks: Vec<Arc<Chunk>>) -> Self {
+    pub fn of(chunks: Vec<Arc<LedgerChunk>>) -> Self {
         Self { chunks, unwritten: Changes::new() }
     }
 
     /// The chunks as they were last read or written.
-    pub fn chunks(&self) -> &[Arc<Chunk>] {
+    pub fn chunks(&self) -> &[Arc<LedgerChunk>] {
         &self.chunks
     }
 
     /// The records in force.
-    pub fn records(&self) -> impl Iterator<Item = &Record> {
+    pub fn records(&self) -> impl Iterator<Item = &LedgerRecord> {
         let changes = self.chunks.iter().flat_map(|chunk| &chunk.changes).chain(&self.unwritten);
         changes.collect::<BTreeMap<_, _>>().into_values().flatten()
     }
 
     /// The manifests and delete files among them.
-    pub fn items(&self) -> impl Iterator<Item = Item> {
+    pub fn items(&self) -> impl Iterator<Item = InventoryItem> {
         self.records().filter_map(|record| match record {
-            Record::Listed(item) => Some(item.clone()),
+            LedgerRecord::Listed(item) => Some(item.clone()),
             _ => None,
         })
     }
 
     /// Adds a record, in place of any earlier one about the same thing.
-    pub fn add(&mut self, record: Record) {
+    pub fn add(&mut self, record: LedgerRecord) {
         self.unwritten.insert(record.key(), Some(record));
     }
 
@@ -133,7 +133,7 @@ impl Ledger {
         }
         let stored = StoredChanges(changes);
         let (object, bytes) = ObjectWriter::default().finish(&stored);
-        self.chunks.push(Arc::new(Chunk::new(object, stored)));
+        self.chunks.push(Arc::new(LedgerChunk::new(object, stored)));
         Some((object, bytes))
     }
 }
@@ -152,7 +152,7 @@ mod tests {
         let mut written = 0;
         for commit in 0..2000 {
             let location: Arc<str> = random.u32(..1000).to_string().into();
-            let record = Record::Deaths(location, commit);
+            let record = LedgerRecord::Deaths(location, commit);
             if random.u8(..4) == 0 {
                 model.remove(&record.key());
                 ledger.withdraw(record.key());
@@ -167,7 +167,7 @@ mod tests {
             assert!(ledger.chunks().len() <= 10);
         }
         let reads = Reads::of_objects(stored);
-        let read = |&object: &ObjectRef| Chunk::new(object, reads.header(object).unwrap());
+        let read = |&object: &ObjectRef| LedgerChunk::new(object, reads.header(object).unwrap());
         let objects = ledger.chunks().iter().map(|chunk| chunk.object).collect_vec();
         let ledger = Ledger::of(objects.iter().map(read).map(Arc::new).collect());
         assert!(ledger.records().eq(model.values()));

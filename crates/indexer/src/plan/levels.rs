@@ -8,13 +8,13 @@ use std::collections::HashSet;
 use itertools::Itertools;
 use lakepin_blocks::ObjectId;
 use lakepin_cells::{Growth, Trainer, Unfiled};
-use lakepin_nearest::Size;
+use lakepin_nearest::SearchedSize;
 use lakepin_segment::VectorColumn;
 use lakepin_version::{CellDirectory, Level, SegmentEntry};
 
 use super::roster::{Roster, rows_of};
 use super::sizes::groups;
-use crate::jobs::{Enter, MergeShards, Train};
+use crate::plan::directory_jobs::{Enter, MergeShards, Train};
 
 /// For estimates: few tables have smaller cells on average.
 const CELL_ROWS: u64 = 64;
@@ -25,7 +25,7 @@ const MOST_TRAINED_ROWS: u64 = 1_500_000_000;
 /// Of a larger table it takes this share of the usual sample, which gives a sixteenth of the groups.
 const FIRST_SAMPLE_SHARE: u64 = 48;
 /// Many tasks then grow the tree. One gathers from no more rows than this,
-const MOST_GATHERED_ROWS: u64 = 256_000_000;
+const MOST_GATHERED_ROWS: u64 = 64_000_000;
 /// and at least so many move its groups, unless their points would take less than this each.
 const LEAST_GROWING_PARTS: u64 = 32;
 const LEAST_PART_BYTES: u64 = 16 << 20;
@@ -43,7 +43,7 @@ const LEAST_COPIED_BYTES: u64 = 4 << 30;
 
 /// Work on one column's directory.
 #[derive(Debug, PartialEq)]
-pub enum Step {
+pub enum DirectoryStep {
     /// Trains a tree, and enters all segments.
     Train,
     /// Makes a level of segments that are in none.
@@ -58,18 +58,22 @@ pub fn steps(
     roster: &Roster,
     directory: Option<&CellDirectory>,
     busy: &HashSet<ObjectId>,
-) -> Vec<Step> {
-    let whole = Size { segments: roster.segments().len() as u32, rows: rows_of(roster.segments()) };
+) -> Vec<DirectoryStep> {
+    let whole =
+        SearchedSize { segments: roster.segments().len() as u32, rows: rows_of(roster.segments()) };
     let Some(directory) = directory else {
-        return Vec::from_iter(whole.needs_directory().then_some(Step::Train));
+        return Vec::from_iter(whole.needs_directory().then_some(DirectoryStep::Train));
     };
-    let mut steps = Vec::from_iter((directory.rows_until_training == 0).then_some(Step::Train));
+    let mut steps =
+        Vec::from_iter((directory.rows_until_training == 0).then_some(DirectoryStep::Train));
     let new = roster.lots_without(directory.segments().chain(busy.iter().copied()));
-    steps.extend(new.into_iter().map(Step::Enter));
+    steps.extend(new.into_iter().map(DirectoryStep::Enter));
     let free = directory.levels.iter().filter(|level| !busy.contains(&level.id()));
     let merges = roster.merges(free, |level| &level.segments, |_| true);
     steps.extend(
-        merges.into_iter().map(|levels| Step::Merge(levels.into_iter().cloned().collect())),
+        merges
+            .into_iter()
+            .map(|levels| DirectoryStep::Merge(levels.into_iter().cloned().collect())),
     );
     steps
 }
@@ -176,14 +180,17 @@ impl Sizing {
     }
 
     /// One job for each shard of the level that `levels` become, without the segments that are `gone`.
+    /// It will have about so many `bytes`, which are far fewer than very small inputs take.
     pub fn merge(
         self,
         directory: &CellDirectory,
         levels: &[Level],
         gone: &[ObjectId],
+        bytes: u64,
     ) -> Vec<MergeShards> {
-        let bytes = levels.iter().map(Level::bytes).sum();
-        let shards_a_stripe = shards_a_stripe(bytes, directory.stripes, self.shard_bytes());
+        let (stripes, read_bytes) = (directory.stripes, levels.iter().map(Level::bytes).sum());
+        let shards_a_stripe = shards_a_stripe(bytes, stripes, MOST_SHARD_BYTES)
+            .max(shards_a_stripe(read_bytes, stripes, self.memory_bytes / MERGE_MEMORY_FACTOR));
         let count = (directory.stripes * shards_a_stripe) as usize;
         let job = |number: usize| {
             let overlapping = levels.iter().flat_map(|level| {
@@ -233,9 +240,9 @@ mod tests {
         let (kept, mut written) = (segments.iter().map(|entry| entry.segment.id).collect_vec(), 0);
         while let Some(step) = steps(&roster(segments), Some(directory), &HashSet::new()).pop() {
             let mut ids = match step {
-                Step::Train => unreachable!("no row was counted"),
-                Step::Enter(new) => new.iter().map(|entry| entry.segment.id).collect_vec(),
-                Step::Merge(levels) => {
+                DirectoryStep::Train => unreachable!("no row was counted"),
+                DirectoryStep::Enter(new) => new.iter().map(|entry| entry.segment.id).collect_vec(),
+                DirectoryStep::Merge(levels) => {
                     directory.levels.retain(|level| !levels.contains(level));
                     levels.iter().flat_map(|level| level.segments.to_vec()).collect()
                 }
@@ -267,8 +274,11 @@ mod tests {
         let plan = |count, rows| {
             steps(&roster(&(0..count).map(|_| segment(rows)).collect_vec()), None, &HashSet::new())
         };
-        assert!(plan(2, 1_000_000).is_empty() && plan(300, 100).is_empty());
-        assert_eq!([plan(20, 1_000_000), plan(300, 1_000)], [[Step::Train], [Step::Train]]);
+        assert!(plan(2, 100_000).is_empty() && plan(300, 100).is_empty());
+        assert_eq!(
+            [plan(1, 225_000), plan(300, 1_000)],
+            [[DirectoryStep::Train], [DirectoryStep::Train]]
+        );
     }
 
     #[test]
@@ -289,10 +299,19 @@ mod tests {
     }
 
     #[test]
+    fn the_overhead_of_small_inputs_makes_no_further_shards() {
+        let small = |_| Level::new([ObjectId::random()].into(), [object(700_000); 4].into());
+        let (sizing, levels) =
+            (Sizing { memory_bytes: 4 << 30 }, (0..1000).map(small).collect_vec());
+        assert_eq!(sizing.merge(&directory(Vec::new()), &levels, &[], 1_400_000_000).len(), 4);
+    }
+
+    #[test]
     fn a_merge_reads_the_shards_that_overlap_its_own() {
         let ids = |count| (0..count).map(|_| ObjectId::random()).collect_vec();
         let levels = [level(ids(1), 2), level(ids(100), 16)];
-        let jobs = Sizing { memory_bytes: 1_000_000 }.merge(&directory(Vec::new()), &levels, &[]);
+        let jobs =
+            Sizing { memory_bytes: 1_000_000 }.merge(&directory(Vec::new()), &levels, &[], 0);
         assert_eq!(jobs.len(), 8);
         for (number, job) in jobs.iter().enumerate() {
             let [small, large] = &levels;

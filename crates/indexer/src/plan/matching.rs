@@ -5,7 +5,7 @@ use roaring::RoaringTreemap;
 use crate::fingerprint::Fingerprint;
 
 /// A file, by its index in some list, and a position in it.
-pub type Place = (u32, u64);
+pub type FileRow = (u32, u64);
 
 /// Ends a chain.
 const END: u32 = u32::MAX;
@@ -17,12 +17,12 @@ const END: u32 = u32::MAX;
 pub struct Unclaimed {
     /// The start of each chain in `places`.
     chains: Vec<u32>,
-    places: Vec<Link>,
+    places: Vec<RowLink>,
     /// Rows mostly move in runs, so the place after the last one claimed is tried first.
     likely: usize,
 }
 
-struct Link {
+struct RowLink {
     fingerprint: Fingerprint,
     position: u64,
     /// None once the place is claimed.
@@ -41,16 +41,16 @@ impl Unclaimed {
     }
 
     /// Records that a row with this `fingerprint` lies at a place.
-    pub fn insert(&mut self, fingerprint: Fingerprint, (file, position): Place) {
+    pub fn insert(&mut self, fingerprint: Fingerprint, (file, position): FileRow) {
         let this = u32::try_from(self.places.len()).expect("a task's rows are bounded by memory");
         let chain = self.chain_of(fingerprint);
         let next = std::mem::replace(&mut self.chains[chain], this);
-        self.places.push(Link { fingerprint, position, file: Some(file), next });
+        self.places.push(RowLink { fingerprint, position, file: Some(file), next });
     }
 
     /// Takes one place that holds a row with this `fingerprint`.
-    pub fn claim(&mut self, fingerprint: Fingerprint) -> Option<Place> {
-        let fits = |link: &Link| link.fingerprint == fingerprint && link.file.is_some();
+    pub fn claim(&mut self, fingerprint: Fingerprint) -> Option<FileRow> {
+        let fits = |link: &RowLink| link.fingerprint == fingerprint && link.file.is_some();
         let is_likely = self.places.get(self.likely).is_some_and(fits);
         let index = if is_likely { self.likely } else { self.find(fingerprint)? };
         self.likely = index + 1;
@@ -63,7 +63,7 @@ impl Unclaimed {
         let chain = self.chain_of(fingerprint);
         let (mut before, mut index) = (None::<usize>, self.chains[chain] as usize);
         loop {
-            let Link { fingerprint: found, file, next, .. } = *self.places.get(index)?;
+            let RowLink { fingerprint: found, file, next, .. } = *self.places.get(index)?;
             match (file, before) {
                 (Some(_), _) if found == fingerprint => return Some(index),
                 (Some(_), _) => before = Some(index),
@@ -81,7 +81,7 @@ impl Unclaimed {
     /// The positions that are left in each of the `files`.
     pub fn into_rest(self, files: usize) -> Vec<RoaringTreemap> {
         let mut rest = vec![RoaringTreemap::new(); files];
-        for Link { file, position, .. } in self.places {
+        for RowLink { file, position, .. } in self.places {
             file.map(|file| rest[file as usize].insert(position));
         }
         rest

@@ -2,6 +2,7 @@
 
 pub mod contents;
 pub mod cover;
+pub mod directory_jobs;
 pub mod files;
 pub mod history;
 pub mod key_files;

@@ -13,7 +13,7 @@ use tokio::sync::OnceCell;
 use crate::Result;
 use crate::filter::Filter;
 use crate::key_run::{self, shard_of};
-use crate::ledger_run::{Entry, Filed, Filing, Shard, entries_in, shards_for};
+use crate::ledger_run::{Filed, FiledRecord, Filing, LedgerShard, entries_in, shards_for};
 use crate::site::Site;
 
 const PARALLEL_LOOKUPS: usize = 256;
@@ -21,7 +21,7 @@ const PARALLEL_LOOKUPS: usize = 256;
 const BLOCKS_A_LOOKUP: usize = 16;
 
 /// Some runs, oldest first. An entry overrides those of earlier runs.
-pub struct Pages {
+pub struct LedgerRuns {
     site: Arc<Site>,
     runs: Vec<LedgerRun>,
     opened: HashMap<ObjectId, Arc<Opened>>,
@@ -30,11 +30,11 @@ pub struct Pages {
 /// What has been read of a shard.
 #[derive(Default)]
 struct Opened {
-    header: OnceCell<Shard>,
+    header: OnceCell<LedgerShard>,
     filter: OnceCell<Filter>,
 }
 
-impl Pages {
+impl LedgerRuns {
     /// The pages of `runs`. They share what those `nearby` have read.
     pub fn new(site: &Arc<Site>, runs: Vec<LedgerRun>, nearby: Option<&Self>) -> Self {
         let opened = |id| nearby.and_then(|it| it.opened.get(&id).cloned()).unwrap_or_default();
@@ -78,7 +78,7 @@ impl Pages {
     }
 
     /// The entries of all runs that belong in that shard, one run after another.
-    pub async fn entries(&self, shard: usize, shards: usize) -> Result<Vec<Entry>> {
+    pub async fn entries(&self, shard: usize, shards: usize) -> Result<Vec<FiledRecord>> {
         let (range, mut reads) = (key_run::entries_in(shard, shards), Vec::new());
         for LedgerRun { shards: own, .. } in &self.runs {
             let [first, last] = [range.start(), range.end()].map(|key| shard_of(*key, own.len()));
@@ -90,10 +90,10 @@ impl Pages {
     /// The entries in some `blocks` of a shard that have any of `keys`. Its filter comes in the same wave.
     async fn find_in(
         &self,
-        (object, header): (ObjectRef, &Shard),
+        (object, header): (ObjectRef, &LedgerShard),
         blocks: Vec<Block>,
         keys: &[u128],
-    ) -> Result<Vec<Entry>> {
+    ) -> Result<Vec<FiledRecord>> {
         let filter = &self.opened[&object.id].filter;
         let read_filter = || self.site.read(object, |reads| header.filter(reads, object.id));
         let (blocks, _) = tokio::try_join!(
@@ -103,12 +103,16 @@ impl Pages {
         Ok(entries_in(&blocks, |key| keys.binary_search(&key).is_ok())?)
     }
 
-    async fn within(&self, object: ObjectRef, range: &RangeInclusive<u128>) -> Result<Vec<Entry>> {
+    async fn within(
+        &self,
+        object: ObjectRef,
+        range: &RangeInclusive<u128>,
+    ) -> Result<Vec<FiledRecord>> {
         let header = self.header(object).await?;
         self.site.read(object, |reads| header.within(reads, object.id, range)).await
     }
 
-    async fn header(&self, object: ObjectRef) -> Result<&Shard> {
+    async fn header(&self, object: ObjectRef) -> Result<&LedgerShard> {
         let read = || self.site.read(object, move |reads| reads.header(object));
         self.opened[&object.id].header.get_or_try_init(read).await
     }
@@ -127,7 +131,7 @@ pub fn to_merge(runs: &[LedgerRun]) -> &[LedgerRun] {
     &runs[(0..runs.len().saturating_sub(1)).find(is_outgrown).unwrap_or(runs.len())..]
 }
 
-fn latest(entries: Vec<Entry>) -> Result<Filing> {
+fn latest(entries: Vec<FiledRecord>) -> Result<Filing> {
     let latest = HashMap::<_, _>::from_iter(entries).into_iter();
     let filled = latest.filter(|(_, bytes)| !bytes.is_empty());
     filled.map(|(key, bytes)| Ok((key, Filed::decode(&bytes)?))).collect()

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
-use lakepin_lake::{Extent, LiveFile, Manifest, Table};
+use lakepin_lake::{Bounds, FilesOutline, LiveFile, Manifest, Table};
 use serde::{Deserialize, Serialize};
 
 use crate::Result;
@@ -17,7 +17,7 @@ pub const PARALLEL_MANIFESTS: usize = 16;
 /// Consecutive data files of some manifests.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct FileRange {
-    parts: Vec<Part>,
+    parts: Vec<ManifestShare>,
     /// A file costs its rows, or this if it has fewer.
     least_cost: u64,
     /// About how many files it has.
@@ -28,7 +28,7 @@ pub struct FileRange {
 
 /// The files of a manifest that start in a `share` of it, if they are laid end to end over its `cost`.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
-struct Part {
+struct ManifestShare {
     manifest: Manifest,
     share: Range<u64>,
     cost: u64,
@@ -37,12 +37,16 @@ struct Part {
 impl FileRange {
     /// Ranges that have each file of `manifests` once. Each has from half of `most_rows` or of
     /// `most_files` up to all, where the manifests allow it.
-    pub fn cut(manifests: &[(&Manifest, &Extent)], most_rows: u64, most_files: u64) -> Vec<Self> {
+    pub fn cut(
+        manifests: &[(&Manifest, &FilesOutline)],
+        most_rows: u64,
+        most_files: u64,
+    ) -> Vec<Self> {
         let (least_cost, usual) = (most_rows.div_ceil(most_files), most_rows.div_ceil(2));
-        let cost = |extent: &Extent| extent.rows.max(extent.files.saturating_mul(least_cost));
+        let cost = |extent: &FilesOutline| extent.rows.max(extent.files.saturating_mul(least_cost));
         let filled = manifests.iter().filter(|(_, extent)| extent.files > 0);
         let manifests = filled.sorted_by_key(|(manifest, _)| manifest.order()).collect_vec();
-        let goes_on = |(manifest, extent): &(&Manifest, &Extent)| {
+        let goes_on = |(manifest, extent): &(&Manifest, &FilesOutline)| {
             manifest.digest() as u64 % (TASKS_A_STRETCH * usual) >= cost(extent)
         };
         let mut ranges = Vec::new();
@@ -63,7 +67,7 @@ impl FileRange {
                     range.files += within(extent.files);
                     range.rows += within(extent.rows);
                     let (manifest, share) = (Manifest::clone(manifest), start..start + taken);
-                    range.parts.push(Part { manifest, share, cost });
+                    range.parts.push(ManifestShare { manifest, share, cost });
                     (start, room, left) = (start + taken, room - taken, left - taken);
                 }
             }
@@ -71,12 +75,17 @@ impl FileRange {
         ranges
     }
 
-    /// Its files, oldest first.
-    pub async fn read(&self, table: &Table) -> Result<Vec<LiveFile>> {
-        let read = async |part: &Part| {
+    /// Those of its files whose bounds are `wanted`, oldest first.
+    pub async fn read(
+        &self,
+        table: &Table,
+        wanted: impl Fn(&Bounds) -> bool,
+    ) -> Result<Vec<LiveFile>> {
+        let read = async |part: &ManifestShare| {
             let files = table.entries_once(&part.manifest).await?.files;
             let costs = files.iter().map(|(file, _)| file.rows.max(self.least_cost)).collect_vec();
-            Result::Ok(part.among(&costs).map(|at| LiveFile::clone(&files[at].0)).collect_vec())
+            let own = part.among(&costs).filter(|at| wanted(&files[*at].1));
+            Result::Ok(own.map(|at| LiveFile::clone(&files[at].0)).collect_vec())
         };
         let parts = stream::iter(&self.parts).map(read).buffered(PARALLEL_MANIFESTS);
         let mut files = parts.try_concat().await?;
@@ -85,7 +94,7 @@ impl FileRange {
     }
 }
 
-impl Part {
+impl ManifestShare {
     /// The indexes of its files, given the `costs` of all that the manifest has.
     fn among(&self, costs: &[u64]) -> impl Iterator<Item = usize> {
         let (all, mut end) = (costs.iter().sum(), 0);
@@ -110,17 +119,17 @@ mod tests {
     use super::*;
 
     /// A manifest, its extent, and the rows of its files.
-    type Listed = (Manifest, Extent, Vec<u64>);
+    type ListedFiles = (Manifest, FilesOutline, Vec<u64>);
 
-    fn listed(number: i64, rows: Vec<u64>) -> Listed {
+    fn listed(number: i64, rows: Vec<u64>) -> ListedFiles {
         let none = None::<i64>;
         let manifest = from_bytes(&to_bytes(&(number.to_string(), none, number, none, none, none)));
-        let mut extent = Extent::default();
+        let mut extent = FilesOutline::default();
         (extent.files, extent.rows) = (rows.len() as u64, rows.iter().sum());
         (manifest.unwrap(), extent, rows)
     }
 
-    fn cut(manifests: &[Listed], most_rows: u64, most_files: u64) -> Vec<FileRange> {
+    fn cut(manifests: &[ListedFiles], most_rows: u64, most_files: u64) -> Vec<FileRange> {
         FileRange::cut(
             &manifests.iter().map(|it| (&it.0, &it.1)).collect_vec(),
             most_rows,

@@ -108,7 +108,7 @@ pub fn rows_of<'a>(segments: impl IntoIterator<Item = &'a SegmentEntry>) -> u64 
 }
 
 #[cfg(test)]
-pub(super) mod tests {
+pub(crate) mod tests {
     use lakepin_blocks::{Block, ObjectRef};
 
     use super::*;

@@ -16,7 +16,7 @@ use crate::{Error, Result, fingerprint};
 
 /// A definition as it applies to one schema.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct Shape {
+pub struct AppliedDefinition {
     /// The schema that rows are read with.
     #[serde(with = "as_json")]
     pub schema: SchemaRef,
@@ -29,7 +29,7 @@ pub struct Shape {
     pub max_segment_rows: u32,
 }
 
-impl Shape {
+impl AppliedDefinition {
     /// The shape of `definition` under one of the table's schemas.
     pub fn new(table: &Table, definition: &Definition, schema: &SchemaRef) -> Result<Arc<Self>> {
         // Without the identifier fields, whose order varies and would change the names of tasks.
@@ -42,6 +42,12 @@ impl Shape {
             columns: definition.columns_in(&table.metadata, schema),
             max_segment_rows: definition.max_segment_rows.unwrap_or(MAX_SEGMENT_ROWS),
         }))
+    }
+
+    /// The shape of tasks that read no rows.
+    pub fn without_columns(schema: SchemaRef) -> Arc<Self> {
+        let (name_mapping, columns) = Default::default();
+        Arc::new(Self { schema, name_mapping, columns, max_segment_rows: MAX_SEGMENT_ROWS })
     }
 
     /// This shape with those of the `earlier` columns that have been dropped.

@@ -151,14 +151,14 @@ pub fn pack(input_rows: impl IntoIterator<Item = u64>, most_rows: u64) -> Vec<Ve
 
 /// What the merge policy knows of a segment.
 #[derive(Debug, Clone, Copy)]
-pub struct Size {
+pub struct SegmentSize {
     /// The rows that it was built with.
     pub rows: u64,
     /// Those that are not deleted.
     pub live: u64,
 }
 
-impl Size {
+impl SegmentSize {
     /// That of a segment, where a merge has room for `most_rows` rows in `memory_bytes`. Long texts
     /// count as that many more rows, so that a merge which has room for the rows has it for the texts.
     /// So do very small files.
@@ -181,7 +181,7 @@ impl Size {
 ///
 /// Each merge indexes its rows again, and query nodes download them again. So where the table has
 /// many segments anyway, small ones wait until a single merge is all that they need.
-pub fn merges(segments: &[Size], most_rows: u64) -> Vec<Vec<usize>> {
+pub fn merges(segments: &[SegmentSize], most_rows: u64) -> Vec<Vec<usize>> {
     let tier =
         |index: &usize| (segments[*index].live / LOWEST_TIER_ROWS).checked_ilog(FAN_IN as u64);
     let grown_rows = most_rows / LEAST_FAN_IN as u64;
@@ -263,17 +263,17 @@ mod tests {
 
     /// Returns the most segments at any time, and how often a row was rewritten on average.
     fn ingest(commits: u64, mut commit_rows: impl FnMut() -> u64) -> (usize, f64) {
-        let mut segments: Vec<Size> = Vec::new();
+        let mut segments: Vec<SegmentSize> = Vec::new();
         let (mut table_rows, mut rewritten, mut most_segments) = (0, 0, 0);
         for _ in 0..commits {
             let rows = commit_rows();
-            segments.push(Size { rows, live: rows });
+            segments.push(SegmentSize { rows, live: rows });
             table_rows += rows;
             most_segments = most_segments.max(segments.len());
             while let Some(group) = merges(&segments, segment_rows(table_rows)).pop() {
                 let rows = group.iter().rev().map(|index| segments.remove(*index).live).sum();
                 assert!(rows <= segment_rows(table_rows));
-                segments.insert(group[0], Size { rows, live: rows });
+                segments.insert(group[0], SegmentSize { rows, live: rows });
                 rewritten += rows;
             }
             let full = table_rows / (segment_rows(table_rows) / LEAST_FAN_IN as u64);
@@ -299,7 +299,7 @@ mod tests {
 
     #[test]
     fn a_large_table_rewrites_its_new_rows_once() {
-        let size = |rows| Size { rows, live: rows };
+        let size = |rows| SegmentSize { rows, live: rows };
         let plan = |old, new| {
             let segments = [vec![size(8_000_000); old], vec![size(200_000); new]].concat();
             merges(&segments, 16_000_000).iter().map(Vec::len).collect_vec()
@@ -317,7 +317,7 @@ mod tests {
             let entry =
                 SegmentEntry { text_bytes, ..SegmentEntry::new(segment, segment, segment, rows) };
             let groups =
-                merges(&[Size::of(&entry, most_rows, widths, memory_bytes); 20], most_rows);
+                merges(&[SegmentSize::of(&entry, most_rows, widths, memory_bytes); 20], most_rows);
             let largest = groups.iter().map(Vec::len).max().unwrap() as u64;
             assert!(
                 build_bytes(largest * u64::from(rows), widths, largest * text_bytes)
@@ -329,7 +329,7 @@ mod tests {
     #[test]
     fn a_mostly_dead_segment_is_rewritten_and_full_ones_are_left() {
         let segments =
-            [(1000, 1000), (1000, 499), (1000, 500)].map(|(rows, live)| Size { rows, live });
+            [(1000, 1000), (1000, 499), (1000, 500)].map(|(rows, live)| SegmentSize { rows, live });
         assert_eq!(merges(&segments, 1000), [[1]]);
     }
 }

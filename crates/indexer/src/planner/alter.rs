@@ -4,20 +4,20 @@
 //! take a new index.
 
 use std::convert::Infallible;
-use std::sync::Arc;
 use std::time::Duration;
 
 use lakepin_lake::Table;
-use lakepin_version::Definition;
+use lakepin_version::{Definition, Publisher};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
-use super::base::{Base, Target};
-use super::serve::Handover;
-use super::widener::Widener;
-use super::{Backoff, Planner};
-use crate::machine::Urgency;
-use crate::plan::shape::Shape;
+use super::Backoff;
+use super::base::{Base, VersionTarget};
+use super::load::VersionLoader;
+use super::serve::{Handover, record};
+use super::widener::{Widener, base_for_head};
+use crate::demand::Urgency;
+use crate::plan::shape::AppliedDefinition;
 use crate::{Error, Result};
 
 /// The new definition takes over once catching up with the head took no longer than this, which is
@@ -27,30 +27,35 @@ const HANDOVER_LAG: Duration = Duration::from_secs(5);
 /// takes over after this many rounds that were hardly quicker than the one before.
 const FUTILE_ROUNDS: u32 = 3;
 
-impl Planner {
-    /// Builds each pending definition, and hands it to the pipeline.
-    pub(super) async fn alter(self: &Arc<Self>, handovers: mpsc::Sender<Handover>) -> Infallible {
-        let pending = || self.site.index().pending().cloned();
-        let mut tables = self.site.table.subscribe();
+/// Builds each pending definition.
+pub struct Alterer<'a> {
+    pub loader: &'a VersionLoader,
+    /// Records why one cannot be built.
+    pub publisher: &'a Publisher,
+    pub handovers: mpsc::Sender<Handover>,
+}
+
+impl Alterer<'_> {
+    /// Hands each to the pipeline once it is built.
+    pub async fn run(self) -> Infallible {
+        let pending = || self.loader.site().index().pending().cloned();
+        let mut tables = self.loader.site().table.subscribe();
         loop {
             tables.wait_for(|_| pending().is_some()).await.ok();
             let Some(definition) = pending() else { continue };
             let is_settled = |_: &Table| pending().is_none_or(|now| now.id != definition.id);
             tokio::select! {
-                never = self.build_and_hand_over(&definition, &handovers) => match never {},
+                never = self.build_and_hand_over(&definition) => match never {},
                 _ = async { tables.wait_for(is_settled).await.map(drop) } => {}
             }
         }
     }
 
-    async fn build_and_hand_over(
-        self: &Arc<Self>,
-        definition: &Definition,
-        handovers: &mpsc::Sender<Handover>,
-    ) -> Infallible {
-        let (mut backoff, mut damaged) = (Backoff::default(), self.site.damaged.subscribe());
-        let widener = Widener::new(self, definition, Urgency::Background);
-        let mut alteration = Alteration { planner: self, definition, widener, built: None };
+    async fn build_and_hand_over(&self, definition: &Definition) -> Infallible {
+        let (mut backoff, mut damaged) =
+            (Backoff::default(), self.loader.site().damaged.subscribe());
+        let widener = Widener::new(self.loader, definition, Urgency::Background);
+        let mut alteration = Alteration { loader: self.loader, definition, widener, built: None };
         loop {
             if damaged.has_changed().unwrap_or(true) {
                 damaged.mark_unchanged();
@@ -60,16 +65,16 @@ impl Planner {
                 Ok(base) => {
                     let (_in_use, ended) = oneshot::channel();
                     let handover = Handover { definition: definition.clone(), base, _in_use };
-                    handovers.send(handover).await.ok();
+                    self.handovers.send(handover).await.ok();
                     ended.await.ok();
                 }
                 Err(error) => {
                     tracing::warn!(%error, "cannot build the altered index");
                     // An error of the served definition matters more, and there is room for one.
                     if matches!(error, Error::Refused(_) | Error::Bug(_))
-                        && self.site.state().error.is_none()
+                        && self.loader.site().state().error.is_none()
                     {
-                        self.record(definition.id, &error).await;
+                        record(self.publisher, definition.id, &error).await;
                     }
                 }
             }
@@ -80,7 +85,7 @@ impl Planner {
 
 /// The work for one definition. It may have taken hours, so it outlasts a failed step or handover.
 struct Alteration<'a> {
-    planner: &'a Arc<Planner>,
+    loader: &'a VersionLoader,
     definition: &'a Definition,
     widener: Widener<'a>,
     /// The latest version that has all columns.
@@ -90,20 +95,21 @@ struct Alteration<'a> {
 impl Alteration<'_> {
     /// A version of the definition that is about as new as the head.
     async fn catch_up(&mut self) -> Result<Base> {
-        let (planner, mut rounds) = (self.planner, Rounds::new());
+        let (loader, mut rounds) = (self.loader, Rounds::new());
         while self.built.is_none() {
-            let table = planner.site.table();
-            let shape = Shape::new(&table, self.definition, table.metadata.current_schema())?;
+            let table = loader.site().table();
+            let shape =
+                AppliedDefinition::new(&table, self.definition, table.metadata.current_schema())?;
             let Some(widened) = self.widener.widen(&table, &shape).await? else { break };
             self.built = rounds.is_last().then_some(widened);
         }
         let mut rounds = Rounds::new();
         loop {
-            let table = planner.site.table();
-            let target = Target::head(&table, self.definition).await?;
+            let table = loader.site().table();
+            let target = VersionTarget::head(&table, self.definition).await?;
             let base =
-                planner.base_for_head(&target, self.built.clone(), Urgency::Background).await?;
-            let base = planner.derive(base, &target, Urgency::Background).await?;
+                base_for_head(loader, &target, self.built.clone(), Urgency::Background).await?;
+            let base = base.derive(&loader.dispatcher, &target, Urgency::Background).await?;
             self.built = Some(base.clone());
             if rounds.is_last() {
                 return Ok(base);

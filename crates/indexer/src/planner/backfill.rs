@@ -14,14 +14,16 @@ use lakepin_version::{Index, Lacking, Root, VersionEntry, Versions};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::Planner;
-use super::base::{Base, Target};
+use super::base::{Base, VersionTarget};
+use super::damage::SpoiledRoots;
+use super::load::{VersionLoader, sound_header};
 use super::publish::Older;
 use super::version::Sealed;
-use crate::machine::Urgency;
+use crate::demand::Urgency;
 use crate::plan::history::{age_order, since};
-use crate::plan::shape::{Shape, is_same_schema};
-use crate::work::File;
+use crate::plan::shape::{AppliedDefinition, is_same_schema};
+use crate::site::Site;
+use crate::work_folder::WorkFile;
 use crate::{Error, Result};
 
 /// The least pause between rounds.
@@ -33,12 +35,32 @@ const ROUND_TIME: Duration = Duration::from_secs(5);
 /// How long a snapshot that could not be indexed is left alone, unless a query asks for it.
 const RETRY_PAUSE: Duration = Duration::from_secs(60);
 
-impl Planner {
+/// Builds the versions of snapshots before the head.
+pub struct Backfiller<'a> {
+    site: &'a Site,
+    loader: &'a VersionLoader,
+    spoiled_roots: &'a SpoiledRoots,
+    output: mpsc::Sender<Older>,
+    /// The snapshots that could not be indexed lately.
+    failed_at: HashMap<i64, Instant>,
+    /// The roots whose columns have been compared with their snapshots'.
+    checked: HashSet<ObjectId>,
+}
+
+impl<'a> Backfiller<'a> {
+    /// One that sends its versions to `output`.
+    pub fn new(
+        loader: &'a VersionLoader,
+        spoiled_roots: &'a SpoiledRoots,
+        output: mpsc::Sender<Older>,
+    ) -> Self {
+        let (failed_at, checked) = Default::default();
+        Self { site: loader.site(), loader, spoiled_roots, output, failed_at, checked }
+    }
+
     /// Builds missing versions, each from the cheaper of its neighbours. Those that a query has
     /// asked for go first, then those that a tag or branch names, then the newest.
-    pub(super) async fn backfill(self: &Arc<Self>, output: mpsc::Sender<Older>) -> Infallible {
-        let mut failed_at: HashMap<i64, Instant> = HashMap::new();
-        let mut checked = HashSet::new();
+    pub async fn run(mut self) -> Infallible {
         let mut tables = self.site.table.subscribe();
         tables.mark_changed();
         loop {
@@ -50,19 +72,14 @@ impl Planner {
             }
             let asked_for = self.asked_for();
             let pause = |id: &i64| if asked_for.contains(id) { IDLE_PAUSE } else { RETRY_PAUSE };
-            failed_at.retain(|id, at| at.elapsed() < pause(id));
-            if let Err(error) = self.backfill_round(&mut failed_at, &mut checked, &output).await {
+            self.failed_at.retain(|id, at| at.elapsed() < pause(id));
+            if let Err(error) = self.backfill_round().await {
                 tracing::warn!(%error, "cannot look for snapshots that lack a version");
             }
         }
     }
 
-    async fn backfill_round(
-        self: &Arc<Self>,
-        failed_at: &mut HashMap<i64, Instant>,
-        checked: &mut HashSet<ObjectId>,
-        output: &mpsc::Sender<Older>,
-    ) -> Result<()> {
+    async fn backfill_round(&mut self) -> Result<()> {
         let (index, started) = (self.site.index(), Instant::now());
         let (table, mut state) = (&index.table, index.state.clone());
         let Some(current) = state.current else { return Ok(()) };
@@ -76,9 +93,10 @@ impl Planner {
                 all.filter(|id| !asked_for.contains(id) || Some(*id) == head).collect_vec()
             }
         };
-        let left_alone: HashSet<i64> = coming.iter().chain(failed_at.keys()).copied().collect();
+        let left_alone: HashSet<i64> =
+            coming.iter().chain(self.failed_at.keys()).copied().collect();
         let versions = Versions::load_what_is_left(&mut state, &self.site.store).await?;
-        self.note_narrowed(&index, &versions, checked).await?;
+        self.note_narrowed(&index, &versions).await?;
         let (spoiled, whole): (Vec<VersionEntry>, Vec<VersionEntry>) = {
             let spoiled = self.spoiled_roots.lock();
             versions.retained(table).into_iter().partition(|it| spoiled.contains(&it.root.id))
@@ -101,7 +119,7 @@ impl Planner {
         // The pipeline may yet skip one that is coming.
         for id in self.asked_for().into_iter().filter(|id| !coming.contains(id)) {
             if !wanted.iter().any(|(snapshot, _)| snapshot.snapshot_id() == id) {
-                self.site.folder.delete(File::Wanted(id)).await?;
+                self.site.folder.delete(WorkFile::Wanted(id)).await?;
                 self.site.look_now.notify_one();
             }
         }
@@ -133,13 +151,13 @@ impl Planner {
                 Err(error) => {
                     let snapshot = snapshot.snapshot_id();
                     tracing::warn!(snapshot, %error, "cannot index a snapshot");
-                    failed_at.insert(snapshot, Instant::now());
+                    self.failed_at.insert(snapshot, Instant::now());
                 }
             }
         }
         if !built.is_empty() {
             let (_waiting, tried) = oneshot::channel();
-            output.send(Older { versions: built, _waiting }).await.ok();
+            self.output.send(Older { versions: built, _waiting }).await.ok();
             tried.await.ok();
         }
         Ok(())
@@ -151,13 +169,8 @@ impl Planner {
     }
 
     /// Finds the versions that lack a column of their snapshot, because they were built after it was
-    /// dropped or its values changed. The roots in `checked` are not read again.
-    async fn note_narrowed(
-        &self,
-        index: &Index,
-        versions: &Versions,
-        checked: &mut HashSet<ObjectId>,
-    ) -> Result<()> {
+    /// dropped or its values changed.
+    async fn note_narrowed(&mut self, index: &Index, versions: &Versions) -> Result<()> {
         let table = &index.table;
         for entry in versions.retained(table) {
             let snapshot = entry.snapshot_id.and_then(|id| table.metadata.snapshot_by_id(id));
@@ -165,35 +178,35 @@ impl Planner {
             if let Some(schema) = schema.filter(|schema| schema.schema_id() != entry.schema_id)
                 && let Some(snapshot) = snapshot
                 && let Some(definition) = index.known(entry.definition)
-                && !checked.contains(&entry.root.id)
+                && !self.checked.contains(&entry.root.id)
             {
-                let root = self.read::<Root>(entry.root).await?;
+                let root = sound_header::<Root>(self.site, entry.root).await?;
                 let wanted =
                     definition.as_of(&table.metadata, snapshot).columns_in(&table.metadata, schema);
                 if root.is_some_and(|root| root.lacks_any(schema, &wanted)) {
                     self.spoiled_roots.lock().insert(entry.root.id);
                 }
-                checked.insert(entry.root.id);
+                self.checked.insert(entry.root.id);
             }
         }
         Ok(())
     }
 
     async fn backfill_one(
-        self: &Arc<Self>,
+        &self,
         table: &Table,
         (snapshot, lacking, replaced): (&SnapshotRef, Lacking<'_>, Option<VersionEntry>),
         (at_hand, later, versions): (Option<Base>, VersionEntry, &Versions),
     ) -> Result<Base> {
         let schema = snapshot.schema_id().and_then(|id| table.metadata.schema_by_id(id));
         let old = match replaced {
-            Some(entry) => self.read::<Root>(entry.root).await?,
+            Some(entry) => sound_header::<Root>(self.site, entry.root).await?,
             None => None,
         };
         let definition = &*lacking.definition.as_of(&table.metadata, snapshot);
         let schema = schema.unwrap_or(table.metadata.current_schema());
         let shape_of = |schema| {
-            let mut shape = Shape::new(table, definition, schema)?;
+            let mut shape = AppliedDefinition::new(table, definition, schema)?;
             // A repair leaves the values of imported files as the version has served them.
             if let Some(old) = &old {
                 Arc::make_mut(&mut shape).name_mapping.clone_from(&old.name_mapping);
@@ -201,12 +214,13 @@ impl Planner {
             Ok::<_, Error>(shape)
         };
         let as_written = shape_of(schema)?;
-        let target = Target::new(table, definition, as_written.clone(), Some(snapshot)).await?;
+        let target =
+            VersionTarget::new(table, definition, as_written.clone(), Some(snapshot)).await?;
         let build = async |shape, at_hand| {
             let mut target = target.clone();
             target.shape = shape;
-            let base = self.choose_base(&target, at_hand, Some(later), versions).await?;
-            self.derive(base, &target, Urgency::Background).await
+            let base = target.choose_base(self.loader, at_hand, Some(later), versions).await?;
+            base.derive(&self.loader.dispatcher, &target, Urgency::Background).await
         };
 
         // Answers were also read with the later schema that the version had, and can be repeated.

@@ -7,14 +7,16 @@ use itertools::Itertools;
 use lakepin_lake::{Manifest, Table};
 use lakepin_version::{Definition, VersionEntry, Versions};
 
-use super::Planner;
+use super::load::VersionLoader;
+use super::reuse::can_reuse;
 use super::version::PlannedVersion;
 use super::way::Way;
 use crate::Result;
 use crate::machine::Machine;
 use crate::plan::history::lineage;
-use crate::plan::shape::Shape;
-use crate::work::Batch;
+use crate::plan::shape::AppliedDefinition;
+use crate::site::Site;
+use crate::work::TaskBatch;
 
 /// What a transition starts from.
 #[derive(Clone)]
@@ -23,30 +25,30 @@ pub struct Base {
     /// or their page map.
     pub version: PlannedVersion,
     /// The work that it is made of, if it is not published.
-    pub batches: Vec<Arc<Batch>>,
+    pub batches: Vec<Arc<TaskBatch>>,
 }
 
 /// What a version is wanted for.
 #[derive(Clone)]
-pub struct Target<'a> {
+pub struct VersionTarget<'a> {
     /// The table.
     pub table: &'a Table,
     /// The definition.
     pub definition: &'a Definition,
     /// How its rows are read and indexed.
-    pub shape: Arc<Shape>,
+    pub shape: Arc<AppliedDefinition>,
     /// The snapshot.
     pub snapshot: Option<&'a SnapshotRef>,
     /// The snapshot's manifests.
     pub manifests: Vec<Manifest>,
 }
 
-impl<'a> Target<'a> {
+impl<'a> VersionTarget<'a> {
     /// The version of a `snapshot` of `table`, whose list of manifests is read.
     pub async fn new(
         table: &'a Table,
         definition: &'a Definition,
-        shape: Arc<Shape>,
+        shape: Arc<AppliedDefinition>,
         snapshot: Option<&'a SnapshotRef>,
     ) -> Result<Self> {
         Ok(Self {
@@ -60,7 +62,7 @@ impl<'a> Target<'a> {
 
     /// The version of the head of `table`, under its current schema.
     pub async fn head(table: &'a Table, definition: &'a Definition) -> Result<Self> {
-        let shape = Shape::new(table, definition, table.metadata.current_schema())?;
+        let shape = AppliedDefinition::new(table, definition, table.metadata.current_schema())?;
         Self::new(table, definition, shape, table.metadata.current_snapshot()).await
     }
 
@@ -68,62 +70,60 @@ impl<'a> Target<'a> {
     pub async fn way_from(&self, base: &PlannedVersion, machine: &Machine) -> Result<Way> {
         Way::between(&base.contents.inventory, self.table, &self.manifests, machine).await
     }
+
+    /// The start from which the fewest rows must be read to get here. It is the first such of
+    /// `at_hand`, the snapshot's own version, a `later` one, and that of the nearest ancestor. If
+    /// none can be reused, it is empty.
+    pub async fn choose_base(
+        &self,
+        loader: &VersionLoader,
+        at_hand: Option<Base>,
+        later: Option<VersionEntry>,
+        versions: &Versions,
+    ) -> Result<Base> {
+        let ancestors: Vec<VersionEntry> = lineage(&self.table.metadata, self.snapshot)
+            .filter_map(|snapshot| versions.entry(snapshot.snapshot_id()))
+            .collect();
+        let snapshot_id = self.snapshot.map(|snapshot| snapshot.snapshot_id());
+        let own = ancestors.first().copied().filter(|entry| entry.snapshot_id == snapshot_id);
+        let nearest = ancestors.iter().copied().find(|entry| Some(*entry) != own);
+        let mut best = self.priced(loader.site(), at_hand).await?;
+        for entry in own.into_iter().chain(later).chain(ancestors).unique() {
+            if best.as_ref().is_some_and(|(rows, _)| *rows == 0) {
+                break;
+            }
+            let Some(other) = loader.load(entry.root).await? else { continue };
+            let other = self.priced(loader.site(), Some(other)).await?;
+            best = best.into_iter().chain(other).min_by_key(|(rows, _)| *rows);
+            let is_sound = best.is_some() && loader.site().damaged.borrow().is_empty();
+            if ![own, later].contains(&Some(entry)) || (is_sound && nearest == Some(entry)) {
+                break;
+            }
+        }
+        for entry in loader.site().state().altered_away().collect_vec() {
+            if best.is_none() {
+                best = self.priced(loader.site(), loader.load(entry.root).await?).await?;
+            }
+        }
+        if let Some((_, base)) = best {
+            return Ok(base);
+        }
+        let version = PlannedVersion::empty(self.table, self.definition)?;
+        Ok(Base { version, batches: Vec::new() })
+    }
+
+    /// The rows that must be read to get here from `base`, unless that is of no use.
+    async fn priced(&self, site: &Site, base: Option<Base>) -> Result<Option<(u64, Base)>> {
+        let Some(base) = base else { return Ok(None) };
+        if !can_reuse(site, &self.shape, &base.version).await? {
+            return Ok(None);
+        }
+        Ok(Some((self.way_from(&base.version, &site.machine).await?.rows_to_read(), base)))
+    }
 }
 
 /// The manifests of a snapshot. A table without one has none.
 pub async fn manifests(table: &Table, snapshot: Option<&SnapshotRef>) -> Result<Vec<Manifest>> {
     let Some(snapshot) = snapshot else { return Ok(Vec::new()) };
     Ok(table.manifests(snapshot.snapshot_id()).await?)
-}
-
-impl Planner {
-    /// The start from which the fewest rows must be read to reach `target`. It is the first such of
-    /// `at_hand`, the snapshot's own version, a `later` one, and that of the nearest ancestor. If
-    /// none can be reused, it is empty.
-    pub(super) async fn choose_base(
-        self: &Arc<Self>,
-        target: &Target<'_>,
-        at_hand: Option<Base>,
-        later: Option<VersionEntry>,
-        versions: &Versions,
-    ) -> Result<Base> {
-        let ancestors: Vec<VersionEntry> = lineage(&target.table.metadata, target.snapshot)
-            .filter_map(|snapshot| versions.entry(snapshot.snapshot_id()))
-            .collect();
-        let snapshot_id = target.snapshot.map(|snapshot| snapshot.snapshot_id());
-        let own = ancestors.first().copied().filter(|entry| entry.snapshot_id == snapshot_id);
-        let nearest = ancestors.iter().copied().find(|entry| Some(*entry) != own);
-        let mut best = self.priced(target, at_hand).await?;
-        for entry in own.into_iter().chain(later).chain(ancestors).unique() {
-            if best.as_ref().is_some_and(|(rows, _)| *rows == 0) {
-                break;
-            }
-            let Some(other) = self.load(entry.root).await? else { continue };
-            let other = self.priced(target, Some(other)).await?;
-            best = best.into_iter().chain(other).min_by_key(|(rows, _)| *rows);
-            let is_sound = best.is_some() && self.site.damaged.borrow().is_empty();
-            if ![own, later].contains(&Some(entry)) || (is_sound && nearest == Some(entry)) {
-                break;
-            }
-        }
-        for entry in self.site.state().altered_away().collect_vec() {
-            if best.is_none() {
-                best = self.priced(target, self.load(entry.root).await?).await?;
-            }
-        }
-        if let Some((_, base)) = best {
-            return Ok(base);
-        }
-        let version = PlannedVersion::empty(target.table, target.definition)?;
-        Ok(Base { version, batches: Vec::new() })
-    }
-
-    /// The rows that must be read to get from `base` to `target`, unless that is of no use.
-    async fn priced(&self, target: &Target<'_>, base: Option<Base>) -> Result<Option<(u64, Base)>> {
-        let Some(base) = base else { return Ok(None) };
-        if !self.can_reuse(&target.shape, &base.version).await? {
-            return Ok(None);
-        }
-        Ok(Some((target.way_from(&base.version, &self.site.machine).await?.rows_to_read(), base)))
-    }
 }

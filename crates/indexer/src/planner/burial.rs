@@ -10,22 +10,22 @@ use lakepin_lake::Weight;
 use lakepin_version::SegmentEntry;
 use roaring::RoaringTreemap;
 
-use super::comparison::Comparison;
-use super::keys::Keys;
+use super::comparison::SnapshotDifference;
+use super::keys::KeyIndex;
 use super::tasks::{KILL_TASK_ROWS, Tasks};
 use crate::Result;
-use crate::jobs::{Buried, Bury, Job, KillBuried, Layout, Overlap};
+use crate::jobs::{Buried, Bury, Job, KillBuried, Overlap, SegmentLayout};
 use crate::plan::contents::Contents;
 use crate::plan::sizes::{SEGMENT_FILES, groups};
 
 /// Takes the files of the `comparison`'s burials out of `contents`, whose records are all in runs.
 pub async fn bury(
     contents: &mut Contents,
-    comparison: &Comparison,
-    keys: &Keys,
+    comparison: &SnapshotDifference,
+    keys: &KeyIndex,
     tasks: &Tasks,
 ) -> Result<()> {
-    let (site, folders) = (&tasks.planner.site, contents.totals.folders.clone());
+    let (site, folders) = (&tasks.site, contents.totals.folders.clone());
     tracing::info!(tasks = comparison.burials.len(), "removing many files");
     let forgetting = keys.begin_to_forget(site).await?;
     let job = |turns| {
@@ -91,7 +91,7 @@ async fn segments_without(
     }
     let cost = |(entry, _): &(SegmentEntry, _)| {
         let files = entry.files.map_or(0, |list| u64::from(list.count));
-        Layout::cost(entry).max(files * KILL_TASK_ROWS / SEGMENT_FILES)
+        SegmentLayout::cost(entry).max(files * KILL_TASK_ROWS / SEGMENT_FILES)
     };
     let job = |some: Vec<(SegmentEntry, BTreeSet<usize>)>| {
         let (segments, burials): (Vec<_>, Vec<_>) = some.into_iter().unzip();

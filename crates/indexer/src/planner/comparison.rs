@@ -9,12 +9,14 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use lakepin_blocks::{ObjectRef, ObjectWriter};
-use lakepin_lake::{Delete, Diff, FileSums, Inventory, Item, Manifest};
+use lakepin_lake::{Delete, Diff, FileSums, Inventory, InventoryItem, Manifest};
 use lakepin_version::LedgerRun;
 
 use super::tasks::Tasks;
 use crate::Result;
-use crate::jobs::{Compare, Compared, Difference, Doubts, Job, List, Listed, Overlap};
+use crate::jobs::{
+    Compare, Compared, Difference, Doubts, Job, ListManifests, ListedFiles, Overlap,
+};
 use crate::key_run::shard_of;
 use crate::ledger_run::{SHARD_RECORDS, shards_for};
 use crate::plan::contents::Contents;
@@ -28,7 +30,7 @@ const SAMPLED_A_STEP: u64 = 2048;
 const UNMATCHED_FACTOR: u64 = 16;
 
 /// How a snapshot differs from a version.
-pub struct Comparison {
+pub struct SnapshotDifference {
     /// The change of manifests and wide delete files, and the inventory that has only that.
     pub start: (Diff, Inventory),
     /// The new equality deletes.
@@ -50,11 +52,11 @@ pub struct Comparison {
 /// What the manifests list that only one side has.
 struct Sides<'a> {
     /// None if the version's cannot tell. The new side then has all manifests.
-    gone: Option<(Vec<&'a Manifest>, Listed)>,
-    new: (Vec<&'a Manifest>, Listed),
+    gone: Option<(Vec<&'a Manifest>, ListedFiles)>,
+    new: (Vec<&'a Manifest>, ListedFiles),
 }
 
-impl Comparison {
+impl SnapshotDifference {
     /// Compares `contents`, whose records are all in runs, with the snapshot that has `manifests`.
     pub async fn new(contents: &Contents, manifests: &[Manifest], tasks: &Tasks) -> Result<Self> {
         let inventory = &contents.inventory;
@@ -67,7 +69,7 @@ impl Comparison {
             Some((manifests, listed)) => (items(manifests, listed), listed.wide.clone()),
             None => {
                 let item = |(one, outline): (&Manifest, &Arc<_>)| {
-                    Item::Manifest(one.clone(), Arc::clone(outline))
+                    InventoryItem::Manifest(one.clone(), Arc::clone(outline))
                 };
                 (
                     inventory.manifests().map(item).collect(),
@@ -78,8 +80,8 @@ impl Comparison {
         let (gone_wide, new_wide) =
             (without(&gone_wide, &new.wide), without(&new.wide, &gone_wide));
         let mut new_items = items(&new_manifests, &new);
-        gone_items.extend(gone_wide.iter().cloned().map(Item::Delete));
-        new_items.extend(new_wide.iter().cloned().map(Item::Delete));
+        gone_items.extend(gone_wide.iter().cloned().map(InventoryItem::Delete));
+        new_items.extend(new_wide.iter().cloned().map(InventoryItem::Delete));
         let start = inventory.with_items(gone_items, new_items);
 
         // Manifests that were only merged or split list nothing else.
@@ -99,7 +101,7 @@ impl Comparison {
             true => Vec::new(),
             false => compare(contents, gone.map(|it| it.1.runs), new.runs, doubts, tasks).await?,
         };
-        let at_once = tasks.planner.site.machine.files_at_once();
+        let at_once = tasks.site.machine.files_at_once();
         let (files_a_burial, [burials, steps]) = (at_once.min(SEGMENT_FILES), cut(&parts, at_once));
         let added_rows = parts.iter().map(|part| part.added_rows).sum();
         let parts = parts.iter().map(|part| part.object).collect();
@@ -109,7 +111,11 @@ impl Comparison {
 
 impl<'a> Sides<'a> {
     async fn read(inventory: &'a Inventory, listed: &'a [Manifest], tasks: &Tasks) -> Result<Self> {
-        let list = |may_be_gone| List { keeps_entries: true, may_be_gone, ..List::default() };
+        let list = |may_be_gone| ListManifests {
+            keeps_entries: true,
+            may_be_gone,
+            ..ListManifests::default()
+        };
         if let Some(differing) = inventory.differing(listed) {
             let (gone, new) = (sorted(differing.gone), sorted(differing.new));
             let sides = tokio::try_join!(
@@ -132,7 +138,7 @@ impl<'a> Sides<'a> {
         let (new, known): (Vec<_>, Vec<_>) =
             sorted(listed.iter().collect()).into_iter().partition(is_new);
         let sides = tokio::try_join!(
-            tasks.list_in_tasks(&known, List { skips_equalities: true, ..list(false) }),
+            tasks.list_in_tasks(&known, ListManifests { skips_equalities: true, ..list(false) }),
             tasks.list_in_tasks(&new, list(false))
         )?;
         let (of_known, of_new) = sides.0.zip(sides.1).expect("none may be gone");
@@ -142,21 +148,28 @@ impl<'a> Sides<'a> {
 
 impl Tasks {
     /// The outlines of `manifests`, with the bounds of some `fields`.
-    pub async fn outline(&self, manifests: &[&Manifest], fields: &[i32]) -> Result<Listed> {
-        let list = List { fields: fields.to_vec(), ..List::default() };
+    pub async fn outline(&self, manifests: &[&Manifest], fields: &[i32]) -> Result<ListedFiles> {
+        let list = ListManifests { fields: fields.to_vec(), ..ListManifests::default() };
         Ok(self.list_in_tasks(manifests, list).await?.expect("none may be gone"))
     }
 
     /// Has `manifests` gone through by tasks like this `list`.
-    async fn list_in_tasks(&self, manifests: &[&Manifest], list: List) -> Result<Option<Listed>> {
-        let most_files = self.planner.site.machine.files_at_once().min(SHARD_RECORDS);
+    async fn list_in_tasks(
+        &self,
+        manifests: &[&Manifest],
+        list: ListManifests,
+    ) -> Result<Option<ListedFiles>> {
+        let most_files = self.site.machine.files_at_once().min(SHARD_RECORDS);
         let cost = |one: &&Manifest| one.files_at_a_guess().max(most_files / TASK_MANIFESTS);
         let job = |some: Vec<&Manifest>| {
-            Job::List(List { manifests: some.into_iter().cloned().collect(), ..list.clone() })
+            Job::List(ListManifests {
+                manifests: some.into_iter().cloned().collect(),
+                ..list.clone()
+            })
         };
         let jobs = groups(manifests, cost, most_files).map(job).collect_vec();
-        let parts = self.run_all::<Option<Listed>>(jobs).await?;
-        Ok(parts.into_iter().fold_options(Listed::default(), Listed::append))
+        let parts = self.run_all::<Option<ListedFiles>>(jobs).await?;
+        Ok(parts.into_iter().fold_options(ListedFiles::default(), ListedFiles::append))
     }
 }
 
@@ -178,7 +191,7 @@ async fn compare(
     let records = gone.iter().chain(&new).chain(scanned).map(|run| run.records).sum::<u64>();
     let shards = shards_for(records + contents.inventory.distrusted().count() as u64);
     let mut distrusted = distrusted.into_group_map_by(|key| shard_of(*key, shards));
-    let stride = stride(tasks.planner.site.machine.files_at_once());
+    let stride = stride(tasks.site.machine.files_at_once());
     let job = |shard| {
         let (ledger, gone, new) =
             (ledger.clone(), is_gone_known.then(|| gone.clone()), new.clone());
@@ -218,10 +231,10 @@ fn sorted(mut manifests: Vec<&Manifest>) -> Vec<&Manifest> {
     manifests
 }
 
-fn items(manifests: &[&Manifest], listed: &Listed) -> Vec<Item> {
+fn items(manifests: &[&Manifest], listed: &ListedFiles) -> Vec<InventoryItem> {
     let outlines = manifests.iter().zip(&listed.outlines);
     outlines
-        .map(|(one, (outline, _))| Item::Manifest(Manifest::clone(one), outline.clone()))
+        .map(|(one, (outline, _))| InventoryItem::Manifest(Manifest::clone(one), outline.clone()))
         .collect()
 }
 

@@ -11,12 +11,12 @@ use super::chores::{Chores, Ended};
 use super::merger::notice;
 use super::tasks::Tasks;
 use crate::Result;
+use crate::demand::Urgency;
 use crate::jobs::Job;
-use crate::machine::Urgency;
 use crate::plan::contents::Contents;
-use crate::plan::cover::{Limits, covers};
+use crate::plan::cover::{RunLimits, covers};
 use crate::plan::roster::Roster;
-use crate::work::Batch;
+use crate::work::TaskBatch;
 
 const WHAT: &str = "build a run of the directory";
 
@@ -40,7 +40,7 @@ impl Coverer {
         new_tasks: impl Fn(Urgency) -> Tasks,
     ) -> bool {
         let (sizing, before) = (new_tasks(Urgency::Background), self.chores.count());
-        let limits = Limits::of(sizing.planner.site.machine.task_memory_bytes(), &sizing.shape);
+        let limits = RunLimits::of(sizing.site.machine.task_memory_bytes(), &sizing.shape);
         for job in covers(roster, runs, self.chores.busy(), limits) {
             let runs = job.runs.iter().map(|run| run.outline.id);
             let inputs = runs.chain(job.segments.iter().map(|it| it.segment.id)).collect();
@@ -64,7 +64,7 @@ impl Coverer {
         &mut self,
         finished: Finished,
         contents: &mut Arc<Contents>,
-    ) -> Option<Arc<Batch>> {
+    ) -> Option<Arc<TaskBatch>> {
         let Ended { inputs, plan: tasks, made } = finished;
         let made = made?;
         let was_announced = self.announced.extract_if(.., |it| made.contains(it)).count() > 0;
@@ -78,5 +78,48 @@ impl Coverer {
         runs.retain(|old| !inputs.contains(&old.outline.id));
         runs.extend(made);
         Some(tasks.batch)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use lakepin_blocks::ObjectId;
+    use tokio::time::Instant;
+
+    use super::*;
+    use crate::plan::roster::tests::object;
+    use crate::planner::testing::empty_index;
+
+    fn run(bytes: u64) -> RunEntry {
+        let (outline, body, segments) = (object(0), object(bytes), [ObjectId::random()].into());
+        RunEntry { outline, body, supplements: Vec::new(), segments, posting_bytes: 0 }
+    }
+
+    #[tokio::test]
+    async fn a_large_run_replaces_its_inputs_only_once_nodes_have_had_time_to_copy_it() {
+        let folder = tempfile::tempdir().unwrap();
+        let (mut version, tasks) = empty_index(&folder).await;
+        let (mut coverer, contents) = (Coverer::default(), &mut version.contents);
+        let (small, large) = (vec![run(1 << 20)], vec![run(1_000_000_000)]);
+        let ended = |inputs, made: &[RunEntry]| Ended {
+            inputs,
+            plan: tasks.clone(),
+            made: Some(made.to_vec()),
+        };
+        assert!(coverer.adopt(ended(Vec::new(), &small), contents).is_some());
+        assert_eq!((&contents.runs, &coverer.announced), (&small, &Vec::new()));
+
+        tokio::time::pause();
+        let (input, began) = (small[0].outline.id, Instant::now());
+        assert!(coverer.adopt(ended(vec![input], &large), contents).is_none());
+        assert_eq!((&contents.runs, &coverer.announced), (&small, &large));
+        assert!(coverer.chores.busy().contains(&input), "no other merge may take it meanwhile");
+
+        let waited = coverer.next().await.unwrap().unwrap();
+        assert!(began.elapsed() >= Duration::from_secs(10));
+        assert!(coverer.adopt(waited, contents).is_some());
+        assert_eq!((&contents.runs, &coverer.announced), (&large, &Vec::new()));
     }
 }

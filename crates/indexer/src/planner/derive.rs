@@ -1,24 +1,22 @@
 //! Builds a version outside the pipeline.
 
-use std::sync::Arc;
-
 use lakepin_version::Root;
 
-use super::Planner;
-use super::base::{Base, Target};
+use super::base::{Base, VersionTarget};
+use super::tasks::Dispatcher;
 use crate::Result;
-use crate::machine::Urgency;
+use crate::demand::Urgency;
 
-impl Planner {
-    /// Goes from `base` to `target`.
-    pub(super) async fn derive(
-        self: &Arc<Self>,
-        base: Base,
-        target: &Target<'_>,
+impl Base {
+    /// Goes on to `target`.
+    pub async fn derive(
+        self,
+        dispatcher: &Dispatcher,
+        target: &VersionTarget<'_>,
         urgency: Urgency,
-    ) -> Result<Base> {
-        let Base { mut version, mut batches } = base;
-        let way = target.way_from(&version, &self.site.machine).await?;
+    ) -> Result<Self> {
+        let Self { mut version, mut batches } = self;
+        let way = target.way_from(&version, &dispatcher.site.machine).await?;
         let (table, definition) = (target.table, target.definition);
         let mut root = Root::new(table, definition, target.snapshot.map(|s| s.snapshot_id()))?;
         let shape = target.shape.clone();
@@ -28,10 +26,10 @@ impl Planner {
             Some(definition.columns_served(&table.metadata, &root.snapshot_schema, &shape.schema));
         root.defaults =
             Some(definition.defaults_served(&table.metadata, &root.snapshot_schema, &shape.schema));
-        let tasks = self.tasks(&shape, urgency, &root, &version.contents);
+        let tasks = dispatcher.tasks(&shape, urgency, &root, &version.contents);
         let contents = way.follow(&version.contents, &version.keys, tasks.clone()).await?;
         version.advance(root, &shape, contents);
         batches.push(tasks.batch);
-        Ok(Base { version, batches })
+        Ok(Self { version, batches })
     }
 }

@@ -1,15 +1,14 @@
 //! Gives each vector column the length that most of its live vectors have.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
 
 use itertools::Itertools;
 use lakepin_blocks::ObjectId;
-use lakepin_version::{SegmentEntry, Strays, Vectors};
+use lakepin_version::{SegmentEntry, SegmentVectors, Strays};
 
 use super::tasks::Tasks;
 use crate::Result;
-use crate::jobs::vectors_of;
 use crate::plan::contents::Contents;
 
 impl Tasks {
@@ -42,7 +41,7 @@ impl Tasks {
                 if present_count >= rival_count {
                     break;
                 }
-                let columns = self.vectors_of(entry).await?;
+                let columns = self.segments.vectors_of(entry).await?;
                 present_count += columns.get(&field).map_or(0, |vectors| vectors.live_in(entry));
                 known.insert(entry.segment.id, columns);
             }
@@ -50,23 +49,11 @@ impl Tasks {
                 contents.dimensions.0.insert(field, rival);
             }
         }
-        let differs = |(field, vectors): (&i32, &Vectors)| {
+        let differs = |(field, vectors): (&i32, &SegmentVectors)| {
             contents.dimensions.0.get(field) != Some(&vectors.dimensions)
         };
         known.retain(|_, columns| columns.iter().any(differs));
         contents.strays = known;
         Ok(())
-    }
-
-    /// The vectors of a segment by column, read from its header.
-    pub async fn vectors_of(&self, entry: &SegmentEntry) -> Result<BTreeMap<i32, Vectors>> {
-        let id = entry.segment.id;
-        if let Some(known) = self.planner.vectors.lock().get(&id) {
-            return Ok(known.clone());
-        }
-        let read = |reads: &_| vectors_of(reads, entry.segment);
-        let vectors = self.planner.site.read(entry.segment, read).await?;
-        self.planner.vectors.lock().insert(id, vectors.clone());
-        Ok(vectors)
     }
 }

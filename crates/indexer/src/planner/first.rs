@@ -4,7 +4,7 @@
 //! file. They are all offered at once, and any planner cuts the same ones.
 
 use itertools::Itertools;
-use lakepin_lake::{FileSums, Item, Manifest};
+use lakepin_lake::{FileSums, InventoryItem, Manifest};
 use lakepin_version::Strays;
 
 use super::tasks::Tasks;
@@ -27,11 +27,11 @@ pub async fn index(
     for (manifest, (outline, more)) in of_data {
         sums += *more;
         extents.push((manifest, &outline.data));
-        items.push(Item::Manifest(manifest.clone(), outline.clone()));
+        items.push(InventoryItem::Manifest(manifest.clone(), outline.clone()));
     }
     tasks.size_for_first(sums.rows, listed.example.as_deref()).await?;
 
-    let (task_rows, machine) = (tasks.largest_task_rows(), &tasks.planner.site.machine);
+    let (task_rows, machine) = (tasks.largest_task_rows(), &tasks.site.machine);
     let most_files = machine.files_at_once().min(sizes::SEGMENT_FILES);
     let segment_rows = tasks.shape.max_segment_rows.min(task_rows as u32);
     let job = |range: FileRange| {
@@ -46,7 +46,7 @@ pub async fn index(
         runs.extend(built.run);
     }
     let (runs, totals) = tasks.join_runs(runs, Overlap::Lists).await?;
-    contents.fill(&tasks.planner.site, segments, runs, totals);
+    contents.fill(&tasks.site, segments, runs, totals);
     contents.list(sums, items);
     tasks.settle_dimensions(contents, vectors).await?;
     contents.check_coverage()?;

@@ -4,34 +4,21 @@ use std::collections::HashMap;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
-use lakepin_blocks::Reads;
 use lakepin_lake::LiveFile;
 use lakepin_version::{FileEntry, SegmentEntry};
 
+use super::PARALLEL_READS;
 use super::tasks::Tasks;
-use super::{PARALLEL_READS, Planner};
-use crate::jobs::{Built, Layout, Piece, RowsByFile};
+use crate::jobs::{Built, FilePiece, RowsByFile, SegmentLayout};
 use crate::plan::contents::Holdings;
 use crate::{Error, Result};
 
 /// Files by their locations.
 pub type ByLocation<'a> = HashMap<&'a str, &'a LiveFile>;
 
-impl Planner {
-    /// Where a segment's live rows lie.
-    async fn layout_of(&self, entry: &SegmentEntry) -> Result<Layout> {
-        let (entry, mut objects) = (entry.clone(), Vec::new());
-        for object in Layout::objects(&entry) {
-            objects.push((object.id, self.site.get_verified(object).await?));
-        }
-        let read = move || Layout::read(&Reads::of_objects(objects), &entry);
-        Ok(tokio::task::spawn_blocking(read).await??)
-    }
-}
-
 impl Tasks {
     /// Lists the files of the segments that were `built` from `pieces`.
-    pub async fn list_built(&self, pieces: &[Piece], built: &mut [Built]) -> Result<()> {
+    pub async fn list_built(&self, pieces: &[FilePiece], built: &mut [Built]) -> Result<()> {
         let mut known: HashMap<_, _> =
             pieces.iter().map(|it| (&*it.file.location, (&it.file, it.page_map))).collect();
         for (location, _, page_map) in built.iter().flat_map(|built| &built.pieces) {
@@ -66,12 +53,10 @@ impl Tasks {
         segments: Vec<SegmentEntry>,
         restated: &ByLocation<'_>,
     ) -> Result<Vec<(SegmentEntry, RowsByFile)>> {
-        let ahead = Layout::ahead(segments.iter().map(Layout::cost));
+        let ahead = SegmentLayout::ahead(segments.iter().map(SegmentLayout::cost));
         let restate = |mut entry: SegmentEntry| async move {
-            let (layout, mut listed) = tokio::try_join!(
-                self.planner.layout_of(&entry),
-                self.planner.site.files_of(&entry)
-            )?;
+            let (layout, mut listed) =
+                tokio::try_join!(self.segments.layout_of(&entry), self.site.files_of(&entry))?;
             for FileEntry { file, .. } in &mut listed {
                 if let Some(now) = restated.get(&*file.location) {
                     *file = now.without_deletes();

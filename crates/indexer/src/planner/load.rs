@@ -8,38 +8,63 @@ use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use lakepin_blocks::{ObjectId, ObjectKind, ObjectRef};
 use lakepin_version::{FileList, Root, SegmentEntry};
+use parking_lot::Mutex;
 
+use super::PARALLEL_READS;
 use super::base::Base;
-use super::keys::Keys;
+use super::keys::KeyIndex;
 use super::restore;
+use super::tasks::Dispatcher;
 use super::version::PlannedVersion;
-use super::{PARALLEL_READS, Planner};
 use crate::Result;
 use crate::ledger_run::{FileRecord, Filed};
 use crate::plan::contents::{Contents, Dimensions};
-use crate::plan::ledger::{Chunk, Ledger};
+use crate::plan::ledger::{Ledger, LedgerChunk};
 use crate::site::Site;
 
-impl Planner {
-    /// The header of an object, unless it is damaged.
-    pub(super) async fn read<T: ObjectKind>(&self, object: ObjectRef) -> Result<Option<T>> {
-        match self.site.store.header(object).await {
-            Err(error) if error.is_loss() => {
-                self.site.note_damage([object.id]);
-                Ok(None)
-            }
-            read => Ok(Some(read?)),
+/// The header of an object, unless it is damaged.
+pub async fn sound_header<T: ObjectKind>(site: &Site, object: ObjectRef) -> Result<Option<T>> {
+    match site.store.header(object).await {
+        Err(error) if error.is_loss() => {
+            site.note_damage([object.id]);
+            Ok(None)
         }
+        read => Ok(Some(read?)),
+    }
+}
+
+/// Reads versions.
+pub struct VersionLoader {
+    /// A version that has lost its ledger takes tasks to read.
+    pub dispatcher: Dispatcher,
+    /// The version that was last read or written. The next is read as its difference from this one.
+    nearby: Mutex<Arc<Contents>>,
+}
+
+impl VersionLoader {
+    /// One that has read nothing.
+    pub fn new(dispatcher: Dispatcher) -> Arc<Self> {
+        Arc::new(Self { dispatcher, nearby: Mutex::default() })
+    }
+
+    /// The index whose versions it reads.
+    pub fn site(&self) -> &Arc<Site> {
+        &self.dispatcher.site
+    }
+
+    /// Takes note of the newest version.
+    pub fn go_on_from(&self, contents: Arc<Contents>) {
+        *self.nearby.lock() = contents;
     }
 
     /// A published version, unless its root is damaged. It reads what the nearby version lacks.
-    pub(super) async fn load(self: &Arc<Self>, root: ObjectRef) -> Result<Option<Base>> {
-        let Some(root) = self.read::<Root>(root).await? else { return Ok(None) };
+    pub async fn load(&self, root: ObjectRef) -> Result<Option<Base>> {
+        let Some(root) = sound_header::<Root>(self.site(), root).await? else { return Ok(None) };
         let nearby = self.nearby.lock().clone();
         let chunks = root.ledger.iter().map(|object| self.chunk(*object, nearby.ledger()));
         let chunks: Option<Vec<_>> =
             try_join_all(chunks.collect_vec()).await?.into_iter().collect();
-        let damaged = self.site.damaged.borrow().clone();
+        let damaged = self.site().damaged.borrow().clone();
         let is_sound = |object: ObjectRef| !damaged.contains(&object.id);
         let has_runs = root.ledger_runs.iter().all(|run| run.shards.iter().copied().all(is_sound));
         let (segments, lost): (Vec<_>, Vec<_>) =
@@ -48,16 +73,17 @@ impl Planner {
         let mut batches = Vec::new();
         let mut contents = match chunks.filter(|_| has_runs).map(Ledger::of) {
             Some(ledger) if root.shared_lists.is_empty() => {
-                let (site, root) = (self.site.clone(), root.clone());
+                let (site, root) = (self.site().clone(), root.clone());
                 let switch = move || nearby.switched_to(&site, &root, ledger);
                 let mut contents = tokio::task::spawn_blocking(switch).await?;
-                *self.nearby.lock() = Arc::new(contents.clone());
+                self.go_on_from(Arc::new(contents.clone()));
                 contents.segments = segments;
-                distrust_files_of(&self.site, &mut contents, &lost).await?;
+                distrust_files_of(self.site(), &mut contents, &lost).await?;
                 contents
             }
             ledger => {
-                let (contents, batch) = restore::from_lists(self, &root, segments, ledger).await?;
+                let (contents, batch) =
+                    restore::from_lists(&self.dispatcher, &root, segments, ledger).await?;
                 batches.push(batch);
                 contents
             }
@@ -81,20 +107,22 @@ impl Planner {
         if key_runs.len() < root.key_runs.len() {
             notes.retain_unkeyed(|_| false);
         }
-        let keys = Arc::new(Keys::of(key_runs, notes));
+        let keys = Arc::new(KeyIndex::of(key_runs, notes));
         let version = PlannedVersion { root, contents: Arc::new(contents), keys };
         Ok(Some(Base { version, batches }))
     }
 
     /// A chunk of a ledger, unless it is damaged.
-    async fn chunk(&self, object: ObjectRef, at_hand: &Ledger) -> Result<Option<Arc<Chunk>>> {
-        if self.site.damaged.borrow().contains(&object.id) {
+    async fn chunk(&self, object: ObjectRef, at_hand: &Ledger) -> Result<Option<Arc<LedgerChunk>>> {
+        if self.site().damaged.borrow().contains(&object.id) {
             return Ok(None);
         }
         if let Some(found) = at_hand.chunks().iter().find(|chunk| chunk.object == object) {
             return Ok(Some(found.clone()));
         }
-        Ok(self.read(object).await?.map(|changes| Arc::new(Chunk::new(object, changes))))
+        Ok(sound_header(self.site(), object)
+            .await?
+            .map(|changes| Arc::new(LedgerChunk::new(object, changes))))
     }
 
     /// The files of a segment whose page maps lie in `damaged` packs.
@@ -104,12 +132,12 @@ impl Planner {
         damaged: &HashSet<ObjectId>,
     ) -> Result<Vec<Arc<str>>> {
         if let Some(list) = entry.files.map(|it| it.object) {
-            let header: FileList = self.site.read(list, |reads| reads.header(list)).await?;
+            let header: FileList = self.site().read(list, |reads| reads.header(list)).await?;
             if !header.packs.iter().any(|pack| damaged.contains(&pack.id)) {
                 return Ok(Vec::new());
             }
         }
-        let files = self.site.files_of(entry).await?.into_iter();
+        let files = self.site().files_of(entry).await?.into_iter();
         Ok(files
             .filter(|it| damaged.contains(&it.page_map.pack.id))
             .map(|it| it.file.location)

@@ -11,7 +11,7 @@ use super::PARALLEL_READS;
 use super::keys::Positions;
 use super::tasks::{KILL_TASK_ROWS, Tasks};
 use crate::Result;
-use crate::jobs::{Job, Kill, Killed, Layout};
+use crate::jobs::{Job, Kill, Killed, SegmentLayout};
 use crate::ledger_run::FileRecord;
 use crate::plan::contents::Holder;
 use crate::plan::sizes::groups;
@@ -70,7 +70,7 @@ impl Tasks {
                 segments: holders.iter().map(|(entry, _)| entry.clone()).collect(),
             })
         };
-        let jobs = groups(holders, |(entry, _)| Layout::cost(entry), KILL_TASK_ROWS)
+        let jobs = groups(holders, |(entry, _)| SegmentLayout::cost(entry), KILL_TASK_ROWS)
             .map(job)
             .collect_vec();
         self.run_all(jobs).await
@@ -84,8 +84,8 @@ impl Tasks {
         dying: &Positions,
         gone: &BTreeSet<Arc<str>>,
     ) -> Result<Option<Killed>> {
-        let (mut entry, site) = (holder.0.clone(), &self.planner.site);
-        let finder = self.planner.row_finder(entry.row_map).await?;
+        let (mut entry, site) = (holder.0.clone(), &self.site);
+        let finder = self.segments.row_finder(entry.row_map).await?;
         if finder.files().iter().all(|file| gone.contains(file)) {
             entry.live = 0;
             return Ok(Some(Killed { segments: vec![entry], deaths: Vec::new() }));
@@ -127,5 +127,5 @@ fn may_be_cheap((entry, files): &Holder<'_>, dying: &Positions, gone: &BTreeSet<
     let lost = files.iter().filter(|it| gone.contains(&it.file.location)).map(|it| it.live);
     let dying: Option<u64> = files.iter().map(|it| Some(dying.get(&it.file.location)?.len())).sum();
     lost.sum::<u64>() >= entry.live.into()
-        || dying.is_some_and(|rows| rows * SPANS_PER_LOOKUP < Layout::cost(entry))
+        || dying.is_some_and(|rows| rows * SPANS_PER_LOOKUP < SegmentLayout::cost(entry))
 }

@@ -14,8 +14,8 @@ use super::chores::{Chores, Ended};
 use super::tasks::Tasks;
 use crate::jobs::{Job, Merge, Rebase};
 use crate::plan::contents::Contents;
-use crate::plan::sizes::{self, Size};
-use crate::work::Batch;
+use crate::plan::sizes::{self, SegmentSize};
+use crate::work::TaskBatch;
 use crate::{Error, Result};
 
 /// The most merges that are under way at once.
@@ -28,13 +28,13 @@ const COPY_BYTES_PER_SECOND: f64 = 100e6;
 /// The merges under way.
 #[derive(Default)]
 pub struct Merger {
-    chores: Chores<Plan, SegmentEntry>,
+    chores: Chores<MergePlan, SegmentEntry>,
     /// The merges that are finished, and wait for query nodes to copy them.
     pub announced: Vec<Coming>,
 }
 
 /// What a merge was started with.
-pub struct Plan {
+pub struct MergePlan {
     /// The inputs as they were when their rows were last looked at.
     inputs: Vec<SegmentEntry>,
     /// The [`Contents::gone_rows`] of the version that they were then part of.
@@ -51,8 +51,8 @@ impl Merger {
         let is_free = |entry: &&SegmentEntry| !self.chores.busy().contains(&entry.segment.id);
         let free = contents.segments.iter().filter(is_free).collect_vec();
         let widths = sizing.dimensions.estimate(&sizing.shape.columns);
-        let memory_bytes = sizing.planner.site.machine.task_memory_bytes();
-        let size = |entry: &&SegmentEntry| Size::of(entry, most_rows, widths, memory_bytes);
+        let memory_bytes = sizing.site.machine.task_memory_bytes();
+        let size = |entry: &&SegmentEntry| SegmentSize::of(entry, most_rows, widths, memory_bytes);
         // A segment's vectors have one length.
         let lengths = |index: &usize| {
             let columns = contents.strays.get(&free[*index].segment.id).into_iter().flatten();
@@ -69,12 +69,12 @@ impl Merger {
             let (seen, tasks) = (contents.gone_rows, new_tasks());
             let (job, own_tasks) = (Job::Merge(Merge { inputs: inputs.clone() }), tasks.clone());
             let work = async move { own_tasks.run(job).await };
-            self.spawn(Plan { inputs, seen, was_rebased: false, tasks }, work);
+            self.spawn(MergePlan { inputs, seen, was_rebased: false, tasks }, work);
         }
     }
 
     /// The next merge to end, or `None` if none is under way.
-    pub async fn next(&mut self) -> Option<Result<Ended<Plan, SegmentEntry>>> {
+    pub async fn next(&mut self) -> Option<Result<Ended<MergePlan, SegmentEntry>>> {
         self.chores.next().await
     }
 
@@ -87,10 +87,10 @@ impl Merger {
     /// they do so again, it is rebased while the versions wait, or a busy table would never merge.
     pub async fn adopt(
         &mut self,
-        Ended { plan, made, .. }: Ended<Plan, SegmentEntry>,
+        Ended { plan, made, .. }: Ended<MergePlan, SegmentEntry>,
         contents: &Arc<Contents>,
         fresh_tasks: impl Fn() -> Tasks,
-    ) -> Result<Option<(Contents, Vec<Arc<Batch>>)>> {
+    ) -> Result<Option<(Contents, Vec<Arc<TaskBatch>>)>> {
         let ids: HashSet<ObjectId> = plan.inputs.iter().map(|entry| entry.segment.id).collect();
         let is_input = |entry: &SegmentEntry| ids.contains(&entry.segment.id);
         let inputs =
@@ -117,7 +117,7 @@ impl Merger {
             if !plan.was_rebased {
                 self.announced.extend(announcement);
                 let (seen, tasks) = (contents.gone_rows, plan.tasks.clone());
-                let again = Plan { inputs, seen, was_rebased: true, ..plan };
+                let again = MergePlan { inputs, seen, was_rebased: true, ..plan };
                 self.spawn(again, async move { tasks.run(job).await });
                 return Ok(None);
             }
@@ -128,7 +128,7 @@ impl Merger {
         let mut next = Contents::clone(contents);
         next.merge(&coming);
         if inputs.iter().any(|entry| contents.strays.contains_key(&entry.segment.id)) {
-            let vectors = plan.tasks.vectors_of(&merged).await?;
+            let vectors = plan.tasks.segments.vectors_of(&merged).await?;
             plan.tasks.settle_dimensions(&mut next, [(merged.segment.id, vectors)].into()).await?;
         }
         if next.live_rows() != contents.live_rows() {
@@ -141,7 +141,7 @@ impl Merger {
 
     fn spawn(
         &mut self,
-        plan: Plan,
+        plan: MergePlan,
         work: impl Future<Output = Result<SegmentEntry>> + Send + 'static,
     ) {
         let inputs = plan.inputs.iter().map(|entry| entry.segment.id).collect();
@@ -152,5 +152,5 @@ impl Merger {
 /// How long before its use something is announced of which a query node must copy so many `bytes`.
 pub fn notice(tasks: &Tasks, bytes: u64) -> Option<Duration> {
     let copying = Duration::from_secs_f64(bytes as f64 / COPY_BYTES_PER_SECOND);
-    (bytes > LARGEST_UNANNOUNCED_BYTES).then(|| tasks.planner.site.timing.commit_gap + copying)
+    (bytes > LARGEST_UNANNOUNCED_BYTES).then(|| tasks.site.timing.commit_gap + copying)
 }

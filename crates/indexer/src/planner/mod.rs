@@ -3,15 +3,21 @@
 //! It keeps no state that it could not read again, so its answer to every surprise (a rollback, a
 //! new schema, another planner, a damaged file, an error) is the same: choose a base and start
 //! over.
+//!
+//! Its stages run side by side, and each holds only what it uses: `serve` follows the head, `alter` builds
+//! a new definition, `backfill` builds older versions, `damage` finds those that need repair, `cleaner`
+//! deletes what none needs, and `upkeep` keeps the records.
 
 mod alter;
 mod backfill;
 mod base;
 mod burial;
 mod chores;
+mod cleaner;
 mod comparison;
 mod course;
 mod coverer;
+mod damage;
 mod derive;
 mod dimensions;
 mod first;
@@ -26,10 +32,13 @@ mod publish;
 mod registrar;
 mod restore;
 mod reuse;
+mod segment_reader;
 mod serve;
 mod staged;
 mod supplementer;
 mod tasks;
+#[cfg(test)]
+mod testing;
 mod tidier;
 mod training;
 mod transition;
@@ -38,41 +47,33 @@ mod version;
 mod way;
 mod widener;
 
-use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use lakepin_blocks::{ObjectId, ObjectRef};
-use lakepin_segment::{RowFinder, RowMap};
-use lakepin_version::{Progress, Publisher, Root, Vectors};
-use parking_lot::Mutex;
+use lakepin_version::{Progress, Publisher};
 use tokio::sync::mpsc;
 
-use self::tasks::Tasks;
+use self::alter::Alterer;
+use self::backfill::Backfiller;
+use self::cleaner::{Cleaner, Deletions};
+use self::damage::{Investigator, SpoiledRoots};
+use self::load::VersionLoader;
+use self::serve::HeadFollower;
+use self::tasks::Dispatcher;
 use crate::Result;
-use crate::machine::Urgency;
-use crate::plan::contents::Contents;
-use crate::plan::shape::Shape;
+use crate::demand::Urgency;
 use crate::site::Site;
 use crate::work::Exchange;
 
 const PARALLEL_READS: usize = 64;
-/// The row finders that are kept name about this many files at most.
-const KEPT_FILE_NAMES: usize = 1 << 19;
+/// The pause between looks at whether a chore is due.
+const CHORE_PAUSE: Duration = Duration::from_secs(1);
 
 /// One turn of one indexer as a table's planner.
 pub struct Planner {
     site: Arc<Site>,
     exchange: Arc<Exchange>,
-    publisher: Publisher,
-    /// For the row maps that were used lately, the files that each names and the way to its rows.
-    row_finders: Mutex<HashMap<ObjectId, Arc<RowFinder>>>,
-    /// The vectors, by column, of the few segments whose headers had to be read.
-    vectors: Mutex<HashMap<ObjectId, BTreeMap<i32, Vectors>>>,
-    /// The version that was last read or written. The next is read as its difference from this one.
-    nearby: Mutex<Arc<Contents>>,
-    /// The roots of older versions that name a damaged object or lack a column.
-    spoiled_roots: Mutex<HashSet<ObjectId>>,
+    deletions: Deletions,
 }
 
 impl Planner {
@@ -80,27 +81,30 @@ impl Planner {
     pub fn new(site: Arc<Site>) -> Arc<Self> {
         Arc::new(Self {
             exchange: Exchange::new(site.clone()),
-            publisher: Publisher::new(site.follower.clone(), site.timing),
             site,
-            row_finders: Mutex::default(),
-            vectors: Mutex::default(),
-            nearby: Mutex::default(),
-            spoiled_roots: Mutex::default(),
+            deletions: Deletions::default(),
         })
     }
 
     /// Plans until failures suggest that another indexer should try.
     pub async fn run(self: Arc<Self>) {
+        let Self { site, exchange, deletions } = &*self;
+        let publisher = &Publisher::new(site.follower.clone(), site.timing);
+        let loader = &VersionLoader::new(Dispatcher::new(site.clone(), exchange.clone()));
+        let spoiled = &SpoiledRoots::default();
         let (altered, handovers) = mpsc::channel(1);
         let (backfilled, older) = mpsc::channel(1);
+        let cleaner = Cleaner { site, exchange, deletions };
         // As one value, their copies would overflow a thread's stack.
         tokio::select! {
-            () = Box::pin(self.serve(handovers, older)) => {}
-            () = self.give_up_without_scratch() => {}
-            never = self.report_stalls() => match never {},
-            never = Box::pin(self.alter(altered)) => match never {},
-            never = Box::pin(self.backfill(backfilled)) => match never {},
-            never = Box::pin(self.upkeep()) => match never {},
+            () = Box::pin(HeadFollower { loader, publisher, older }.run(handovers)) => {}
+            () = serve::give_up_without_scratch(site, exchange, publisher) => {}
+            never = Box::pin(Alterer { loader, publisher, handovers: altered }.run()) => match never {},
+            never = Box::pin(Backfiller::new(loader, spoiled, backfilled).run()) => match never {},
+            never = Box::pin(Investigator::new(site, publisher, spoiled).run()) => match never {},
+            never = Box::pin(cleaner.run(publisher.clone())) => match never {},
+            never = Box::pin(upkeep::run(site, publisher)) => match never {},
+            never = exchange.keep_tidy() => match never {},
         }
     }
 
@@ -108,49 +112,21 @@ impl Planner {
     pub fn progress(&self) -> Progress {
         let (rows_done, rows) = self.exchange.rows(|it| it == Urgency::Fresh);
         let (background_rows_done, background_rows) = self.exchange.rows(|it| it != Urgency::Fresh);
-        Progress { rows_done, rows, background_rows_done, background_rows }
-    }
-
-    /// Starts the work for the version with this `root`, in a table that is about like `contents`.
-    fn tasks(
-        self: &Arc<Self>,
-        shape: &Arc<Shape>,
-        urgency: Urgency,
-        root: &Root,
-        contents: &Contents,
-    ) -> Tasks {
-        let order = root.snapshot.map_or(0, |snapshot| snapshot.sequence_number.unsigned_abs());
-        Tasks {
-            planner: self.clone(),
-            batch: self.exchange.batch(urgency, order),
-            shape: shape.clone(),
-            dimensions: contents.dimensions.clone(),
-            table_rows: contents.live_rows(),
-            prefers_large: urgency == Urgency::Background,
-            finished: Arc::default(),
+        let [objects_deleted, objects_to_delete] = *self.deletions.lock();
+        Progress {
+            rows_done,
+            rows,
+            background_rows_done,
+            background_rows,
+            objects_deleted,
+            objects_to_delete,
         }
     }
+}
 
-    async fn row_finder(&self, row_map: ObjectRef) -> Result<Arc<RowFinder>> {
-        if let Some(finder) = self.row_finders.lock().get(&row_map.id) {
-            return Ok(finder.clone());
-        }
-        let opened = self.site.read(row_map, |reads| RowMap::open(reads, row_map)).await?;
-        let finder = Arc::new(RowFinder::from(opened));
-        let (mut finders, mut names) = (self.row_finders.lock(), 0);
-        finders.retain(|_, kept| {
-            names += kept.files().len();
-            names <= KEPT_FILE_NAMES
-        });
-        finders.insert(row_map.id, finder.clone());
-        Ok(finder)
-    }
-
-    /// Notes the newest version, and forgets the row maps that it no longer has.
-    fn note_sealed(&self, contents: &Arc<Contents>) {
-        *self.nearby.lock() = contents.clone();
-        let kept: HashSet<ObjectId> = contents.segments.iter().map(|s| s.row_map.id).collect();
-        self.row_finders.lock().retain(|row_map, _| kept.contains(row_map));
+fn complain(chore: &str, result: Result<()>) {
+    if let Err(error) = result {
+        tracing::warn!(%error, "cannot {chore}");
     }
 }
 

@@ -18,27 +18,28 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
 use tokio::time::{Instant, sleep_until, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::Planner;
 use super::base::{Base, manifests};
 use super::course::{Course, End, Leg, Stop};
 use super::coverer::Coverer;
 use super::herald::Herald;
-use super::keys::{KeyMerger, KeyReader, Keys};
+use super::keys::{KeyIndex, KeyMerger, KeyReader};
+use super::load::VersionLoader;
 use super::merger::Merger;
 use super::registrar::Registrar;
-use super::staged::Pick;
+use super::staged::{Lender, versions_of};
 use super::tasks::Tasks;
 use super::tidier::Tidier;
 use super::transition::Prepared;
 use super::version::{PlannedVersion, Sealed};
 use super::way::{Leap, Way};
 use crate::Result;
-use crate::machine::{Machine, Urgency};
+use crate::demand::Urgency;
+use crate::machine::Machine;
 use crate::plan::contents::Contents;
 use crate::plan::roster::Roster;
-use crate::plan::shape::Shape;
+use crate::plan::shape::AppliedDefinition;
 use crate::plan::sizes::FRESH_TASK_ROWS;
-use crate::work::Batch;
+use crate::work::TaskBatch;
 
 /// The room for transitions that are not applied yet. While there is none, snapshots pile up, and
 /// the next transition covers them all.
@@ -54,12 +55,12 @@ const ROUND_PAUSE: Duration = Duration::from_secs(3);
 
 /// What a pipeline builds, and for whom.
 pub struct Pipeline {
-    /// The planner that it belongs to.
-    pub planner: Arc<Planner>,
+    /// Reads the versions that it borrows from.
+    pub loader: Arc<VersionLoader>,
     /// The definition.
     pub definition: Definition,
     /// How rows are read and indexed. The pipeline ends when the table no longer agrees.
-    pub shape: Arc<Shape>,
+    pub shape: Arc<AppliedDefinition>,
     /// Whether to begin with a transition for each snapshot since the base, as the last planner
     /// did. Its tasks are then asked for again, and many have outcomes. Otherwise one transition
     /// goes to the head, past any snapshot that cannot be indexed.
@@ -104,13 +105,13 @@ impl Pipeline {
 
     async fn admit(
         &self,
-        keys: Arc<Keys>,
+        keys: Arc<KeyIndex>,
         mut course: Course,
         latest: &watch::Sender<Arc<Contents>>,
         queue: UnboundedSender<Queued>,
     ) -> Result<End> {
         let room = Arc::new(Semaphore::new(QUEUE_SLOTS as usize));
-        let mut tables = self.planner.site.table.subscribe();
+        let mut tables = self.loader.site().table.subscribe();
         let (mut inventory, mut applied) = (latest.borrow().inventory.clone(), latest.subscribe());
         loop {
             _ = timeout(LONGEST_WAIT_FOR_ROOM, room.acquire_many(SLOW_TRANSITION_SLOTS)).await;
@@ -125,17 +126,19 @@ impl Pipeline {
                 ControlFlow::Break(end) => return Ok(end),
             };
             let passed_ids = passed.iter().map(|snapshot| snapshot.snapshot_id()).collect_vec();
-            let (picks, machine) = (passed.iter().filter_map(Pick::of), &self.planner.site.machine);
+            let machine = &self.loader.site().machine;
             for (Stop { snapshot, was_head }, manifests) in
                 list_all(&table, stops, &inventory, machine).await?
             {
                 let mut way = Way::between(&inventory, &table, &manifests, machine).await?;
                 if way.rows_to_read() > FRESH_TASK_ROWS {
                     // A new pipeline starts from the version that was built on a branch.
-                    if is_following && !self.planner.versions_of(&passed_ids).await?.is_empty() {
+                    if is_following
+                        && !versions_of(self.loader.site(), &passed_ids).await?.is_empty()
+                    {
                         return Ok(End::AfterQueue);
                     }
-                    way.borrow_from(picks.clone().collect());
+                    way.borrow_from(Lender::new(self.loader.clone(), &passed));
                 }
                 let needed = if way.touches_old_rows() { SLOW_TRANSITION_SLOTS } else { 1 };
                 let has_room =
@@ -148,12 +151,13 @@ impl Pipeline {
                 let snapshot_id = snapshot.map(|snapshot| snapshot.snapshot_id());
                 let root = Root::new(&table, &self.definition, snapshot_id)?;
                 let recent = latest.borrow().clone();
-                let tasks = self.planner.tasks(&self.shape, Urgency::Fresh, &root, &recent);
+                let tasks =
+                    self.loader.dispatcher.tasks(&self.shape, Urgency::Fresh, &root, &recent);
                 let tasks = Tasks { finished: self.herald.next_list(), ..tasks };
                 let (sender, target) = oneshot::channel();
                 let (tasks, ready) = begin(way, &keys, recent, tasks, sender).await?;
                 queue.unbounded_send(Queued { root, tasks, ready, was_head, _room }).ok();
-                let mut heads = self.planner.site.table.subscribe();
+                let mut heads = self.loader.site().table.subscribe();
                 inventory = tokio::select! {
                     biased;
                     Ok(target) = target => target,
@@ -174,7 +178,7 @@ impl Pipeline {
     async fn apply(
         &self,
         mut version: PlannedVersion,
-        mut batches: Vec<Arc<Batch>>,
+        mut batches: Vec<Arc<TaskBatch>>,
         latest: &watch::Sender<Arc<Contents>>,
         queued: UnboundedReceiver<Queued>,
     ) -> Result<()> {
@@ -186,7 +190,7 @@ impl Pipeline {
         let (mut tidier, mut key_reader) = (Tidier::default(), KeyReader::default());
         let (mut next_round, mut was_head) = (None, false);
         let tasks = |version: &PlannedVersion, urgency| {
-            self.planner.tasks(&self.shape, urgency, &version.root, &version.contents)
+            self.loader.dispatcher.tasks(&self.shape, urgency, &version.root, &version.contents)
         };
         loop {
             tokio::select! {
@@ -255,7 +259,8 @@ impl Pipeline {
                 let sealed = version.seal(std::mem::take(&mut batches));
                 self.output.send(Sealed { was_head, ..sealed }).ok();
                 latest.send_replace(version.contents.clone());
-                self.planner.note_sealed(&version.contents);
+                self.loader.go_on_from(version.contents.clone());
+                self.loader.dispatcher.segments.keep_only(&version.contents.segments);
             }
             if next_round.is_none() {
                 roster = Arc::new(version.roster(&roster));
@@ -279,7 +284,7 @@ impl Pipeline {
 /// a `recent` one. Its inventory goes to `target` as soon as that is known.
 async fn begin(
     way: Way,
-    keys: &Arc<Keys>,
+    keys: &Arc<KeyIndex>,
     recent: Arc<Contents>,
     tasks: Tasks,
     target: oneshot::Sender<Inventory>,
@@ -297,7 +302,7 @@ async fn begin(
     let prepare = async move {
         Ok(Ready::Prepared(Box::new(transition.prepare(&keys, &recent, &own_tasks).await?)))
     };
-    let preparing = tasks.planner.site.machine.plan(prepare);
+    let preparing = tasks.site.machine.plan(prepare);
     Ok((tasks, preparing))
 }
 

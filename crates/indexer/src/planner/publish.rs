@@ -2,13 +2,14 @@
 
 use futures::future::{BoxFuture, join_all};
 use lakepin_blocks::ObjectRef;
-use lakepin_version::{Error as VersionError, Index, IndexState, Publication, Root};
+use lakepin_version::{Error as VersionError, Index, IndexState, Publication, Publisher, Root};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep};
 
-use super::Planner;
 use super::herald::{ANNOUNCE_AFTER, Herald};
+use super::load::sound_header;
 use super::version::Sealed;
+use crate::site::Site;
 use crate::{Error, Result};
 
 /// Versions of earlier snapshots. They ride on the next publication, so that they take none of its
@@ -20,19 +21,25 @@ pub struct Older {
     pub _waiting: oneshot::Sender<()>,
 }
 
-impl Planner {
+/// Publishes what one pipeline makes.
+pub struct Releaser<'a> {
+    pub site: &'a Site,
+    pub publisher: &'a Publisher,
+    pub herald: &'a Herald,
+}
+
+impl Releaser<'_> {
     /// Publishes the versions as they come, all that are waiting at once.
-    pub(super) async fn publish(
+    pub async fn run(
         &self,
         index: &Index,
         mut fresh: mpsc::UnboundedReceiver<Sealed>,
         older: &mut mpsc::Receiver<Older>,
-        herald: &Herald,
     ) -> Result<()> {
         let state = &index.state;
         let mut replaces = state.current.map(|entry| entry.root);
         let mut served = match replaces {
-            Some(root) => self.read::<Root>(root).await?,
+            Some(root) => sound_header::<Root>(self.site, root).await?,
             None => None,
         };
         let mut waiting = Vec::new();
@@ -48,7 +55,7 @@ impl Planner {
                     },
                     Some(next) = older.recv() => rider = Some(next),
                     () = sleep(ANNOUNCE_AFTER), if served.is_some() => {
-                        self.announce(herald, &mut served, &mut replaces).await?;
+                        self.announce(&mut served, &mut replaces).await?;
                     }
                     () = self.superseded(replaces) => {
                         return Err(Error::Outdated("another planner has published".into()));
@@ -88,17 +95,16 @@ impl Planner {
         Box::pin(self.publisher.publish(publication))
     }
 
-    /// Publishes the `served` version again, if the `herald` has news for it.
+    /// Publishes the `served` version again, if the herald has news for it.
     async fn announce(
         &self,
-        herald: &Herald,
         served: &mut Option<Root>,
         replaces: &mut Option<ObjectRef>,
     ) -> Result<()> {
         // A publication would clear a recorded error.
         let may_stay =
             |it: &Root| self.publisher.may_serve(it) && self.site.state().error.is_none();
-        let root = served.as_ref().and_then(|it| herald.announcement(it)).filter(may_stay);
+        let root = served.as_ref().and_then(|it| self.herald.announcement(it)).filter(may_stay);
         let Some(root) = root else { return Ok(()) };
         let current = Some(&root);
         let publication = Publication { current, replaces: *replaces, older: &[], repaired: &[] };

@@ -15,12 +15,12 @@ use super::merger::notice;
 use super::tasks::Tasks;
 use super::training::train;
 use crate::Result;
+use crate::demand::Urgency;
 use crate::jobs::Job;
-use crate::machine::Urgency;
 use crate::plan::contents::Contents;
-use crate::plan::levels::{Sizing, Step, steps};
+use crate::plan::levels::{DirectoryStep, Sizing, steps};
 use crate::plan::roster::{Roster, rows_of};
-use crate::work::Batch;
+use crate::work::TaskBatch;
 
 const WHAT: &str = "build the directory of cells";
 
@@ -29,13 +29,13 @@ const WHAT: &str = "build the directory of cells";
 pub struct Registrar {
     /// Each makes the directory with its new level alone. Their inputs are segments, levels, and a
     /// name for each column that is in training.
-    chores: Chores<Plan, CellDirectory>,
+    chores: Chores<StepPlan, CellDirectory>,
     /// What is finished, and waits for query nodes to mount it.
     pub announced: Vec<CellDirectory>,
 }
 
 /// What a step was started with.
-pub struct Plan {
+pub struct StepPlan {
     is_training: bool,
     /// The rows that it enters, without those that a merge has only moved.
     new_rows: u64,
@@ -64,19 +64,22 @@ impl Registrar {
         for (step, column, directory) in planned {
             let training = ObjectId::derived(column.0.field);
             let (inputs, urgency, new_rows) = match &step {
-                Step::Train if self.chores.busy().contains(&training) => continue,
-                Step::Train => (vec![training], Urgency::Background, 0),
-                Step::Enter(new) => {
+                DirectoryStep::Train if self.chores.busy().contains(&training) => continue,
+                DirectoryStep::Train => (vec![training], Urgency::Background, 0),
+                DirectoryStep::Enter(new) => {
                     let served = new.iter().filter(|entry| contents.segments.contains(entry));
                     (new.iter().map(|it| it.segment.id).collect(), Urgency::Prompt, rows_of(served))
                 }
-                Step::Merge(levels) => {
+                DirectoryStep::Merge(levels) => {
                     let rows = levels.iter().map(|level| roster.rows(&level.segments)).sum();
                     (levels.iter().map(Level::id).collect(), Urgency::of_directory(rows), 0)
                 }
             };
-            let plan =
-                Plan { is_training: step == Step::Train, new_rows, tasks: new_tasks(urgency) };
+            let plan = StepPlan {
+                is_training: step == DirectoryStep::Train,
+                new_rows,
+                tasks: new_tasks(urgency),
+            };
             let work =
                 carry_out(step, column, directory.cloned(), roster.clone(), plan.tasks.clone());
             self.chores.start(WHAT, inputs, plan, work);
@@ -85,7 +88,7 @@ impl Registrar {
     }
 
     /// The next step to end, or `None` if none is under way.
-    pub async fn next(&mut self) -> Option<Result<Ended<Plan, CellDirectory>>> {
+    pub async fn next(&mut self) -> Option<Result<Ended<StepPlan, CellDirectory>>> {
         self.chores.next().await
     }
 
@@ -93,9 +96,9 @@ impl Registrar {
     /// it with. A large level is first only announced, since queries would wait too long for it.
     pub fn adopt(
         &mut self,
-        Ended { inputs, plan, made }: Ended<Plan, CellDirectory>,
+        Ended { inputs, plan, made }: Ended<StepPlan, CellDirectory>,
         contents: &mut Arc<Contents>,
-    ) -> Option<Arc<Batch>> {
+    ) -> Option<Arc<TaskBatch>> {
         let made = made?;
         let was_announced = self.announced.extract_if(.., |it| *it == made).count() > 0;
         let stripe_bytes = made.shards_of(0).map(ObjectRef::size).sum();
@@ -106,6 +109,8 @@ impl Registrar {
         }
         let cells = &mut Arc::make_mut(contents).cells;
         if plan.is_training {
+            let shards = made.levels.iter().map(|level| level.shards.len()).sum::<usize>();
+            tracing::info!(shards, stripe_bytes, "the directory of cells is ready");
             cells.retain(|old| old.column.field != made.column.field);
             cells.push(made);
         } else {
@@ -121,22 +126,25 @@ impl Registrar {
 
 /// The directory with only the level that `step` makes.
 async fn carry_out(
-    step: Step,
+    step: DirectoryStep,
     (column, dimensions): (VectorColumn, usize),
     directory: Option<CellDirectory>,
     roster: Arc<Roster>,
     tasks: Tasks,
 ) -> Result<CellDirectory> {
-    let sizing = Sizing { memory_bytes: tasks.planner.site.machine.task_memory_bytes() };
-    let directory = match directory.filter(|_| step != Step::Train) {
+    let sizing = Sizing { memory_bytes: tasks.site.machine.task_memory_bytes() };
+    let directory = match directory.filter(|_| step != DirectoryStep::Train) {
         Some(directory) => directory,
         None => train(&tasks, sizing, column, dimensions, roster.segments()).await?,
     };
     let builder = Builder { tasks, sizing, directory: &directory };
     let level = match step {
-        Step::Train => builder.enter(roster.segments()).await?,
-        Step::Enter(segments) => builder.enter(&segments).await?,
-        Step::Merge(levels) => builder.merge(&levels, |segment| roster.has(segment)).await?,
+        DirectoryStep::Train => builder.enter(roster.segments()).await?,
+        DirectoryStep::Enter(segments) => builder.enter(&segments).await?,
+        DirectoryStep::Merge(levels) => {
+            let bytes = levels.iter().map(Level::bytes).sum();
+            builder.merge(&levels, |segment| roster.has(segment), bytes).await?
+        }
     };
     Ok(CellDirectory { levels: vec![level], ..directory })
 }
@@ -150,23 +158,32 @@ struct Builder<'a> {
 impl Builder<'_> {
     async fn enter(&self, segments: &[SegmentEntry]) -> Result<Level> {
         let jobs = self.sizing.enter(self.directory, segments);
-        let shards: Vec<Vec<ObjectRef>> =
+        let entered: Vec<(Vec<ObjectRef>, u64)> =
             self.tasks.run_all(jobs.iter().cloned().map(Job::Enter)).await?;
-        let levels = jobs.iter().zip(shards).map(|(job, shards)| {
+        let bytes = entered.iter().map(|(_, bytes)| bytes).sum();
+        let levels = jobs.iter().zip(entered).map(|(job, (shards, _))| {
             Level::new(job.segments.iter().map(|entry| entry.segment.id).collect(), shards.into())
         });
         match <[Level; 1]>::try_from(levels.collect_vec()) {
             Ok([level]) => Ok(level),
-            Err(levels) => self.merge(&levels, |_| true).await,
+            Err(levels) => self.merge(&levels, |_| true, bytes).await,
         }
     }
 
-    async fn merge(&self, levels: &[Level], is_kept: impl Fn(&ObjectId) -> bool) -> Result<Level> {
+    async fn merge(
+        &self,
+        levels: &[Level],
+        is_kept: impl Fn(&ObjectId) -> bool,
+        bytes: u64,
+    ) -> Result<Level> {
         let segments = levels.iter().flat_map(|level| level.segments.iter().copied());
         let (kept, mut gone): (Vec<_>, Vec<_>) = segments.partition(is_kept);
         gone.sort_unstable();
-        let jobs =
-            self.sizing.merge(self.directory, levels, &gone).into_iter().map(Job::MergeShards);
+        let jobs = self
+            .sizing
+            .merge(self.directory, levels, &gone, bytes)
+            .into_iter()
+            .map(Job::MergeShards);
         let shards: Vec<Vec<ObjectRef>> = self.tasks.run_all(jobs).await?;
         Ok(Level::new(kept.into(), shards.concat().into()))
     }

@@ -6,34 +6,31 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use lakepin_blocks::{ObjectId, ObjectRef};
-use lakepin_lake::Item;
-use lakepin_segment::{Columns, MAX_SEGMENT_ROWS};
+use lakepin_lake::InventoryItem;
 use lakepin_version::{LedgerRun, Root, SegmentEntry};
 
-use super::Planner;
-use super::tasks::{KILL_TASK_ROWS, Tasks};
+use super::tasks::{Dispatcher, KILL_TASK_ROWS, Tasks};
 use crate::Result;
-use crate::jobs::{Job, Layout, Overlap, SHARED_BYTES_A_FILE, Unshare};
+use crate::demand::Urgency;
+use crate::jobs::{Job, Overlap, SHARED_BYTES_A_FILE, SegmentLayout, Unshare};
 use crate::ledger_run::SHARD_RECORDS;
-use crate::machine::Urgency;
 use crate::plan::contents::Contents;
 use crate::plan::ledger::Ledger;
-use crate::plan::shape::Shape;
+use crate::plan::shape::AppliedDefinition;
 use crate::plan::sizes::groups;
-use crate::work::Batch;
+use crate::work::TaskBatch;
 
 /// The contents of a version that is of format 4 or has lost its `ledger`, and the work that they are
 /// made of.
 pub async fn from_lists(
-    planner: &Arc<Planner>,
+    dispatcher: &Dispatcher,
     root: &Root,
     mut segments: Vec<SegmentEntry>,
     ledger: Option<Ledger>,
-) -> Result<(Contents, Arc<Batch>)> {
-    let (schema, columns) = (root.schema.clone(), Columns::default());
-    let shape = Shape { schema, name_mapping: None, columns, max_segment_rows: MAX_SEGMENT_ROWS };
-    let (mut contents, site) = (Contents::default(), &planner.site);
-    let tasks = planner.tasks(&Arc::new(shape), Urgency::Fresh, root, &contents);
+) -> Result<(Contents, Arc<TaskBatch>)> {
+    let shape = AppliedDefinition::without_columns(root.schema.clone());
+    let (mut contents, site) = (Contents::default(), &dispatcher.site);
+    let tasks = dispatcher.tasks(&shape, Urgency::Fresh, root, &contents);
     let most_files = site.machine.files_at_once().min(SHARD_RECORDS);
 
     let files = |list: &ObjectRef| list.size().div_ceil(SHARED_BYTES_A_FILE);
@@ -42,7 +39,8 @@ pub async fn from_lists(
     site.note_damage(lost_lists.iter().copied());
     if !root.shared_lists.is_empty() {
         let job = |segments| Job::Unshare(Unshare { segments, lists: root.shared_lists.clone() });
-        let jobs = groups(&segments, Layout::cost, 2 * KILL_TASK_ROWS).map(job).collect_vec();
+        let jobs =
+            groups(&segments, SegmentLayout::cost, 2 * KILL_TASK_ROWS).map(job).collect_vec();
         segments = tasks.run_all::<Vec<_>>(jobs).await?.concat();
     }
 
@@ -56,7 +54,7 @@ pub async fn from_lists(
     let ledger = ledger.filter(|_| lost_lists.is_empty() && segments.len() == root.segments.len());
     let items = ledger.iter().flat_map(Ledger::items).collect();
     contents.fill(site, segments, runs, totals);
-    contents.restore(Item::with_outlined_equalities(items, &site.table()).await?).await?;
+    contents.restore(InventoryItem::with_outlined_equalities(items, &site.table()).await?).await?;
     Ok((contents, tasks.batch))
 }
 

@@ -21,8 +21,8 @@ use super::base::Base;
 use super::tasks::Tasks;
 use crate::jobs::{Job, SupplementRun, SupplementSegment, SupplementShards, Supplemented};
 use crate::plan::contents::Contents;
-use crate::plan::cover::{Limits, first_runs, segment_memory_bytes};
-use crate::plan::shape::Shape;
+use crate::plan::cover::{RunLimits, first_runs, segment_memory_bytes};
+use crate::plan::shape::AppliedDefinition;
 use crate::plan::sizes::supplement_bytes;
 use crate::{Error, Result};
 
@@ -69,14 +69,17 @@ type BySegment<'a> = HashMap<ObjectId, &'a Supplemented>;
 impl Supplementer {
     /// Starts with nothing made. The shape of `whole` has all columns.
     pub fn new(gain: Gain, whole: Tasks) -> Self {
-        let shape = Arc::new(Shape { columns: gain.columns.clone(), ..Shape::clone(&whole.shape) });
+        let shape = Arc::new(AppliedDefinition {
+            columns: gain.columns.clone(),
+            ..AppliedDefinition::clone(&whole.shape)
+        });
         let (segments, masked, runs, levels) = Default::default();
         let tasks = Tasks { shape, ..whole.clone() };
         Self { gain, whole, tasks, segments, masked, runs, levels, has_outgrown: false }
     }
 
     /// Whether it makes this `gain`, as `shape` reads it.
-    pub fn is_for(&self, gain: &Gain, shape: &Shape) -> bool {
+    pub fn is_for(&self, gain: &Gain, shape: &AppliedDefinition) -> bool {
         self.gain == *gain && self.whole.shape.reads_like(&shape.schema, &shape.name_mapping)
     }
 
@@ -117,7 +120,7 @@ impl Supplementer {
 
     /// Fails unless every row that a supplement has left unread is dead in `contents`.
     async fn check_coverage(&mut self, contents: &Contents) -> Result<()> {
-        let (site, directories) = (&self.tasks.planner.site, directories_of(contents));
+        let (site, directories) = (&self.tasks.site, directories_of(contents));
         let rows_of = |mask: Option<ObjectRef>| async move {
             let Some(mask) = mask else { return Ok(RowSet::empty()) };
             site.read(mask, |reads| Ok(Mask::open(reads, mask)?.dead().clone())).await
@@ -165,7 +168,7 @@ impl Supplementer {
     }
 
     fn forget_damaged(&mut self) {
-        let damaged = self.tasks.planner.site.damaged.borrow();
+        let damaged = self.tasks.site.damaged.borrow();
         let is_sound = |object: ObjectRef| !damaged.contains(&object.id);
         self.segments.retain(|_, Supplemented { object, unread, fingerprints, cell_sets, .. }| {
             let others = fingerprints.values().chain(cell_sets.values().map(|(sets, _)| sets));
@@ -270,7 +273,7 @@ impl Layers<'_> {
         if let Some(run) = within_memory(self.tasks, usual_bytes.sum(), job).await? {
             return Ok(vec![run]);
         }
-        let jobs = first_runs(segments, Limits::of(memory_of(self.whole), &self.whole.shape));
+        let jobs = first_runs(segments, RunLimits::of(memory_of(self.whole), &self.whole.shape));
         Ok(self.whole.run_all::<Vec<_>>(jobs.into_iter().map(Job::Cover)).await?.concat())
     }
 
@@ -299,7 +302,7 @@ fn directories_of(contents: &Contents) -> Vec<i32> {
 }
 
 fn memory_of(tasks: &Tasks) -> u64 {
-    tasks.planner.site.machine.task_memory_bytes()
+    tasks.site.machine.task_memory_bytes()
 }
 
 /// Runs a `job` that learns only from its input how much memory it needs. If the usual is too little,
@@ -332,4 +335,39 @@ async fn gather<T>(
         }
     }
     failure
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::plan::roster::tests::{object, segment};
+    use crate::planner::testing::empty_index;
+
+    /// Whatever lets a supplement be reused for a later version, as in W116, it must not lose rows.
+    #[tokio::test]
+    async fn a_supplement_is_refused_if_a_row_that_it_left_unread_is_alive() {
+        let folder = tempfile::tempdir().unwrap();
+        let (version, tasks) = empty_index(&folder).await;
+        let mask_of = async |rows: &[u32]| {
+            let mask = Mask::write(&RowSet::from_sorted(rows.iter().copied()));
+            Some(tasks.site.store.keep(mask).await.unwrap())
+        };
+        let gain = Gain { columns: tasks.shape.columns.clone(), new_fields: vec![1] };
+        let (entry, (fingerprints, text_bytes, cell_sets)) = (segment(10), Default::default());
+        let unread = mask_of(&[1, 2]).await;
+        let made = Supplemented { object: object(0), unread, fingerprints, text_bytes, cell_sets };
+        let mut supplementer = Supplementer::new(gain.clone(), tasks.clone());
+        supplementer.segments.insert(ObjectId::derived(gain.task_for(&entry, &[])), made);
+
+        let mut refusal = async |mask| {
+            let mut version = version.clone();
+            Arc::make_mut(&mut version.contents).segments =
+                vec![SegmentEntry { mask, ..entry.clone() }];
+            let outcome = supplementer.supplement(Base { version, batches: Vec::new() }).await;
+            outcome.err().map(|error| error.to_string())
+        };
+        assert_eq!(refusal(mask_of(&[1, 2, 3]).await).await, None);
+        assert!(refusal(mask_of(&[1, 3]).await).await.unwrap().contains("lacks 1 live rows"));
+        assert!(refusal(None).await.unwrap().contains("lacks 2 live rows"));
+    }
 }

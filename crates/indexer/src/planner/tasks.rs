@@ -6,23 +6,26 @@ use std::sync::Arc;
 use arrow::array::AsArray;
 use futures::future::try_join_all;
 use itertools::Itertools;
+use lakepin_blocks::{ObjectId, to_bytes};
 use lakepin_lake::LiveFile;
 use lakepin_pages::{Scan, ScanOptions};
-use lakepin_version::SegmentEntry;
+use lakepin_version::{Root, SegmentEntry};
 use parking_lot::Mutex;
 use roaring::RoaringTreemap;
 use serde::de::DeserializeOwned;
 
-use super::Planner;
 use super::keys::Positions;
+use super::segment_reader::SegmentReader;
 use super::transition::Transition;
 use crate::Result;
-use crate::jobs::{Build, Built, Job, Piece, Recognise, Remap, Remapped, Surveyed, Task};
+use crate::demand::Urgency;
+use crate::jobs::{Build, Built, FilePiece, Job, Recognise, Remap, Remapped, Surveyed, Task};
 use crate::plan::contents::{Contents, Dimensions};
 use crate::plan::matching::Unclaimed;
-use crate::plan::shape::Shape;
+use crate::plan::shape::AppliedDefinition;
 use crate::plan::sizes::{self, Slice, groups};
-use crate::work::Batch;
+use crate::site::Site;
+use crate::work::{Cohort, Exchange, TaskBatch};
 
 /// The most rows that one task surveys, unless one file has more.
 const SCAN_TASK_ROWS: u64 = 500_000;
@@ -44,22 +47,69 @@ const PROBED_ROWS: u64 = 1024;
 /// How many of the files of a large rewrite are sampled so.
 const SAMPLED_FILES: usize = 32;
 
+/// A planner goes on with a first indexing whose tasks are up to this many times its own. A usual one is half
+/// as large as it may be, and so still fits in all its memory.
+const MOST_INHERITED_FACTOR: u64 = 4;
+/// The log shows each step of at least so many tasks.
+const LEAST_LOGGED_TASKS: usize = 100;
+
 /// Segments that are stored. One that has only the start of some file may lack its list of files.
 pub type Finished = Mutex<Vec<SegmentEntry>>;
+
+/// What the [`Tasks`] of all a planner's versions have in common.
+#[derive(Clone)]
+pub struct Dispatcher {
+    pub site: Arc<Site>,
+    pub segments: Arc<SegmentReader>,
+    exchange: Arc<Exchange>,
+}
+
+impl Dispatcher {
+    /// One whose tasks go through `exchange`.
+    pub fn new(site: Arc<Site>, exchange: Arc<Exchange>) -> Self {
+        Self { segments: Arc::new(SegmentReader::new(site.clone())), site, exchange }
+    }
+
+    /// Starts the work for the version with this `root`, in a table that is about like `contents`.
+    pub fn tasks(
+        &self,
+        shape: &Arc<AppliedDefinition>,
+        urgency: Urgency,
+        root: &Root,
+        contents: &Contents,
+    ) -> Tasks {
+        let order = root.snapshot.map_or(0, |snapshot| snapshot.sequence_number.unsigned_abs());
+        Tasks {
+            site: self.site.clone(),
+            segments: self.segments.clone(),
+            batch: self.exchange.batch(urgency, order),
+            shape: shape.clone(),
+            dimensions: contents.dimensions.clone(),
+            table_rows: contents.live_rows(),
+            first_task_rows: None,
+            prefers_large: urgency == Urgency::Background,
+            finished: Arc::default(),
+        }
+    }
+}
 
 /// Gets the tasks of one version done.
 #[derive(Clone)]
 pub struct Tasks {
-    /// The planner that asks.
-    pub planner: Arc<Planner>,
+    /// The index.
+    pub site: Arc<Site>,
+    /// Reads what is too little for a task.
+    pub segments: Arc<SegmentReader>,
     /// Keeps the outcomes until the version is published.
-    pub batch: Arc<Batch>,
+    pub batch: Arc<TaskBatch>,
     /// How rows are read and indexed.
-    pub shape: Arc<Shape>,
+    pub shape: Arc<AppliedDefinition>,
     /// The lengths of the vectors, as far as they are known.
     pub dimensions: Dimensions,
     /// The rows of the table.
     pub table_rows: u64,
+    /// The most rows of a build, once that is settled for a first indexing.
+    pub first_task_rows: Option<u64>,
     /// Whether no served query waits, so that large segments matter more than a quick result.
     pub prefers_large: bool,
     /// Takes each new segment as soon as it is stored.
@@ -82,12 +132,19 @@ impl Tasks {
         if let Some(file) = example.filter(|_| rows > sizes::FRESH_TASK_ROWS) {
             self.dimensions = self.probe(file).await?;
         }
+        if self.wanted_segment_rows() > sizes::FRESH_TASK_ROWS {
+            let (name, own) = (ObjectId::derived(to_bytes(&self.shape)), self.largest_task_rows());
+            let choose = |earlier: Option<u64>| {
+                earlier.filter(|rows| *rows <= MOST_INHERITED_FACTOR * own).unwrap_or(own)
+            };
+            self.first_task_rows = Some(self.batch.choose(name, choose).await?);
+        }
         Ok(())
     }
 
     /// The lengths of the first vectors of a file. They decide how many rows fit in memory.
     async fn probe(&self, file: &LiveFile) -> Result<Dimensions> {
-        let source = self.planner.site.table().storage.source(&file.location, file.size)?;
+        let source = self.site.table().storage.source(&file.location, file.size)?;
         let options = ScanOptions {
             rows: Some(0..file.rows.min(PROBED_ROWS)),
             map_pages: false,
@@ -107,28 +164,36 @@ impl Tasks {
     /// The most rows of a build or a merge.
     pub fn largest_task_rows(&self) -> u64 {
         let widths = self.dimensions.estimate(&self.shape.columns);
-        let machine = &self.planner.site.machine;
-        let rows = sizes::segment_rows(self.table_rows.max(machine.least_table_rows));
-        sizes::within_memory(rows, widths, machine.task_memory_bytes())
+        let (rows, memory_bytes) =
+            (self.wanted_segment_rows(), self.site.machine.task_memory_bytes());
+        self.first_task_rows.unwrap_or_else(|| sizes::within_memory(rows, widths, memory_bytes))
+    }
+
+    fn wanted_segment_rows(&self) -> u64 {
+        sizes::segment_rows(self.table_rows.max(self.site.machine.least_table_rows))
     }
 
     /// Runs one job.
     pub async fn run<T: DeserializeOwned>(&self, job: Job) -> Result<T> {
+        self.run_among(job, &Cohort::of(1)).await
+    }
+
+    async fn run_among<T: DeserializeOwned>(&self, job: Job, cohort: &Cohort) -> Result<T> {
         let widths = self.dimensions.estimate(&self.shape.columns);
-        self.batch.run(Task { shape: self.shape.clone(), job, widths }).await
+        self.batch.run(Task { shape: self.shape.clone(), job, widths }, cohort).await
     }
 
     /// Indexes `pieces`.
-    pub async fn build(&self, pieces: Vec<Piece>) -> Result<Vec<Built>> {
+    pub async fn build(&self, pieces: Vec<FilePiece>) -> Result<Vec<Built>> {
         let mut task_rows = self.largest_task_rows();
         if !self.prefers_large {
             let rows = pieces.iter().map(|piece| piece.positions.len()).sum();
             task_rows = task_rows.min(sizes::fresh_task_rows(rows));
         }
-        let is_large = |piece: &Piece| {
+        let is_large = |piece: &FilePiece| {
             piece.map_pages && piece.positions.len() > MOST_UNMAPPED_CUTS * task_rows
         };
-        let build = async |lot: &[Piece]| match lot {
+        let build = async |lot: &[FilePiece]| match lot {
             [piece] if is_large(piece) => self.map_and_build(piece.clone(), task_rows).await,
             _ => self.build_in_tasks(lot, task_rows).await,
         };
@@ -139,7 +204,7 @@ impl Tasks {
         Ok(built)
     }
 
-    async fn build_in_tasks(&self, pieces: &[Piece], task_rows: u64) -> Result<Vec<Built>> {
+    async fn build_in_tasks(&self, pieces: &[FilePiece], task_rows: u64) -> Result<Vec<Built>> {
         let rows = || pieces.iter().map(|piece| piece.positions.len());
         let segment_rows = self.shape.max_segment_rows.min(task_rows as u32);
         let cut = |Slice { input, rows }| {
@@ -163,9 +228,10 @@ impl Tasks {
         if !self.prefers_large && groups.len() > 1 && rows().sum::<u64>() <= task_rows {
             groups = vec![groups.concat()];
         }
+        let cohort = &Cohort::of(groups.len());
         let build = async |job: Build| {
             let pieces = (!self.prefers_large).then(|| job.pieces.clone());
-            let mut built: Built = self.run(Job::Build(job)).await?;
+            let mut built: Built = self.run_among(Job::Build(job), cohort).await?;
             // Query nodes can then prepare for the rows too, if the segment is announced.
             if let Some(pieces) = pieces.filter(|_| built.pieces.iter().all(|it| it.2.is_some())) {
                 Box::pin(self.list_built(&pieces, std::slice::from_mut(&mut built))).await?;
@@ -177,8 +243,8 @@ impl Tasks {
     }
 
     /// Maps the pages of `piece` first, so that the tasks that share it can each start at their own rows.
-    async fn map_and_build(&self, mut piece: Piece, task_rows: u64) -> Result<Vec<Built>> {
-        let pieces = vec![Piece { positions: RoaringTreemap::new(), ..piece.clone() }];
+    async fn map_and_build(&self, mut piece: FilePiece, task_rows: u64) -> Result<Vec<Built>> {
+        let pieces = vec![FilePiece { positions: RoaringTreemap::new(), ..piece.clone() }];
         let built: Built =
             self.run(Job::Build(Build { pieces, segment_rows: 1, text_bytes: 0 })).await?;
         piece.page_map = built.pieces.iter().find_map(|(_, _, page_map)| *page_map);
@@ -187,7 +253,7 @@ impl Tasks {
     }
 
     /// Maps the pages of the files of `pieces`, and takes the fingerprints of their rows.
-    pub async fn survey(&self, pieces: &[Piece]) -> Result<Vec<Surveyed>> {
+    pub async fn survey(&self, pieces: &[FilePiece]) -> Result<Vec<Surveyed>> {
         let rows: u64 = pieces.iter().map(|piece| piece.file.rows).sum();
         let task_rows = (rows / SCAN_TASKS).clamp(LEAST_SCAN_TASK_ROWS, SCAN_TASK_ROWS);
         let jobs = groups(pieces, |piece| piece.file.rows, task_rows).map(Job::Survey);
@@ -207,7 +273,7 @@ impl Tasks {
     /// says yes if `base` is too old to tell.
     pub async fn recognises_any(
         &self,
-        pieces: &[Piece],
+        pieces: &[FilePiece],
         base: &Contents,
         gone: &BTreeSet<Arc<str>>,
     ) -> Result<bool> {
@@ -215,9 +281,9 @@ impl Tasks {
         if records.len() < gone.len() {
             return Ok(true);
         }
-        let start_of = |piece: &Piece| {
+        let start_of = |piece: &FilePiece| {
             let positions = piece.positions.iter().take(PROBED_ROWS as usize).collect();
-            Piece::of(piece.file.clone(), positions)
+            FilePiece::of(piece.file.clone(), positions)
         };
         let sampled = pieces.iter().step_by(pieces.len().div_ceil(SAMPLED_FILES)).map(start_of);
         let sample: Vec<_> = self.run(Job::Sample(sampled.collect())).await?;
@@ -251,7 +317,7 @@ impl Tasks {
 
     /// The most rows of new files that one task matches.
     pub fn match_rows(&self) -> u64 {
-        self.planner.site.machine.task_memory_bytes() / Unclaimed::BYTES_PER_ROW
+        self.site.machine.task_memory_bytes() / Unclaimed::BYTES_PER_ROW
     }
 
     /// Runs jobs at once, and gives their values in their order.
@@ -259,6 +325,11 @@ impl Tasks {
         &self,
         jobs: impl IntoIterator<Item = Job>,
     ) -> Result<Vec<T>> {
-        try_join_all(jobs.into_iter().map(|job| self.run(job))).await
+        let jobs = Vec::from_iter(jobs);
+        if jobs.len() >= LEAST_LOGGED_TASKS {
+            tracing::info!(job = jobs[0].kind(), count = jobs.len(), "starting many tasks");
+        }
+        let cohort = &Cohort::of(jobs.len());
+        try_join_all(jobs.into_iter().map(|job| self.run_among(job, cohort))).await
     }
 }

@@ -14,7 +14,7 @@ use crate::ledger_run::Totals;
 use crate::plan::contents::Contents;
 use crate::plan::pages::{merged_shards, to_merge};
 use crate::site::Site;
-use crate::work::Batch;
+use crate::work::TaskBatch;
 
 const MOST_CHORES: usize = 8;
 /// Each task of a merge reads from each of its inputs, of which there are at most this many.
@@ -82,9 +82,9 @@ impl Tidier {
     pub fn adopt(
         Ended { plan: tasks, made, .. }: Ended<Tasks, Tidied>,
         contents: &mut Arc<Contents>,
-    ) -> Option<Arc<Batch>> {
+    ) -> Option<Arc<TaskBatch>> {
         match made? {
-            Tidied::Ledger(merged) => merged.adopt(&tasks.planner.site, Arc::make_mut(contents)),
+            Tidied::Ledger(merged) => merged.adopt(&tasks.site, Arc::make_mut(contents)),
             Tidied::Packed(entries) => {
                 let ([before, after], segments) = (*entries, &mut Arc::make_mut(contents).segments);
                 segments.iter_mut().find(|entry| entry.files == before.files)?.files = after.files;
@@ -112,7 +112,7 @@ impl MergedRuns {
 impl Tasks {
     /// Stores the records that `contents` hold in memory as a run, if they are many.
     pub async fn page_out(&self, contents: &mut Contents) -> Result<()> {
-        if contents.files().recent() as u64 >= self.planner.site.machine.recent_files() {
+        if contents.files().recent() as u64 >= self.site.machine.recent_files() {
             self.page_out_all(contents).await?;
         }
         Ok(())
@@ -120,7 +120,7 @@ impl Tasks {
 
     /// The same, however few they are.
     pub async fn page_out_all(&self, contents: &mut Contents) -> Result<()> {
-        let (site, records) = (&self.planner.site, contents.files().recent());
+        let (site, records) = (&self.site, contents.files().recent());
         if records > 0 {
             let (mut files, mut shards) = (contents.files().clone(), Vec::new());
             for shard in files.take_recent() {
@@ -148,7 +148,7 @@ impl Tasks {
         mut runs: Vec<LedgerRun>,
         overlap: Overlap,
     ) -> Result<(Vec<LedgerRun>, Totals)> {
-        let fan_in = MOST_FAN_IN.min(self.planner.site.machine.files_at_once()) as usize;
+        let fan_in = MOST_FAN_IN.min(self.site.machine.files_at_once()) as usize;
         loop {
             let merges = runs.chunks(fan_in).map(|some| self.merge_shards(some, overlap));
             let (merged, mut totals): (Vec<_>, Vec<_>) =

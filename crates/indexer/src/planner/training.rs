@@ -5,7 +5,7 @@ use lakepin_segment::VectorColumn;
 use lakepin_version::{CellDirectory, SegmentEntry};
 
 use super::tasks::Tasks;
-use crate::jobs::{Grow, Job, Stage, Trained, Written};
+use crate::jobs::{Grow, Job, Trained, TreeStage, Written};
 use crate::plan::levels::Sizing;
 use crate::plan::roster::rows_of;
 use crate::{Error, Result};
@@ -18,7 +18,7 @@ pub async fn train(
     dimensions: usize,
     segments: &[SegmentEntry],
 ) -> Result<CellDirectory> {
-    let least_rows = tasks.planner.site.machine.least_table_rows;
+    let least_rows = tasks.site.machine.least_table_rows;
     let trained: Option<_> =
         tasks.run(Job::Train(sizing.train(column, dimensions, segments, least_rows))).await?;
     let Trained { mut tree, stripes, most_copies, growth } =
@@ -29,12 +29,12 @@ pub async fn train(
             all.iter().map(|(object, blocks)| (*object, blocks[index])).collect()
         };
         let lots = sizing.gather(dimensions, segments).into_iter();
-        let jobs = Vec::from_iter(lots.map(Stage::Gather).map(job));
+        let jobs = Vec::from_iter(lots.map(TreeStage::Gather).map(job));
         let gathered: Vec<Written> = tasks.run_all(jobs).await?;
-        let parts = (0..growth.parts).map(|part| Stage::Move(part, blocks(&gathered, part)));
+        let parts = (0..growth.parts).map(|part| TreeStage::Move(part, blocks(&gathered, part)));
         let jobs = Vec::from_iter(parts.map(job));
         let moved: Vec<Written> = tasks.run_all(jobs).await?;
-        tree = tasks.run::<Written>(job(Stage::Join(blocks(&moved, 0)))).await?.0;
+        tree = tasks.run::<Written>(job(TreeStage::Join(blocks(&moved, 0)))).await?.0;
         tracing::info!(round, parts = growth.parts, "the tree of the directory of cells has grown");
     }
     tracing::info!(field = column.field, stripes, "trained the tree of the directory of cells");

@@ -12,12 +12,12 @@ use lakepin_lake::{Diff, Inventory, LiveFile, key_of};
 use lakepin_version::Strays;
 use roaring::RoaringTreemap;
 
-use super::keys::{self, Keys, Positions};
+use super::keys::{self, KeyIndex, Positions};
 use super::lists::ByLocation;
-use super::staged::Pick;
+use super::staged::Lender;
 use super::tasks::Tasks;
 use crate::Result;
-use crate::jobs::{Built, Piece, Remap, Surveyed};
+use crate::jobs::{Built, FilePiece, Remap, Surveyed};
 use crate::ledger_run::FileRecord;
 use crate::plan::contents::Contents;
 use crate::plan::files::{Records, records_in};
@@ -34,14 +34,14 @@ pub struct Transition {
     pub target: Inventory,
     /// Whether it starts from nothing.
     pub is_first: bool,
-    /// The cherry-picks that it may span, whose sources' versions have the rows that they add.
-    pub picks: Vec<Pick>,
+    /// Has the rows that any cherry-picks which it spans have added.
+    pub lender: Option<Lender>,
 }
 
 /// A transition whose new files have been read.
 pub struct Prepared {
     transition: Transition,
-    keys: Arc<Keys>,
+    keys: Arc<KeyIndex>,
     /// Each added file is either indexed, or surveyed because it may hold rows of removed ones.
     built: Vec<Built>,
     surveyed: Vec<Surveyed>,
@@ -51,7 +51,12 @@ pub struct Prepared {
 
 impl Transition {
     /// The version that it leads to from `base`.
-    pub async fn take(self, base: &Contents, keys: &Arc<Keys>, tasks: &Tasks) -> Result<Contents> {
+    pub async fn take(
+        self,
+        base: &Contents,
+        keys: &Arc<KeyIndex>,
+        tasks: &Tasks,
+    ) -> Result<Contents> {
         self.prepare(keys, base, tasks).await?.apply(base, tasks).await
     }
 
@@ -59,7 +64,7 @@ impl Transition {
     /// transition is applied to, since it only helps to choose the quickest way.
     pub async fn prepare(
         self,
-        keys: &Arc<Keys>,
+        keys: &Arc<KeyIndex>,
         recent: &Contents,
         tasks: &Tasks,
     ) -> Result<Prepared> {
@@ -97,10 +102,14 @@ impl Transition {
         let is_whole =
             |file: &&LiveFile| file.deletes.is_empty() && !dead.contains_key(&file.location);
         let whole = added.iter().filter(is_whole).collect_vec();
-        let mut built = tasks.borrow(&self.picks, &whole, recent).await?;
+        let mut built = match &self.lender {
+            Some(lender) => lender.lend(&whole, recent, tasks).await?,
+            None => Vec::new(),
+        };
         let borrowed: HashSet<_> =
             built.iter().flat_map(|one| &one.pieces).map(|one| &one.0).collect();
-        let piece = |file: &LiveFile| Piece::whole(file.clone()).without(dead.get(&file.location));
+        let piece =
+            |file: &LiveFile| FilePiece::whole(file.clone()).without(dead.get(&file.location));
         let unread = added.iter().filter(|file| !borrowed.contains(&file.location));
         let pieces = unread.map(piece).collect_vec();
 
@@ -131,9 +140,10 @@ impl Prepared {
         let touched = dying.keys().chain(doubtful).map(|location| key_of(location)).chain(refiled);
         let (before, ()) = tokio::try_join!(
             base.files().filed(touched.unique().collect()),
-            keys.forget(&tasks.planner.site, &diff.replaced, &target),
+            keys.forget(&tasks.site, &diff.replaced, &target),
         )?;
-        let mut draft = Draft { contents: base.clone(), records: records_in(&before), tasks };
+        let mut draft =
+            VersionDraft { contents: base.clone(), records: records_in(&before), tasks };
         draft.contents.begin(&diff, target);
 
         let lost = if surveyed.is_empty() { diff.removed.clone() } else { BTreeSet::new() };
@@ -144,7 +154,7 @@ impl Prepared {
         let mut gone: Records = gone.filter_map(|at| draft.records.remove_entry(at)).collect();
         gone.retain(|location, _| !lost.contains(location));
         let piece =
-            |file: &&LiveFile| Piece::whole((*file).clone()).without(dying.get(&file.location));
+            |file: &&LiveFile| FilePiece::whole((*file).clone()).without(dying.get(&file.location));
         surveyed.extend(tasks.survey(&revived.iter().map(piece).collect_vec()).await?);
 
         let new = diff.added.iter().chain(revived);
@@ -159,7 +169,7 @@ impl Prepared {
         built.extend(tasks.build(unmatched).await?);
         draft.add_segments(built).await?;
 
-        let Draft { mut contents, records, .. } = draft;
+        let VersionDraft { mut contents, records, .. } = draft;
         contents.refile(before, records, &diff.slots);
         contents.check_coverage()?;
         tasks.page_out(&mut contents).await?;
@@ -168,14 +178,14 @@ impl Prepared {
 }
 
 /// A version in the making.
-struct Draft<'a> {
+struct VersionDraft<'a> {
     contents: Contents,
     /// Those of the files that the transition touches.
     records: Records,
     tasks: &'a Tasks,
 }
 
-impl Draft<'_> {
+impl VersionDraft<'_> {
     fn record(&mut self, location: &str) -> &mut FileRecord {
         self.records.get_mut(location).expect("the inventory has it")
     }
@@ -224,7 +234,11 @@ impl Draft<'_> {
 
     /// Moves the rows of the files of some `records`, which have gone, to their places in `arrivals`, and
     /// masks those that have none. Returns the arrivals' rows that no segment holds.
-    async fn remap(&mut self, records: &Records, arrivals: Vec<Surveyed>) -> Result<Vec<Piece>> {
+    async fn remap(
+        &mut self,
+        records: &Records,
+        arrivals: Vec<Surveyed>,
+    ) -> Result<Vec<FilePiece>> {
         let gone: BTreeSet<_> = records.keys().cloned().collect();
         let gone_rows = records.values().map(|record| record.live).sum();
         self.contents.gone_rows += gone_rows;
@@ -246,9 +260,9 @@ impl Draft<'_> {
             self.contents.update_segments(remapped.segments);
             let rest =
                 files.into_iter().zip(remapped.unmatched).filter(|(_, rows)| !rows.is_empty());
-            unmatched.extend(rest.map(|(it, rows)| Piece {
+            unmatched.extend(rest.map(|(it, rows)| FilePiece {
                 page_map: Some(it.page_map),
-                ..Piece::of(it.file, rows)
+                ..FilePiece::of(it.file, rows)
             }));
         }
         Ok(unmatched)

@@ -10,12 +10,12 @@ use lakepin_segment::Columns;
 use lakepin_version::{CellDirectory, Definition, Root};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::keys::Keys;
+use super::keys::KeyIndex;
 use crate::Result;
 use crate::plan::contents::Contents;
 use crate::plan::roster::Roster;
-use crate::plan::shape::{Shape, is_same_schema};
-use crate::work::Batch;
+use crate::plan::shape::{AppliedDefinition, is_same_schema};
+use crate::work::TaskBatch;
 
 /// A version, published or not.
 #[derive(Clone)]
@@ -25,7 +25,7 @@ pub struct PlannedVersion {
     /// Its segments and files.
     pub contents: Arc<Contents>,
     /// Its key index, which the versions that follow from it share.
-    pub keys: Arc<Keys>,
+    pub keys: Arc<KeyIndex>,
 }
 
 /// A version that is ready to publish.
@@ -37,7 +37,7 @@ pub struct Sealed {
     /// The root of the version that it is to replace, if it is a repair.
     pub repairs: Option<ObjectRef>,
     /// The work that it, and no earlier version, is made of.
-    pub batches: Vec<Arc<Batch>>,
+    pub batches: Vec<Arc<TaskBatch>>,
     /// Ends when its ledger is stored.
     pub stored: AbortOnDropHandle<Result<()>>,
 }
@@ -50,7 +50,7 @@ impl PlannedVersion {
     }
 
     /// Becomes the version of the snapshot that `root` was begun for.
-    pub fn advance(&mut self, mut root: Root, shape: &Shape, mut contents: Contents) {
+    pub fn advance(&mut self, mut root: Root, shape: &AppliedDefinition, mut contents: Contents) {
         root.columns = shape.columns.clone();
         if !is_same_schema(&root.schema, &shape.schema) {
             root.schema = shape.schema.clone();
@@ -88,7 +88,7 @@ impl PlannedVersion {
     }
 
     /// Lays out the root, and starts to store what is new in it as part of the last of `batches`.
-    pub fn seal(&mut self, batches: Vec<Arc<Batch>>) -> Sealed {
+    pub fn seal(&mut self, batches: Vec<Arc<TaskBatch>>) -> Sealed {
         let (key_runs, key_notes) = self.keys.stored();
         Arc::make_mut(&mut self.contents).set_key_notes(key_notes);
         let objects = Arc::make_mut(&mut self.contents).write(&self.root.coming);

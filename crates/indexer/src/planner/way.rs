@@ -10,10 +10,10 @@ use itertools::Itertools;
 use lakepin_lake::{Delete, Diff, Inventory, Manifest, Table};
 
 use super::burial::bury;
-use super::comparison::Comparison;
+use super::comparison::SnapshotDifference;
 use super::first;
-use super::keys::Keys;
-use super::staged::Pick;
+use super::keys::KeyIndex;
+use super::staged::Lender;
 use super::tasks::Tasks;
 use super::transition::Transition;
 use crate::jobs::Difference;
@@ -43,7 +43,7 @@ pub struct Leap {
     /// A guess at their rows.
     rows: u64,
     /// As in a transition.
-    picks: Vec<Pick>,
+    lender: Option<Lender>,
 }
 
 impl Way {
@@ -62,18 +62,13 @@ impl Way {
             && let Some((diff, target)) = base.diff(table, manifests, most_files).await?
         {
             let is_first = base.sums().rows == 0;
-            return Ok(Self::Direct(Box::new(Transition {
-                diff,
-                target,
-                is_first,
-                picks: Vec::new(),
-            })));
+            return Ok(Self::Direct(Box::new(Transition { diff, target, is_first, lender: None })));
         }
         let files = Manifest::files_in(base.lacking(manifests));
         let rows_a_file = base.sums().rows.div_ceil(base.sums().files.max(1)).max(1);
         let rows = files.saturating_mul(rows_a_file).max(1);
         let (table, manifests) = (table.clone(), manifests.to_vec());
-        Ok(Self::Leap(Box::new(Leap { table, manifests, files, rows, picks: Vec::new() })))
+        Ok(Self::Leap(Box::new(Leap { table, manifests, files, rows, lender: None })))
     }
 
     /// About how many rows of data files may have to be read.
@@ -98,15 +93,20 @@ impl Way {
     }
 
     /// Lets it borrow segments from the sources of some cherry-picks.
-    pub fn borrow_from(&mut self, picks: Vec<Pick>) {
+    pub fn borrow_from(&mut self, lender: Lender) {
         match self {
-            Self::Direct(transition) => transition.picks = picks,
-            Self::Leap(leap) => leap.picks = picks,
+            Self::Direct(transition) => transition.lender = Some(lender),
+            Self::Leap(leap) => leap.lender = Some(lender),
         }
     }
 
     /// The version that it leads to from `base`.
-    pub async fn follow(self, base: &Contents, keys: &Arc<Keys>, tasks: Tasks) -> Result<Contents> {
+    pub async fn follow(
+        self,
+        base: &Contents,
+        keys: &Arc<KeyIndex>,
+        tasks: Tasks,
+    ) -> Result<Contents> {
         match self {
             Self::Direct(transition) => {
                 let tasks = tasks.for_transition(&transition).await?;
@@ -122,18 +122,18 @@ impl Leap {
     pub async fn take(
         mut self,
         base: &Contents,
-        keys: &Arc<Keys>,
+        keys: &Arc<KeyIndex>,
         tasks: Tasks,
     ) -> Result<Contents> {
         // An earlier planner may have done tasks that this one will ask for only much later.
-        let _inheriting = tasks.planner.exchange.inherit();
+        let _inheriting = tasks.batch.exchange().inherit();
         let mut contents = base.clone();
         if !contents.inventory.is_empty() {
             return self.take_steps(contents, keys, tasks).await;
         }
         tasks.page_out_all(&mut contents).await?;
         let of_equalities = first::index(&mut contents, &self.manifests, tasks.clone()).await?;
-        let most_files = tasks.planner.site.machine.files_at_once();
+        let most_files = tasks.site.machine.files_at_once();
         let mut later =
             groups(&of_equalities, Manifest::files_at_a_guess, most_files).collect_vec();
         let of_equalities: HashSet<_> = of_equalities.into_iter().collect();
@@ -154,12 +154,12 @@ impl Leap {
     async fn take_steps(
         &self,
         mut contents: Contents,
-        keys: &Arc<Keys>,
+        keys: &Arc<KeyIndex>,
         mut tasks: Tasks,
     ) -> Result<Contents> {
-        let (planner, urgency) = (tasks.planner.clone(), tasks.batch.urgency());
+        let (site, urgency) = (tasks.site.clone(), tasks.batch.urgency());
         tasks.page_out_all(&mut contents).await?;
-        let mut comparison = Comparison::new(&contents, &self.manifests, &tasks).await?;
+        let mut comparison = SnapshotDifference::new(&contents, &self.manifests, &tasks).await?;
         let (diff, inventory) = std::mem::take(&mut comparison.start);
         contents.begin(&diff, inventory);
         (tasks.table_rows, tasks.dimensions) = (comparison.sums.rows, contents.dimensions.clone());
@@ -176,7 +176,7 @@ impl Leap {
             );
             let (mut slots, mut suspects) = (HashMap::new(), HashSet::new());
             for Difference { key, before, after, is_suspect } in
-                Difference::read(&planner.site, &comparison.parts, turns).await?
+                Difference::read(&site, &comparison.parts, turns).await?
             {
                 slots.insert(key, [before.slot(), after]);
                 suspects.extend(is_suspect.then_some(key));
@@ -185,15 +185,15 @@ impl Leap {
             let step =
                 self.step(contents.inventory.with_slots(&self.table, slots, suspects).await?);
             rows_to_come = rows_to_come.saturating_sub(step.diff.rows_to_read());
-            let _progress = planner.exchange.foresee(urgency, rows_to_come);
+            let _progress = tasks.batch.exchange().foresee(urgency, rows_to_come);
             contents = step.take(&contents, keys, &tasks).await?;
             if number + 1 < comparison.steps.len()
                 && let Some(merged) = tasks.merge_ledger(contents.files().runs()).await?
             {
-                merged.adopt(&planner.site, &mut contents);
+                merged.adopt(&site, &mut contents);
             }
         }
-        let most_bytes = planner.site.machine.files_at_once() * DELETE_BYTES_A_FILE;
+        let most_bytes = site.machine.files_at_once() * DELETE_BYTES_A_FILE;
         let bytes = |delete: &Arc<Delete>| delete.file.size;
         for new_equalities in groups(&comparison.equalities, bytes, most_bytes).collect_vec() {
             let diff = Diff { new_equalities, ..Diff::default() };
@@ -208,6 +208,6 @@ impl Leap {
     }
 
     fn step(&self, (diff, target): (Diff, Inventory)) -> Transition {
-        Transition { diff, target, is_first: false, picks: self.picks.clone() }
+        Transition { diff, target, is_first: false, lender: self.lender.clone() }
     }
 }

@@ -12,13 +12,13 @@ use lakepin_version::SegmentEntry;
 
 /// One of several checks that together cover a version.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct Part {
+pub struct CheckShare {
     /// From zero.
     index: u64,
     of: u64,
 }
 
-impl Part {
+impl CheckShare {
     /// The only one.
     pub const WHOLE: Self = Self { index: 0, of: 1 };
 
@@ -49,7 +49,7 @@ impl Part {
     }
 }
 
-impl FromStr for Part {
+impl FromStr for CheckShare {
     type Err = &'static str;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
@@ -63,14 +63,14 @@ impl FromStr for Part {
 
 /// The files of one part.
 pub struct Checklist {
-    part: Part,
+    part: CheckShare,
     /// By the hashes of their locations.
-    files: HashMap<u128, Listed>,
+    files: HashMap<u128, ChecklistFile>,
     /// The hashes in its share that any segment lists.
     listed: HashSet<u128>,
 }
 
-struct Listed {
+struct ChecklistFile {
     digest: u128,
     /// How many of the segments that list it have yet to be read.
     awaited: u32,
@@ -80,14 +80,18 @@ struct Listed {
 }
 
 impl Checklist {
-    pub fn new(part: Part) -> Self {
+    pub fn new(part: CheckShare) -> Self {
         Self { part, files: HashMap::new(), listed: HashSet::new() }
     }
 
     /// Notes that one of the part's own segments lists `file`. These come first.
     pub fn take(&mut self, file: &LiveFile) {
-        let new =
-            Listed { digest: file.digest(), awaited: 0, is_live: false, is_stated_alike: true };
+        let new = ChecklistFile {
+            digest: file.digest(),
+            awaited: 0,
+            is_live: false,
+            is_stated_alike: true,
+        };
         self.files.entry(key_of(&file.location)).or_insert(new);
         self.expect(file);
     }

@@ -13,11 +13,11 @@ use lakepin_blocks::{ObjectRef, Reads};
 use lakepin_lake::{Deletes, LiveFile, Manifest, Weight, key_of};
 use lakepin_version::{FileEntry, FileList, Root, SegmentEntry};
 
-use super::checklist::{Checklist, Part};
-use super::reader::Reader;
-use super::rows::{Comparison, Rows};
+use super::checklist::{CheckShare, Checklist};
+use super::reader::VersionReader;
+use super::rows::{ColumnChecker, LiveFileRows};
 use crate::Result;
-use crate::jobs::Layout;
+use crate::jobs::SegmentLayout;
 use crate::plan::contents::Holdings;
 
 const PARALLEL_LISTS: usize = 8;
@@ -30,14 +30,14 @@ const FILES_A_ROUND: usize = 1024;
 
 /// That comparison, while it is under way.
 pub struct Coverage<'a> {
-    reader: &'a Reader<'a>,
+    reader: &'a VersionReader<'a>,
     root: &'a Root,
     /// The indexes of the part's own segments.
     own: Range<usize>,
     checklist: Checklist,
     deletes: Deletes,
     /// What the segments so far hold of the files that have yet to be scanned.
-    mapped: BTreeMap<Arc<str>, Rows>,
+    mapped: BTreeMap<Arc<str>, LiveFileRows>,
     /// Those of which no later segment holds any rows.
     ready: Vec<LiveFile>,
     /// Is told of each file that has been scanned.
@@ -46,9 +46,9 @@ pub struct Coverage<'a> {
 
 impl<'a> Coverage<'a> {
     pub fn new(
-        reader: &'a Reader<'a>,
+        reader: &'a VersionReader<'a>,
         root: &'a Root,
-        part: Part,
+        part: CheckShare,
         progress: &'a (dyn Fn() + Sync),
     ) -> Self {
         let (deletes, mapped, ready) = Default::default();
@@ -61,11 +61,12 @@ impl<'a> Coverage<'a> {
         self.reader.report.lock().segments += self.own.len();
         let Some(segments) = self.read_lists().await? else { return Ok(()) };
         let unlisted = self.read_manifests(manifests).await?;
-        let comparison = Arc::new(Comparison::new(&self.reader.index.table, self.root)?);
+        let comparison = Arc::new(ColumnChecker::new(&self.reader.index.table, self.root)?);
         let segments = segments.into_iter().map(|at| (at, &self.root.segments[at])).collect_vec();
         let mut is_whole = true;
         // No read is under way while files are scanned, since it would time out.
-        for lot in segments.chunks(Layout::ahead(segments.iter().map(|it| it.1.rows.into()))) {
+        for lot in segments.chunks(SegmentLayout::ahead(segments.iter().map(|it| it.1.rows.into())))
+        {
             let reads = try_join_all(lot.iter().map(|it| self.reader.read(it.1.objects()))).await?;
             for ((index, entry), reads) in lot.iter().zip(reads) {
                 match reads {
@@ -81,7 +82,7 @@ impl<'a> Coverage<'a> {
             self.ready.extend(unlisted);
             self.scan_ready(&comparison).await?;
             for (file, rows) in &self.mapped {
-                self.is_covered(file, rows, &Rows::default());
+                self.is_covered(file, rows, &LiveFileRows::default());
             }
         }
         Ok(())
@@ -143,11 +144,11 @@ impl<'a> Coverage<'a> {
 
     fn add_segment(
         &mut self,
-        comparison: &Comparison,
+        comparison: &ColumnChecker,
         reads: &Reads,
         (index, entry): (usize, &SegmentEntry),
     ) -> Result<()> {
-        let (segment, layout) = (entry.open(reads)?, Layout::read(reads, entry)?);
+        let (segment, layout) = (entry.open(reads)?, SegmentLayout::read(reads, entry)?);
         let misstates = |what: &str| {
             if self.own.contains(&index) {
                 self.reader.problem(format!("segment {} has other {what}", entry.segment.id));
@@ -175,7 +176,7 @@ impl<'a> Coverage<'a> {
         Ok(())
     }
 
-    async fn scan_ready(&mut self, comparison: &Arc<Comparison>) -> Result<()> {
+    async fn scan_ready(&mut self, comparison: &Arc<ColumnChecker>) -> Result<()> {
         let most_rows = self.ready.iter().map(|file| file.rows).max().unwrap_or(0);
         let at_once =
             (ROWS_AT_ONCE / most_rows.max(1)).clamp(FILES_AT_ONCE.start, FILES_AT_ONCE.end);
@@ -185,7 +186,7 @@ impl<'a> Coverage<'a> {
             scans.push((self.deletes.attach(&file)?, indexed));
         }
         let table = &self.reader.index.table;
-        let scan = |(file, indexed): (LiveFile, Rows)| {
+        let scan = |(file, indexed): (LiveFile, LiveFileRows)| {
             let (table, comparison) = (table.clone(), comparison.clone());
             tokio::spawn(async move {
                 let scanned = comparison.scan(&table, &file, &indexed).await;
@@ -208,7 +209,7 @@ impl<'a> Coverage<'a> {
     }
 
     /// Reports the rows that are not `mapped` exactly once.
-    fn is_covered(&self, file: &str, mapped: &Rows, live: &Rows) -> bool {
+    fn is_covered(&self, file: &str, mapped: &LiveFileRows, live: &LiveFileRows) -> bool {
         let faults = [
             (live.positions.difference_len(&mapped.positions), "live rows are not indexed"),
             (mapped.positions.difference_len(&live.positions), "indexed rows are not live"),

@@ -10,13 +10,13 @@ use lakepin_directory::Run;
 use lakepin_segment::Segment;
 use lakepin_version::{CellDirectory, Level, Root, RunEntry};
 
-use super::checklist::Part;
-use super::reader::Reader;
+use super::checklist::CheckShare;
+use super::reader::VersionReader;
 use crate::Result;
-use crate::jobs::Layout;
+use crate::jobs::SegmentLayout;
 
 /// Checks those that a `part` has, and the objects of `root` that only the indexers read.
-pub async fn check(reader: &Reader<'_>, root: &Root, part: Part) -> Result<()> {
+pub async fn check(reader: &VersionReader<'_>, root: &Root, part: CheckShare) -> Result<()> {
     let has = |object: &ObjectRef| part.has(u128::from_le_bytes(object.id.0));
     let trees = root.cells.iter().map(|directory| directory.tree);
     reader.check(root.indexers_objects().chain(trees).filter(has).collect_vec()).await?;
@@ -31,7 +31,7 @@ pub async fn check(reader: &Reader<'_>, root: &Root, part: Part) -> Result<()> {
     Ok(())
 }
 
-async fn run(reader: &Reader<'_>, root: &Root, entry: &RunEntry) -> Result<()> {
+async fn run(reader: &VersionReader<'_>, root: &Root, entry: &RunEntry) -> Result<()> {
     let Some(reads) = reader.read(entry.objects()).await? else { return Ok(()) };
     let run = Run::open(&reads, entry.outline)?;
     if !run.bodies().eq(entry.bodies()) || *run.segments() != *entry.segments {
@@ -47,7 +47,7 @@ async fn run(reader: &Reader<'_>, root: &Root, entry: &RunEntry) -> Result<()> {
 }
 
 async fn level(
-    reader: &Reader<'_>,
+    reader: &VersionReader<'_>,
     root: &Root,
     directory: &CellDirectory,
     level: &Level,
@@ -83,14 +83,14 @@ async fn level(
 /// Visits the segments of `root` that have any of some `values`. One that is damaged is left to the
 /// part that reads all of it.
 async fn for_each_segment<T>(
-    reader: &Reader<'_>,
+    reader: &VersionReader<'_>,
     root: &Root,
     values: &HashMap<ObjectId, T>,
     visit: impl Fn(&Segment, &T),
 ) -> Result<()> {
     let entries =
         root.segments.iter().filter(|it| values.contains_key(&it.segment.id)).collect_vec();
-    let ahead = Layout::ahead(entries.iter().map(|entry| entry.rows.into()));
+    let ahead = SegmentLayout::ahead(entries.iter().map(|entry| entry.rows.into()));
     let mut opens = Vec::new();
     for entry in entries {
         opens.push(async move {

@@ -13,10 +13,10 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use lakepin_version::{Index, Root, VersionEntry, Versions};
 
-pub use self::checklist::Part;
+pub use self::checklist::CheckShare;
 use self::coverage::Coverage;
-use self::reader::Reader;
-pub use self::reader::Report;
+pub use self::reader::Verification;
+use self::reader::VersionReader;
 use crate::{Error, Result};
 
 /// About the most files that are held at a time, in 100 bytes each.
@@ -25,9 +25,10 @@ const FILES_A_TURN: u64 = 1 << 21;
 /// Checks every byte of the served version's objects, that every live row of its snapshot is mapped
 /// exactly once, and that the row at each place has the values that were indexed for it. A damaged
 /// object is also reported to the indexers, which build it again.
-pub async fn verify(index: &Index) -> Result<Report> {
+pub async fn verify(index: &Index) -> Result<Verification> {
     let unpublished = || Error::Refused("no version is published yet".into());
-    verify_part(index, index.state.current.ok_or_else(unpublished)?, Part::WHOLE, &|_, _| {}).await
+    verify_part(index, index.state.current.ok_or_else(unpublished)?, CheckShare::WHOLE, &|_, _| {})
+        .await
 }
 
 /// The same for a `part` of any `version`, whose report counts only what is its own. It tells
@@ -35,10 +36,10 @@ pub async fn verify(index: &Index) -> Result<Report> {
 pub async fn verify_part(
     index: &Index,
     version: VersionEntry,
-    part: Part,
+    part: CheckShare,
     progress: &(dyn Fn(usize, usize) + Sync),
-) -> Result<Report> {
-    let reader = Reader::new(index, version.snapshot_id);
+) -> Result<Verification> {
+    let reader = VersionReader::new(index, version.snapshot_id);
     match Versions::load(&index.state, &index.store).await {
         Err(error) if error.is_loss() => reader.problem(error.to_string()),
         loaded => drop(loaded?),
@@ -50,13 +51,13 @@ pub async fn verify_part(
 }
 
 async fn check(
-    reader: &Reader<'_>,
+    reader: &VersionReader<'_>,
     root: &Root,
-    part: Part,
+    part: CheckShare,
     progress: &(dyn Fn(usize, usize) + Sync),
 ) -> Result<()> {
     let (table, id) = (&reader.index.table, root.schema.schema_id());
-    if part != Part::WHOLE && !root.shared_lists.is_empty() {
+    if part != CheckShare::WHOLE && !root.shared_lists.is_empty() {
         return Err(Error::Refused("a version of release 0.4.0 can only be checked whole".into()));
     }
     let manifests = match root.snapshot_id() {

@@ -17,7 +17,7 @@ const PARALLEL_OBJECTS: usize = 16;
 
 /// What [`verify`](super::verify) found.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize)]
-pub struct Report {
+pub struct Verification {
     /// The snapshot of the version that was checked.
     pub snapshot_id: Option<i64>,
     /// That snapshot's data files.
@@ -36,15 +36,15 @@ pub struct Report {
     pub lost: Vec<ObjectId>,
 }
 
-pub struct Reader<'a> {
+pub struct VersionReader<'a> {
     pub index: &'a Index,
-    pub report: Mutex<Report>,
+    pub report: Mutex<Verification>,
     counted: Mutex<HashSet<ObjectId>>,
 }
 
-impl<'a> Reader<'a> {
+impl<'a> VersionReader<'a> {
     pub fn new(index: &'a Index, snapshot_id: Option<i64>) -> Self {
-        let report = Mutex::new(Report { snapshot_id, ..Report::default() });
+        let report = Mutex::new(Verification { snapshot_id, ..Verification::default() });
         Self { index, report, counted: Mutex::default() }
     }
 

@@ -18,8 +18,8 @@ use lakepin_segment::{Columns, Segment, SegmentBuilder};
 use lakepin_version::{Root, SegmentEntry};
 use roaring::RoaringTreemap;
 
-use crate::jobs::Layout;
-use crate::plan::matching::Place;
+use crate::jobs::SegmentLayout;
+use crate::plan::matching::FileRow;
 use crate::{Result, added_fingerprints, fingerprint};
 
 /// The memory for decoded vectors. A larger table has those of a random sample compared.
@@ -28,7 +28,7 @@ const BYTES_BESIDE_A_VECTOR: u64 = 64;
 
 /// The live rows of one file.
 #[derive(Default)]
-pub struct Rows {
+pub struct LiveFileRows {
     pub positions: RoaringTreemap,
     pub count: u64,
     /// By field, over each key and term with its row's position.
@@ -42,7 +42,7 @@ pub struct Rows {
 }
 
 /// Compares the indexed columns of one version.
-pub struct Comparison {
+pub struct ColumnChecker {
     schema: Schema,
     columns: Columns,
     /// Those of the columns' fields that have not been dropped.
@@ -53,7 +53,7 @@ pub struct Comparison {
     sample_step: u64,
 }
 
-impl Comparison {
+impl ColumnChecker {
     pub fn new(table: &Table, root: &Root) -> Result<Self> {
         // `exact` may still search a column that has been dropped.
         let schema = table.with_dropped_columns(&root.schema)?;
@@ -75,8 +75,8 @@ impl Comparison {
     pub fn add_segment(
         &self,
         reads: &Reads,
-        (entry, segment, layout): (&SegmentEntry, &Segment, &Layout),
-        files: &mut BTreeMap<Arc<str>, Rows>,
+        (entry, segment, layout): (&SegmentEntry, &Segment, &SegmentLayout),
+        files: &mut BTreeMap<Arc<str>, LiveFileRows>,
     ) -> Result<()> {
         let take = |location| files.remove(location).unwrap_or_default();
         let mut rows = layout.files.iter().map(take).collect_vec();
@@ -111,13 +111,13 @@ impl Comparison {
         &self,
         table: &Table,
         file: &LiveFile,
-        indexed: &Rows,
-    ) -> Result<(Rows, Vec<String>)> {
+        indexed: &LiveFileRows,
+    ) -> Result<(LiveFileRows, Vec<String>)> {
         let deleted = table.deleted_positions(file).await?;
         let source = table.storage.source(&file.location, file.size)?;
         let options = ScanOptions::default();
         let mut scan = Scan::open(&source, &self.projection, &file.facts, options).await?;
-        let (mut live, mut differing, mut positions) = (Rows::default(), Vec::new(), 0..);
+        let (mut live, mut differing, mut positions) = (LiveFileRows::default(), Vec::new(), 0..);
         while let Some(batch) = scan.next().await? {
             let place = |position| (!deleted.contains(position)).then_some((0, position));
             let places = positions.by_ref().take(batch.num_rows()).map(place).collect_vec();
@@ -138,7 +138,12 @@ impl Comparison {
     }
 
     /// Indexes the rows afresh, and takes their keys and terms from that.
-    fn add_batch(&self, batch: &[ArrayRef], places: &[Option<Place>], to: &mut Rows) -> Result<()> {
+    fn add_batch(
+        &self,
+        batch: &[ArrayRef],
+        places: &[Option<FileRow>],
+        to: &mut LiveFileRows,
+    ) -> Result<()> {
         let arrays = |fields: &[i32]| fields.iter().map(|it| self.array(batch, *it)).collect_vec();
         let fields = &self.fingerprinted;
         let fingerprints = fingerprint::of_rows(fields, &arrays(fields), places.len())?;
@@ -157,7 +162,7 @@ impl Comparison {
         self.add_postings(&reads, &segment, places, std::slice::from_mut(to))
     }
 
-    fn add_row(&self, rows: &mut Rows, position: u64, fingerprint: u128) {
+    fn add_row(&self, rows: &mut LiveFileRows, position: u64, fingerprint: u128) {
         rows.positions.insert(position);
         rows.count += 1;
         rows.fingerprints = rows.fingerprints.wrapping_add(self.hash((position, fingerprint)));
@@ -168,10 +173,10 @@ impl Comparison {
         &self,
         reads: &Reads,
         segment: &Segment,
-        places: &[Option<Place>],
-        files: &mut [Rows],
+        places: &[Option<FileRow>],
+        files: &mut [LiveFileRows],
     ) -> Result<()> {
-        let weigh = |(file, position): Place| (file as usize, self.hash(position) | 1);
+        let weigh = |(file, position): FileRow| (file as usize, self.hash(position) | 1);
         let weights = places.iter().map(|place| place.map(weigh)).collect_vec();
         let mut sums = BTreeMap::new();
         let mut add = |field: i32, hash: u64, rows: &mut dyn Iterator<Item = u32>| {
@@ -213,8 +218,8 @@ impl Comparison {
     fn differing_vectors(
         &self,
         batch: &[ArrayRef],
-        places: &[Option<Place>],
-        indexed: &Rows,
+        places: &[Option<FileRow>],
+        indexed: &LiveFileRows,
     ) -> Vec<i32> {
         let live = places.iter().enumerate().filter_map(|(row, place)| Some((row, (*place)?.1)));
         let sampled = live.filter(|(_, position)| self.is_sampled(*position)).collect_vec();

@@ -5,8 +5,8 @@ use std::time::Duration;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::folder::File;
 use crate::site::Site;
+use crate::work_folder::{FolderContents, WorkFile};
 
 /// So many workers each watch at the full pace. More spread the same listings over them all.
 const FULL_WATCHERS: usize = 3;
@@ -19,6 +19,14 @@ const RENEWAL_PAUSE: Duration = Duration::from_secs(10);
 /// One that has not said so for this long no longer does.
 pub const GONE_AFTER: Duration = RENEWAL_PAUSE.saturating_mul(3);
 
+/// So many workers are a crowd. Its planner need not work itself, and its slowest member would hold up many.
+const LEAST_CROWD: usize = 16;
+
+/// How many workers a `listing` shows, if they are a crowd.
+pub fn crowd_in(listing: &FolderContents) -> Option<usize> {
+    Some(listing.workers.len()).filter(|workers| *workers >= LEAST_CROWD)
+}
+
 /// A worker's place among those that watch.
 #[derive(Default)]
 pub struct Crowd {
@@ -27,11 +35,11 @@ pub struct Crowd {
 }
 
 impl Crowd {
-    /// Counts this worker in, and returns its pause where one alone would pause for `alone`.
+    /// Counts this worker in, unless its tasks hang, and returns its pause where one alone would pause for `alone`.
     pub fn share(&mut self, site: &Site, alone: Duration) -> Duration {
-        if self.renewed_at.is_none_or(|at| at.elapsed() > RENEWAL_PAUSE) {
+        if self.renewed_at.is_none_or(|at| at.elapsed() > RENEWAL_PAUSE) && !site.hangs() {
             self.renewed_at = Some(Instant::now());
-            let (folder, name) = (site.folder.clone(), File::Worker(site.me));
+            let (folder, name) = (site.folder.clone(), WorkFile::Worker(site.me));
             self.renewal = Some(AbortOnDropHandle::new(tokio::spawn(async move {
                 if let Err(error) = folder.put(name, &()).await {
                     tracing::debug!(%error, "cannot join the workers");

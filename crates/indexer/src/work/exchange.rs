@@ -2,26 +2,29 @@
 
 use std::collections::{HashMap, HashSet};
 use std::convert::Infallible;
+use std::future::pending;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Either;
-use lakepin_blocks::{ObjectRef, from_bytes};
+use lakepin_blocks::{ObjectId, ObjectRef, from_bytes};
 use lakepin_version::Unpublished;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::sync::{Semaphore, watch};
 use tokio::time::Instant;
 
-use super::crowd::GONE_AFTER;
-use super::folder::{File, Listing, Offer, TaskName, TaskState};
-use super::pace::Pace;
-use crate::jobs::{Outcome, Task};
-use crate::machine::{Permit, Urgency};
+use super::cohort::Cohort;
+use super::crowd::{GONE_AFTER, crowd_in};
+use super::pace::Heartbeats;
+use crate::demand::Urgency;
+use crate::jobs::{Task, TaskOutcome};
+use crate::machine::Permit;
 use crate::plan::sizes::FRESH_TASK_ROWS;
 use crate::site::Site;
+use crate::work_folder::{FolderContents, TaskName, TaskOffer, TaskState, WorkFile};
 use crate::{Error, Result};
 
 /// How long a task that this planner has not asked for stays on offer. A planner that starts over
@@ -34,12 +37,12 @@ const FULL_LOAD: f64 = 0.5;
 const PARALLEL_REQUESTS: usize = 32;
 
 /// What a worker reports: an outcome, or none if the task failed.
-type Reported = Option<Outcome>;
+type Reported = Option<TaskOutcome>;
 
 /// Knows all the work that a planner has under way.
 pub struct Exchange {
     site: Arc<Site>,
-    batches: Mutex<Vec<Weak<Batch>>>,
+    batches: Mutex<Vec<Weak<TaskBatch>>>,
     requests: Semaphore,
     started_at: Instant,
     /// The failures of the temporary folder in the tasks that the planner has run itself.
@@ -48,15 +51,15 @@ pub struct Exchange {
 
 /// The tasks and objects that one unpublished version is made of. Clean-up spares them for as long
 /// as this lives, and a planner that restarts finds the outcomes.
-pub struct Batch {
+pub struct TaskBatch {
     exchange: Arc<Exchange>,
     urgency: Urgency,
     order: u64,
-    ledger: Mutex<Ledger>,
+    ledger: Mutex<BatchContents>,
 }
 
 #[derive(Default)]
-struct Ledger {
+struct BatchContents {
     /// The tasks that may have files.
     tasks: HashSet<TaskName>,
     objects: Vec<ObjectRef>,
@@ -84,9 +87,9 @@ impl Exchange {
     }
 
     /// Starts a batch. Among those of one urgency, workers prefer the lowest `order`.
-    pub fn batch(self: &Arc<Self>, urgency: Urgency, order: u64) -> Arc<Batch> {
+    pub fn batch(self: &Arc<Self>, urgency: Urgency, order: u64) -> Arc<TaskBatch> {
         let ledger = Mutex::default();
-        let batch = Arc::new(Batch { exchange: self.clone(), urgency, order, ledger });
+        let batch = Arc::new(TaskBatch { exchange: self.clone(), urgency, order, ledger });
         let mut batches = self.batches.lock();
         batches.retain(|batch| batch.strong_count() > 0);
         batches.push(Arc::downgrade(&batch));
@@ -94,17 +97,20 @@ impl Exchange {
     }
 
     /// Counts so many `rows` as asked for, until the result is dropped.
-    pub fn foresee(self: &Arc<Self>, urgency: Urgency, rows: u64) -> Arc<Batch> {
+    pub fn foresee(self: &Arc<Self>, urgency: Urgency, rows: u64) -> Arc<TaskBatch> {
         let batch = self.batch(urgency, 0);
         batch.ledger.lock().rows_asked = rows;
         batch
     }
 
     /// Spares the tasks that nobody has asked for yet, and what they write, until the result is dropped.
-    pub fn inherit(self: &Arc<Self>) -> Arc<Batch> {
+    pub fn inherit(self: &Arc<Self>) -> Arc<TaskBatch> {
         let batch = self.batch(Urgency::Background, 0);
-        *batch.ledger.lock() =
-            Ledger { inherits: true, running: vec![self.started_at], ..Ledger::default() };
+        *batch.ledger.lock() = BatchContents {
+            inherits: true,
+            running: vec![self.started_at],
+            ..BatchContents::default()
+        };
         batch
     }
 
@@ -147,30 +153,40 @@ impl Exchange {
                 if !wanted.contains(&name) && !is_spared {
                     let age = listing.at - *stray_since.entry(name).or_insert(listing.at);
                     let offer = task.offer.filter(|_| age > STRAY_OFFER_AGE);
-                    unwanted.extend(offer.map(|offer| File::Task(name, offer)));
-                    unwanted
-                        .extend((task.done && age > STRAY_OUTCOME_AGE).then_some(File::Done(name)));
+                    unwanted.extend(offer.map(|offer| WorkFile::Task(name, offer)));
+                    unwanted.extend(
+                        (task.done && age > STRAY_OUTCOME_AGE).then_some(WorkFile::Done(name)),
+                    );
                 }
-                let pace = task
-                    .offer
-                    .map_or(Pace::SLOW, |offer| Pace::of(offer.demand, &self.site.folder));
+                let pace = task.offer.map_or(Heartbeats::SLOW, |offer| {
+                    Heartbeats::of(offer.demand, &self.site.folder)
+                });
                 if task.claim.is_some_and(|beat| listing.at - beat.since > pace.timeout) {
-                    unwanted.push(File::Claim(name));
+                    unwanted.push(WorkFile::Claim(name));
                 }
             }
             let gone =
                 listing.workers.iter().filter(|(_, beat)| listing.at - beat.since > GONE_AFTER);
-            unwanted.extend(gone.map(|(worker, _)| File::Worker(*worker)));
+            unwanted.extend(gone.map(|(worker, _)| WorkFile::Worker(*worker)));
             self.remove(unwanted).await;
         }
     }
 
-    fn live_batches(&self) -> Vec<Arc<Batch>> {
+    fn live_batches(&self) -> Vec<Arc<TaskBatch>> {
         self.batches.lock().iter().filter_map(Weak::upgrade).collect()
     }
 
+    /// Ends an offer, and with it any work on it.
+    fn withdraw(self: &Arc<Self>, name: TaskName, offer: TaskOffer) {
+        let exchange = self.clone();
+        tokio::spawn(async move {
+            exchange.remove(vec![WorkFile::Task(name, offer)]).await;
+            exchange.remove(vec![WorkFile::Claim(name)]).await;
+        });
+    }
+
     /// What fails to go now is found again by [`Self::keep_tidy`].
-    async fn remove(&self, files: Vec<File>) {
+    async fn remove(&self, files: Vec<WorkFile>) {
         let remove = async |file| {
             if let Err(error) = self.site.folder.delete(file).await {
                 tracing::debug!(%error, "cannot remove a task's file");
@@ -180,10 +196,15 @@ impl Exchange {
     }
 }
 
-impl Batch {
+impl TaskBatch {
     /// Whether queries are waiting for it.
     pub fn urgency(&self) -> Urgency {
         self.urgency
+    }
+
+    /// The exchange that it belongs to.
+    pub fn exchange(&self) -> &Arc<Exchange> {
+        &self.exchange
     }
 
     /// Keeps clean-up from some `objects` that its tasks will read.
@@ -199,10 +220,10 @@ impl Batch {
         Ok(puts.buffer_unordered(PARALLEL_REQUESTS).try_collect::<Vec<_>>().await.map(drop)?)
     }
 
-    /// Gets `task` done and returns the value of its job.
-    pub async fn run<T: DeserializeOwned>(&self, task: Task) -> Result<T> {
+    /// Gets a `task` of a `cohort` done, and returns the value of its job.
+    pub async fn run<T: DeserializeOwned>(&self, task: Task, cohort: &Cohort) -> Result<T> {
         let name = task.name();
-        let offer = Offer { demand: task.demand(self.urgency), order: self.order };
+        let offer = TaskOffer { demand: task.demand(self.urgency), order: self.order };
         let progress = if task.job.is_about_files() { 0 } else { offer.demand.rows };
         self.ledger.lock().rows_asked += progress;
         let (job, asked_at) = (task.job.kind(), Instant::now());
@@ -216,10 +237,11 @@ impl Batch {
             running.iter().position(|other| *other == since).map(|at| running.swap_remove(at));
         });
         let outcome = loop {
-            if let Some(outcome) = self.outcome(&task, name, offer, &listing).await? {
+            if let Some(outcome) = self.outcome(&task, name, offer, &listing, cohort).await? {
                 break outcome;
             }
         };
+        cohort.count_done(self.exchange.site.listing.borrow().as_deref().and_then(crowd_in));
         let (rows, took) = (offer.demand.rows, asked_at.elapsed());
         tracing::debug!(job, rows, ?took, urgency = ?self.urgency, order = self.order, "task done");
         let mut ledger = self.ledger.lock();
@@ -228,10 +250,23 @@ impl Batch {
         Ok(from_bytes(&outcome.value)?)
     }
 
+    /// What `choose` makes of the number that the last planner chose under this `name`, if that left its
+    /// work unfinished. It is kept like an outcome.
+    pub async fn choose(
+        &self,
+        name: TaskName,
+        choose: impl FnOnce(Option<u64>) -> u64,
+    ) -> Result<u64> {
+        let (folder, file) = (&self.exchange.site.folder, WorkFile::Done(name));
+        self.ledger.lock().tasks.insert(name);
+        let chosen = choose(folder.get(file).await?);
+        folder.put(file, &chosen).await.map(|()| chosen)
+    }
+
     /// Removes the outcomes, once the version is published or known to be of no use.
     pub async fn close(&self) {
         let tasks = std::mem::take(&mut self.ledger.lock().tasks);
-        self.exchange.remove(tasks.into_iter().map(File::Done).collect()).await;
+        self.exchange.remove(tasks.into_iter().map(WorkFile::Done).collect()).await;
     }
 
     /// None if the task ran here and had to give way to another table.
@@ -239,9 +274,10 @@ impl Batch {
         &self,
         task: &Task,
         name: TaskName,
-        mut offer: Offer,
-        listing: &Listing,
-    ) -> Result<Option<Outcome>> {
+        mut offer: TaskOffer,
+        listing: &FolderContents,
+        cohort: &Cohort,
+    ) -> Result<Option<TaskOutcome>> {
         let site = &self.exchange.site;
         let found = listing.tasks.get(&name).copied();
         let has_idle_cores = site.machine.load(self.urgency) < FULL_LOAD;
@@ -258,40 +294,68 @@ impl Batch {
             if let Some(outcome) = self.earlier_outcome(name).await? {
                 return Ok(Some(outcome));
             }
-            site.folder.delete(File::Done(name)).await?;
+            site.folder.delete(WorkFile::Done(name)).await?;
         }
         // Written again even if it is listed, since the listing may be older than its removal.
         offer = found.and_then(|found| found.offer).unwrap_or(offer);
+        let mut backup = Box::pin(self.back_up(task, name, offer, cohort));
         let ended = loop {
-            match self.offer_and_wait(task, name, offer).await? {
+            let reported = tokio::select! {
+                reported = self.offer_and_wait(task, name, offer) => reported?,
+                outcome = &mut backup => Some(Some(outcome)),
+            };
+            match reported {
                 Some(Some(outcome)) => break Either::Left(outcome),
                 // The fault may be the worker's own. If it is not, running the task here yields the
                 // reason. But many fail at once when the store stalls, so the others must try too.
                 Some(None) => match site.machine.try_admit(site.me, offer.demand) {
                     Some(permit) => break Either::Right(permit),
-                    None => self.exchange.remove(vec![File::Claim(name), File::Done(name)]).await,
+                    None => {
+                        self.exchange
+                            .remove(vec![WorkFile::Claim(name), WorkFile::Done(name)])
+                            .await
+                    }
                 },
                 None => {}
             }
         };
-        let exchange = self.exchange.clone();
-        tokio::spawn(async move {
-            exchange.remove(vec![File::Task(name, offer)]).await;
-            exchange.remove(vec![File::Claim(name)]).await;
-        });
+        drop(backup);
+        self.exchange.withdraw(name, offer);
         match ended {
             Either::Left(outcome) => Ok(Some(outcome)),
             Either::Right(permit) => self.run_here(task, name, offer, permit).await,
         }
     }
 
+    /// Offers a task under a second name once it is among the last of its `cohort`. Only a success returns.
+    async fn back_up(
+        &self,
+        task: &Task,
+        name: TaskName,
+        offer: TaskOffer,
+        cohort: &Cohort,
+    ) -> TaskOutcome {
+        cohort.is_ending().await;
+        let (alias, offer) = (ObjectId::derived(name), offer.backup());
+        self.ledger.lock().tasks.insert(alias);
+        let _offered = scopeguard::guard((), |()| self.exchange.withdraw(alias, offer));
+        // The next planner would look for the outcome under the first name.
+        if let Ok(Some(Some(outcome))) = self.offer_and_wait(task, alias, offer).await
+            && self.exchange.site.folder.put(WorkFile::Done(name), &Some(&outcome)).await.is_ok()
+        {
+            tracing::debug!(job = task.job.kind(), "a backup has overtaken a task");
+            return outcome;
+        }
+        pending().await
+    }
+
     async fn run_here(
         &self,
         task: &Task,
         name: TaskName,
-        offer: Offer,
+        offer: TaskOffer,
         permit: Permit,
-    ) -> Result<Option<Outcome>> {
+    ) -> Result<Option<TaskOutcome>> {
         let site = &self.exchange.site;
         let outcome = task.clone().run(site, permit).await;
         if let Err(error @ Error::Scratch(_)) = &outcome {
@@ -300,16 +364,16 @@ impl Batch {
         let Some(outcome) = outcome? else { return Ok(None) };
         if offer.demand.is_busy() {
             self.ledger.lock().tasks.insert(name);
-            site.folder.put(File::Done(name), &Some(&outcome)).await?;
+            site.folder.put(WorkFile::Done(name), &Some(&outcome)).await?;
         }
         Ok(Some(outcome))
     }
 
     /// An outcome from before this planner asked, unless its objects have been collected since.
-    async fn earlier_outcome(&self, name: TaskName) -> Result<Option<Outcome>> {
+    async fn earlier_outcome(&self, name: TaskName) -> Result<Option<TaskOutcome>> {
         let site = &self.exchange.site;
         let _turn = self.exchange.requests.acquire().await;
-        let Some(Some(outcome)) = site.folder.get::<Reported>(File::Done(name)).await? else {
+        let Some(Some(outcome)) = site.folder.get::<Reported>(WorkFile::Done(name)).await? else {
             return Ok(None);
         };
         let checks = stream::iter(outcome.objects.clone()).map(|object| site.holds(object));
@@ -323,26 +387,26 @@ impl Batch {
         &self,
         task: &Task,
         name: TaskName,
-        offer: Offer,
+        offer: TaskOffer,
     ) -> Result<Option<Reported>> {
         let site = &self.exchange.site;
         let turn = self.exchange.requests.acquire().await;
-        site.folder.put(File::Task(name, offer), task).await?;
+        site.folder.put(WorkFile::Task(name, offer), task).await?;
         drop(turn);
         let offered_at = Instant::now();
         site.look_now.notify_one();
         let is_open = |task: &TaskState| task.offer.is_some() && !task.done;
-        let has_ended = |listing: &Listing| {
+        let has_ended = |listing: &FolderContents| {
             listing.at >= offered_at && !listing.tasks.get(&name).is_some_and(is_open)
         };
         let mut listings = site.listing.subscribe();
         listings.wait_for(|listing| listing.as_deref().is_some_and(has_ended)).await.ok();
-        site.folder.get(File::Done(name)).await
+        site.folder.get(WorkFile::Done(name)).await
     }
 }
 
 /// Whether older tasks wait for a worker, which a new one must not overtake unless it is small.
-fn is_queued(listing: &Listing, new: Offer) -> bool {
+fn is_queued(listing: &FolderContents, new: TaskOffer) -> bool {
     let mut open = listing.tasks.values().filter_map(TaskState::open_offer);
     new.demand.is_busy()
         && open.any(|old| old.demand.urgency == new.demand.urgency && old.order < new.order)

@@ -12,11 +12,11 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
-use super::folder::{File, Listing};
-use super::pace::Pace;
+use super::pace::Heartbeats;
 use super::worker::IDLE_PAUSE;
 use crate::Result;
 use crate::site::Site;
+use crate::work_folder::{FolderContents, WorkFile};
 
 /// How often the planner of an idle table renews the lease.
 const IDLE_BEAT_INTERVAL: Duration = Duration::from_secs(20);
@@ -32,7 +32,7 @@ const WARY_FOR: Duration = Duration::from_secs(30);
 const NO_SNAPSHOT: i64 = -1;
 
 #[derive(Serialize, Deserialize)]
-struct Record {
+struct LeaseRecord {
     holder: ObjectId,
     /// That of the holder's catalog.
     address: String,
@@ -43,7 +43,7 @@ struct Record {
 /// Judges, from one listing after another, whether the planner is dead.
 struct Vigil {
     /// The pace of a planner that has not faltered.
-    pace: Pace,
+    pace: Heartbeats,
     /// Since when something has waited for a planner.
     needed_since: Option<Instant>,
     /// For how long, at the last listing, a planner at work had been silent.
@@ -53,7 +53,7 @@ struct Vigil {
 }
 
 impl Vigil {
-    fn new(pace: Pace, faltered_at: Option<Instant>) -> Self {
+    fn new(pace: Heartbeats, faltered_at: Option<Instant>) -> Self {
         Self { pace, needed_since: None, pause: Duration::ZERO, faltered_at }
     }
 
@@ -66,7 +66,7 @@ impl Vigil {
             self.faltered_at = Some(now);
         }
         let is_wary = self.faltered_at.is_some_and(|at| now - at < WARY_FOR);
-        let pace = if is_wary { Pace::SLOW } else { self.pace };
+        let pace = if is_wary { Heartbeats::SLOW } else { self.pace };
         now - heard_at > IDLE_BEAT_TIMEOUT
             || self.needed_since.is_some_and(|since| now - since.max(heard_at) > pace.timeout)
     }
@@ -80,7 +80,10 @@ impl Lease<'_> {
     /// silent. One that `was_ousted` while it lived is slow to take another for dead.
     pub async fn acquire(&self, was_ousted: bool) -> Result<()> {
         let mut listings = self.0.listing.subscribe();
-        let mut vigil = Vigil::new(self.0.folder.quick_pace(), was_ousted.then(Instant::now));
+        let mut vigil = Vigil::new(
+            Heartbeats::quickest_in(self.0.folder.location()),
+            was_ousted.then(Instant::now),
+        );
         let mut knocked_at = None;
         loop {
             listings.changed().await.ok();
@@ -95,7 +98,7 @@ impl Lease<'_> {
             }
             let (folder, record) = (&self.0.folder, self.record());
             let Some(is_dead) = is_dead else {
-                if folder.create(File::Planner, &record).await? {
+                if folder.create(WorkFile::Planner, &record).await? {
                     return Ok(());
                 }
                 continue;
@@ -106,7 +109,7 @@ impl Lease<'_> {
                 Ordering::Greater => is_dead && self.knock(&listing, &mut knocked_at).await?,
             };
             if is_ours {
-                return folder.put(File::Planner, &record).await;
+                return folder.put(WorkFile::Planner, &record).await;
             }
         }
     }
@@ -118,7 +121,7 @@ impl Lease<'_> {
         }
         let latest = self.0.index();
         let (index, ours) = (&latest.registration, latest.address());
-        let held = self.0.folder.get::<Record>(File::Planner).await?;
+        let held = self.0.folder.get::<LeaseRecord>(WorkFile::Planner).await?;
         let is_bound = |address| index.binding.has_address(address);
         // Bound addresses lead to one catalog, so their indexers stand in for each other.
         let rival = held.as_ref().filter(|held| !(is_bound(ours) && is_bound(&held.address)));
@@ -127,11 +130,15 @@ impl Lease<'_> {
 
     /// A planner is silent while its own table needs nothing, whatever ours does. So this leaves it a
     /// request, and says whether that has lain there for longer than an idle planner takes to look.
-    async fn knock(&self, listing: &Listing, knocked_at: &mut Option<Instant>) -> Result<bool> {
+    async fn knock(
+        &self,
+        listing: &FolderContents,
+        knocked_at: &mut Option<Instant>,
+    ) -> Result<bool> {
         if let Some(at) = knocked_at.filter(|_| listing.wanted.contains(&NO_SNAPSHOT)) {
-            return Ok(listing.at - at > IDLE_PAUSE + Pace::SLOW.timeout);
+            return Ok(listing.at - at > IDLE_PAUSE + Heartbeats::SLOW.timeout);
         }
-        self.0.folder.put(File::Wanted(NO_SNAPSHOT), &()).await?;
+        self.0.folder.put(WorkFile::Wanted(NO_SNAPSHOT), &()).await?;
         *knocked_at = Some(Instant::now());
         Ok(false)
     }
@@ -139,7 +146,8 @@ impl Lease<'_> {
     /// Renews the lease, and returns when another indexer has taken it.
     pub async fn keep(&self, progress: impl Fn() -> Progress + Sync) {
         let is_at_work = || progress() != Progress::default() || self.0.needs_planner();
-        let (pace, held_at) = (self.0.folder.quick_pace(), Mutex::new(Instant::now()));
+        let (pace, held_at) =
+            (Heartbeats::quickest_in(self.0.folder.location()), Mutex::new(Instant::now()));
         let renew = async {
             // The first look is early, since all who saw the same silence have written the lease.
             sleep(pace.interval).await;
@@ -148,7 +156,7 @@ impl Lease<'_> {
                 sleep(TICK).await;
                 let now = Some(progress());
                 let is_busy = now != reported || is_at_work();
-                let interval = if is_busy { Pace::SLOW.interval } else { IDLE_BEAT_INTERVAL };
+                let interval = if is_busy { Heartbeats::SLOW.interval } else { IDLE_BEAT_INTERVAL };
                 if tried_at.is_some_and(|at| at.elapsed() < interval) {
                     continue;
                 }
@@ -161,18 +169,20 @@ impl Lease<'_> {
             }
         };
         let is_due = || {
-            held_at.lock().elapsed() < Pace::SLOW.timeout && self.0.is_fit_to_plan() && is_at_work()
+            held_at.lock().elapsed() < Heartbeats::SLOW.timeout
+                && self.0.is_fit_to_plan()
+                && is_at_work()
         };
         tokio::select! {
             () = renew => {}
-            never = pace.beat(&self.0.folder, File::Pulse, is_due) => match never {},
+            never = pace.beat(&self.0.folder, WorkFile::Pulse, is_due) => match never {},
         }
     }
 
     /// Lets another indexer take over at once, if this one holds the lease.
     pub async fn release(&self) -> Result<()> {
         if self.holder().await? == Some(self.0.me) {
-            self.0.folder.delete(File::Planner).await?;
+            self.0.folder.delete(WorkFile::Planner).await?;
         }
         Ok(())
     }
@@ -184,7 +194,7 @@ impl Lease<'_> {
         }
         // One that is unfit lets the lease run out, in case another is not.
         if self.0.is_fit_to_plan() {
-            self.0.folder.put(File::Planner, &self.record()).await?;
+            self.0.folder.put(WorkFile::Planner, &self.record()).await?;
             if let Some(progress) = progress {
                 progress.write(&self.0.store).await?;
             }
@@ -193,12 +203,12 @@ impl Lease<'_> {
     }
 
     async fn holder(&self) -> Result<Option<ObjectId>> {
-        Ok(self.0.folder.get::<Record>(File::Planner).await?.map(|record| record.holder))
+        Ok(self.0.folder.get::<LeaseRecord>(WorkFile::Planner).await?.map(|record| record.holder))
     }
 
-    fn record(&self) -> Record {
+    fn record(&self) -> LeaseRecord {
         let address = self.0.index().address().to_owned();
-        Record { holder: self.0.me, address, beat: ObjectId::random() }
+        LeaseRecord { holder: self.0.me, address, beat: ObjectId::random() }
     }
 }
 
@@ -209,7 +219,7 @@ mod tests {
     /// Lists every 100 ms, with work waiting from `needed_ms` on. Returns when the planner, whose
     /// beats come at the times that `beats`, is first taken for dead.
     fn death_ms(needed_ms: u64, beats: impl Fn(u64) -> bool) -> Option<u64> {
-        let (start, mut vigil) = (Instant::now(), Vigil::new(Pace::QUICK, None));
+        let (start, mut vigil) = (Instant::now(), Vigil::new(Heartbeats::QUICK, None));
         let mut heard_at = start;
         (0..1000).map(|tick| tick * 100).find(|&ms| {
             let now = start + Duration::from_millis(ms);

@@ -7,8 +7,8 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use tokio::time::sleep;
 
-use super::folder::{File, Folder};
-use crate::machine::{Demand, Urgency};
+use crate::demand::{Demand, Urgency};
+use crate::work_folder::{WorkFile, WorkFolder};
 
 /// Larger fresh tasks are those of a first indexing, which runs too many at once for a quick pace.
 const MOST_QUICK_ROWS: u64 = 1_000_000;
@@ -18,14 +18,14 @@ const BEAT_LENGTHS: usize = 32;
 
 /// The times of one kind of sign of life.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct Pace {
+pub struct Heartbeats {
     /// How often its file is written.
     pub interval: Duration,
     /// One whose file has not changed for this long is taken for dead.
     pub timeout: Duration,
 }
 
-impl Pace {
+impl Heartbeats {
     /// For work that holds up new rows.
     pub const QUICK: Self =
         Self { interval: Duration::from_millis(200), timeout: Duration::from_secs(1) };
@@ -40,14 +40,19 @@ impl Pace {
     }
 
     /// That of a claim on a task.
-    pub fn of(Demand { urgency, rows, .. }: Demand, folder: &Folder) -> Self {
+    pub fn of(Demand { urgency, rows, .. }: Demand, folder: &WorkFolder) -> Self {
         let is_urgent = urgency == Urgency::Fresh && rows <= MOST_QUICK_ROWS;
-        if is_urgent { folder.quick_pace() } else { Self::SLOW }
+        if is_urgent { Heartbeats::quickest_in(folder.location()) } else { Self::SLOW }
     }
 
     /// Rewrites `file` for as long as, and whenever, `is_due`. No write waits for the one before,
     /// so one slow request is no silence.
-    pub async fn beat(self, folder: &Folder, file: File, is_due: impl Fn() -> bool) -> Infallible {
+    pub async fn beat(
+        self,
+        folder: &WorkFolder,
+        file: WorkFile,
+        is_due: impl Fn() -> bool,
+    ) -> Infallible {
         let write = async |length| {
             if let Err(error) = folder.put(file, &vec![0u8; length]).await {
                 tracing::debug!(?file, %error, "cannot write a sign of life");
@@ -69,7 +74,7 @@ mod tests {
 
     #[test]
     fn googles_store_gets_one_write_a_second_to_an_object() {
-        assert!(Pace::quickest_in("gs://lake/work").interval >= Duration::from_secs(1));
-        assert_eq!(Pace::quickest_in("s3://gs/work"), Pace::QUICK);
+        assert!(Heartbeats::quickest_in("gs://lake/work").interval >= Duration::from_secs(1));
+        assert_eq!(Heartbeats::quickest_in("s3://gs/work"), Heartbeats::QUICK);
     }
 }

@@ -11,13 +11,14 @@ use lakepin_blocks::ObjectId;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep};
 
-use super::crowd::Crowd;
-use super::folder::{File, Listing, Offer, TaskName};
-use super::pace::Pace;
+use super::crowd::{Crowd, crowd_in};
+use super::pace::Heartbeats;
 use crate::Result;
+use crate::demand::{Demand, Urgency};
 use crate::jobs::Task;
-use crate::machine::{Demand, Permit, Urgency};
+use crate::machine::Permit;
 use crate::site::Site;
+use crate::work_folder::{FolderContents, TaskName, TaskOffer, WorkFile};
 
 /// The pause between listings while tasks are offered or likely.
 const BUSY_PAUSE: Duration = Duration::from_millis(150);
@@ -69,7 +70,9 @@ pub async fn serve(site: Arc<Site>) -> Infallible {
             changed_at = Instant::now();
         }
         let is_busy = offered || changed_at.elapsed() < LIKELY_FOR;
-        let is_shared = is_shared && is_busy;
+        // Between the steps of a first indexing, nothing is on offer.
+        let is_crowded = site.listing.borrow().as_deref().and_then(crowd_in).is_some();
+        let is_shared = is_shared && (is_busy || is_crowded && site.is_behind());
         let pause = match (is_shared, is_busy, site.is_behind()) {
             (true, ..) => crowd.share(site, BUSY_PAUSE),
             (_, true, _) => BUSY_PAUSE,
@@ -86,7 +89,7 @@ pub async fn serve(site: Arc<Site>) -> Infallible {
 }
 
 /// Every indexer of a table sees the same tasks, so their gauges are not to be added up.
-fn record_backlog(site: &Site, listing: &Listing) {
+fn record_backlog(site: &Site, listing: &FolderContents) {
     let table = site.table.borrow().name.to_string();
     let undone = || listing.tasks.values().filter(|task| !task.done);
     for (state, is_claimed) in [("waiting", false), ("running", true)] {
@@ -102,7 +105,7 @@ struct Worker<'a> {
     site: &'a Arc<Site>,
     running: HashMap<TaskName, Running>,
     threads: JoinSet<()>,
-    /// When each open offer was first listed.
+    /// When each open offer that it would take was first listed.
     open_since: HashMap<TaskName, Instant>,
     saw_others_at: Option<Instant>,
 }
@@ -120,24 +123,34 @@ impl<'a> Worker<'a> {
     }
 
     /// Stops what the planner has withdrawn or another worker has finished, and notes what is new.
-    fn take_in(&mut self, listing: &Listing) {
+    fn take_in(&mut self, listing: &FolderContents) {
         self.running.retain(|name, Running { thread, .. }| {
             if listing.tasks.get(name).is_none_or(|task| task.offer.is_none() || task.done) {
                 thread.abort();
             }
             !thread.is_finished()
         });
+        // A planner that is hard at work is slow to plan, and may lose its lease.
+        let abstains = self.site.is_planner.load(Ordering::Relaxed) && crowd_in(listing).is_some();
+        let is_idle = self.is_idle();
+        let suits = |offer: TaskOffer| {
+            !(abstains && offer.demand.is_busy()) && (is_idle || !offer.is_backup())
+        };
         let mut open_since = HashMap::new();
         for (name, task) in
             listing.tasks.iter().filter(|(name, _)| !self.running.contains_key(name))
         {
-            if task.open_offer().is_some() {
+            if task.open_offer().is_some_and(suits) {
                 open_since.insert(*name, *self.open_since.get(name).unwrap_or(&Instant::now()));
             } else if task.offer.is_some() && !task.done {
                 self.saw_others_at = Some(listing.at);
             }
         }
         self.open_since = open_since;
+    }
+
+    fn is_idle(&self) -> bool {
+        !self.running.values().any(|task| task.demand.is_busy())
     }
 
     /// Whether a worker with less to do, or one that does not hang, might yet claim an open task.
@@ -159,12 +172,12 @@ impl<'a> Worker<'a> {
     }
 
     /// Claims some open tasks, and says whether it left any that it may have room for.
-    fn take_open(&mut self, listing: &Listing) -> bool {
+    fn take_open(&mut self, listing: &FolderContents) -> bool {
         let open = self.open_since.keys();
         let open = open.filter_map(|name| Some((*name, listing.tasks[name].open_offer()?)));
         let open = open.filter(|(name, offer)| !self.defers(name, offer.demand));
         // Each worker orders equals in its own way, so that they seldom reach for the same task.
-        let rank = |(name, offer): &(TaskName, Offer)| {
+        let rank = |(name, offer): &(TaskName, TaskOffer)| {
             let Demand { urgency, rows, .. } = offer.demand;
             // No commit waits for the others, so none of those queues behind many far larger ones.
             let size = rows.checked_ilog2().filter(|_| urgency != Urgency::Fresh);
@@ -177,7 +190,8 @@ impl<'a> Worker<'a> {
         let mut full = None;
         for (name, offer) in open {
             // A small task may fit where a large one did not, and delays none by much.
-            if offer.demand.is_busy() && (full == Some(offer.demand.urgency) || quota_rows == 0) {
+            let is_sated = full == Some(offer.demand.urgency) || quota_rows == 0;
+            if offer.demand.is_busy() && is_sated || offer.is_backup() && !self.is_idle() {
                 continue;
             }
             let Some(permit) = self.site.machine.try_admit(self.site.me, offer.demand) else {
@@ -201,13 +215,13 @@ impl<'a> Worker<'a> {
 async fn claim_and_run(
     site: &Arc<Site>,
     name: TaskName,
-    offer: Offer,
+    offer: TaskOffer,
     permit: Permit,
 ) -> Result<()> {
-    let (claim, first_beat) = (File::Claim(name), ObjectId::random());
+    let (claim, first_beat) = (WorkFile::Claim(name), ObjectId::random());
     let (claimed, task) = tokio::try_join!(
         site.folder.create(claim, &first_beat),
-        site.folder.get::<Task>(File::Task(name, offer)),
+        site.folder.get::<Task>(WorkFile::Task(name, offer)),
     )?;
     let task = match (claimed, task) {
         (true, Some(task)) => task,
@@ -217,11 +231,11 @@ async fn claim_and_run(
     let is_alive = || !site.hangs();
     let outcome = tokio::select! {
         outcome = task.run(site, permit) => outcome,
-        never = Pace::of(offer.demand, &site.folder).beat(&site.folder, claim, is_alive) => match never {},
+        never = Heartbeats::of(offer.demand, &site.folder).beat(&site.folder, claim, is_alive) => match never {},
     };
     let Some(outcome) = outcome.transpose() else { return site.folder.delete(claim).await };
     if let Err(error) = &outcome {
         tracing::warn!(task = %name, %error, "a task failed and is left to others");
     }
-    site.folder.put(File::Done(name), &outcome.ok()).await
+    site.folder.put(WorkFile::Done(name), &outcome.ok()).await
 }

@@ -83,6 +83,25 @@ async fn the_first_upsert_reads_no_old_file_if_the_schema_names_its_key() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn the_first_upsert_by_any_other_key_waits_only_for_the_files_that_may_hold_it() {
+    let mut lake = Lake::new().await;
+    lake.config.files_in_memory = Some(2);
+    let (mut writer, _indexer) = (lake.table("t").await, lake.indexer().await);
+    writer.has_bounds = true;
+    writer.commit(|_| true, files(0..5)).await;
+    head(&writer).await;
+
+    let (storage, between) = (writer.table().await.storage, writer.state().0[2].listed.clone());
+    let bytes = storage.get(between.file_path()).await.unwrap();
+    storage.delete(between.file_path()).await.unwrap();
+    upsert(&mut writer, &[9, 40]).await;
+    assert_eq!(head(&writer).await.live_rows(), 50);
+    storage.put(between.file_path(), bytes).await.unwrap();
+    upsert(&mut writer, &[9, 10, 25]).await;
+    assert_eq!(writer.checked_head().await.live_rows(), 50);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn tasks_take_many_expired_files_out_of_the_segments_and_the_runs_of_keys() {
     let mut lake = Lake::new().await;
     lake.config.files_in_memory = Some(1);

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lakepin_blocks::ObjectRef;
-use lakepin_version::{FileList, Root, report_damage};
+use lakepin_version::{FileList, IndexSpec, Root, report_damage};
 
 use crate::harness::{Index, Lake, eventually, segment_ids};
 use crate::writer::{Content, Row, Writer};
@@ -317,5 +317,31 @@ async fn a_task_whose_worker_falls_silent_is_taken_again() {
     writer.table().await.storage.put(&claim, Bytes::new()).await.unwrap();
     stalled.release();
     let index = Index::at_head(&lake.catalog, &writer.name).await;
+    assert_eq!(lakepin_indexer::verify(&index.loaded).await.unwrap().problems, [""; 0]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_crowd_does_not_wait_for_a_worker_that_lives_but_never_finishes() {
+    let lake = Lake::new().await;
+    let mut writer = lake.unindexed_table("t").await;
+    for start in (0..10).map(|file| 31_250 * file) {
+        writer.append(start..start + 31_250).await;
+    }
+    let spec = IndexSpec { filters: vec!["id".into()], ..IndexSpec::default() };
+    lakepin_version::create(&lake.catalog, &writer.name, &spec, false).await.unwrap();
+    let store = Index::of(&lake.catalog, &writer.name).await.store;
+    let beat = async |file: &str| store.storage().put(file, Bytes::new()).await.unwrap();
+    for worker in 0..16 {
+        beat(&format!("{}/{worker:032x}.worker", store.work_location())).await;
+    }
+    let _planner = lake.indexer().await;
+    let claim = task_file(&writer, ".task.").await + ".claim";
+    beat(&claim).await;
+    let _worker = lake.indexer().await;
+    let index = tokio::select! {
+        index = Index::at_head(&lake.catalog, &writer.name) => index,
+        () = eventually("a backup", async || (beat(&claim).await, None).1) => unreachable!(),
+    };
+    assert_eq!(index.root().await.live_rows(), 312_500);
     assert_eq!(lakepin_indexer::verify(&index.loaded).await.unwrap().problems, [""; 0]);
 }

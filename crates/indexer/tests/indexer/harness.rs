@@ -2,6 +2,7 @@
 //! model.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Display;
 use std::num::NonZero;
 use std::time::Duration;
 
@@ -26,6 +27,8 @@ const PATIENCE: Duration = Duration::from_secs(180);
 pub struct Lake {
     pub catalog: Catalog,
     pub folder: TempDir,
+    /// In memory where that is possible, since SQLite shuts everybody out while a commit waits for the disk.
+    catalog_folder: TempDir,
     pub config: IndexerConfig,
 }
 
@@ -36,7 +39,8 @@ impl Lake {
         let folder = TempDir::new().unwrap();
         let mut config = IndexerConfig::with_cores(NonZero::new(2).unwrap());
         config.timing = Timing { commit_gap: Duration::from_millis(50), ..Timing::default() };
-        Self { catalog: connect(&folder).await, folder, config }
+        let catalog_folder = TempDir::new_in("/dev/shm").or_else(|_| TempDir::new()).unwrap();
+        Self { catalog: connect(&catalog_folder).await, folder, catalog_folder, config }
     }
 
     /// A new table with an index on all its columns.
@@ -52,7 +56,7 @@ impl Lake {
     }
 
     pub async fn indexer(&self) -> Indexer {
-        let (catalog, config) = (connect(&self.folder).await, self.config);
+        let (catalog, config) = (connect(&self.catalog_folder).await, self.config);
         let (stop, stopped) = oneshot::channel::<()>();
         let run = lakepin_indexer::run(catalog, config, async { drop(stopped.await) });
         Indexer { stop, task: tokio::spawn(run) }
@@ -107,6 +111,19 @@ pub async fn eventually<T>(what: &str, mut probe: impl AsyncFnMut() -> Option<T>
     timeout(PATIENCE, poll).await.unwrap_or_else(|_| panic!("waited in vain for {what}"))
 }
 
+/// What a `read` of the catalog gives, once SQLite's lock has come to it. Nothing is fair about that lock.
+pub async fn in_turn<T, E: Display>(read: impl AsyncFn() -> Result<T, E>) -> T {
+    eventually("the catalog's lock", async || match read().await.map_err(|it| it.to_string()) {
+        Err(why)
+            if why.contains("database is locked") || why.contains("database did not answer") =>
+        {
+            None
+        }
+        outcome => Some(outcome.unwrap()),
+    })
+    .await
+}
+
 /// An index as one read of the catalog shows it.
 pub struct Index {
     pub table: Table,
@@ -117,7 +134,7 @@ pub struct Index {
 
 impl Index {
     pub async fn of(catalog: &Catalog, name: &TableName) -> Self {
-        let loaded = lakepin_version::Index::load(catalog, name).await.unwrap();
+        let loaded = in_turn(async || lakepin_version::Index::load(catalog, name).await).await;
         let lakepin_version::Index { table, state, store, .. } = loaded.clone();
         Self { table, state, store, loaded }
     }

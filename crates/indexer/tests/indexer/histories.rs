@@ -199,6 +199,25 @@ async fn a_first_indexing_in_steps_equals_its_snapshot_and_can_be_gone_on_from()
     assert!(join_all(histories.into_iter().map(go_on)).await.iter().any(|runs| *runs > 0));
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn bounds_spare_no_file_that_a_delete_reaches() {
+    let mut lake = Lake::new().await;
+    lake.config.files_in_memory = Some(1);
+    let _indexer = lake.indexer().await;
+    let run = async |seed| {
+        let mut history = History::new(lake.table(&format!("seed_{seed}")).await, seed);
+        history.writer.has_bounds = true;
+        for _ in 0..4 {
+            for _ in 0..CHANGES / 8 {
+                history.change().await;
+            }
+            history.upsert().await;
+            history.writer.checked_head().await;
+        }
+    };
+    join_all(seeds().take(4).map(run)).await;
+}
+
 /// Changes pile up while no indexer runs, and old manifests expire. So most ways are leaps.
 #[tokio::test(flavor = "multi_thread")]
 async fn leaps_over_many_changes_lead_to_their_snapshots() {

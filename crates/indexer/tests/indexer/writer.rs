@@ -7,7 +7,7 @@ use arrow::array::{ArrayRef, Int64Array, ListArray, RecordBatch, StringArray};
 use arrow::datatypes::Float32Type;
 use iceberg::arrow::schema_to_arrow_schema;
 use iceberg::spec::{
-    DataContentType, DataFile, DataFileBuilder, DataFileFormat, FormatVersion, ListType,
+    DataContentType, DataFile, DataFileBuilder, DataFileFormat, Datum, FormatVersion, ListType,
     MAIN_BRANCH, ManifestFile, ManifestListWriter, ManifestWriterBuilder, NestedField,
     NestedFieldRef, Operation, PrimitiveType, Schema, Snapshot, SnapshotReference,
     SnapshotRetention, Summary, Type,
@@ -18,6 +18,8 @@ use lakepin_lake::{Catalog, Table, TableName};
 use lakepin_segment::Address;
 use parquet::arrow::ArrowWriter;
 use parquet::file::properties::WriterProperties;
+
+use crate::harness::in_turn;
 
 pub const ID: i32 = 1;
 pub const LABEL: i32 = 2;
@@ -91,6 +93,8 @@ pub struct Writer {
     /// If set, it writes as Spark does: a file of position deletes for each data file, and a manifest
     /// only where its files have changed. These are the manifests of each snapshot, by their files.
     pub manifests: Option<BTreeMap<i64, HashMap<Vec<String>, ManifestFile>>>,
+    /// Whether new data files are listed with the bounds of their ids.
+    pub has_bounds: bool,
 }
 
 impl Writer {
@@ -119,11 +123,12 @@ impl Writer {
             head: None,
             states: BTreeMap::new(),
             manifests: None,
+            has_bounds: false,
         }
     }
 
     pub async fn table(&self) -> Table {
-        self.catalog.load(&self.name).await.unwrap()
+        in_turn(async || self.catalog.load(&self.name).await).await
     }
 
     pub fn state(&self) -> State {
@@ -152,7 +157,7 @@ impl Writer {
         };
         for content in added.into_iter().flat_map(split) {
             let name = format!("{id:020}-{}", state.0.len());
-            let listed = write_file(&table, &name, &content, by_file).await;
+            let listed = write_file(&table, &name, &content, by_file, self.has_bounds).await;
             state.0.push(File { content, listed, sequence_number, added_by: id });
         }
         self.commit_state(&table, id, state, None).await
@@ -285,12 +290,15 @@ impl Writer {
     }
 }
 
-/// Commits, again if the indexer's commit came in between.
+/// Commits, again if the indexer's commit came in between. SQLite gives its one lock to no waiter in turn,
+/// so among many writers on a slow disk, one may also have waited in vain.
 pub async fn update(catalog: &Catalog, name: &TableName, updates: Vec<TableUpdate>) {
     loop {
-        let table = catalog.load(name).await.unwrap();
+        let table = in_turn(async || catalog.load(name).await).await;
         match catalog.commit(&table, Vec::new(), updates.clone()).await {
             Err(lakepin_lake::Error::Conflict(_)) => {}
+            Err(lakepin_lake::Error::Catalog(why)) if why.contains("did not answer") => {}
+            Err(error) if error.to_string().contains("database is locked") => {}
             result => return drop(result.unwrap()),
         }
     }
@@ -321,12 +329,24 @@ fn column(rows: &[Row], field: &NestedField) -> ArrayRef {
     }
 }
 
-async fn write_file(table: &Table, name: &str, content: &Content, by_file: bool) -> DataFile {
+async fn write_file(
+    table: &Table,
+    name: &str,
+    content: &Content,
+    by_file: bool,
+    has_bounds: bool,
+) -> DataFile {
     let schema = table.metadata.current_schema();
     let mut listed = DataFileBuilder::default();
     let (fields, columns): (Vec<NestedFieldRef>, Vec<ArrayRef>) = match content {
         Content::Data(rows) => {
             listed.content(DataContentType::Data);
+            if let Some((lower, upper)) = rows.iter().map(|row| row.id).minmax().into_option()
+                && has_bounds
+            {
+                let of_id = |id| HashMap::from([(ID, Datum::int(id as i32))]);
+                listed.lower_bounds(of_id(lower)).upper_bounds(of_id(upper));
+            }
             schema.as_struct().fields().iter().map(|f| (f.clone(), column(rows, f))).unzip()
         }
         Content::Ids(ids) => {

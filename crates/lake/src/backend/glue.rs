@@ -16,7 +16,7 @@ use serde_json::{Value, json};
 use super::metastore::{self, database};
 use super::pointer::{Pointers, Swap};
 use super::rest_session::{REDIRECTED, http_client, same_method};
-use super::{CatalogConfig, Listed, Namespaces};
+use super::{CatalogConfig, ListedTable, Namespaces};
 use crate::{Error, Properties, Result, TableName};
 
 const NOT_FOUND: &str = "EntityNotFoundException";
@@ -56,7 +56,7 @@ pub(super) struct Glue {
 }
 
 /// Why a call failed.
-enum Failure {
+enum GlueFailure {
     /// Glue did nothing, and says so with the name of an exception and a message.
     Refused(String, String),
     /// The call may or may not have taken effect.
@@ -65,7 +65,7 @@ enum Failure {
     Unsent(Error),
 }
 
-impl Failure {
+impl GlueFailure {
     fn is(&self, exception: &str) -> bool {
         matches!(self, Self::Refused(name, _) if name == exception)
     }
@@ -79,13 +79,13 @@ impl Failure {
     }
 }
 
-impl From<Failure> for Error {
-    fn from(failure: Failure) -> Self {
+impl From<GlueFailure> for Error {
+    fn from(failure: GlueFailure) -> Self {
         match failure {
-            Failure::Refused(name, message) if name == DENIED => Self::Denied(message),
-            Failure::Refused(name, message) => Self::Catalog(format!("{name}: {message}")),
-            Failure::Unanswered(cause) => Self::Catalog(cause),
-            Failure::Unsent(error) => error,
+            GlueFailure::Refused(name, message) if name == DENIED => Self::Denied(message),
+            GlueFailure::Refused(name, message) => Self::Catalog(format!("{name}: {message}")),
+            GlueFailure::Unanswered(cause) => Self::Catalog(cause),
+            GlueFailure::Unsent(error) => error,
         }
     }
 }
@@ -112,13 +112,13 @@ impl Glue {
     }
 
     /// Sends a request, and repeats it only if Glue has throttled it, and so done nothing.
-    async fn call(&self, action: &str, input: Value) -> Result<Value, Failure> {
+    async fn call(&self, action: &str, input: Value) -> Result<Value, GlueFailure> {
         let send = || self.send(action, input.clone());
         send.retry(THROTTLING_PAUSES).when(|failure| failure.is(THROTTLED)).await
     }
 
-    async fn send(&self, action: &str, mut input: Value) -> Result<Value, Failure> {
-        let unanswered = |cause: reqwest::Error| Failure::Unanswered(with_causes(&cause));
+    async fn send(&self, action: &str, mut input: Value) -> Result<Value, GlueFailure> {
+        let unanswered = |cause: reqwest::Error| GlueFailure::Unanswered(with_causes(&cause));
         if let Some(id) = &self.catalog_id {
             input["CatalogId"] = json!(id);
         }
@@ -128,7 +128,7 @@ impl Glue {
             .body(input.to_string())
             .build()
             .map_err(unanswered)?;
-        self.signer.sign(&mut request).await.map_err(Failure::Unsent)?;
+        self.signer.sign(&mut request).await.map_err(GlueFailure::Unsent)?;
         let reply = self.http.execute(request).await.map_err(unanswered)?;
         let status = reply.status();
         let body = reply.bytes().await.map_err(unanswered)?;
@@ -137,7 +137,7 @@ impl Glue {
             return Ok(output);
         }
         if status.is_redirection() {
-            return Err(Failure::Unanswered(format!("{status}: {REDIRECTED}")));
+            return Err(GlueFailure::Unanswered(format!("{status}: {REDIRECTED}")));
         }
         let name = output["__type"].as_str().and_then(|name| name.rsplit('#').next());
         let message = output["Message"].as_str().or(output["message"].as_str());
@@ -145,9 +145,9 @@ impl Glue {
         let message = message.and_then(|text| text.lines().next()).unwrap_or("no reason given");
         Err(match name {
             Some(name) if status.is_client_error() && !name.contains("Timeout") => {
-                Failure::Refused(name.to_owned(), message.to_owned())
+                GlueFailure::Refused(name.to_owned(), message.to_owned())
             }
-            _ => Failure::Unanswered(format!("{status}: {message}")),
+            _ => GlueFailure::Unanswered(format!("{status}: {message}")),
         })
     }
 
@@ -157,7 +157,7 @@ impl Glue {
         action: &str,
         mut input: Value,
         field: &str,
-    ) -> Result<Vec<Value>, Failure> {
+    ) -> Result<Vec<Value>, GlueFailure> {
         let mut items = Vec::new();
         loop {
             let mut page = self.call(action, input.clone()).await?;
@@ -223,7 +223,7 @@ impl Pointers for Glue {
         true
     }
 
-    async fn list(&self) -> Result<Vec<Listed>> {
+    async fn list(&self) -> Result<Vec<ListedTable>> {
         super::listing::all(self).await
     }
 
@@ -285,7 +285,7 @@ impl Namespaces for Glue {
     }
 
     /// A database that is gone holds nothing.
-    async fn tables_in(&self, namespace: &[String]) -> Result<Vec<Listed>> {
+    async fn tables_in(&self, namespace: &[String]) -> Result<Vec<ListedTable>> {
         let database = namespace.join(".");
         let tables =
             match self.all("GetTables", json!({"DatabaseName": database}), "TableList").await {

@@ -4,18 +4,18 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, stream};
 
-use super::{Listed, Namespaces};
+use super::{ListedTable, Namespaces};
 use crate::{Error, Result};
 
 pub const PARALLEL_LISTINGS: usize = 16;
 
 /// The tables of the namespaces that can be listed. The others are logged.
-pub(super) async fn all(catalog: &dyn Namespaces) -> Result<Vec<Listed>> {
+pub(super) async fn all(catalog: &dyn Namespaces) -> Result<Vec<ListedTable>> {
     Ok(with_gaps(catalog).await?.0)
 }
 
 /// Likewise, with the error of each of the others.
-pub async fn with_gaps(catalog: &dyn Namespaces) -> Result<(Vec<Listed>, Vec<Error>)> {
+pub async fn with_gaps(catalog: &dyn Namespaces) -> Result<(Vec<ListedTable>, Vec<Error>)> {
     let mut level = catalog.namespaces_in(&[]).await?;
     let mut namespaces: BTreeSet<_> = level.iter().cloned().collect();
     let (mut tables, mut gaps) = (BTreeMap::new(), Vec::new());

@@ -11,20 +11,20 @@ use serde::de::DeserializeOwned;
 use serde_json::value::{RawValue, to_raw_value};
 use serde_json::{Map, Value};
 
-use super::Loaded;
+use super::LoadedTable;
 use crate::metadata::{Refs, parse};
 use crate::{Error, Properties, Result, Storage, Table, TableName};
 
 /// A metadata file that is stored, but that the catalog does not point at yet.
 pub(super) struct Staged {
-    pub loaded: Loaded,
+    pub loaded: LoadedTable,
     /// The table's properties before this commit.
     pub properties: Properties,
 }
 
 /// Stores the state that `updates` make of `base`, if that meets `requirements`.
 pub(super) async fn stage(
-    base: &Loaded,
+    base: &LoadedTable,
     requirements: &[TableRequirement],
     updates: &[TableUpdate],
 ) -> Result<Staged> {
@@ -48,7 +48,7 @@ pub(super) async fn stage(
 }
 
 /// Whether the table that is now `loaded` is known to have pointed at `file`.
-pub(super) fn has_had(loaded: &Loaded, file: &str) -> bool {
+pub(super) fn has_had(loaded: &LoadedTable, file: &str) -> bool {
     let log = serde_json::from_slice(&loaded.json).and_then(|it| field(&it, "metadata-log"));
     let log: Vec<MetadataLog> = log.unwrap_or_default();
     loaded.location == file || log.iter().any(|entry| entry.metadata_file == file)
@@ -59,7 +59,7 @@ pub(super) async fn first(
     storage: &Storage,
     name: &TableName,
     creation: TableCreation,
-) -> Result<Loaded> {
+) -> Result<LoadedTable> {
     let invalid = |cause: iceberg::Error| Error::Config(format!("cannot create {name}: {cause}"));
     let built = TableMetadataBuilder::from_table_creation(creation).and_then(|b| b.build());
     let table = built.map_err(invalid)?.metadata;
@@ -91,7 +91,7 @@ async fn store(
     folder: &str,
     number: u32,
     json: Vec<u8>,
-) -> Result<Loaded> {
+) -> Result<LoadedTable> {
     let stem = format!("{folder}/{number:05}-{}", uuid::Uuid::new_v4());
     let json = Bytes::from(json);
     let (location, stored) = if property_is(table, "write.metadata.compression-codec", "gzip") {
@@ -108,7 +108,7 @@ async fn store(
         .with_table_properties(encryption)
         .put_or(&location, stored, Error::of_store_or_denied)
         .await?;
-    Ok(Loaded { location, json, storage: storage.clone(), etag: None })
+    Ok(LoadedTable { location, json, storage: storage.clone(), etag: None })
 }
 
 impl Table {
@@ -125,7 +125,7 @@ fn property_is(table: &TableMetadata, name: &str, value: &str) -> bool {
 /// Applies updates of properties and tags to the JSON itself, so that all that other engines wrote
 /// stays as it was, known to the `iceberg` crate or not. None if there are other updates.
 fn annotated(
-    base: &Loaded,
+    base: &LoadedTable,
     metadata: &TableMetadata,
     updates: &[TableUpdate],
 ) -> serde_json::Result<Option<Vec<u8>>> {
@@ -178,7 +178,7 @@ fn field<T: DeserializeOwned + Default>(
     serde_json::from_str::<Option<T>>(json).map(Option::unwrap_or_default)
 }
 
-fn rebuilt(base: &Loaded, updates: &[TableUpdate]) -> iceberg::Result<Vec<u8>> {
+fn rebuilt(base: &LoadedTable, updates: &[TableUpdate]) -> iceberg::Result<Vec<u8>> {
     // Not `parse`, whose format version must never be written.
     let metadata: TableMetadata = serde_json::from_slice(&base.json)?;
     let builder = metadata.into_builder(Some(base.location.clone()));

@@ -1,7 +1,7 @@
 //! What Glue and the Hive metastore have in common: one level of databases, and tables of any kind,
 //! whose parameters mark those of Iceberg.
 
-use super::Listed;
+use super::ListedTable;
 use super::pointer::Swap;
 use crate::{Error, Properties, Result, TableName};
 
@@ -26,9 +26,9 @@ pub(super) fn pointer(parameters: &Properties) -> Option<String> {
 }
 
 /// The table in a listing, if it is one of Iceberg's.
-pub(super) fn listed(database: &str, name: &str, parameters: &Properties) -> Option<Listed> {
+pub(super) fn listed(database: &str, name: &str, parameters: &Properties) -> Option<ListedTable> {
     let name = TableName { namespace: vec![database.to_owned()], name: name.to_owned() };
-    Some(Listed { name, location: Some(pointer(parameters)?) })
+    Some(ListedTable { name, location: Some(pointer(parameters)?) })
 }
 
 /// The parameters of a new table.

@@ -24,14 +24,14 @@ use self::pointer::PointerCatalog;
 pub use self::pointer::UNLOCK_PATIENCE;
 use self::sql::Sql;
 pub use self::sql::{HOLD_LOCK, RUN_STATEMENTS, hold_lock, run_statements};
-use crate::{Error, Loaded, Result, Table, TableName};
+use crate::{Error, LoadedTable, Result, Table, TableName};
 
 /// The longest that any call about one table takes. Its single steps have shorter limits.
 const CALL_LIMIT: Duration = Duration::from_secs(30);
 
 /// A table in a listing.
 #[derive(serde::Serialize, serde::Deserialize)]
-pub struct Listed {
+pub struct ListedTable {
     /// Its name.
     pub name: TableName,
     /// Its metadata file, if the listing says.
@@ -71,19 +71,19 @@ pub trait Backend: Send + Sync {
     }
 
     /// Every table, in every namespace that can be listed.
-    async fn list(&self) -> Result<Vec<Listed>>;
+    async fn list(&self) -> Result<Vec<ListedTable>>;
 
     /// The table's present state. An earlier one, if `known`, only saves work.
-    async fn load(&self, name: &TableName, known: Option<Loaded>) -> Result<Loaded>;
+    async fn load(&self, name: &TableName, known: Option<LoadedTable>) -> Result<LoadedTable>;
 
     /// Applies `updates` to the table's present state if that meets `requirements`, atomically.
     async fn commit(
         &self,
         name: &TableName,
-        known: Option<Loaded>,
+        known: Option<LoadedTable>,
         requirements: &[TableRequirement],
         updates: &[TableUpdate],
-    ) -> Result<Loaded>;
+    ) -> Result<LoadedTable>;
 
     /// Whether the catalog itself refuses a commit that would undo another, however late it arrives.
     async fn checks_commits(&self, _: &TableName) -> Result<bool> {
@@ -91,7 +91,7 @@ pub trait Backend: Send + Sync {
     }
 
     /// Creates a table, and its namespace if need be.
-    async fn create(&self, name: &TableName, creation: TableCreation) -> Result<Loaded>;
+    async fn create(&self, name: &TableName, creation: TableCreation) -> Result<LoadedTable>;
 
     /// Forgets a table and leaves its files.
     async fn drop_table(&self, name: &TableName) -> Result<()>;
@@ -111,7 +111,7 @@ pub trait Namespaces: Send + Sync {
 
     /// The tables directly in `namespace`. Fails with [`Error::Denied`] if the catalog says that it
     /// is closed to us. Each request has a time limit, but a large namespace takes many.
-    async fn tables_in(&self, namespace: &[String]) -> Result<Vec<Listed>>;
+    async fn tables_in(&self, namespace: &[String]) -> Result<Vec<ListedTable>>;
 }
 
 /// The catalog that `config` names.

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::metadata_file::{self, Staged};
-use super::{Backend, CatalogConfig, Listed, Loaded, Namespaces};
+use super::{Backend, CatalogConfig, ListedTable, LoadedTable, Namespaces};
 use crate::{Error, Properties, Result, Storage, Table, TableName};
 
 /// How often a commit starts over because another got in between its read and its swap.
@@ -42,7 +42,7 @@ pub(super) struct Swap {
 
 /// A lock on a table's pointer that ends with this value. Writers wait for it at their own swap.
 #[async_trait]
-pub(super) trait Turn: Send {
+pub(super) trait PointerLock: Send {
     /// As [`Pointers::get`]. It needs no second connection, for which others may be waiting.
     fn metadata_file(&self) -> Option<String>;
 
@@ -54,7 +54,7 @@ pub(super) trait Turn: Send {
 #[async_trait]
 pub(super) trait Pointers: Send + Sync + 'static {
     /// Every Iceberg table, in every namespace.
-    async fn list(&self) -> Result<Vec<Listed>>;
+    async fn list(&self) -> Result<Vec<ListedTable>>;
 
     /// The table's metadata file, unless there is no such Iceberg table.
     async fn get(&self, name: &TableName) -> Result<Option<String>>;
@@ -94,7 +94,7 @@ pub(super) trait Pointers: Send + Sync + 'static {
     fn free_abandoned_locks(&self, _: &Table) {}
 
     /// Locks the table's pointer, if the catalog can do so although writers ask for no lock.
-    async fn take_turn(&self, _: &TableName) -> Result<Option<Box<dyn Turn>>> {
+    async fn take_turn(&self, _: &TableName) -> Result<Option<Box<dyn PointerLock>>> {
         Ok(None)
     }
 
@@ -127,7 +127,7 @@ pub(super) struct PointerCatalog<P> {
 /// A commit that is under way.
 struct Commit {
     name: TableName,
-    known: Option<Loaded>,
+    known: Option<LoadedTable>,
     requirements: Vec<TableRequirement>,
     updates: Vec<TableUpdate>,
     lock: Option<i64>,
@@ -144,7 +144,7 @@ impl<P: Pointers> PointerCatalog<P> {
         Self { pointers: Arc::new(pointers), warehouse, storage, writers_waits, rehearsed }
     }
 
-    async fn carry_out(self, mut commit: Commit) -> Result<Loaded> {
+    async fn carry_out(self, mut commit: Commit) -> Result<LoadedTable> {
         if !self.rehearsed.lock().contains(&commit.name) {
             self.pointers.rehearse(&commit.name).await?;
             self.rehearsed.lock().insert(commit.name.clone());
@@ -174,7 +174,7 @@ impl<P: Pointers> PointerCatalog<P> {
 
     /// At first a lock is taken only for the swap, if at all, so that writers hardly wait for us.
     /// After a lost race we hold one throughout, and so win the next.
-    async fn see_through(&self, commit: &mut Commit) -> Result<Loaded> {
+    async fn see_through(&self, commit: &mut Commit) -> Result<LoadedTable> {
         let (began, mut landed) = (Instant::now(), self.try_once(commit, None).await?);
         for _ in 1..COMMIT_TRIES {
             if landed.is_some() {
@@ -199,8 +199,8 @@ impl<P: Pointers> PointerCatalog<P> {
     async fn try_once(
         &self,
         commit: &mut Commit,
-        turn: Option<Box<dyn Turn>>,
-    ) -> Result<Option<Loaded>> {
+        turn: Option<Box<dyn PointerLock>>,
+    ) -> Result<Option<LoadedTable>> {
         let is_locked = turn.is_some() || commit.lock.is_some();
         let staging = self.stage(commit, turn.as_ref().map(|turn| turn.metadata_file()));
         let limit = if is_locked { LONGEST_TURN } else { Duration::MAX };
@@ -238,7 +238,7 @@ impl<P: Pointers> PointerCatalog<P> {
         &self,
         commit: &mut Commit,
         locked: Option<Option<String>>,
-    ) -> Result<(Loaded, Option<Staged>)> {
+    ) -> Result<(LoadedTable, Option<Staged>)> {
         let base = match locked {
             Some(location) => self.load_from(location, &commit.name, commit.known.clone()).await?,
             None => self.load(&commit.name, commit.known.clone()).await?,
@@ -264,14 +264,14 @@ impl<P: Pointers> PointerCatalog<P> {
         &self,
         location: Option<String>,
         name: &TableName,
-        known: Option<Loaded>,
-    ) -> Result<Loaded> {
+        known: Option<LoadedTable>,
+    ) -> Result<LoadedTable> {
         let location = location.ok_or_else(|| Error::NoSuchTable(name.clone()))?;
         if let Some(known) = known.filter(|known| known.location == location) {
             return Ok(known);
         }
         let json = self.storage.get_json(&location).await?;
-        Ok(Loaded { location, json, storage: self.storage.clone(), etag: None })
+        Ok(LoadedTable { location, json, storage: self.storage.clone(), etag: None })
     }
 }
 
@@ -301,21 +301,21 @@ impl<P: Pointers> Backend for PointerCatalog<P> {
         self.pointers.hang_up().await;
     }
 
-    async fn list(&self) -> Result<Vec<Listed>> {
+    async fn list(&self) -> Result<Vec<ListedTable>> {
         self.pointers.list().await
     }
 
-    async fn load(&self, name: &TableName, known: Option<Loaded>) -> Result<Loaded> {
+    async fn load(&self, name: &TableName, known: Option<LoadedTable>) -> Result<LoadedTable> {
         self.load_from(self.pointers.get(name).await?, name, known).await
     }
 
     async fn commit(
         &self,
         name: &TableName,
-        known: Option<Loaded>,
+        known: Option<LoadedTable>,
         requirements: &[TableRequirement],
         updates: &[TableUpdate],
-    ) -> Result<Loaded> {
+    ) -> Result<LoadedTable> {
         let catalog = Self {
             pointers: self.pointers.clone(),
             warehouse: None,
@@ -340,7 +340,7 @@ impl<P: Pointers> Backend for PointerCatalog<P> {
         self.pointers.checks_commits(name).await
     }
 
-    async fn create(&self, name: &TableName, mut creation: TableCreation) -> Result<Loaded> {
+    async fn create(&self, name: &TableName, mut creation: TableCreation) -> Result<LoadedTable> {
         let under = |root: &str| {
             format!("{}/{}/{}", root.trim_end_matches('/'), name.namespace.join("."), name.name)
         };

@@ -16,8 +16,8 @@ use serde::Deserialize;
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
-use super::rest_session::{Reply, Session};
-use super::{Backend, CatalogConfig, Listed, Loaded, Namespaces, listing};
+use super::rest_session::{RestReply, Session};
+use super::{Backend, CatalogConfig, ListedTable, LoadedTable, Namespaces, listing};
 use crate::{Error, Properties, Result, Storage, TableName};
 
 const DEFAULT_NAMESPACE_SEPARATOR: &str = "\u{1f}";
@@ -30,13 +30,13 @@ pub(super) struct Rest {
     plain: Storage,
     /// Each table's storage outlives its states, with its clients and its renewed credentials. It
     /// is kept with all of the catalog's answer that is not a key.
-    storages: Mutex<HashMap<TableName, (Access, Storage)>>,
+    storages: Mutex<HashMap<TableName, (StorageGrant, Storage)>>,
     /// The tables that came with a token of their own, which their commits must bear.
     have_tokens: Mutex<HashSet<TableName>>,
 }
 
 /// A table's storage settings, and the prefixes that it has credentials for.
-type Access = (Properties, Vec<String>);
+type StorageGrant = (Properties, Vec<String>);
 
 #[derive(Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -56,7 +56,7 @@ struct StorageCredential {
 
 #[derive(Deserialize, Default)]
 #[serde(default, rename_all = "kebab-case")]
-struct Page {
+struct ListingPage {
     namespaces: Vec<Vec<String>>,
     identifiers: Vec<TableName>,
     next_page_token: Option<String>,
@@ -85,17 +85,22 @@ impl TableReply {
         scoped.chain(self.config.clone().map(|config| (String::new(), config))).collect()
     }
 
-    fn into_loaded(self, storage: Storage, etag: Option<String>) -> Loaded {
+    fn into_loaded(self, storage: Storage, etag: Option<String>) -> LoadedTable {
         let json = Bytes::from(String::from(Box::<str>::from(self.metadata)));
         let by_content = || format!("metadata {:032x}", xxhash_rust::xxh3::xxh3_128(&json));
-        Loaded { location: self.metadata_location.unwrap_or_else(by_content), json, storage, etag }
+        LoadedTable {
+            location: self.metadata_location.unwrap_or_else(by_content),
+            json,
+            storage,
+            etag,
+        }
     }
 }
 
 /// What an error of the catalog says is the case. A status alone says nothing, since a gateway
 /// that has lost its route to the catalog also answers 403 or 404.
 #[derive(PartialEq)]
-enum Verdict {
+enum ErrorMeaning {
     /// The table or the namespace does not exist.
     Absent,
     /// The table's metadata file does not exist.
@@ -105,8 +110,8 @@ enum Verdict {
     Unsupported,
 }
 
-impl Verdict {
-    fn of(reply: &Reply) -> Option<Self> {
+impl ErrorMeaning {
+    fn of(reply: &RestReply) -> Option<Self> {
         let status = Some(reply.status).filter(|status| !status.is_success())?;
         let body: serde_json::Value = serde_json::from_slice(&reply.body).ok()?;
         // Servers spell the types in several ways, such as NoSuchTableException and no_such_table.
@@ -174,17 +179,17 @@ impl Rest {
     }
 
     /// What a failed `reply` about a table means. A listing can prove what a bare 404 does not.
-    async fn failure_of(&self, name: &TableName, reply: Reply) -> Error {
-        let is_it = |table: &Listed| table.name.name.eq_ignore_ascii_case(&name.name);
+    async fn failure_of(&self, name: &TableName, reply: RestReply) -> Error {
+        let is_it = |table: &ListedTable| table.name.name.eq_ignore_ascii_case(&name.name);
         let is_unlisted =
             async || self.tables_in(&name.namespace).await.is_ok_and(|all| !all.iter().any(is_it));
-        match Verdict::of(&reply) {
-            Some(Verdict::Absent) => Error::NoSuchTable(name.clone()),
-            Some(Verdict::Forbidden) => Error::Denied(reply.complaint),
+        match ErrorMeaning::of(&reply) {
+            Some(ErrorMeaning::Absent) => Error::NoSuchTable(name.clone()),
+            Some(ErrorMeaning::Forbidden) => Error::Denied(reply.complaint),
             _ if reply.status == StatusCode::NOT_FOUND && is_unlisted().await => {
                 Error::NoSuchTable(name.clone())
             }
-            Some(Verdict::FileMissing) => {
+            Some(ErrorMeaning::FileMissing) => {
                 Error::Unreadable(format!("the catalog cannot read {name}: {}", reply.complaint))
             }
             _ => Error::Catalog(reply.complaint),
@@ -192,24 +197,24 @@ impl Rest {
     }
 
     /// All pages of a listing. A namespace that is gone holds nothing.
-    async fn pages(&self, segments: &[&str], parent: Option<&str>) -> Result<Page> {
-        let mut all = Page::default();
+    async fn pages(&self, segments: &[&str], parent: Option<&str>) -> Result<ListingPage> {
+        let mut all = ListingPage::default();
         let mut token = String::new();
         loop {
             let request = self.session.request(Method::GET, segments).await?;
             let request = request.query(&[("pageToken", Some(&*token)), ("parent", parent)]);
             let reply = self.session.send(request).await?;
             let is_top = segments.len() == 1 && parent.is_none();
-            match Verdict::of(&reply).filter(|_| !is_top) {
-                Some(Verdict::Absent) => return Ok(Page::default()),
+            match ErrorMeaning::of(&reply).filter(|_| !is_top) {
+                Some(ErrorMeaning::Absent) => return Ok(ListingPage::default()),
                 // Some catalogs have only one level of namespaces.
-                Some(Verdict::Unsupported) if parent.is_some() => return Ok(all),
-                Some(Verdict::Forbidden | Verdict::Unsupported) => {
+                Some(ErrorMeaning::Unsupported) if parent.is_some() => return Ok(all),
+                Some(ErrorMeaning::Forbidden | ErrorMeaning::Unsupported) => {
                     return Err(Error::Denied(reply.complaint));
                 }
                 _ => {}
             }
-            let page: Page = reply.parse()?;
+            let page: ListingPage = reply.parse()?;
             all.namespaces.extend(page.namespaces);
             all.identifiers.extend(page.identifiers);
             match page.next_page_token.or(page.camel_case_token) {
@@ -228,12 +233,12 @@ impl Namespaces for Rest {
         Ok(self.pages(&["namespaces"], parent).await?.namespaces)
     }
 
-    async fn tables_in(&self, namespace: &[String]) -> Result<Vec<Listed>> {
+    async fn tables_in(&self, namespace: &[String]) -> Result<Vec<ListedTable>> {
         let joined = joined(&self.session, namespace).await?;
         let names = self.pages(&["namespaces", &joined, "tables"], None).await?.identifiers;
         let listed: HashSet<_> = names.iter().collect();
         self.storages.lock().retain(|name, _| name.namespace != namespace || listed.contains(name));
-        Ok(names.into_iter().map(|name| Listed { name, location: None }).collect())
+        Ok(names.into_iter().map(|name| ListedTable { name, location: None }).collect())
     }
 }
 
@@ -243,11 +248,11 @@ impl Backend for Rest {
         true
     }
 
-    async fn list(&self) -> Result<Vec<Listed>> {
+    async fn list(&self) -> Result<Vec<ListedTable>> {
         listing::all(self).await
     }
 
-    async fn load(&self, name: &TableName, known: Option<Loaded>) -> Result<Loaded> {
+    async fn load(&self, name: &TableName, known: Option<LoadedTable>) -> Result<LoadedTable> {
         let mut request = about(&self.session, Method::GET, name).await?;
         if let Some(etag) = known.as_ref().and_then(|known| known.etag.as_ref()) {
             request = request.header(IF_NONE_MATCH, etag);
@@ -272,10 +277,10 @@ impl Backend for Rest {
     async fn commit(
         &self,
         name: &TableName,
-        known: Option<Loaded>,
+        known: Option<LoadedTable>,
         requirements: &[TableRequirement],
         updates: &[TableUpdate],
-    ) -> Result<Loaded> {
+    ) -> Result<LoadedTable> {
         // The reply to a commit says nothing of storage.
         let storage = match known {
             Some(known) => known.storage,
@@ -302,7 +307,7 @@ impl Backend for Rest {
         }
     }
 
-    async fn create(&self, name: &TableName, mut creation: TableCreation) -> Result<Loaded> {
+    async fn create(&self, name: &TableName, mut creation: TableCreation) -> Result<LoadedTable> {
         for depth in 1..=name.namespace.len() {
             let request = self.session.request(Method::POST, &["namespaces"]).await?;
             let body = json!({"namespace": name.namespace[..depth]});

@@ -42,7 +42,7 @@ pub(super) struct Session {
     reader: Client,
     signer: Option<RequestSigner>,
     token: Mutex<Option<Token>>,
-    server: OnceCell<Server>,
+    server: OnceCell<RestServer>,
     /// No request is sent before this time, which a `Retry-After` gave.
     resume_at: parking_lot::Mutex<Instant>,
 }
@@ -54,7 +54,7 @@ struct Token {
 }
 
 /// What the catalog says of itself.
-pub(super) struct Server {
+pub(super) struct RestServer {
     /// Up to and including the prefix.
     base: Url,
     /// Those that its configuration adds to ours, or overrides.
@@ -63,7 +63,7 @@ pub(super) struct Server {
     pub properties: Properties,
 }
 
-pub(super) struct Reply {
+pub(super) struct RestReply {
     pub status: StatusCode,
     pub etag: Option<String>,
     pub body: Bytes,
@@ -71,7 +71,7 @@ pub(super) struct Reply {
     pub complaint: String,
 }
 
-impl Reply {
+impl RestReply {
     pub fn successful(self) -> Result<Self> {
         if self.status.is_success() { Ok(self) } else { Err(Error::Catalog(self.complaint)) }
     }
@@ -104,7 +104,7 @@ impl Session {
     }
 
     /// Asks the catalog for its configuration, once.
-    pub async fn server(&self) -> Result<&Server> {
+    pub async fn server(&self) -> Result<&RestServer> {
         #[derive(Deserialize, Default)]
         #[serde(default)]
         struct Config {
@@ -125,14 +125,14 @@ impl Session {
             let prefix = properties.get("prefix").map_or("", |prefix| prefix.trim_matches('/'));
             let base = parse_url(&format!("{}/{prefix}", below(&uri, ["v1"])))?;
             let theirs = properties.iter().filter(|(key, value)| ours.get(*key) != Some(value));
-            Ok(Server { base, headers: headers_in(theirs)?, properties })
+            Ok(RestServer { base, headers: headers_in(theirs)?, properties })
         };
         self.server.get_or_try_init(ask).await
     }
 
     /// A request for the route with these `segments` below the catalog's prefix.
     pub async fn request(&self, method: Method, segments: &[&str]) -> Result<RequestBuilder> {
-        let Server { base, headers, .. } = self.server().await?;
+        let RestServer { base, headers, .. } = self.server().await?;
         Ok(self
             .http
             .request(method, below(base, segments.iter().copied()))
@@ -141,7 +141,7 @@ impl Session {
 
     /// Sends `request`. Polaris refuses a read that asks for credentials which it cannot vend, so
     /// that is repeated without asking.
-    pub async fn send(&self, request: RequestBuilder) -> Result<Reply> {
+    pub async fn send(&self, request: RequestBuilder) -> Result<RestReply> {
         let again = request.try_clone();
         let reply = self.send_signed_in(request).await?;
         if reply.status == StatusCode::BAD_REQUEST
@@ -156,7 +156,7 @@ impl Session {
     }
 
     /// Sends `request`, and once more with a new token if ours is refused.
-    async fn send_signed_in(&self, request: RequestBuilder) -> Result<Reply> {
+    async fn send_signed_in(&self, request: RequestBuilder) -> Result<RestReply> {
         let again = request.try_clone().filter(|_| self.config.credential.is_some());
         let token = self.token(None).await?;
         let reply = self.exchange(request, token.as_deref()).await?;
@@ -239,7 +239,7 @@ impl Session {
         &self,
         mut request: RequestBuilder,
         token: Option<&str>,
-    ) -> Result<Reply> {
+    ) -> Result<RestReply> {
         let failed = |cause: reqwest::Error| Error::Catalog(with_causes(&cause.without_url()));
         if let Some(token) = token {
             request = request.bearer_auth(token);
@@ -272,7 +272,7 @@ impl Session {
             words = words.replace(secret, "[secret]");
         }
         let words: String = words.chars().take(MAX_MESSAGE_CHARS).collect();
-        Ok(Reply { status, etag, body, complaint: format!("{status}: {words}") })
+        Ok(RestReply { status, etag, body, complaint: format!("{status}: {words}") })
     }
 
     /// Waits out a short pause that the catalog has asked for, and fails during a long one.

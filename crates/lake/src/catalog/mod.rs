@@ -10,7 +10,7 @@ use lakepin_storage::{Allowed, TableStorages};
 use tokio::time::Instant;
 
 use crate::backend::{self, Backend, CatalogConfig, limited, listing};
-use crate::discovery::{Discovery, Homes, Search};
+use crate::discovery::{Discovery, Homes, TableSearch};
 use crate::loader::Loader;
 use crate::{Error, Result, Storage, Table, TableName};
 
@@ -181,7 +181,7 @@ impl Catalog {
         property: &str,
         spacing: Duration,
     ) -> Result<Vec<TableName>> {
-        let tables = Search::new(&self.discovery, property).indexed_tables(spacing).await?;
+        let tables = TableSearch::new(&self.discovery, property).indexed_tables(spacing).await?;
         self.loader.keep_only(&tables);
         self.homes.publish().await;
         Ok(tables)

@@ -7,7 +7,7 @@ use serde::Deserialize;
 use serde_json::Value;
 use uuid::Uuid;
 
-use crate::{Error, Loaded, Result, TableName};
+use crate::{Error, LoadedTable, Result, TableName};
 
 /// The properties that send a table's new files to another folder, by today's and older names.
 const WRITE_PATHS: [&str; 4] = [
@@ -18,7 +18,7 @@ const WRITE_PATHS: [&str; 4] = [
 ];
 
 /// Every folder that the table's metadata names, those from before a move too.
-pub(super) fn of(name: &TableName, loaded: &Loaded) -> Result<Home> {
+pub(super) fn of(name: &TableName, loaded: &LoadedTable) -> Result<Home> {
     #[derive(Deserialize)]
     #[serde(rename_all = "kebab-case")]
     struct Metadata {

@@ -7,7 +7,7 @@ use tokio::sync::Mutex;
 use tokio::time::Instant;
 
 use super::Discovery;
-use super::search::Search;
+use super::search::TableSearch;
 use super::seen::Debt;
 use super::vacancies::Vacancies;
 use crate::{Result, TableName};
@@ -35,7 +35,7 @@ impl Homes {
         if !self.discovery.loader.storages.needs_homes() {
             return Ok(());
         }
-        let search = Search::new(&self.discovery, property);
+        let search = TableSearch::new(&self.discovery, property);
         self.sweep(&search, Some(Instant::now())).await?;
         loop {
             let progress = self.discovery.progress.notified();
@@ -49,7 +49,7 @@ impl Homes {
         Ok(())
     }
 
-    async fn follow(self: Arc<Self>, search: Search) {
+    async fn follow(self: Arc<Self>, search: TableSearch) {
         loop {
             tokio::time::sleep(TICK).await;
             if let Err(error) = self.sweep(&search, None).await {
@@ -60,7 +60,7 @@ impl Homes {
     }
 
     /// Begins a sweep if one is needed. Tables that are opened together share one.
-    async fn sweep(&self, search: &Search, opened_at: Option<Instant>) -> Result<()> {
+    async fn sweep(&self, search: &TableSearch, opened_at: Option<Instant>) -> Result<()> {
         let _alone = self.sweeping.lock().await;
         if self.discovery.known.lock().needs_sweep(opened_at) {
             search.begin_sweep().await?;

@@ -18,18 +18,18 @@ use tokio::sync::{Notify, Semaphore};
 use tokio::time::Instant;
 
 pub(crate) use self::homes::Homes;
-pub(crate) use self::search::Search;
-use self::seen::{Known, Seen};
+pub(crate) use self::search::TableSearch;
+use self::seen::{DiscoveredTable, KnownCatalog};
 use crate::backend::listing::PARALLEL_LISTINGS;
 use crate::loader::{Loader, Remembered};
-use crate::{Error, Loaded, Result, Table, TableName};
+use crate::{Error, LoadedTable, Result, Table, TableName};
 
 const PARALLEL_VISITS: usize = 32;
 
 /// What is known of a catalog's tables, from searches and from all other loads.
 pub(crate) struct Discovery {
     loader: Arc<Loader>,
-    known: Mutex<Known>,
+    known: Mutex<KnownCatalog>,
     /// Tells of the end of each task.
     progress: Notify,
     listings: Semaphore,
@@ -39,7 +39,7 @@ pub(crate) struct Discovery {
 impl Discovery {
     pub fn new(loader: Arc<Loader>) -> Self {
         Self {
-            known: Mutex::new(Known::new(loader.storages.needs_homes())),
+            known: Mutex::new(KnownCatalog::new(loader.storages.needs_homes())),
             loader,
             progress: Notify::new(),
             listings: Semaphore::new(PARALLEL_LISTINGS),
@@ -57,7 +57,7 @@ impl Discovery {
     }
 
     /// Learns from a state that was loaded for another purpose.
-    pub async fn remember(&self, name: &TableName, loaded: Loaded) -> Result<Table> {
+    pub async fn remember(&self, name: &TableName, loaded: LoadedTable) -> Result<Table> {
         let Remembered { table, is_new } = self.loader.remember(name, loaded).await?;
         if is_new {
             self.note(&table);
@@ -84,7 +84,11 @@ impl Discovery {
         }
     }
 
-    fn update<T>(&self, name: &TableName, change: impl FnOnce(&mut Seen) -> T) -> Option<T> {
+    fn update<T>(
+        &self,
+        name: &TableName,
+        change: impl FnOnce(&mut DiscoveredTable) -> T,
+    ) -> Option<T> {
         self.known.lock().tables.get_mut(name).map(change)
     }
 }

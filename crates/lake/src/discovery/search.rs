@@ -11,11 +11,11 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout};
 use uuid::Uuid;
 
-use super::seen::{Known, Marker, Task};
+use super::seen::{DiscoveryTask, KnownCatalog, SeenRegistry};
 use super::survey::Errand;
 use super::{Discovery, home};
 use crate::backend::limited;
-use crate::{Error, Found, Loaded, Result, TableName};
+use crate::{Error, FileLook, LoadedTable, Result, TableName};
 
 /// A call that will be repeated goes on once no task has ended for this long. The slow ones then
 /// count for a later call.
@@ -23,13 +23,13 @@ const PATIENCE: Duration = Duration::from_secs(2);
 
 /// One call's search for the tables that have `property`.
 #[derive(Clone)]
-pub(crate) struct Search {
+pub(crate) struct TableSearch {
     discovery: Arc<Discovery>,
     property: Arc<str>,
     patience: Duration,
 }
 
-impl Search {
+impl TableSearch {
     pub fn new(discovery: &Arc<Discovery>, property: &str) -> Self {
         Self { discovery: discovery.clone(), property: property.into(), patience: PATIENCE }
     }
@@ -45,9 +45,9 @@ impl Search {
         } else {
             tasks.extend(known.lock().survey(&self.property, spacing));
         }
-        self.see_through(tasks, Known::untried).await;
+        self.see_through(tasks, KnownCatalog::untried).await;
         self.list_markers().await;
-        let probes = |known: &mut Known| known.probes(&self.property);
+        let probes = |known: &mut KnownCatalog| known.probes(&self.property);
         let due = known.lock().due();
         self.see_through(due, probes).await;
         Ok(known.lock().indexed(&self.property))
@@ -70,8 +70,8 @@ impl Search {
 
     /// Goes on with a sweep, and repeats what has failed.
     pub async fn go_on(&self) {
-        self.see_through(Vec::new(), Known::untried).await;
-        self.see_through(Vec::new(), Known::due).await;
+        self.see_through(Vec::new(), KnownCatalog::untried).await;
+        self.see_through(Vec::new(), KnownCatalog::due).await;
     }
 
     pub async fn begin_sweep(&self) -> Result<()> {
@@ -91,14 +91,18 @@ impl Search {
     }
 
     /// Waits for `tasks`, for those that `plan` adds, and for those that they lead to.
-    async fn see_through(&self, mut tasks: Vec<Task>, plan: impl FnOnce(&mut Known) -> Vec<Task>) {
+    async fn see_through(
+        &self,
+        mut tasks: Vec<DiscoveryTask>,
+        plan: impl FnOnce(&mut KnownCatalog) -> Vec<DiscoveryTask>,
+    ) {
         tasks.extend(plan(&mut self.discovery.known.lock()));
         let (ends, mut ended) = mpsc::unbounded_channel();
         self.start(tasks, Some(ends));
         while let Ok(Some(())) = timeout(self.patience, ended.recv()).await {}
     }
 
-    fn start(&self, tasks: Vec<Task>, ends: Option<mpsc::UnboundedSender<()>>) {
+    fn start(&self, tasks: Vec<DiscoveryTask>, ends: Option<mpsc::UnboundedSender<()>>) {
         for task in tasks {
             // A task that has failed before may well hang, and is not waited for.
             let is_failing = self.discovery.known.lock().is_failing(&task);
@@ -112,7 +116,8 @@ impl Search {
                 }
                 let mut known = search.discovery.known.lock();
                 known.end(&task, outcome);
-                let is_listing = !matches!(task, Task::Probe(_) | Task::Run(Errand::Load(_)));
+                let is_listing =
+                    !matches!(task, DiscoveryTask::Probe(_) | DiscoveryTask::Run(Errand::Load(_)));
                 let next = if is_listing { known.untried() } else { Vec::new() };
                 drop(known);
                 search.discovery.progress.notify_waiters();
@@ -122,31 +127,31 @@ impl Search {
         }
     }
 
-    async fn perform(&self, task: &Task) -> Result<()> {
+    async fn perform(&self, task: &DiscoveryTask) -> Result<()> {
         let Discovery { known, listings, visits, .. } = &*self.discovery;
         let namespaces =
             || self.discovery.loader.backend.namespaces().expect("only these have errands");
         match task {
-            Task::Run(errand @ Errand::ListNamespaces(parent)) => {
+            DiscoveryTask::Run(errand @ Errand::ListNamespaces(parent)) => {
                 let _turn = listings.acquire().await;
                 let found = namespaces().namespaces_in(parent).await?;
                 let mut known = known.lock();
                 let debt = known.debt_of(errand);
                 known.take_namespaces(parent, found, debt);
             }
-            Task::Run(errand @ Errand::ListTables(namespace)) => {
+            DiscoveryTask::Run(errand @ Errand::ListTables(namespace)) => {
                 let _turn = listings.acquire().await;
                 let listed = namespaces().tables_in(namespace).await?;
                 let mut known = known.lock();
                 let debt = known.debt_of(errand);
                 known.take_tables(|name| name.namespace == *namespace, listed, debt);
             }
-            Task::Run(Errand::Load(name)) => {
+            DiscoveryTask::Run(Errand::Load(name)) => {
                 let _turn = visits.acquire().await;
                 self.visit(name).await?;
                 self.probe(name).await?;
             }
-            Task::Probe(name) => {
+            DiscoveryTask::Probe(name) => {
                 let _turn = visits.acquire().await;
                 if self.probe(name).await? {
                     self.discovery.update(name, |seen| seen.is_loaded = false);
@@ -183,8 +188,8 @@ impl Search {
             (seen.location, seen.is_loaded) = (Some(loaded.location), true);
             seen.properties = properties.unwrap_or_default().into_keys().collect();
             seen.marker = marker.map(|location| match seen.marker.take() {
-                Some(known) if known.location == location => Marker { storage, ..known },
-                _ => Marker { storage, location, revision: None, has_contents: false },
+                Some(known) if known.location == location => SeenRegistry { storage, ..known },
+                _ => SeenRegistry { storage, location, revision: None, has_contents: false },
             });
         });
         Ok(())
@@ -192,7 +197,7 @@ impl Search {
 
     /// Fails with [`Error::Denied`] also if it is the store that refuses. A catalog may hold any number
     /// of tables whose files we may not read.
-    async fn load(&self, name: &TableName) -> Result<Loaded> {
+    async fn load(&self, name: &TableName) -> Result<LoadedTable> {
         let (discovery, loader) = (&self.discovery, &self.discovery.loader);
         let loaded = loader.fetch(name).await;
         if let Err(Error::Store(_)) = loaded
@@ -221,10 +226,10 @@ impl Search {
         let outcome = found.as_ref().map(drop).map_err(Error::clone);
         discovery.update(name, |seen| _ = seen.refusals.end(outcome));
         let marker = match found {
-            Ok(Found::Unchanged) | Err(_) => return Ok(false),
-            Ok(Found::Nothing) => Marker { revision: None, has_contents: false, ..marker },
-            Ok(Found::Changed(bytes, new)) => {
-                Marker { revision: Some(new), has_contents: lists_an_index(&bytes), ..marker }
+            Ok(FileLook::Unchanged) | Err(_) => return Ok(false),
+            Ok(FileLook::Nothing) => SeenRegistry { revision: None, has_contents: false, ..marker },
+            Ok(FileLook::Changed(bytes, new)) => {
+                SeenRegistry { revision: Some(new), has_contents: lists_an_index(&bytes), ..marker }
             }
         };
         let is_hint = marker.revision.is_some() && !marker.has_contents;

@@ -12,7 +12,7 @@ use tokio::time::Instant;
 
 use super::survey::{Errand, Survey};
 use super::tries::Tries;
-use crate::{Listed, Result, Revision, Storage, TableName};
+use crate::{ListedTable, Result, Revision, Storage, TableName};
 
 /// How many tables that were seen before one call loads again. The others wait their turn.
 const REVISITS_PER_CALL: usize = 32;
@@ -24,10 +24,10 @@ const FOLDERS_PER_CALL: usize = 4;
 const PASSED_OVER_FOR: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
-pub(super) struct Known {
-    pub tables: BTreeMap<TableName, Seen>,
+pub(super) struct KnownCatalog {
+    pub tables: BTreeMap<TableName, DiscoveredTable>,
     /// The listings of namespaces that are under way, or have failed and are owed.
-    listings: BTreeMap<Errand, Listing>,
+    listings: BTreeMap<Errand, NamespaceListing>,
     /// The namespaces that the last sweep has come to, since a catalog may name one twice.
     swept: HashSet<Vec<String>>,
     survey: Survey,
@@ -52,14 +52,14 @@ pub(super) enum Debt {
 }
 
 #[derive(Default)]
-struct Listing {
+struct NamespaceListing {
     /// Set if it is part of a sweep. It is then repeated until it succeeds.
     debt: Option<Debt>,
     tries: Tries,
 }
 
 #[derive(Default)]
-pub(super) struct Seen {
+pub(super) struct DiscoveredTable {
     /// The metadata file that `properties` come from.
     pub location: Option<String>,
     pub properties: Vec<String>,
@@ -73,7 +73,7 @@ pub(super) struct Seen {
     /// That of the most urgent sweep that has listed it.
     debt: Option<Debt>,
     /// None if the table can have none.
-    pub marker: Option<Marker>,
+    pub marker: Option<SeenRegistry>,
     /// Reads of the marker that were refused. They are common, and so are not logged.
     pub refusals: Tries,
     pub visited_at: Option<Instant>,
@@ -90,7 +90,7 @@ pub(super) struct Seen {
 }
 
 #[derive(Clone)]
-pub(super) struct Marker {
+pub(super) struct SeenRegistry {
     pub storage: Storage,
     pub location: String,
     pub revision: Option<Revision>,
@@ -99,13 +99,13 @@ pub(super) struct Marker {
 
 /// One piece of work.
 #[derive(Debug)]
-pub(super) enum Task {
+pub(super) enum DiscoveryTask {
     Run(Errand),
     /// Reads only a table's marker.
     Probe(TableName),
 }
 
-impl Seen {
+impl DiscoveredTable {
     pub fn has(&self, property: &str) -> bool {
         self.properties.iter().any(|name| name == property)
     }
@@ -132,13 +132,13 @@ impl Seen {
     }
 }
 
-impl Known {
+impl KnownCatalog {
     pub fn new(needs_homes: bool) -> Self {
         Self { departed: needs_homes.then(Vec::new), ..Self::default() }
     }
 
     pub fn indexed(&self, property: &str) -> Vec<TableName> {
-        let is_found = |seen: &Seen| seen.is_indexed(property) && !seen.is_passed_over();
+        let is_found = |seen: &DiscoveredTable| seen.is_indexed(property) && !seen.is_passed_over();
         self.tables.iter().filter(|(_, seen)| is_found(seen)).map(|it| it.0.clone()).collect()
     }
 
@@ -154,7 +154,7 @@ impl Known {
     }
 
     /// Takes in a listing of the whole catalog that was made at once.
-    pub fn take_sweep(&mut self, began_at: Instant, listed: Vec<Listed>) {
+    pub fn take_sweep(&mut self, began_at: Instant, listed: Vec<ListedTable>) {
         let debt = self.note_sweep(began_at);
         self.take_tables(|_| true, listed, Some(debt));
         // Such a listing misses no table that was renamed.
@@ -198,12 +198,12 @@ impl Known {
     pub fn take_tables(
         &mut self,
         covers: impl Fn(&TableName) -> bool,
-        listed: Vec<Listed>,
+        listed: Vec<ListedTable>,
         debt: Option<Debt>,
     ) {
         let names: HashSet<_> = listed.iter().map(|table| &table.name).collect();
         self.forget(|name| covers(name) && !names.contains(name));
-        for Listed { name, location } in listed {
+        for ListedTable { name, location } in listed {
             let seen = self.tables.entry(name).or_default();
             seen.may_have_changed |=
                 debt.is_some() && (location.is_none() || location != seen.location);
@@ -229,37 +229,37 @@ impl Known {
     }
 
     /// Plans the survey's next request, if `spacing` has passed since its last.
-    pub fn survey(&mut self, property: &str, spacing: Duration) -> Option<Task> {
+    pub fn survey(&mut self, property: &str, spacing: Duration) -> Option<DiscoveryTask> {
         let tables = self.tables.iter().filter(|(_, seen)| seen.is_listed);
         let tables = tables.map(|(name, seen)| (name, seen.is_indexed(property)));
         let is_failing =
-            |listing: &Listing| listing.tries.error().is_some_and(|it| it.is_transient());
+            |listing: &NamespaceListing| listing.tries.error().is_some_and(|it| it.is_transient());
         let owed = self.listings.iter().filter(|(_, it)| is_failing(it)).map(|(errand, _)| errand);
         let errand = self.survey.next(tables, owed, spacing)?;
         let tries = match &errand {
             Errand::Load(name) => &mut self.tables.get_mut(name)?.tries,
             _ => &mut self.listings.entry(errand.clone()).or_default().tries,
         };
-        (!std::mem::replace(&mut tries.is_busy, true)).then_some(Task::Run(errand))
+        (!std::mem::replace(&mut tries.is_busy, true)).then_some(DiscoveryTask::Run(errand))
     }
 
     /// Plans the listings and the loads that have not been tried yet.
-    pub fn untried(&mut self) -> Vec<Task> {
+    pub fn untried(&mut self) -> Vec<DiscoveryTask> {
         let is_new = |tries: &Tries| tries.error().is_none().then_some(None);
         let mut tasks = self.choose_listings(usize::MAX, is_new);
         let new = self.choose(usize::MAX, |seen| seen.visited_at.is_none().then_some(None));
-        tasks.extend(new.map(|name| Task::Run(Errand::Load(name))));
+        tasks.extend(new.map(|name| DiscoveryTask::Run(Errand::Load(name))));
         tasks
     }
 
     /// Plans the repeats, and the loads of changed tables, that have waited longest.
-    pub fn due(&mut self) -> Vec<Task> {
+    pub fn due(&mut self) -> Vec<DiscoveryTask> {
         let mut tasks = self.choose_listings(REVISITS_PER_CALL, |it| it.due_since().map(Some));
         let visits = self.choose(REVISITS_PER_CALL, |seen| {
             let is_owed = !seen.is_loaded && seen.tries.due_since().is_some();
             (seen.may_have_changed || is_owed).then_some(seen.visited_at)
         });
-        tasks.extend(visits.map(|name| Task::Run(Errand::Load(name))));
+        tasks.extend(visits.map(|name| DiscoveryTask::Run(Errand::Load(name))));
         self.tables.values_mut().for_each(|seen| seen.may_have_changed = false);
         tasks
     }
@@ -295,21 +295,25 @@ impl Known {
     }
 
     /// Plans the probes that have waited longest.
-    pub fn probes(&mut self, property: &str) -> Vec<Task> {
+    pub fn probes(&mut self, property: &str) -> Vec<DiscoveryTask> {
         let probes = self.choose(PROBES_PER_CALL, |seen| {
             let is_due = seen.refusals.error().is_none() || seen.refusals.due_since().is_some();
             (seen.marker.is_some() && !seen.has(property) && is_due).then_some(seen.probed_at)
         });
-        probes.map(Task::Probe).collect()
+        probes.map(DiscoveryTask::Probe).collect()
     }
 
-    fn choose_listings(&mut self, most: usize, since: impl Fn(&Tries) -> Waiting) -> Vec<Task> {
+    fn choose_listings(
+        &mut self,
+        most: usize,
+        since: impl Fn(&Tries) -> DueSince,
+    ) -> Vec<DiscoveryTask> {
         let listings = self.listings.iter_mut();
         let listings = listings.map(|(errand, it)| (since(&it.tries), errand, &mut it.tries));
-        longest_waiting(listings, most).into_iter().map(Task::Run).collect()
+        longest_waiting(listings, most).into_iter().map(DiscoveryTask::Run).collect()
     }
 
-    fn choose<F: Fn(&Seen) -> Waiting>(
+    fn choose<F: Fn(&DiscoveredTable) -> DueSince>(
         &mut self,
         most: usize,
         since: F,
@@ -320,47 +324,52 @@ impl Known {
     }
 
     /// Whether the last try at `task` failed.
-    pub fn is_failing(&mut self, task: &Task) -> bool {
+    pub fn is_failing(&mut self, task: &DiscoveryTask) -> bool {
         self.tries_at(task).is_some_and(|tries| tries.error().is_some())
     }
 
     /// Notes how `task` has ended. A failure is logged once, however often it repeats.
-    pub fn end(&mut self, task: &Task, outcome: Result<()>) {
+    pub fn end(&mut self, task: &DiscoveryTask, outcome: Result<()>) {
         let has_failed = outcome.is_err();
         let error = self.tries_at(task).and_then(|tries| tries.end(outcome));
         match (task, error) {
             (_, None) => {}
-            (Task::Probe(table) | Task::Run(Errand::Load(table)), Some(error)) => {
+            (
+                DiscoveryTask::Probe(table) | DiscoveryTask::Run(Errand::Load(table)),
+                Some(error),
+            ) => {
                 tracing::warn!(%table, %error, "cannot tell whether a table is indexed");
             }
-            (Task::Run(errand), Some(error)) => {
+            (DiscoveryTask::Run(errand), Some(error)) => {
                 let namespace = errand.namespace().join(".");
                 tracing::warn!(namespace, %error, "cannot list a namespace");
             }
         }
-        if let Task::Run(errand) = task
+        if let DiscoveryTask::Run(errand) = task
             && !(has_failed && self.debt_of(errand).is_some())
         {
             self.listings.remove(errand);
         }
     }
 
-    fn tries_at(&mut self, task: &Task) -> Option<&mut Tries> {
+    fn tries_at(&mut self, task: &DiscoveryTask) -> Option<&mut Tries> {
         match task {
-            Task::Probe(name) | Task::Run(Errand::Load(name)) => {
+            DiscoveryTask::Probe(name) | DiscoveryTask::Run(Errand::Load(name)) => {
                 self.tables.get_mut(name).map(|seen| &mut seen.tries)
             }
-            Task::Run(errand) => self.listings.get_mut(errand).map(|listing| &mut listing.tries),
+            DiscoveryTask::Run(errand) => {
+                self.listings.get_mut(errand).map(|listing| &mut listing.tries)
+            }
         }
     }
 }
 
 /// None for what is not due, and otherwise when its last turn was, if it has had one.
-type Waiting = Option<Option<Instant>>;
+type DueSince = Option<Option<Instant>>;
 
 /// The `most` idle ones of `candidates` that have waited longest. They are busy from now on.
 fn longest_waiting<'a, K: Clone + 'a>(
-    candidates: impl Iterator<Item = (Waiting, &'a K, &'a mut Tries)>,
+    candidates: impl Iterator<Item = (DueSince, &'a K, &'a mut Tries)>,
     most: usize,
 ) -> Vec<K> {
     let mut due: Vec<_> =
@@ -380,11 +389,11 @@ mod tests {
     #[test]
     fn a_spelling_that_no_listing_has_shown_is_never_surveyed_and_is_no_neighbour() {
         let (own, other): (TableName, TableName) = ("a.t".parse().unwrap(), "A.t".parse().unwrap());
-        let mut known = Known::new(true);
-        known.take_sweep(Instant::now(), vec![Listed { name: own.clone(), location: None }]);
+        let mut known = KnownCatalog::new(true);
+        known.take_sweep(Instant::now(), vec![ListedTable { name: own.clone(), location: None }]);
         known.tables.entry(other.clone()).or_default();
         for _ in 0..50 {
-            if let Some(Task::Run(errand)) = known.survey("indexed", Duration::ZERO) {
+            if let Some(DiscoveryTask::Run(errand)) = known.survey("indexed", Duration::ZERO) {
                 assert_ne!(errand.namespace(), other.namespace);
             }
         }
@@ -397,8 +406,8 @@ mod tests {
     #[test]
     fn a_loaded_table_that_no_listing_has_shown_is_a_neighbour() {
         let unlisted: TableName = "people.eu.pay".parse().unwrap();
-        let mut known = Known::new(true);
-        let listed = Listed { name: "a.t".parse().unwrap(), location: None };
+        let mut known = KnownCatalog::new(true);
+        let listed = ListedTable { name: "a.t".parse().unwrap(), location: None };
         known.take_sweep(Instant::now(), vec![listed]);
         known.tables.entry(unlisted.clone()).or_default();
         for _ in ["while it is known", "just after it has gone"] {

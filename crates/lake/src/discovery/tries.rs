@@ -16,10 +16,10 @@ const LONG_PAUSE: Duration = Duration::from_secs(8);
 pub(super) struct Tries {
     pub is_busy: bool,
     /// None unless the last try failed.
-    failure: Option<Failure>,
+    failure: Option<FailedTry>,
 }
 
-struct Failure {
+struct FailedTry {
     error: Error,
     first_at: Instant,
     last_at: Instant,
@@ -34,8 +34,12 @@ impl Tries {
         let earlier = self.failure.take().filter(|it| it.error.is_transient() == is_transient);
         let first_at = earlier.as_ref().map_or(now, |failure| failure.first_at);
         self.is_busy = false;
-        self.failure =
-            outcome.err().map(|error| Failure { error, first_at, last_at: now, is_wanted: false });
+        self.failure = outcome.err().map(|error| FailedTry {
+            error,
+            first_at,
+            last_at: now,
+            is_wanted: false,
+        });
         self.error().filter(|_| earlier.is_none())
     }
 
@@ -60,7 +64,7 @@ impl Tries {
 
     /// When the last try failed, if it is time for the next.
     pub fn due_since(&self) -> Option<Instant> {
-        let Failure { error, first_at, last_at, is_wanted } = self.failure.as_ref()?;
+        let FailedTry { error, first_at, last_at, is_wanted } = self.failure.as_ref()?;
         let lasted = *last_at - *first_at;
         let longest = if error.is_transient() { LONG_PAUSE.max(lasted / 10) } else { lasted };
         let pause = lasted.min(longest).max(SHORTEST_PAUSE);

@@ -15,32 +15,32 @@ use crate::Error;
 const MAGIC: &[u8] = b"Obj\x01";
 const FIRST_PARTITION_FIELD_ID: i64 = 1000;
 
-pub(super) type Parsed<T> = Result<T, Box<dyn std::error::Error + Send + Sync>>;
+pub(super) type AvroResult<T> = Result<T, Box<dyn std::error::Error + Send + Sync>>;
 
 /// Parses off the async threads, which also turns a panic of the Avro reader into an error.
 pub(super) async fn parse<T: Send + 'static>(
     location: &str,
-    work: impl FnOnce() -> Parsed<T> + Send + 'static,
+    work: impl FnOnce() -> AvroResult<T> + Send + 'static,
 ) -> crate::Result<T> {
     let parsed = tokio::task::spawn_blocking(work).await.unwrap_or_else(|lost| Err(lost.into()));
     parsed.map_err(|cause| Error::unreadable(location, cause))
 }
 
 /// The header of an Avro file, and the rest.
-fn split_header(file: &[u8]) -> Parsed<(Value, &[u8])> {
+fn split_header(file: &[u8]) -> AvroResult<(Value, &[u8])> {
     let mut rest = file.strip_prefix(MAGIC).ok_or("it is not an Avro file")?;
     Ok((from_avro_datum(&Schema::map(Schema::Bytes), &mut rest, None)?, rest))
 }
 
 /// What the header of an Avro file says under `name`.
-pub(super) fn property(file: &[u8], name: &str) -> Parsed<Option<String>> {
+pub(super) fn property(file: &[u8], name: &str) -> AvroResult<Option<String>> {
     let (Value::Map(mut header), _) = split_header(file)? else { return Ok(None) };
     let Some(Value::Bytes(text)) = header.remove(name) else { return Ok(None) };
     Ok(Some(String::from_utf8(text)?))
 }
 
 /// The records of an Avro file.
-pub(super) fn records(file: &[u8]) -> Parsed<impl Iterator<Item = Parsed<Value>>> {
+pub(super) fn records(file: &[u8]) -> AvroResult<impl Iterator<Item = AvroResult<Value>>> {
     let (mut header, rest) = split_header(file)?;
     if let Value::Map(entries) = &mut header
         && let Some(Value::Bytes(schema)) = entries.get_mut("avro.schema")
@@ -51,7 +51,7 @@ pub(super) fn records(file: &[u8]) -> Parsed<impl Iterator<Item = Parsed<Value>>
     Ok(Reader::new(MAGIC.chain(header).chain(rest))?.map(|record| Ok(record?)))
 }
 
-fn readable_schema(written: &[u8]) -> Parsed<Json> {
+fn readable_schema(written: &[u8]) -> AvroResult<Json> {
     let mut schema = serde_json::from_slice(written)?;
     make_plain(&mut schema);
     spell_out_fixed_types(&mut schema, &mut Vec::new());
@@ -62,7 +62,7 @@ fn readable_schema(written: &[u8]) -> Parsed<Json> {
 pub(super) struct PartitionTypes(Json);
 
 impl PartitionTypes {
-    pub fn of(manifest: &[u8]) -> Parsed<Self> {
+    pub fn of(manifest: &[u8]) -> AvroResult<Self> {
         let schema = property(manifest, "avro.schema")?.ok_or("it has no schema")?;
         let schema = readable_schema(schema.as_bytes())?;
         let partition = type_of(&schema, "data_file").and_then(|file| type_of(file, "partition"));
@@ -147,9 +147,9 @@ fn name_of_partition_field(id: i64) -> String {
 
 /// The fields of a record. One that is absent, null or of another type reads as `None`.
 #[derive(Clone, Copy)]
-pub(super) struct Record<'a>(&'a [(String, Value)]);
+pub(super) struct AvroRecord<'a>(&'a [(String, Value)]);
 
-impl<'a> Record<'a> {
+impl<'a> AvroRecord<'a> {
     pub fn of(value: &'a Value) -> Option<Self> {
         if let Value::Record(fields) = value { Some(Self(fields)) } else { None }
     }
@@ -262,7 +262,7 @@ mod tests {
             // One record of five bytes, between two markers.
             let file = [MAGIC, &header, &[0; 16], &[2, 10, 1, 2, 2, 1, 2], &[0; 16]].concat();
             let record = records(&file).unwrap().next().unwrap().unwrap();
-            let values: Vec<_> = Record::of(&record).unwrap().literals().collect();
+            let values: Vec<_> = AvroRecord::of(&record).unwrap().literals().collect();
             assert_eq!(values, [Some(value.clone()), Some(value.clone())]);
         }
     }

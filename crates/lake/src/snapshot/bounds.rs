@@ -4,44 +4,64 @@ use std::collections::HashMap;
 use std::mem::discriminant;
 
 use iceberg::metadata_columns::RESERVED_FIELD_ID_DELETE_FILE_PATH as FILE_PATH;
+use iceberg::spec::{PrimitiveType, TableMetadata};
 use serde::{Deserialize, Serialize};
 use serde_json::Value as Json;
 
-use super::avro::Record;
+use super::avro::AvroRecord;
 
 /// The ranges of a file's integer and string columns, which is what keys are.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
-pub struct Bounds(Box<[Column]>);
+pub struct Bounds(Box<[BoundedColumn]>);
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
-struct Column {
+struct BoundedColumn {
     field: i32,
-    lower: Bound,
-    upper: Bound,
+    lower: BoundValue,
+    upper: BoundValue,
     may_hold_null: bool,
 }
 
-#[derive(Debug, Clone, PartialEq, PartialOrd, Serialize, Deserialize)]
-enum Bound {
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) enum BoundValue {
     Integer(i64),
     Text(Box<str>),
 }
 
-/// Makes a bound of its stored bytes.
-type Decode = fn(&[u8]) -> Option<Bound>;
+/// How a bound is stored.
+#[derive(Clone, Copy, PartialEq)]
+enum BoundType {
+    Integer,
+    Text,
+}
 
 /// Reads the bounds in one manifest, by the types in the schema that it was written with. A table
 /// that is replaced may give a field's id to a column of any other type.
-pub(super) struct BoundsReader(HashMap<i32, Decode>);
+pub(super) struct BoundsReader(HashMap<i32, BoundType>);
 
 impl BoundsReader {
-    /// Without a `schema`, only the paths in position deletes have bounds.
-    pub fn new(schema: Option<&str>) -> Self {
-        let mut reader = Self([(FILE_PATH, text as Decode)].into());
-        if let Some(schema) = schema.and_then(|json| serde_json::from_str(json).ok()) {
-            reader.add_fields(&schema);
+    /// Without a `schema`, it goes by the types on which all those of the `table` agree. Each snapshot
+    /// that lists the manifest reads its files by one of them.
+    pub fn new(schema: Option<&str>, table: &TableMetadata) -> Self {
+        let mut reader = Self([(FILE_PATH, BoundType::Text)].into());
+        match schema.and_then(|json| serde_json::from_str(json).ok()) {
+            Some(schema) => reader.add_fields(&schema),
+            None => reader.add_undisputed_fields(table),
         }
         reader
+    }
+
+    fn add_undisputed_fields(&mut self, table: &TableMetadata) {
+        let mut types = HashMap::new();
+        for (id, field) in table.schemas_iter().flat_map(|schema| schema.field_id_to_fields()) {
+            let own = match field.field_type.as_primitive_type() {
+                Some(PrimitiveType::Int | PrimitiveType::Long) => Some(BoundType::Integer),
+                Some(PrimitiveType::String) => Some(BoundType::Text),
+                _ => None,
+            };
+            types.entry(*id).or_insert(own).take_if(|other| Some(*other) != own);
+        }
+        self.0.extend(types.into_iter().filter_map(|(id, kind)| Some((id, kind?))));
     }
 
     /// Times are left out, since a date may be promoted to a timestamp, which changes its unit.
@@ -49,19 +69,19 @@ impl BoundsReader {
         for field in of_struct["fields"].as_array().into_iter().flatten() {
             let Some(id) = field["id"].as_i64().and_then(|id| id.try_into().ok()) else { continue };
             match field["type"].as_str() {
-                Some("int" | "long") => _ = self.0.insert(id, integer),
-                Some("string") => _ = self.0.insert(id, text),
+                Some("int" | "long") => _ = self.0.insert(id, BoundType::Integer),
+                Some("string") => _ = self.0.insert(id, BoundType::Text),
                 _ => self.add_fields(&field["type"]),
             }
         }
     }
 
-    pub fn read(&self, file: Record) -> Bounds {
+    pub fn read(&self, file: AvroRecord) -> Bounds {
         let uppers: HashMap<_, _> = file.by_field("upper_bounds").collect();
         let nulls: HashMap<_, _> = file.by_field("null_value_counts").collect();
         let column = |(field, lower)| {
             let null_count = nulls.get(&field).and_then(|count| count.integer("value"));
-            Some(Column {
+            Some(BoundedColumn {
                 field,
                 lower: self.bound(field, lower)?,
                 upper: self.bound(field, *uppers.get(&field)?)?,
@@ -71,19 +91,22 @@ impl BoundsReader {
         Bounds(file.by_field("lower_bounds").filter_map(column).collect())
     }
 
-    fn bound(&self, field: i32, entry: Record) -> Option<Bound> {
-        self.0.get(&field)?(entry.bytes("value")?)
+    fn bound(&self, field: i32, entry: AvroRecord) -> Option<BoundValue> {
+        match self.0.get(&field)? {
+            BoundType::Integer => integer(entry.bytes("value")?),
+            BoundType::Text => text(entry.bytes("value")?),
+        }
     }
 }
 
 /// A file from before a promotion has the shorter form.
-fn integer(bytes: &[u8]) -> Option<Bound> {
+fn integer(bytes: &[u8]) -> Option<BoundValue> {
     let int = bytes.try_into().map(|bytes| i32::from_le_bytes(bytes).into());
-    int.or(bytes.try_into().map(i64::from_le_bytes)).ok().map(Bound::Integer)
+    int.or(bytes.try_into().map(i64::from_le_bytes)).ok().map(BoundValue::Integer)
 }
 
-fn text(bytes: &[u8]) -> Option<Bound> {
-    Some(Bound::Text(str::from_utf8(bytes).ok()?.into()))
+fn text(bytes: &[u8]) -> Option<BoundValue> {
+    Some(BoundValue::Text(str::from_utf8(bytes).ok()?.into()))
 }
 
 impl Bounds {
@@ -92,11 +115,22 @@ impl Bounds {
         Self(self.0.iter().filter(|column| fields.contains(&column.field)).cloned().collect())
     }
 
+    /// The least and the greatest value that a `field` may have.
+    pub(super) fn of_field(&self, field: i32) -> Option<[&BoundValue; 2]> {
+        self.column(field).map(|column| [&column.lower, &column.upper])
+    }
+
+    #[cfg(test)]
+    pub(super) fn of_one(field: i32, [lower, upper]: [BoundValue; 2]) -> Self {
+        Self([BoundedColumn { field, lower, upper, may_hold_null: false }].into())
+    }
+
     /// Takes in the rows of another file. A column that it has no bounds of then has none.
     pub(super) fn widen(&mut self, other: &Self) {
         let mut columns = std::mem::take(&mut self.0).into_vec();
         columns.retain_mut(|own| {
-            let is_alike = |it: &&Column| discriminant(&it.lower) == discriminant(&own.lower);
+            let is_alike =
+                |it: &&BoundedColumn| discriminant(&it.lower) == discriminant(&own.lower);
             let Some(other) = other.column(own.field).filter(is_alike) else { return false };
             if other.lower < own.lower {
                 own.lower = other.lower.clone();
@@ -113,7 +147,11 @@ impl Bounds {
     /// The data file that a file of position deletes names, if its bounds leave only one.
     pub(super) fn only_path(&self) -> Option<&str> {
         match self.column(FILE_PATH)? {
-            Column { lower: lower @ Bound::Text(path), upper, .. } if lower == upper => Some(path),
+            BoundedColumn { lower: lower @ BoundValue::Text(path), upper, .. }
+                if lower == upper =>
+            {
+                Some(path)
+            }
             _ => None,
         }
     }
@@ -134,14 +172,16 @@ impl Bounds {
     /// False only if a file of position deletes does not name `location`.
     pub(super) fn may_name(&self, location: &str) -> bool {
         match self.column(FILE_PATH) {
-            Some(Column { lower: Bound::Text(lower), upper: Bound::Text(upper), .. }) => {
-                **lower <= *location && *location <= **upper
-            }
+            Some(BoundedColumn {
+                lower: BoundValue::Text(lower),
+                upper: BoundValue::Text(upper),
+                ..
+            }) => **lower <= *location && *location <= **upper,
             _ => true,
         }
     }
 
-    fn column(&self, field: i32) -> Option<&Column> {
+    fn column(&self, field: i32) -> Option<&BoundedColumn> {
         self.0.iter().find(|column| column.field == field)
     }
 }

@@ -7,7 +7,10 @@ use futures::TryStreamExt;
 
 use super::inventory::wide_delete;
 use super::scope::applying;
-use super::{Delete, DeleteFile, DeleteKind, Inventory, Item, LiveFile, Outline, Scope, Slot};
+use super::{
+    Delete, DeleteFile, DeleteKind, FileScope, Inventory, InventoryItem, LiveFile, ManifestOutline,
+    Slot,
+};
 use crate::{Result, Table};
 
 /// The difference between two inventories.
@@ -33,23 +36,23 @@ pub struct Diff {
     /// The slots that differ or that an added file takes, by their keys, before and after.
     pub slots: HashMap<u128, [Slot; 2]>,
     /// The manifests and wide files of positions that are no longer there.
-    pub gone_items: Vec<Item>,
+    pub gone_items: Vec<InventoryItem>,
     /// The new ones. One that is also among the gone ones stays.
-    pub new_items: Vec<Item>,
+    pub new_items: Vec<InventoryItem>,
 }
 
 /// What leads from one inventory to another.
 #[derive(Default)]
-pub(super) struct Change {
+pub(super) struct InventoryChange {
     /// Before and after, all that differ, and those whose files may be affected otherwise.
     pub slots: HashMap<u128, [Slot; 2]>,
     /// The keys of the files whose deletes must all be read again.
     pub suspects: HashSet<u128>,
-    pub gone_items: Vec<Item>,
-    pub new_items: Vec<Item>,
+    pub gone_items: Vec<InventoryItem>,
+    pub new_items: Vec<InventoryItem>,
 }
 
-impl Change {
+impl InventoryChange {
     /// Takes in the wide delete files that are in only one of `gone` and `new`.
     pub fn exchange_wide(
         &mut self,
@@ -57,8 +60,8 @@ impl Change {
         mut new: HashMap<u128, Arc<Delete>>,
     ) {
         new.retain(|digest, _| gone.remove(digest).is_none());
-        self.gone_items.extend(gone.into_values().map(Item::Delete));
-        self.new_items.extend(new.into_values().map(Item::Delete));
+        self.gone_items.extend(gone.into_values().map(InventoryItem::Delete));
+        self.new_items.extend(new.into_values().map(InventoryItem::Delete));
     }
 }
 
@@ -66,11 +69,11 @@ impl Diff {
     /// What the `change` from `last` to `next` means.
     pub(super) async fn new(
         table: &Table,
-        change: Change,
+        change: InventoryChange,
         last: &Inventory,
         next: &Inventory,
     ) -> Result<Self> {
-        let Change { mut slots, suspects, gone_items, new_items } = change;
+        let InventoryChange { mut slots, suspects, gone_items, new_items } = change;
         let new_wide = || new_items.iter().filter_map(wide_delete);
         let new_files: HashSet<&Arc<DeleteFile>> = new_wide().map(|delete| &delete.file).collect();
         let mut diff = Self::default();
@@ -115,7 +118,11 @@ impl Diff {
     }
 
     /// The same with those of some items that an inventory keeps.
-    pub(super) fn with_items(self, mut gone_items: Vec<Item>, mut new_items: Vec<Item>) -> Self {
+    pub(super) fn with_items(
+        self,
+        mut gone_items: Vec<InventoryItem>,
+        mut new_items: Vec<InventoryItem>,
+    ) -> Self {
         gone_items.retain(|item| !item.is_equality());
         new_items.retain(|item| !item.is_equality());
         Self { gone_items, new_items, ..self }
@@ -161,14 +168,14 @@ async fn equalities_since(
         *written = file.facts.sequence_number.min(*written);
     }
     let Some(oldest_of_all) = oldest.values().min() else { return Ok(Vec::new()) };
-    let may_have_any = |outline: &Outline| {
+    let may_have_any = |outline: &ManifestOutline| {
         let equalities = outline.equalities.as_ref();
         equalities
             .is_some_and(|all| oldest.iter().any(|(at, written)| all.may_reach(*at, *written)))
     };
     let is_newer = |delete: &&Arc<Delete>| {
         let written = match &delete.scope {
-            Scope::Partition(partition) => oldest.get(partition),
+            FileScope::Partition(partition) => oldest.get(partition),
             _ => Some(oldest_of_all),
         };
         written.is_some_and(|written| delete.file.sequence_number > *written)

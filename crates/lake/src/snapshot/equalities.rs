@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::outline::few_partitions;
-use super::{Entries, Scope};
+use super::{FileScope, ManifestEntries};
 
 /// The equality deletes of one manifest.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -21,9 +21,9 @@ pub struct Equalities {
 
 impl Equalities {
     /// Those among `entries`, if there are any.
-    pub(super) fn of(entries: &Entries) -> Option<Self> {
-        let partition = |scope: &Scope| match scope {
-            Scope::Partition(hash) => Some(*hash as u32),
+    pub(super) fn of(entries: &ManifestEntries) -> Option<Self> {
+        let partition = |scope: &FileScope| match scope {
+            FileScope::Partition(hash) => Some(*hash as u32),
             _ => None,
         };
         let partitions = entries.equalities().map(|it| partition(&it.scope)).collect::<Option<_>>();

@@ -15,7 +15,7 @@ use super::{DeleteFile, DeleteKind, LiveFile, PARALLEL_READS};
 use crate::{Error, Result, Table};
 
 /// Rows' keys as 128-bit hashes.
-type Keys = HashSet<u128, foldhash::fast::RandomState>;
+type KeyHashes = HashSet<u128, foldhash::fast::RandomState>;
 
 impl Table {
     /// The positions that the equality deletes among `data.deletes` remove.
@@ -40,8 +40,8 @@ impl Table {
             while let Some(batch) = scan.next().await? {
                 let keys = keys_of(batch.columns(), &data.location)?;
                 // An intersection walks the smaller set, so many small deletes stay cheap.
-                let present: Keys = keys.iter().copied().collect();
-                let gone: Keys =
+                let present: KeyHashes = keys.iter().copied().collect();
+                let gone: KeyHashes =
                     sets.iter().flat_map(|set| set.intersection(&present)).copied().collect();
                 let rows = (start..).zip(&keys).filter(|(_, key)| gone.contains(key));
                 deleted.extend(rows.map(|(position, _)| position));
@@ -55,13 +55,13 @@ impl Table {
         &self,
         delete: &DeleteFile,
         projection: &Projection,
-    ) -> Result<Arc<Keys>> {
+    ) -> Result<Arc<KeyHashes>> {
         let read = async {
             let source = self.storage.source(&delete.location, delete.size)?;
             let mut scan =
                 Scan::open(&source, projection, &FileFacts::default(), ScanOptions::default())
                     .await?;
-            let mut keys = Keys::default();
+            let mut keys = KeyHashes::default();
             while let Some(batch) = scan.next().await? {
                 keys.extend(keys_of(batch.columns(), &delete.location)?);
             }

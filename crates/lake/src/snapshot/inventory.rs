@@ -20,11 +20,13 @@ use async_trait::async_trait;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
-use super::diff::Change;
+use super::diff::InventoryChange;
 use super::equalities::Equalities;
 use super::passes::MANIFESTS_AT_ONCE;
 use super::scope::DeleteIndex;
-use super::{Delete, Diff, Listing, LiveFile, Manifest, Outline, Slot, Slots, Weight, key_of};
+use super::{
+    Delete, Diff, LiveFile, Manifest, ManifestListing, ManifestOutline, Slot, Slots, Weight, key_of,
+};
 use crate::{Error, Result, Table};
 
 /// The slots of some snapshot that are not empty.
@@ -84,7 +86,7 @@ pub struct Inventory {
     diffs: usize,
     /// The wide delete files that name positions.
     pub(super) wide: DeleteIndex,
-    manifests: imbl::HashMap<Manifest, Arc<Outline>>,
+    manifests: imbl::HashMap<Manifest, Arc<ManifestOutline>>,
     sums: FileSums,
     slotted: SlottedDeletes,
     wide_digest: u128,
@@ -112,18 +114,18 @@ impl SlotSums {
 
 /// A part of an inventory other than a slot.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
-pub enum Item {
+pub enum InventoryItem {
     /// A manifest as format 4 has it, with the digest of its live entries.
     Digested(Manifest, u128),
     /// A wide delete file. In format 4 it may be any.
     Delete(Arc<Delete>),
     /// A manifest.
-    Manifest(Manifest, Arc<Outline>),
+    Manifest(Manifest, Arc<ManifestOutline>),
     /// Sums over the other delete files.
     Slotted(SlottedDeletes),
 }
 
-impl Item {
+impl InventoryItem {
     /// Equal for two items of which the later replaces the earlier.
     pub fn key(&self) -> u128 {
         match self {
@@ -149,9 +151,10 @@ impl Item {
         let outlined = |item: Self| async move {
             let Self::Digested(manifest, digest) = &item else { return Ok(item) };
             match table.entries_once(manifest).await {
-                Ok(entries) if entries.digest == *digest => {
-                    Ok(Self::Manifest(manifest.clone(), Arc::new(Outline::of(&entries, &[]))))
-                }
+                Ok(entries) if entries.digest == *digest => Ok(Self::Manifest(
+                    manifest.clone(),
+                    Arc::new(ManifestOutline::of(&entries, &[])),
+                )),
                 Ok(_) | Err(Error::Missing(_) | Error::Unreadable(_)) => Ok(item),
                 Err(error) => Err(error),
             }
@@ -161,7 +164,7 @@ impl Item {
 
     /// Takes the delete files that belong in slots out of the `items` of format 4.
     pub fn take_slots(items: &mut Vec<Self>) -> Slots {
-        let (mut listing, mut slotted) = (Listing::default(), SlottedDeletes::default());
+        let (mut listing, mut slotted) = (ManifestListing::default(), SlottedDeletes::default());
         for item in items.extract_if(.., |item| matches!(item, Self::Delete(_))) {
             if let Self::Delete(delete) = item {
                 listing.add_delete(&delete);
@@ -197,7 +200,7 @@ impl Inventory {
     pub fn new(
         stored: Arc<dyn StoredSlots>,
         sums: FileSums,
-        items: impl IntoIterator<Item = Item>,
+        items: impl IntoIterator<Item = InventoryItem>,
     ) -> Self {
         let mut new = Self { stored: Some(stored), sums, ..Self::default() };
         items.into_iter().for_each(|item| new.insert(item));
@@ -241,7 +244,7 @@ impl Inventory {
     }
 
     /// The manifests with their outlines, in no order.
-    pub fn manifests(&self) -> impl ExactSizeIterator<Item = (&Manifest, &Arc<Outline>)> {
+    pub fn manifests(&self) -> impl ExactSizeIterator<Item = (&Manifest, &Arc<ManifestOutline>)> {
         self.manifests.iter()
     }
 
@@ -264,39 +267,39 @@ impl Inventory {
         self.sums.files + self.slotted.0
     }
 
-    fn insert(&mut self, item: Item) {
+    fn insert(&mut self, item: InventoryItem) {
         match item {
-            Item::Digested(manifest, digest) => {
-                let outline = Arc::new(Outline::unknown(&manifest, digest));
-                self.insert(Item::Manifest(manifest, outline));
+            InventoryItem::Digested(manifest, digest) => {
+                let outline = Arc::new(ManifestOutline::unknown(&manifest, digest));
+                self.insert(InventoryItem::Manifest(manifest, outline));
             }
-            Item::Manifest(manifest, outline) => {
+            InventoryItem::Manifest(manifest, outline) => {
                 let digest = outline.kept_digest();
                 if self.manifests.insert(manifest, outline).is_none() {
                     self.manifests_digest = self.manifests_digest.wrapping_add(digest);
                 }
             }
-            Item::Delete(delete) => {
+            InventoryItem::Delete(delete) => {
                 if delete.key_fields().is_none() && self.wide.insert(&delete) {
                     self.wide_digest = self.wide_digest.wrapping_add(delete.digest());
                 }
             }
-            Item::Slotted(slotted) => self.slotted = slotted,
+            InventoryItem::Slotted(slotted) => self.slotted = slotted,
         }
     }
 
-    fn remove(&mut self, item: &Item) {
+    fn remove(&mut self, item: &InventoryItem) {
         match item {
-            Item::Digested(manifest, _) | Item::Manifest(manifest, _) => {
+            InventoryItem::Digested(manifest, _) | InventoryItem::Manifest(manifest, _) => {
                 let digest = self.manifests.remove(manifest).map_or(0, |it| it.kept_digest());
                 self.manifests_digest = self.manifests_digest.wrapping_sub(digest);
             }
-            Item::Delete(delete) => {
+            InventoryItem::Delete(delete) => {
                 if self.wide.remove(delete) {
                     self.wide_digest = self.wide_digest.wrapping_sub(delete.digest());
                 }
             }
-            Item::Slotted(_) => {}
+            InventoryItem::Slotted(_) => {}
         }
     }
 
@@ -387,10 +390,14 @@ impl Inventory {
 
     /// The first part of a difference that was found elsewhere: the manifests and wide delete files.
     /// It says nothing of rows, so the files that those may reach must follow as suspects.
-    pub fn with_items(&self, gone_items: Vec<Item>, new_items: Vec<Item>) -> (Diff, Self) {
-        let mut change = Change { gone_items, new_items, ..Change::default() };
+    pub fn with_items(
+        &self,
+        gone_items: Vec<InventoryItem>,
+        new_items: Vec<InventoryItem>,
+    ) -> (Diff, Self) {
+        let mut change = InventoryChange { gone_items, new_items, ..InventoryChange::default() };
         let next = self.after(&mut change);
-        let Change { gone_items, new_items, .. } = change;
+        let InventoryChange { gone_items, new_items, .. } = change;
         (Diff::default().with_items(gone_items, new_items), next)
     }
 
@@ -409,7 +416,7 @@ impl Inventory {
         slots: HashMap<u128, [Slot; 2]>,
         suspects: HashSet<u128>,
     ) -> Result<(Diff, Self)> {
-        let mut change = Change { slots, suspects, ..Change::default() };
+        let mut change = InventoryChange { slots, suspects, ..InventoryChange::default() };
         let next = self.after(&mut change);
         Ok((Diff::new(table, change, self, &next).await?, next))
     }
@@ -423,7 +430,7 @@ impl Inventory {
             return Vec::new();
         }
         let is_reached =
-            |outline: &Outline| deletes.clone().any(|it| outline.data.may_lose_rows_to(it));
+            |outline: &ManifestOutline| deletes.clone().any(|it| outline.data.may_lose_rows_to(it));
         self.manifests().filter(|(_, outline)| is_reached(outline)).map(|it| it.0).collect()
     }
 
@@ -449,13 +456,13 @@ impl Inventory {
         &self,
         table: &Table,
         Differing { gone, new }: Differing<'_>,
-    ) -> Result<Option<(Change, Self)>> {
+    ) -> Result<Option<(InventoryChange, Self)>> {
         let ((mut gone, gone_items), (mut new, new_items)) =
             match tokio::join!(read(table, &gone), read(table, &new)) {
                 (Err(Error::Missing(_) | Error::Unreadable(_)), _) => return Ok(None),
                 (gone, new) => (gone?, new?),
             };
-        let has_changed = |item: &Item| matches!(item, Item::Manifest(one, now) if self.manifests[one].digest != now.digest);
+        let has_changed = |item: &InventoryItem| matches!(item, InventoryItem::Manifest(one, now) if self.manifests[one].digest != now.digest);
         if gone_items.iter().any(has_changed) {
             return Ok(None);
         }
@@ -465,7 +472,7 @@ impl Inventory {
         let keys = gone.slots.keys().chain(new.slots.keys()).chain(&self.distrusted);
         let keys: HashSet<u128> = keys.copied().collect();
         let mut stored = self.slots_at(keys.clone()).await?;
-        let mut change = Change { gone_items, new_items, ..Change::default() };
+        let mut change = InventoryChange { gone_items, new_items, ..InventoryChange::default() };
         for key in keys {
             let before = stored.remove(&key).unwrap_or_default();
             let mut after = before.clone();
@@ -478,14 +485,18 @@ impl Inventory {
         Ok(next.is_whole().then_some((change, next)))
     }
 
-    async fn compare_files(&self, table: &Table, listed: &[&Manifest]) -> Result<(Change, Self)> {
+    async fn compare_files(
+        &self,
+        table: &Table,
+        listed: &[&Manifest],
+    ) -> Result<(InventoryChange, Self)> {
         let ((mut new, new_items), mut stored) =
             tokio::try_join!(read(table, listed), self.all_slots())?;
         let item = |(manifest, outline): (&Manifest, &Arc<_>)| {
-            Item::Manifest(manifest.clone(), Arc::clone(outline))
+            InventoryItem::Manifest(manifest.clone(), Arc::clone(outline))
         };
         let gone_items = self.manifests().map(item).collect();
-        let mut change = Change { gone_items, new_items, ..Change::default() };
+        let mut change = InventoryChange { gone_items, new_items, ..InventoryChange::default() };
         let keys: HashSet<u128> = stored.keys().chain(new.slots.keys()).copied().collect();
         // It cannot tell which deletes it has lost.
         if !self.is_whole() {
@@ -514,7 +525,7 @@ impl Inventory {
     }
 
     /// Applies a `change` to a copy, and adds to it the new sums.
-    fn after(&self, change: &mut Change) -> Self {
+    fn after(&self, change: &mut InventoryChange) -> Self {
         let (mut next, mut changed) = (self.clone(), Slots::new());
         change.gone_items.iter().for_each(|item| next.remove(item));
         change.new_items.iter().for_each(|item| next.insert(item.clone()));
@@ -531,24 +542,33 @@ impl Inventory {
     }
 
     /// Takes in more sums, and returns any item that this changes.
-    fn add(&mut self, SlotSums(files, SlottedDeletes(count, digest)): SlotSums) -> Option<Item> {
+    fn add(
+        &mut self,
+        SlotSums(files, SlottedDeletes(count, digest)): SlotSums,
+    ) -> Option<InventoryItem> {
         let before = self.slotted;
         self.sums += files;
         self.slotted = SlottedDeletes(before.0.wrapping_add(count), before.1.wrapping_add(digest));
-        (self.slotted != before).then_some(Item::Slotted(self.slotted))
+        (self.slotted != before).then_some(InventoryItem::Slotted(self.slotted))
     }
 }
 
-pub(super) fn wide_delete(item: &Item) -> Option<&Arc<Delete>> {
-    if let Item::Delete(delete) = item { Some(delete) } else { None }
+pub(super) fn wide_delete(item: &InventoryItem) -> Option<&Arc<Delete>> {
+    if let InventoryItem::Delete(delete) = item { Some(delete) } else { None }
 }
 
 /// What `manifests` list, and their items.
-async fn read(table: &Table, manifests: &[&Manifest]) -> Result<(Listing, Vec<Item>)> {
-    let (mut listing, mut items) = (Listing::default(), Vec::new());
+async fn read(
+    table: &Table,
+    manifests: &[&Manifest],
+) -> Result<(ManifestListing, Vec<InventoryItem>)> {
+    let (mut listing, mut items) = (ManifestListing::default(), Vec::new());
     for (&manifest, entries) in manifests.iter().zip(table.entries(manifests).await?) {
         listing.add(&entries)?;
-        items.push(Item::Manifest(manifest.clone(), Arc::new(Outline::of(&entries, &[]))));
+        items.push(InventoryItem::Manifest(
+            manifest.clone(),
+            Arc::new(ManifestOutline::of(&entries, &[])),
+        ));
     }
     Ok((listing, items))
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::avro::{Parsed, Record, parse, records};
+use super::avro::{AvroRecord, AvroResult, parse, records};
 use super::stored_digest;
 use crate::metadata::manifests_without_list;
 use crate::{Error, Result, Table};
@@ -64,8 +64,8 @@ impl Table {
     }
 }
 
-fn listed(record: &apache_avro::types::Value) -> Parsed<Manifest> {
-    let record = Record::of(record).ok_or("it holds no records")?;
+fn listed(record: &apache_avro::types::Value) -> AvroResult<Manifest> {
+    let record = AvroRecord::of(record).ok_or("it holds no records")?;
     let location = record.text("manifest_path").ok_or("a manifest has no path")?;
     if record.bytes("key_metadata").is_some_and(|key| !key.is_empty()) {
         return Err(format!("it lists {location}, but {ENCRYPTED}").into());

@@ -9,10 +9,10 @@ use lakepin_blocks::to_bytes;
 use lakepin_pages::{Constant, FileFacts};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::avro::{Parsed, PartitionTypes, Record, parse, property, records};
+use super::avro::{AvroRecord, AvroResult, PartitionTypes, parse, property, records};
 use super::bounds::{Bounds, BoundsReader};
 use super::list::{ENCRYPTED, Manifest};
-use super::{Delete, DeleteFile, DeleteKind, LiveFile, PARALLEL_READS, Scope};
+use super::{Delete, DeleteFile, DeleteKind, FileScope, LiveFile, PARALLEL_READS};
 use crate::{Result, Table};
 
 /// About what an entry takes beyond its bounds.
@@ -27,7 +27,7 @@ const EQUALITY_DELETES: i64 = 2;
 
 /// The live entries of a manifest.
 #[derive(Default)]
-pub struct Entries {
+pub struct ManifestEntries {
     /// The data files, with no deletes: those depend on the snapshot.
     pub files: Vec<(Arc<LiveFile>, Bounds)>,
     pub(super) deletes: Vec<Arc<Delete>>,
@@ -35,7 +35,7 @@ pub struct Entries {
     pub(super) digest: u128,
 }
 
-impl Entries {
+impl ManifestEntries {
     pub(super) fn equalities(&self) -> impl Iterator<Item = &Arc<Delete>> {
         self.deletes.iter().filter(|delete| delete.key_fields().is_some())
     }
@@ -47,13 +47,13 @@ impl Entries {
 
 impl Table {
     /// What each of `manifests` lists. Those that were read lately are not read again.
-    pub async fn entries(&self, manifests: &[&Manifest]) -> Result<Vec<Arc<Entries>>> {
+    pub async fn entries(&self, manifests: &[&Manifest]) -> Result<Vec<Arc<ManifestEntries>>> {
         let reads: Vec<_> = manifests.iter().map(|manifest| self.entries_of(manifest)).collect();
         stream::iter(reads).buffered(PARALLEL_READS).try_collect().await
     }
 
     /// What `manifest` lists, for a pass over many. Nothing of it stays in memory.
-    pub async fn entries_once(&self, manifest: &Manifest) -> Result<Entries> {
+    pub async fn entries_once(&self, manifest: &Manifest) -> Result<ManifestEntries> {
         let (bytes, listed) = (self.storage.get(&manifest.location).await?, manifest.clone());
         let table = self.metadata.clone();
         parse(&manifest.location, move || live_entries(&bytes, &listed, &table)).await
@@ -65,12 +65,12 @@ impl Table {
         manifest: Manifest,
         is_wanted: impl Fn(&str) -> bool + Send + 'static,
     ) -> Result<bool> {
-        let Entries { files, deletes, .. } = self.entries_once(&manifest).await?;
+        let ManifestEntries { files, deletes, .. } = self.entries_once(&manifest).await?;
         Ok(files.iter().any(|(file, _)| is_wanted(&file.location))
             || deletes.iter().any(|delete| is_wanted(&delete.file.location)))
     }
 
-    pub(super) async fn entries_of(&self, manifest: &Manifest) -> Result<Arc<Entries>> {
+    pub(super) async fn entries_of(&self, manifest: &Manifest) -> Result<Arc<ManifestEntries>> {
         let read = async {
             let entries = self.entries_once(manifest).await?;
             let bounds: usize = entries.files.iter().map(|(_, bounds)| bounds.bytes()).sum();
@@ -84,7 +84,11 @@ impl Table {
 
 const MALFORMED: &str = "an entry lacks a required field";
 
-fn live_entries(avro: &[u8], listed: &Manifest, table: &TableMetadata) -> Parsed<Entries> {
+fn live_entries(
+    avro: &[u8],
+    listed: &Manifest,
+    table: &TableMetadata,
+) -> AvroResult<ManifestEntries> {
     let spec_id = match listed.spec_id {
         Some(id) => id,
         None => property(avro, "partition-spec-id")?.map_or(Ok(0), |id| id.parse())?,
@@ -94,13 +98,13 @@ fn live_entries(avro: &[u8], listed: &Manifest, table: &TableMetadata) -> Parsed
         listed,
         spec,
         partition_types: PartitionTypes::of(avro)?,
-        bounds: BoundsReader::new(property(avro, "schema")?.as_deref()),
+        bounds: BoundsReader::new(property(avro, "schema")?.as_deref(), table),
         next_row_id: listed.first_row_id,
     };
-    let mut entries = Entries::default();
+    let mut entries = ManifestEntries::default();
     for record in records(avro)? {
         let record = record?;
-        let entry = Record::of(&record).ok_or(MALFORMED)?;
+        let entry = AvroRecord::of(&record).ok_or(MALFORMED)?;
         if entry.integer("status").ok_or(MALFORMED)? != DELETED {
             let file = entry.record("data_file").ok_or(MALFORMED)?;
             let location = file.text("file_path").ok_or(MALFORMED)?;
@@ -129,11 +133,11 @@ struct EntryReader<'a> {
 impl EntryReader<'_> {
     fn read(
         &mut self,
-        entry: Record,
-        file: Record,
+        entry: AvroRecord,
+        file: AvroRecord,
         location: &str,
-        to: &mut Entries,
-    ) -> Parsed<()> {
+        to: &mut ManifestEntries,
+    ) -> AvroResult<()> {
         let content = file.integer("content").unwrap_or(DATA);
         let is_puffin = is_puffin(file, content)?;
         let inherits = entry.integer("status") == Some(ADDED) || self.listed.sequence_number == 0;
@@ -158,12 +162,12 @@ impl EntryReader<'_> {
         }
         let (kind, target) = deletes(file, content, is_puffin, &bounds)?;
         let (scope, fields) = match (target, &kind) {
-            (Some(target), _) => (Scope::File(target), &[][..]),
+            (Some(target), _) => (FileScope::File(target), &[][..]),
             (None, DeleteKind::Equality(key)) if self.spec.is_unpartitioned() => {
-                (Scope::Table, &key[..])
+                (FileScope::Table, &key[..])
             }
-            (None, DeleteKind::Equality(key)) => (Scope::Partition(partition_hash), &key[..]),
-            (None, _) => (Scope::Partition(partition_hash), &[FILE_PATH][..]),
+            (None, DeleteKind::Equality(key)) => (FileScope::Partition(partition_hash), &key[..]),
+            (None, _) => (FileScope::Partition(partition_hash), &[FILE_PATH][..]),
         };
         let bounds = bounds.of_fields(fields);
         let file = Arc::new(DeleteFile { sequence_number, location, kind, size, added_by });
@@ -173,7 +177,7 @@ impl EntryReader<'_> {
         Ok(())
     }
 
-    fn constants(&self, partition: Record) -> Vec<(i32, Option<Constant>)> {
+    fn constants(&self, partition: AvroRecord) -> Vec<(i32, Option<Constant>)> {
         let constant = |field| {
             Some(match (partition.literal(field)?, self.partition_types.scale(field)) {
                 (PrimitiveLiteral::Int128(digits), Some(scale)) => Constant::decimal(digits, scale),
@@ -194,7 +198,7 @@ impl EntryReader<'_> {
 }
 
 /// Refuses all files but Parquet and deletion vectors.
-fn is_puffin(file: Record, content: i64) -> Parsed<bool> {
+fn is_puffin(file: AvroRecord, content: i64) -> AvroResult<bool> {
     let format = file.text("file_format").ok_or(MALFORMED)?.to_ascii_lowercase();
     match (format.as_str(), content) {
         _ if file.bytes("key_metadata").is_some_and(|key| !key.is_empty()) => Err(ENCRYPTED.into()),
@@ -207,7 +211,7 @@ fn is_puffin(file: Record, content: i64) -> Parsed<bool> {
 
 /// Two files are in one partition if both their specs and their values are equal. The values are
 /// taken in their widest types, so that a promotion does not split a partition.
-fn hash_of_partition(spec: &PartitionSpec, types: &PartitionTypes, partition: Record) -> u64 {
+fn hash_of_partition(spec: &PartitionSpec, types: &PartitionTypes, partition: AvroRecord) -> u64 {
     let constant = |(value, scale): (Option<_>, _)| {
         Some(match (value?, scale) {
             (PrimitiveLiteral::Int128(digits), Some(scale)) => shortest_decimal(digits, scale),
@@ -243,11 +247,11 @@ fn widened(value: PrimitiveLiteral) -> PrimitiveLiteral {
 
 /// How a delete file names rows, and the only data file that it names, if that is known.
 fn deletes(
-    file: Record,
+    file: AvroRecord,
     content: i64,
     is_puffin: bool,
     bounds: &Bounds,
-) -> Parsed<(DeleteKind, Option<Arc<str>>)> {
+) -> AvroResult<(DeleteKind, Option<Arc<str>>)> {
     let referenced = file.text("referenced_data_file");
     let (kind, target) = if content == EQUALITY_DELETES {
         let fields = file.field_ids("equality_ids").filter(|fields| !fields.is_empty());

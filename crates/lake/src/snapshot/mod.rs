@@ -6,6 +6,7 @@ mod diff;
 mod equalities;
 mod equality;
 mod inventory;
+mod key_ranges;
 mod list;
 mod manifests;
 mod outline;
@@ -26,13 +27,14 @@ use serde::{Deserialize, Serialize};
 
 pub use self::bounds::Bounds;
 pub use self::diff::Diff;
-pub use self::inventory::{Differing, FileSums, Inventory, Item, SlotSums, StoredSlots};
+pub use self::inventory::{Differing, FileSums, Inventory, InventoryItem, SlotSums, StoredSlots};
+pub use self::key_ranges::KeyRanges;
 pub use self::list::Manifest;
-pub use self::manifests::Entries;
-pub use self::outline::{Extent, Outline};
+pub use self::manifests::ManifestEntries;
+pub use self::outline::{FilesOutline, ManifestOutline};
 pub use self::passes::Deletes;
-pub use self::scope::{Delete, DeleteIndex, Scope};
-pub use self::slot::{Listing, Slot, Slots, key_of};
+pub use self::scope::{Delete, DeleteIndex, FileScope};
+pub use self::slot::{ManifestListing, Slot, Slots, key_of};
 use crate::{Error, Result, Table};
 
 const PARALLEL_READS: usize = 256;

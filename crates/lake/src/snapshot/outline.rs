@@ -3,14 +3,14 @@
 use serde::{Deserialize, Serialize};
 
 use super::equalities::Equalities;
-use super::{Bounds, Delete, DeleteKind, Entries, LiveFile, Manifest, Scope};
+use super::{Bounds, Delete, DeleteKind, FileScope, LiveFile, Manifest, ManifestEntries};
 
 /// Files in more partitions than this are taken to lie in all.
 const MOST_PARTITIONS: usize = 4096;
 
 /// The outline of a manifest's live entries.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
-pub struct Outline {
+pub struct ManifestOutline {
     /// The sum of their digests.
     pub digest: u128,
     /// How many are delete files.
@@ -18,13 +18,13 @@ pub struct Outline {
     /// Those that delete by equality.
     pub equalities: Option<Box<Equalities>>,
     /// The data files.
-    pub data: Extent,
+    pub data: FilesOutline,
 }
 
-impl Outline {
+impl ManifestOutline {
     /// That of `entries`, with the bounds of some `fields`.
-    pub fn of(entries: &Entries, fields: &[i32]) -> Self {
-        let data = Extent::of(&entries.files, fields);
+    pub fn of(entries: &ManifestEntries, fields: &[i32]) -> Self {
+        let data = FilesOutline::of(&entries.files, fields);
         let equalities = Equalities::of(entries).map(Box::new);
         Self { digest: entries.digest, deletes: entries.deletes.len() as u64, equalities, data }
     }
@@ -37,14 +37,14 @@ impl Outline {
     /// That of a `manifest` of which only the `digest` was kept. Any delete may reach its files.
     pub(super) fn unknown(manifest: &Manifest, digest: u128) -> Self {
         let files = manifest.files_at_a_guess();
-        let data = Extent { files, rows: files, oldest: i64::MIN, ..Extent::default() };
+        let data = FilesOutline { files, rows: files, oldest: i64::MIN, ..FilesOutline::default() };
         Self { digest, deletes: 0, equalities: None, data }
     }
 }
 
 /// Enough of some data files to rule most deletes out.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
-pub struct Extent {
+pub struct FilesOutline {
     /// How many they are.
     pub files: u64,
     /// Their rows.
@@ -53,10 +53,11 @@ pub struct Extent {
     oldest: i64,
     /// The low bits of their partitions' hashes, ascending, unless those are too many.
     partitions: Option<Box<[u32]>>,
-    bounds: Bounds,
+    /// Those of the fields that were asked for.
+    pub bounds: Bounds,
 }
 
-impl Extent {
+impl FilesOutline {
     /// That of `files`, with the bounds of some `fields`.
     pub fn of<'a, File: AsRef<LiveFile> + 'a>(
         files: impl IntoIterator<Item = &'a (File, Bounds)>,
@@ -85,7 +86,7 @@ impl Extent {
     /// False only if `delete` removes no row of these files.
     pub fn may_lose_rows_to(&self, delete: &Delete) -> bool {
         let is_in_scope = match (&delete.scope, &self.partitions) {
-            (Scope::Partition(one), Some(all)) => all.binary_search(&(*one as u32)).is_ok(),
+            (FileScope::Partition(one), Some(all)) => all.binary_search(&(*one as u32)).is_ok(),
             _ => true,
         };
         let is_late_enough = match delete.file.kind {

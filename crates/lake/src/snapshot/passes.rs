@@ -6,7 +6,7 @@ use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::scope::applying;
-use super::{DeleteIndex, Entries, LiveFile, Manifest, Scope, key_of, listed_twice};
+use super::{DeleteIndex, FileScope, LiveFile, Manifest, ManifestEntries, key_of, listed_twice};
 use crate::{Error, Result, Table};
 
 /// A pass holds this many manifests at a time.
@@ -22,9 +22,9 @@ pub struct Deletes(DeleteIndex);
 
 impl Deletes {
     /// Takes those among `entries` that may apply to the data files whose keys are `wanted`.
-    pub fn add(&mut self, entries: &Entries, wanted: impl Fn(u128) -> bool) {
+    pub fn add(&mut self, entries: &ManifestEntries, wanted: impl Fn(u128) -> bool) {
         for delete in &entries.deletes {
-            if !matches!(&delete.scope, Scope::File(location) if !wanted(key_of(location))) {
+            if !matches!(&delete.scope, FileScope::File(location) if !wanted(key_of(location))) {
                 self.0.insert(delete);
             }
         }
@@ -39,7 +39,10 @@ impl Deletes {
 
 impl Table {
     /// What each of `manifests` lists, in their order.
-    pub fn pass<'a>(&'a self, manifests: &'a [Manifest]) -> BoxStream<'a, Result<Arc<Entries>>> {
+    pub fn pass<'a>(
+        &'a self,
+        manifests: &'a [Manifest],
+    ) -> BoxStream<'a, Result<Arc<ManifestEntries>>> {
         let are_kept = Manifest::files_in(manifests) <= MOST_KEPT_FILES;
         let read = move |index: usize| async move {
             match are_kept {

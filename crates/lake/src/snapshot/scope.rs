@@ -13,14 +13,14 @@ pub struct Delete {
     /// The file.
     pub file: Arc<DeleteFile>,
     /// The data files that it is confined to.
-    pub scope: Scope,
+    pub scope: FileScope,
     /// The ranges of its keys, or of the paths that it names.
     pub(super) bounds: Bounds,
 }
 
 /// A set of data files.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Scope {
+pub enum FileScope {
     /// The file at this location.
     File(Arc<str>),
     /// The files whose [`LiveFile::partition`] is this.
@@ -29,7 +29,7 @@ pub enum Scope {
     Table,
 }
 
-impl Scope {
+impl FileScope {
     /// The scopes that hold `file`.
     pub fn around(file: &LiveFile) -> [Self; 3] {
         [Self::File(file.location.clone()), Self::Partition(file.partition), Self::Table]
@@ -52,9 +52,9 @@ impl Delete {
     pub fn reaches(&self, data: &LiveFile) -> bool {
         let (deleted, written) = (self.file.sequence_number, data.facts.sequence_number);
         let is_in_scope = match &self.scope {
-            Scope::File(location) => *location == data.location,
-            Scope::Partition(partition) => *partition == data.partition,
-            Scope::Table => true,
+            FileScope::File(location) => *location == data.location,
+            FileScope::Partition(partition) => *partition == data.partition,
+            FileScope::Table => true,
         };
         is_in_scope
             && match self.file.kind {
@@ -76,7 +76,7 @@ type ByAge = imbl::OrdMap<(i64, u128), Arc<Delete>>;
 
 /// Delete files by the data that they can reach. It is cheap to clone.
 #[derive(Clone, Default)]
-pub struct DeleteIndex(imbl::HashMap<Scope, ByAge>);
+pub struct DeleteIndex(imbl::HashMap<FileScope, ByAge>);
 
 impl DeleteIndex {
     /// Adds `delete`, and says whether it is new.
@@ -104,14 +104,18 @@ impl DeleteIndex {
     }
 
     /// Those of one scope whose sequence numbers are at least `first`.
-    pub fn since(&self, scope: &Scope, first: i64) -> impl Iterator<Item = &Arc<Delete>> + use<'_> {
+    pub fn since(
+        &self,
+        scope: &FileScope,
+        first: i64,
+    ) -> impl Iterator<Item = &Arc<Delete>> + use<'_> {
         let peers = self.0.get(scope).into_iter();
         peers.flat_map(move |peers| peers.range((first, 0)..)).map(|(_, delete)| delete)
     }
 
     /// Those in whose scope `data` lies, and that are not older.
     pub fn around<'a>(&'a self, data: &'a LiveFile) -> impl Iterator<Item = &'a Arc<Delete>> {
-        let scopes = Scope::around(data).into_iter();
+        let scopes = FileScope::around(data).into_iter();
         scopes.flat_map(|scope| self.since(&scope, data.facts.sequence_number))
     }
 

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::{Delete, Entries, LiveFile, Scope, listed_twice};
+use super::{Delete, FileScope, LiveFile, ManifestEntries, listed_twice};
 use crate::Result;
 
 /// The hash by which a location is looked up. Indexes store it, so it must not change.
@@ -55,16 +55,16 @@ impl Slot {
 
 /// What some manifests list.
 #[derive(Default)]
-pub struct Listing {
+pub struct ManifestListing {
     /// The data files, and the delete files that name one.
     pub slots: Slots,
     /// The other delete files, by their digests.
     pub wide: HashMap<u128, Arc<Delete>>,
 }
 
-impl Listing {
+impl ManifestListing {
     /// Takes in the `entries` of one more manifest.
-    pub fn add(&mut self, entries: &Entries) -> Result<()> {
+    pub fn add(&mut self, entries: &ManifestEntries) -> Result<()> {
         entries.files.iter().try_for_each(|(file, _)| self.add_file(file.clone()))?;
         entries.deletes.iter().for_each(|delete| self.add_delete(delete));
         Ok(())
@@ -79,7 +79,7 @@ impl Listing {
     /// Takes in one more delete file.
     pub fn add_delete(&mut self, delete: &Arc<Delete>) {
         match &delete.scope {
-            Scope::File(location) => {
+            FileScope::File(location) => {
                 let slot = Slot { file: None, deletes: vec![delete.clone()] };
                 self.slots.entry(key_of(location)).or_default().add(slot).ok();
             }

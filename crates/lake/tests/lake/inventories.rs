@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use fastrand::Rng;
 use iceberg::spec::{DataContentType, DataFile, ManifestFile, ManifestWriterBuilder};
-use lakepin_lake::{Delete, Diff, Inventory, Listing, LiveFile, Slots, Table};
+use lakepin_lake::{Delete, Diff, Inventory, LiveFile, ManifestListing, Slots, Table};
 use roaring::RoaringTreemap;
 
 use crate::writer::{ID, Row, Writer};
@@ -111,7 +111,7 @@ async fn scanned(table: &Table, snapshot: i64) -> Rows {
 /// What the manifests of an `inventory` list.
 async fn listed(table: &Table, inventory: &Inventory) -> Slots {
     let manifests: Vec<_> = inventory.manifests().map(|(manifest, _)| manifest).collect();
-    let mut listing = Listing::default();
+    let mut listing = ManifestListing::default();
     table.entries(&manifests).await.unwrap().iter().for_each(|it| listing.add(it).unwrap());
     listing.slots
 }

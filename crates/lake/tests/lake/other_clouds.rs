@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use axum::Router;
 use axum::http::{HeaderMap, Method, StatusCode, Uri};
-use lakepin_lake::{Found, Properties, Storage};
+use lakepin_lake::{FileLook, Properties, Storage};
 
 use crate::serve;
 
@@ -123,7 +123,7 @@ async fn a_file_that_google_has_stored_again_can_still_be_replaced() {
     };
     let settings = "gcs.service.host=http://HOST gcs.oauth2.token=t";
     let (storage, file) = (storage(Router::new().fallback(answer), settings).await, "gs://lake/a");
-    let Ok(Found::Changed(_, revision)) = storage.get_if_changed(file, None).await else {
+    let Ok(FileLook::Changed(_, revision)) = storage.get_if_changed(file, None).await else {
         panic!()
     };
     for is_replaced in [true, false] {

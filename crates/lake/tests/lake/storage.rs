@@ -10,7 +10,7 @@ use axum::extract::State;
 use axum::http::{HeaderMap, Method, StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, stream};
-use lakepin_lake::{Error, Found, Storage};
+use lakepin_lake::{Error, FileLook, Storage};
 use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
 
@@ -122,7 +122,7 @@ async fn a_range_outlasts_any_other_reply() {
 async fn only_the_stores_own_404_makes_a_file_absent() {
     let (store, file) = (s3(|_, _, _| async { no_such_key() }).await, "s3://lake/a");
     assert_eq!(store.size(file).await, Ok(None));
-    assert_eq!(store.get_if_changed(file, None).await, Ok(Found::Nothing));
+    assert_eq!(store.get_if_changed(file, None).await, Ok(FileLook::Nothing));
     let lost = |_, _, _| async { (StatusCode::NOT_FOUND, "404 page not found").into_response() };
     let gateway = s3(lost).await;
     let errors = tokio::join!(
@@ -235,11 +235,11 @@ async fn conforms(storage: &Storage, root: &str) {
     }
     let first = storage.replace(&file, "first".into(), None).await.unwrap().unwrap();
     assert_eq!(storage.replace(&file, "other".into(), None).await, Ok(None));
-    assert_eq!(storage.get_if_changed(&file, Some(&first)).await, Ok(Found::Unchanged));
+    assert_eq!(storage.get_if_changed(&file, Some(&first)).await, Ok(FileLook::Unchanged));
     storage.replace(&file, "second".into(), Some(&first)).await.unwrap().unwrap();
     assert_eq!(storage.replace(&file, "late".into(), Some(&first)).await, Ok(None));
     let found = storage.get_if_changed(&file, Some(&first)).await.unwrap();
-    let Found::Changed(bytes, second) = found else { panic!("{found:?}") };
+    let FileLook::Changed(bytes, second) = found else { panic!("{found:?}") };
     assert_eq!(bytes, "second");
     storage.replace(&file, "third".into(), Some(&second)).await.unwrap().unwrap();
 

@@ -41,7 +41,7 @@ pub struct Args {
 
 /// An entry of `processes.json`.
 #[derive(serde::Serialize)]
-struct Process {
+struct ProcessEntry {
     role: &'static str,
     pid: u32,
     url: Option<String>,
@@ -88,7 +88,7 @@ async fn start(
     for (role, index, url, mut words) in nodes.chain(indexers) {
         words.extend(["--env-file".to_owned(), env_file.display().to_string()]);
         let child = Child::start(words, &args.dir.join(format!("logs/{role}-{index}.log")))?;
-        processes.push(Process { role, pid: child.pid, url, command: child.command.clone() });
+        processes.push(ProcessEntry { role, pid: child.pid, url, command: child.command.clone() });
         children.push(child);
     }
     futures::future::try_join_all(children.iter_mut().map(Child::announcement)).await?;

@@ -5,11 +5,11 @@ use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
 use lakepin_query::api::SearchRequest;
-use lakepin_sandbox::world::{Vectors, World};
+use lakepin_sandbox::world::{VectorModel, World};
 use serde_json::json;
 
 use super::children::{self, Child};
-use super::search::{self, Client};
+use super::search::{self, ApiClient};
 use super::{DEFAULT_ADDRESS, announce};
 use crate::process;
 use crate::settings::{Settings, parse_address};
@@ -103,7 +103,7 @@ impl Demo {
         self.keep("indexer", "indexer")?.announcement().await?;
         let listener = tokio::net::TcpListener::bind(ANY_PORT).await?;
         let encoder = format!("{TABLE}:embedding=http://{}", listener.local_addr()?);
-        let world = World::new(SEED, DIMENSIONS, Vectors::Gaussian);
+        let world = World::new(SEED, DIMENSIONS, VectorModel::Gaussian);
         tokio::spawn(lakepin_sandbox::encoder::serve(listener, world, rows));
         let url = self.start_nodes(listen, &encoder).await?;
         self.add_variables(&[("LAKEPIN_URL", &url)])?;
@@ -171,7 +171,7 @@ impl Demo {
 }
 
 async fn show_typical_query(url: &str, settings: &Settings) -> anyhow::Result<()> {
-    let mut client = Client::new(&[url.to_owned()], &TABLE.parse()?, RETRIES, settings)?;
+    let mut client = ApiClient::new(&[url.to_owned()], &TABLE.parse()?, RETRIES, settings)?;
     let like = format!("frame_id = {}", failed_grasp(&mut client).await?);
     let body = format!(
         r#"{{
@@ -200,12 +200,12 @@ async fn show_prompt(url: &str, settings: &Settings) -> anyhow::Result<()> {
         "select": ["frame_id", "episode_id", "notes"],
         "limit": 3,
     });
-    let client = Client::new(&[url.to_owned()], &TABLE.parse()?, RETRIES, settings)?;
+    let client = ApiClient::new(&[url.to_owned()], &TABLE.parse()?, RETRIES, settings)?;
     search::print_table(serde_json::from_str(&request.to_string())?, client).await
 }
 
 /// The id of a frame to search by, once the table is served. A tiny table may have no failed grasp.
-async fn failed_grasp(client: &mut Client) -> anyhow::Result<u64> {
+async fn failed_grasp(client: &mut ApiClient) -> anyhow::Result<u64> {
     let request: SearchRequest = serde_json::from_value(json!({
         "text": {"query": "slipped"},
         "filter": format!("{TYPICAL_FILTER} AND outcome = 'failure'"),

@@ -7,8 +7,8 @@ use lakepin_lake::TableName;
 use lakepin_query::{EncoderSettings, Encoders};
 use reqwest::Url;
 
-use crate::cli::variable_for;
 use crate::exit::usage;
+use crate::settings::variable_for;
 
 /// They are read after clap, whose errors would show a key.
 #[derive(clap::Args)]

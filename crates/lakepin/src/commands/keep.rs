@@ -6,7 +6,7 @@ use anyhow::ensure;
 use chrono::{DateTime, SecondsFormat};
 use lakepin_lake::{Catalog, Table, TableName};
 use lakepin_query::api::ErrorCode;
-use lakepin_version::{Error, Index, KeptTag, Resolution, Standing, Wanted, resolve};
+use lakepin_version::{Error, Index, KeptTag, Resolution, Standing, WantedSnapshot, resolve};
 
 use super::{announce, plain_table};
 use crate::settings::Settings;
@@ -76,7 +76,9 @@ pub fn confirmation(snapshot_id: i64, name: &str) -> String {
 /// Why a tag cannot be searched, if it cannot.
 async fn obstacle(standing: &Standing, tag: &KeptTag) -> anyhow::Result<Option<&'static str>> {
     Ok(match standing {
-        Standing::Owns(index) => match resolve(index, &Wanted::Ref(tag.name.clone())).await? {
+        Standing::Owns(index) => match resolve(index, &WantedSnapshot::Ref(tag.name.clone()))
+            .await?
+        {
             Resolution::Root(_) | Resolution::NotIndexedYet(_) => None,
             Resolution::UnknownDefinition => Some("its definition is unknown, so keep it again"),
             _ => Some("older than the index"),

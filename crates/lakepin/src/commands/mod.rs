@@ -35,7 +35,7 @@ pub enum Command {
     Demo(demo::Args),
     /// Declare, inspect, change or drop a table's index
     #[command(subcommand)]
-    Index(index::Command),
+    Index(index::IndexCommand),
     /// Run a query node
     Serve(serve::Args),
     /// Run an indexer. Start more to index faster
@@ -56,7 +56,7 @@ pub enum Command {
     Verify(verify::Args),
     /// A slow store, generated tables and load, for trials and measurements
     #[command(subcommand)]
-    Sandbox(Box<lakepin_sandbox::Command>),
+    Sandbox(Box<lakepin_sandbox::SandboxCommand>),
     /// Print a shell's completion script
     Completions { shell: clap_complete::Shell },
 }
@@ -68,7 +68,11 @@ impl Command {
         matches!(self, Index(_) | Keep(_) | Search(_) | Doctor(_) | Sandbox(_))
     }
 
-    pub async fn run(self, settings: &Settings) -> anyhow::Result<()> {
+    pub async fn run(
+        self,
+        settings: &Settings,
+        definition: fn() -> clap::Command,
+    ) -> anyhow::Result<()> {
         match self {
             Self::Demo(args) => demo::run(args, settings).await,
             Self::Index(command) => index::run(command, settings).await,
@@ -87,12 +91,7 @@ impl Command {
             },
             Self::Completions { shell } => {
                 let mut script = Vec::new();
-                clap_complete::generate(
-                    shell,
-                    &mut crate::cli::definition(),
-                    "lakepin",
-                    &mut script,
-                );
+                clap_complete::generate(shell, &mut definition(), "lakepin", &mut script);
                 Ok(std::io::stdout().write_all(&script)?)
             }
         }

@@ -8,7 +8,7 @@ use lakepin_query::api::{Activity, Cancelled};
 use reqwest::Method;
 
 use super::plain_table;
-use super::search::Client;
+use super::search::ApiClient;
 use crate::settings::Settings;
 
 const RETRIES: u32 = 2;
@@ -30,7 +30,7 @@ pub struct Args {
 pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
     let path = Vec::from_iter(["v1", "queries"].into_iter().chain(args.cancel.as_deref()));
     let method = if args.cancel.is_some() { Method::DELETE } else { Method::GET };
-    let body = Client::at(&args.url, &path, RETRIES, settings)?.ask(method).await?;
+    let body = ApiClient::at(&args.url, &path, RETRIES, settings)?.ask(method).await?;
     let foreign = "the answer is not lakepin's";
     let text = if args.json {
         String::from_utf8_lossy(&body).into_owned()

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use lakepin_cluster::{Cluster, ClusterConfig, NodeCache, Size};
+use lakepin_cluster::{Capacity, Cluster, ClusterConfig, NodeCache};
 use lakepin_query::Node;
 use tokio::time::{sleep, timeout};
 
@@ -79,7 +79,7 @@ pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
         other_key: settings.other_cluster_key().map(str::to_owned),
         name: trimmed(args.node_name),
         zone: trimmed(args.zone),
-        size: Size {
+        size: Capacity {
             disk_mib: (cache.disk_capacity() >> 20).try_into().unwrap_or(u32::MAX),
             memory_mib: (cache.memory_capacity() >> 20).try_into().unwrap_or(u32::MAX),
             cores: process::threads(settings.threads).try_into().unwrap_or(u16::MAX),

@@ -13,9 +13,9 @@ const CLIENT_HEADER: &str = "x-lakepin-client";
 const MAX_NAME_CHARS: usize = 128;
 
 /// The subject of a request's token, or else the name that it gives itself, or else its address.
-pub(super) struct Client(pub Arc<str>);
+pub(super) struct ClientLabel(pub Arc<str>);
 
-impl<S: Sync> FromRequestParts<S> for Client {
+impl<S: Sync> FromRequestParts<S> for ClientLabel {
     type Rejection = Infallible;
 
     async fn from_request_parts(request: &mut Parts, _: &S) -> Result<Self, Infallible> {

@@ -2,21 +2,17 @@
 
 use std::sync::Arc;
 
-use axum::Extension;
-use axum::body::Body;
-use axum::extract::{Path, State};
-use axum::http::{HeaderMap, header};
+use axum::extract::State;
+use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use futures::{FutureExt, Stream, StreamExt, stream};
-use lakepin_query::api::{ErrorCode, MineRequest, QueryError};
-use lakepin_query::{Arrival, Record};
+use futures::{Stream, StreamExt};
+use lakepin_query::api::{MineRequest, QueryError};
 use tokio::sync::oneshot;
-use tracing::{Instrument, Level};
+use tracing::Instrument;
 
-use super::access::Caller;
-use super::client::Client;
-use super::tables::{ARROW_STREAM, ArrowStream, QUERY_ID_HEADER, TableName, query_id};
+use super::query_call::{QUERY_ID_HEADER, QueryCall};
+use super::tables::{ARROW_STREAM, ArrowStream};
 use super::{App, ErrorBody, request};
 
 /// Asks for a stream that begins at once, and tells how far it has come.
@@ -37,35 +33,19 @@ pub const PROGRESS_HEADER: &str = "lakepin-progress";
 )]
 pub(super) async fn mine(
     State(app): State<Arc<App>>,
-    table: TableName,
-    Client(client): Client,
-    Extension(caller): Extension<Caller>,
-    headers: HeaderMap,
-    body: Body,
+    mut call: QueryCall,
 ) -> Result<Response, ErrorBody> {
-    let Path(table) = table.map_err(|cause| ErrorCode::BadRequest.because(cause))?;
-    let (id, shows_progress) =
-        (query_id(&headers), headers.get(PROGRESS_HEADER).is_some_and(|it| it == "true"));
-    let record = Record::new(id.clone(), client, table.clone());
-    let entry = app.node.enter(record.clone());
+    let shows_progress = call.headers.get(PROGRESS_HEADER).is_some_and(|it| it == "true");
+    let (id, span) = (call.id.clone(), call.span());
     let begin = async {
-        let (request, at, memory) =
-            request::read(body, request::MAX_SEARCH_BYTES, record.client()).await?;
-        let arrival = Arrival { record: record.clone(), at, rights: caller.rights() };
-        Ok::<_, QueryError>((
-            app.node.mine(&table, request, arrival, shows_progress).await?,
-            memory,
-        ))
+        let (request, arrival, memory) = call.read(request::MAX_SEARCH_BYTES).await?;
+        let pieces = app.node.mine(&call.table, request, arrival, shows_progress).await?;
+        Ok::<_, QueryError>((pieces, memory))
     };
-    let span = tracing::span!(Level::WARN, "query", id, table);
-    let (pieces, memory) = begin.instrument(span).await.inspect_err(|error| record.fail(error))?;
-    let end = async move {
-        drop(memory);
-        entry.finish();
-        stream::empty()
-    };
+    let (pieces, memory) =
+        begin.instrument(span).await.inspect_err(|error| call.record.fail(error))?;
     let headers = [(header::CONTENT_TYPE.as_str(), ARROW_STREAM), (QUERY_ID_HEADER, &id)];
-    let body = Body::from_stream(flushed_before_errors(pieces).chain(end.flatten_stream()));
+    let body = call.stream(flushed_before_errors(pieces), memory);
     Ok((headers, body).into_response())
 }
 

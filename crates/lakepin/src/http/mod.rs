@@ -8,6 +8,7 @@ mod openapi;
 mod operations;
 mod page;
 mod queries;
+mod query_call;
 mod request;
 mod self_wakes;
 mod server;
@@ -22,7 +23,7 @@ use lakepin_query::Node;
 use metrics_exporter_prometheus::PrometheusHandle;
 use tokio_util::sync::CancellationToken;
 
-pub use access::{Access, OidcSettings};
+pub use access::Access;
 pub use error::ErrorBody;
 pub use mine::PROGRESS_HEADER;
 pub use server::Server;

@@ -12,9 +12,9 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 
 /// The wakes of one task.
-pub struct SelfWakes(Mutex<State>);
+pub struct SelfWakes(Mutex<WakeState>);
 
-struct State {
+struct WakeState {
     task: Waker,
     /// Present while wakes are held back, and true once there was one.
     held: Option<bool>,
@@ -22,7 +22,7 @@ struct State {
 
 impl SelfWakes {
     pub fn new() -> Arc<Self> {
-        Arc::new(Self(Mutex::new(State { task: Waker::noop().clone(), held: None })))
+        Arc::new(Self(Mutex::new(WakeState { task: Waker::noop().clone(), held: None })))
     }
 
     /// Polls `work` once more if it was woken meanwhile. Further wakes reach the runtime, so others get their turns.
@@ -30,7 +30,7 @@ impl SelfWakes {
         let (mut work, own) = (pin!(work), Waker::from(self.clone()));
         let mut poll = || work.as_mut().poll(&mut Context::from_waker(&own));
         poll_fn(|context| {
-            *self.0.lock() = State { task: context.waker().clone(), held: Some(false) };
+            *self.0.lock() = WakeState { task: context.waker().clone(), held: Some(false) };
             let outcome = poll();
             let was_woken = self.0.lock().held.take() == Some(true);
             if was_woken && outcome.is_pending() { poll() } else { outcome }
@@ -49,7 +49,7 @@ impl SelfWakes {
 
 impl Wake for SelfWakes {
     fn wake(self: Arc<Self>) {
-        let State { task, held } = &mut *self.0.lock();
+        let WakeState { task, held } = &mut *self.0.lock();
         match held {
             Some(was_woken) => *was_woken = true,
             None => task.wake_by_ref(),

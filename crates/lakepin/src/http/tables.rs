@@ -3,31 +3,28 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use axum::body::Body;
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query, State};
 use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use bytes::Bytes;
-use futures::{FutureExt, StreamExt, stream};
+use futures::{StreamExt, stream};
 use lakepin_query::api::{
-    Answer, AnswerBody, BatchLine, BatchRequest, Encoding, ErrorCode, QueryError, SearchRequest,
-    TableStatus, without_panic,
+    AnswerBody, BatchLine, BatchRequest, ErrorCode, QueryError, SearchRequest, TableStatus,
+    without_panic,
 };
-use lakepin_query::{Arrival, Record};
-use tracing::{Instrument, Level};
+use lakepin_query::{Answer, Encoding};
+use tracing::Instrument;
 
 use super::access::Caller;
-use super::client::Client;
+use super::query_call::{QUERY_ID_HEADER, QueryCall};
 use super::{App, ErrorBody, request};
 
 pub const ARROW_STREAM: &str = "application/vnd.apache.arrow.stream";
 const JSON_LINES: &str = "application/x-ndjson";
 /// Holds what a batch has fixed.
 pub const RESUME_HEADER: &str = "lakepin-resume";
-pub(super) const QUERY_ID_HEADER: &str = "x-request-id";
-const MAX_QUERY_ID_BYTES: usize = 128;
 
 pub(super) type TableName = Result<Path<String>, PathRejection>;
 
@@ -91,43 +88,21 @@ pub(super) async fn describe(
     params(("table" = String, Path, description = "`namespace.table`")),
     request_body = SearchRequest,
     responses(
-        (status = 200, description = "The hits, as Arrow if `Accept` asks for it",
-            content((AnswerBody = "application/json"), (ArrowStream = "application/vnd.apache.arrow.stream"))),
+        // With a second type of body, a generated client would have to test which one each answer has.
+        (status = 200, description = "The hits. They come as an Arrow stream instead if `Accept` is \
+            `application/vnd.apache.arrow.stream`", body = AnswerBody),
         (status = "default", description = "An error. 429, 503 and 504 are worth a retry", body = ErrorBody),
     ),
 )]
-pub(super) async fn search(
-    State(app): State<Arc<App>>,
-    table: TableName,
-    Client(client): Client,
-    Extension(caller): Extension<Caller>,
-    headers: HeaderMap,
-    body: Body,
-) -> Response {
-    let table = match table {
-        Ok(Path(table)) => table,
-        Err(cause) => return ErrorBody::from(ErrorCode::BadRequest.because(cause)).into_response(),
-    };
-    let (id, encoding) = (query_id(&headers), accepted(&headers));
-    let record = Record::new(id.clone(), client, table.clone());
-    let entry = app.node.enter(record.clone());
+pub(super) async fn search(State(app): State<Arc<App>>, mut call: QueryCall) -> Response {
+    let (encoding, span) = (accepted(&call.headers), call.span());
     let answer = async {
-        let (request, at, _memory) =
-            request::read(body, request::MAX_SEARCH_BYTES, record.client()).await?;
-        let encode = move |answer| encode(answer, encoding);
-        app.node
-            .search(
-                &table,
-                request,
-                Arrival { record: record.clone(), at, rights: caller.rights() },
-                encode,
-            )
-            .await
+        let (request, arrival, _memory) = call.read(request::MAX_SEARCH_BYTES).await?;
+        app.node.search(&call.table, request, arrival, move |answer| encode(answer, encoding)).await
     };
-    let span = tracing::span!(Level::WARN, "query", id, table);
-    let outcome = without_panic(answer).instrument(span).await.inspect_err(|it| record.fail(it));
-    entry.finish();
-    ([(QUERY_ID_HEADER, id)], outcome.map_err(ErrorBody::from)).into_response()
+    let outcome =
+        without_panic(answer).instrument(span).await.inspect_err(|it| call.record.fail(it));
+    ([(QUERY_ID_HEADER, call.finish())], outcome.map_err(ErrorBody::from)).into_response()
 }
 
 /// Run many searches on one snapshot of a table
@@ -144,23 +119,17 @@ pub(super) async fn search(
 )]
 pub(super) async fn batch(
     State(app): State<Arc<App>>,
-    table: TableName,
-    Client(client): Client,
-    Extension(caller): Extension<Caller>,
-    headers: HeaderMap,
-    body: Body,
+    mut call: QueryCall,
 ) -> Result<Response, ErrorBody> {
-    let Path(table) = table.map_err(|cause| ErrorCode::BadRequest.because(cause))?;
-    let (id, encoding) = (query_id(&headers), accepted(&headers));
-    let record = Record::new(id.clone(), client, table.clone());
-    let entry = app.node.enter(record.clone());
+    let encoding = accepted(&call.headers);
     let begin = async {
-        let (request, at, memory) =
-            request::read(body, request::MAX_BATCH_BYTES, record.client()).await?;
-        let arrival = Arrival { record: record.clone(), at, rights: caller.rights() };
-        Ok::<_, QueryError>((app.node.batch(&table, request, arrival, encoding).await?, memory))
+        let (request, arrival, memory) = call.read(request::MAX_BATCH_BYTES).await?;
+        Ok::<_, QueryError>((
+            app.node.batch(&call.table, request, arrival, encoding).await?,
+            memory,
+        ))
     };
-    let ((lines, resume), memory) = begin.await.inspect_err(|error| record.fail(error))?;
+    let ((lines, resume), memory) = begin.await.inspect_err(|error| call.record.fail(error))?;
     let (content_type, ending) = match encoding {
         Encoding::Json => (JSON_LINES, Some(Bytes::from_static(b"\n"))),
         Encoding::Arrow => (ARROW_STREAM, None),
@@ -168,23 +137,13 @@ pub(super) async fn batch(
     let chunks = lines.flat_map(move |line| {
         stream::iter([line].into_iter().chain(ending.clone()).map(Ok::<_, Infallible>))
     });
-    let end = async move {
-        drop(memory);
-        entry.finish();
-        stream::empty()
-    };
+    let id = call.id.clone();
     let headers = [
         (header::CONTENT_TYPE.as_str(), content_type),
         (QUERY_ID_HEADER, &id),
         (RESUME_HEADER, &resume),
     ];
-    Ok((headers, Body::from_stream(chunks.chain(end.flatten_stream()))).into_response())
-}
-
-pub(super) fn query_id(headers: &HeaderMap) -> String {
-    let given = headers.get(QUERY_ID_HEADER).and_then(|id| id.to_str().ok());
-    let given = given.filter(|id| (1..=MAX_QUERY_ID_BYTES).contains(&id.len()));
-    given.map_or_else(|| format!("{:016x}", fastrand::u64(..)), str::to_owned)
+    Ok((headers, call.stream(chunks, memory)).into_response())
 }
 
 fn accepted(headers: &HeaderMap) -> Encoding {

@@ -8,17 +8,17 @@ const GUESSES: [f64; 8] = [-1e9, -1.0, 0.0, 0.5, 0.9, 1.0, 2.0, f64::INFINITY];
 /// What a directory would list that ranks as the segments do.
 pub(super) fn listing(
     reads: &Reads,
-    scopes: &[Scope],
+    scopes: &[VectorScope],
     request: &Request,
     cells: usize,
     guess: f64,
-) -> lakepin_blocks::Result<Listing> {
-    let round = Round::Rank { cells, quick_bytes_a_row: 0.0 };
-    let (Found { ranked, surrounding, open, .. }, blurred) =
+) -> lakepin_blocks::Result<CellListing> {
+    let round = ScanRound::Rank { cells, quick_bytes_a_row: 0.0 };
+    let (RoundFindings { ranked, surrounding, open, .. }, blurred) =
         without_rows(scopes).begin(reads, request, &round)?;
-    let entry = |cell, key, plain| Listed { cell, key, plain, floor: plain };
+    let entry = |cell, key, plain| ListedCell { cell, key, plain, floor: plain };
     let listed = ranked.iter().map(|&(key, cell, plain)| entry(cell, key as f32, plain));
-    Ok(Listing {
+    Ok(CellListing {
         cells: listed.chain(blurred.iter().flatten().map(|&cell| entry(cell, 0.0, 0.0))).collect(),
         surrounding: surrounding.iter().map(|&(key, cell)| (key as f32, cell)).collect(),
         reach: f32::MAX,

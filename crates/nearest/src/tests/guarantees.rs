@@ -183,7 +183,7 @@ fn vectors_without_a_score_keep_a_number_and_never_hit() {
         assert_eq!(part.rankable(&reads, object).unwrap(), expected);
         assert_eq!(part.approximate(&reads, object, numbering.number_of[4]), Ok(None));
         let request = Table { metric, segments: vec![] }.ask(&[1.0, 1.0], 5000);
-        let scope = Scope { segment: 0, object, part: &part, rows: &RowSet::all(1000) };
+        let scope = VectorScope { segment: 0, object, part: &part, rows: &RowSet::all(1000) };
         let found = request.run(&reads, &[scope], &|_, _| {});
         assert_eq!(
             found.unwrap().candidates.iter().map(|found| found.row).collect::<RowSet>(),

@@ -22,7 +22,7 @@ use lakepin_segment::{Address, Numbering, RowSet};
 use rayon::prelude::*;
 
 use crate::search::Budget;
-use crate::{Coverage, Listed, Listing, Report, Rule, Search, Step};
+use crate::{CellListing, Coverage, ListedCell, Rule, Search, SearchStep, StripeReport};
 
 /// With this, a small table is searched as one that is far too large to scan, and by its centroids alone.
 const NO_BUDGET: Budget = Budget { quick: 0, glanced_rows: 0, looks: false };
@@ -113,14 +113,14 @@ struct Outcome {
     cells: u64,
     /// The rows that holders have refined and sent.
     sent: usize,
-    rounds: Vec<Round>,
+    rounds: Vec<ScanRound>,
 }
 
 impl Ask<'_> {
     fn run(
         &self,
         reads: &Reads,
-        scopes: &[Scope],
+        scopes: &[VectorScope],
         will_need: &dyn Fn(usize, Range<u32>),
     ) -> lakepin_blocks::Result<Outcome> {
         let segments: RowSet = scopes.iter().map(|scope| scope.segment).collect();
@@ -135,20 +135,23 @@ impl Ask<'_> {
         let mut search =
             Search::within(self.budget, Rule::USUAL, self.request.clone(), None, coverage);
         let (mut sent, mut rounds) = (0, Vec::new());
-        while let Some(Step { round, inquiry }) = search.step() {
+        while let Some(SearchStep { round, inquiry }) = search.step() {
             if let Some((cells, guess)) = inquiry.as_ref().map(|it| it.cells).zip(self.guess) {
-                let listed = scopes.iter().map(|scope| Scope {
+                let listed = scopes.iter().map(|scope| VectorScope {
                     rows: self.listed.map_or(scope.rows, |all| &all[scope.segment as usize]),
                     ..*scope
                 });
                 let listed = listed.collect_vec();
                 let listing = glances::listing(reads, &listed, search.request(), cells, guess)?;
-                search.advance([], vec![Report { listing: Some(listing), ..Report::default() }]);
+                search.advance(
+                    [],
+                    vec![StripeReport { listing: Some(listing), ..StripeReport::default() }],
+                );
                 continue;
             }
             let (round, asked) = round.as_ref().unwrap();
             rounds.push(round.clone());
-            let is_asked = |scope: &&Scope| asked.contains(scope.segment);
+            let is_asked = |scope: &&VectorScope| asked.contains(scope.segment);
             let replies = all((0..self.holders).map(|holder| {
                 let held = scopes.iter().skip(holder).step_by(self.holders);
                 let held = held.filter(is_asked).copied().collect_vec();
@@ -183,7 +186,7 @@ impl Ask<'_> {
 }
 
 /// Segments that are only asked to rank their cells.
-fn without_rows<'a>(scopes: &'a [Scope]) -> Segments<'a> {
+fn without_rows<'a>(scopes: &'a [VectorScope]) -> Segments<'a> {
     Segments { scopes, group_of: None, addresses_of: &|_, _| Ok(vec![]), will_need: &|_, _| {} }
 }
 
@@ -253,9 +256,9 @@ impl Table {
         }
     }
 
-    fn scopes<'a>(&'a self, rows: &'a [RowSet]) -> Vec<Scope<'a>> {
+    fn scopes<'a>(&'a self, rows: &'a [RowSet]) -> Vec<VectorScope<'a>> {
         let all = (0..).zip(&self.segments).zip(rows);
-        all.map(|((segment, Segment { object, part, .. }), rows)| Scope {
+        all.map(|((segment, Segment { object, part, .. }), rows)| VectorScope {
             segment,
             object: *object,
             part,

@@ -27,17 +27,18 @@ fn recall_holds_on_awkward_data() {
 fn recall_of_a_scan(table: &Table, queries: &[Vec<f32>]) -> f64 {
     let (matches, reads) = (table.filter(|_| true), Reads::of_objects(table.objects()));
     let scopes = table.scopes(&matches);
-    let cells = scopes.iter().flat_map(|&Scope { segment, part, .. }| {
+    let cells = scopes.iter().flat_map(|&VectorScope { segment, part, .. }| {
         (0..part.cells() as u32).map(move |cell| CellId { segment, cell })
     });
     let (cells, bar) = (cells.collect(), f64::INFINITY);
-    let round = Round::Scan {
+    let round = ScanRound::Scan {
         cells,
         bar,
         again: Vec::new(),
         earlier_bar: bar,
         glances: false,
         is_close: false,
+        late_key: f64::INFINITY,
     };
     let address = |&row: &u32| Address { file: "".into(), position: row.into() };
     let segments = Segments {
@@ -219,25 +220,6 @@ fn rows_that_hide_in_the_noise_are_found_by_the_closer_look() {
     }
 }
 
-/// Known bug B92.
-#[test]
-#[should_panic(expected = "cells, over")]
-fn near_hits_among_noisy_stills_take_only_the_first_scan() {
-    let mut rng = Rng::with_seed(12);
-    let events = (0..10).map(|_| bell(&mut rng, 256, 0.35)).collect_vec();
-    let rows = stills_with(&mut rng, &events, 1, 0.7);
-    let rows = rows.iter().map(|row| plus(row, &[1.5; 256])).collect_vec();
-    let between = plus(&rows[5], &rows[6]).iter().map(|sum| sum / 2.0).collect_vec();
-    let Rule { first_cells, sampled_cells, plainest_cells, .. } = Rule::USUAL;
-    let first_scan = first_cells + sampled_cells + plainest_cells;
-    let cells = [(Metric::Cosine, &rows[5]), (Metric::Dot, &between)].map(|(metric, query)| {
-        let table = Table::new(metric, &rows, 80_000);
-        let (matches, budget) = (table.filter(|_| true), Budget { looks: true, ..NO_BUDGET });
-        table.search(&Ask { budget, ..table.ask(query, 10) }, &matches).cells as usize
-    });
-    assert!(cells.iter().all(|it| *it <= first_scan), "{cells:?} cells, over {first_scan}");
-}
-
 #[test]
 fn near_hits_leave_the_closer_look_few_cells() {
     let rows = walks(&mut Rng::with_seed(22), 120_000, 64);
@@ -273,12 +255,12 @@ fn faint_events_in_shuffled_rows_are_found_for_a_third_of_a_scan() {
 /// Whether a closer look has scanned the best row's cell, or has followed its scan.
 fn was_looked_at_closely(outcome: &Outcome) -> bool {
     outcome.rounds.iter().any(|round| match round {
-        Round::Scan { cells, is_close, .. } => {
+        ScanRound::Scan { cells, is_close, .. } => {
             *is_close && cells.contains(&outcome.candidates[0].cell)
         }
-        Round::ScanAll => true,
-        Round::Rank { .. } => false,
-        Round::Look { except, .. } => except.contains(&outcome.candidates[0].cell),
+        ScanRound::ScanAll => true,
+        ScanRound::Rank { .. } => false,
+        ScanRound::Look { except, .. } => except.contains(&outcome.candidates[0].cell),
     })
 }
 

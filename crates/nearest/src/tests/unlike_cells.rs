@@ -51,8 +51,8 @@ fn no_far_query_loses_a_cell_to_the_signs_of_its_centroid() {
         let (Segment { part, object, .. }, scopes) = (&table.segments[0], table.scopes(&matches));
         let cell_of = part.cell_finder(&reads, *object).unwrap();
         let round = match by_entries {
-            true => Round::Look { cells: 16, quick_bytes_a_row: 0.0, except: Vec::new() },
-            false => Round::Rank { cells: 16, quick_bytes_a_row: 0.0 },
+            true => ScanRound::Look { cells: 16, quick_bytes_a_row: 0.0, except: Vec::new() },
+            false => ScanRound::Rank { cells: 16, quick_bytes_a_row: 0.0 },
         };
         let is_lost = |query: &Vec<f32>| {
             let scores = (0..rows.len() as u32).map(|row| table.score(query, 0, row));

@@ -16,11 +16,11 @@ const NEAR_TABLE_BYTES: usize = 48 << 10;
 
 /// How to get any range of a page's decompressed bytes.
 #[derive(Serialize, Deserialize)]
-pub struct Body {
+pub struct PageBody {
     /// From the decompressed bytes to the literals.
     pub splice: Splice,
     pub piece_bytes: u32,
-    pub tables: Vec<Table>,
+    pub tables: Vec<HuffmanTable>,
     pub sections: Vec<Section>,
     /// For each piece of each section, its length in bits if it is coded, and its checksum.
     pub pieces: Vec<(u32, [u8; 4])>,
@@ -28,7 +28,7 @@ pub struct Body {
 
 /// The description of a Huffman code.
 #[derive(Serialize, Deserialize)]
-pub enum Table {
+pub enum HuffmanTable {
     InPage(Range<u32>),
     Held(Bytes),
 }
@@ -78,7 +78,7 @@ pub struct BodyBuilder<'a> {
     pending: Vec<Range<usize>>,
     literals: usize,
     stored: &'a [u8],
-    body: Body,
+    body: PageBody,
 }
 
 impl BodyBuilder<'_> {
@@ -107,7 +107,7 @@ impl BodyBuilder<'_> {
 
     /// Announces the table that `range` of the page describes.
     pub fn table(&mut self, range: Range<usize>) {
-        self.body.tables.push(Table::InPage(range.start as u32..range.end as u32));
+        self.body.tables.push(HuffmanTable::InPage(range.start as u32..range.end as u32));
     }
 
     /// The literals since the last section are stored from `offset` of the page on.
@@ -155,16 +155,16 @@ impl BodyBuilder<'_> {
 
     fn hold_far_table(&mut self, section_end: usize) {
         if let Some(table) = self.body.tables.last_mut()
-            && let Table::InPage(range) = table
+            && let HuffmanTable::InPage(range) = table
             && section_end - range.start as usize > NEAR_TABLE_BYTES
         {
             let description = &self.stored[range.start as usize..range.end as usize];
-            *table = Table::Held(Bytes::copy_from_slice(description));
+            *table = HuffmanTable::Held(Bytes::copy_from_slice(description));
         }
     }
 }
 
-impl Body {
+impl PageBody {
     /// Describes the page `stored`, whose bytes from `start` on decompress to `output`.
     pub fn new(
         codec: Codec,

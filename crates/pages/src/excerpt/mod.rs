@@ -27,13 +27,13 @@ use bytes::Bytes;
 use lakepin_blocks::{from_bytes, to_bytes};
 use serde::{Deserialize, Serialize};
 
-use crate::format::{Cells, Codec, Encoding, Leaf, Page, Run, StoredPage, Values};
-use crate::map::{Extent, Pages};
-use body::Body;
+use crate::format::{Cells, Codec, Encoding, Leaf, LevelRun, Page, StoredPage, Values};
+use crate::map::{ChunkPages, PageExtent};
+use body::PageBody;
 use indices::{Indices, Selection};
 use pieces::Pieces;
-use rows::Rows;
-use splice::{Part, Splice, Splicer};
+use rows::RowLocator;
+use splice::{OutputPart, Splice, Splicer};
 
 /// A page this small costs little more than a piece of it.
 const WHOLE_PAGE_BYTES: usize = 32 << 10;
@@ -49,18 +49,18 @@ const PIECE_BYTES: Range<usize> = 4096..8192;
 /// How to read single rows from one data page. It stays serialised in memory, where it is smallest.
 #[derive(Serialize, Deserialize)]
 struct Recipe {
-    rows: Rows,
+    rows: RowLocator,
     values: Origin,
 }
 
 #[derive(Serialize, Deserialize)]
 enum Origin {
     /// The values are the page's own bytes from `start` on.
-    Page { start: u32, body: Body },
+    Page { start: u32, body: PageBody },
     /// Most values are new, and so follow one another in the dictionary.
     Dictionary(Splice),
     /// The page's own bytes from `start` on are indices into a dictionary that is read whole.
-    Indexed { start: u32, body: Body, indices: Indices },
+    Indexed { start: u32, body: PageBody, indices: Indices },
 }
 
 /// Writes the recipes of one chunk, from its pages in order.
@@ -113,15 +113,16 @@ impl RecipeWriter {
             _ => return None,
         };
         affordable(
-            &Recipe { rows: Rows::new(&page.runs, self.max_definition), values },
+            &Recipe { rows: RowLocator::new(&page.runs, self.max_definition), values },
             value_bytes,
         )
     }
 
-    fn body(&self, stored: &StoredPage, output: &[u8]) -> Option<Body> {
+    fn body(&self, stored: &StoredPage, output: &[u8]) -> Option<PageBody> {
         let (start, codec) = stored.body(self.codec);
         let is_worthwhile = stored.bytes.len() > WHOLE_PAGE_BYTES;
-        is_worthwhile.then(|| Body::new(codec, &stored.bytes, start, output, self.piece_bytes))?
+        is_worthwhile
+            .then(|| PageBody::new(codec, &stored.bytes, start, output, self.piece_bytes))?
     }
 
     /// A dictionary lists values as they first occur, so a row of new values is a range of it.
@@ -150,19 +151,19 @@ pub struct Excerpt {
     rows: Vec<PlannedRow>,
     pieces: Pieces,
     /// The dictionary, if the pieces hold indices into it.
-    dictionary: Option<Extent>,
+    dictionary: Option<PageExtent>,
 }
 
 struct PlannedRow {
-    runs: Vec<Run>,
+    runs: Vec<LevelRun>,
     /// Its values or indices, as parts of the literals.
-    parts: Vec<Part>,
+    parts: Vec<OutputPart>,
     selection: Option<Selection>,
 }
 
 impl Excerpt {
     /// Plans the read of the ascending `rows`, counted from the first that starts in `page`.
-    pub fn plan(leaf: &Leaf, pages: &Pages, page: usize, rows: &[u32]) -> Option<Self> {
+    pub fn plan(leaf: &Leaf, pages: &ChunkPages, page: usize, rows: &[u32]) -> Option<Self> {
         let recipe: Recipe = from_bytes(pages.recipes.get(page)?.as_ref()?).ok()?;
         let data = pages.data[page];
         let after_last = data.first_row + rows.last()? + 1;
@@ -190,21 +191,21 @@ impl Excerpt {
                 Some((bytes, selection)) => (bytes, Some(selection)),
                 None => (values.start * width..values.end * width, None),
             };
-            let mut parts = vec![Part::Base(start + bytes.start..start + bytes.end)];
+            let mut parts = vec![OutputPart::Base(start + bytes.start..start + bytes.end)];
             for splice in splice.iter().chain([&body.splice]) {
                 parts = splice.resolve(parts)?;
             }
             Some(PlannedRow { runs, parts, selection })
         };
         let rows: Vec<PlannedRow> = rows.iter().map(plan_row).collect::<Option<_>>()?;
-        let wanted = rows.iter().flat_map(|row| &row.parts).filter_map(Part::base).collect();
+        let wanted = rows.iter().flat_map(|row| &row.parts).filter_map(OutputPart::base).collect();
         let dictionary = if indices.is_some() { Some(pages.dictionary?) } else { None };
         Some(Self { pieces: Pieces::choose(body, extent.offset, wanted)?, rows, dictionary })
     }
 
     /// The ranges of the file to read.
     pub fn ranges(&self) -> impl Iterator<Item = Range<u64>> {
-        self.pieces.ranges().chain(self.dictionary.map(Extent::range))
+        self.pieces.ranges().chain(self.dictionary.map(PageExtent::range))
     }
 
     /// The bytes that the pieces decode to.
@@ -224,8 +225,8 @@ impl Excerpt {
             let mut values = Vec::new();
             for part in parts {
                 match part {
-                    Part::Base(range) => literals.append(range, &mut values)?,
-                    Part::Bytes(bytes) => values.extend(bytes),
+                    OutputPart::Base(range) => literals.append(range, &mut values)?,
+                    OutputPart::Bytes(bytes) => values.extend(bytes),
                 }
             }
             if let Some(selection) = selection {

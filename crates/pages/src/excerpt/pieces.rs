@@ -4,10 +4,10 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
-use super::body::{Body, Section, Table, checksum};
+use super::body::{HuffmanTable, PageBody, Section, checksum};
 use super::zstd::{Coded, Huffman, decode_all};
 
-struct Piece {
+struct LiteralPiece {
     literals: Range<usize>,
     /// Its place in the page.
     bits: Range<usize>,
@@ -18,13 +18,13 @@ struct Piece {
 /// The pieces of one page that a fetch reads.
 pub struct Pieces {
     page_offset: u64,
-    tables: Vec<Table>,
-    chosen: Vec<Piece>,
+    tables: Vec<HuffmanTable>,
+    chosen: Vec<LiteralPiece>,
 }
 
 impl Pieces {
     /// The pieces of `body` that hold the `wanted` literals, in a page that starts at `page_offset`.
-    pub fn choose(body: Body, page_offset: u64, mut wanted: Vec<Range<usize>>) -> Option<Self> {
+    pub fn choose(body: PageBody, page_offset: u64, mut wanted: Vec<Range<usize>>) -> Option<Self> {
         wanted.sort_unstable_by_key(|range| range.start);
         let mut wanted = wanted.into_iter().peekable();
         let (mut chosen, mut entries, mut first_literal) = (Vec::new(), &body.pieces[..], 0);
@@ -43,7 +43,7 @@ impl Pieces {
             }
             first_literal = end;
         }
-        let is_sound = |piece: &Piece| {
+        let is_sound = |piece: &LiteralPiece| {
             piece.table.is_none_or(|table| (table as usize) < body.tables.len())
                 && (1..=piece.bits.len()).contains(&piece.literals.len())
         };
@@ -71,8 +71,8 @@ impl Pieces {
         for (index, _, stored) in tabled() {
             if codes.iter().all(|(known, _)| *known != index) {
                 let description = match &self.tables[index as usize] {
-                    Table::InPage(_) => stored,
-                    Table::Held(description) => description,
+                    HuffmanTable::InPage(_) => stored,
+                    HuffmanTable::Held(description) => description,
                 };
                 codes.push((index, Huffman::parse(&mut &description[..])?));
             }
@@ -91,9 +91,9 @@ impl Pieces {
         checked.collect::<Option<_>>().map(Literals)
     }
 
-    fn start(&self, piece: &Piece) -> usize {
+    fn start(&self, piece: &LiteralPiece) -> usize {
         match piece.table.map(|index| &self.tables[index as usize]) {
-            Some(Table::InPage(range)) => (range.start as usize).min(piece.bits.start / 8),
+            Some(HuffmanTable::InPage(range)) => (range.start as usize).min(piece.bits.start / 8),
             _ => piece.bits.start / 8,
         }
     }
@@ -123,7 +123,7 @@ fn place(
     entries: &[(u32, [u8; 4])],
     piece_bytes: u32,
     first_literal: usize,
-) -> Vec<Piece> {
+) -> Vec<LiteralPiece> {
     let cuts: Vec<_> = section.cuts(piece_bytes).zip(entries).collect();
     let mut pieces = Vec::with_capacity(cuts.len());
     let mut offset = section.offset as usize;
@@ -138,7 +138,7 @@ fn place(
             };
             top = bits.start;
             let literals = first_literal + cut.start..first_literal + cut.end;
-            pieces.push(Piece { literals, bits, table: section.table, checksum });
+            pieces.push(LiteralPiece { literals, bits, table: section.table, checksum });
         }
         offset += stream_bits / 8 + 1;
     }

@@ -4,33 +4,33 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::format::{MAX_PAGE_VALUES, Run};
+use crate::format::{LevelRun, MAX_PAGE_VALUES};
 
 /// Says where the values of each row of a page lie. The column has at most one list around it.
 #[derive(Serialize, Deserialize)]
-pub struct Rows {
+pub struct RowLocator {
     /// The values before the first row, which belong to the page before.
     lead: u32,
     /// Shapes, each with the number of consecutive rows that have it.
-    shapes: Vec<(Shape, u32)>,
+    shapes: Vec<(RowShape, u32)>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-struct Shape {
+struct RowShape {
     values: u32,
     /// The definition level of all of the row's entries. `None` if some elements are null.
     definition: Option<u8>,
 }
 
-impl Rows {
-    pub fn new(runs: &[Run], max_definition: u8) -> Self {
+impl RowLocator {
+    pub fn new(runs: &[LevelRun], max_definition: u8) -> Self {
         let mut rows = Self { lead: 0, shapes: Vec::new() };
-        let mut open: Option<Shape> = None;
+        let mut open: Option<RowShape> = None;
         for run in runs {
             let is_value = run.definition == max_definition;
             let values = u32::from(is_value);
             if run.repetition == 0 {
-                let single = Shape { values, definition: Some(run.definition) };
+                let single = RowShape { values, definition: Some(run.definition) };
                 open.replace(single).into_iter().for_each(|shape| rows.push(shape, 1));
                 rows.push(single, run.count - 1);
             } else if let Some(shape) = &mut open {
@@ -45,7 +45,7 @@ impl Rows {
         rows
     }
 
-    fn push(&mut self, shape: Shape, count: u32) {
+    fn push(&mut self, shape: RowShape, count: u32) {
         match self.shapes.last_mut() {
             _ if count == 0 => {}
             Some((last, rows)) if *last == shape => *rows += count,
@@ -54,17 +54,21 @@ impl Rows {
     }
 
     /// The levels of `row`, and which of the page's values are its own.
-    pub fn row(&self, mut row: u32) -> Option<(Vec<Run>, Range<usize>)> {
+    pub fn row(&self, mut row: u32) -> Option<(Vec<LevelRun>, Range<usize>)> {
         let mut start = self.lead as usize;
-        for &(Shape { values, definition }, count) in &self.shapes {
+        for &(RowShape { values, definition }, count) in &self.shapes {
             start = start.checked_add(values as usize * row.min(count) as usize)?;
             if row >= count {
                 row -= count;
                 continue;
             }
             let definition = definition?;
-            let mut runs = vec![Run { repetition: 0, definition, count: 1 }];
-            runs.extend((values > 1).then(|| Run { repetition: 1, definition, count: values - 1 }));
+            let mut runs = vec![LevelRun { repetition: 0, definition, count: 1 }];
+            runs.extend((values > 1).then(|| LevelRun {
+                repetition: 1,
+                definition,
+                count: values - 1,
+            }));
             let end = start.checked_add(values as usize).filter(|&end| end <= MAX_PAGE_VALUES)?;
             return Some((runs, start..end));
         }

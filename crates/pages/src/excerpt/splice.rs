@@ -19,12 +19,12 @@ const INSERTED: u64 = 2;
 const UNKNOWN: u64 = 3;
 
 /// Some of the output.
-pub enum Part {
+pub enum OutputPart {
     Base(Range<usize>),
     Bytes(Vec<u8>),
 }
 
-impl Part {
+impl OutputPart {
     pub fn base(&self) -> Option<Range<usize>> {
         match self {
             Self::Base(range) => Some(range.clone()),
@@ -39,18 +39,18 @@ pub struct Splice(bytes::Bytes);
 
 impl Splice {
     /// Replaces the ranges of this splice's output among `parts` with what they are made of.
-    pub fn resolve(&self, parts: Vec<Part>) -> Option<Vec<Part>> {
+    pub fn resolve(&self, parts: Vec<OutputPart>) -> Option<Vec<OutputPart>> {
         let mut resolved = Vec::with_capacity(parts.len());
         for part in parts {
             match part {
-                Part::Base(range) => self.resolve_range(range, &mut resolved)?,
+                OutputPart::Base(range) => self.resolve_range(range, &mut resolved)?,
                 bytes => resolved.push(bytes),
             }
         }
         Some(resolved)
     }
 
-    fn resolve_range(&self, mut wanted: Range<usize>, out: &mut Vec<Part>) -> Option<()> {
+    fn resolve_range(&self, mut wanted: Range<usize>, out: &mut Vec<OutputPart>) -> Option<()> {
         let mut input = &*self.0;
         let (mut position, mut base) = (0, 0);
         while !wanted.is_empty() {
@@ -64,9 +64,9 @@ impl Splice {
             if !overlap.is_empty() {
                 wanted.start += overlap.len();
                 out.push(match kind {
-                    INSERTED => Part::Bytes(inserted[overlap].into()),
+                    INSERTED => OutputPart::Bytes(inserted[overlap].into()),
                     UNKNOWN => return None,
-                    _ => Part::Base(base + overlap.start..base + overlap.end),
+                    _ => OutputPart::Base(base + overlap.start..base + overlap.end),
                 });
             }
             position += len;
@@ -77,14 +77,14 @@ impl Splice {
 }
 
 #[derive(Clone, Copy, PartialEq)]
-enum Source {
+enum CopySource {
     Base(usize),
     /// Where the bytes start among those that are inserted.
     Inserted(usize),
     Unknown,
 }
 
-impl Source {
+impl CopySource {
     fn skip(self, len: usize) -> Self {
         match self {
             Self::Base(start) => Self::Base(start + len),
@@ -98,7 +98,7 @@ impl Source {
 #[derive(Default)]
 pub struct Splicer {
     /// Ranges of the output.
-    spans: Vec<(Range<usize>, Source)>,
+    spans: Vec<(Range<usize>, CopySource)>,
     inserted: Vec<u8>,
 }
 
@@ -114,18 +114,18 @@ impl Splicer {
 
     /// Appends `len` bytes that lie at `start` in the base.
     pub fn base(&mut self, start: usize, len: usize) {
-        self.push(len, Source::Base(start));
+        self.push(len, CopySource::Base(start));
     }
 
     pub fn unknown(&mut self, len: usize) {
-        self.push(len, Source::Unknown);
+        self.push(len, CopySource::Unknown);
     }
 
     /// Appends `bytes`, which also lie at `start` in the base.
     pub fn take_from_base(&mut self, start: usize, bytes: &[u8]) {
         // A short run of new values between two repeated ones needs no request of its own.
-        let follows = |(range, source): &(Range<usize>, Source)| {
-            source.skip(range.len()) == Source::Base(start)
+        let follows = |(range, source): &(Range<usize>, CopySource)| {
+            source.skip(range.len()) == CopySource::Base(start)
         };
         if bytes.len() > INSERTED_BYTES || self.spans.iter().rev().take(2).any(follows) {
             self.base(start, bytes.len());
@@ -163,7 +163,7 @@ impl Splicer {
         for (range, source) in self.spans {
             let head = (range.len() as u64) << 2;
             match source {
-                Source::Base(start) => {
+                CopySource::Base(start) => {
                     if start == next_in_base {
                         put(&mut encoded, head | NEXT_IN_BASE);
                     } else {
@@ -172,22 +172,22 @@ impl Splicer {
                     }
                     next_in_base = start + range.len();
                 }
-                Source::Inserted(start) => {
+                CopySource::Inserted(start) => {
                     put(&mut encoded, head | INSERTED);
                     encoded.extend_from_slice(&self.inserted[start..start + range.len()]);
                 }
-                Source::Unknown => put(&mut encoded, head | UNKNOWN),
+                CopySource::Unknown => put(&mut encoded, head | UNKNOWN),
             }
         }
         Splice(encoded.into())
     }
 
     fn insert(&mut self, bytes: &[u8]) {
-        self.push(bytes.len(), Source::Inserted(self.inserted.len()));
+        self.push(bytes.len(), CopySource::Inserted(self.inserted.len()));
         self.inserted.extend_from_slice(bytes);
     }
 
-    fn push(&mut self, len: usize, source: Source) {
+    fn push(&mut self, len: usize, source: CopySource) {
         let start = self.position();
         match self.spans.last_mut() {
             _ if len == 0 => {}

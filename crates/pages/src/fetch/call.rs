@@ -4,22 +4,22 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::channel::oneshot;
 use futures::future::{join_all, try_join, try_join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryFutureExt};
 use lakepin_blocks::{Joining, ObjectId, Reads};
 use tokio::runtime::{Handle, RuntimeFlavor};
 use tokio::sync::mpsc;
-use tokio::task::JoinHandle;
 
-use super::load::{Column, Flight, KeptPages, Load, Loaded, Purpose};
+use super::load::{Flight, KeptPages, LoadedPage, OpenChunk, PageLoad, Purpose};
 use super::tab::Tab;
 use super::want::Want;
 use super::wave::Wave;
-use super::{Cost, Fetched, Fetcher, MappedFile, Warmed, piece};
+use super::{FetchCost, Fetched, Fetcher, MappedFile, Warmed, piece};
 use crate::error::{Fault, Parsed};
 use crate::format::Cells;
-use crate::map::{Chunk, Group, Pages};
+use crate::map::{ChunkPages, ColumnChunk, Group};
 use crate::scan::{WINDOW_BYTES, map_chunk};
 use crate::{FileSource, Projection};
 
@@ -30,27 +30,27 @@ const INLINE_ROWS: usize = 32;
 const ARRIVALS_AT_ONCE: usize = 16;
 
 /// How the rows of a [`Want`] are coming.
-enum Coming {
-    Page(Flight<Loaded>),
+enum Delivery {
+    Page(Flight<LoadedPage>),
     Excerpt(Vec<Range<u64>>),
 }
 
 enum Arrived {
-    Page(Loaded),
+    Page(LoadedPage),
     Excerpt(Vec<Bytes>),
 }
 
-pub struct Call<'a> {
+pub struct FetchCall<'a> {
     fetcher: &'a Fetcher,
     file: MappedFile<'a>,
-    cost: Cost,
+    cost: FetchCost,
     /// Whether it passes over the maps of chunks that this node has made.
     maps_again: bool,
 }
 
-impl<'a> Call<'a> {
+impl<'a> FetchCall<'a> {
     pub fn new(fetcher: &'a Fetcher, file: MappedFile<'a>) -> Self {
-        Self { fetcher, file, cost: Cost::default(), maps_again: false }
+        Self { fetcher, file, cost: FetchCost::default(), maps_again: false }
     }
 
     pub async fn fetch(
@@ -127,12 +127,12 @@ impl<'a> Call<'a> {
         Ok(Warmed { cost: self.cost, pages })
     }
 
-    pub fn narrow_columns(&self, projection: &Projection) -> Parsed<Vec<Column>> {
+    pub fn narrow_columns(&self, projection: &Projection) -> Parsed<Vec<OpenChunk>> {
         let layout = &self.file.map.layout;
         let plan = projection.plan(&layout.schema, self.file.map.schema_id)?;
         let chunks = layout.groups.iter().flat_map(|group| {
             let narrow = plan.leaves.iter().filter(|&&leaf| {
-                let chunk @ Chunk { range, is_wide, .. } = &group.chunks[leaf];
+                let chunk @ ColumnChunk { range, is_wide, .. } = &group.chunks[leaf];
                 !is_wide
                     && chunk.is_summed()
                     && (range.end - range.start) / u64::from(group.rows)
@@ -145,7 +145,7 @@ impl<'a> Call<'a> {
         Ok(chunks.collect())
     }
 
-    async fn warm_column(&mut self, column: Column) -> Parsed<KeptPages> {
+    async fn warm_column(&mut self, column: OpenChunk) -> Parsed<KeptPages> {
         let (shelf, mut wants, mut kept) = (&self.fetcher.shelf, Vec::new(), Vec::new());
         for page in column.row_pages().filter(|page| !shelf.has_page(column.page_id(*page))) {
             let (id, want) = (column.page_id(page), Want::new(0, column.clone(), page, Vec::new()));
@@ -192,7 +192,7 @@ impl<'a> Call<'a> {
         Ok(wants)
     }
 
-    fn column(&self, group: &Group, leaf: usize, pages: Arc<Pages>) -> Column {
+    fn column(&self, group: &Group, leaf: usize, pages: Arc<ChunkPages>) -> OpenChunk {
         let chunk = &group.chunks[leaf];
         let mut id = self.chunk_id(group, leaf);
         if chunk.pages.is_none() {
@@ -200,7 +200,7 @@ impl<'a> Call<'a> {
             let sums: Vec<_> = pages.extents().map(|extent| extent.checksum).collect();
             id = ObjectId::derived((id, sums));
         }
-        Column {
+        OpenChunk {
             id,
             leaf: self.file.map.layout.schema.leaves[leaf],
             codec: chunk.codec,
@@ -217,7 +217,7 @@ impl<'a> Call<'a> {
     }
 
     /// The pages of a chunk that the indexer did not read. The first fetch from it streams it once.
-    async fn unmapped_pages(&mut self, group: &Group, leaf: usize) -> Parsed<Arc<Pages>> {
+    async fn unmapped_pages(&mut self, group: &Group, leaf: usize) -> Parsed<Arc<ChunkPages>> {
         let id = self.chunk_id(group, leaf);
         if !self.maps_again
             && let Some(pages) = self.fetcher.shelf.chunk_map(id).await
@@ -230,7 +230,7 @@ impl<'a> Call<'a> {
         if let Some(mut pilot) = pilot {
             let (chunk, fetcher) = (group.chunks[leaf].clone(), self.fetcher.clone());
             let bytes = chunk.range.end - chunk.range.start;
-            self.cost += Cost { requests: bytes.div_ceil(WINDOW_BYTES), bytes, waves: 0 };
+            self.cost += FetchCost { requests: bytes.div_ceil(WINDOW_BYTES), bytes, waves: 0 };
             let leaf = self.file.map.layout.schema.leaves[leaf];
             let (source, rows) = (self.file.source.clone(), group.rows);
             tokio::spawn(async move {
@@ -251,7 +251,7 @@ impl<'a> Call<'a> {
         let (page, page_bytes) = (want.column.page_id(want.page), sift.bytes());
         let (sifted, is_first) = sifts.join(page, sift, taker, limits);
         let bytes = if is_first { page_bytes } else { 0 };
-        self.cost += Cost { requests: bytes.div_ceil(WINDOW_BYTES), bytes, waves: 1 };
+        self.cost += FetchCost { requests: bytes.div_ceil(WINDOW_BYTES), bytes, waves: 1 };
         let metering = async {
             let mut kept_bytes = 0;
             while let Some(len) = kept_lengths.recv().await {
@@ -273,7 +273,7 @@ impl<'a> Call<'a> {
         bytes: u64,
         purpose: Purpose,
         tab: &mut Tab<'_>,
-    ) -> Parsed<Vec<JoinHandle<KeptPages>>> {
+    ) -> Parsed<Vec<oneshot::Receiver<KeptPages>>> {
         let Fetcher { limits, shelf, page_loads, joining, races, .. } = self.fetcher;
         let reserved = limits.reserve(bytes).await;
         // Nothing may wait between taking on a load and spawning it, or a cancelled fetch would fail
@@ -282,20 +282,20 @@ impl<'a> Call<'a> {
         for want in &*wants {
             if let Some(excerpt) = want.excerpt_ranges() {
                 ranges.extend(excerpt.iter().cloned());
-                coming.push(Coming::Excerpt(excerpt));
+                coming.push(Delivery::Excerpt(excerpt));
                 continue;
             }
             let (flight, pilot) = page_loads.join(want.column.page_id(want.page));
             pilot
                 .into_iter()
-                .for_each(|pilot| Load::add(&mut loads, &want.column, want.page, pilot));
-            coming.push(Coming::Page(flight));
+                .for_each(|pilot| PageLoad::add(&mut loads, &want.column, want.page, pilot));
+            coming.push(Delivery::Page(flight));
         }
-        ranges.extend(loads.iter().flat_map(Load::ranges));
+        ranges.extend(loads.iter().flat_map(PageLoad::ranges));
         let source = self.file.source;
         let wave = Arc::new(Wave::new(source, limits, joining.join(ranges), *races, reserved));
         let spawn =
-            |load: Load| tokio::spawn(load.run(wave.clone(), self.fetcher.clone(), purpose));
+            |load: PageLoad| limits.spawn(load.run(wave.clone(), self.fetcher.clone(), purpose));
         let tasks = loads.into_iter().map(spawn).collect();
         self.cost += wave.cost();
         let coming = (wants.iter_mut().zip(coming))
@@ -312,8 +312,8 @@ impl<'a> Call<'a> {
             let arrivals = arrivals?;
             let rows = arrivals.iter().map(|(want, _)| want.row_count()).sum();
             let take = |(want, arrived): (&mut &mut Want, Arrived)| match arrived {
-                Arrived::Page(Loaded::Pages(pages)) => want.take_page(&pages, shelf, tab),
-                Arrived::Page(Loaded::Huge { can_be_kept }) => {
+                Arrived::Page(LoadedPage::Pages(pages)) => want.take_page(&pages, shelf, tab),
+                Arrived::Page(LoadedPage::Huge { can_be_kept }) => {
                     want.note_huge(shelf, can_be_kept);
                     Ok(())
                 }
@@ -325,7 +325,7 @@ impl<'a> Call<'a> {
     }
 }
 
-impl Coming {
+impl Delivery {
     async fn arrive(self, wave: &Wave, source: &FileSource) -> Parsed<Arrived> {
         match self {
             Self::Page(flight) => flight.outcome(source).await.map(Arrived::Page),

@@ -14,9 +14,9 @@ use serde::{Deserialize, Serialize};
 
 use super::piece::{Packer, unpack};
 use crate::error::{Fault, Parsed};
-use crate::format::{Cells, Codec, Cursor, Leaf, RowReader, StoredPage};
-use crate::map::Pages;
-use crate::scan::Slices;
+use crate::format::{Cells, Codec, Leaf, PageCursor, RowReader, StoredPage};
+use crate::map::ChunkPages;
+use crate::scan::SlicedPages;
 
 /// A piece holds about this many bytes before compression.
 const PIECE_BYTES: usize = 4096;
@@ -33,7 +33,7 @@ const WRITE_BYTES: u64 = 4 << 20;
 const LENGTH_BLOCK: Block = Block { offset: 0, len: 4 + Block::OVERHEAD };
 
 /// A directory, and where the pieces after it start.
-struct Kept<T> {
+struct CachedDirectory<T> {
     directory: T,
     pieces_offset: u64,
 }
@@ -63,12 +63,12 @@ impl Weight for Pieces {
 }
 
 /// The fetches' view of a node's cache.
-pub struct Shelf {
+pub struct CacheView {
     pub cache: Arc<dyn Cache>,
     misses: AtomicU32,
 }
 
-impl Shelf {
+impl CacheView {
     pub fn new(cache: Arc<dyn Cache>) -> Self {
         Self { cache, misses: AtomicU32::new(0) }
     }
@@ -79,8 +79,14 @@ impl Shelf {
     }
 
     /// Keeps the `rows` rows that start in the first of `pages`. Returns the size of the copy.
-    pub fn keep_page(&self, id: ObjectId, leaf: Leaf, pages: &[Cursor], rows: u32) -> Parsed<u64> {
-        if pages.iter().map(Cursor::copied_bytes).sum::<u64>() > MAX_COPIED_BYTES {
+    pub fn keep_page(
+        &self,
+        id: ObjectId,
+        leaf: Leaf,
+        pages: &[PageCursor],
+        rows: u32,
+    ) -> Parsed<u64> {
+        if pages.iter().map(PageCursor::copied_bytes).sum::<u64>() > MAX_COPIED_BYTES {
             return Ok(self.keep_no_rows(id));
         }
         let from_start = || {
@@ -102,7 +108,7 @@ impl Shelf {
         rows: u32,
     ) -> Parsed<u64> {
         let from_start = || {
-            let mut slices = Slices::new(leaf, codec, pages);
+            let mut slices = SlicedPages::new(leaf, codec, pages);
             move || slices.next_slice()
         };
         let rows_each = rows_a_piece(leaf, rows, from_start())?;
@@ -142,14 +148,14 @@ impl Shelf {
     }
 
     /// Replaces any earlier map.
-    pub fn keep_chunk_map(&self, id: ObjectId, pages: &Arc<Pages>) {
+    pub fn keep_chunk_map(&self, id: ObjectId, pages: &Arc<ChunkPages>) {
         self.cache.forget_stored(id, 0..u64::MAX);
         let pieces_offset = self.keep(id, pages, []).start;
-        let kept = Kept { directory: ChunkMap(pages.clone()), pieces_offset };
+        let kept = CachedDirectory { directory: ChunkMap(pages.clone()), pieces_offset };
         self.cache.keep_value((id, 0), Arc::new(kept), pages.weight());
     }
 
-    pub async fn chunk_map(&self, id: ObjectId) -> Option<Arc<Pages>> {
+    pub async fn chunk_map(&self, id: ObjectId) -> Option<Arc<ChunkPages>> {
         let reads = Reads::new(self.cache.clone());
         loop {
             let kept = self.directory::<ChunkMap>(&reads, id);
@@ -188,22 +194,22 @@ impl Shelf {
         &self,
         reads: &Reads,
         id: ObjectId,
-    ) -> Option<Arc<Kept<T>>> {
+    ) -> Option<Arc<CachedDirectory<T>>> {
         if let Some(kept) = self.cache.value((id, 0)).and_then(|value| value.downcast().ok()) {
             return Some(kept);
         }
         let len = u32::from_le_bytes(*reads.bytes(id, LENGTH_BLOCK).ok()?.first_chunk()?);
         let block = Block { offset: LENGTH_BLOCK.len.into(), len: len + Block::OVERHEAD };
         let directory: T = from_bytes(&reads.bytes(id, block).ok()?).ok()?;
-        let weight = size_of::<Kept<T>>() + directory.weight();
-        let kept = Arc::new(Kept { directory, pieces_offset: block.range().end });
+        let weight = size_of::<CachedDirectory<T>>() + directory.weight();
+        let kept = Arc::new(CachedDirectory { directory, pieces_offset: block.range().end });
         self.cache.keep_value((id, 0), kept.clone(), weight);
         Some(kept)
     }
 }
 
 #[derive(Deserialize)]
-struct ChunkMap(Arc<Pages>);
+struct ChunkMap(Arc<ChunkPages>);
 
 impl Weight for ChunkMap {
     fn weight(&self) -> usize {
@@ -214,7 +220,7 @@ impl Weight for ChunkMap {
 /// Appends the ascending `rows`, counted from the first that starts in `pages`, to `out`.
 fn read_rows(
     leaf: Leaf,
-    pages: &[Cursor],
+    pages: &[PageCursor],
     rows: impl IntoIterator<Item = u32>,
     out: &mut Cells,
 ) -> Parsed<()> {
@@ -226,7 +232,7 @@ fn read_rows(
 fn rows_a_piece(
     leaf: Leaf,
     rows: u32,
-    mut next_page: impl FnMut() -> Parsed<Option<Cursor>>,
+    mut next_page: impl FnMut() -> Parsed<Option<PageCursor>>,
 ) -> Parsed<u32> {
     let (mut reader, mut sample, sampled) =
         (RowReader::new(leaf), Cells::default(), rows.min(SAMPLED_ROWS));
@@ -241,7 +247,7 @@ fn cut(
     leaf: Leaf,
     rows: u32,
     rows_each: u32,
-    mut next_page: impl FnMut() -> Parsed<Option<Cursor>>,
+    mut next_page: impl FnMut() -> Parsed<Option<PageCursor>>,
 ) -> impl Iterator<Item = Parsed<Vec<u8>>> {
     let (mut reader, mut piece) = (RowReader::new(leaf), Cells::default());
     let mut packer = Packer::new(leaf);

@@ -9,16 +9,16 @@ use foldhash::HashMap;
 use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::Shared;
-use lakepin_blocks::ObjectId;
+use lakepin_blocks::{ObjectId, go_on};
 use parking_lot::Mutex;
 
 use super::Fetcher;
-use super::kept::Shelf;
+use super::kept::CacheView;
 use super::wave::Wave;
 use crate::FileSource;
 use crate::error::{Fault, Parsed};
-use crate::format::{Codec, Cursor, Dictionary, Encoding, Leaf, StoredPage};
-use crate::map::{Extent, Pages};
+use crate::format::{Codec, Dictionary, Encoding, Leaf, PageCursor, StoredPage};
+use crate::map::{ChunkPages, PageExtent};
 use crate::scan::AHEAD_BYTES;
 
 /// Decoding this much takes less than handing it to another thread.
@@ -103,7 +103,7 @@ impl<T> Drop for Pilot<T> {
 
 /// One leaf column of one row group, ready to be read.
 #[derive(Clone)]
-pub struct Column {
+pub struct OpenChunk {
     /// Names what is cached of it.
     pub id: ObjectId,
     pub leaf: Leaf,
@@ -115,10 +115,10 @@ pub struct Column {
     /// Whether the indexer's checksums vouch for what is read. Otherwise it may be damaged unnoticed.
     pub is_summed: bool,
     pub rows: u32,
-    pub pages: Arc<Pages>,
+    pub pages: Arc<ChunkPages>,
 }
 
-impl Column {
+impl OpenChunk {
     /// Names the rows that start in `page`.
     pub fn page_id(&self, page: usize) -> ObjectId {
         ObjectId::derived((self.id, page))
@@ -141,7 +141,10 @@ impl Column {
     }
 
     /// What to read for the rows that start in `pages`: the dictionary if any needs it, and the rest.
-    pub fn extents(&self, pages: impl Iterator<Item = usize>) -> (Option<Extent>, Vec<Extent>) {
+    pub fn extents(
+        &self,
+        pages: impl Iterator<Item = usize>,
+    ) -> (Option<PageExtent>, Vec<PageExtent>) {
         let data: Vec<_> = pages.flat_map(|page| self.pages.spanned_from(page)).collect();
         let needs_dictionary = data.iter().any(|page| page.needs_dictionary);
         let extents = data.iter().map(|page| page.extent).collect();
@@ -151,8 +154,8 @@ impl Column {
 
 /// A page and those that its last row reaches into.
 #[derive(Clone)]
-pub enum Loaded {
-    Pages(Arc<Vec<Cursor>>),
+pub enum LoadedPage {
+    Pages(Arc<Vec<PageCursor>>),
     /// They are too large to decompress at once, so their rows have to be sifted.
     Huge {
         can_be_kept: bool,
@@ -170,14 +173,14 @@ pub enum Purpose {
 }
 
 /// Pages of one column that are loaded together, so that their dictionary is decoded once.
-pub struct Load {
-    column: Column,
-    pages: Vec<(usize, Pilot<Loaded>)>,
+pub struct PageLoad {
+    column: OpenChunk,
+    pages: Vec<(usize, Pilot<LoadedPage>)>,
 }
 
-impl Load {
+impl PageLoad {
     /// Adds `page` to the last of `loads`, or to a new one.
-    pub fn add(loads: &mut Vec<Self>, column: &Column, page: usize, pilot: Pilot<Loaded>) {
+    pub fn add(loads: &mut Vec<Self>, column: &OpenChunk, page: usize, pilot: Pilot<LoadedPage>) {
         match loads.last_mut() {
             Some(last) if last.column.id == column.id => last.pages.push((page, pilot)),
             _ => loads.push(Self { column: column.clone(), pages: vec![(page, pilot)] }),
@@ -186,7 +189,7 @@ impl Load {
 
     pub fn ranges(&self) -> impl Iterator<Item = Range<u64>> + use<> {
         let (dictionary, data) = self.extents();
-        dictionary.into_iter().chain(data).map(Extent::range)
+        dictionary.into_iter().chain(data).map(PageExtent::range)
     }
 
     /// Reads the pages, and decodes them in its turn.
@@ -207,17 +210,18 @@ impl Load {
             .unwrap_or_default()
     }
 
-    fn extents(&self) -> (Option<Extent>, Vec<Extent>) {
+    fn extents(&self) -> (Option<PageExtent>, Vec<PageExtent>) {
         self.column.extents(self.pages.iter().map(|(page, _)| *page))
     }
 
     /// Decodes the `stored` bytes of [`Self::ranges`] a page at a time. Each goes to those who wait,
     /// and a narrow one then to the disk.
-    fn deliver(self, stored: Vec<Bytes>, shelf: &Shelf, purpose: Purpose) -> KeptPages {
+    fn deliver(self, stored: Vec<Bytes>, shelf: &CacheView, purpose: Purpose) -> KeptPages {
         let dictionary = self.extents().0;
         let Self { column, pages } = self;
         let (mut stored, mut kept) = (stored.into_iter(), Vec::new());
-        let mut next = |extent: Extent| extent.verify(stored.next().ok_or_else(Fault::truncated)?);
+        let mut next =
+            |extent: PageExtent| extent.verify(stored.next().ok_or_else(Fault::truncated)?);
         let dictionary = match dictionary.map(&mut next).transpose() {
             Ok(dictionary) => dictionary,
             Err(fault) => return fail(pages, &fault),
@@ -234,15 +238,17 @@ impl Load {
                 Err(fault) => return fail(due.chain([(first, pilot)]), &fault),
             };
             pilot.land(Ok(loaded.clone()));
+            // A load is never given up, but its thread may have to make way.
+            _ = go_on(stored.iter().map(|page| page.bytes.len()).sum());
             if !column.is_wide && (purpose == Purpose::Warming || shelf.admits()) {
                 let (id, rows) = (column.page_id(first), column.pages.rows_of(first, column.rows));
-                let (Column { leaf, codec, .. }, rows) = (&column, rows.len() as u32);
+                let (OpenChunk { leaf, codec, .. }, rows) = (&column, rows.len() as u32);
                 let size = match loaded {
-                    Loaded::Pages(pages) => shelf.keep_page(id, *leaf, &pages, rows).ok(),
-                    Loaded::Huge { can_be_kept: true } => {
+                    LoadedPage::Pages(pages) => shelf.keep_page(id, *leaf, &pages, rows).ok(),
+                    LoadedPage::Huge { can_be_kept: true } => {
                         shelf.keep_huge_page(id, (*leaf, *codec), &stored, rows).ok()
                     }
-                    Loaded::Huge { can_be_kept: false } => None,
+                    LoadedPage::Huge { can_be_kept: false } => None,
                 };
                 // A page that cannot be cut fails the fetch that needs its bad row.
                 kept.push((id, size.unwrap_or_else(|| shelf.keep_no_rows(id))));
@@ -254,14 +260,14 @@ impl Load {
 
 /// Decodes the pages of one load, and their dictionary when the first needs it.
 struct Decoder<'a> {
-    column: &'a Column,
+    column: &'a OpenChunk,
     dictionary: Option<StoredPage>,
     entries: Option<Arc<Dictionary>>,
 }
 
 impl Decoder<'_> {
-    fn decode(&mut self, pages: &[StoredPage]) -> Parsed<Loaded> {
-        let Column { leaf, codec, is_wide, .. } = *self.column;
+    fn decode(&mut self, pages: &[StoredPage]) -> Parsed<LoadedPage> {
+        let OpenChunk { leaf, codec, is_wide, .. } = *self.column;
         let count = |encoding| pages.iter().filter(|it| it.header.encoding == encoding).count();
         let (plain, indexed) = (count(Encoding::Plain), count(Encoding::Dictionary));
         let dictionary = self.dictionary.as_ref().filter(|_| indexed > 0);
@@ -272,20 +278,25 @@ impl Decoder<'_> {
             if plain + indexed == pages.len() { MOST_HELD_BYTES } else { MOST_KEPT_BYTES };
         if bytes > most_bytes && leaf.width().is_none() && codec.streams() {
             let can_be_kept = !is_wide && plain == pages.len() && bytes <= MOST_KEPT_BYTES;
-            return Ok(Loaded::Huge { can_be_kept });
+            return Ok(LoadedPage::Huge { can_be_kept });
         }
         if let (Some(stored), None) = (dictionary, &self.entries) {
             self.entries = Some(stored.dictionary(&leaf, stored.decompress(codec)?)?);
         }
         let cursor = |stored: &StoredPage| {
             let page = stored.data(&leaf, &stored.decompress(codec)?)?;
-            page.values(&leaf, self.entries.as_ref()).map(|values| Cursor::new(page.runs, values))
+            page.values(&leaf, self.entries.as_ref())
+                .map(|values| PageCursor::new(page.runs, values))
         };
-        pages.iter().map(cursor).collect::<Parsed<_>>().map(|pages| Loaded::Pages(Arc::new(pages)))
+        pages
+            .iter()
+            .map(cursor)
+            .collect::<Parsed<_>>()
+            .map(|pages| LoadedPage::Pages(Arc::new(pages)))
     }
 }
 
-fn fail(pages: impl IntoIterator<Item = (usize, Pilot<Loaded>)>, fault: &Fault) -> KeptPages {
+fn fail(pages: impl IntoIterator<Item = (usize, Pilot<LoadedPage>)>, fault: &Fault) -> KeptPages {
     pages.into_iter().for_each(|(_, mut pilot)| pilot.land(Err(fault.clone())));
     KeptPages::new()
 }

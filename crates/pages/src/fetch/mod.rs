@@ -14,17 +14,17 @@ use std::sync::Arc;
 use arrow::array::ArrayRef;
 use lakepin_blocks::{Cache, Joining, ObjectId};
 use parking_lot::Mutex;
-use tokio::runtime::Handle;
 
 use crate::error::{Error, Result};
-use crate::map::Pages;
+use crate::map::ChunkPages;
 use crate::{FileFacts, FileSource, PageMap, Projection};
-use call::Call;
-use kept::Shelf;
-use load::{Flights, Loaded};
+use call::FetchCall;
+use kept::CacheView;
+use load::{Flights, LoadedPage};
 use sifts::Sifts;
 use tab::Tab;
-use wave::Limits;
+pub use wave::BackgroundThreads;
+use wave::WaveLimits;
 
 /// What a sentence or a location takes at most, compressed.
 const SHORT_ROW_BYTES: u64 = 64;
@@ -42,7 +42,7 @@ pub struct MappedFile<'a> {
 
 /// What a fetch asked of the store. Loads that another fetch started are not counted.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub struct Cost {
+pub struct FetchCost {
     /// Requests sent.
     pub requests: u64,
     /// Bytes asked for.
@@ -51,7 +51,7 @@ pub struct Cost {
     pub waves: u32,
 }
 
-impl std::ops::AddAssign for Cost {
+impl std::ops::AddAssign for FetchCost {
     /// Adds the cost of a later step.
     fn add_assign(&mut self, later: Self) {
         self.requests += later.requests;
@@ -66,14 +66,14 @@ pub struct Fetched {
     /// One array a projected field, with one value a position.
     pub columns: Vec<ArrayRef>,
     /// What it took.
-    pub cost: Cost,
+    pub cost: FetchCost,
 }
 
 /// What warming did.
 #[derive(Debug, Default)]
 pub struct Warmed {
     /// What it took.
-    pub cost: Cost,
+    pub cost: FetchCost,
     /// Each page that it gave to the cache, and its size there. A full disk may have dropped any.
     pub pages: Vec<(ObjectId, u64)>,
 }
@@ -81,25 +81,25 @@ pub struct Warmed {
 /// Fetches rows through a node's cache. Clones share its limits and loads.
 #[derive(Clone)]
 pub struct Fetcher {
-    shelf: Arc<Shelf>,
-    limits: Arc<Limits>,
+    shelf: Arc<CacheView>,
+    limits: Arc<WaveLimits>,
     joining: Joining,
     races: bool,
     /// Columns that store more than this a row are not warmed.
     warmed_row_bytes: u64,
     reads_store: bool,
     keeps_rows: bool,
-    page_loads: Arc<Flights<Loaded>>,
+    page_loads: Arc<Flights<LoadedPage>>,
     sifts: Arc<Sifts>,
-    chunk_maps: Arc<Flights<Arc<Pages>>>,
+    chunk_maps: Arc<Flights<Arc<ChunkPages>>>,
 }
 
 impl Fetcher {
     /// A fetcher that keeps narrow columns on the disk of `cache`, and hot wide values in its memory.
     pub fn new(cache: Arc<dyn Cache>) -> Self {
         Self {
-            shelf: Arc::new(Shelf::new(cache)),
-            limits: Arc::new(Limits::new(None)),
+            shelf: Arc::new(CacheView::new(cache)),
+            limits: Arc::new(WaveLimits::new(None)),
             joining: Joining::PROMPT,
             races: false,
             warmed_row_bytes: u64::MAX,
@@ -111,11 +111,11 @@ impl Fetcher {
         }
     }
 
-    /// A fetcher for less urgent work, which decodes on the blocking threads of `decoders`. It has
+    /// A fetcher for less urgent work, which loads its pages in the `background`. It has
     /// limits and loads of its own, so no fetch here waits for one there.
-    pub fn in_background(&self, decoders: Handle) -> Self {
+    pub fn in_background(&self, background: &'static dyn BackgroundThreads) -> Self {
         Self {
-            limits: Arc::new(Limits::new(Some(decoders))),
+            limits: Arc::new(WaveLimits::new(Some(background))),
             page_loads: Arc::default(),
             sifts: Arc::default(),
             ..self.clone()
@@ -179,19 +179,20 @@ impl Fetcher {
                 file.source.abandoned().into()
             })
         };
-        let fetched = Call::new(self, file).fetch(projection, positions, Tab::new(&meter)).await;
+        let fetched =
+            FetchCall::new(self, file).fetch(projection, positions, Tab::new(&meter)).await;
         fetched.map_err(|fault| refusal.into_inner().unwrap_or(fault.in_file(location).into()))
     }
 
     /// The names under which the cache keeps the pages of the narrow columns of `projection`.
     pub fn narrow_pages(&self, file: MappedFile<'_>, projection: &Projection) -> Vec<ObjectId> {
-        let columns = Call::new(self, file).narrow_columns(projection).unwrap_or_default();
+        let columns = FetchCall::new(self, file).narrow_columns(projection).unwrap_or_default();
         columns.iter().flat_map(|column| column.row_pages().map(|at| column.page_id(at))).collect()
     }
 
     /// Loads the pages of the narrow columns of `projection` that the cache lacks.
     pub async fn warm(&self, file: MappedFile<'_>, projection: &Projection) -> Result<Warmed> {
-        let warmed = Call::new(self, file).warm(projection).await;
+        let warmed = FetchCall::new(self, file).warm(projection).await;
         warmed.map_err(|fault| fault.in_file(&file.source.location))
     }
 }

@@ -6,11 +6,12 @@
 use std::iter::zip;
 
 use bytes::Bytes;
+use lakepin_blocks::varint::put as put_varint;
 use lakepin_blocks::{take_from_bytes, to_bytes};
 
 use crate::error::{Fault, Parsed, ensure};
 use crate::format::bits::{take, take_prefixed, varint, zigzag};
-use crate::format::{Cells, Codec, Cursor, Leaf, Physical, Run, Values};
+use crate::format::{Cells, Codec, Leaf, LevelRun, PageCursor, Physical, Values};
 
 /// Part of the name of every kept page, since the disk outlives the process.
 pub const LAYOUT: u32 = 2;
@@ -48,13 +49,13 @@ impl Packer {
 }
 
 /// The rows of a `packed` piece.
-pub fn unpack(leaf: Leaf, packed: &Bytes) -> Parsed<Cursor> {
+pub fn unpack(leaf: Leaf, packed: &Bytes) -> Parsed<PageCursor> {
     let mut rest = &**packed;
     let body = match varint(&mut rest)? {
         0 => packed.slice_ref(rest),
         len => Codec::Zstd.decompress(packed.slice_ref(rest), len as usize)?,
     };
-    let ((runs, len), rest): ((Vec<Run>, usize), _) =
+    let ((runs, len), rest): ((Vec<LevelRun>, usize), _) =
         take_from_bytes(&body).map_err(Fault::malformed)?;
     let plain = match leaf.physical {
         Physical::Int32 => take_steps::<4>(rest, len)?.into(),
@@ -62,15 +63,7 @@ pub fn unpack(leaf: Leaf, packed: &Bytes) -> Parsed<Cursor> {
         Physical::Bytes => take_endings(rest, len)?.into(),
         _ => body.slice_ref(rest),
     };
-    Ok(Cursor::new(runs, Values::Plain(plain)))
-}
-
-fn put_varint(mut value: u64, out: &mut Vec<u8>) {
-    while value >= 0x80 {
-        out.push(value as u8 | 0x80);
-        value >>= 7;
-    }
-    out.push(value as u8);
+    Ok(PageCursor::new(runs, Values::Plain(plain)))
 }
 
 /// Each integer of `WIDTH` bytes, less the one before.
@@ -81,7 +74,7 @@ fn put_steps<const WIDTH: usize>(plain: &[u8], out: &mut Vec<u8>) {
         high[8 - WIDTH..].copy_from_slice(bytes);
         let value = i64::from_le_bytes(high) >> (8 * (8 - WIDTH));
         let step = value.wrapping_sub(std::mem::replace(&mut last, value));
-        put_varint((step << 1 ^ step >> 63) as u64, out);
+        put_varint(out, (step << 1 ^ step >> 63) as u64);
     }
 }
 
@@ -100,8 +93,8 @@ fn put_endings(mut plain: &[u8], out: &mut Vec<u8>) -> Parsed<()> {
     while !plain.is_empty() {
         let value = take_prefixed(&mut plain)?;
         let shared = shared_start(value, last);
-        put_varint(shared as u64, out);
-        put_varint((value.len() - shared) as u64, out);
+        put_varint(out, shared as u64);
+        put_varint(out, (value.len() - shared) as u64);
         out.extend_from_slice(&value[shared..]);
         last = value;
     }
@@ -142,7 +135,7 @@ mod tests {
             _ => value.clone(),
         };
         let count = values.len() as u32;
-        let runs = vec![Run { repetition: 0, definition: 0, count }];
+        let runs = vec![LevelRun { repetition: 0, definition: 0, count }];
         let cells = Cells { runs, values: values.iter().flat_map(prefixed).collect() };
         let packed = Bytes::from(Packer::new(leaf).pack(&cells).unwrap());
         let (mut piece, mut read) = (Some(unpack(leaf, &packed).unwrap()), Cells::default());

@@ -8,18 +8,18 @@ use futures::channel::oneshot;
 use lakepin_blocks::ObjectId;
 use parking_lot::Mutex;
 
-use super::wave::Limits;
+use super::wave::WaveLimits;
 use crate::error::Parsed;
-use crate::format::Cursor;
+use crate::format::PageCursor;
 use crate::scan::{Sift, Taker};
 
 /// The pages, with the values of all the takers of one pass.
-type Sifted = Parsed<Arc<Vec<Cursor>>>;
-type Line = Vec<(Taker, oneshot::Sender<Sifted>)>;
+type Sifted = Parsed<Arc<Vec<PageCursor>>>;
+type SiftQueue = Vec<(Taker, oneshot::Sender<Sifted>)>;
 
 /// For each page that is being sifted, those who wait for its next pass.
 #[derive(Default)]
-pub struct Sifts(Mutex<HashMap<ObjectId, Line>>);
+pub struct Sifts(Mutex<HashMap<ObjectId, SiftQueue>>);
 
 impl Sifts {
     /// The outcome of the next pass over `page`, and whether `taker` is the first to wait for it.
@@ -28,18 +28,18 @@ impl Sifts {
         page: ObjectId,
         sift: Sift,
         taker: Taker,
-        limits: &Arc<Limits>,
+        limits: &Arc<WaveLimits>,
     ) -> (oneshot::Receiver<Sifted>, bool) {
         let ((sender, outcome), mut lines) = (oneshot::channel(), self.0.lock());
         let line = lines.entry(page).or_insert_with(|| {
             tokio::spawn(self.clone().serve(page, Arc::new(sift), limits.clone()));
-            Line::new()
+            SiftQueue::new()
         });
         line.push((taker, sender));
         (outcome, line.len() == 1)
     }
 
-    async fn serve(self: Arc<Self>, page: ObjectId, sift: Arc<Sift>, limits: Arc<Limits>) {
+    async fn serve(self: Arc<Self>, page: ObjectId, sift: Arc<Sift>, limits: Arc<WaveLimits>) {
         loop {
             let (sifts, pass) = (self.clone(), sift.clone());
             let served = limits.stream(sift.bytes(), move || {

@@ -6,16 +6,16 @@ use crate::error::Parsed;
 const REPORTED_BYTES: usize = 256 << 10;
 
 /// Hears of more bytes, and may end the fetch.
-pub type Meter<'a> = &'a (dyn Fn(usize) -> Parsed<()> + Sync);
+pub type ByteMeter<'a> = &'a (dyn Fn(usize) -> Parsed<()> + Sync);
 
 pub struct Tab<'a> {
-    meter: Meter<'a>,
+    meter: ByteMeter<'a>,
     found_bytes: usize,
     reported_bytes: usize,
 }
 
 impl<'a> Tab<'a> {
-    pub fn new(meter: Meter<'a>) -> Self {
+    pub fn new(meter: ByteMeter<'a>) -> Self {
         Self { meter, found_bytes: 0, reported_bytes: 0 }
     }
 

@@ -9,13 +9,13 @@ use lakepin_blocks::{CacheKey, Joining, Reads, Weight};
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
-use super::kept::Shelf;
-use super::load::Column;
+use super::kept::CacheView;
+use super::load::OpenChunk;
 use super::tab::Tab;
 use crate::FileSource;
 use crate::error::Parsed;
 use crate::excerpt::Excerpt;
-use crate::format::{Cells, Cursor, RowReader};
+use crate::format::{Cells, PageCursor, RowReader};
 use crate::scan::{Sift, Taker};
 
 /// libzstd decodes a whole page about this many times faster, a byte, than pieces are decoded.
@@ -33,7 +33,7 @@ struct Unsummed {
 pub struct Want {
     /// Where the leaf stands in the plan.
     pub slot: usize,
-    pub column: Column,
+    pub column: OpenChunk,
     pub page: usize,
     /// Counted from the page's first row.
     rows: Vec<u32>,
@@ -46,7 +46,7 @@ pub struct Want {
 }
 
 impl Want {
-    pub fn new(slot: usize, column: Column, page: usize, rows: Vec<u32>) -> Self {
+    pub fn new(slot: usize, column: OpenChunk, page: usize, rows: Vec<u32>) -> Self {
         let found = vec![None; if column.is_wide { rows.len() } else { 1 }];
         Self { slot, column, page, rows, found, excerpt: None, is_huge: false }
     }
@@ -68,14 +68,14 @@ impl Want {
     }
 
     /// Takes what the cache has, and chooses how to read the rest.
-    pub fn prepare(&mut self, shelf: &Shelf, reads: &Reads) {
+    pub fn prepare(&mut self, shelf: &CacheView, reads: &Reads) {
         self.take_cached(shelf, reads);
         let may_be_huge = self.column.leaf.width().is_none() && !self.is_met();
         self.is_huge = may_be_huge && shelf.cache.value(self.huge_key()).is_some();
     }
 
-    fn take_cached(&mut self, shelf: &Shelf, reads: &Reads) {
-        let Column { leaf, ref pages, is_wide, .. } = self.column;
+    fn take_cached(&mut self, shelf: &CacheView, reads: &Reads) {
+        let OpenChunk { leaf, ref pages, is_wide, .. } = self.column;
         if !is_wide {
             self.found[0] =
                 shelf.rows(reads, self.column.page_id(self.page), leaf, &self.rows).map(Arc::new);
@@ -110,8 +110,13 @@ impl Want {
 
     /// Takes the rows from the `stored` bytes of the excerpt. If those fail a checksum, the rows stay
     /// missing, and the read of the whole page will tell whether the file has changed.
-    pub fn take_excerpt(&mut self, stored: &[Bytes], shelf: &Shelf, tab: &mut Tab) -> Parsed<()> {
-        let Column { leaf, codec, .. } = self.column;
+    pub fn take_excerpt(
+        &mut self,
+        stored: &[Bytes],
+        shelf: &CacheView,
+        tab: &mut Tab,
+    ) -> Parsed<()> {
+        let OpenChunk { leaf, codec, .. } = self.column;
         if let Some(rows) =
             self.excerpt.take().and_then(|excerpt| excerpt.decode(&leaf, codec, stored))
         {
@@ -122,7 +127,12 @@ impl Want {
     }
 
     /// Takes the rows from the whole page.
-    pub fn take_page(&mut self, pages: &[Cursor], shelf: &Shelf, tab: &mut Tab) -> Parsed<()> {
+    pub fn take_page(
+        &mut self,
+        pages: &[PageCursor],
+        shelf: &CacheView,
+        tab: &mut Tab,
+    ) -> Parsed<()> {
         let (mut reader, mut pages) = (RowReader::new(self.column.leaf), pages.iter().cloned());
         let mut read = |row, out: &mut Cells| {
             let bytes_before = out.values.len();
@@ -145,7 +155,7 @@ impl Want {
     }
 
     /// Puts `cells` in the places of the missing rows of a wide column, and in the cache.
-    fn fill(&mut self, cells: Vec<Cells>, shelf: &Shelf) {
+    fn fill(&mut self, cells: Vec<Cells>, shelf: &CacheView) {
         let missing: Vec<usize> = self.missing().collect();
         for (index, cell) in missing.into_iter().zip(cells) {
             let cell = Arc::new(cell);
@@ -167,7 +177,7 @@ impl Want {
         }
     }
 
-    fn hot_row(&self, shelf: &Shelf, row: u32) -> Option<Arc<Cells>> {
+    fn hot_row(&self, shelf: &CacheView, row: u32) -> Option<Arc<Cells>> {
         let kept = shelf.cache.value(self.hot_key(row))?;
         if self.column.is_summed {
             return kept.downcast().ok();
@@ -176,7 +186,7 @@ impl Want {
         (read_at.elapsed() < UNSUMMED_LIFE).then(|| cell.clone())
     }
 
-    fn keep_hot_row(&self, shelf: &Shelf, row: u32, cell: Arc<Cells>) {
+    fn keep_hot_row(&self, shelf: &CacheView, row: u32, cell: Arc<Cells>) {
         let (key, weight) = (self.hot_key(row), size_of::<Cells>() + cell.weight());
         if self.column.is_summed {
             return shelf.cache.keep_value(key, cell, weight);
@@ -203,7 +213,7 @@ impl Want {
 
     /// Learns what only the page's header tells. Later fetches are spared its load, unless that
     /// `can_be_kept` on the disk.
-    pub fn note_huge(&mut self, shelf: &Shelf, can_be_kept: bool) {
+    pub fn note_huge(&mut self, shelf: &CacheView, can_be_kept: bool) {
         self.is_huge = true;
         if !can_be_kept {
             shelf.cache.keep_value(self.huge_key(), Arc::new(()), 0);
@@ -217,7 +227,7 @@ impl Want {
 
     /// How to get the missing rows of such a page.
     pub fn sift(&self, source: &FileSource, lengths: mpsc::Sender<u32>) -> (Sift, Taker) {
-        let Column { leaf, codec, .. } = self.column;
+        let OpenChunk { leaf, codec, .. } = self.column;
         let (dictionary, pages) = self.column.extents([self.page].into_iter());
         let sift = Sift { source: source.clone(), leaf, codec, dictionary, pages };
         (sift, Taker { rows: self.missing_rows(), lengths })

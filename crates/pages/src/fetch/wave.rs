@@ -6,11 +6,12 @@ use std::thread::available_parallelism;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::try_join_all;
+use futures::channel::oneshot;
+use futures::future::{BoxFuture, try_join_all};
 use tokio::runtime::Handle;
 use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore};
 
-use super::Cost;
+use super::FetchCost;
 use crate::error::{Fault, Parsed, Result};
 use crate::scan::AHEAD_BYTES;
 use crate::{FileSource, racing};
@@ -25,8 +26,17 @@ const BULK_REQUESTS: usize = 512;
 /// A stream holds a thread while it waits, and its lane needs the rest of those for other work.
 const STREAMS: usize = 24;
 
+/// The threads of less urgent work.
+pub trait BackgroundThreads: Sync {
+    /// Has them run a `task`, which may compute for long.
+    fn spawn(&self, task: BoxFuture<'static, ()>);
+
+    /// The runtime whose blocking threads they are.
+    fn blocking_threads(&self) -> &Handle;
+}
+
 /// What a node's waves share.
-pub struct Limits {
+pub struct WaveLimits {
     usual_kibibytes: Arc<Semaphore>,
     large_kibibytes: Arc<Semaphore>,
     bulk_requests: Semaphore,
@@ -35,15 +45,15 @@ pub struct Limits {
     streams: Arc<Semaphore>,
     /// One for each core. More would only hold more decoded pages and threads.
     decoding_turns: Semaphore,
-    /// Whose blocking threads decode, if not the current runtime's.
-    decoders: Option<Handle>,
+    /// Where pages are loaded, if not in the current runtime.
+    background: Option<&'static dyn BackgroundThreads>,
     most_kibibytes: u32,
 }
 
-impl Limits {
-    /// Work that has `decoders` of its own is not urgent, and may hold half as much.
-    pub fn new(decoders: Option<Handle>) -> Self {
-        let most_kibibytes = if decoders.is_some() { IN_FLIGHT_KIB / 2 } else { IN_FLIGHT_KIB };
+impl WaveLimits {
+    /// Work in the `background` may hold half as much.
+    pub fn new(background: Option<&'static dyn BackgroundThreads>) -> Self {
+        let most_kibibytes = if background.is_some() { IN_FLIGHT_KIB / 2 } else { IN_FLIGHT_KIB };
         Self {
             usual_kibibytes: Arc::new(Semaphore::new(most_kibibytes as usize)),
             large_kibibytes: Arc::new(Semaphore::new(most_kibibytes as usize)),
@@ -51,7 +61,7 @@ impl Limits {
             streaming_turn: Arc::new(Semaphore::new(1)),
             streams: Arc::new(Semaphore::new(STREAMS)),
             decoding_turns: Semaphore::new(available_parallelism().map_or(1, usize::from)),
-            decoders,
+            background,
             most_kibibytes,
         }
     }
@@ -76,29 +86,46 @@ impl Limits {
         let thread = self.streams.clone().acquire_owned().await;
         let held = (turn, thread, self.reserve(bytes.min(AHEAD_BYTES)).await);
         let readers = Handle::current();
-        let streamed = self.decoders.clone().unwrap_or(readers.clone()).spawn_blocking(move || {
+        let threads = self.background.map_or(&readers, |it| it.blocking_threads()).clone();
+        let streamed = threads.spawn_blocking(move || {
             let _held = (held, readers.enter());
             stream()
         });
         streamed.await.map_err(Fault::malformed)?
     }
 
-    /// Runs `decode` on a blocking thread, once one of the cores is free for it.
+    /// Starts a `load`, which goes on whether or not its outcome is awaited.
+    pub fn spawn<T: Send + 'static>(
+        &self,
+        load: impl Future<Output = T> + Send + 'static,
+    ) -> oneshot::Receiver<T> {
+        let (sender, outcome) = oneshot::channel();
+        let task = load.map(|loaded| _ = sender.send(loaded));
+        match self.background {
+            Some(background) => background.spawn(task.boxed()),
+            None => drop(tokio::spawn(task)),
+        }
+        outcome
+    }
+
+    /// Has such a load `decode` on a thread that may block, once one of the cores is free for it.
     pub async fn decode<T: Send + 'static>(
         &self,
         decode: impl FnOnce() -> T + Send + 'static,
     ) -> Option<T> {
         let _turn = self.decoding_turns.acquire().await;
-        let decoders = self.decoders.clone().unwrap_or_else(Handle::current);
+        if self.background.is_some() {
+            return Some(decode());
+        }
         // Should it not finish, what it drops tells those who wait.
-        decoders.spawn_blocking(decode).await.ok()
+        tokio::task::spawn_blocking(decode).await.ok()
     }
 }
 
 /// Requests that cover some ranges. Each goes out when one of its ranges is first awaited.
 pub struct Wave {
     source: FileSource,
-    limits: Arc<Limits>,
+    limits: Arc<WaveLimits>,
     /// A shared future would wake the very task that finishes it, and another thread for that.
     requests: Vec<(Range<u64>, OnceCell<Result<Bytes>>)>,
     /// How often each is sent at once.
@@ -110,7 +137,7 @@ impl Wave {
     /// The `joined` ranges ascend and do not overlap.
     pub fn new(
         source: &FileSource,
-        limits: &Arc<Limits>,
+        limits: &Arc<WaveLimits>,
         joined: Vec<Range<u64>>,
         races: bool,
         reserved: OwnedSemaphorePermit,
@@ -126,9 +153,9 @@ impl Wave {
         }
     }
 
-    pub fn cost(&self) -> Cost {
+    pub fn cost(&self) -> FetchCost {
         let bytes = self.requests.iter().map(|(range, _)| range.end - range.start).sum();
-        Cost { requests: self.requests.len() as u64, bytes, waves: 1 }
+        FetchCost { requests: self.requests.len() as u64, bytes, waves: 1 }
     }
 
     /// The bytes of `ranges`, all of which the wave was made for.

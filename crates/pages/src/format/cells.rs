@@ -10,7 +10,7 @@ use crate::error::{Parsed, ensure};
 /// Consecutive entries with the same Dremel levels. A vector is two runs whatever its length, and a
 /// page of a flat column without nulls is one.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Run {
+pub struct LevelRun {
     /// The depth of the list that each entry continues. An entry with 0 starts a row.
     pub repetition: u8,
     /// How many optional or repeated ancestors are there. The leaf's maximum means a value.
@@ -21,7 +21,7 @@ pub struct Run {
 /// Whole rows of one leaf column.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Cells {
-    pub runs: Vec<Run>,
+    pub runs: Vec<LevelRun>,
     /// The values that are not null, in the form that [`Values`] hands out.
     pub values: Vec<u8>,
 }
@@ -46,16 +46,16 @@ impl lakepin_blocks::Weight for Cells {
 
 /// A place within one page. Cheap to clone.
 #[derive(Clone)]
-pub struct Cursor {
-    runs: Arc<Vec<Run>>,
+pub struct PageCursor {
+    runs: Arc<Vec<LevelRun>>,
     next_run: usize,
     /// The entries of the next run that are behind.
     used: u32,
     values: Values,
 }
 
-impl Cursor {
-    pub fn new(runs: Vec<Run>, values: Values) -> Self {
+impl PageCursor {
+    pub fn new(runs: Vec<LevelRun>, values: Values) -> Self {
         Self { runs: Arc::new(runs), next_run: 0, used: 0, values }
     }
 
@@ -78,7 +78,7 @@ impl Cursor {
                 values += count as usize;
             }
             if let Some(out) = out.as_deref_mut().filter(|_| count > 0) {
-                out.runs.push(Run { count, ..run });
+                out.runs.push(LevelRun { count, ..run });
             }
             self.used += count;
             if self.used < run.count {
@@ -98,7 +98,7 @@ impl Cursor {
 /// Reads whole rows from consecutive pages, also where a row spans several.
 pub struct RowReader {
     leaf: Leaf,
-    page: Option<Cursor>,
+    page: Option<PageCursor>,
     /// The rows that are behind, counted from the first that starts in the first page.
     position: u32,
 }
@@ -118,7 +118,7 @@ impl RowReader {
         &mut self,
         rows: std::ops::Range<u32>,
         out: &mut Cells,
-        mut next_page: impl FnMut() -> Parsed<Option<Cursor>>,
+        mut next_page: impl FnMut() -> Parsed<Option<PageCursor>>,
     ) -> Parsed<()> {
         self.advance(rows.start - self.position, None, &mut next_page)?;
         self.advance(rows.end - rows.start, Some(out), &mut next_page)?;
@@ -130,7 +130,7 @@ impl RowReader {
         &mut self,
         mut rows: u32,
         mut out: Option<&mut Cells>,
-        next_page: &mut impl FnMut() -> Parsed<Option<Cursor>>,
+        next_page: &mut impl FnMut() -> Parsed<Option<PageCursor>>,
     ) -> Parsed<()> {
         loop {
             if let Some(page) = &mut self.page {

@@ -10,12 +10,12 @@ mod page;
 mod schema;
 mod values;
 
-pub use cells::{Cells, Cursor, RowReader, Run};
+pub use cells::{Cells, LevelRun, PageCursor, RowReader};
 pub use codec::Codec;
 pub use header::{Encoding, PageHeader, PageKind};
 pub use odd_footer::decode_footer;
 pub use page::{Page, StoredPage};
-pub use schema::{FileSchema, Leaf, Meaning, Node, Physical, Shape};
+pub use schema::{FileSchema, Leaf, Meaning, NodeShape, Physical, SchemaNode};
 pub use values::{Dictionary, Values, byte_arrays};
 
 /// The most that one page may take in memory, so that a corrupt size cannot exhaust it.

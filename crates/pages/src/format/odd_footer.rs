@@ -38,7 +38,7 @@ fn decode_in_parts(footer: &[u8]) -> Result<ParquetMetaData, ParquetError> {
     let decode =
         |it: &[u8]| ParquetMetaDataReader::decode_metadata_with_options(it, Some(&options));
     decode(footer).or_else(|cause| {
-        let Parts { before, groups, after } = Parts::of(footer).map_err(|_| cause)?;
+        let CutFooter { before, groups, after } = CutFooter::of(footer).map_err(|_| cause)?;
         let with_only = |groups: &[&[u8]]| {
             // The length is a varint of three bytes.
             let len = groups.len();
@@ -55,13 +55,13 @@ fn decode_in_parts(footer: &[u8]) -> Result<ParquetMetaData, ParquetError> {
 }
 
 /// A footer, cut around its list of row groups.
-struct Parts<'a> {
+struct CutFooter<'a> {
     before: &'a [u8],
     groups: Vec<&'a [u8]>,
     after: &'a [u8],
 }
 
-impl<'a> Parts<'a> {
+impl<'a> CutFooter<'a> {
     fn of(footer: &'a [u8]) -> Parsed<Self> {
         let mut start = footer.len();
         find(&mut { footer }, ROW_GROUPS, &mut |_, list| start = footer.len() - list.len())?;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use super::bits::{hybrid, take, take_prefixed};
-use super::{Codec, Dictionary, Encoding, Leaf, PageHeader, PageKind, Run, Values};
+use super::{Codec, Dictionary, Encoding, Leaf, LevelRun, PageHeader, PageKind, Values};
 use crate::error::{Fault, Parsed, ensure};
 
 /// A page as it lies in the file.
@@ -17,7 +17,7 @@ pub struct StoredPage {
 
 /// A decompressed page.
 pub struct Page {
-    pub runs: Vec<Run>,
+    pub runs: Vec<LevelRun>,
     pub encoding: Encoding,
     /// Its values, still encoded.
     pub encoded: Bytes,
@@ -120,14 +120,18 @@ fn decode_levels(encoded: &[u8], max: u8, count: usize) -> Parsed<Vec<(u32, u32)
     Ok(levels)
 }
 
-fn zip_levels(repetitions: Vec<(u32, u32)>, definitions: Vec<(u32, u32)>) -> Vec<Run> {
+fn zip_levels(repetitions: Vec<(u32, u32)>, definitions: Vec<(u32, u32)>) -> Vec<LevelRun> {
     let mut runs = Vec::with_capacity(repetitions.len() + definitions.len());
     let mut definitions = definitions.into_iter();
     let mut current = definitions.next();
     for (repetition, mut left) in repetitions {
         while let Some((definition, available)) = current.filter(|_| left > 0) {
             let count = left.min(available);
-            runs.push(Run { repetition: repetition as u8, definition: definition as u8, count });
+            runs.push(LevelRun {
+                repetition: repetition as u8,
+                definition: definition as u8,
+                count,
+            });
             left -= count;
             current = match available - count {
                 0 => definitions.next(),

@@ -59,6 +59,12 @@ impl Leaf {
         }
     }
 
+    /// Whether each row has a list of floats.
+    pub fn is_vector(&self) -> bool {
+        let is_float = matches!(self.physical, Physical::Float | Physical::Double);
+        self.max_repetition == 1 && (is_float || self.meaning == Meaning::Float16)
+    }
+
     /// Whether its values are opaque bytes, such as pictures.
     pub fn is_binary(&self) -> bool {
         matches!(self.physical, Physical::Bytes | Physical::Fixed(_))
@@ -68,27 +74,27 @@ impl Leaf {
 
 /// A field of the file.
 #[derive(Debug, Hash, Serialize, Deserialize)]
-pub struct Node {
+pub struct SchemaNode {
     pub name: Box<str>,
     pub id: Option<i32>,
     /// The definition level from which it is not null.
     pub defined: u8,
     /// The first leaf within it, whose levels also describe this field.
     pub first_leaf: u32,
-    pub shape: Shape,
+    pub shape: NodeShape,
 }
 
 #[derive(Debug, Hash, Serialize, Deserialize)]
-pub enum Shape {
+pub enum NodeShape {
     Leaf,
-    Struct(Vec<Node>),
+    Struct(Vec<SchemaNode>),
     /// Also a map, as a list of structs of key and value.
-    List(Box<Node>),
+    List(Box<SchemaNode>),
 }
 
 #[derive(Debug, Default, Hash, Serialize, Deserialize)]
 pub struct FileSchema {
-    pub fields: Vec<Node>,
+    pub fields: Vec<SchemaNode>,
     /// In the order of a row group's column chunks.
     pub leaves: Vec<Leaf>,
 }
@@ -111,7 +117,7 @@ impl Levels {
     }
 }
 
-impl Node {
+impl SchemaNode {
     /// Whether it or a field within it has an id, or else lacks one.
     fn has_field(&self, with_id: bool) -> bool {
         self.id.is_some() == with_id || self.has_inner_field(with_id)
@@ -119,10 +125,10 @@ impl Node {
 
     fn has_inner_field(&self, with_id: bool) -> bool {
         match &self.shape {
-            Shape::Leaf => false,
-            Shape::Struct(children) => children.iter().any(|child| child.has_field(with_id)),
+            NodeShape::Leaf => false,
+            NodeShape::Struct(children) => children.iter().any(|child| child.has_field(with_id)),
             // An element is found by its place, and a map's entry never has an id.
-            Shape::List(element) => element.has_inner_field(with_id),
+            NodeShape::List(element) => element.has_inner_field(with_id),
         }
     }
 }
@@ -146,19 +152,19 @@ impl FileSchema {
             && self.leaves.iter().all(|leaf| leaf.width() != Some(0))
     }
 
-    fn holds(&self, node: &Node, depth: u8) -> bool {
+    fn holds(&self, node: &SchemaNode, depth: u8) -> bool {
         let holds_child = |child| self.holds(child, depth + 1);
         (node.first_leaf as usize) < self.leaves.len()
             && node.defined <= MAX_DEPTH
             && depth <= 2 * MAX_DEPTH
             && match &node.shape {
-                Shape::Leaf => true,
-                Shape::Struct(children) => children.iter().all(holds_child),
-                Shape::List(element) => holds_child(element),
+                NodeShape::Leaf => true,
+                NodeShape::Struct(children) => children.iter().all(holds_child),
+                NodeShape::List(element) => holds_child(element),
             }
     }
 
-    fn children(&mut self, group: &Type, levels: Levels) -> Parsed<Vec<Node>> {
+    fn children(&mut self, group: &Type, levels: Levels) -> Parsed<Vec<SchemaNode>> {
         let mut children = Vec::new();
         for child in group.get_fields() {
             let node = self.field(child, levels)?;
@@ -170,7 +176,7 @@ impl FileSchema {
         Ok(children)
     }
 
-    fn field(&mut self, field: &Type, parent: Levels) -> Parsed<Node> {
+    fn field(&mut self, field: &Type, parent: Levels) -> Parsed<SchemaNode> {
         let repetition = repetition(field);
         let node = self.node(field, parent.within(repetition))?;
         if repetition != Repetition::REPEATED {
@@ -178,29 +184,35 @@ impl FileSchema {
         }
         // A repeated field outside a list annotation is a required list of required elements.
         let (name, id, first_leaf) = (node.name.clone(), node.id, node.first_leaf);
-        let shape = Shape::List(Box::new(node));
-        Ok(Node { name, id, defined: parent.definition, first_leaf, shape })
+        let shape = NodeShape::List(Box::new(node));
+        Ok(SchemaNode { name, id, defined: parent.definition, first_leaf, shape })
     }
 
     /// Reads `field`, whose own repetition `levels` already counts.
-    fn node(&mut self, field: &Type, levels: Levels) -> Parsed<Node> {
+    fn node(&mut self, field: &Type, levels: Levels) -> Parsed<SchemaNode> {
         ensure!(levels.depth <= MAX_DEPTH, "its schema is nested more than {MAX_DEPTH} deep");
         let first_leaf = self.leaves.len() as u32;
         let shape = if field.is_primitive() {
             self.leaves.push(leaf(field, levels)?);
-            Shape::Leaf
+            NodeShape::Leaf
         } else if let Some(repeated) = repeated_child(field) {
             let levels = levels.within(Repetition::REPEATED);
-            Shape::List(Box::new(match wrapped_element(field, repeated) {
+            NodeShape::List(Box::new(match wrapped_element(field, repeated) {
                 Some(element) => self.field(element, levels)?,
                 None => self.node(repeated, levels)?,
             }))
         } else {
-            Shape::Struct(self.children(field, levels)?)
+            NodeShape::Struct(self.children(field, levels)?)
         };
         let info = field.get_basic_info();
         let id = info.has_id().then(|| info.id());
-        Ok(Node { name: field.name().into(), id, defined: levels.definition, first_leaf, shape })
+        Ok(SchemaNode {
+            name: field.name().into(),
+            id,
+            defined: levels.definition,
+            first_leaf,
+            shape,
+        })
     }
 }
 

@@ -14,12 +14,12 @@ use iceberg::metadata_columns::{
 };
 
 use super::FileFacts;
-use super::bind::{Parts, Plan, Presence, Source};
+use super::bind::{FieldContents, FieldSource, Presence, ProjectionPlan};
 use super::convert::convert;
 use crate::error::{Fault, Parsed, ensure};
-use crate::format::{Cells, Leaf, Run};
+use crate::format::{Cells, Leaf, LevelRun};
 
-impl Plan {
+impl ProjectionPlan {
     /// The projected columns of the rows at `positions`, from the `cells` of each slot.
     pub fn assemble(
         &self,
@@ -29,8 +29,8 @@ impl Plan {
     ) -> Parsed<Vec<ArrayRef>> {
         let slots = cells.into_iter().map(|cells| (cells.runs, cells.values.into())).collect();
         let assembler = Assembler { slots, facts };
-        let column = |(id, source): &(i32, Source)| {
-            let array = assembler.array(source, Place::default(), positions.len())?;
+        let column = |(id, source): &(i32, FieldSource)| {
+            let array = assembler.array(source, ListDepth::default(), positions.len())?;
             Ok(inherit_lineage(*id, array, facts, positions.clone()))
         };
         self.columns.iter().map(column).collect()
@@ -39,43 +39,43 @@ impl Plan {
 
 /// Picks the entries that are elements of the innermost list around a field, or rows if it has none.
 #[derive(Clone, Copy, Default)]
-struct Place {
+struct ListDepth {
     repetition: u8,
     definition: u8,
 }
 
-impl Place {
+impl ListDepth {
     /// That of the elements of a `list` at this place.
     fn inside(self, list: Presence) -> Self {
         Self { repetition: self.repetition + 1, definition: list.defined + 1 }
     }
 
-    fn holds(self, run: &Run) -> bool {
+    fn holds(self, run: &LevelRun) -> bool {
         run.repetition <= self.repetition && run.definition >= self.definition
     }
 }
 
 struct Assembler<'a> {
-    slots: Vec<(Vec<Run>, Buffer)>,
+    slots: Vec<(Vec<LevelRun>, Buffer)>,
     facts: &'a FileFacts,
 }
 
 impl Assembler<'_> {
     /// The `len` values that `source` has at `place`.
-    fn array(&self, source: &Source, place: Place, len: usize) -> Parsed<ArrayRef> {
+    fn array(&self, source: &FieldSource, place: ListDepth, len: usize) -> Parsed<ArrayRef> {
         let (presence, name, data_type, parts) = match source {
-            Source::Stored { mapped_to: Some(id), data_type, .. }
+            FieldSource::Stored { mapped_to: Some(id), data_type, .. }
                 if matches!(self.facts.constant(*id), Some(Some(_))) =>
             {
                 return self.absent(*id, &new_null_array(data_type, 1), None, place, len);
             }
-            Source::Stored { presence, name, data_type, parts, .. } => {
+            FieldSource::Stored { presence, name, data_type, parts, .. } => {
                 (*presence, name, data_type, parts)
             }
-            Source::Absent { id, default, parent } => {
+            FieldSource::Absent { id, default, parent } => {
                 return self.absent(*id, default, *parent, place, len);
             }
-            &Source::Shape { presence, is_list } => {
+            &FieldSource::Shape { presence, is_list } => {
                 let nulls = self.nulls(presence, place, len)?;
                 let lengths = match is_list {
                     true => self.offsets(presence, place)?.lengths().map(|it| it as i32).collect(),
@@ -86,7 +86,7 @@ impl Assembler<'_> {
         };
         let nulls = self.nulls(presence, place, len)?;
         match (parts, data_type) {
-            (Parts::Values(leaf), _) => {
+            (FieldContents::Values(leaf), _) => {
                 values(leaf, &self.slots[presence.slot].1, nulls, len, data_type).map_err(|fault| {
                     let in_column = |cause| format!("in column {name}, {cause}");
                     match fault {
@@ -96,7 +96,7 @@ impl Assembler<'_> {
                     }
                 })
             }
-            (Parts::Struct(children), DataType::Struct(fields)) => {
+            (FieldContents::Struct(children), DataType::Struct(fields)) => {
                 let children = children.iter().map(|child| self.array(child, place, len));
                 let children = children.collect::<Parsed<_>>()?;
                 Ok(Arc::new(StructArray::try_new_with_length(
@@ -106,7 +106,7 @@ impl Assembler<'_> {
                     len,
                 )?))
             }
-            (Parts::List(element), DataType::List(field) | DataType::Map(field, _)) => {
+            (FieldContents::List(element), DataType::List(field) | DataType::Map(field, _)) => {
                 let (inner, offsets) = (place.inside(presence), self.offsets(presence, place)?);
                 let elements = self.array(element, inner, offsets[offsets.len() - 1] as usize)?;
                 if matches!(data_type, DataType::List(_)) {
@@ -124,11 +124,16 @@ impl Assembler<'_> {
         }
     }
 
-    fn offsets(&self, list: Presence, place: Place) -> Parsed<OffsetBuffer<i32>> {
+    fn offsets(&self, list: Presence, place: ListDepth) -> Parsed<OffsetBuffer<i32>> {
         offsets(&self.slots[list.slot].0, place, place.inside(list))
     }
 
-    fn nulls(&self, presence: Presence, place: Place, len: usize) -> Parsed<Option<NullBuffer>> {
+    fn nulls(
+        &self,
+        presence: Presence,
+        place: ListDepth,
+        len: usize,
+    ) -> Parsed<Option<NullBuffer>> {
         let mut nulls = NullBufferBuilder::new(len);
         for run in self.slots[presence.slot].0.iter().filter(|run| place.holds(run)) {
             ensure!(nulls.len() + run.count as usize <= len, "the leaves of a column disagree");
@@ -147,7 +152,7 @@ impl Assembler<'_> {
         id: i32,
         default: &ArrayRef,
         parent: Option<Presence>,
-        place: Place,
+        place: ListDepth,
         len: usize,
     ) -> Parsed<ArrayRef> {
         let value = match self.facts.constant(id) {
@@ -184,7 +189,7 @@ fn values(
 }
 
 /// The offsets of the lists at `outer`, whose elements are at `inner`.
-fn offsets(runs: &[Run], outer: Place, inner: Place) -> Parsed<OffsetBuffer<i32>> {
+fn offsets(runs: &[LevelRun], outer: ListDepth, inner: ListDepth) -> Parsed<OffsetBuffer<i32>> {
     let mut offsets = Vec::new();
     let mut elements = 0i32;
     for run in runs {

@@ -4,30 +4,30 @@ use arrow::array::ArrayRef;
 use arrow::datatypes::{DataType, Fields};
 use iceberg::spec::{NestedField, NestedFieldRef, Type};
 
-use super::Wanted;
+use super::ProjectedFields;
 use super::constant::literal_array;
-use super::target::Target;
+use super::target::TargetField;
 use crate::error::{Fault, Parsed, ensure};
-use crate::format::{FileSchema, Leaf, Node, Shape};
+use crate::format::{FileSchema, Leaf, NodeShape, SchemaNode};
 
 /// How to make a projection's columns from the leaves of files with one schema.
 #[derive(Debug)]
-pub struct Plan {
+pub struct ProjectionPlan {
     /// The leaves to read, as indices into the file's schema. A *slot* is an index into this list.
     pub leaves: Vec<usize>,
-    pub(super) columns: Vec<(i32, Source)>,
+    pub(super) columns: Vec<(i32, FieldSource)>,
 }
 
 /// Where the values of a field come from.
 #[derive(Debug)]
-pub enum Source {
+pub enum FieldSource {
     Stored {
         presence: Presence,
         name: Box<str>,
         /// Its field id, if the file lacks that, so that the name mapping found it.
         mapped_to: Option<i32>,
         data_type: DataType,
-        parts: Parts,
+        parts: FieldContents,
     },
     /// `default` has one element. It applies only to the rows in which `parent` is not null.
     Absent { id: i32, default: ArrayRef, parent: Option<Presence> },
@@ -43,14 +43,14 @@ pub struct Presence {
 }
 
 #[derive(Debug)]
-pub enum Parts {
+pub enum FieldContents {
     Values(Leaf),
-    Struct(Vec<Source>),
-    List(Box<Source>),
+    Struct(Vec<FieldSource>),
+    List(Box<FieldSource>),
 }
 
-impl Plan {
-    pub(super) fn new(wanted: &Wanted, schema: &FileSchema) -> Parsed<Self> {
+impl ProjectionPlan {
+    pub(super) fn new(wanted: &ProjectedFields, schema: &FileSchema) -> Parsed<Self> {
         ensure!(
             wanted.mapped_names.is_some() || schema.fields.iter().any(|node| node.id.is_some()),
             "it has no field ids, and the table has no schema.name-mapping.default"
@@ -67,16 +67,16 @@ impl Plan {
     pub(super) fn origins(&self) -> impl Iterator<Item = (bool, Option<(usize, u8)>)> {
         let place = |presence: &Presence| (self.leaves[presence.slot], presence.defined);
         self.columns.iter().map(move |(_, source)| match source.element() {
-            Source::Stored { presence, .. } | Source::Shape { presence, .. } => {
+            FieldSource::Stored { presence, .. } | FieldSource::Shape { presence, .. } => {
                 (true, Some(place(presence)))
             }
-            Source::Absent { parent, .. } => (false, parent.as_ref().map(place)),
+            FieldSource::Absent { parent, .. } => (false, parent.as_ref().map(place)),
         })
     }
 }
 
 struct Binder<'a> {
-    wanted: &'a Wanted,
+    wanted: &'a ProjectedFields,
     schema: &'a FileSchema,
     leaves: Vec<usize>,
 }
@@ -85,16 +85,16 @@ impl<'a> Binder<'a> {
     /// The values of `target`, whose path's field at `depth` belongs in the struct `parent`.
     fn column(
         &mut self,
-        target: &Target,
+        target: &TargetField,
         depth: usize,
-        parent: Option<&'a Node>,
+        parent: Option<&'a SchemaNode>,
         data_type: &DataType,
-    ) -> Parsed<Source> {
+    ) -> Parsed<FieldSource> {
         let not_nested =
             || Fault::mistyped(format!("the column around {} is not a struct", target.name()));
         let siblings = match parent.map(|parent| &parent.shape) {
             None => &self.schema.fields,
-            Some(Shape::Struct(children)) => children,
+            Some(NodeShape::Struct(children)) => children,
             Some(_) => return Err(not_nested()),
         };
         let field = &target.path[depth];
@@ -102,22 +102,22 @@ impl<'a> Binder<'a> {
             let default = target.default_from(depth);
             let parent = parent.filter(|_| default.is_some()).map(|node| self.presence(node));
             let default = literal_array(default.as_ref(), &target.type_from(depth), data_type)?;
-            return Ok(Source::Absent { id: target.id(), default, parent });
+            return Ok(FieldSource::Absent { id: target.id(), default, parent });
         };
         let is_last = depth + 1 == target.path.len();
         match (&node.shape, &*field.field_type, data_type) {
             _ if is_last && !target.is_shape => self.field(node, field, data_type),
-            (Shape::Struct(_), Type::Struct(_), _) | (Shape::List(_), Type::List(_), _)
+            (NodeShape::Struct(_), Type::Struct(_), _) | (NodeShape::List(_), Type::List(_), _)
                 if is_last =>
             {
                 Ok(self.shape(node))
             }
-            (Shape::Struct(_), Type::Struct(_), _) => {
+            (NodeShape::Struct(_), Type::Struct(_), _) => {
                 self.column(target, depth + 1, Some(node), data_type)
             }
-            (Shape::List(element), Type::List(_), DataType::List(arrow)) => {
+            (NodeShape::List(element), Type::List(_), DataType::List(arrow)) => {
                 let inner = self.column(target, depth + 2, Some(element), arrow.data_type())?;
-                Ok(self.source(node, data_type, Parts::List(Box::new(inner))))
+                Ok(self.source(node, data_type, FieldContents::List(Box::new(inner))))
             }
             _ => Err(not_nested()),
         }
@@ -125,14 +125,14 @@ impl<'a> Binder<'a> {
 
     /// After a rename, a file may have columns by several of a field's names. Other engines then
     /// read the last.
-    fn find(&self, nodes: &'a [Node], id: i32) -> Option<&'a Node> {
+    fn find(&self, nodes: &'a [SchemaNode], id: i32) -> Option<&'a SchemaNode> {
         let names = self.wanted.names_of(id);
         let is_mapped =
-            |node: &&Node| node.id.is_none() && names.iter().any(|name| **name == *node.name);
+            |node: &&SchemaNode| node.id.is_none() && names.iter().any(|name| **name == *node.name);
         nodes.iter().find(|node| node.id == Some(id)).or_else(|| nodes.iter().rfind(is_mapped))
     }
 
-    fn presence(&mut self, node: &Node) -> Presence {
+    fn presence(&mut self, node: &SchemaNode) -> Presence {
         let leaf = node.first_leaf as usize;
         let slot = self.leaves.iter().position(|&known| known == leaf).unwrap_or_else(|| {
             self.leaves.push(leaf);
@@ -142,98 +142,113 @@ impl<'a> Binder<'a> {
     }
 
     /// Any leaf below a field describes it, so one that is read anyway is best.
-    fn shape(&mut self, node: &Node) -> Source {
+    fn shape(&mut self, node: &SchemaNode) -> FieldSource {
         let read = self.leaves.iter().position(|&leaf| has_leaf(node, leaf));
         let read = read.map(|slot| Presence { slot, defined: node.defined });
-        let is_list = matches!(node.shape, Shape::List(_));
-        Source::Shape { presence: read.unwrap_or_else(|| self.presence(node)), is_list }
+        let is_list = matches!(node.shape, NodeShape::List(_));
+        FieldSource::Shape { presence: read.unwrap_or_else(|| self.presence(node)), is_list }
     }
 
     /// A field of the table or of a struct, which a partition may have as its source.
-    fn field(&mut self, node: &'a Node, field: &NestedField, arrow: &DataType) -> Parsed<Source> {
+    fn field(
+        &mut self,
+        node: &'a SchemaNode,
+        field: &NestedField,
+        arrow: &DataType,
+    ) -> Parsed<FieldSource> {
         let mut source = self.stored(node, &field.field_type, arrow)?;
-        if let Source::Stored { mapped_to, .. } = &mut source {
+        if let FieldSource::Stored { mapped_to, .. } = &mut source {
             *mapped_to = node.id.is_none().then_some(field.id);
         }
         Ok(source)
     }
 
-    fn stored(&mut self, node: &'a Node, wanted: &Type, data_type: &DataType) -> Parsed<Source> {
+    fn stored(
+        &mut self,
+        node: &'a SchemaNode,
+        wanted: &Type,
+        data_type: &DataType,
+    ) -> Parsed<FieldSource> {
         let mismatch = || Fault::mistyped(format!("column {} is not a {wanted}", node.name));
         let parts = match (&node.shape, wanted, data_type) {
-            (Shape::Leaf, Type::Primitive(_), _) => return self.values(node, data_type),
-            (Shape::Struct(nodes), Type::Struct(wanted), DataType::Struct(arrow)) => {
-                Parts::Struct(self.children(nodes, wanted.fields(), arrow)?)
+            (NodeShape::Leaf, Type::Primitive(_), _) => return self.values(node, data_type),
+            (NodeShape::Struct(nodes), Type::Struct(wanted), DataType::Struct(arrow)) => {
+                FieldContents::Struct(self.children(nodes, wanted.fields(), arrow)?)
             }
-            (Shape::Struct(nodes), Type::Variant(_), DataType::Struct(arrow)) => {
+            (NodeShape::Struct(nodes), Type::Variant(_), DataType::Struct(arrow)) => {
                 ensure!(nodes.len() == 2, "column {} is a shredded variant", node.name);
                 let parts = arrow.iter().map(|part| {
                     let stored = nodes.iter().find(|node| *node.name == *part.name());
                     self.values(stored.ok_or_else(mismatch)?, part.data_type())
                 });
-                Parts::Struct(parts.collect::<Parsed<_>>()?)
+                FieldContents::Struct(parts.collect::<Parsed<_>>()?)
             }
-            (Shape::List(element), Type::List(list), DataType::List(arrow)) => {
+            (NodeShape::List(element), Type::List(list), DataType::List(arrow)) => {
                 let wanted = &list.element_field.field_type;
-                Parts::List(Box::new(self.stored(element, wanted, arrow.data_type())?))
+                FieldContents::List(Box::new(self.stored(element, wanted, arrow.data_type())?))
             }
-            (Shape::List(entry), Type::Map(map), DataType::Map(arrow, _)) => {
-                let (Shape::Struct(nodes), DataType::Struct(pair)) =
+            (NodeShape::List(entry), Type::Map(map), DataType::Map(arrow, _)) => {
+                let (NodeShape::Struct(nodes), DataType::Struct(pair)) =
                     (&entry.shape, arrow.data_type())
                 else {
                     return Err(mismatch());
                 };
                 let [key, value] = &nodes[..] else { return Err(mismatch()) };
-                let parts = Parts::Struct(vec![
+                let parts = FieldContents::Struct(vec![
                     self.stored(key, &map.key_field.field_type, pair[0].data_type())?,
                     self.stored(value, &map.value_field.field_type, pair[1].data_type())?,
                 ]);
-                Parts::List(Box::new(self.source(entry, arrow.data_type(), parts)))
+                FieldContents::List(Box::new(self.source(entry, arrow.data_type(), parts)))
             }
             _ => return Err(mismatch()),
         };
         Ok(self.source(node, data_type, parts))
     }
 
-    fn values(&mut self, node: &Node, data_type: &DataType) -> Parsed<Source> {
+    fn values(&mut self, node: &SchemaNode, data_type: &DataType) -> Parsed<FieldSource> {
         let leaf = self.schema.leaves.get(node.first_leaf as usize);
-        let leaf = leaf.filter(|_| matches!(node.shape, Shape::Leaf));
+        let leaf = leaf.filter(|_| matches!(node.shape, NodeShape::Leaf));
         let leaf = leaf.ok_or_else(|| Fault::malformed(format!("{} is not a leaf", node.name)))?;
-        Ok(self.source(node, data_type, Parts::Values(*leaf)))
+        Ok(self.source(node, data_type, FieldContents::Values(*leaf)))
     }
 
     fn children(
         &mut self,
-        nodes: &'a [Node],
+        nodes: &'a [SchemaNode],
         fields: &[NestedFieldRef],
         arrow: &Fields,
-    ) -> Parsed<Vec<Source>> {
+    ) -> Parsed<Vec<FieldSource>> {
         let child = |(field, arrow): (&NestedFieldRef, &DataType)| match self.find(nodes, field.id)
         {
             Some(node) => self.field(node, field, arrow),
             None => literal_array(field.initial_default.as_ref(), &field.field_type, arrow)
-                .map(|default| Source::Absent { id: field.id, default, parent: None }),
+                .map(|default| FieldSource::Absent { id: field.id, default, parent: None }),
         };
         fields.iter().zip(arrow.iter().map(|field| field.data_type())).map(child).collect()
     }
 
-    fn source(&mut self, node: &Node, data_type: &DataType, parts: Parts) -> Source {
+    fn source(
+        &mut self,
+        node: &SchemaNode,
+        data_type: &DataType,
+        parts: FieldContents,
+    ) -> FieldSource {
         // Any leaf below a field describes it, so one that is read anyway is best.
         let inner = match &parts {
-            Parts::Values(_) => None,
-            Parts::Struct(children) => children.iter().find_map(Source::slot),
-            Parts::List(element) => element.slot(),
+            FieldContents::Values(_) => None,
+            FieldContents::Struct(children) => children.iter().find_map(FieldSource::slot),
+            FieldContents::List(element) => element.slot(),
         };
         let presence = match inner {
             Some(slot) => Presence { slot, defined: node.defined },
             None => self.presence(node),
         };
         let (name, data_type) = (node.name.clone(), data_type.clone());
-        Source::Stored { presence, name, mapped_to: None, data_type, parts }
+        FieldSource::Stored { presence, name, mapped_to: None, data_type, parts }
     }
 }
 
-impl Source {
+impl FieldSource {
     fn slot(&self) -> Option<usize> {
         match self {
             Self::Stored { presence, .. } | Self::Shape { presence, .. } => Some(presence.slot),
@@ -244,16 +259,16 @@ impl Source {
     /// That of its innermost list's elements, or itself.
     fn element(&self) -> &Self {
         match self {
-            Self::Stored { parts: Parts::List(element), .. } => element.element(),
+            Self::Stored { parts: FieldContents::List(element), .. } => element.element(),
             _ => self,
         }
     }
 }
 
-fn has_leaf(node: &Node, leaf: usize) -> bool {
+fn has_leaf(node: &SchemaNode, leaf: usize) -> bool {
     match &node.shape {
-        Shape::Leaf => node.first_leaf as usize == leaf,
-        Shape::Struct(children) => children.iter().any(|child| has_leaf(child, leaf)),
-        Shape::List(element) => has_leaf(element, leaf),
+        NodeShape::Leaf => node.first_leaf as usize == leaf,
+        NodeShape::Struct(children) => children.iter().any(|child| has_leaf(child, leaf)),
+        NodeShape::List(element) => has_leaf(element, leaf),
     }
 }

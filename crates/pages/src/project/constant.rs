@@ -36,10 +36,10 @@ impl FileFacts {
 
 /// A primitive value. The type of its field gives it meaning, so it survives a promotion.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Constant(Value);
+pub struct Constant(ConstantValue);
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
-enum Value {
+enum ConstantValue {
     Boolean(bool),
     Int(i32),
     Long(i64),
@@ -56,17 +56,19 @@ enum Value {
 impl From<&PrimitiveLiteral> for Constant {
     fn from(literal: &PrimitiveLiteral) -> Self {
         Self(match literal {
-            PrimitiveLiteral::Boolean(value) => Value::Boolean(*value),
-            PrimitiveLiteral::Int(value) => Value::Int(*value),
-            PrimitiveLiteral::Long(value) => Value::Long(*value),
-            PrimitiveLiteral::Float(value) => Value::DoubleBits(f64::from(value.0).to_bits()),
-            PrimitiveLiteral::Double(value) => Value::DoubleBits(value.0.to_bits()),
-            PrimitiveLiteral::String(text) => Value::Bytes(text.clone().into_bytes()),
-            PrimitiveLiteral::Binary(bytes) => Value::Bytes(bytes.clone()),
-            PrimitiveLiteral::Int128(unscaled) => Value::Unscaled(*unscaled),
-            PrimitiveLiteral::UInt128(uuid) => Value::Bytes(uuid.to_be_bytes().into()),
-            PrimitiveLiteral::AboveMax => Value::Long(i64::MAX),
-            PrimitiveLiteral::BelowMin => Value::Long(i64::MIN),
+            PrimitiveLiteral::Boolean(value) => ConstantValue::Boolean(*value),
+            PrimitiveLiteral::Int(value) => ConstantValue::Int(*value),
+            PrimitiveLiteral::Long(value) => ConstantValue::Long(*value),
+            PrimitiveLiteral::Float(value) => {
+                ConstantValue::DoubleBits(f64::from(value.0).to_bits())
+            }
+            PrimitiveLiteral::Double(value) => ConstantValue::DoubleBits(value.0.to_bits()),
+            PrimitiveLiteral::String(text) => ConstantValue::Bytes(text.clone().into_bytes()),
+            PrimitiveLiteral::Binary(bytes) => ConstantValue::Bytes(bytes.clone()),
+            PrimitiveLiteral::Int128(unscaled) => ConstantValue::Unscaled(*unscaled),
+            PrimitiveLiteral::UInt128(uuid) => ConstantValue::Bytes(uuid.to_be_bytes().into()),
+            PrimitiveLiteral::AboveMax => ConstantValue::Long(i64::MAX),
+            PrimitiveLiteral::BelowMin => ConstantValue::Long(i64::MIN),
         })
     }
 }
@@ -74,19 +76,23 @@ impl From<&PrimitiveLiteral> for Constant {
 impl Constant {
     /// The number that has these `digits` at `scale`, whatever scale its field comes to have.
     pub fn decimal(digits: i128, scale: i32) -> Self {
-        Self(Value::Decimal { digits, scale })
+        Self(ConstantValue::Decimal { digits, scale })
     }
 
     /// An array that holds only this value.
     pub(super) fn to_array(&self, data_type: &DataType) -> Parsed<ArrayRef> {
         let natural: ArrayRef = match &self.0 {
-            Value::Boolean(value) => Arc::new(BooleanArray::from(vec![*value])),
-            Value::Int(value) => Arc::new(Int32Array::from(vec![*value])),
-            Value::Long(value) => Arc::new(Int64Array::from(vec![*value])),
-            Value::DoubleBits(bits) => Arc::new(Float64Array::from(vec![f64::from_bits(*bits)])),
-            Value::Bytes(bytes) => Arc::new(LargeBinaryArray::from_iter_values([bytes])),
-            Value::Decimal { digits, scale } => return decimals(vec![*digits], *scale, data_type),
-            Value::Unscaled(value) => {
+            ConstantValue::Boolean(value) => Arc::new(BooleanArray::from(vec![*value])),
+            ConstantValue::Int(value) => Arc::new(Int32Array::from(vec![*value])),
+            ConstantValue::Long(value) => Arc::new(Int64Array::from(vec![*value])),
+            ConstantValue::DoubleBits(bits) => {
+                Arc::new(Float64Array::from(vec![f64::from_bits(*bits)]))
+            }
+            ConstantValue::Bytes(bytes) => Arc::new(LargeBinaryArray::from_iter_values([bytes])),
+            ConstantValue::Decimal { digits, scale } => {
+                return decimals(vec![*digits], *scale, data_type);
+            }
+            ConstantValue::Unscaled(value) => {
                 let &DataType::Decimal128(precision, scale) = data_type else {
                     return Err(Fault::mistyped(format!("a decimal stands for a {data_type}")));
                 };

@@ -19,10 +19,10 @@ use lakepin_blocks::ObjectId;
 use parking_lot::RwLock;
 use parquet::arrow::PARQUET_FIELD_ID_META_KEY;
 
-pub(crate) use bind::Plan;
+pub(crate) use bind::ProjectionPlan;
 pub use constant::{Constant, FileFacts};
 pub use signature::Signature;
-use target::Target;
+use target::TargetField;
 
 use crate::PageMap;
 use crate::error::{Error, Parsed, Result};
@@ -34,18 +34,18 @@ const EXTENSION_TYPE_NAME_KEY: &str = "ARROW:extension:name";
 
 /// The fields to read. Build it once and share it: it remembers how it fits each file schema.
 #[derive(Debug, Clone)]
-pub struct Projection(Arc<Wanted>);
+pub struct Projection(Arc<ProjectedFields>);
 
 #[derive(Debug)]
-struct Wanted {
-    targets: Vec<Target>,
+struct ProjectedFields {
+    targets: Vec<TargetField>,
     schema: SchemaRef,
     /// The names that a field has in files without ids.
     mapped_names: Option<HashMap<i32, Vec<String>>>,
-    plans: RwLock<HashMap<ObjectId, Arc<Plan>>>,
+    plans: RwLock<HashMap<ObjectId, Arc<ProjectionPlan>>>,
 }
 
-impl Wanted {
+impl ProjectedFields {
     fn names_of(&self, field: i32) -> &[String] {
         self.mapped_names.as_ref().and_then(|names| names.get(&field)).map_or(&[], Vec::as_slice)
     }
@@ -62,10 +62,13 @@ impl Projection {
         let mut columns = Vec::new();
         for &id in fields {
             let reserved = || {
-                Some(Target { path: vec![get_metadata_field(id).ok()?.clone()], is_shape: false })
+                Some(TargetField {
+                    path: vec![get_metadata_field(id).ok()?.clone()],
+                    is_shape: false,
+                })
             };
             let target =
-                Target::find(schema.as_struct(), id).or_else(reserved).ok_or_else(|| {
+                TargetField::find(schema.as_struct(), id).or_else(reserved).ok_or_else(|| {
                     Error::Invalid(format!("field {id} is not a column or a field of a struct"))
                 })?;
             columns.push(column(&target).map_err(|error| Error::Invalid(error.to_string()))?);
@@ -77,7 +80,12 @@ impl Projection {
             names
         });
         let schema = Arc::new(arrow::datatypes::Schema::new(columns));
-        Ok(Self(Arc::new(Wanted { targets, schema, mapped_names, plans: RwLock::default() })))
+        Ok(Self(Arc::new(ProjectedFields {
+            targets,
+            schema,
+            mapped_names,
+            plans: RwLock::default(),
+        })))
     }
 
     /// One nullable column a field, named by its full dotted name. It holds no field ids.
@@ -109,17 +117,21 @@ impl Projection {
     }
 
     /// How to read this projection from files with `schema`, which `schema_id` names.
-    pub(crate) fn plan(&self, schema: &FileSchema, schema_id: ObjectId) -> Parsed<Arc<Plan>> {
+    pub(crate) fn plan(
+        &self,
+        schema: &FileSchema,
+        schema_id: ObjectId,
+    ) -> Parsed<Arc<ProjectionPlan>> {
         if let Some(plan) = self.0.plans.read().get(&schema_id) {
             return Ok(plan.clone());
         }
-        let plan = Arc::new(Plan::new(&self.0, schema)?);
+        let plan = Arc::new(ProjectionPlan::new(&self.0, schema)?);
         self.0.plans.write().insert(schema_id, plan.clone());
         Ok(plan)
     }
 }
 
-fn column(target: &Target) -> iceberg::Result<Field> {
+fn column(target: &TargetField) -> iceberg::Result<Field> {
     let field = NestedField::optional(target.field().id, target.name(), target.type_from(0));
     let alone = Schema::builder().with_fields([field.into()]).build()?;
     Ok(for_any_table(schema_to_arrow_schema(&alone)?.field(0), &alone))

@@ -6,7 +6,7 @@ use iceberg::spec::{ListType, MapType, NestedField, PrimitiveType, Schema, Type}
 
 use super::constant::literal_array;
 use super::convert::cast_exactly;
-use super::target::Target;
+use super::target::TargetField;
 
 const WIDEST_DECIMAL: u32 = 38;
 
@@ -24,7 +24,7 @@ pub struct Signature {
 impl Signature {
     /// That of a field that can be projected. None if `schema` lacks it or cannot be read.
     pub fn of(schema: &Schema, field: i32) -> Option<Self> {
-        let target = Target::find(schema.as_struct(), field)?;
+        let target = TargetField::find(schema.as_struct(), field)?;
         let default = |depth| {
             let declared = target.type_from(depth);
             let (narrow, wide) =

@@ -8,14 +8,14 @@ use super::constant::child_default;
 
 /// A field, or the shape of one.
 #[derive(Debug)]
-pub struct Target {
+pub struct TargetField {
     /// The structs and lists around the field, each list with its element, and then the field.
     pub path: Vec<NestedFieldRef>,
     /// It holds a list's length, or 0 for a struct, and is null where the field is.
     pub is_shape: bool,
 }
 
-impl Target {
+impl TargetField {
     /// A field's id stands for the field, and its negative for its shape.
     pub fn find(columns: &StructType, id: i32) -> Option<Self> {
         let target = Self { path: path_to(columns, id.checked_abs()?)?, is_shape: id < 0 };

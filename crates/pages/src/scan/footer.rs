@@ -15,10 +15,12 @@ use parquet::{DecodeResult, file::FOOTER_SIZE};
 use crate::FileSource;
 use crate::error::{Fault, Parsed, ensure};
 use crate::format::{Codec, FileSchema, Leaf, Meaning, decode_footer};
-use crate::map::{Chunk, DataPage, Extent, Group, Layout, Pages};
+use crate::map::{ChunkPages, ColumnChunk, DataPage, FileLayout, Group, PageExtent};
 
 /// The first read, which holds the whole footer of most files.
 const TAIL_BYTES: u64 = 64 << 10;
+/// If most of a file of up to this size will be needed, the first read takes all of it.
+const SMALL_FILE_BYTES: u64 = 256 << 10;
 const MAX_FOOTER_BYTES: u64 = 256 << 20;
 const MAGIC_BYTES: u64 = 4;
 /// From this size of a row on, a column is wide. Text gets more room, since queries return it by default.
@@ -33,14 +35,19 @@ pub struct Footer {
     metadata: ParquetMetaData,
     tail: Bytes,
     /// Has no pages yet.
-    pub layout: Layout,
+    pub layout: FileLayout,
 }
 
 impl Footer {
-    pub async fn read(source: &FileSource) -> Parsed<Self> {
+    pub async fn read(source: &FileSource, needs_most: bool) -> Parsed<Self> {
         let size = source.size;
         ensure!(size >= MAGIC_BYTES + FOOTER_SIZE as u64, "it has only {size} bytes");
-        let mut tail = source.read(size.saturating_sub(TAIL_BYTES)..size).await?;
+        let start = if needs_most && size <= SMALL_FILE_BYTES {
+            0
+        } else {
+            size.saturating_sub(TAIL_BYTES)
+        };
+        let mut tail = source.read(start..size).await?;
         let end =
             FooterTail::try_from(&tail[tail.len() - FOOTER_SIZE..]).map_err(Fault::malformed)?;
         ensure!(!end.is_encrypted_footer(), "it is encrypted");
@@ -55,6 +62,11 @@ impl Footer {
             Ok(Self { layout: layout(&metadata, size)?, metadata, tail })
         };
         tokio::task::spawn_blocking(parse).await.map_err(Fault::malformed)?
+    }
+
+    /// The whole `source`, if that has been read.
+    pub fn whole_file(&self, source: &FileSource) -> Option<Bytes> {
+        (self.tail.len() as u64 == source.size).then(|| self.tail.clone())
     }
 
     /// An estimate of the most that a scan of these `leaves` holds in pages of byte arrays. Only those
@@ -123,12 +135,13 @@ impl Footer {
 
 /// Whether only some fields of a file have ids. Engines disagree on how to read such a file.
 pub async fn has_partial_ids(source: &FileSource) -> crate::Result<bool> {
-    let footer = Footer::read(source).await.map_err(|fault| fault.in_file(&source.location))?;
+    let footer =
+        Footer::read(source, false).await.map_err(|fault| fault.in_file(&source.location))?;
     Ok(footer.layout.schema.has_partial_ids())
 }
 
 /// Whether a chunk of `rows` rows is too large to download only for its page map.
-pub fn is_large_binary(leaf: &Leaf, chunk: &Chunk, rows: u32) -> bool {
+pub fn is_large_binary(leaf: &Leaf, chunk: &ColumnChunk, rows: u32) -> bool {
     let least = LARGE_BINARY_CHUNK_BYTES.max(LARGE_BINARY_ROW_BYTES * u64::from(rows));
     leaf.is_binary() && chunk.range.end - chunk.range.start > least
 }
@@ -143,7 +156,7 @@ fn held_page_bytes(column: &ColumnChunkMetaData) -> u64 {
     bytes / pages.max(HELD_PAGES) * HELD_PAGES
 }
 
-fn layout(metadata: &ParquetMetaData, size: u64) -> Parsed<Layout> {
+fn layout(metadata: &ParquetMetaData, size: u64) -> Parsed<FileLayout> {
     let schema = FileSchema::new(metadata.file_metadata().schema())?;
     let mut groups = Vec::new();
     let mut first_row = 0;
@@ -156,10 +169,10 @@ fn layout(metadata: &ParquetMetaData, size: u64) -> Parsed<Layout> {
         groups.push(Group { first_row, rows, chunks: chunks.collect::<Parsed<_>>()? });
         first_row += u64::from(rows);
     }
-    Ok(Layout { schema, groups })
+    Ok(FileLayout { schema, groups })
 }
 
-fn chunk(column: &ColumnChunkMetaData, leaf: &Leaf, rows: u32, size: u64) -> Parsed<Chunk> {
+fn chunk(column: &ColumnChunkMetaData, leaf: &Leaf, rows: u32, size: u64) -> Parsed<ColumnChunk> {
     ensure!(column.file_path().is_none(), "column {} lies in another file", column.column_path());
     let data = column.data_page_offset();
     // Some writers give a chunk without a dictionary the dictionary offset 0.
@@ -177,12 +190,12 @@ fn chunk(column: &ColumnChunkMetaData, leaf: &Leaf, rows: u32, size: u64) -> Par
     };
     let wide = if leaf.meaning == Meaning::Text { WIDE_TEXT_ROW_BYTES } else { WIDE_ROW_BYTES };
     let is_wide = decoded_bytes / u64::from(rows) >= wide;
-    Ok(Chunk { range, codec: Codec::new(column.compression())?, is_wide, pages: None })
+    Ok(ColumnChunk { range, codec: Codec::new(column.compression())?, is_wide, pages: None })
 }
 
 /// The pages that an offset index lists, if they fill the chunk. The format makes each start a row.
-fn indexed_pages(chunk: &Range<u64>, locations: &[PageLocation]) -> Option<Pages> {
-    let unchecked = |offset, len| Extent { offset, len, checksum: None };
+fn indexed_pages(chunk: &Range<u64>, locations: &[PageLocation]) -> Option<ChunkPages> {
+    let unchecked = |offset, len| PageExtent { offset, len, checksum: None };
     let mut next = u64::try_from(locations.first()?.offset).ok()?;
     let dictionary_len = u32::try_from(next.checked_sub(chunk.start)?).ok()?;
     let dictionary = (dictionary_len > 0).then(|| unchecked(chunk.start, dictionary_len));
@@ -197,5 +210,5 @@ fn indexed_pages(chunk: &Range<u64>, locations: &[PageLocation]) -> Option<Pages
         let needs_dictionary = dictionary.is_some();
         data.push(DataPage { extent, first_row, continues: false, needs_dictionary });
     }
-    (next == chunk.end).then_some(Pages { dictionary, data, ..Pages::default() })
+    (next == chunk.end).then_some(ChunkPages { dictionary, data, ..ChunkPages::default() })
 }

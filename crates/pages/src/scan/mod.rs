@@ -19,15 +19,15 @@ use tokio::task::JoinHandle;
 
 use crate::error::{Error, Fault, Parsed, Result};
 use crate::format::{Cells, Leaf, RowReader};
-use crate::map::{Chunk, Layout, Pages, Stretch};
-use crate::project::Plan;
+use crate::map::{ChunkPages, ColumnChunk, FileLayout, ScannedRange};
+use crate::project::ProjectionPlan;
 use crate::{FileFacts, FileSource, PageMap, Projection};
 pub use footer::has_partial_ids;
 use footer::{Footer, is_large_binary};
 use read_ahead::ReadAhead;
 pub(crate) use read_ahead::{AHEAD_BYTES, WINDOW_BYTES};
 pub(crate) use sift::{Sift, Taker};
-pub(crate) use slices::Slices;
+pub(crate) use slices::SlicedPages;
 use walk::ChunkWalk;
 
 /// A batch has about this many bytes, so that it stays in a core's cache.
@@ -40,6 +40,8 @@ const MAX_BATCH_BYTES: usize = 8 * BATCH_BYTES;
 const STEP_ROWS: u32 = 16;
 /// Decoded batches that may wait for the caller.
 const QUEUED_BATCHES: usize = 4;
+/// So many rows of a file that is read in one request nearly always fit in those.
+const QUEUED_SMALL_ROWS: u64 = 1024;
 
 /// What a scan covers.
 #[derive(Debug, Clone, Default)]
@@ -58,14 +60,14 @@ pub struct Scan {
     file_rows: u64,
     maps_pages: bool,
     batches: mpsc::Receiver<RecordBatch>,
-    decoder: Option<JoinHandle<Parsed<Layout>>>,
-    outcome: Option<Result<Layout>>,
+    decoder: Option<JoinHandle<Parsed<FileLayout>>>,
+    outcome: Option<Result<FileLayout>>,
 }
 
 /// A scan that knows what it will read, and has read only the footer.
 pub struct PlannedScan {
     source: FileSource,
-    work: Work,
+    work: ScanPlan,
     /// The chunks to read, each with its row group.
     ranges: Vec<(usize, Range<u64>)>,
 }
@@ -78,7 +80,7 @@ impl PlannedScan {
         facts: &FileFacts,
         options: ScanOptions,
     ) -> Result<Self> {
-        let planned = Work::plan(source, projection, facts, &options).await;
+        let planned = ScanPlan::plan(source, projection, facts, &options).await;
         let (work, ranges) = planned.map_err(|fault| fault.in_file(&source.location))?;
         Ok(Self { source: source.clone(), work, ranges })
     }
@@ -95,8 +97,8 @@ impl PlannedScan {
 
     /// Starts to read ahead.
     pub fn start(self) -> Result<Scan> {
-        let Self { source, work, ranges } = self;
-        let reads = ReadAhead::start(source.clone(), ranges);
+        let Self { source, mut work, ranges } = self;
+        let reads = ReadAhead::start(source.clone(), ranges, work.whole_file.take());
         let reads = reads.map_err(|fault| fault.in_file(&source.location))?;
         let (file_rows, maps_pages) = (work.layout.rows(), work.maps_pages);
         let (sender, batches) = mpsc::channel(QUEUED_BATCHES);
@@ -149,25 +151,31 @@ impl Scan {
 }
 
 /// Downloads a chunk of `rows` rows to map its pages, in bounded memory. Blocks.
-pub(crate) fn map_chunk(source: FileSource, leaf: Leaf, chunk: &Chunk, rows: u32) -> Parsed<Pages> {
-    let mut reads = ReadAhead::start(source, vec![(0, chunk.range.clone())])?;
+pub(crate) fn map_chunk(
+    source: FileSource,
+    leaf: Leaf,
+    chunk: &ColumnChunk,
+    rows: u32,
+) -> Parsed<ChunkPages> {
+    let mut reads = ReadAhead::start(source, vec![(0, chunk.range.clone())], None)?;
     ChunkWalk::new(leaf, chunk, rows, false).checking_writers_sums().finish(&mut reads)
 }
 
 /// What a scan is to do.
-struct Work {
-    layout: Layout,
+struct ScanPlan {
+    layout: FileLayout,
     /// For each row group the leaves to walk. Those of the plan come first, if any rows are wanted.
-    walked: Vec<Vec<(usize, Stretch)>>,
+    walked: Vec<Vec<(usize, ScannedRange)>>,
     wanted: Range<u64>,
     maps_pages: bool,
     string_page_bytes: u64,
-    plan: Arc<Plan>,
+    plan: Arc<ProjectionPlan>,
     schema: SchemaRef,
     facts: FileFacts,
+    whole_file: Option<Bytes>,
 }
 
-impl Work {
+impl ScanPlan {
     /// Also gives the chunks to read.
     async fn plan(
         source: &FileSource,
@@ -175,8 +183,8 @@ impl Work {
         facts: &FileFacts,
         options: &ScanOptions,
     ) -> Parsed<(Self, Vec<(usize, Range<u64>)>)> {
-        let mut footer = Footer::read(source).await?;
-        let Layout { schema, groups } = &footer.layout;
+        let mut footer = Footer::read(source, options.map_pages).await?;
+        let FileLayout { schema, groups } = &footer.layout;
         let plan = projection.plan(schema, ObjectId::derived(schema))?;
         let wanted = options.rows.clone().unwrap_or(0..u64::MAX);
         let (mut walked, mut unread, mut ranges) = (Vec::new(), Vec::new(), Vec::new());
@@ -200,7 +208,7 @@ impl Work {
                 let pages = known.pages.as_ref().filter(|_| known.range == chunk.range)?;
                 Some(pages.stretch(&within(&wanted, group.positions())))
             };
-            let whole = |leaf: usize| Stretch::whole(&group.chunks[leaf]);
+            let whole = |leaf: usize| ScannedRange::whole(&group.chunks[leaf]);
             let leaves =
                 leaves.into_iter().map(|leaf| (leaf, stretch(leaf).unwrap_or(whole(leaf))));
             let leaves: Vec<_> = leaves.collect();
@@ -211,6 +219,7 @@ impl Work {
         footer.map_from_offset_index(source, &unread).await?;
         let work = Self {
             string_page_bytes: footer.string_page_bytes(&plan.leaves),
+            whole_file: footer.whole_file(source),
             layout: footer.layout,
             walked,
             wanted,
@@ -225,7 +234,7 @@ impl Work {
 
 /// The blocking side of a scan.
 struct Decoder {
-    work: Work,
+    work: ScanPlan,
     reads: ReadAhead,
     batch_rows: u32,
     batches: mpsc::Sender<RecordBatch>,
@@ -233,8 +242,12 @@ struct Decoder {
 
 impl Decoder {
     /// Runs on a new thread, once there is something to decode. It waits for reads and for the caller,
-    /// and both need the runtime's blocking threads, so it must never keep one of those.
-    async fn run_apart(mut self) -> Parsed<Layout> {
+    /// and both need the runtime's blocking threads, so it must not keep one of those. A small file has no
+    /// more reads and seldom fills the queue, and it takes less time to decode than a thread does to start.
+    async fn run_apart(mut self) -> Parsed<FileLayout> {
+        if self.reads.whole_file.is_some() && self.work.layout.rows() <= QUEUED_SMALL_ROWS {
+            return tokio::task::spawn_blocking(|| self.run()).await.map_err(Fault::malformed)?;
+        }
         self.reads.await_first().await?;
         let (source, (sender, outcome)) = (self.reads.source.clone(), oneshot::channel());
         let run = move || _ = sender.send(self.run());
@@ -245,7 +258,7 @@ impl Decoder {
         outcome.await.map_err(|_| Fault::malformed("its decoder panicked"))?
     }
 
-    fn run(mut self) -> Parsed<Layout> {
+    fn run(mut self) -> Parsed<FileLayout> {
         for index in 0..self.work.layout.groups.len() {
             self.row_group(index)?;
         }
@@ -265,7 +278,7 @@ impl Decoder {
             }
             walks.push(
                 ChunkWalk::new(leaf, chunk, group_rows, slot < decoded)
-                    .with_recipes(self.work.maps_pages && chunk.is_wide)
+                    .with_recipes(self.work.maps_pages && (chunk.is_wide || leaf.is_vector()))
                     .over(stretch),
             );
             readers.extend(
@@ -306,7 +319,10 @@ impl Decoder {
         if is_walked_whole {
             for (walk, &(leaf, _)) in walks.into_iter().zip(&self.work.walked[index]) {
                 let pages = walk.finish(&mut self.reads)?;
-                self.work.layout.groups[index].chunks[leaf].pages = Some(Arc::new(pages));
+                let chunk = &mut self.work.layout.groups[index].chunks[leaf];
+                // However short a vector is, reading it alone costs a hundredth of caching its page.
+                chunk.is_wide |= 2 * pages.recipes.iter().flatten().count() > pages.data.len();
+                chunk.pages = Some(Arc::new(pages));
             }
         }
         Ok(())

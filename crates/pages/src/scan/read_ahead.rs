@@ -16,16 +16,16 @@ pub const AHEAD_BYTES: u64 = 64 << 20;
 const AHEAD_REQUESTS: usize = 64;
 
 /// The bytes of one request.
-struct Window {
+struct RequestedBytes {
     range: Range<u64>,
     /// When it is needed: the row group, and how far through its chunk.
     due: (usize, u64),
     /// The bytes that the reader has yet to release.
     unread: u64,
-    state: State,
+    state: WindowState,
 }
 
-enum State {
+enum WindowState {
     Unsent,
     Sent(JoinHandle<Result<Bytes>>),
     Arrived(Bytes),
@@ -35,9 +35,10 @@ enum State {
 /// Serves the bytes of chunks that are read front to back, side by side within a row group.
 pub struct ReadAhead {
     pub source: FileSource,
+    pub whole_file: Option<Bytes>,
     runtime: Handle,
     /// In the order of the file.
-    windows: Vec<Window>,
+    windows: Vec<RequestedBytes>,
     /// Indices of windows, the most urgent last.
     queue: Vec<usize>,
     held_bytes: u64,
@@ -45,10 +46,14 @@ pub struct ReadAhead {
 }
 
 impl ReadAhead {
-    /// Starts to read `chunks`, each given with its row group.
-    pub fn start(source: FileSource, mut chunks: Vec<(usize, Range<u64>)>) -> Parsed<Self> {
+    /// Starts to read `chunks`, each given with its row group. It sends nothing if it has the `whole_file`.
+    pub fn start(
+        source: FileSource,
+        mut chunks: Vec<(usize, Range<u64>)>,
+        whole_file: Option<Bytes>,
+    ) -> Parsed<Self> {
         chunks.sort_by_key(|(_, range)| range.start);
-        let mut windows: Vec<Window> = Vec::new();
+        let mut windows: Vec<RequestedBytes> = Vec::new();
         for (group, chunk) in chunks {
             let overlaps = windows.last().is_some_and(|last| last.range.end > chunk.start);
             ensure!(!overlaps, "two column chunks overlap at byte {}", chunk.start);
@@ -65,7 +70,12 @@ impl ReadAhead {
                     }
                     _ => {
                         let (range, unread) = (start..end, end - start);
-                        windows.push(Window { range, due, unread, state: State::Unsent });
+                        windows.push(RequestedBytes {
+                            range,
+                            due,
+                            unread,
+                            state: WindowState::Unsent,
+                        });
                     }
                 }
             }
@@ -73,14 +83,15 @@ impl ReadAhead {
         let mut queue: Vec<usize> = (0..windows.len()).collect();
         queue.sort_by_key(|&index| std::cmp::Reverse(windows[index].due));
         let runtime = Handle::current();
-        let mut reads = Self { source, runtime, windows, queue, held_bytes: 0, held_windows: 0 };
+        let mut reads =
+            Self { source, whole_file, runtime, windows, queue, held_bytes: 0, held_windows: 0 };
         reads.fill();
         Ok(reads)
     }
 
     /// Waits for the bytes that are needed first.
     pub async fn await_first(&mut self) -> Result<()> {
-        let sent = self.windows.iter_mut().filter(|it| matches!(it.state, State::Sent(_)));
+        let sent = self.windows.iter_mut().filter(|it| matches!(it.state, WindowState::Sent(_)));
         let Some(first) = sent.min_by_key(|window| window.due) else { return Ok(()) };
         first.arrive(&self.source).await
     }
@@ -91,10 +102,10 @@ impl ReadAhead {
         touched.clone().for_each(|index| self.send(index));
         let mut parts = Vec::new();
         for window in &mut self.windows[touched] {
-            if matches!(window.state, State::Sent(_)) {
+            if matches!(window.state, WindowState::Sent(_)) {
                 self.runtime.block_on(window.arrive(&self.source))?;
             }
-            let State::Arrived(bytes) = &window.state else {
+            let WindowState::Arrived(bytes) = &window.state else {
                 unreachable!("a chunk is read front to back")
             };
             parts.push(bytes.slice(window.overlap(&range)));
@@ -108,7 +119,7 @@ impl ReadAhead {
             let window = &mut self.windows[index];
             window.unread -= window.overlap(&range).len() as u64;
             if window.unread == 0 {
-                window.state = State::Released;
+                window.state = WindowState::Released;
                 self.held_bytes -= window.range.end - window.range.start;
                 self.held_windows -= 1;
             }
@@ -130,19 +141,26 @@ impl ReadAhead {
 
     fn send(&mut self, index: usize) {
         let window = &mut self.windows[index];
-        if matches!(window.state, State::Unsent) {
+        if matches!(window.state, WindowState::Unsent) {
             let (source, range) = (self.source.clone(), window.range.clone());
             self.held_bytes += range.end - range.start;
             self.held_windows += 1;
-            window.state = State::Sent(self.runtime.spawn(async move { source.read(range).await }));
+            window.state = match &self.whole_file {
+                Some(file) => {
+                    WindowState::Arrived(file.slice(range.start as usize..range.end as usize))
+                }
+                None => {
+                    WindowState::Sent(self.runtime.spawn(async move { source.read(range).await }))
+                }
+            };
         }
     }
 }
 
-impl Window {
+impl RequestedBytes {
     async fn arrive(&mut self, source: &FileSource) -> Result<()> {
-        if let State::Sent(request) = &mut self.state {
-            self.state = State::Arrived(request.await.map_err(|_| source.abandoned())??);
+        if let WindowState::Sent(request) = &mut self.state {
+            self.state = WindowState::Arrived(request.await.map_err(|_| source.abandoned())??);
         }
         Ok(())
     }
@@ -155,9 +173,9 @@ impl Window {
     }
 }
 
-impl Drop for Window {
+impl Drop for RequestedBytes {
     fn drop(&mut self) {
-        if let State::Sent(request) = &self.state {
+        if let WindowState::Sent(request) = &self.state {
             request.abort();
         }
     }

@@ -16,12 +16,12 @@ use super::stream::{PageStream, copy, read_length, read_levels};
 use crate::FileSource;
 use crate::error::{Fault, Parsed};
 use crate::format::{
-    Codec, Cursor, Dictionary, Encoding, Leaf, Page, PageHeader, StoredPage, Values,
+    Codec, Dictionary, Encoding, Leaf, Page, PageCursor, PageHeader, StoredPage, Values,
 };
-use crate::map::Extent;
+use crate::map::PageExtent;
 
 /// The places of some values or rows, each with the takers that want it.
-type Wanted<'a> = HashMap<usize, Vec<&'a Taker>>;
+type WantedPlaces<'a> = HashMap<usize, Vec<&'a Taker>>;
 
 /// One page of a column of byte arrays.
 pub struct Sift {
@@ -29,9 +29,9 @@ pub struct Sift {
     pub leaf: Leaf,
     pub codec: Codec,
     /// Given if the pages need it.
-    pub dictionary: Option<Extent>,
+    pub dictionary: Option<PageExtent>,
     /// That page, and those that its last row reaches into.
-    pub pages: Vec<Extent>,
+    pub pages: Vec<PageExtent>,
 }
 
 /// A fetch that wants some rows of the page.
@@ -56,9 +56,9 @@ impl Sift {
     }
 
     /// The pages, in which only the rows of `takers` have their values. Blocks.
-    pub fn run(&self, takers: &[Taker]) -> Parsed<Vec<Cursor>> {
+    pub fn run(&self, takers: &[Taker]) -> Parsed<Vec<PageCursor>> {
         let empty = Arc::new(Dictionary::new(&self.leaf, Bytes::new(), 0)?);
-        let (mut rows, mut entries) = (Wanted::default(), Wanted::default());
+        let (mut rows, mut entries) = (WantedPlaces::default(), WantedPlaces::default());
         for taker in takers {
             taker.rows.iter().for_each(|&row| rows.entry(row as usize).or_default().push(taker));
         }
@@ -92,7 +92,7 @@ impl Sift {
         let dictionary = dictionary.transpose()?;
         let cursor = |page: Page| {
             let values = page.values(&self.leaf, dictionary.as_ref())?;
-            Ok(Cursor::new(page.runs, values))
+            Ok(PageCursor::new(page.runs, values))
         };
         pages.into_iter().map(cursor).collect()
     }
@@ -100,11 +100,11 @@ impl Sift {
     /// See [`PageStream::parse`].
     fn read<T>(
         &self,
-        extent: Extent,
+        extent: PageExtent,
         takers: &[Taker],
         parse: impl FnOnce(&StoredPage, &mut dyn Read) -> Parsed<T>,
     ) -> Parsed<T> {
-        let mut reads = ReadAhead::start(self.source.clone(), vec![(0, extent.range())])?;
+        let mut reads = ReadAhead::start(self.source.clone(), vec![(0, extent.range())], None)?;
         let mut stream = PageStream::new(&mut reads, extent.range());
         let header = stream.fill_buf().map_err(Fault::malformed).and_then(PageHeader::parse);
         let parsed = header.clone().and_then(|header| stream.parse(header, self.codec, parse));
@@ -115,8 +115,13 @@ impl Sift {
     }
 
     /// The values of the wanted `rows` in a `page` that follows so many `started_rows`.
-    fn wanted<'a>(&self, page: &Page, mut started_rows: u32, rows: &Wanted<'a>) -> Wanted<'a> {
-        let (mut wanted, mut values) = (Wanted::default(), 0);
+    fn wanted<'a>(
+        &self,
+        page: &Page,
+        mut started_rows: u32,
+        rows: &WantedPlaces<'a>,
+    ) -> WantedPlaces<'a> {
+        let (mut wanted, mut values) = (WantedPlaces::default(), 0);
         for run in page.runs.iter().flat_map(|run| std::iter::repeat_n(run, run.count as usize)) {
             started_rows += u32::from(run.repetition == 0);
             if run.definition == self.leaf.max_definition {
@@ -133,7 +138,7 @@ impl Sift {
         &self,
         input: &mut dyn Read,
         count: usize,
-        wanted: &Wanted,
+        wanted: &WantedPlaces,
         takers: &[Taker],
     ) -> Parsed<Bytes> {
         let (mut kept, mut staying) = (BTreeMap::new(), Vec::from_iter(takers));

@@ -4,26 +4,26 @@ use std::io::{self, Read};
 
 use super::stream::{copy, read_length, read_levels};
 use crate::error::{Fault, Parsed};
-use crate::format::{Codec, Cursor, Leaf, Run, StoredPage, Values};
+use crate::format::{Codec, Leaf, LevelRun, PageCursor, StoredPage, Values};
 
 const SLICE_BYTES: usize = 256 << 10;
 
 /// Some consecutive pages, as if they had been written as many small ones.
-pub struct Slices<'a> {
+pub struct SlicedPages<'a> {
     leaf: Leaf,
     codec: Codec,
     unopened: &'a [StoredPage],
     /// What is left of the open page, with its next run last.
-    runs: Vec<Run>,
+    runs: Vec<LevelRun>,
     values: Box<dyn Read + 'a>,
 }
 
-impl<'a> Slices<'a> {
+impl<'a> SlicedPages<'a> {
     pub fn new(leaf: Leaf, codec: Codec, pages: &'a [StoredPage]) -> Self {
         Self { leaf, codec, unopened: pages, runs: Vec::new(), values: Box::new(io::empty()) }
     }
 
-    pub fn next_slice(&mut self) -> Parsed<Option<Cursor>> {
+    pub fn next_slice(&mut self) -> Parsed<Option<PageCursor>> {
         if self.runs.is_empty() {
             let Some(stored) = self.unopened.split_off_first() else { return Ok(None) };
             self.open(stored)?;
@@ -39,10 +39,11 @@ impl<'a> Slices<'a> {
                 copy(&mut self.values, len.into(), &mut plain)?;
                 count += 1;
             }
-            runs.push(Run { count, ..run });
-            self.runs.extend((count < run.count).then(|| Run { count: run.count - count, ..run }));
+            runs.push(LevelRun { count, ..run });
+            self.runs
+                .extend((count < run.count).then(|| LevelRun { count: run.count - count, ..run }));
         }
-        Ok(Some(Cursor::new(runs, Values::Plain(plain.into()))))
+        Ok(Some(PageCursor::new(runs, Values::Plain(plain.into()))))
     }
 
     fn open(&mut self, stored: &'a StoredPage) -> Parsed<()> {

@@ -8,7 +8,7 @@ use bytes::{Buf, Bytes};
 use super::{ReadAhead, WINDOW_BYTES};
 use crate::error::{Fault, Parsed};
 use crate::format::{Codec, Leaf, Page, PageHeader, PageKind, StoredPage};
-use crate::map::Extent;
+use crate::map::PageExtent;
 
 /// The stored bytes of one page. Reading blocks.
 pub struct PageStream<'a> {
@@ -45,11 +45,11 @@ impl<'a> PageStream<'a> {
     }
 
     /// Passes over the rest, and tells what the whole page was.
-    pub fn finish(mut self) -> Parsed<Extent> {
+    pub fn finish(mut self) -> Parsed<PageExtent> {
         while self.fault.is_none() && !self.unread.is_empty() {
             self.advance()?;
         }
-        let extent = Extent::summed(self.start..self.unread.end, self.hasher.finalize());
+        let extent = PageExtent::summed(self.start..self.unread.end, self.hasher.finalize());
         self.fault.map_or(Ok(extent), Err)
     }
 

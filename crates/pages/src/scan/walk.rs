@@ -7,8 +7,10 @@ use super::ReadAhead;
 use super::stream::{PageStream, read_levels};
 use crate::error::{Parsed, ensure};
 use crate::excerpt::RecipeWriter;
-use crate::format::{Codec, Cursor, Dictionary, Encoding, Leaf, PageHeader, PageKind, StoredPage};
-use crate::map::{Chunk, DataPage, Extent, Pages, Stretch};
+use crate::format::{
+    Codec, Dictionary, Encoding, Leaf, PageCursor, PageHeader, PageKind, StoredPage,
+};
+use crate::map::{ChunkPages, ColumnChunk, DataPage, PageExtent, ScannedRange};
 
 /// Enough for a page header, unless it holds long statistics.
 const USUAL_HEADER_BYTES: u64 = 256;
@@ -28,11 +30,11 @@ pub struct ChunkWalk {
     rows_started: u32,
     dictionary: Option<Arc<Dictionary>>,
     recipes: Option<RecipeWriter>,
-    pages: Pages,
+    pages: ChunkPages,
 }
 
 impl ChunkWalk {
-    pub fn new(leaf: Leaf, chunk: &Chunk, group_rows: u32, decodes: bool) -> Self {
+    pub fn new(leaf: Leaf, chunk: &ColumnChunk, group_rows: u32, decodes: bool) -> Self {
         Self {
             leaf,
             codec: chunk.codec,
@@ -44,12 +46,12 @@ impl ChunkWalk {
             rows_started: 0,
             dictionary: None,
             recipes: None,
-            pages: Pages::default(),
+            pages: ChunkPages::default(),
         }
     }
 
     /// Takes only a `stretch` of the chunk. Its map is then of no use, unless that is all of it.
-    pub fn over(mut self, Stretch { dictionary, data, first_row }: &Stretch) -> Self {
+    pub fn over(mut self, ScannedRange { dictionary, data, first_row }: &ScannedRange) -> Self {
         self.unread = dictionary.as_ref().unwrap_or(data).clone();
         self.later = dictionary.as_ref().map(|_| data.clone());
         self.rows_started = *first_row;
@@ -70,7 +72,7 @@ impl ChunkWalk {
     }
 
     /// The next data page of a walk that decodes.
-    pub fn next_page(&mut self, reads: &mut ReadAhead) -> Parsed<Option<Cursor>> {
+    pub fn next_page(&mut self, reads: &mut ReadAhead) -> Parsed<Option<PageCursor>> {
         while !self.unread.is_empty() {
             if let Some(cursor) = self.step(reads)? {
                 return Ok(Some(cursor));
@@ -93,7 +95,7 @@ impl ChunkWalk {
     }
 
     /// Walks the rest of the chunk and returns its map.
-    pub fn finish(mut self, reads: &mut ReadAhead) -> Parsed<Pages> {
+    pub fn finish(mut self, reads: &mut ReadAhead) -> Parsed<ChunkPages> {
         self.decodes = false;
         self.pass(u32::MAX, reads)?;
         let (found, rows) = (self.rows_started, self.group_rows);
@@ -105,14 +107,14 @@ impl ChunkWalk {
     }
 
     /// Takes one page of any kind.
-    fn step(&mut self, reads: &mut ReadAhead) -> Parsed<Option<Cursor>> {
+    fn step(&mut self, reads: &mut ReadAhead) -> Parsed<Option<PageCursor>> {
         let (header, range) = self.take_header(reads)?;
         if !self.decodes && self.recipes.is_none() {
             return self.pass_page(reads, header, range).map(|()| None);
         }
         let bytes = reads.bytes(range.clone())?;
         reads.release(range.clone());
-        let (extent, stored) = (Extent::of(range.start, &bytes), StoredPage { header, bytes });
+        let (extent, stored) = (PageExtent::of(range.start, &bytes), StoredPage { header, bytes });
         if header.kind == PageKind::Dictionary {
             self.record_dictionary(extent)?;
             let body = stored.decompress(self.codec)?;
@@ -149,7 +151,7 @@ impl ChunkWalk {
         }
     }
 
-    fn data_page(&mut self, stored: &StoredPage, extent: Extent) -> Parsed<Cursor> {
+    fn data_page(&mut self, stored: &StoredPage, extent: PageExtent) -> Parsed<PageCursor> {
         let body = stored.decompress(self.codec)?;
         let page = stored.data(&self.leaf, &body)?;
         self.record(&stored.header, extent, page.rows(), page.continues())?;
@@ -157,10 +159,10 @@ impl ChunkWalk {
         if let Some(recipes) = &self.recipes {
             self.pages.recipes.push(recipes.data(stored, &body, &page, &values));
         }
-        Ok(Cursor::new(page.runs, values))
+        Ok(PageCursor::new(page.runs, values))
     }
 
-    fn record_dictionary(&mut self, extent: Extent) -> Parsed<()> {
+    fn record_dictionary(&mut self, extent: PageExtent) -> Parsed<()> {
         let is_first = self.pages.dictionary.is_none() && self.pages.data.is_empty();
         ensure!(is_first, "a dictionary follows another page at byte {}", extent.offset);
         self.pages.dictionary = Some(extent);
@@ -171,7 +173,7 @@ impl ChunkWalk {
     fn record(
         &mut self,
         header: &PageHeader,
-        extent: Extent,
+        extent: PageExtent,
         rows: u32,
         continues: bool,
     ) -> Parsed<()> {

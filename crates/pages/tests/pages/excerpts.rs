@@ -72,6 +72,14 @@ async fn a_vector_takes_one_small_read_in_the_usual_layouts() {
 }
 
 #[tokio::test]
+async fn a_short_vector_takes_one_small_read_too() {
+    let rng = &mut Rng::with_seed(0);
+    let rows: Vec<_> = (0..16 * ROWS).map(|_| Some(random_vector(rng, 16))).collect();
+    let usual = layout(zstd(1), WriterVersion::PARQUET_1_0, true).build();
+    assert!(small_share(rng, &rows, usual, 100).await >= 0.9);
+}
+
+#[tokio::test]
 async fn vectors_of_few_distinct_values_take_their_dictionary_and_a_piece() {
     let rng = &mut Rng::with_seed(0);
     let half = |x: f32| f32::from_bits(x.to_bits() & !0x1fff);

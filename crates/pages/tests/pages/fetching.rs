@@ -9,7 +9,7 @@ use arrow::datatypes::DataType;
 use fastrand::Rng;
 use futures::future::join_all;
 use iceberg::spec::Schema;
-use lakepin_pages::{Cost, Fetcher, Projection, Scan, ScanOptions};
+use lakepin_pages::{FetchCost, Fetcher, Projection, Scan, ScanOptions};
 use parquet::file::metadata::ParquetMetaDataReader;
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
 
@@ -51,10 +51,10 @@ async fn warm_columns_and_hot_vectors_need_no_reads() {
     let cache = Arc::<UnboundedCache>::default();
     let fetcher = Fetcher::new(cache.clone());
     assert!(fetcher.warm(file.mapped(&map), hits.0).await.unwrap().cost.bytes < 100_000);
-    assert_eq!(fetcher.warm(file.mapped(&map), hits.0).await.unwrap().cost, Cost::default());
+    assert_eq!(fetcher.warm(file.mapped(&map), hits.0).await.unwrap().cost, FetchCost::default());
     assert_eq!(
         file.check_fetch(&fetcher, &map, narrow, &[0, 7, 1999, 2000, 2999]).await,
-        Cost::default()
+        FetchCost::default()
     );
 
     file.store.reads.lock().clear();
@@ -63,10 +63,10 @@ async fn warm_columns_and_hot_vectors_need_no_reads() {
     assert!(of_cache.fetch(file.mapped(&map), hits.0, &[700]).await.is_err());
     let cost = file.check_fetch(&fetcher, &map, hits, &[700, 701, 705, 2900]).await;
     assert_eq!((cost.requests, cost.waves, file.store.reads.lock().len()), (2, 1, 2));
-    assert_eq!(file.check_fetch(&fetcher, &map, hits, &[701, 2900]).await, Cost::default());
+    assert_eq!(file.check_fetch(&fetcher, &map, hits, &[701, 2900]).await, FetchCost::default());
 
     cache.memory.write().clear();
-    assert_eq!(file.check_fetch(&fetcher, &map, narrow, &[1, 2500]).await, Cost::default());
+    assert_eq!(file.check_fetch(&fetcher, &map, narrow, &[1, 2500]).await, FetchCost::default());
 }
 
 #[tokio::test]
@@ -97,10 +97,10 @@ async fn a_long_text_is_warmed_only_where_there_is_room() {
     let fetcher = Fetcher::new(Arc::<UnboundedCache>::default());
     let frugal = fetcher.clone().short_of_room();
     assert!(frugal.warm(file.mapped(&map), both.0).await.unwrap().cost.bytes < 100_000);
-    assert_eq!(file.check_fetch(&fetcher, &map, key, &[0, 2999]).await, Cost::default());
+    assert_eq!(file.check_fetch(&fetcher, &map, key, &[0, 2999]).await, FetchCost::default());
     assert_eq!(file.check_fetch(&fetcher, &map, both, &[0]).await.waves, 1);
     fetcher.warm(file.mapped(&map), both.0).await.unwrap();
-    assert_eq!(file.check_fetch(&fetcher, &map, both, &[1000, 2999]).await, Cost::default());
+    assert_eq!(file.check_fetch(&fetcher, &map, both, &[1000, 2999]).await, FetchCost::default());
 }
 
 #[tokio::test]
@@ -205,7 +205,7 @@ async fn huge_pages_of_short_texts_are_cached() {
         assert!(cold.waves > 1, "nothing was sifted");
         let fetcher = Fetcher::new(Arc::<UnboundedCache>::default());
         fetcher.warm(file.mapped(&map), &projection).await.unwrap();
-        assert_eq!(file.check_fetch(&fetcher, &map, all, &positions).await, Cost::default());
+        assert_eq!(file.check_fetch(&fetcher, &map, all, &positions).await, FetchCost::default());
     }
 }
 
@@ -237,7 +237,7 @@ async fn a_full_disk_takes_pages_that_are_warmed_or_often_loaded() {
     let fetcher = Fetcher::new(cache.clone());
     let one_a_page = Vec::from_iter((0..ROWS as u64).step_by(200));
     let mut fetches = 0;
-    while file.check_fetch(&fetcher, &map, narrow, &one_a_page).await != Cost::default() {
+    while file.check_fetch(&fetcher, &map, narrow, &one_a_page).await != FetchCost::default() {
         fetches += 1;
         assert!(fetches < 100_000);
     }
@@ -245,7 +245,7 @@ async fn a_full_disk_takes_pages_that_are_warmed_or_often_loaded() {
 
     let fetcher = Fetcher::new(Arc::new(UnboundedCache { is_full: true, ..Default::default() }));
     fetcher.warm(file.mapped(&map), narrow.0).await.unwrap();
-    assert_eq!(file.check_fetch(&fetcher, &map, narrow, &one_a_page).await, Cost::default());
+    assert_eq!(file.check_fetch(&fetcher, &map, narrow, &one_a_page).await, FetchCost::default());
 }
 
 #[tokio::test(start_paused = true)]
@@ -327,8 +327,8 @@ async fn pages_on_a_slow_disk_are_not_read_from_the_store() {
     let (_, map) = file.scan(narrow.0, None).await.unwrap();
     let fetcher = Fetcher::new(Arc::new(UnboundedCache { is_slow: true, ..Default::default() }));
     fetcher.warm(file.mapped(&map), narrow.0).await.unwrap();
-    assert_eq!(fetcher.warm(file.mapped(&map), narrow.0).await.unwrap().cost, Cost::default());
-    assert_eq!(file.check_fetch(&fetcher, &map, narrow, &[0, 7, 2999]).await, Cost::default());
+    assert_eq!(fetcher.warm(file.mapped(&map), narrow.0).await.unwrap().cost, FetchCost::default());
+    assert_eq!(file.check_fetch(&fetcher, &map, narrow, &[0, 7, 2999]).await, FetchCost::default());
 }
 
 #[tokio::test]

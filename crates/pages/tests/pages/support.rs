@@ -157,7 +157,7 @@ impl TestFile {
         map: &PageMap,
         (projection, expected): (&Projection, &[ArrayRef]),
         positions: &[u64],
-    ) -> Cost {
+    ) -> FetchCost {
         let fetched = fetcher.fetch(self.mapped(map), projection, positions).await.unwrap();
         let indices = UInt64Array::from(positions.to_vec());
         assert_eq!(fetched.columns.len(), expected.len());

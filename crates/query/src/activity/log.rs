@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 
-use super::record::{Record, Spent};
+use super::record::{QueryRecord, Spent};
 use crate::api::{ErrorCode, QueryError};
 
 const SLOW: Duration = Duration::from_secs(1);
@@ -62,7 +62,7 @@ impl Floods {
 }
 
 /// Writes a query's line. One without a notable `outcome` is only for debugging.
-pub(super) fn write(record: &Record, spent: &Spent, ending: &Ending, outcome: Option<&str>) {
+pub(super) fn write(record: &QueryRecord, spent: &Spent, ending: &Ending, outcome: Option<&str>) {
     // The other messages may quote the request.
     let cause = match ending {
         Ending::Failed(error) if error.status() >= 500 || error.code == ErrorCode::Overloaded => {

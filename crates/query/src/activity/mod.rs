@@ -1,6 +1,7 @@
 //! Who asks a node for what: the queries under way, what each client has cost of late, and the log.
 
 mod log;
+pub mod outcomes;
 mod record;
 
 use std::collections::VecDeque;
@@ -16,7 +17,7 @@ use parking_lot::Mutex;
 use crate::admission::Lane;
 use crate::api::{Activity, ClientUsage, RunningQuery};
 use log::{Ending, Floods, OTHERS};
-pub use record::{Asks, Record};
+pub use record::{Asks, QueryRecord};
 
 const PERIOD: Duration = Duration::from_secs(5);
 /// Clients are charged for so many periods.
@@ -27,12 +28,12 @@ const MOST_LISTED: usize = 200;
 
 /// A node's books.
 #[derive(Default)]
-pub struct Books(Mutex<Pages>);
+pub struct Books(Mutex<BookPages>);
 
 #[derive(Default)]
-struct Pages {
+struct BookPages {
     entries_made: u64,
-    running: HashMap<u64, Arc<Record>>,
+    running: HashMap<u64, Arc<QueryRecord>>,
     usage: Usage,
     earlier_usage: VecDeque<Usage>,
     floods: Floods,
@@ -41,10 +42,10 @@ struct Pages {
 type Usage = HashMap<Arc<str>, ClientUsage>;
 
 /// Keeps a query listed. When it is dropped, the query is charged to its client and logged.
-pub struct Entry {
+pub struct ListedQuery {
     books: Arc<Books>,
     number: u64,
-    record: Arc<Record>,
+    record: Arc<QueryRecord>,
 }
 
 impl Books {
@@ -59,11 +60,11 @@ impl Books {
         Lane::ALL.into_iter().for_each(|lane| count_queries(table, lane, 0));
     }
 
-    pub fn enter(self: &Arc<Self>, record: Arc<Record>) -> Entry {
+    pub fn enter(self: &Arc<Self>, record: Arc<QueryRecord>) -> ListedQuery {
         let pages = &mut *self.0.lock();
         pages.entries_made += 1;
         pages.running.insert(pages.entries_made, record.clone());
-        Entry { books: self.clone(), number: pages.entries_made, record }
+        ListedQuery { books: self.clone(), number: pages.entries_made, record }
     }
 
     /// The part of this `node` in the cluster's activity.
@@ -74,7 +75,7 @@ impl Books {
             let named = usage.map(|(client, usage)| named(client, usage.clone()));
             (pages.running.values().cloned().collect_vec(), named.collect_vec())
         };
-        let describe = |record: Arc<Record>| {
+        let describe = |record: Arc<QueryRecord>| {
             let spent = record.spent();
             clients.push(named(&record.client, spent.usage(false)));
             RunningQuery {
@@ -104,7 +105,7 @@ impl Books {
         loop {
             tokio::time::sleep(PERIOD).await;
             let floods = {
-                let Pages { usage, earlier_usage, floods, .. } = &mut *self.0.lock();
+                let BookPages { usage, earlier_usage, floods, .. } = &mut *self.0.lock();
                 earlier_usage.push_front(std::mem::take(usage));
                 earlier_usage.truncate(PERIODS);
                 std::mem::take(floods)
@@ -114,20 +115,20 @@ impl Books {
     }
 }
 
-impl Entry {
+impl ListedQuery {
     /// Ends a query that has all of its answer, unless it has failed.
     pub fn finish(self) {
         self.record.end(Ending::Answered);
     }
 }
 
-impl Drop for Entry {
+impl Drop for ListedQuery {
     fn drop(&mut self) {
         let Self { books, number, record } = self;
         let ending = &record.ending();
         let (spent, outcome) = (record.spent(), ending.notable(record.came.elapsed()));
         let gets_line = {
-            let Pages { running, usage, floods, .. } = &mut *books.0.lock();
+            let BookPages { running, usage, floods, .. } = &mut *books.0.lock();
             running.remove(number);
             let has_room = usage.len() < MOST_CLIENTS || usage.contains_key(&record.client);
             let client = if has_room { record.client.clone() } else { OTHERS.into() };

@@ -14,17 +14,17 @@ use crate::admission::{ClientId, Lane};
 use crate::api::{ClientUsage, ErrorCode, QueryError, SearchRequest};
 
 /// One query or batch, from its first byte to its answer.
-pub struct Record {
+pub struct QueryRecord {
     pub(super) id: String,
     pub(super) client: Arc<str>,
     pub(super) table: String,
     pub(super) came: Instant,
     pub(super) cancel: CancellationToken,
-    state: Mutex<State>,
+    state: Mutex<RecordState>,
 }
 
 #[derive(Default)]
-struct State {
+struct RecordState {
     asks: Asks,
     ending: Option<Ending>,
     /// A batch has one for each of its groups under way.
@@ -54,7 +54,7 @@ pub(super) struct Spent {
     pub slowest_stage: Option<(Duration, &'static str)>,
 }
 
-impl Record {
+impl QueryRecord {
     /// That of a query with this `id`, which `client` sends for `table` now.
     pub fn new(id: String, client: Arc<str>, table: String) -> Arc<Self> {
         let (cancel, state) = Default::default();
@@ -91,7 +91,7 @@ impl Record {
 
     /// Charges it for all that `meter` counts.
     pub(crate) fn attach(&self, meter: &Arc<Meter>) {
-        let State { meters, earlier, .. } = &mut *self.state.lock();
+        let RecordState { meters, earlier, .. } = &mut *self.state.lock();
         for ended in meters.extract_if(.., |meter| Arc::strong_count(meter) == 1) {
             *earlier = earlier.with(&ended);
         }

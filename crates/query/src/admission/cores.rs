@@ -115,21 +115,12 @@ async fn rouse_another_worker() {
 ///
 /// `work` is boxed, since each wrapper around a future doubles its size and copies it.
 pub async fn run<T: Send + 'static>(meter: Arc<Meter>, work: BoxFuture<'static, T>) -> T {
-    let Some(threads) = lower_threads(meter.priority.lane) else {
+    let Some(threads) = threads_of(meter.priority.lane) else {
         return meter.measure(work).await;
     };
     let patience = meter.patience.clone();
     scopeguard::defer!(patience.end());
-    run_on(threads, Box::pin(meter.measure(work).in_current_span())).await
-}
-
-async fn run_on<T: Send + 'static>(threads: &'static Threads, work: BoxFuture<'static, T>) -> T {
-    let runtime = Handle::current();
-    let poll_on_a_thread = move |poll| threads.poll(poll, runtime.clone());
-    let tasks = async_task::Builder::new().propagate_panic(true);
-    let (first_poll, outcome) = tasks.spawn(|()| work, poll_on_a_thread);
-    first_poll.schedule();
-    outcome.await
+    threads.run(Box::pin(meter.measure(work).in_current_span())).await
 }
 
 /// Runs a node's own `work` as a heavy query's would be.
@@ -140,7 +131,12 @@ pub async fn run_aside<T: Send + 'static>(work: BoxFuture<'static, T>) -> T {
 
 /// The same on only a few threads, for work that comes in many short pieces at once.
 pub async fn run_chore<T: Send + 'static>(work: BoxFuture<'static, T>) -> T {
-    run_on(&CHORE_THREADS, work).await
+    CHORE_THREADS.run(work).await
+}
+
+/// Those of a node's chores.
+pub fn chore_threads() -> &'static Threads {
+    &CHORE_THREADS
 }
 
 /// Calls `work` on up to so many `threads` at once, this one among them. The others get its niceness, and
@@ -160,12 +156,8 @@ pub fn on_threads(threads: usize, work: &(dyn Fn() + Sync)) {
     meter::note_worked(worked);
 }
 
-/// The runtime whose blocking threads have the lane's priority. None for the light lane.
-pub fn threads_of(lane: Lane) -> Option<&'static Handle> {
-    lower_threads(lane).map(Threads::handle)
-}
-
-fn lower_threads(lane: Lane) -> Option<&'static Threads> {
+/// Those of a lane. The light one has none of its own.
+pub fn threads_of(lane: Lane) -> Option<&'static Threads> {
     match lane {
         Lane::Light => None,
         Lane::Heavy => Some(&HEAVY_THREADS),

@@ -12,9 +12,9 @@ const PROBE_EVERY: Duration = Duration::from_millis(25);
 
 /// A node's lag. The timer runs only while somebody asks, so an idle node does not wake.
 #[derive(Clone, Default)]
-pub struct Lag(Arc<Mutex<Option<Probe>>>);
+pub struct Lag(Arc<Mutex<Option<LagProbe>>>);
 
-struct Probe {
+struct LagProbe {
     due: Instant,
     /// Those of the last two timers, the later one first.
     lags: [Duration; 2],
@@ -27,7 +27,7 @@ impl Lag {
         let mut probe = self.0.lock();
         let probe = probe.get_or_insert_with(|| {
             tokio::spawn(self.clone().probe());
-            Probe { due: now, lags: [Duration::ZERO; 2], is_wanted: true }
+            LagProbe { due: now, lags: [Duration::ZERO; 2], is_wanted: true }
         });
         probe.is_wanted = true;
         let [last, earlier] = probe.lags;
@@ -45,7 +45,7 @@ impl Lag {
         let mut probe = self.0.lock();
         let wanted = probe.take().filter(|it| it.is_wanted || now - it.due > PROBE_EVERY)?;
         metrics::histogram!("lakepin_thread_lag_seconds").record(now - wanted.due);
-        let next = Probe {
+        let next = LagProbe {
             due: now + PROBE_EVERY,
             lags: [now - wanted.due, wanted.lags[0]],
             is_wanted: false,

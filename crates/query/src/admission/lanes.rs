@@ -24,10 +24,10 @@ const SMOOTHING: u32 = 8;
 
 /// A request without its values, and who sent it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
-pub struct Shape(u64);
+pub struct RequestShape(u64);
 
 /// For each shape, how long its recent queries kept one core.
-pub struct Lanes(Cache<Shape, Duration>);
+pub struct Lanes(Cache<RequestShape, Duration>);
 
 impl Default for Lanes {
     fn default() -> Self {
@@ -36,7 +36,7 @@ impl Default for Lanes {
 }
 
 impl Lanes {
-    pub fn of(&self, shape: Shape, request: &SearchRequest) -> Lane {
+    pub fn of(&self, shape: RequestShape, request: &SearchRequest) -> Lane {
         let is_large = request.exact
             || request.facets.is_some()
             || request.has_aggregates()
@@ -53,7 +53,7 @@ impl Lanes {
     }
 
     /// A query that did not finish shows only the least that its shape takes.
-    pub fn learn(&self, shape: Shape, longest_piece: Duration, has_finished: bool) {
+    pub fn learn(&self, shape: RequestShape, longest_piece: Duration, has_finished: bool) {
         let (known, piece) = (self.0.get(&shape), longest_piece.min(LONGEST_LEARNT_PIECE));
         if has_finished || piece > known.unwrap_or(LONGEST_LIGHT_PIECE) {
             let blend = |known: Duration| (known * (SMOOTHING - 1) + piece) / SMOOTHING;
@@ -62,7 +62,7 @@ impl Lanes {
     }
 }
 
-impl Shape {
+impl RequestShape {
     pub fn of(client: ClientId, table: &str, request: &SearchRequest) -> Self {
         let SearchRequest { select, facets, distinct_by, order_by, rank, count, exact, .. } =
             request;
@@ -100,7 +100,7 @@ mod tests {
     #[test]
     fn a_shape_moves_to_the_lane_that_its_own_clients_queries_earn() {
         let lanes = Lanes::default();
-        let shape = |client, json| Shape::of(ClientId(client), "db.t", &request(json));
+        let shape = |client, json| RequestShape::of(ClientId(client), "db.t", &request(json));
         let of = |client, json| lanes.of(shape(client, json), &request(json));
         let (narrow, wide) = (r#"{"filter": "a = 1"}"#, r#"{"select": ["*"]}"#);
         assert_eq!([of(1, narrow), of(1, wide)], [Lane::Light; 2]);

@@ -28,12 +28,12 @@ pub struct Memory(Arc<Pool>);
 #[derive(Debug)]
 struct Pool {
     bytes: u64,
-    ledger: Mutex<Ledger>,
+    ledger: Mutex<MemoryLedger>,
     freed: Notify,
 }
 
 #[derive(Debug)]
-struct Ledger {
+struct MemoryLedger {
     free: u64,
     /// By client, and then by lane.
     held: HashMap<ClientId, [u64; 3]>,
@@ -104,7 +104,7 @@ pub struct Allowance {
 impl Memory {
     /// A pool of this size.
     pub fn new(bytes: u64) -> Self {
-        let ledger = Mutex::new(Ledger { free: bytes, held: HashMap::default() });
+        let ledger = Mutex::new(MemoryLedger { free: bytes, held: HashMap::default() });
         Self(Arc::new(Pool { bytes, ledger, freed: Notify::new() }))
     }
 

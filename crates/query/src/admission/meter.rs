@@ -22,12 +22,12 @@ pub struct Meter {
     pub(super) patience: Patience,
     /// When the query came to its coordinator.
     query_came: Instant,
-    reading: Mutex<Reading>,
+    reading: Mutex<MeterTotals>,
 }
 
 /// What has been counted so far.
 #[derive(Clone, Copy, Default)]
-pub struct Reading {
+pub struct MeterTotals {
     /// The task's own time.
     pub own: Timing,
     /// The thread's CPU time when the latest poll began.
@@ -62,7 +62,7 @@ impl Meter {
         Arc::new(Self { priority, patience, query_came, reading: Mutex::default() })
     }
 
-    pub fn read(&self) -> Reading {
+    pub fn read(&self) -> MeterTotals {
         *self.reading.lock()
     }
 
@@ -82,7 +82,7 @@ impl Meter {
             let (worked, elapsed) = (thread_clock::worked() - cpu_before, began.elapsed());
             let pause = elapsed.saturating_sub(worked);
             let queued = thread_clock::queued_in(pause);
-            let Reading { own, longest_piece, .. } = &mut *self.reading.lock();
+            let MeterTotals { own, longest_piece, .. } = &mut *self.reading.lock();
             own.worked += worked;
             own.queued += queued;
             own.held_up += pause - queued;
@@ -128,7 +128,8 @@ pub fn watched<T>(compute: impl FnOnce() -> T) -> T {
 
 /// The running task's own CPU time so far.
 pub fn worked() -> Duration {
-    let so_far = |it: Reading| it.own.worked + thread_clock::worked().saturating_sub(it.poll_began);
+    let so_far =
+        |it: MeterTotals| it.own.worked + thread_clock::worked().saturating_sub(it.poll_began);
     METER.try_with(|meter| so_far(meter.read())).unwrap_or_default()
 }
 
@@ -150,6 +151,6 @@ pub(super) fn note_queued(queued: Duration) {
     update(|reading| reading.own.queued += queued);
 }
 
-fn update(change: impl FnOnce(&mut Reading)) {
+fn update(change: impl FnOnce(&mut MeterTotals)) {
     _ = METER.try_with(|meter| change(&mut meter.reading.lock()));
 }

@@ -33,9 +33,9 @@ use cores::Cores;
 use gauges::Gauges;
 use lag::Lag;
 use lakepin_segment::filter::parsing_bytes;
-use lanes::{Lanes, Shape, expression_bytes, expressions};
+use lanes::{Lanes, RequestShape, expression_bytes, expressions};
 pub use memory::{Allowance, Charged, Memory, Reservation, SMALL_REQUEST_BYTES, Use};
-use meter::{Meter, Reading};
+use meter::{Meter, MeterTotals};
 
 /// What the queries on a node may hold together.
 const MEMORY_BYTES: u64 = 1536 << 20;
@@ -48,10 +48,10 @@ pub struct Admission {
     lanes: Lanes,
     /// By [`Lane`].
     gauges: [Gauges; 3],
-    state: Mutex<State>,
+    state: Mutex<AdmissionState>,
 }
 
-struct State {
+struct AdmissionState {
     gate: Gate,
     next_id: QueryId,
     waiting: HashMap<QueryId, oneshot::Sender<()>>,
@@ -61,7 +61,7 @@ struct State {
 pub struct Ticket {
     admission: Arc<Admission>,
     id: QueryId,
-    shape: Shape,
+    shape: RequestShape,
     meter: Arc<Meter>,
     /// When it left the line.
     began: Option<Instant>,
@@ -86,7 +86,7 @@ impl Admission {
             memory: Memory::new(MEMORY_BYTES),
             lanes: Lanes::default(),
             gauges: Lane::ALL.map(Gauges::new),
-            state: Mutex::new(State { gate, next_id: 0, waiting }),
+            state: Mutex::new(AdmissionState { gate, next_id: 0, waiting }),
         })
     }
 
@@ -100,7 +100,7 @@ impl Admission {
         deadline: Instant,
         watch: impl FnOnce(&Arc<Meter>),
     ) -> Result<Ticket, QueryError> {
-        let (shape, arrived) = (Shape::of(client, table, request), Instant::now());
+        let (shape, arrived) = (RequestShape::of(client, table, request), Instant::now());
         let (lane, (admit, admitted)) = (self.lanes.of(shape, request), oneshot::channel());
         let (priority, gauges) = (Priority { client, lane }, &self.gauges[lane as usize]);
         let meter = Meter::new(priority, Patience::default());
@@ -168,7 +168,7 @@ impl Admission {
     }
 }
 
-impl State {
+impl AdmissionState {
     fn arrive(
         &mut self,
         priority: Priority,
@@ -230,7 +230,7 @@ impl Ticket {
 impl Drop for Ticket {
     fn drop(&mut self) {
         let (admission, now) = (&self.admission, Instant::now());
-        let Reading { own, longest_piece, calls: mut bill, .. } = self.meter.read();
+        let MeterTotals { own, longest_piece, calls: mut bill, .. } = self.meter.read();
         bill.took = now - self.began.unwrap_or(now);
         (bill.is_answered, bill.found_no_room) =
             (self.ending == Ending::Answered, self.ending == Ending::Full);

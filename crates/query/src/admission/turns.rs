@@ -6,9 +6,9 @@ use lakepin_serving::admission::RunQueue;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-pub struct Turns(Mutex<State>);
+pub struct Turns(Mutex<TurnsState>);
 
-struct State {
+struct TurnsState {
     free: usize,
     line: RunQueue<Waiter>,
 }
@@ -19,20 +19,20 @@ struct Waiter {
 }
 
 /// One core, until this is dropped.
-pub struct Turn<'a>(&'a Turns);
+pub struct CoreTurn<'a>(&'a Turns);
 
 impl Turns {
     pub fn new(cores: usize) -> Self {
-        Self(Mutex::new(State { free: cores, line: RunQueue::default() }))
+        Self(Mutex::new(TurnsState { free: cores, line: RunQueue::default() }))
     }
 
     /// A turn for a query that came at `query_came`, and how long it waited, if it had to.
-    pub async fn take(&self, query_came: Instant) -> (Turn<'_>, Option<Duration>) {
+    pub async fn take(&self, query_came: Instant) -> (CoreTurn<'_>, Option<Duration>) {
         let (since, may_go) = {
             let mut state = self.0.lock();
             if state.free > 0 {
                 state.free -= 1;
-                return (Turn(self), None);
+                return (CoreTurn(self), None);
             }
             let (since, (go, may_go)) = (Instant::now(), oneshot::channel());
             state.line.push(query_came, Waiter { since, go });
@@ -46,7 +46,7 @@ impl Turns {
             }
         });
         (&mut *may_go).await.expect("a waiter leaves the line only with a turn");
-        (Turn(self), Some(since.elapsed()))
+        (CoreTurn(self), Some(since.elapsed()))
     }
 
     /// How long the search that is next has waited.
@@ -65,7 +65,7 @@ impl Turns {
     }
 }
 
-impl Drop for Turn<'_> {
+impl Drop for CoreTurn<'_> {
     fn drop(&mut self) {
         self.0.pass_on();
     }

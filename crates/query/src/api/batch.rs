@@ -1,19 +1,13 @@
 //! Many queries on one snapshot: the request, and the parts of its response.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 
-use arrow::array::RecordBatch;
-use arrow::datatypes::Schema;
-use bytes::Bytes;
 use chrono::{DateTime, Utc};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use utoipa::ToSchema;
 
-use super::{
-    Answer, AnswerBody, QueryError, SearchRequest, SideSnapshots, SnapshotChoice, arrow_stream,
-    fields, sides,
-};
+use super::{AnswerBody, QueryError, SearchRequest, SideSnapshots, SnapshotChoice, fields, sides};
 
 /// Queries that run on one snapshot, at bulk priority.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -69,36 +63,4 @@ pub enum BatchLine {
         /// The number of queries.
         done: usize,
     },
-}
-
-/// How answers are written.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Encoding {
-    /// A JSON object each. In a batch, each is a line.
-    Json,
-    /// An Arrow stream each, whose schema's metadata holds all but the hits.
-    Arrow,
-}
-
-impl Encoding {
-    /// The answer to a search.
-    pub fn answer(self, answer: Answer) -> Result<Bytes, QueryError> {
-        match self {
-            Self::Json => answer.to_json(),
-            Self::Arrow => answer.to_arrow(),
-        }
-    }
-
-    /// A line that has no hits.
-    pub(crate) fn line(self, line: &BatchLine) -> Bytes {
-        let fields = serde_json::to_value(line).expect("a line is JSON");
-        if self == Self::Json {
-            return fields.to_string().into();
-        }
-        let fields = fields.as_object().into_iter().flatten();
-        let metadata: HashMap<_, _> =
-            fields.map(|(name, value)| (name.clone(), value.to_string())).collect();
-        let empty = RecordBatch::new_empty(Schema::empty().with_metadata(metadata).into());
-        arrow_stream(&empty).expect("a batch without columns can be written").into()
-    }
 }

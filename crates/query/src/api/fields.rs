@@ -53,14 +53,15 @@ pub(super) enum Filters {
 
 pub(super) fn filters<'de, D: Deserializer<'de>>(field: D) -> Result<Vec<String>, D::Error> {
     let expecting = "a filter, or a list of filters, as strings";
-    let list = List { expecting, most: EXAMPLES, items: "filters", of_text: Some(String::from) };
+    let list =
+        BoundedList { expecting, most: EXAMPLES, items: "filters", of_text: Some(String::from) };
     Ok(field.deserialize_any(list)?.unwrap_or_default())
 }
 
 pub(super) fn selected<'de, D: Deserializer<'de>>(
     field: D,
 ) -> Result<Option<Vec<String>>, D::Error> {
-    field.deserialize_any(List {
+    field.deserialize_any(BoundedList {
         expecting: "a list of columns",
         most: SELECTED,
         items: "names",
@@ -69,7 +70,7 @@ pub(super) fn selected<'de, D: Deserializer<'de>>(
 }
 
 pub(super) fn facets<'de, D: Deserializer<'de>>(field: D) -> Result<Option<Vec<String>>, D::Error> {
-    field.deserialize_any(List {
+    field.deserialize_any(BoundedList {
         expecting: "a list of columns",
         most: FACETS,
         items: "columns",
@@ -79,7 +80,8 @@ pub(super) fn facets<'de, D: Deserializer<'de>>(field: D) -> Result<Option<Vec<S
 
 pub(super) fn group_by<'de, D: Deserializer<'de>>(field: D) -> Result<Vec<String>, D::Error> {
     let expecting = "a list of columns";
-    let list = List { expecting, most: GROUP_BY, items: "columns", of_text: Some(String::from) };
+    let list =
+        BoundedList { expecting, most: GROUP_BY, items: "columns", of_text: Some(String::from) };
     Ok(field.deserialize_any(list)?.unwrap_or_default())
 }
 
@@ -133,7 +135,7 @@ pub(super) fn named<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
 }
 
 pub(super) fn queries<'de, D: Deserializer<'de>>(field: D) -> Result<Vec<Box<RawValue>>, D::Error> {
-    let list = List {
+    let list = BoundedList {
         expecting: "a list of queries",
         most: BATCH_QUERIES,
         items: "queries",
@@ -143,7 +145,7 @@ pub(super) fn queries<'de, D: Deserializer<'de>>(field: D) -> Result<Vec<Box<Raw
 }
 
 /// Null or a list. It stops at its limit, since many tiny items take far more memory than their text.
-struct List<T> {
+struct BoundedList<T> {
     expecting: &'static str,
     most: usize,
     items: &'static str,
@@ -151,7 +153,7 @@ struct List<T> {
     of_text: Option<fn(String) -> T>,
 }
 
-impl<'de, T: Deserialize<'de>> Visitor<'de> for List<T> {
+impl<'de, T: Deserialize<'de>> Visitor<'de> for BoundedList<T> {
     type Value = Option<Vec<T>>;
 
     fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

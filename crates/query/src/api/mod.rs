@@ -16,11 +16,8 @@ mod status;
 mod time;
 
 pub use activity::{Activity, Cancelled, ClientUsage, RunningQuery};
-pub use answer::{
-    AggregateGroup, Answer, AnswerBody, Explain, Facet, Hit, Skipped, SnapshotName, Stage,
-};
-pub(crate) use answer::{arrow_stream, hits_as_arrow, unique_name};
-pub use batch::{BatchLine, BatchRequest, Encoding};
+pub use answer::{AggregateGroup, AnswerBody, Explain, Facet, Hit, Skipped, SnapshotName, Stage};
+pub use batch::{BatchLine, BatchRequest};
 pub use body::{parse_body, without_byte_order_mark};
 pub use encoded::Encoded;
 pub use error::{ErrorCode, QueryError, without_panic};

@@ -50,6 +50,8 @@ pub enum Note {
     Encoded,
     /// A table that a subquery read, with its own digests of the first two kinds.
     Side,
+    /// A ref by which the query named a snapshot.
+    Ref,
 }
 
 impl Note {
@@ -58,6 +60,7 @@ impl Note {
             Self::Columns => "columns ",
             Self::NameMapping => "name_mapping ",
             Self::Side => "side ",
+            Self::Ref => "ref ",
             Self::Window => "window ",
             Self::Encoded => "encoded ",
         }

@@ -5,11 +5,11 @@
 
 use futures::{FutureExt, StreamExt, stream};
 use itertools::Itertools;
-use lakepin_segment::vector::kernels::dot;
-use lakepin_segment::vector::{Approximate, Candidate, Metric};
+use lakepin_segment::vector::Candidate;
 
-use super::aim::Aim;
-use super::query::Query;
+use super::aim::{Aim, Alternative};
+use super::cells::CellSearcher;
+use super::plan::Plan;
 use crate::failure::Result;
 
 /// An example's first search asks for this many times its share of the hits, and for so many more.
@@ -19,39 +19,10 @@ const GROWTH: usize = 4;
 const ROWS_AT_ONCE: usize = 40_000;
 const MOST_SEARCHES: usize = 32;
 
-/// One of the rows that a hit may be like.
-pub struct Alternative {
-    pub values: Vec<f32>,
-    background: Option<Vec<f32>>,
-    per_length: f64,
-}
-
-impl Alternative {
-    pub fn new(values: Vec<f32>, background: Option<Vec<f32>>) -> Self {
-        Self { per_length: dot(&values, &values).sqrt().recip(), values, background }
-    }
-
-    /// The least score that any of some `alternatives` gives a `vector`.
-    pub fn least_score(alternatives: &[Self], metric: Metric, vector: &[f32]) -> Option<f64> {
-        let scores = |it: &Self| metric.distance(&it.values, vector);
-        if metric != Metric::Cosine {
-            return alternatives.iter().map(scores).min_by(f64::total_cmp);
-        }
-        // A whole score takes three sums, and one tells which is least.
-        let products = alternatives.iter().map(|it| (dot(&it.values, vector) * it.per_length, it));
-        products.max_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, nearest)| scores(nearest))
-    }
-
-    fn aim(&self, whole: &Aim) -> Aim {
-        let query = Approximate { values: self.values.clone(), error: 0.0 };
-        let (session, background) = (fastrand::u64(..), self.background.clone());
-        Aim { session, query, background, alternatives: None, ..whole.clone() }
-    }
-}
-
 /// Every row that may be among the nearest `depth` to any of the `alternatives` of `aim`.
 pub async fn candidates(
-    query: &Query<'_>,
+    cells: CellSearcher<'_>,
+    plan: &Plan,
     aim: &Aim,
     alternatives: &[Alternative],
     depth: usize,
@@ -63,8 +34,10 @@ pub async fn candidates(
     let share = FIRST_DEPTH.0 * depth / open.len() + FIRST_DEPTH.1;
     let mut each = if aim.exhaustive { depth } else { depth.min(share) };
     loop {
-        let searches =
-            open.iter().map(|one| query.candidates_of_one(one, each, distinct_by).boxed());
+        let searches = open.iter().map(|one| {
+            let matching = plan.ranked_by_vector().for_aim(Some(one));
+            cells.candidates(one, matching, each, distinct_by).boxed()
+        });
         let at_once = (ROWS_AT_ONCE / each.max(1)).clamp(1, MOST_SEARCHES);
         let mut searches = stream::iter(searches.collect_vec()).buffered(at_once);
         let (mut reaches, mut cut) = (Vec::new(), f64::INFINITY);

@@ -25,27 +25,30 @@ use tokio::time::{Instant, sleep, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 use tracing::Instrument;
 
-use super::cursor::Progress;
+use super::cursor::PagingProgress;
+use super::lots::lots;
 use super::origin::Origin;
-use super::plan::{Plan, Ranking, bad, context_of};
+use super::plan::{Plan, RankBy, bad, context_of, is_short};
 use super::prompt::{BatchPrompts, Prompts};
-use super::query::{Query, is_short};
+use super::query::Query;
 use super::resume::Resume;
-use super::shared::{Examples, Shared};
+use super::shared::{Examples, GroupMember};
 use super::sides::{Side, Sides};
+use super::together::look_up_examples;
 use super::within::with_remedy;
 use super::{
     Arrival, BRIEF_HITS, DEFAULT_DEADLINE_MS, deadline_of, freshness_of, named_sides,
     names_one_snapshot, subqueries,
 };
-use crate::activity::{Asks, Record};
+use crate::activity::{Asks, QueryRecord};
 use crate::admission::Reservation;
+use crate::answer::Encoding;
 use crate::api::{
-    BatchLine, BatchRequest, Encoding, ErrorCode, Priority, QueryError, SearchRequest,
-    SnapshotChoice, parse_body, without_panic,
+    BatchLine, BatchRequest, ErrorCode, Priority, QueryError, SearchRequest, SnapshotChoice,
+    parse_body, without_panic,
 };
 use crate::failure::{Failure, Result};
-use crate::follow::{ASK_EVERY, Staleness, Table};
+use crate::follow::{ASK_EVERY, FollowedTable, Staleness};
 use crate::limits::{self, DEFAULT_HITS};
 use crate::mount::Version;
 use crate::node::Node;
@@ -88,9 +91,9 @@ struct Left {
     stopped: Vec<Arc<Member>>,
 }
 
-struct Batch {
+struct QueryBatch {
     node: Arc<Node>,
-    table: Arc<Table>,
+    table: Arc<FollowedTable>,
     /// The first version, on which the queries share their work.
     version: Arc<Version>,
     staleness: Staleness,
@@ -100,7 +103,7 @@ struct Batch {
     /// All that its queries name.
     sides: Mutex<Sides>,
     now: DateTime<Utc>,
-    record: Arc<Record>,
+    record: Arc<QueryRecord>,
     encoding: Encoding,
     /// Queries share it for their first try, until their lines are read. A second try has it alone.
     turns: RwLock<()>,
@@ -167,7 +170,7 @@ impl Node {
         let latest =
             (version.clone(), Origin::new(&version, as_written, resume.tag.clone())).into();
         let (turns, ahead) = (RwLock::default(), Arc::new(Semaphore::new(AHEAD_BYTES)));
-        let batch = Batch {
+        let batch = QueryBatch {
             node,
             table,
             version,
@@ -183,7 +186,7 @@ impl Node {
             prompts: BatchPrompts::default(),
         };
         let batch = Arc::new(batch);
-        tokio::spawn(Batch::keep_snapshot(Arc::downgrade(&batch)));
+        tokio::spawn(QueryBatch::keep_snapshot(Arc::downgrade(&batch)));
         let lines = stream::iter(queries.into_iter().enumerate())
             .chunks(SORTED_QUERIES)
             .flat_map(move |queries| batch.clone().answer_all(queries).flatten_stream());
@@ -191,7 +194,7 @@ impl Node {
     }
 }
 
-impl Batch {
+impl QueryBatch {
     /// Has its snapshot pinned for as long as it runs. A short batch asks for nothing.
     async fn keep_snapshot(batch: Weak<Self>) {
         loop {
@@ -246,7 +249,7 @@ impl Batch {
             let plan =
                 Plan::new(request, &self.version, self.as_written, &context_of(request, None))
                     .ok()?;
-            let (Ranking::Nearest(vector) | Ranking::Fusion(vector)) = plan.ranking else {
+            let (RankBy::Nearest(vector) | RankBy::Fusion(vector)) = plan.ranking else {
                 return None;
             };
             let filters = vector.like.into_iter().chain(vector.unlike);
@@ -254,9 +257,9 @@ impl Batch {
         };
         let plan = || members.iter().map(|it| filters_of(it).unwrap_or_default()).collect_vec();
         let filters = self.node.compute(false, plan).await;
-        let (request, progress) = (SearchRequest::default(), Progress::default());
+        let (request, progress) = (SearchRequest::default(), PagingProgress::default());
         let query = self.query(&request, &progress, time)?;
-        let examples = Examples::look_up(&query, filters.iter().flatten()).await?;
+        let examples = look_up_examples(&query, filters.iter().flatten()).await?;
         let address =
             |filters: &Vec<_>| Some(examples.picked_by(filters.first()?)?.first()?.address.clone());
         let addresses = filters.iter().map(address).collect();
@@ -320,10 +323,10 @@ impl Batch {
             (members.iter().map(|it| rows_of(it)).sum(), mpsc::unbounded());
         let (batch, tries, examples) = (self.clone(), outcomes.clone(), examples.cloned());
         let together = async move {
-            let (request, progress) = (SearchRequest::default(), Progress::default());
+            let (request, progress) = (SearchRequest::default(), PagingProgress::default());
             let fetcher = || batch.query(&request, &progress, batch.group_time()).ok();
             let has_company = examples.is_some();
-            let (shared, wanted) = Shared::new(examples.unwrap_or_default());
+            let (shared, wanted) = GroupMember::new(examples.unwrap_or_default());
             let answer = async |member: Arc<Member>| {
                 let tried = batch.try_once(&member, has_company.then_some(&shared)).await;
                 let lacks_room = matches!(tried, Tried::Line(.., None));
@@ -360,7 +363,7 @@ impl Batch {
         left
     }
 
-    async fn try_once(&self, (index, request): &Member, shared: Option<&Shared>) -> Tried {
+    async fn try_once(&self, (index, request): &Member, shared: Option<&GroupMember>) -> Tried {
         let answer =
             async { self.answer(*index, request.as_ref().map_err(Clone::clone)?, shared).await };
         let outcome = without_panic(answer).await;
@@ -380,9 +383,9 @@ impl Batch {
         &self,
         index: usize,
         request: &SearchRequest,
-        shared: Option<&Shared>,
+        shared: Option<&GroupMember>,
     ) -> std::result::Result<Bytes, QueryError> {
-        let (node, start, progress) = (&*self.node, Instant::now(), Progress::default());
+        let (node, start, progress) = (&*self.node, Instant::now(), PagingProgress::default());
         let deadline = deadline_of(request, start)?;
         let late = |_| ErrorCode::DeadlineExceeded.because("no memory to plan it came in time");
         let memory = timeout_at(deadline, node.admission.reserve_to_plan(request));
@@ -395,7 +398,7 @@ impl Batch {
                 subqueries::planned(node, searched, request, &progress, time, &mut sides).await?;
             query.subqueried.sides.iter().for_each(|side| self.sides.lock().replace(side));
             let is_alike = origin.root == self.version.name.root && query.as_written == as_written;
-            (query.shared, query.has_origin) = (shared.filter(|_| is_alike), true);
+            (query.shared, query.dispatch.rules.has_origin) = (shared.filter(|_| is_alike), true);
             let successor = match query.answer().await {
                 Err(Failure::IndexLost(lost)) => {
                     Box::pin(origin.successor(node, &self.table, &lost, deadline)).await
@@ -421,7 +424,7 @@ impl Batch {
     fn query<'a>(
         &'a self,
         request: &'a SearchRequest,
-        progress: &'a Progress,
+        progress: &'a PagingProgress,
         time: std::ops::Range<Instant>,
     ) -> std::result::Result<Query<'a>, QueryError> {
         Query::new(&self.node, &self.version, request, self.as_written, progress, time)
@@ -467,18 +470,7 @@ fn unattended<T: Send + 'static>(
 }
 
 fn groups(members: impl Iterator<Item = Member>) -> Vec<Vec<Member>> {
-    let (mut groups, mut rows) = (Vec::<Vec<Member>>::new(), 0);
-    for member in members {
-        rows += rows_of(&member);
-        match groups.last_mut() {
-            Some(group) if rows <= GROUP_ROWS => group.push(member),
-            _ => {
-                rows = rows_of(&member);
-                groups.push(vec![member]);
-            }
-        }
-    }
-    groups
+    lots(members, GROUP_ROWS, rows_of)
 }
 
 /// A query that may take much memory beside its rows counts for more of its group.

@@ -4,59 +4,86 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use lakepin_cells::CellSearch;
-use lakepin_nearest::{Coverage, Report, Search, Step};
+use lakepin_nearest::{Coverage, Search, SearchStep, StripeReport};
 use lakepin_segment::RowSet;
-use lakepin_segment::vector::{Candidate, CellId, Found, Request, Round};
+use lakepin_segment::vector::{Candidate, CellId, Request, RoundFindings, ScanRound};
 
 use super::aim::Aim;
-use super::query::Query;
+use super::directory::DirectoryLookup;
+use super::dispatch::Dispatch;
 use super::scatter::with_view;
 use super::stripe_routes::StripeRoutes;
-use crate::api::Skipped;
-use crate::failure::{Failure, Result};
-use crate::mount::{CellCoverage, Kind};
-use crate::protocol::{Call, Matching, Task};
+use crate::failure::{Failure, Result, note_directory_failure};
+use crate::mount::{CellCoverage, PartKind};
+use crate::protocol::{Call, Matching, SegmentTask};
 
 /// Who takes part in a vector search.
-pub struct Holders {
+pub struct SearchParties {
     field: i32,
     matching: Matching,
     pub coverage: Coverage,
 }
 
-impl Query<'_> {
+/// Finds the candidates of a vector search.
+#[derive(Clone, Copy)]
+pub struct CellSearcher<'a> {
+    pub dispatch: &'a Dispatch<'a>,
+    pub directory: DirectoryLookup<'a>,
+    /// The only segments in which vectors are ranked, for a sample of recall.
+    pub sampled: Option<&'a RowSet>,
+    pub is_exact: bool,
+    pub is_bulk: bool,
+}
+
+impl CellSearcher<'_> {
     /// Who takes part in a search of the vector column `field` among the `matching` rows.
-    pub async fn holders(&self, field: i32, matching: Matching) -> Holders {
-        let (root, directory) = (&self.version.root, self.version.cells.coverage(field));
+    pub async fn holders(self, field: i32, matching: Matching) -> SearchParties {
+        let (root, directory) =
+            (&self.dispatch.version.root, self.dispatch.version.cells.coverage(field));
         let holders = |segments: RowSet, matching| {
             let rows_of = |segment: u32| root.segments[segment as usize].rows.into();
             let covered = directory.map(|it| (&it.segments, it.rows));
-            Holders { field, matching, coverage: Coverage::new(segments, covered, rows_of) }
+            SearchParties { field, matching, coverage: Coverage::new(segments, covered, rows_of) }
         };
         // The directory of cells knows the words too, so the runs need not be asked for them.
-        if directory.is_some() && !self.request.exact {
-            let filtered = self.segments_with(matching.filter.as_ref(), None).await;
+        if directory.is_some() && !self.is_exact {
+            let filtered = self.directory.segments_with(matching.filter.as_ref(), None).await;
             let holders = holders(filtered, matching.clone());
             if holders.coverage.favours_directory() || matching.text.is_none() {
                 return holders;
             }
         }
-        let segments = self.segments_matching(&matching).await;
+        let segments = self.directory.segments_matching(&matching).await;
         holders(self.sampled.map(|sampled| sampled.and(&segments)).unwrap_or(segments), matching)
     }
 
-    /// The rows of the `holders` that may be among the best for a `request`.
-    pub async fn search(
-        &self,
+    /// Every `matching` row that may be among the nearest `depth`, for an `aim` without alternatives.
+    pub async fn candidates(
+        self,
         aim: &Aim,
-        holders: &Holders,
+        matching: Matching,
+        depth: usize,
+        distinct_by: Option<i32>,
+    ) -> Result<Vec<Candidate>> {
+        let Aim { column, from_examples, ceiling, exhaustive, .. } = *aim;
+        let (query, metric) = (aim.query.clone(), column.metric);
+        let request = Request { query, from_examples, metric, limit: depth, ceiling, exhaustive };
+        let holders = self.holders(column.field, matching).await;
+        self.search(aim, &holders, request, distinct_by).await
+    }
+
+    /// The rows of the `holders` that may be among the best for a `request`.
+    async fn search(
+        self,
+        aim: &Aim,
+        holders: &SearchParties,
         request: Request,
         distinct_by: Option<i32>,
     ) -> Result<Vec<Candidate>> {
-        let &Holders { field, ref matching, ref coverage } = holders;
+        let &SearchParties { field, ref matching, ref coverage } = holders;
         let mut search = Search::new(request, aim.background.clone(), coverage.clone());
-        let mut may_read_ahead = !self.may_skip() && !self.request.is_bulk();
-        while let Some(Step { round, inquiry }) = search.step() {
+        let mut may_read_ahead = !self.dispatch.rules.may_skip && !self.is_bulk;
+        while let Some(SearchStep { round, inquiry }) = search.step() {
             let request = || search.request().clone();
             let ask = async |if_warm, ahead: Vec<CellId>| {
                 let Some((round, segments)) = round else { return Ok(Vec::new()) };
@@ -65,11 +92,14 @@ impl Query<'_> {
                     false => &segments.or(&ahead.iter().map(|cell| cell.segment).collect()),
                 };
                 let (request, round) = (request(), round.clone());
-                let task = Task::Nearest { field, request, round, distinct_by, if_warm, ahead };
-                self.ask::<Found>(aim.session, segments, matching.clone(), task).await
+                let task =
+                    SegmentTask::Nearest { field, request, round, distinct_by, if_warm, ahead };
+                self.dispatch
+                    .ask::<RoundFindings>(aim.session, segments, matching.clone(), task)
+                    .await
             };
             let of_segments = async {
-                let is_scan = matches!(round, Some((Round::Scan { .. }, _)));
+                let is_scan = matches!(round, Some((ScanRound::Scan { .. }, _)));
                 match ask(is_scan && may_read_ahead, Vec::new()).await {
                     Err(Failure::NotWarm) => Ok(None),
                     found => found.map(Some),
@@ -77,7 +107,7 @@ impl Query<'_> {
             };
             let of_stripes = async {
                 let Some((inquiry, directory)) =
-                    inquiry.clone().zip(self.version.cells.coverage(field))
+                    inquiry.clone().zip(self.dispatch.version.cells.coverage(field))
                 else {
                     return Ok(Vec::new());
                 };
@@ -96,38 +126,39 @@ impl Query<'_> {
             };
             search.advance(found.into_iter().map(|(_, found)| found), reports);
         }
-        let mut trace = self.trace.lock();
-        trace.entries_scanned += search.work().entries;
-        trace.marks_scanned += search.work().marks;
+        self.dispatch.note_search(&search.work());
         Ok(search.finish())
     }
 
     /// Each stripe's report on some `segments`, or none if the directory cannot be read. Its nodes being
     /// too busy is a failure, since asking every segment instead would only add to the load.
     async fn list_cells(
-        &self,
+        self,
         directory: &CellCoverage,
         segments: &RowSet,
         search: Arc<CellSearch>,
-    ) -> Result<Vec<Report>> {
-        let placement = self.version.placement(Kind::Stripe);
-        let me = self.node.cluster.me();
-        let routes = with_view(&self.node.peers, &self.node.router, |view| {
+    ) -> Result<Vec<StripeReport>> {
+        let placement = self.dispatch.version.placement(PartKind::Stripe);
+        let me = self.dispatch.node.cluster.me();
+        let routes = with_view(&self.dispatch.node.peers, &self.dispatch.node.router, |view| {
             StripeRoutes::new(placement, &directory.copies, view, me)
         });
         let only =
             (segments.len() < directory.segments.len()).then(|| segments.iter().collect_vec());
         let call = |stripes: &[u32], may_decline| Call::ListCells {
-            version: self.version.name.clone(),
+            version: self.dispatch.version.name.clone(),
             copies: stripes.iter().map(|stripe| routes.first_copy(*stripe)).collect(),
             search: search.clone(),
             only: only.clone(),
             may_decline,
         };
-        let stage = self.optional_stage(if search.inquiry.cells > 0 { "cells" } else { "marks" });
+        let name = if search.inquiry.cells > 0 { "cells" } else { "marks" };
         let stripes = (0..directory.copies.len() as u32).collect_vec();
-        let never_skipped = |_, reason| Skipped { segment: None, file: None, reason };
-        match self.gather::<Vec<Report>>(stage, &routes, &stripes, call, never_skipped).await {
+        match self
+            .dispatch
+            .gather_optional::<Vec<StripeReport>>(name, &routes, &stripes, call)
+            .await
+        {
             // In any other order, the hits could depend on who was asked.
             Ok(replies) => {
                 let reports = replies.into_iter().flat_map(|(asked, it)| asked.into_iter().zip(it));
@@ -135,7 +166,7 @@ impl Query<'_> {
             }
             Err(failure) if failure.is_overload() => Err(failure),
             Err(failure) => {
-                super::directory::note_failure(&failure);
+                note_directory_failure(&failure);
                 Ok(Vec::new())
             }
         }

@@ -4,7 +4,7 @@ use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use chrono::{DateTime, Utc};
 use lakepin_blocks::{from_bytes, to_bytes};
-use lakepin_cluster::{Key, TAG_BYTES};
+use lakepin_cluster::{ClusterKey, TAG_BYTES};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -12,7 +12,7 @@ use super::origin::Origin;
 use super::sides::SideOrigin;
 use crate::api::{Encoded, ErrorCode, QueryError, SearchRequest};
 use crate::limits;
-use crate::protocol::{Place, Ranked};
+use crate::protocol::{Place, RankedRow};
 
 const PURPOSE: &[u8] = b"cursor 3";
 /// Starts each cursor. Those of earlier releases have the last mark, or are signed bytes in bare Base64.
@@ -31,14 +31,14 @@ pub struct Cursor {
     pub sides: Vec<SideOrigin>,
     /// The last request's `snapshot`, encoded. The next may leave it out, but not ask for another.
     pub snapshot: Vec<u8>,
-    pub progress: Progress,
+    pub progress: PagingProgress,
     /// The vector of the first page's prompt or picture.
     pub encoded: Option<Encoded>,
 }
 
 /// What the pages so far have returned.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
-pub struct Progress {
+pub struct PagingProgress {
     /// The number of hits.
     pub hits: usize,
     /// The last hit of an exact ranking.
@@ -56,7 +56,7 @@ pub struct Progress {
     pub now: Option<DateTime<Utc>>,
 }
 
-impl Progress {
+impl PagingProgress {
     pub fn has_seen(&self, id: u64) -> bool {
         self.seen.binary_search(&id).is_ok()
     }
@@ -72,7 +72,7 @@ impl Progress {
     }
 
     /// The progress after a further `page` of an exact ranking.
-    pub fn passing(&self, page: &[Ranked]) -> Self {
+    pub fn passing(&self, page: &[RankedRow]) -> Self {
         let hits = self.hits.saturating_add(page.len());
         let listed = page.iter().filter_map(|row| row.group).filter(|_| self.will_list(page.len()));
         let last = page.last().map(|row| &row.place).or(self.last.as_ref()).cloned();
@@ -97,7 +97,7 @@ pub fn hit_id(group: Option<u64>, file: &str, position: u64) -> u64 {
 }
 
 impl Cursor {
-    pub fn encode(&self, key: Key, table: &str, request: &SearchRequest) -> String {
+    pub fn encode(&self, key: ClusterKey, table: &str, request: &SearchRequest) -> String {
         let mut bytes = to_bytes(self);
         bytes.extend(key.tag(&[PURPOSE, &ranking(table, request), &bytes]).as_bytes());
         format!("{MARK}{}", BASE64_URL_SAFE_NO_PAD.encode(bytes))
@@ -105,7 +105,7 @@ impl Cursor {
 
     pub fn decode(
         text: &str,
-        key: Key,
+        key: ClusterKey,
         table: &str,
         request: &SearchRequest,
     ) -> Result<Self, QueryError> {
@@ -171,7 +171,7 @@ mod tests {
             },
             sides: Vec::new(),
             snapshot: to_bytes(&Some(SnapshotChoice::Exact(SnapshotId(1)))),
-            progress: Progress::default().seeing([u64::MAX, 7, 1 << 40]),
+            progress: PagingProgress::default().seeing([u64::MAX, 7, 1 << 40]),
             encoded: Some(Encoded { input: 7, values: vec![0.5], model: "a".into() }),
         }
     }
@@ -179,7 +179,7 @@ mod tests {
     #[test]
     fn a_cursor_serves_only_its_own_ranking_snapshot_and_cluster() {
         let request = SearchRequest { filter: Some("a = 1".into()), ..Default::default() };
-        let (cursor, key) = (cursor(), Key::new(Some("ours")));
+        let (cursor, key) = (cursor(), ClusterKey::new(Some("ours")));
         let text = cursor.encode(key, "db.t", &request);
         let decode = |request| Cursor::decode(&text, key, "db.t", &request);
         let of_snapshot = |id| {
@@ -191,14 +191,15 @@ mod tests {
         assert!(decode(of_snapshot(1)).is_ok() && decode(of_snapshot(2)).is_err());
         assert!(decode(SearchRequest::default()).is_err());
         assert!(Cursor::decode(&text, key, "db.other", &request).is_err());
-        assert!(Cursor::decode(&text, Key::new(None), "db.t", &request).is_err());
+        assert!(Cursor::decode(&text, ClusterKey::new(None), "db.t", &request).is_err());
         let is_refused = |cut| Cursor::decode(&text[..cut], key, "db.t", &request).is_err();
         assert!((0..text.len()).all(is_refused));
     }
 
     #[test]
     fn a_cursor_of_an_earlier_release_has_expired() {
-        let (key, request, body) = (Key::new(None), SearchRequest::default(), b"another layout");
+        let (key, request, body) =
+            (ClusterKey::new(None), SearchRequest::default(), b"another layout");
         let tag = key.tag(&[b"cursor", b"another form of the request", body]);
         let text = BASE64_URL_SAFE_NO_PAD.encode([&body[..], tag.as_bytes()].concat());
         for text in [format!("2.{text}"), text] {

@@ -7,7 +7,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::DEFAULT_DEADLINE_MS;
 use crate::api::{ErrorCode, QueryError, SnapshotChoice, TableStatus};
-use crate::follow::Table;
+use crate::follow::FollowedTable;
 use crate::node::Node;
 
 impl Node {
@@ -43,7 +43,7 @@ impl Node {
         Ok(status)
     }
 
-    fn status_of(&self, table: &Table) -> TableStatus {
+    fn status_of(&self, table: &FollowedTable) -> TableStatus {
         let mut status = table.status();
         if let Ok(current) = table.served_version() {
             self.encoders.mark(&table.name, [current.schema(false); 2], &mut status.index);

@@ -9,9 +9,10 @@ use lakepin_segment::filter::{Count, Key};
 use serde_json::value::RawValue;
 
 use super::aim::Aim;
-use super::query::Query;
-use crate::admission::{Reservation, Use};
-use crate::api::{ErrorCode, Facet};
+use super::plan::Plan;
+use super::tallies::TallyCollector;
+use crate::admission::{Admission, Reservation, Use};
+use crate::api::{ErrorCode, Facet, SearchRequest};
 use crate::failure::Result;
 use crate::limits::{AGGREGATE_GROUPS, FACET_VALUES, GROUPS};
 use crate::protocol::{Counting, Tally};
@@ -32,27 +33,33 @@ pub struct Counted {
     pub memory: Vec<Reservation>,
 }
 
-impl Query<'_> {
-    pub fn has_counts(&self) -> bool {
-        self.request.has_counts()
-    }
+/// Adds the tallies up to what a request asks for.
+#[derive(Clone, Copy)]
+pub struct MatchCounter<'a> {
+    pub tallies: TallyCollector<'a>,
+    pub admission: &'a Admission,
+    pub request: &'a SearchRequest,
+    pub plan: &'a Plan,
+}
 
+impl MatchCounter<'_> {
     /// Counts the rows that could hit.
-    pub async fn count_and_facets(&self, aim: Option<&Aim>) -> Result<Counted> {
+    pub async fn count_and_facets(self, aim: Option<&Aim>) -> Result<Counted> {
         let (request, facets) = (self.request, &self.plan.facets);
         let counting = Counting {
             facets: facets.iter().map(|(expression, _)| expression.clone()).collect(),
             grouping: self.plan.aggregates.as_ref().map(|it| it.grouping.clone()),
             distinct_by: self.plan.distinct_by,
         };
-        if !self.has_counts() {
+        if !request.has_counts() {
             return Ok(Counted::default());
         }
         let mut sum = Tally::empty(&counting);
         let shares =
-            Box::pin(self.shares(self.plan.matching.clone().for_aim(aim), counting)).await?;
+            Box::pin(self.tallies.shares(self.plan.matching.clone().for_aim(aim), counting))
+                .await?;
         let encoded_bytes: usize = shares.iter().map(|share| share.bytes()).sum();
-        let mut memory = self.node.admission.allowance(Use::Counts);
+        let mut memory = self.admission.allowance(Use::Counts);
         let add_up = || {
             for share in &shares {
                 let more: Tally = lakepin_blocks::from_bytes(&share.tally)?;
@@ -63,7 +70,7 @@ impl Query<'_> {
             }
             Result::Ok(())
         };
-        self.node.compute(encoded_bytes <= BRIEF_BYTES, add_up).await?;
+        self.admission.cores.compute(encoded_bytes <= BRIEF_BYTES, add_up).await?;
         let aggregates = self.plan.aggregates.as_ref();
         if let Some(aggregates) = aggregates.filter(|_| sum.totals.count() <= AGGREGATE_GROUPS) {
             memory.covers(COPIES * sum.bytes() + sum.totals.count() * aggregates.bytes_a_group());
@@ -84,7 +91,7 @@ impl Query<'_> {
                 .collect::<Result<_>>()
         });
         let write = || aggregates.map(|it| it.to_json(&sum.totals)).transpose();
-        let aggregates = self.node.compute(encoded_bytes <= BRIEF_BYTES, write).await?;
+        let aggregates = self.admission.cores.compute(encoded_bytes <= BRIEF_BYTES, write).await?;
         Ok(Counted {
             aggregates,
             rows: request.count.then_some(sum.all.rows),
@@ -94,13 +101,13 @@ impl Query<'_> {
         })
     }
 
-    fn groups(&self, count: &Count) -> Option<u64> {
+    fn groups(self, count: &Count) -> Option<u64> {
         self.plan.distinct_by.map(|_| count.groups.len() as u64)
     }
 
     /// Largest first, then by value, with null last.
     fn facet(
-        &self,
+        self,
         name: &str,
         kind: &Type,
         counts: BTreeMap<Option<Key>, Count>,

@@ -11,91 +11,108 @@ use itertools::Itertools;
 use lakepin_segment::Address;
 
 use super::aim::Aim;
-use super::cursor::{Progress, hit_id};
+use super::cursor::{PagingProgress, hit_id};
+use super::fetched::Located;
 use super::nearest;
-use super::query::{Page, Query, Rest, hit};
-use super::rows::Located;
-use crate::api::{Hit, Note};
+use super::nearest::NearestRanking;
+use super::ordered::ExactRanking;
+use super::page::{HitPage, Rest, hit};
+use super::plan::Plan;
+use super::rows::RowFetcher;
+use crate::api::{Hit, Note, SearchRequest};
 use crate::failure::Result;
 use crate::limits;
-use crate::protocol::{Matching, Ranked, Window};
+use crate::protocol::{Matching, RankedRow, Window};
 
 const RANK_OFFSET: f64 = 60.0;
 const LEAST_WINDOW: usize = 100;
 
 /// A row of one ranking, and what identifies it among the hits: itself, or its group.
-struct Entry {
+struct RankedMember {
     id: u64,
     address: Address,
     score: Option<f64>,
 }
 
-impl Query<'_> {
-    /// The first page's size fixes it, for later pages and for repeats.
-    pub fn fusion_window(&self) -> usize {
-        let noted = || self.request.reading.as_ref()?.note(Note::Window)?.parse().ok();
-        let earlier = self.progress.window.or_else(noted);
-        earlier.unwrap_or(self.plan.limit).clamp(LEAST_WINDOW, limits::HITS)
-    }
+/// Ranks by a vector and by BM25 together.
+#[derive(Clone, Copy)]
+pub struct FusedRanking<'a> {
+    pub nearest: NearestRanking<'a>,
+    pub exact: ExactRanking<'a>,
+    pub fetcher: RowFetcher<'a>,
+    pub plan: &'a Plan,
+    pub progress: &'a PagingProgress,
+    /// The [`fusion_window`].
+    pub window: usize,
+    /// Those of the vector and of the text.
+    pub weights: [f64; 2],
+}
 
-    /// The rows that BM25 ranks.
-    pub fn worded(&self, aim: &Aim) -> Matching {
-        let except = aim.examples.clone();
-        Matching { vector: None, either: false, except, ..self.plan.matching.clone() }
-    }
-
-    pub async fn fused_page(&self, aim: &Aim) -> Result<Page> {
+impl FusedRanking<'_> {
+    pub async fn fused_page(self, aim: &Aim) -> Result<HitPage> {
         let returned = self.progress.hits.min(limits::HITS);
         let limit = self.plan.limit.min(limits::HITS - returned);
-        let window = self.fusion_window();
+        let window = self.window;
         let depth = window.max(returned + limit + 1);
         let distinct_by = self.plan.distinct_by;
 
-        let worded = self.worded(aim);
+        let worded = ranked_by_words(self.plan, aim);
         let (candidates, by_text) = tokio::try_join!(
-            self.candidates(aim, depth, distinct_by),
-            self.first(worded, None, Window { depth, distinct_by, ..Window::default() })
+            self.nearest.candidates(aim, depth, distinct_by),
+            self.exact.first(worded, None, Window { depth, distinct_by, ..Window::default() })
         )?;
-        let candidates = self.contenders(aim, candidates, depth).await?;
+        let candidates = self.nearest.contenders(aim, candidates, depth).await?;
         let ranked = (candidates.iter().map(|row| (row.address.clone(), row.cell.segment)))
             .chain(by_text.iter().map(|it| (it.place.address.clone(), it.row.segment)))
             .collect_vec();
         // A first page saves a wave if it reads all rows that may hit, and those fit. Later ones rank too many.
         let read_ahead = async {
             match returned {
-                0 => self.fetch(ranked.clone(), self.plan.select.clone()).await.map(Some),
+                0 => self.fetcher.fetch(ranked.clone(), self.plan.select.clone()).await.map(Some),
                 _ => Ok(None),
             }
             .or_else(|failure| if failure.is_too_large() { Ok(None) } else { Err(failure) })
         };
         let (vectors, rows) = tokio::try_join!(
-            self.fetch(aim.reads(&candidates), vec![aim.column.field]),
+            self.fetcher.fetch(aim.reads(&candidates), vec![aim.column.field]),
             read_ahead
         )?;
 
         let by_vector = (aim.rerank(candidates, &vectors)?.into_iter()).map(|(distance, row)| {
-            Entry { id: nearest::id(&row), address: row.address, score: Some(distance) }
+            RankedMember { id: nearest::id(&row), address: row.address, score: Some(distance) }
         });
-        let by_text = by_text.into_iter().map(|Ranked { place, group, .. }| Entry {
+        let by_text = by_text.into_iter().map(|RankedRow { place, group, .. }| RankedMember {
             id: hit_id(group, &place.address.file, place.address.position),
             score: place.key.score(),
             address: place.address,
         });
         let mut fused = fuse(
             [by_vector.unique_by(|entry| entry.id).take(depth).collect(), by_text.collect()],
-            self.request.weights.unwrap_or_default().both(),
+            self.weights,
             window,
         );
         fused.retain(|(id, _)| !self.progress.has_seen(*id));
         let more = fused.len() > limit;
         let (ids, hits): (Vec<_>, Vec<_>) = fused.into_iter().take(limit).unzip();
-        let next = Progress { window: Some(window), ..self.progress.seeing(ids) };
+        let next = PagingProgress { window: Some(window), ..self.progress.seeing(ids) };
         let rows = match rows {
             Some(rows) => rows,
-            None => self.fetch(of_hits(ranked, &hits), self.plan.select.clone()).await?,
+            None => self.fetcher.fetch(of_hits(ranked, &hits), self.plan.select.clone()).await?,
         };
         rows.page(hits, &self.plan.select, Rest::up_to_limit(more, next))
     }
+}
+
+/// How deep each ranking counts. The first page's size fixes it, for later pages and for repeats.
+pub fn fusion_window(request: &SearchRequest, plan: &Plan, progress: &PagingProgress) -> usize {
+    let noted = || request.reading.as_ref()?.note(Note::Window)?.parse().ok();
+    let earlier = progress.window.or_else(noted);
+    earlier.unwrap_or(plan.limit).clamp(LEAST_WINDOW, limits::HITS)
+}
+
+/// The rows that BM25 ranks.
+pub fn ranked_by_words(plan: &Plan, aim: &Aim) -> Matching {
+    Matching { vector: None, either: false, except: aim.examples.clone(), ..plan.matching.clone() }
 }
 
 /// Those of the `ranked` rows that are `hits`.
@@ -122,8 +139,8 @@ pub fn fused_score(
 
 /// The entries of the vector ranking and the text ranking as one, best first. A group is shown by
 /// the row that gains more.
-fn fuse(rankings: [Vec<Entry>; 2], weights: [f64; 2], window: usize) -> Vec<(u64, Hit)> {
-    let mut places: BTreeMap<u64, [Option<(usize, Entry)>; 2]> = BTreeMap::new();
+fn fuse(rankings: [Vec<RankedMember>; 2], weights: [f64; 2], window: usize) -> Vec<(u64, Hit)> {
+    let mut places: BTreeMap<u64, [Option<(usize, RankedMember)>; 2]> = BTreeMap::new();
     for (side, ranking) in rankings.into_iter().enumerate() {
         for (rank, entry) in (1..).zip(ranking) {
             let place = &mut places.entry(entry.id).or_default()[side];
@@ -164,7 +181,7 @@ mod tests {
             ids
         });
         let fused = |depth: usize, weights| {
-            let entry = |&id: &u64| Entry {
+            let entry = |&id: &u64| RankedMember {
                 id,
                 address: Address { file: "f".into(), position: id },
                 score: None,

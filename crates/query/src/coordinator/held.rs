@@ -7,14 +7,15 @@ use tokio::time::{Instant, timeout_at};
 
 use super::sides::{Sides, late};
 use super::{Arrival, Attempt, deadline_of};
-use crate::api::{Answer, QueryError, SearchRequest, SnapshotChoice, SnapshotId};
+use crate::answer::Answer;
+use crate::api::{QueryError, SearchRequest, SnapshotChoice, SnapshotId};
 use crate::follow::{Freshness, Staleness};
 use crate::limits;
 use crate::mount::Version;
 use crate::node::Node;
 
 /// It answers for as long as its files last, even if its snapshot has expired.
-pub struct Held {
+pub struct HeldVersion {
     node: Arc<Node>,
     table: String,
     version: Arc<Version>,
@@ -26,16 +27,16 @@ impl Node {
         self: &Arc<Self>,
         table: &str,
         snapshot: SnapshotId,
-    ) -> Result<Held, QueryError> {
+    ) -> Result<HeldVersion, QueryError> {
         let deadline = Instant::now() + Duration::from_millis(limits::DEADLINE_MS);
         let found = timeout_at(deadline, self.tables.table_named(table)).await.map_err(late)??;
         let pinned = self.pin(&found, Some(&SnapshotChoice::Exact(snapshot)), deadline).await;
         let version = pinned.map_err(|failure| failure.for_client(true))?;
-        Ok(Held { node: self.clone(), table: table.to_owned(), version })
+        Ok(HeldVersion { node: self.clone(), table: table.to_owned(), version })
     }
 }
 
-impl Held {
+impl HeldVersion {
     /// Answers the first page of `request`, with the snapshot's own schema.
     pub async fn search(
         &self,

@@ -25,7 +25,7 @@ impl<'a> Inquiry<'a> {
     /// For a stage that `began` then, and still waits for these `nodes`.
     pub fn begin(peers: &'a Peers, nodes: impl Iterator<Item = NodeId>, began: Instant) -> Self {
         let mut calls = peers.calls(None);
-        let asked = nodes.unique().map(|node| calls.send(node, &Call::StoreWait)).count();
+        let asked = nodes.unique().map(|node| calls.send(node, &Call::StoreWait, None)).count();
         Self { calls, asked, long_wait: began.elapsed() / BLAMED_SHARE }
     }
 

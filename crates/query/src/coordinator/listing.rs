@@ -10,38 +10,42 @@ use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 use lakepin_segment::Address;
 
-use super::cursor::{Progress, hit_id};
-use super::rows::Located;
+use super::cursor::{PagingProgress, hit_id};
+use super::fetched::Located;
 use crate::protocol::{Near, Nearby, RowId};
 
 /// Rows in the order of their addresses. Its functions name a row by its index.
-pub struct Listing {
-    rows: Vec<Listed>,
+pub struct RowsByAddress {
+    rows: Vec<AddressedRow>,
     ceiling: f64,
 }
 
-struct Listed {
+struct AddressedRow {
     file: Arc<str>,
     near: Near,
     /// Whether both bounds are its exact score.
     is_scored: bool,
 }
 
-impl Listing {
-    pub const BYTES_A_ROW: usize = size_of::<Listed>();
+impl RowsByAddress {
+    pub const BYTES_A_ROW: usize = size_of::<AddressedRow>();
 
     pub fn new(parts: Vec<Nearby>, ceiling: f64) -> Self {
         let mut rows = Vec::with_capacity(parts.iter().map(|part| part.rows).sum());
         let by_file = parts.into_iter().flat_map(|part| part.by_file).into_group_map();
         for (file, lists) in by_file.into_iter().sorted_unstable_by(|a, b| a.0.cmp(&b.0)) {
             let of_file = lists.into_iter().flatten().sorted_unstable_by_key(|near| near.position);
-            rows.extend(of_file.map(|near| Listed { file: file.clone(), near, is_scored: false }));
+            rows.extend(of_file.map(|near| AddressedRow {
+                file: file.clone(),
+                near,
+                is_scored: false,
+            }));
         }
         Self { rows, ceiling }
     }
 
     pub fn address(&self, index: usize) -> Located {
-        let Listed { file, near, .. } = &self.rows[index];
+        let AddressedRow { file, near, .. } = &self.rows[index];
         (Address { file: file.clone(), position: near.position }, near.row.segment)
     }
 
@@ -56,7 +60,7 @@ impl Listing {
 
     /// The rows whose bounds do not tell on which side of `score` they lie.
     pub fn open_at(&self, score: f64) -> Vec<usize> {
-        let is_open = |row: &Listed| (row.near.bounds.0..=row.near.bounds.1).contains(&score);
+        let is_open = |row: &AddressedRow| (row.near.bounds.0..=row.near.bounds.1).contains(&score);
         self.rows.iter().positions(is_open).collect()
     }
 
@@ -68,7 +72,7 @@ impl Listing {
 
     /// The rows that may be among the next `depth` hits. Those that are open at the score of the
     /// last hit must be scored.
-    pub fn contenders(&self, progress: &Progress, depth: usize) -> Vec<usize> {
+    pub fn contenders(&self, progress: &PagingProgress, depth: usize) -> Vec<usize> {
         let mut remaining = self.remaining(progress);
         let (mut of_group, mut uppers) = (HashMap::<u64, f64>::default(), Vec::new());
         for &index in &remaining {
@@ -105,12 +109,12 @@ impl Listing {
     }
 
     /// The rows that no earlier page has returned, nor a row of their group.
-    fn remaining(&self, progress: &Progress) -> Vec<usize> {
+    fn remaining(&self, progress: &PagingProgress) -> Vec<usize> {
         let last = progress.last.as_ref().and_then(|last| Some((last.key.score()?, &last.address)));
-        let is_passed = |row: &Listed| last.is_some_and(|last| row.compare(last).is_le());
+        let is_passed = |row: &AddressedRow| last.is_some_and(|last| row.compare(last).is_le());
         let passed_groups: HashSet<_> =
             self.rows.iter().filter_map(|row| row.near.group.filter(|_| is_passed(row))).collect();
-        let remains = |row: &Listed| {
+        let remains = |row: &AddressedRow| {
             row.near.bounds.0 <= self.ceiling
                 && !row.near.group.map_or(is_passed(row), |group| passed_groups.contains(&group))
                 && !progress.has_seen(row.id())
@@ -119,7 +123,7 @@ impl Listing {
     }
 }
 
-impl Listed {
+impl AddressedRow {
     fn id(&self) -> u64 {
         hit_id(self.near.group, &self.file, self.near.position)
     }
@@ -151,20 +155,20 @@ mod tests {
                 parts[rng.usize(..2)].by_file.entry(Arc::clone(&file)).or_default().push(near);
                 truth.push((score, Address { file, position }, near));
             }
-            let score = |listing: &mut Listing, rows: &[usize]| {
+            let score = |listing: &mut RowsByAddress, rows: &[usize]| {
                 for &index in rows {
                     listing.set_score(index, truth[listing.address(index).0.position as usize].0);
                 }
             };
             let within = truth.iter().filter(|(score, ..)| *score <= ceiling);
 
-            let mut listing = Listing::new(parts.clone(), ceiling);
+            let mut listing = RowsByAddress::new(parts.clone(), ceiling);
             let open = listing.open_at(ceiling);
             score(&mut listing, &open);
             assert_eq!(listing.within(), within.clone().map(|row| row.2.row).collect_vec());
 
             let id = |row: &(f64, Address, Near)| hit_id(row.2.group, &row.1.file, row.1.position);
-            let mut progress = Progress::default().seeing([id(&truth[3]), id(&truth[11])]);
+            let mut progress = PagingProgress::default().seeing([id(&truth[3]), id(&truth[11])]);
             let expected = within
                 .sorted_by(|a, b| a.0.total_cmp(&b.0).then(a.1.cmp(&b.1)))
                 .filter(|row| !progress.has_seen(id(row)))
@@ -174,7 +178,7 @@ mod tests {
             loop {
                 // Another node may get the page.
                 if rng.bool() {
-                    listing = Listing::new(parts.clone(), ceiling);
+                    listing = RowsByAddress::new(parts.clone(), ceiling);
                 }
                 let open = hits.last().map(|last| listing.open_at(last.0));
                 score(&mut listing, &open.unwrap_or_default());

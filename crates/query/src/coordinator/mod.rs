@@ -11,18 +11,23 @@ mod cells;
 mod cursor;
 mod describe;
 mod directory;
+mod dispatch;
+mod examples;
 mod facets;
+mod fetched;
 mod fusion;
 mod held;
+mod kept;
 mod lateness;
 mod listing;
+mod lots;
 mod mine;
 mod named_sides;
 mod nearest;
 mod operating;
 mod ordered;
 mod origin;
-mod partial;
+mod page;
 mod pin;
 mod plan;
 mod prompt;
@@ -32,6 +37,7 @@ mod recall;
 mod resume;
 mod rounds;
 mod rows;
+mod runs;
 mod scatter;
 mod shared;
 mod sides;
@@ -39,35 +45,33 @@ mod statistics;
 mod stripe_routes;
 mod subqueries;
 mod tallies;
+mod together;
 mod trace;
 mod within;
 mod words;
-
-pub(crate) use directory::note_failure as note_directory_failure;
 
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use strum::VariantArray;
 use tokio::time::{Instant, timeout_at};
 
-use crate::activity::{Asks, Record};
+use crate::activity::outcomes::count_outcome;
+use crate::activity::{Asks, QueryRecord};
 use crate::admission::Ticket;
-use crate::api::{Answer, ErrorCode, QueryError, SearchRequest, SnapshotChoice};
+use crate::answer::Answer;
+use crate::api::{ErrorCode, QueryError, SearchRequest, SnapshotChoice};
 use crate::failure::Failure;
 use crate::follow::{Freshness, Staleness};
 use crate::limits;
 use crate::mount::Version;
 use crate::node::Node;
-use cursor::{Cursor, Progress};
-pub use held::Held;
+use cursor::{Cursor, PagingProgress};
+pub use held::HeldVersion;
 use origin::{Origin, tag_of};
 use prompt::Prompts;
-pub(crate) use recall::start_recall_counts;
 pub use sides::Rights;
 use sides::{Side, Sides};
-pub use within::Listings;
 
 const DEFAULT_DEADLINE_MS: u64 = 5_000;
 /// A plan and the calls that carry it take at most this share of the memory that parsing it did.
@@ -78,7 +82,7 @@ const BRIEF_HITS: usize = 200;
 /// Who sent a query, and when it had arrived. Its deadline counts from then.
 pub struct Arrival {
     /// It names the client, and is told what the query takes.
-    pub record: Arc<Record>,
+    pub record: Arc<QueryRecord>,
     /// When the node had all of the request.
     pub at: Instant,
     /// Which other tables its subqueries may read.
@@ -87,7 +91,7 @@ pub struct Arrival {
 
 impl Arrival {
     /// A query of the operator's own that arrives now.
-    pub fn now(record: Arc<Record>) -> Self {
+    pub fn now(record: Arc<QueryRecord>) -> Self {
         Self { record, at: Instant::now(), rights: Rights::All }
     }
 }
@@ -133,7 +137,8 @@ impl Node {
         let cursor = request.cursor.as_deref().map(decode).transpose()?;
         let names_snapshot = cursor.is_some() || names_one_snapshot(&request.snapshot);
         let encoded = &cursor.as_ref().and_then(|it| it.encoded.clone());
-        let mut sides = Sides::new(rights.clone(), &request.snapshot, freshness);
+        let mut sides = Sides::new(rights.clone(), &request.snapshot, freshness)
+            .repeating(request.reading.as_ref());
         let earlier = cursor.as_ref().map_or(&[][..], |it| &it.sides);
         sides.begin(self, earlier, &request.side_snapshots, deadline).await?;
         let (mut origin, progress) = cursor.map(|it| (it.origin, it.progress)).unzip();
@@ -215,7 +220,7 @@ impl Node {
     /// Waits for the turn of a query, or of a part of a batch.
     async fn admit(
         &self,
-        record: &Record,
+        record: &QueryRecord,
         table: &str,
         request: &SearchRequest,
         deadline: Instant,
@@ -251,18 +256,6 @@ fn freshness_of(max_staleness_ms: Option<u64>, arrived: Instant) -> Result<Fresh
     }
 }
 
-/// A counter that first appears with an incident would show no increase for it.
-pub(crate) fn start_counts() {
-    for outcome in ErrorCode::VARIANTS.iter().map(<&str>::from).chain(["ok"]) {
-        metrics::counter!("lakepin_queries_total", "outcome" => outcome).increment(0);
-    }
-}
-
-fn count_outcome<T>(outcome: &Result<T, QueryError>) {
-    let code: &str = outcome.as_ref().map_or_else(|error| error.code.into(), |_| "ok");
-    metrics::counter!("lakepin_queries_total", "outcome" => code).increment(1);
-}
-
 /// All that a query needs to run on one version, on whichever thread its lane gives it.
 struct Attempt {
     node: Arc<Node>,
@@ -271,7 +264,7 @@ struct Attempt {
     request: Arc<SearchRequest>,
     as_written: bool,
     tag: Option<String>,
-    progress: Progress,
+    progress: PagingProgress,
     sides: Sides,
     time: Range<Instant>,
 }

@@ -5,17 +5,18 @@ use std::cmp::Ordering;
 use foldhash::HashSet;
 use itertools::Itertools;
 use lakepin_segment::Address;
-use lakepin_segment::vector::{self, Candidate, Request};
+use lakepin_segment::vector::{self, Candidate};
 
 use super::aim::Aim;
 use super::any_example;
-use super::cursor::hit_id;
-use super::plan::Ranking;
-use super::query::{Page, Query, Rest, hit};
-use super::rows::{Located, Rows};
+use super::cells::CellSearcher;
+use super::cursor::{PagingProgress, hit_id};
+use super::fetched::{FetchedRows, Located};
+use super::page::{HitPage, Rest, hit};
+use super::plan::Plan;
+use super::rows::RowFetcher;
 use crate::failure::Result;
 use crate::limits;
-use crate::protocol::Matching;
 
 /// The vectors of more candidates than this are not held at once.
 const RERANK_BYTES: usize = 32 << 20;
@@ -39,7 +40,7 @@ impl Aim {
     }
 
     /// The exact distance from `query` to the vector at `address`, if `rows` hold one of its length.
-    pub fn score(&self, query: &[f32], rows: &Rows, address: &Address) -> Option<f64> {
+    pub fn score(&self, query: &[f32], rows: &FetchedRows, address: &Address) -> Option<f64> {
         let (array, row) = rows.value(address, self.column.field)?;
         let vector = vector::values(array, row).filter(|vector| vector.len() == query.len())?;
         Some(self.distance(query, &vector))
@@ -47,7 +48,11 @@ impl Aim {
 
     /// The `candidates` by exact distance. One that was skipped keeps a place, at its upper bound,
     /// since the rows that it pushed off the shortlist may be nearer than the candidates after that.
-    pub fn rerank(&self, candidates: Vec<Candidate>, rows: &Rows) -> Result<Vec<(f64, Candidate)>> {
+    pub fn rerank(
+        &self,
+        candidates: Vec<Candidate>,
+        rows: &FetchedRows,
+    ) -> Result<Vec<(f64, Candidate)>> {
         let query = self.true_vector(rows)?;
         let distances = candidates.iter().map(|candidate| {
             if !rows.holds(&candidate.address) {
@@ -73,8 +78,17 @@ fn nearer((a, x): &(f64, Candidate), (b, y): &(f64, Candidate)) -> Ordering {
     a.total_cmp(b).then_with(|| x.address.cmp(&y.address))
 }
 
-impl Query<'_> {
-    pub async fn nearest_page(&self, aim: &Aim) -> Result<Page> {
+/// Ranks by a vector.
+#[derive(Clone, Copy)]
+pub struct NearestRanking<'a> {
+    pub cells: CellSearcher<'a>,
+    pub fetcher: RowFetcher<'a>,
+    pub plan: &'a Plan,
+    pub progress: &'a PagingProgress,
+}
+
+impl NearestRanking<'_> {
+    pub async fn nearest_page(self, aim: &Aim) -> Result<HitPage> {
         let Self { progress, plan, .. } = self;
         let returned = progress.hits.min(limits::HITS);
         let limit = plan.limit.min(limits::HITS - returned);
@@ -86,7 +100,7 @@ impl Query<'_> {
         let candidates = self.contenders(aim, candidates, depth).await?;
 
         let fields = plan.select.iter().copied().chain([aim.column.field]).unique().collect();
-        let rows = self.fetch(aim.reads(&candidates), fields).await?;
+        let rows = self.fetcher.fetch(aim.reads(&candidates), fields).await?;
         let mut best = aim.rerank(candidates, &rows)?;
         let mut ids = HashSet::default();
         best.retain(|(score, row)| {
@@ -107,7 +121,7 @@ impl Query<'_> {
     /// Those of `candidates` that may be among the nearest `depth`. Any number may be too close for
     /// their codes to tell apart, so many are first ranked a part at a time, by their vectors alone.
     pub async fn contenders(
-        &self,
+        self,
         aim: &Aim,
         mut candidates: Vec<Candidate>,
         depth: usize,
@@ -120,7 +134,7 @@ impl Query<'_> {
         let mut best = Vec::new();
         while !candidates.is_empty() {
             let part = candidates.drain(..at_once.min(candidates.len())).collect_vec();
-            let rows = self.fetch(aim.reads(&part), vec![aim.column.field]).await?;
+            let rows = self.fetcher.fetch(aim.reads(&part), vec![aim.column.field]).await?;
             let both =
                 best.into_iter().merge_by(aim.rerank(part, &rows)?, |a, b| nearer(a, b).is_le());
             best = both.unique_by(|(_, candidate)| candidate.id()).take(depth).collect();
@@ -133,37 +147,27 @@ impl Query<'_> {
 
     /// Every row that may be among the nearest `depth`.
     pub async fn candidates(
-        &self,
+        self,
         aim: &Aim,
         depth: usize,
         distinct_by: Option<i32>,
     ) -> Result<Vec<Candidate>> {
         match &aim.alternatives {
             Some(all) => {
-                Box::pin(any_example::candidates(self, aim, all, depth, distinct_by)).await
+                Box::pin(any_example::candidates(
+                    self.cells,
+                    self.plan,
+                    aim,
+                    all,
+                    depth,
+                    distinct_by,
+                ))
+                .await
             }
-            None => self.candidates_of_one(aim, depth, distinct_by).await,
+            None => {
+                let matching = self.plan.ranked_by_vector().for_aim(Some(aim));
+                self.cells.candidates(aim, matching, depth, distinct_by).await
+            }
         }
-    }
-
-    /// The same for an `aim` that has no alternatives.
-    pub async fn candidates_of_one(
-        &self,
-        aim: &Aim,
-        depth: usize,
-        distinct_by: Option<i32>,
-    ) -> Result<Vec<Candidate>> {
-        let Aim { column, from_examples, ceiling, exhaustive, .. } = *aim;
-        let (query, metric) = (aim.query.clone(), column.metric);
-        let request = Request { query, from_examples, metric, limit: depth, ceiling, exhaustive };
-        let holders = self.holders(column.field, self.vector_matching(Some(aim))).await;
-        self.search(aim, &holders, request, distinct_by).await
-    }
-
-    /// The rows that the vector ranks. The search itself passes over those that have no vector.
-    pub fn vector_matching(&self, aim: Option<&Aim>) -> Matching {
-        let Matching { filter, text, .. } = &self.plan.matching;
-        let text = text.clone().filter(|_| !matches!(self.plan.ranking, Ranking::Fusion(_)));
-        Matching { filter: filter.clone(), text, ..Matching::default() }.for_aim(aim)
     }
 }

@@ -9,7 +9,7 @@ use lakepin_cluster::NodeId;
 use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
-use crate::activity::{Entry, Record, merged};
+use crate::activity::{ListedQuery, QueryRecord, merged};
 use crate::api::{Activity, Cancelled, ErrorCode, QueryError};
 use crate::node::Node;
 use crate::protocol::Call;
@@ -19,7 +19,7 @@ const PATIENCE: Duration = Duration::from_secs(2);
 
 impl Node {
     /// Lists a query for as long as the entry lasts, and then logs it.
-    pub fn enter(&self, record: Arc<Record>) -> Entry {
+    pub fn enter(&self, record: Arc<QueryRecord>) -> ListedQuery {
         self.books.enter(record)
     }
 

@@ -9,20 +9,38 @@ use foldhash::HashSet;
 use itertools::Itertools;
 use lakepin_segment::RowSet;
 
-use super::cursor::Progress;
-use super::query::{Page, Query, Rest, hit};
-use super::rows::Rows;
+use super::cursor::PagingProgress;
+use super::directory::DirectoryLookup;
+use super::dispatch::Dispatch;
+use super::fetched::FetchedRows;
+use super::page::{HitPage, Rest, hit};
+use super::plan::Plan;
+use super::rounds::SegmentRounds;
+use super::rows::RowFetcher;
+use super::words::WordRanking;
 use crate::failure::Result;
-use crate::protocol::{GroupChoice, Matching, Order, Place, Ranked, Selection, Window};
+use crate::protocol::{GroupChoice, Matching, Order, Place, RankedRow, Selection, Window};
 
 /// The most groups that one round checks against the earlier pages.
 const GROUPS_A_ROUND: usize = 1 << 17;
 
-impl Query<'_> {
+/// Ranks by BM25, by a column or by address.
+#[derive(Clone, Copy)]
+pub struct ExactRanking<'a> {
+    pub dispatch: &'a Dispatch<'a>,
+    pub directory: DirectoryLookup<'a>,
+}
+
+impl ExactRanking<'_> {
     /// A page by `order`, or else by BM25.
-    pub async fn ordered_page(&self, order: Option<&Order>) -> Result<Page> {
-        let Self { plan, progress, as_written, .. } = self;
-        let columns = Selection { fields: plan.select.clone(), as_written: *as_written };
+    pub async fn ordered_page(
+        self,
+        fetcher: RowFetcher<'_>,
+        plan: &Plan,
+        progress: &PagingProgress,
+        order: Option<&Order>,
+    ) -> Result<HitPage> {
+        let columns = Selection { fields: plan.select.clone(), as_written: fetcher.as_written };
         let selection = (!columns.fields.is_empty()).then(|| columns.clone());
         let (mut ranked, rest) =
             self.ordered_rows(&plan.matching, order, progress, plan.limit, selection).await?;
@@ -33,27 +51,29 @@ impl Query<'_> {
         let scored = ranked.into_iter().map(|row| (row.place.address, row.place.key.score()));
         let scored = scored.collect_vec();
         let rows = match values {
-            Some(values) => Rows::lone(self.version, &columns, scored[0].0.clone(), *values)?,
-            None => self.fetch(addresses, columns.fields).await?,
+            Some(values) => {
+                FetchedRows::lone(self.dispatch.version, &columns, scored[0].0.clone(), *values)?
+            }
+            None => fetcher.fetch(addresses, columns.fields).await?,
         };
         let hits = scored.into_iter().map(|(address, score)| hit(address, score));
-        rows.page(hits.collect(), &self.plan.select, rest)
+        rows.page(hits.collect(), &plan.select, rest)
     }
 
     /// The next `limit` hits of such a ranking, which has made this `progress`.
     pub async fn ordered_rows(
-        &self,
+        self,
         matching: &Matching,
         order: Option<&Order>,
-        progress: &Progress,
+        progress: &PagingProgress,
         limit: usize,
         selection: Option<Selection>,
-    ) -> Result<(Vec<Ranked>, Rest)> {
+    ) -> Result<(Vec<RankedRow>, Rest)> {
         let first = |window| self.first(matching.clone(), order, window);
         let window = Window {
             after: progress.last.clone(),
             depth: limit + 1,
-            distinct_by: self.plan.distinct_by,
+            distinct_by: self.dispatch.rules.distinct_by,
             groups: GroupChoice::Except(progress.seen.clone()),
             selection,
         };
@@ -71,28 +91,30 @@ impl Query<'_> {
 
     /// The rows in a `window` of the ranking by `order`, or else by BM25.
     pub async fn first(
-        &self,
+        self,
         matching: Matching,
         order: Option<&Order>,
         window: Window,
-    ) -> Result<Vec<Ranked>> {
-        let session = fastrand::u64(..);
+    ) -> Result<Vec<RankedRow>> {
+        let (Self { dispatch, directory }, session) = (self, fastrand::u64(..));
         let Some(order) = order else {
-            return Box::pin(self.first_by_words(session, matching, window)).await;
+            let words = WordRanking { dispatch, directory };
+            return Box::pin(words.first_by_words(session, matching, window)).await;
         };
-        let segments = RowSet::all(self.version.root.segments.len() as u32);
-        self.first_in_rounds(session, segments, &matching, order, &window).await
+        let segments = RowSet::all(self.dispatch.version.root.segments.len() as u32);
+        let rounds = SegmentRounds { dispatch, directory };
+        rounds.first_in_rounds(session, segments, &matching, order, &window).await
     }
 }
 
 /// The first rows of `window` whose groups have no row between `last_listed` and its start. `first`
 /// ranks any window.
-async fn first_new_groups<F: Future<Output = Result<Vec<Ranked>>>>(
+async fn first_new_groups<F: Future<Output = Result<Vec<RankedRow>>>>(
     mut window: Window,
     last_listed: &Option<Place>,
     order: &Order,
     first: impl Fn(Window) -> F,
-) -> Result<Vec<Ranked>> {
+) -> Result<Vec<RankedRow>> {
     let (Window { after: start, depth, distinct_by, .. }, mut new) = (window.clone(), Vec::new());
     loop {
         let leaders = first(window.clone()).await?;
@@ -102,8 +124,9 @@ async fn first_new_groups<F: Future<Output = Result<Vec<Ranked>>>>(
         let check =
             Window { after, depth: groups.len(), distinct_by, groups: only, selection: None };
         let best = first(check).await?;
-        let is_earlier =
-            |row: &&Ranked| start.as_ref().is_some_and(|at| order.compare(&row.place, at).is_le());
+        let is_earlier = |row: &&RankedRow| {
+            start.as_ref().is_some_and(|at| order.compare(&row.place, at).is_le())
+        };
         let returned: HashSet<_> = best.iter().filter(is_earlier).map(|row| row.group).collect();
 
         window.after = leaders.last().map(|row| row.place.clone());

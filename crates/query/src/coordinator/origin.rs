@@ -11,7 +11,7 @@ use tokio::time::Instant;
 
 use crate::api::{ErrorCode, SnapshotChoice, SnapshotId};
 use crate::failure::{Failure, Result};
-use crate::follow::{Freshness, Table};
+use crate::follow::{FollowedTable, Freshness};
 use crate::mount::Version;
 use crate::node::Node;
 
@@ -40,7 +40,7 @@ impl Origin {
     pub async fn successor(
         &self,
         node: &Node,
-        table: &Arc<Table>,
+        table: &Arc<FollowedTable>,
         lost: &str,
         deadline: Instant,
     ) -> Result<(Arc<Version>, Self)> {

@@ -8,12 +8,12 @@ use chrono::{DateTime, SubsecRound, Utc};
 use iceberg::spec::MAIN_BRANCH;
 use lakepin_blocks::ObjectRef;
 use lakepin_version::Resolution::{Aside, NotIndexedYet, Unknown, Untraced};
-use lakepin_version::{Resolution, VersionEntry, Wanted};
+use lakepin_version::{Resolution, VersionEntry, WantedSnapshot};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::api::{ErrorCode, SnapshotChoice};
 use crate::failure::{Failure, Result};
-use crate::follow::{Freshness, Pinned, Staleness, State, Table};
+use crate::follow::{FollowedTable, Freshness, Pinned, Staleness, TableState};
 use crate::mount::Version;
 use crate::node::Node;
 
@@ -28,7 +28,7 @@ const CLOCK_SLACK: Duration = Duration::from_secs(60);
 impl Node {
     pub(super) async fn pin(
         &self,
-        table: &Arc<Table>,
+        table: &Arc<FollowedTable>,
         choice: Option<&SnapshotChoice>,
         deadline: Instant,
     ) -> Result<Arc<Version>> {
@@ -39,7 +39,7 @@ impl Node {
     /// That version comes again only if the latest state still names it, so that the indexers will repair it.
     pub(super) async fn pin_after(
         &self,
-        table: &Arc<Table>,
+        table: &Arc<FollowedTable>,
         choice: Option<&SnapshotChoice>,
         freshness: Freshness,
         mut lost: Option<ObjectRef>,
@@ -58,18 +58,19 @@ impl Node {
             Some(SnapshotChoice::AtLeast(id)) => {
                 return Box::pin(self.at_least(table, id.0, freshness, deadline)).await;
             }
-            Some(SnapshotChoice::Exact(id)) => Wanted::Exact(id.0),
-            Some(SnapshotChoice::Ref(name)) => Wanted::Ref(name.clone()),
-            Some(SnapshotChoice::AsOf(time)) => Wanted::AsOf(time.timestamp_millis()),
+            Some(SnapshotChoice::Exact(id)) => WantedSnapshot::Exact(id.0),
+            Some(SnapshotChoice::Ref(name)) => WantedSnapshot::Ref(name.clone()),
+            Some(SnapshotChoice::AsOf(time)) => WantedSnapshot::AsOf(time.timestamp_millis()),
         };
-        if let (Wanted::Exact(id), Some(version)) = (&wanted, table.subscribe().borrow().fresh())
+        if let (WantedSnapshot::Exact(id), Some(version)) =
+            (&wanted, table.subscribe().borrow().fresh())
             && version.snapshot_id() == Some(*id)
             && lost.is_none()
         {
             return Ok((version.clone(), Staleness::default()));
         }
         let mounted = match wanted {
-            Wanted::Exact(id) if lost.is_none() => table.mounted.chosen_for(id),
+            WantedSnapshot::Exact(id) if lost.is_none() => table.mounted.chosen_for(id),
             _ => None,
         };
         let named = async {
@@ -87,7 +88,7 @@ impl Node {
                 };
                 match table.version(root).await {
                     Err(Failure::IndexLost(_)) if lost != Some(root) => lost = Some(root),
-                    Ok(version) if !matches!(wanted, Wanted::Ref(_)) => {
+                    Ok(version) if !matches!(wanted, WantedSnapshot::Ref(_)) => {
                         table.mounted.note_chosen(root);
                         return Ok(version);
                     }
@@ -103,9 +104,9 @@ impl Node {
     }
 
     /// Has the catalog read again and again, which renews the proof of the served version.
-    async fn keep_reading(&self, table: &Table) -> Infallible {
+    async fn keep_reading(&self, table: &FollowedTable) -> Infallible {
         loop {
-            _ = table.observer.resolve(&Wanted::Ref(MAIN_BRANCH.to_owned())).await;
+            _ = table.observer.resolve(&WantedSnapshot::Ref(MAIN_BRANCH.to_owned())).await;
             sleep(RESOLVE_EVERY).await;
         }
     }
@@ -113,14 +114,14 @@ impl Node {
     /// Waits for a fresh version of snapshot `id` or a descendant.
     async fn at_least(
         &self,
-        table: &Arc<Table>,
+        table: &Arc<FollowedTable>,
         id: i64,
         freshness: Freshness,
         deadline: Instant,
     ) -> Result<Pinned> {
-        let wanted = Wanted::AtLeast(id);
+        let wanted = WantedSnapshot::AtLeast(id);
         let mut state = table.subscribe();
-        let descendant = |state: &State| {
+        let descendant = |state: &TableState| {
             state
                 .within(freshness)
                 .filter(|(version, _)| version.descends_from(id) && state.is_on_main(version))
@@ -184,7 +185,7 @@ impl Node {
     /// a moment. It does not wait for the newest, which one slow owner can hold back for seconds.
     async fn served_descendant(
         &self,
-        table: &Arc<Table>,
+        table: &Arc<FollowedTable>,
         id: i64,
         newest: VersionEntry,
         freshness: Freshness,
@@ -195,7 +196,7 @@ impl Node {
             served.filter(|(it, _)| it.snapshot_id() != newest.snapshot_id)
             && let Some(to) = served.snapshot_id()
             && let Ok(Resolution::Root(_)) =
-                table.observer.resolve(&Wanted::Line { from: id, to }).await
+                table.observer.resolve(&WantedSnapshot::Line { from: id, to }).await
             && state
                 .borrow()
                 .within(freshness)
@@ -203,7 +204,7 @@ impl Node {
         {
             return Some((served, staleness));
         }
-        let is_newest = |state: &State| {
+        let is_newest = |state: &TableState| {
             state.within(freshness).is_some_and(|(it, _)| it.snapshot_id() == newest.snapshot_id)
         };
         timeout(RESOLVE_EVERY, state.wait_for(is_newest)).await.ok()?.ok()?.within(freshness)
@@ -213,22 +214,31 @@ impl Node {
 /// The version that the catalog has `named`, or the `mounted` one if the catalog gives no answer.
 /// A snapshot's rows never change, so only its expiry or a new definition can go unnoticed.
 async fn or_mounted(
-    table: &Table,
+    table: &FollowedTable,
     named: impl Future<Output = Result<Arc<Version>>>,
     mounted: Option<ObjectRef>,
     deadline: Instant,
 ) -> Result<Arc<Version>> {
     let Some(root) = mounted else { return named.await };
+    match unless_outage(table, named, deadline).await {
+        Some(named) => named,
+        None => table.version(root).await,
+    }
+}
+
+/// What was `asked` of the catalog, unless that is down, has been silent, or takes half of the time left.
+pub(super) async fn unless_outage<T>(
+    table: &FollowedTable,
+    asked: impl Future<Output = Result<T>>,
+    deadline: Instant,
+) -> Option<Result<T>> {
     let is_outage =
         |failure: &Failure| failure.clone().for_client(true).code == ErrorCode::CatalogUnavailable;
     tokio::select! {
         biased;
-        _ = timeout((deadline - Instant::now()) / 2, table.observer.catalog_silence()) => {}
-        named = named => if !named.as_ref().is_err_and(is_outage) {
-            return named;
-        },
+        _ = timeout((deadline - Instant::now()) / 2, table.observer.catalog_silence()) => None,
+        answer = asked => Some(answer).filter(|it| !it.as_ref().is_err_and(is_outage)),
     }
-    table.version(root).await
 }
 
 /// Nobody knows yet which snapshot will be the head at a later time. The table's `last_commit` shows
@@ -244,7 +254,7 @@ fn check_past(time: DateTime<Utc>, last_commit: Option<DateTime<Utc>>) -> Result
 
 /// The served version, once it is proved fresh. This waits only while
 /// that is about to happen.
-async fn fresh(table: &Table, freshness: Freshness, deadline: Instant) -> Result<Pinned> {
+async fn fresh(table: &FollowedTable, freshness: Freshness, deadline: Instant) -> Result<Pinned> {
     let mut state = table.subscribe();
     let asked_at = Instant::now();
     loop {
@@ -261,29 +271,29 @@ async fn fresh(table: &Table, freshness: Freshness, deadline: Instant) -> Result
 }
 
 /// Why `resolution`, which names no root, gives no answer.
-fn refusal(table: &Table, wanted: &Wanted, resolution: Resolution) -> Failure {
+fn refusal(table: &FollowedTable, wanted: &WantedSnapshot, resolution: Resolution) -> Failure {
     let behind = |what| table.subscribe().borrow().behind(what);
     let name = match wanted {
-        Wanted::AtLeast(id)
-        | Wanted::Exact(id)
-        | Wanted::Protected(id)
-        | Wanted::Line { from: id, .. } => {
+        WantedSnapshot::AtLeast(id)
+        | WantedSnapshot::Exact(id)
+        | WantedSnapshot::Protected(id)
+        | WantedSnapshot::Line { from: id, .. } => {
             format!("snapshot {id}")
         }
-        Wanted::Ref(tag) => format!("the snapshot of ref `{tag}`"),
-        Wanted::AsOf(_) => "the snapshot that was the head at that time".to_owned(),
+        WantedSnapshot::Ref(tag) => format!("the snapshot of ref `{tag}`"),
+        WantedSnapshot::AsOf(_) => "the snapshot that was the head at that time".to_owned(),
     };
     Failure::from(match (resolution, wanted) {
-        (Unknown, Wanted::AtLeast(_) | Wanted::Line { .. }) => behind(format!(
+        (Unknown, WantedSnapshot::AtLeast(_) | WantedSnapshot::Line { .. }) => behind(format!(
             "the catalog does not have {name} yet, or it expired before an indexer saw it"
         )),
-        (Unknown, Wanted::Exact(_) | Wanted::Protected(_)) => ErrorCode::NotFound.because(format!(
+        (Unknown, WantedSnapshot::Exact(_) | WantedSnapshot::Protected(_)) => ErrorCode::NotFound.because(format!(
             "the table has no {name}: it never had, or that expired before an indexer saw it"
         )),
-        (Unknown, Wanted::Ref(tag)) => {
+        (Unknown, WantedSnapshot::Ref(tag)) => {
             ErrorCode::NotFound.because(format!("the table has no tag or branch `{tag}`"))
         }
-        (Unknown, Wanted::AsOf(_)) => {
+        (Unknown, WantedSnapshot::AsOf(_)) => {
             ErrorCode::NotFound.because("the table had no snapshot at that time")
         }
         (Resolution::Root(_) | Resolution::Protected(_) | NotIndexedYet(_), _) => {
@@ -305,14 +315,14 @@ fn refusal(table: &Table, wanted: &Wanted, resolution: Resolution) -> Failure {
         (Resolution::Abandoned, _) => {
             ErrorCode::SnapshotAbandoned.because(format!("a rollback abandoned {name}"))
         }
-        (Resolution::Expired, Wanted::AsOf(_)) => ErrorCode::SnapshotExpired.because(
+        (Resolution::Expired, WantedSnapshot::AsOf(_)) => ErrorCode::SnapshotExpired.because(
             "the table's history no longer shows a retained snapshot as the head at that time",
         ),
-        (Resolution::Expired, Wanted::AtLeast(_)) => ErrorCode::SnapshotExpired.because(format!(
+        (Resolution::Expired, WantedSnapshot::AtLeast(_)) => ErrorCode::SnapshotExpired.because(format!(
             "the history between {name} and the head expired before an indexer saw it, so nothing \
              shows that the head descends from it"
         )),
-        (Resolution::Expired, Wanted::Ref(_)) => {
+        (Resolution::Expired, WantedSnapshot::Ref(_)) => {
             ErrorCode::SnapshotExpired.because(format!("{name} has expired, and its tag was lost"))
         }
         (Resolution::Expired, _) => {

@@ -12,13 +12,12 @@ use lakepin_segment::{Columns, VectorColumn};
 use lakepin_version::Root;
 
 use super::aggregates::Aggregates;
-use super::aim::example_name;
 use crate::api::{
     Combine, ErrorCode, QueryError, SearchRequest, TextMode, TextSearch, VectorSearch,
 };
 use crate::limits;
 use crate::mount::Version;
-use crate::protocol::{Matching, Order, Vectors};
+use crate::protocol::{Matching, Order, UsableVectors};
 
 type Result<T> = std::result::Result<T, QueryError>;
 
@@ -27,7 +26,7 @@ type Result<T> = std::result::Result<T, QueryError>;
 pub struct Plan {
     /// The rows that `count` counts, but for the example rows.
     pub matching: Matching,
-    pub ranking: Ranking,
+    pub ranking: RankBy,
     pub max_distance: Option<f64>,
     /// Whether vectors are searched exhaustively.
     exact: bool,
@@ -42,7 +41,7 @@ pub struct Plan {
 }
 
 #[derive(Debug)]
-pub enum Ranking {
+pub enum RankBy {
     Nearest(VectorPlan),
     Fusion(VectorPlan),
     Bm25,
@@ -74,7 +73,7 @@ impl Plan {
         let matching = Matching {
             filter: filter.map(|filter| names.predicate("filter", filter)).transpose()?,
             text: request.text.as_ref().map(|text| names.text(text)).transpose()?,
-            vector: vector.as_ref().map(|it| Vectors::of(&version.root, it.column.field)),
+            vector: vector.as_ref().map(|it| UsableVectors::of(&version.root, it.column.field)),
             either: request.rank.is_some(),
             ..Matching::default()
         };
@@ -90,12 +89,12 @@ impl Plan {
             (Some(_), _, Some(_), _) => {
                 return Err(bad("order_by", "the vector already ranks the hits"));
             }
-            (Some(vector), Some(_), _, Some(_)) => Ranking::Fusion(vector),
+            (Some(vector), Some(_), _, Some(_)) => RankBy::Fusion(vector),
             (_, _, _, Some(_)) => return Err(bad("rank", "fusion needs both `vector` and `text`")),
-            (Some(vector), ..) => Ranking::Nearest(vector),
-            (_, _, Some(order_by), _) => Ranking::Sorted(names.order(order_by)?),
-            (_, Some(_), ..) => Ranking::Bm25,
-            _ => Ranking::Sorted(Order::Address),
+            (Some(vector), ..) => RankBy::Nearest(vector),
+            (_, _, Some(order_by), _) => RankBy::Sorted(names.order(order_by)?),
+            (_, Some(_), ..) => RankBy::Bm25,
+            _ => RankBy::Sorted(Order::Address),
         };
         let limit = request.limit.map_or(limits::DEFAULT_HITS, |limit| limit as usize);
         if limit > limits::HITS {
@@ -135,19 +134,26 @@ impl Plan {
             (None, None) => "take all live rows",
         };
         let ranking = match &self.ranking {
-            Ranking::Nearest(_) if self.exact => {
+            RankBy::Nearest(_) if self.exact => {
                 "scan every matching row, rerank by the table's vectors all that may be hits"
             }
-            Ranking::Fusion(_) if self.exact => {
+            RankBy::Fusion(_) if self.exact => {
                 "scan every matching row's vector, rank by BM25, fuse the ranks"
             }
-            Ranking::Nearest(_) => "scan the nearest matching cells, rerank by the table's vectors",
-            Ranking::Fusion(_) => "rank by vector and by BM25, fuse the ranks",
-            Ranking::Bm25 => "rank by BM25 with live statistics",
-            Ranking::Sorted(Order::Address) => "order by file and position",
-            Ranking::Sorted(_) => "order by the column's index",
+            RankBy::Nearest(_) => "scan the nearest matching cells, rerank by the table's vectors",
+            RankBy::Fusion(_) => "rank by vector and by BM25, fuse the ranks",
+            RankBy::Bm25 => "rank by BM25 with live statistics",
+            RankBy::Sorted(Order::Address) => "order by file and position",
+            RankBy::Sorted(_) => "order by the column's index",
         };
         format!("{matching}, {ranking}, fetch {} columns of {} rows", self.select.len(), self.limit)
+    }
+
+    /// The rows that the vector ranks. The search itself passes over those that have no vector.
+    pub fn ranked_by_vector(&self) -> Matching {
+        let Matching { filter, text, .. } = &self.matching;
+        let text = text.clone().filter(|_| !matches!(self.ranking, RankBy::Fusion(_)));
+        Matching { filter: filter.clone(), text, ..Matching::default() }
     }
 }
 
@@ -402,4 +408,21 @@ pub fn context_of(request: &SearchRequest, fixed_now: Option<DateTime<Utc>>) -> 
 
 pub fn bad(part: &str, cause: impl std::fmt::Display) -> QueryError {
     ErrorCode::BadRequest.because(format!("{part}: {cause}"))
+}
+
+/// Whether the request's columns, filters, facets and words are few enough to be quick to parse.
+pub fn is_short(request: &SearchRequest) -> bool {
+    const FILTER_BYTES: usize = 1024;
+    const NAMES: usize = 100;
+    const TEXT_BYTES: usize = 256;
+    let values = request.facets.iter().flatten().chain(&request.group_by);
+    let expressions = request.conditions().chain(values.map(String::as_str));
+    request.select.as_ref().is_none_or(|names| names.len() <= NAMES)
+        && expressions.map(str::len).sum::<usize>() <= FILTER_BYTES
+        && request.text.as_ref().is_none_or(|text| text.query.len() <= TEXT_BYTES)
+}
+
+/// How a message names the filter at `index` of the `count` in the request's `vector.<field>`.
+pub fn example_name(field: &str, index: usize, count: usize) -> String {
+    if count == 1 { format!("vector.{field}") } else { format!("vector.{field}[{index}]") }
 }

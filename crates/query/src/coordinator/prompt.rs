@@ -16,7 +16,7 @@ use super::plan::{bad, check_values, vector_column};
 use super::reading::is_as_written;
 use crate::api::{Encoded, ErrorCode, Note, QueryError, SearchRequest};
 use crate::encoder::{Encoder, Input};
-use crate::follow::Table;
+use crate::follow::FollowedTable;
 use crate::mount::Version;
 use crate::node::Node;
 
@@ -26,7 +26,7 @@ const PROMPTS_AT_ONCE: usize = 2;
 /// What the prompts of a query or a batch are encoded for.
 pub struct Prompts<'a> {
     pub node: &'a Node,
-    pub table: &'a Table,
+    pub table: &'a FollowedTable,
     pub version: &'a Version,
     pub as_written: bool,
 }

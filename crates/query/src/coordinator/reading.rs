@@ -3,7 +3,7 @@
 use iceberg::spec::Schema;
 use itertools::Itertools;
 
-use super::plan::{Plan, Ranking, bad};
+use super::plan::{Plan, RankBy, bad};
 use crate::api::{Note, QueryError, Reading, SearchRequest, SearchedColumn};
 use crate::mount::Version;
 
@@ -47,7 +47,7 @@ pub fn reading_of(
 ) -> Result<Reading, QueryError> {
     let schema = version.schema(as_written);
     let mut reading = version.reading(as_written).clone();
-    if let Ranking::Nearest(vector) | Ranking::Fusion(vector) = &plan.ranking {
+    if let RankBy::Nearest(vector) | RankBy::Fusion(vector) = &plan.ranking {
         let (field, by) = (vector.column.field, vector.column.metric.to_string());
         reading.vector.push(SearchedColumn { field, by });
     }

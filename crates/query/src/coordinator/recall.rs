@@ -19,16 +19,17 @@ use lakepin_version::Root;
 use metrics::counter;
 use tokio::time::{Instant, sleep};
 
-use super::cursor::Progress;
-use super::plan::{Plan, Ranking, context_of};
+use super::cursor::PagingProgress;
+use super::plan::{Plan, RankBy, context_of};
 use super::query::Query;
 use crate::admission::cores;
-use crate::api::{Answer, SearchRequest, VectorSearch};
+use crate::answer::Answer;
+use crate::api::{SearchRequest, VectorSearch};
 use crate::failure::Result;
 use crate::limits;
-use crate::mount::Kind;
+use crate::mount::PartKind;
 use crate::node::Node;
-use crate::sampler::{Sample, smallest_segments};
+use crate::sampler::{SampledQuery, count_new_rows, count_recall, smallest_segments};
 
 /// Samples tend to take one part in this many of one core, summed over the cluster.
 const PAUSE_PER_SEARCH_TIME: f64 = 500.0;
@@ -67,7 +68,7 @@ impl Node {
 
 struct Rerun {
     node: Arc<Node>,
-    sample: Sample,
+    sample: SampledQuery,
     earned_pause: Duration,
     /// Some segments may hold more misses than hits, and a counter cannot fall, so the table's next
     /// samples make up for it.
@@ -76,7 +77,7 @@ struct Rerun {
 
 impl Rerun {
     async fn measure(&mut self) -> Result<&'static str> {
-        let Sample { version, request, scores, .. } = self.sample.clone();
+        let SampledQuery { version, request, scores, .. } = self.sample.clone();
         if self.node.admission.is_busy() {
             return Ok("busy");
         }
@@ -101,7 +102,7 @@ impl Rerun {
         }
         let best = self.scores(&exact, drawn.as_ref()).await?;
         let limit = request.limit.map_or(limits::DEFAULT_HITS, |limit| limit as usize);
-        let Comparison { expected, missed } = compare(&scores, &best, limit, drawn.is_some());
+        let RecallComparison { expected, missed } = compare(&scores, &best, limit, drawn.is_some());
         let missed = self.misses_owed + missed;
         self.misses_owed = missed.saturating_sub(expected);
         count_recall(&version.name.table, expected.saturating_sub(missed), expected);
@@ -113,7 +114,7 @@ impl Rerun {
     /// Searches the table with the vector of a row of a small segment, and counts the hits in that segment.
     /// The row is the one that is nearest to the sample's query.
     async fn seek_new_row(&mut self) -> Result<()> {
-        let Sample { version, request, as_written, .. } = self.sample.clone();
+        let SampledQuery { version, request, as_written, .. } = self.sample.clone();
         let (root, field) = (&version.root, self.field()?);
         let all_rows: f64 = root.segments.iter().map(|entry| f64::from(entry.rows)).sum();
         let most_rows = self.affordable_share(u64::MAX)? * all_rows;
@@ -150,9 +151,9 @@ impl Rerun {
 
     /// The vector column that the sample's query ranks by.
     fn field(&self) -> Result<Option<i32>> {
-        let Sample { version, request, as_written, .. } = &self.sample;
+        let SampledQuery { version, request, as_written, .. } = &self.sample;
         Ok(match Plan::new(request, version, *as_written, &context_of(request, None))?.ranking {
-            Ranking::Nearest(vector) => Some(vector.column.field),
+            RankBy::Nearest(vector) => Some(vector.column.field),
             _ => None,
         })
     }
@@ -166,7 +167,8 @@ impl Rerun {
         let rows = matching_rows.saturating_mul(USUAL_CELL_ROWS).min(all_rows);
         let read_bytes = (root.index_bytes / all_rows.max(1)).saturating_mul(rows);
         let nodes =
-            self.sample.version.placement(Kind::Segment).width().min(root.segments.len()) as u64;
+            self.sample.version.placement(PartKind::Segment).width().min(root.segments.len())
+                as u64;
         let disk_share =
             nodes * cache.disk_capacity() / 2 / self.node.tables.all().len().max(1) as u64;
         let budgets = [
@@ -187,9 +189,9 @@ impl Rerun {
     }
 
     async fn run(&mut self, request: &SearchRequest, sampled: Option<&RowSet>) -> Result<Answer> {
-        let (Sample { version, as_written, .. }, now) = (&self.sample, Instant::now());
+        let (SampledQuery { version, as_written, .. }, now) = (&self.sample, Instant::now());
         let (time, start) =
-            (now..now + Duration::from_millis(limits::DEADLINE_MS), Progress::default());
+            (now..now + Duration::from_millis(limits::DEADLINE_MS), PagingProgress::default());
         let mut query = Query::new(&self.node, version, request, *as_written, &start, time)?;
         query.sampled = sampled;
         let answer = query.answer().await;
@@ -206,22 +208,6 @@ impl Rerun {
     }
 }
 
-/// Starts a table's counts at zero.
-pub fn start_recall_counts(table: &Arc<str>) {
-    count_recall(table, 0, 0);
-    count_new_rows(table, 0, 0);
-}
-
-fn count_new_rows(table: &Arc<str>, found: u64, expected: u64) {
-    counter!("lakepin_recall_new_found_total", "table" => table.clone()).increment(found);
-    counter!("lakepin_recall_new_expected_total", "table" => table.clone()).increment(expected);
-}
-
-fn count_recall(table: &Arc<str>, found: u64, expected: u64) {
-    counter!("lakepin_recall_found_total", "table" => table.clone()).increment(found);
-    counter!("lakepin_recall_expected_total", "table" => table.clone()).increment(expected);
-}
-
 /// Some segments with at most a `share` of the rows.
 fn draw_segments(root: &Root, share: f64) -> RowSet {
     let mut segments = (0..).zip(root.segments.iter().map(|it| f64::from(it.rows))).collect_vec();
@@ -235,7 +221,7 @@ fn draw_segments(root: &Root, share: f64) -> RowSet {
 }
 
 #[derive(Debug, PartialEq)]
-struct Comparison {
+struct RecallComparison {
     expected: u64,
     missed: u64,
 }
@@ -243,12 +229,12 @@ struct Comparison {
 /// Compares the scores that were `answered` with the `best` ones, both in rising order. Scores are
 /// exact, so they tell the rows apart. Where only a part of the table was searched, as many hits are
 /// expected of it as the answer has there.
-fn compare(answered: &[f64], best: &[f64], limit: usize, is_part: bool) -> Comparison {
+fn compare(answered: &[f64], best: &[f64], limit: usize, is_part: bool) -> RecallComparison {
     let merged = answered.iter().merge_join_by(best, |a, b| a.total_cmp(b)).collect_vec();
     let missed = merged.iter().take(limit).filter(|score| score.is_right()).count();
     let expected =
         if is_part { merged.iter().filter(|it| it.is_both()).count() } else { best.len() };
-    Comparison { expected: expected as u64, missed: missed as u64 }
+    RecallComparison { expected: expected as u64, missed: missed as u64 }
 }
 
 #[cfg(test)]
@@ -259,10 +245,10 @@ mod tests {
     fn the_parts_of_a_table_together_show_the_recall_of_the_whole() {
         let answered = [1.0, 2.0, 4.0, 5.0];
         let whole = compare(&answered, &[1.0, 2.0, 3.0, 4.0], 4, false);
-        assert_eq!(whole, Comparison { expected: 4, missed: 1 });
+        assert_eq!(whole, RecallComparison { expected: 4, missed: 1 });
         let parts = [&[1.0, 5.0, 6.0, 7.0][..], &[3.0, 8.0], &[2.0, 4.0, 5.5]];
         let parts = parts.map(|best| compare(&answered, best, 4, true));
-        let sum = |of: fn(&Comparison) -> u64| parts.iter().map(of).sum::<u64>();
+        let sum = |of: fn(&RecallComparison) -> u64| parts.iter().map(of).sum::<u64>();
         assert_eq!((sum(|it| it.expected), sum(|it| it.missed)), (4, 1));
     }
 }

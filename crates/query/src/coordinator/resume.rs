@@ -17,7 +17,7 @@ use super::reading::is_as_written;
 use super::sides::{SideOrigin, Sides};
 use crate::api::{ErrorCode, QueryError, Reading, SearchRequest, SnapshotChoice, SnapshotId};
 use crate::failure::{Failure, Result};
-use crate::follow::Table;
+use crate::follow::FollowedTable;
 use crate::mount::Version;
 use crate::node::Node;
 
@@ -101,7 +101,7 @@ impl Resume {
     pub async fn pin(
         &self,
         node: &Node,
-        table: &Arc<Table>,
+        table: &Arc<FollowedTable>,
         deadline: Instant,
     ) -> Result<(Arc<Version>, bool)> {
         let is_alike = |version: &Version| {
@@ -136,7 +136,7 @@ impl Resume {
     async fn by_snapshot(
         &self,
         node: &Node,
-        table: &Arc<Table>,
+        table: &Arc<FollowedTable>,
         deadline: Instant,
     ) -> Result<Arc<Version>> {
         let exact = self.snapshot_id.map(|id| SnapshotChoice::Exact(SnapshotId(id)));

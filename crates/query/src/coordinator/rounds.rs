@@ -10,35 +10,42 @@ use std::sync::Arc;
 use lakepin_segment::filter::Extent;
 use lakepin_segment::{Address, RowSet};
 
-use super::directory::FEW_SEGMENTS;
-use super::query::Query;
-use crate::api::Skipped;
+use super::directory::{DirectoryLookup, FEW_SEGMENTS};
+use super::dispatch::Dispatch;
 use crate::failure::{Failure, Result};
-use crate::mount::{Kind, LowestAddresses};
-use crate::protocol::{Call, Matching, Order, Place, Ranked, SortKey, Task, Window};
+use crate::mount::{LowestAddresses, PartKind};
+use crate::protocol::{Call, Matching, Order, Place, RankedRow, SegmentTask, SortKey, Window};
 
 /// Each round asks this many times the segments of the one before.
 const GROWTH: usize = 8;
 
 /// A segment, with a key that none of its rows comes before. Without one, it must be asked.
-type Bound = (u32, Option<SortKey>);
+type BoundedSegment = (u32, Option<SortKey>);
 
-impl Query<'_> {
+/// Ranks in the segments, a few at a time.
+#[derive(Clone, Copy)]
+pub struct SegmentRounds<'a> {
+    pub dispatch: &'a Dispatch<'a>,
+    pub directory: DirectoryLookup<'a>,
+}
+
+impl SegmentRounds<'_> {
     /// The `matching` rows of `segments` in a `window` of the ranking by `order`.
     pub async fn first_in_rounds(
-        &self,
+        self,
         session: u64,
         segments: RowSet,
         matching: &Matching,
         order: &Order,
         window: &Window,
-    ) -> Result<Vec<Ranked>> {
+    ) -> Result<Vec<RankedRow>> {
         if segments.is_empty() {
             return Ok(Vec::new());
         }
-        let ask = async |segments: RowSet, if_warm, ranked: &mut Vec<Ranked>| {
-            let task = Task::First { order: order.clone(), window: window.clone(), if_warm };
-            let found = self.ask::<Vec<_>>(session, &segments, matching.clone(), task).await?;
+        let ask = async |segments: RowSet, if_warm, ranked: &mut Vec<RankedRow>| {
+            let task = SegmentTask::First { order: order.clone(), window: window.clone(), if_warm };
+            let found =
+                self.dispatch.ask::<Vec<_>>(session, &segments, matching.clone(), task).await?;
             ranked.extend(found.into_iter().flat_map(|(_, rows)| rows));
             order.keep_first(ranked, window.depth);
             Result::Ok(())
@@ -47,7 +54,7 @@ impl Query<'_> {
         let segments = match segments.len() {
             // The directory would have to read blocks, and could spare only a few segments.
             ..=FEW_SEGMENTS if matching.filter.is_none() && matching.among.is_none() => segments,
-            _ => self.segments_matching(matching).await.and(&segments),
+            _ => self.directory.segments_matching(matching).await.and(&segments),
         };
         if segments.len() <= FEW_SEGMENTS {
             return ask(segments, false, &mut ranked).await.map(|()| ranked);
@@ -63,13 +70,18 @@ impl Query<'_> {
         let mut size = 1;
         while !waiting.is_empty() {
             // After a round that had to read the store, each further one would likely cost a wave.
-            size = if size > 1 && self.has_read_store() { waiting.len() } else { size * GROWTH };
+            size = if size > 1 && self.dispatch.has_read_store() {
+                waiting.len()
+            } else {
+                size * GROWTH
+            };
             let unbounded = waiting.partition_point(|(_, key)| key.is_none());
-            let segments_of = |bounds: &[Bound]| bounds.iter().map(|it| it.0).collect();
+            let segments_of = |bounds: &[BoundedSegment]| bounds.iter().map(|it| it.0).collect();
             let count = waiting.len().min(unbounded + size);
             // The first rows by BM25 seldom rule out enough segments to be worth a wave.
-            let if_warm =
-                matches!(order, Order::Bm25(_)) && count < waiting.len() && !self.may_skip();
+            let if_warm = matches!(order, Order::Bm25(_))
+                && count < waiting.len()
+                && !self.dispatch.rules.may_skip;
             match ask(segments_of(&waiting[..count]), if_warm, &mut ranked).await {
                 Err(Failure::NotWarm) => {
                     return ask(segments_of(&waiting), false, &mut ranked).await.map(|()| ranked);
@@ -77,7 +89,7 @@ impl Query<'_> {
                 asked => asked?,
             }
             waiting.drain(..count);
-            if let Some(Ranked { place: cut, .. }) = ranked.get(window.depth.saturating_sub(1)) {
+            if let Some(RankedRow { place: cut, .. }) = ranked.get(window.depth.saturating_sub(1)) {
                 waiting.truncate(waiting.partition_point(|(segment, key)| {
                     let by_address = || lowest.of(*segment).cmp(&Some(&cut.address));
                     compare(order, key.as_ref(), Some(&cut.key)).then_with(by_address).is_le()
@@ -89,17 +101,18 @@ impl Query<'_> {
 
     /// The bounds of those of `segments` that may have a row beyond `after`.
     async fn bounds(
-        &self,
+        self,
         segments: &RowSet,
         matching: &Matching,
         order: &Order,
         after: Option<&Place>,
-    ) -> Vec<Bound> {
-        let directory = &self.version.directory;
+    ) -> Vec<BoundedSegment> {
+        let directory = &self.dispatch.version.directory;
         match (order, &matching.text) {
             (Order::Bm25(statistics), Some(text)) => {
                 let search = |reads: &_| directory.best_scores(reads, text, statistics, segments);
-                let mut scores = self.consult(false, search).await.unwrap_or_default().into_iter();
+                let mut scores =
+                    self.directory.consult(false, search).await.unwrap_or_default().into_iter();
                 let mut next_key = || scores.next().filter(|it| it.is_finite()).map(SortKey::Score);
                 segments.iter().map(|segment| (segment, next_key())).collect()
             }
@@ -121,23 +134,20 @@ impl Query<'_> {
 
     /// The lowest address in each segment, as far as the segments' owners can be reached. Only those
     /// whose row maps are new to this node are asked, and they answer from their headers.
-    async fn lowest_addresses(&self) -> Arc<LowestAddresses> {
-        let version = self.version;
+    async fn lowest_addresses(self) -> Arc<LowestAddresses> {
+        let version = self.dispatch.version;
         let ask = async |segments: Vec<u32>| {
             let call = |segments: &[u32], may_decline| Call::LowestAddresses {
                 version: version.name.clone(),
                 segments: segments.to_vec(),
                 may_decline,
             };
-            let (stage, routes) =
-                (self.optional_stage("addresses"), version.placement(Kind::Segment));
-            let never_skipped = |_, reason| Skipped { segment: None, file: None, reason };
-            let replies = self.gather::<Vec<Option<Address>>>(
-                stage,
+            let routes = version.placement(PartKind::Segment);
+            let replies = self.dispatch.gather_optional::<Vec<Option<Address>>>(
+                "addresses",
                 &*routes,
                 &segments,
                 call,
-                never_skipped,
             );
             Ok(replies
                 .await?

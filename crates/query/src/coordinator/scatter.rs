@@ -5,7 +5,7 @@ use std::pin::pin;
 use foldhash::HashMap;
 use lakepin_blocks::ObjectId;
 use lakepin_cluster::NodeId;
-use lakepin_serving::routing::{CHECK_EVERY, Round, Router, Routes, Verdict, View, Work};
+use lakepin_serving::routing::{CHECK_EVERY, CallEnd, Round, RoundWork, Router, Routes, View};
 use lakepin_serving::spread::Spread;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
@@ -20,7 +20,7 @@ use crate::protocol::{Call, Reply};
 
 /// One stage of a query.
 #[derive(Clone, Copy)]
-pub struct Stage {
+pub struct StagePlan {
     /// What `explain` calls it.
     pub name: &'static str,
     /// The listed cells that it has scanned.
@@ -90,7 +90,7 @@ pub struct Outcome<T> {
 pub async fn scatter<T: DeserializeOwned>(
     (peers, router): (&Peers, &Mutex<Router>),
     mut memory: Allowance,
-    stage: Stage,
+    stage: StagePlan,
     routes: impl Routes,
     items: &[u32],
     call: impl Fn(&[u32], bool) -> Call,
@@ -98,7 +98,7 @@ pub async fn scatter<T: DeserializeOwned>(
     let began = Instant::now();
     let half_time = began + (stage.until - began) / 2;
     let isolate_from = stage.partial.then_some(half_time.into_std());
-    let work = Work { light: stage.light, isolate_from, seed: stage.seed };
+    let work = RoundWork { light: stage.light, isolate_from, seed: stage.seed };
     let table = routes.spread().map(Spread::table);
     let mut round = with_view(peers, router, |view| Round::start(routes, items, work, view));
     let mut under_way = peers.calls(Some(stage.until));
@@ -108,7 +108,7 @@ pub async fn scatter<T: DeserializeOwned>(
     while !round.is_done() {
         let is_first = replies.is_empty();
         while let Some(next) = round.next_call() {
-            under_way.send(next.node, &call(next.items, next.may_decline));
+            under_way.send(next.node, &call(next.items, next.may_decline), next.detour);
             replies.push(None);
             callees.push(next.node);
         }
@@ -123,10 +123,12 @@ pub async fn scatter<T: DeserializeOwned>(
                 if !memory.covers(held_bytes) {
                     break;
                 }
-                // The other lanes are meant to wait, so their delays say nothing of a node.
-                let timing = timing.filter(|_| meter::priority().lane == Lane::Light);
                 with_view(peers, router, |view| {
-                    if let Some(timing) = timing {
+                    if let Some((table, timing)) = table.zip(timing) {
+                        view.router.note_work(table, timing, view.now);
+                    }
+                    // The other lanes are meant to wait, so their delays say nothing of a node.
+                    if let Some(timing) = timing.filter(|_| meter::priority().lane == Lane::Light) {
                         view.router.note_delay(node, timing.delay(), view.now);
                         view.router.note_hold_up(node, timing.held_up, view.now);
                     }
@@ -146,9 +148,6 @@ pub async fn scatter<T: DeserializeOwned>(
                 check.as_mut().reset(stage.until.min(Instant::now() + CHECK_EVERY));
             }
         }
-    }
-    if let Some(table) = table {
-        router.lock().note_work(table, under_way.traffic.worked, Instant::now().into_std());
     }
     let (ended_early, outcomes) = (round.is_done() && !stage.partial, round.outcomes());
     let failure_of = |call: usize| replies.get(call)?.as_ref()?.as_ref().err().cloned();
@@ -180,22 +179,22 @@ pub fn with_view<T>(peers: &Peers, router: &Mutex<Router>, act: impl FnOnce(&mut
     act(&mut View { router: &mut router.lock(), silent_since, now: Instant::now().into_std() })
 }
 
-fn verdict<T>(reply: &Result<T>) -> Verdict {
+fn verdict<T>(reply: &Result<T>) -> CallEnd {
     use ErrorCode::{CatalogUnavailable, NotFound, Overloaded, StoreUnavailable};
     match reply {
-        Ok(_) => Verdict::Answered,
-        Err(Failure::Cold(offsets)) => Verdict::Cold(offsets.clone()),
-        Err(Failure::NoRoom(offsets)) => Verdict::NoRoom(offsets.clone()),
-        Err(Failure::NoStore) => Verdict::NoStore,
-        Err(Failure::Unanswered(_)) => Verdict::Unreachable,
-        Err(Failure::Query(error)) if error.code == Overloaded => Verdict::Full,
+        Ok(_) => CallEnd::Answered,
+        Err(Failure::Cold(offsets)) => CallEnd::Cold(offsets.clone()),
+        Err(Failure::NoRoom(offsets)) => CallEnd::NoRoom(offsets.clone()),
+        Err(Failure::NoStore) => CallEnd::NoStore,
+        Err(Failure::Unanswered(_)) => CallEnd::Unreachable,
+        Err(Failure::Query(error)) if error.code == Overloaded => CallEnd::Full,
         Err(Failure::Query(QueryError {
             code: CatalogUnavailable | NotFound | StoreUnavailable,
             ..
-        })) => Verdict::Unable,
-        Err(Failure::NotWarm) => Verdict::BadRequest,
-        Err(Failure::Corrupt(_)) => Verdict::Unable,
-        Err(failure) if failure.is_skippable() => Verdict::BadData,
-        Err(_) => Verdict::BadRequest,
+        })) => CallEnd::Unable,
+        Err(Failure::NotWarm) => CallEnd::BadRequest,
+        Err(Failure::Corrupt(_)) => CallEnd::Unable,
+        Err(failure) if failure.is_skippable() => CallEnd::BadData,
+        Err(_) => CallEnd::BadRequest,
     }
 }

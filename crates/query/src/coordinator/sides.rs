@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::kept::KeptNames;
 use super::origin::{Origin, tag_of};
 use super::plan::bad;
 use super::reading::is_as_written;
@@ -16,12 +17,12 @@ use crate::api::{
     SnapshotChoice, SnapshotName,
 };
 use crate::failure::{Failure, Result};
-use crate::follow::{Freshness, Staleness, Table};
+use crate::follow::{FollowedTable, Freshness, Staleness};
 use crate::limits::SIDE_TABLES;
 use crate::mount::Version;
 use crate::node::Node;
 
-type Outcome<T> = std::result::Result<T, QueryError>;
+type SideOutcome<T> = std::result::Result<T, QueryError>;
 
 /// Which tables a query's sender may search.
 #[derive(Clone)]
@@ -32,16 +33,16 @@ pub enum Rights {
     Checked(Arc<Check>),
 }
 
-type Check = dyn Fn(&str) -> Outcome<()> + Send + Sync;
+type Check = dyn Fn(&str) -> SideOutcome<()> + Send + Sync;
 
 /// One version of a table that a subquery reads.
 #[derive(Clone)]
 pub struct Side {
-    table: Arc<Table>,
+    table: Arc<FollowedTable>,
     pub version: Arc<Version>,
     pub origin: SideOrigin,
     pub staleness: Staleness,
-    found: Found,
+    found: HowFound,
 }
 
 /// What a cursor or a batch remembers of a [`Side`].
@@ -56,7 +57,7 @@ pub struct SideOrigin {
 }
 
 #[derive(Clone, Copy)]
-enum Found {
+enum HowFound {
     AsHead,
     ByName,
     ByOrigin,
@@ -69,8 +70,9 @@ pub struct Sides {
     /// For a table that the request does not name.
     usual: Option<SnapshotChoice>,
     freshness: Freshness,
+    kept: KeptNames,
     /// By each name under which a table was asked for.
-    pinned: Vec<(String, Outcome<Side>)>,
+    pinned: Vec<(String, SideOutcome<Side>)>,
 }
 
 /// The version that a query searches, and whether it is read with its snapshot's own schema.
@@ -80,7 +82,12 @@ impl Sides {
     /// For a request that chooses this `snapshot` of the searched table.
     pub fn new(rights: Rights, snapshot: &Option<SnapshotChoice>, freshness: Freshness) -> Self {
         let usual = snapshot.clone().filter(|choice| matches!(choice, SnapshotChoice::AsOf(_)));
-        Self { rights, usual, freshness, pinned: Vec::new() }
+        Self { rights, usual, freshness, kept: KeptNames::default(), pinned: Vec::new() }
+    }
+
+    /// For one that sends this `reading` back.
+    pub fn repeating(self, reading: Option<&Reading>) -> Self {
+        Self { kept: KeptNames::of(reading), ..self }
     }
 
     /// Pins the versions that earlier pages or requests have read, and then the `chosen` ones.
@@ -90,7 +97,7 @@ impl Sides {
         earlier: &[SideOrigin],
         chosen: &SideSnapshots,
         deadline: Instant,
-    ) -> Outcome<()> {
+    ) -> SideOutcome<()> {
         for origin in earlier {
             let table = Box::pin(self.table(node, &origin.table, deadline)).await?;
             let side = Box::pin(Side::resume(node, table, origin.clone(), deadline)).await;
@@ -98,7 +105,7 @@ impl Sides {
             self.pinned.push((origin.table.to_string(), Ok(side)));
         }
         for (name, choice) in chosen {
-            let side = Box::pin(self.pin(node, name, Wanted::Chosen(choice), deadline)).await?;
+            let side = Box::pin(self.pin(node, name, WantedSide::Chosen(choice), deadline)).await?;
             side.check(choice)?;
         }
         Ok(())
@@ -112,8 +119,8 @@ impl Sides {
         name: &str,
         searched: Searched<'_>,
         deadline: Instant,
-    ) -> Outcome<Side> {
-        self.pin(node, name, Wanted::Usual(searched), deadline).await
+    ) -> SideOutcome<Side> {
+        self.pin(node, name, WantedSide::Usual(searched), deadline).await
     }
 
     /// Pins a `choice` that one query of a batch makes for all of them.
@@ -125,7 +132,7 @@ impl Sides {
         deadline: Instant,
     ) {
         // The failure comes again for each query that names the table.
-        _ = self.pin(node, name, Wanted::Chosen(choice), deadline).await;
+        _ = self.pin(node, name, WantedSide::Chosen(choice), deadline).await;
     }
 
     /// Goes on with `side`, which has taken the place of another version of its snapshot.
@@ -143,9 +150,9 @@ impl Sides {
         &mut self,
         node: &Node,
         name: &str,
-        wanted: Wanted<'_>,
+        wanted: WantedSide<'_>,
         deadline: Instant,
-    ) -> Outcome<Side> {
+    ) -> SideOutcome<Side> {
         if let Some((_, side)) = self.pinned.iter().find(|(known, _)| known == name) {
             return side.clone();
         }
@@ -161,7 +168,12 @@ impl Sides {
     }
 
     /// The right comes first, so that a refusal does not tell whether the table exists.
-    async fn table(&self, node: &Node, name: &str, deadline: Instant) -> Outcome<Arc<Table>> {
+    async fn table(
+        &self,
+        node: &Node,
+        name: &str,
+        deadline: Instant,
+    ) -> SideOutcome<Arc<FollowedTable>> {
         if let Rights::Checked(check) = &self.rights {
             check(name)?;
         }
@@ -172,33 +184,33 @@ impl Sides {
     async fn version_of(
         &self,
         node: &Node,
-        table: Arc<Table>,
-        wanted: Wanted<'_>,
+        table: Arc<FollowedTable>,
+        wanted: WantedSide<'_>,
         deadline: Instant,
-    ) -> Outcome<Side> {
+    ) -> SideOutcome<Side> {
         if let Some(side) = self.all().find(|side| side.origin.table == table.name) {
             return Ok(side.clone());
         }
         let (choice, schema_id) = match wanted {
-            Wanted::Usual((version, as_written)) if version.name.table == table.name => {
+            WantedSide::Usual((version, as_written)) if version.name.table == table.name => {
                 let pinned = (version.clone(), Staleness::default());
-                return Ok(Side::new(table, pinned, as_written, None, Found::AsHead));
+                return Ok(Side::new(table, pinned, as_written, None, HowFound::AsHead));
             }
-            Wanted::Usual(_) => (self.usual.clone(), None),
-            Wanted::Chosen(None) => (None, None),
-            Wanted::Chosen(Some(chosen)) => (Some(chosen.choice()), chosen.schema_id()),
+            WantedSide::Usual(_) => (self.usual.clone(), None),
+            WantedSide::Chosen(None) => (None, None),
+            WantedSide::Chosen(Some(chosen)) => (Some(chosen.choice()), chosen.schema_id()),
         };
         let failed = |failure| of_side(&table.name, failure);
-        let pinned = node.pin_after(&table, choice.as_ref(), self.freshness, None, deadline);
-        let pinned = pinned.await.map_err(failed)?;
+        let pinned = self.kept.pin(node, &table, choice, self.freshness, deadline);
+        let (pinned, choice) = pinned.await.map_err(failed)?;
         let is_named = super::names_one_snapshot(&choice);
         let reader =
             SearchRequest { reading: schema_id.map(Reading::of_schema), ..Default::default() };
         let as_written =
             is_as_written(&reader, &pinned.0, is_named).map_err(|it| failed(it.into()))?;
-        let found = if is_named { Found::ByName } else { Found::AsHead };
+        let found = if is_named { HowFound::ByName } else { HowFound::AsHead };
         let mut side = Side::new(table, pinned, as_written, tag_of(&choice), found);
-        if let Wanted::Chosen(chosen) = wanted {
+        if let WantedSide::Chosen(chosen) = wanted {
             (side.origin.is_empty, side.origin.chosen) = (chosen.is_none(), Some(digest(chosen)));
         }
         Ok(side)
@@ -206,18 +218,18 @@ impl Sides {
 }
 
 #[derive(Clone, Copy)]
-enum Wanted<'a> {
+enum WantedSide<'a> {
     Usual(Searched<'a>),
     Chosen(&'a Option<SideSnapshot>),
 }
 
 impl Side {
     fn new(
-        table: Arc<Table>,
+        table: Arc<FollowedTable>,
         (version, staleness): (Arc<Version>, Staleness),
         as_written: bool,
         tag: Option<String>,
-        found: Found,
+        found: HowFound,
     ) -> Self {
         let own = Origin::new(&version, as_written, tag);
         let origin =
@@ -227,7 +239,7 @@ impl Side {
 
     async fn resume(
         node: &Node,
-        table: Arc<Table>,
+        table: Arc<FollowedTable>,
         mut origin: SideOrigin,
         deadline: Instant,
     ) -> Result<Self> {
@@ -238,7 +250,7 @@ impl Side {
             let successor = origin.version.successor(node, &table, &lost, deadline).await?;
             (version, origin.version) = (Ok(successor.0), successor.1);
         }
-        let (staleness, found) = (Staleness::default(), Found::ByOrigin);
+        let (staleness, found) = (Staleness::default(), HowFound::ByOrigin);
         Ok(Self { table, version: version?, origin, staleness, found })
     }
 
@@ -253,6 +265,11 @@ impl Side {
         })
     }
 
+    /// The ref that named it, if one did.
+    pub fn tag(&self) -> Option<String> {
+        self.origin.version.tag.clone()
+    }
+
     pub fn as_written(&self) -> bool {
         self.origin.version.as_written
     }
@@ -262,7 +279,7 @@ impl Side {
     }
 
     /// Refuses a `choice` that it is not known to meet.
-    pub fn check(&self, choice: &Option<SideSnapshot>) -> Outcome<()> {
+    pub fn check(&self, choice: &Option<SideSnapshot>) -> SideOutcome<()> {
         let is_met = match (choice.as_ref().map(SideSnapshot::choice), self.name()) {
             _ if self.origin.chosen == Some(digest(choice)) => true,
             (None, own) => own.is_none(),
@@ -280,7 +297,7 @@ impl Side {
     }
 
     /// Refuses an `earlier` reading by which its columns stood for something else.
-    pub fn check_reading(&self, earlier: &Reading) -> Outcome<()> {
+    pub fn check_reading(&self, earlier: &Reading) -> SideOutcome<()> {
         let (own, start) = (self.note(), format!("{}: ", self.origin.table));
         match earlier.notes(Note::Side).find(|note| note.starts_with(&start)) {
             Some(note) if note != own => {
@@ -299,11 +316,11 @@ impl Side {
     }
 
     /// Has its snapshot kept for a cursor's next page, or for a batch.
-    pub async fn keep(&self, deadline: Instant) -> Outcome<()> {
+    pub async fn keep(&self, deadline: Instant) -> SideOutcome<()> {
         match self.found {
-            Found::AsHead => {}
-            Found::ByOrigin => self.table.pins.note_page(&self.version),
-            Found::ByName => {
+            HowFound::AsHead => {}
+            HowFound::ByOrigin => self.table.pins.note_page(&self.version),
+            HowFound::ByName => {
                 let pinned = self.table.pins.await_pin(&self.version, deadline).await;
                 pinned.map_err(|error| of_side(&self.origin.table, error.into()))?;
             }

@@ -9,19 +9,20 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use itertools::Itertools;
 use lakepin_blocks::{Cache, CacheKey, ObjectId, all};
-use lakepin_directory::{Count, Effort};
+use lakepin_directory::{Effort, KnownCount};
 use lakepin_segment::RowSet;
 use lakepin_segment::text::{Statistics, Term, TextQuery};
 
-use super::directory::FEW_SEGMENTS;
-use super::query::Query;
+use super::directory::{DirectoryLookup, FEW_SEGMENTS};
+use super::dispatch::Dispatch;
+use super::runs::{ask_runs, run_steps};
 use crate::failure::Result;
-use crate::protocol::{Matching, RunTask, Task};
+use crate::protocol::{Matching, RunTask, SegmentTask};
 
 /// A number of rows, and of their tokens.
 type Sums = [u64; 2];
 /// What each segment answered, by [`lakepin_version::SegmentEntry::live_rows_id`].
-type Answers = HashMap<ObjectId, Sums>;
+type SegmentStatistics = HashMap<ObjectId, Sums>;
 
 /// One statistic of one column: a term's rows, or else the column's rows and tokens.
 #[derive(Clone, Copy)]
@@ -60,11 +61,18 @@ impl<'a> Statistic<'a> {
     }
 }
 
-impl Query<'_> {
+/// Sums up BM25's statistics.
+#[derive(Clone, Copy)]
+pub struct WordCounter<'a> {
+    pub dispatch: &'a Dispatch<'a>,
+    pub directory: DirectoryLookup<'a>,
+}
+
+impl WordCounter<'_> {
     /// The statistics of each column of the matching text.
-    pub async fn statistics(&self, session: u64, matching: &Matching) -> Result<Vec<Statistics>> {
+    pub async fn statistics(self, session: u64, matching: &Matching) -> Result<Vec<Statistics>> {
         let query = matching.text.as_ref().expect("BM25 ranks only queries with text");
-        let (cache, root) = (&self.node.cache, self.version.name.root);
+        let (cache, root) = (&self.dispatch.node.cache, self.dispatch.version.name.root);
         let statistics = Statistic::all_of(query);
         let kept = |it: &Statistic| cache.value(it.key(root))?.downcast_ref::<Sums>().copied();
         let mut sums = statistics.iter().map(kept).collect_vec();
@@ -90,16 +98,17 @@ impl Query<'_> {
     }
 
     async fn sum_up(
-        &self,
+        self,
         session: u64,
         matching: &Matching,
         statistics: &[Statistic<'_>],
     ) -> Result<Vec<Sums>> {
-        let (cache, segments) = (&self.node.cache, &self.version.root.segments);
+        let (cache, segments) = (&self.dispatch.node.cache, &self.dispatch.version.root.segments);
         let id_of = |segment: u32| segments[segment as usize].live_rows_id();
-        let key_of =
-            |statistic: &Statistic| statistic.key(("by segment", &self.version.name.table));
-        let kept = |statistic| cache.value(key_of(statistic))?.downcast::<Answers>().ok();
+        let key_of = |statistic: &Statistic| {
+            statistic.key(("by segment", &self.dispatch.version.name.table))
+        };
+        let kept = |statistic| cache.value(key_of(statistic))?.downcast::<SegmentStatistics>().ok();
         let kept = statistics.iter().map(|it| kept(it).unwrap_or_default()).collect_vec();
         let counts = self.counts(matching, statistics).await;
         let unanswered = counts.iter().zip(&kept).flat_map(|(count, kept)| {
@@ -108,37 +117,42 @@ impl Query<'_> {
         let unanswered: RowSet = unanswered.collect();
 
         let query = matching.text.as_ref().expect("BM25 ranks only queries with text");
-        let steps = self.run_steps(&unanswered, |_| RunTask::Statistics);
-        let of_runs = self.ask_runs::<Vec<(u32, _)>>(query, steps).await?;
+        let steps = run_steps(self.dispatch.version, &unanswered, |_| RunTask::Statistics);
+        let of_runs = ask_runs::<Vec<(u32, _)>>(self.dispatch, query, steps).await?;
         let of_runs = of_runs.into_iter().flat_map(|(_, by_segment)| by_segment).collect_vec();
         let unanswered = unanswered.and_not(&of_runs.iter().map(|(segment, _)| *segment).collect());
 
         // In a small table, the ranking will ask these same segments.
-        let task = Task::Statistics { looks_ahead: segments.len() <= FEW_SEGMENTS as usize };
-        let replies = self.ask::<Vec<_>>(session, &unanswered, matching.clone(), task);
+        let task = SegmentTask::Statistics { looks_ahead: segments.len() <= FEW_SEGMENTS as usize };
+        let replies = self.dispatch.ask::<Vec<_>>(session, &unanswered, matching.clone(), task);
         let replies = replies.await?.into_iter().flat_map(|(_, by_segment)| by_segment);
         let replies: HashMap<u32, Vec<Statistics>> = replies.chain(of_runs).collect();
 
-        let sum_up = |(statistic, count, kept): (&Statistic, Count, Arc<Answers>)| {
-            let answer = |segment| match replies.get(&segment) {
-                Some(columns) => Ok((id_of(segment), statistic.read(columns))),
-                None => kept.get_key_value(&id_of(segment)).map(|(id, it)| (*id, *it)).ok_or_else(
-                    || lakepin_blocks::Error::corrupt("a peer left out a segment's statistics"),
-                ),
+        let sum_up =
+            |(statistic, count, kept): (&Statistic, KnownCount, Arc<SegmentStatistics>)| {
+                let answer = |segment| match replies.get(&segment) {
+                    Some(columns) => Ok((id_of(segment), statistic.read(columns))),
+                    None => kept
+                        .get_key_value(&id_of(segment))
+                        .map(|(id, it)| (*id, *it))
+                        .ok_or_else(|| {
+                            lakepin_blocks::Error::corrupt("a peer left out a segment's statistics")
+                        }),
+                };
+                let answers: SegmentStatistics = count.missing.iter().map(answer).try_collect()?;
+                let add = |[rows, tokens]: Sums, more: &Sums| [rows + more[0], tokens + more[1]];
+                let sums = answers.values().fold([count.rows, count.tokens], add);
+                let bytes = answers.capacity() * size_of::<(ObjectId, Sums)>();
+                cache.keep_value(key_of(statistic), Arc::new(answers), bytes);
+                Ok(sums)
             };
-            let answers: Answers = count.missing.iter().map(answer).try_collect()?;
-            let add = |[rows, tokens]: Sums, more: &Sums| [rows + more[0], tokens + more[1]];
-            let sums = answers.values().fold([count.rows, count.tokens], add);
-            let bytes = answers.capacity() * size_of::<(ObjectId, Sums)>();
-            cache.keep_value(key_of(statistic), Arc::new(answers), bytes);
-            Ok(sums)
-        };
         itertools::izip!(statistics, counts, kept).map(sum_up).collect()
     }
 
     /// What the directory knows of each of `statistics`.
-    async fn counts(&self, matching: &Matching, statistics: &[Statistic<'_>]) -> Vec<Count> {
-        let (version, segments) = (self.version, self.version.root.segments.len() as u32);
+    async fn counts(self, matching: &Matching, statistics: &[Statistic<'_>]) -> Vec<KnownCount> {
+        let (version, segments) =
+            (self.dispatch.version, self.dispatch.version.root.segments.len() as u32);
         let search = |reads: &_| {
             let count = |it: &Statistic| {
                 version.directory.count(reads, it.field, it.term(), &version.masked)
@@ -149,8 +163,12 @@ impl Query<'_> {
                 _ = version.directory.may_match(reads, filter, text, Effort::Everything);
             })
         };
-        let counts = if segments > FEW_SEGMENTS { self.consult(false, search).await } else { None };
-        let nothing = || Count { rows: 0, tokens: 0, missing: RowSet::all(segments) };
+        let counts = if segments > FEW_SEGMENTS {
+            self.directory.consult(false, search).await
+        } else {
+            None
+        };
+        let nothing = || KnownCount { rows: 0, tokens: 0, missing: RowSet::all(segments) };
         counts.unwrap_or_else(|| vec![nothing(); statistics.len()])
     }
 }

@@ -30,7 +30,8 @@ impl StripeRoutes {
         let (router, now) = (&*view.router, view.now);
         let owners = |&copy: &u32| placement.owners(copy).map(move |node| (copy, node));
         let held = copies.iter().flatten().flat_map(owners).counts_by(|(_, node)| node);
-        let group = placement.spread().and_then(|spread| router.group_in(spread, now));
+        let group =
+            placement.spread().and_then(|spread| router.group_in(spread, fastrand::u64(..), now));
         let mean_wait = |(node, copies): (NodeId, usize)| match node == me {
             true => (node, 0.0),
             false => (node, router.delay(node, now).max(LEAST_DELAY).as_secs_f64() * copies as f64),

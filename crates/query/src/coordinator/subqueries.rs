@@ -15,38 +15,28 @@ use lakepin_segment::filter::{
 };
 use tokio::time::{Instant, timeout_at};
 
-use super::cursor::Progress;
-use super::plan::{bad, context_of};
-use super::query::{Query, is_short};
+use super::cursor::PagingProgress;
+use super::plan::{bad, context_of, is_short};
+use super::query::{Query, Subqueried};
 use super::reading::is_as_written;
 use super::sides::{Searched, Side, Sides, late, of_side};
 use super::trace::Trace;
 use crate::admission::Use;
 use crate::api::{QueryError, SearchRequest};
-use crate::failure::{Failure, Result};
+use crate::failure::{Failure, Result, check_subquery_keys};
 use crate::key_lists::HeldList;
-use crate::limits::check_subquery_keys;
 use crate::node::Node;
-use crate::protocol::{Matching, SelectedKeys, Task};
+use crate::protocol::{Matching, SegmentTask, SelectedKeys};
 
 /// Replies of this size are brief to merge.
 const BRIEF_BYTES: usize = 32 << 10;
-
-/// What a query's subqueries have read and found.
-#[derive(Default)]
-pub struct Subqueried {
-    /// One for each table.
-    pub sides: Vec<Side>,
-    /// Peers fetch them from here while the query runs.
-    lists: Vec<Arc<HeldList>>,
-}
 
 /// The same as [`Query::new`], with the subqueries answered by `sides`.
 pub async fn planned<'a>(
     node: &'a Node,
     (version, as_written): Searched<'a>,
     request: &'a SearchRequest,
-    progress: &'a Progress,
+    progress: &'a PagingProgress,
     time: Range<Instant>,
     sides: &mut Sides,
 ) -> std::result::Result<Query<'a>, QueryError> {
@@ -63,7 +53,7 @@ pub async fn planned<'a>(
             || Query::within(context, node, version, request, as_written, progress, time.clone());
         let open = match (node.compute(is_short(request), plan).await, context.take_open()) {
             (Ok(mut query), _) => {
-                runner.traces.into_iter().for_each(|it| query.trace.get_mut().absorb(it));
+                runner.traces.into_iter().for_each(|it| query.dispatch.absorb(it));
                 query.subqueried = runner.found;
                 return Ok(query);
             }
@@ -76,7 +66,7 @@ pub async fn planned<'a>(
 
 /// A subquery's result, as the cache keeps it.
 #[derive(Clone, Copy)]
-struct Summary {
+struct CachedSubquery {
     has_rows: bool,
     has_null: bool,
     list: ListName,
@@ -127,7 +117,7 @@ impl Runner<'_> {
             }
         };
         let failed = |failure| of_side(&table, failure);
-        let (Summary { has_rows, has_null, list }, held) = loop {
+        let (CachedSubquery { has_rows, has_null, list }, held) = loop {
             match self.result_of(&side, &bound).await {
                 Err(Failure::IndexLost(lost)) => {
                     side = Box::pin(side.successor(node, &lost, deadline)).await.map_err(failed)?;
@@ -148,14 +138,15 @@ impl Runner<'_> {
         &mut self,
         side: &Side,
         bound: &BoundSubquery,
-    ) -> Result<(Summary, Arc<HeldList>)> {
+    ) -> Result<(CachedSubquery, Arc<HeldList>)> {
         let (Node { cache, key_lists, .. }, name) = (self.node, &side.version.name);
         side.version.check_confines()?;
         let rows = side.version.root.segments.iter().map(|it| it.live_rows_id()).collect_vec();
         let question = (&name.table, rows, side.origin.is_empty, &bound.selected, &bound.filter);
         let key = (ObjectId::derived(("subquery", question)), 0);
         let kept = || {
-            let Some(summary) = cache.value(key).and_then(|it| it.downcast::<Summary>().ok())
+            let Some(summary) =
+                cache.value(key).and_then(|it| it.downcast::<CachedSubquery>().ok())
             else {
                 return Ok(None);
             };
@@ -180,21 +171,23 @@ impl Runner<'_> {
             key_lists.publish(keys)
         };
         let (list, held) = self.node.compute(bytes <= BRIEF_BYTES, publish).await?;
-        let summary = Summary { has_rows, has_null, list };
-        cache.keep_value(key, Arc::new(summary), size_of::<Summary>());
+        let summary = CachedSubquery { has_rows, has_null, list };
+        cache.keep_value(key, Arc::new(summary), size_of::<CachedSubquery>());
         Ok((summary, held))
     }
 
     /// What each node finds in its segments. It is whole or it fails, also for a partial answer.
     async fn ask(&mut self, side: &Side, bound: &BoundSubquery) -> Result<Vec<SelectedKeys>> {
-        let (request, progress) = (SearchRequest::default(), Progress::default());
+        let (request, progress) = (SearchRequest::default(), PagingProgress::default());
         let (version, time) = (&side.version, self.time.clone());
         let query = Query::new(self.node, version, &request, side.as_written(), &progress, time)?;
         let matching = Matching { filter: bound.filter.clone(), ..Matching::default() };
-        let (segments, task) =
-            (query.segments_matching(&matching).await, Task::Select(bound.selected.clone()));
-        let replies = query.ask(fastrand::u64(..), &segments, matching, task).await?;
-        self.traces.push(query.trace.into_inner());
+        let (segments, task) = (
+            query.directory().segments_matching(&matching).await,
+            SegmentTask::Select(bound.selected.clone()),
+        );
+        let replies = query.dispatch.ask(fastrand::u64(..), &segments, matching, task).await?;
+        self.traces.push(query.dispatch.finish().0);
         Ok(replies.into_iter().map(|(_, reply)| reply).collect())
     }
 }

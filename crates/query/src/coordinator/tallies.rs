@@ -11,28 +11,36 @@ use itertools::Itertools;
 use lakepin_blocks::{Cache, ObjectId, to_bytes};
 use lakepin_segment::RowSet;
 
-use super::query::Query;
+use super::directory::DirectoryLookup;
+use super::dispatch::Dispatch;
 use crate::failure::Result;
-use crate::protocol::{Counting, Matching, Task};
+use crate::protocol::{Counting, Matching, SegmentTask};
 
 /// The tally of some segments.
-pub struct Share {
+pub struct PartialTally {
     /// Each by [`lakepin_version::SegmentEntry::live_rows_id`].
     segments: Vec<ObjectId>,
     /// An encoded `Tally`.
     pub tally: Bytes,
 }
 
-type Shares = Vec<Arc<Share>>;
+type Shares = Vec<Arc<PartialTally>>;
 
-impl Query<'_> {
+/// Collects the segments' tallies.
+#[derive(Clone, Copy)]
+pub struct TallyCollector<'a> {
+    pub dispatch: &'a Dispatch<'a>,
+    pub directory: DirectoryLookup<'a>,
+}
+
+impl TallyCollector<'_> {
     /// Shares that together count every `matching` row once.
-    pub async fn shares(&self, matching: Matching, counting: Counting) -> Result<Shares> {
-        let (cache, entries) = (&self.node.cache, &self.version.root.segments);
+    pub async fn shares(self, matching: Matching, counting: Counting) -> Result<Shares> {
+        let (cache, entries) = (&self.dispatch.node.cache, &self.dispatch.version.root.segments);
         let id_of = |segment: u32| entries[segment as usize].live_rows_id();
-        let task = Task::Tally(counting);
+        let task = SegmentTask::Tally(counting);
         // This is all that a segment is told, so nothing else can change its answer.
-        let question = to_bytes(&(&self.version.name.table, &matching, &task));
+        let question = to_bytes(&(&self.dispatch.version.name.table, &matching, &task));
         // A row is named by its segment's index, which holds in one version only.
         let names_no_row = matching.except.is_empty() && matching.among.is_none();
         let key = names_no_row.then(|| (ObjectId::derived(question), 0));
@@ -44,7 +52,7 @@ impl Query<'_> {
             (kept.iter().flat_map(|it| it.iter().cloned()))
                 .partition(|share| share.segments.iter().all(|id| uncounted.contains_key(id)));
         shares.iter().flat_map(|share| &share.segments).for_each(|id| _ = uncounted.remove(id));
-        let matches = self.segments_matching(&matching).await;
+        let matches = self.directory.segments_matching(&matching).await;
         uncounted.retain(|_, segment| matches.contains(*segment));
         if uncounted.is_empty() {
             return Ok(shares);
@@ -56,11 +64,14 @@ impl Query<'_> {
             let chosen = uncounted.iter().filter(|(id, _)| settled.contains(id) == is_settled);
             let segments: RowSet = chosen.map(|(_, segment)| *segment).collect();
             let (matching, task) = (matching.clone(), task.clone());
-            async move { self.ask(fastrand::u64(..), &segments, matching, task).await }
+            async move { self.dispatch.ask(fastrand::u64(..), &segments, matching, task).await }
         };
         let replies = tokio::try_join!(ask(true), ask(false))?;
         shares.extend(replies.0.into_iter().chain(replies.1).map(|(segments, tally)| {
-            Arc::new(Share { segments: segments.into_iter().map(id_of).collect_vec(), tally })
+            Arc::new(PartialTally {
+                segments: segments.into_iter().map(id_of).collect_vec(),
+                tally,
+            })
         }));
         if let Some(key) = key {
             let bytes = shares.iter().map(|share| share.bytes()).sum();
@@ -70,7 +81,7 @@ impl Query<'_> {
     }
 }
 
-impl Share {
+impl PartialTally {
     /// Its memory.
     pub fn bytes(&self) -> usize {
         size_of::<Self>() + size_of_val(&self.segments[..]) + self.tally.len()

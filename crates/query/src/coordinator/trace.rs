@@ -18,7 +18,7 @@ use crate::protocol::Cost;
 
 pub struct Trace {
     arrived: Instant,
-    rounds: Vec<Round>,
+    rounds: Vec<TracedRound>,
     /// The segments that were searched.
     visited: RowSet,
     pub entries_scanned: u64,
@@ -27,8 +27,8 @@ pub struct Trace {
     coordinated: Option<Duration>,
 }
 
-struct Round {
-    stage: scatter::Stage,
+struct TracedRound {
+    stage: scatter::StagePlan,
     time: Range<Instant>,
     nodes: Vec<NodeId>,
     parts: usize,
@@ -68,7 +68,7 @@ impl Trace {
 
     pub fn record<T>(
         &mut self,
-        stage: scatter::Stage,
+        stage: scatter::StagePlan,
         started: Instant,
         outcomes: &[Outcome<T>],
         traffic: Traffic,
@@ -81,7 +81,7 @@ impl Trace {
             let before = std::mem::replace(so_far, meter::worked());
             so_far.saturating_sub(before)
         });
-        self.rounds.push(Round {
+        self.rounds.push(TracedRound {
             stage,
             time: started..Instant::now(),
             nodes: outcomes.iter().map(|outcome| outcome.node).collect(),
@@ -118,7 +118,7 @@ impl Trace {
     }
 }
 
-impl Round {
+impl TracedRound {
     fn explain(&self, arrived: Instant) -> Stage {
         let Self { stage, time, cost, traffic, .. } = self;
         Stage {
@@ -140,6 +140,7 @@ impl Round {
     }
 }
 
-fn ms(time: Duration) -> f64 {
+/// As `explain` gives it.
+pub fn ms(time: Duration) -> f64 {
     time.as_micros() as f64 / 1e3
 }

@@ -1,44 +1,38 @@
 //! A query with `max_distance`. Its counts are exact, and its pages end only once no row remains.
 //!
-//! Counts and deep pages come from a [`Listing`] of all rows that may lie within the limit. Any other
+//! Counts and deep pages come from a [`RowsByAddress`] of all rows that may lie within the limit. Any other
 //! page is a search for the best rows, which has to be exhaustive only if it is the last.
 
-use std::sync::Arc;
-use std::time::Duration;
-
-use foldhash::HashMap;
 use itertools::Itertools;
 use lakepin_blocks::{ObjectId, to_bytes};
 use lakepin_segment::RowSet;
 use lakepin_segment::vector::Sweep;
-use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, timeout_at};
 
 use super::aim::Aim;
-use super::cursor::Progress;
-use super::facets::Counted;
-use super::listing::Listing;
-use super::query::{Page, Query, Rest, hit};
+use super::cursor::PagingProgress;
+use super::directory::DirectoryLookup;
+use super::dispatch::Dispatch;
+use super::facets::{Counted, MatchCounter};
+use super::listing::RowsByAddress;
+use super::nearest::NearestRanking;
+use super::page::{HitPage, Rest, hit};
+use super::plan::Plan;
+use super::rows::RowFetcher;
 use crate::admission::{Reservation, Use};
-use crate::api::{ErrorCode, QueryError};
+use crate::api::{ErrorCode, QueryError, SearchRequest};
 use crate::failure::Result;
 use crate::limits::{HITS, ROWS_WITHIN};
-use crate::mount::Kind;
-use crate::protocol::{Matching, Nearby, Place, SortKey, Task};
+use crate::mount::PartKind;
+use crate::protocol::{Matching, Nearby, Place, SegmentTask, SortKey};
 
 /// A listing is held once more in the replies that it is made of, or in the lists that a page makes.
-const BYTES_A_ROW: usize = 2 * Listing::BYTES_A_ROW;
+const BYTES_A_ROW: usize = 2 * RowsByAddress::BYTES_A_ROW;
 /// An export is expected to go on for this many times the hits that it has had.
 const LOOK_AHEAD: usize = 8;
-/// A page that comes later than this lists the rows again.
-const KEPT_FOR: Duration = Duration::from_secs(10);
 
-/// The listings of the exports that are between two pages, with the scores that were read so far.
-#[derive(Clone, Default)]
-pub struct Listings(Arc<Mutex<HashMap<ObjectId, (Instant, Held)>>>);
-
-struct Held {
-    listing: Listing,
+struct HeldMatches {
+    listing: RowsByAddress,
     _memory: Reservation,
 }
 
@@ -51,81 +45,95 @@ struct Question {
     distinct_by: Option<i32>,
 }
 
-impl Query<'_> {
-    /// Whether the page ends beyond the hits that a cursor can list, or follows one that went by score.
-    fn is_deep_page(&self) -> bool {
-        self.progress.hits.saturating_add(self.plan.limit) > HITS || self.progress.last.is_some()
-    }
+/// Answers a query that has a `max_distance`.
+#[derive(Clone, Copy)]
+pub struct WithinDistance<'a> {
+    pub dispatch: &'a Dispatch<'a>,
+    pub directory: DirectoryLookup<'a>,
+    pub nearest: NearestRanking<'a>,
+    pub counter: MatchCounter<'a>,
+    pub fetcher: RowFetcher<'a>,
+    pub plan: &'a Plan,
+    pub progress: &'a PagingProgress,
+    /// Whether it [needs all rows](needs_all_within).
+    pub needs_all: bool,
+}
 
-    /// Whether the query needs every row within its `max_distance`.
-    pub fn needs_all_within(&self) -> bool {
-        self.plan.max_distance.is_some() && (self.is_deep_page() || self.has_counts())
-    }
-
-    pub async fn answer_within(&self, aim: &Aim) -> Result<(Page, Counted)> {
-        if !self.needs_all_within() {
+impl WithinDistance<'_> {
+    pub async fn answer_within(self, aim: &Aim) -> Result<(HitPage, Counted)> {
+        if !self.needs_all {
             return Ok((self.best_within(aim).await?, Counted::default()));
         }
         let question = Question {
-            matching: self.vector_matching(Some(aim)),
+            matching: self.plan.ranked_by_vector().for_aim(Some(aim)),
             field: aim.column.field,
             sweep: aim.sweep(),
             distinct_by: self.plan.distinct_by,
         };
-        let key = ObjectId::derived(to_bytes(&(&self.version.name, self.as_written, &question)));
-        let mut held = match self.node.listings.take(key) {
+        let key = ObjectId::derived(to_bytes(&(
+            &self.dispatch.version.name,
+            self.fetcher.as_written,
+            &question,
+        )));
+        let mut held = match self.dispatch.node.parking.take(key) {
             Some(held) => held,
             None => self.list(&question).await?,
         };
         let (listing, mut counted) = (&mut held.listing, aim.clone());
-        if self.has_counts() {
+        if self.counter.request.has_counts() {
             self.score(aim, listing, &listing.open_at(aim.ceiling)).await?;
             counted.among = Some(listing.within());
         }
         let (page, counted) = tokio::try_join!(
             self.listed_page(aim, listing),
-            self.count_and_facets(Some(&counted))
+            self.counter.count_and_facets(Some(&counted))
         )?;
         if self.progress.hits > 0 && matches!(page.rest, Rest::Next(_)) {
-            self.node.listings.keep(key, held);
+            self.dispatch.node.parking.keep(key, held);
         }
         Ok((page, counted))
     }
 
-    async fn best_within(&self, aim: &Aim) -> Result<Page> {
+    async fn best_within(self, aim: &Aim) -> Result<HitPage> {
         let exhaustive = Aim { exhaustive: true, ..aim.clone() };
-        let page = |aim| self.of_readable_rows(move || self.nearest_page(aim));
-        if !aim.exhaustive && !self.request.is_bulk() {
+        let page = |aim| self.dispatch.of_readable_rows(move || self.nearest.nearest_page(aim));
+        if !aim.exhaustive && !self.fetcher.is_bulk {
             // What is skipped may take all the time that it is given.
-            let until = if self.may_skip() { self.half_time() } else { self.deadline };
+            let until = if self.dispatch.rules.may_skip {
+                self.dispatch.half_time()
+            } else {
+                self.dispatch.deadline
+            };
             if let Ok(page) = timeout_at(until, page(aim)).await
-                && let page @ Page { rest: Rest::Next(_), .. } = page?
+                && let page @ HitPage { rest: Rest::Next(_), .. } = page?
             {
                 return Ok(page);
             }
-            self.skipped.lock().clear();
+            self.dispatch.forget_skipped();
         }
         page(&exhaustive).await
     }
 
-    async fn listed_page(&self, aim: &Aim, listing: &mut Listing) -> Result<Page> {
+    async fn listed_page(self, aim: &Aim, listing: &mut RowsByAddress) -> Result<HitPage> {
         let (progress, limit) = (self.progress, self.plan.limit);
         if let Some(score) = progress.last.as_ref().and_then(|last| last.key.score()) {
             self.score(aim, listing, &listing.open_at(score)).await?;
         }
-        let contenders = self.node.compute(false, || listing.contenders(progress, limit + 1)).await;
+        let contenders =
+            self.dispatch.node.compute(false, || listing.contenders(progress, limit + 1)).await;
         if progress.hits > 0 && !contenders.iter().all(|&row| listing.is_scored(row)) {
             self.score_ahead(aim, listing).await?;
         }
         self.score(aim, listing, &contenders).await?;
-        let mut best = self.node.compute(false, || listing.best(&contenders, limit + 1)).await;
+        let mut best =
+            self.dispatch.node.compute(false, || listing.best(&contenders, limit + 1)).await;
         let has_more = best.len() > limit;
         best.truncate(limit);
         let place = |(score, (address, _))| Place { key: SortKey::Score(score), address };
         let last = best.last().cloned().map(place).or_else(|| progress.last.clone());
-        let next = Progress { hits: progress.hits + best.len(), last, ..progress.clone() };
+        let next = PagingProgress { hits: progress.hits + best.len(), last, ..progress.clone() };
         let addresses = best.iter().map(|(_, address)| address.clone()).collect_vec();
-        let rows = self.fetch(addresses, self.plan.select.clone()).await?;
+        let rows = self.fetcher.fetch(addresses, self.plan.select.clone()).await?;
         let hits =
             best.into_iter().map(|(score, (address, _))| hit(address, Some(score))).collect();
         rows.page(hits, &self.plan.select, if has_more { Rest::Next(next) } else { Rest::None })
@@ -133,14 +141,14 @@ impl Query<'_> {
 
     /// A node that has more than its share of the most rows only counts them at first, so that a limit
     /// which is too wide is refused before the rows travel.
-    async fn list(&self, question: &Question) -> Result<Held> {
+    async fn list(self, question: &Question) -> Result<HeldMatches> {
         let Question { matching, field, sweep, .. } = question;
         let ask = async |segments: RowSet, most_listed| {
-            let task = Task::Within { field: *field, sweep: sweep.clone(), most_listed };
-            self.ask::<Nearby>(fastrand::u64(..), &segments, matching.clone(), task).await
+            let task = SegmentTask::Within { field: *field, sweep: sweep.clone(), most_listed };
+            self.dispatch.ask::<Nearby>(fastrand::u64(..), &segments, matching.clone(), task).await
         };
-        let share = ROWS_WITHIN / self.version.placement(Kind::Segment).width();
-        let replies = ask(self.segments_matching(matching).await, share).await?;
+        let share = ROWS_WITHIN / self.dispatch.version.placement(PartKind::Segment).width();
+        let replies = ask(self.directory.segments_matching(matching).await, share).await?;
         let rows: usize = replies.iter().map(|(_, nearby)| nearby.rows).sum();
         if rows > ROWS_WITHIN {
             let cause = format!(
@@ -149,22 +157,24 @@ impl Query<'_> {
             );
             return Err(ErrorCode::TooLarge.because(cause).into());
         }
-        let memory = self.node.admission.reserve(Use::Nearby, rows * BYTES_A_ROW)?;
+        let memory = self.dispatch.node.admission.reserve(Use::Nearby, rows * BYTES_A_ROW)?;
         let (mut listed, counted): (Vec<_>, Vec<_>) =
             replies.into_iter().partition(|(_, nearby)| nearby.rows <= share);
         let unlisted = counted.into_iter().flat_map(|(segments, _)| segments).collect();
         listed.extend(ask(unlisted, ROWS_WITHIN).await?);
         let parts = listed.into_iter().map(|(_, nearby)| nearby).collect();
-        let listing = self.node.compute(false, || Listing::new(parts, sweep.ceiling)).await;
-        Ok(Held { listing, _memory: memory })
+        let listing =
+            self.dispatch.node.compute(false, || RowsByAddress::new(parts, sweep.ceiling)).await;
+        Ok(HeldMatches { listing, _memory: memory })
     }
 
     /// A page's rows lie all over the table, so reading the vectors of many pages costs little more
     /// than reading those of one. It takes at most a quarter of the time that is left.
-    async fn score_ahead(&self, aim: &Aim, listing: &mut Listing) -> Result<()> {
+    async fn score_ahead(self, aim: &Aim, listing: &mut RowsByAddress) -> Result<()> {
         let depth = self.plan.limit + LOOK_AHEAD * self.progress.hits;
-        let until = Instant::now() + (self.deadline - Instant::now()) / 4;
-        let mut rows = self.node.compute(false, || listing.contenders(self.progress, depth)).await;
+        let until = Instant::now() + (self.dispatch.deadline - Instant::now()) / 4;
+        let mut rows =
+            self.dispatch.node.compute(false, || listing.contenders(self.progress, depth)).await;
         rows.retain(|&row| !listing.is_scored(row));
         for part in rows.chunks(aim.rows_at_once()).take_while(|_| Instant::now() < until) {
             self.score(aim, listing, part).await?;
@@ -173,21 +183,28 @@ impl Query<'_> {
     }
 
     /// Gives `rows` their exact scores. Neighbours in a file share their reads.
-    async fn score(&self, aim: &Aim, listing: &mut Listing, rows: &[usize]) -> Result<()> {
+    async fn score(self, aim: &Aim, listing: &mut RowsByAddress, rows: &[usize]) -> Result<()> {
         let unscored = rows.iter().copied().filter(|&row| !listing.is_scored(row)).collect_vec();
         for part in unscored.chunks(aim.rows_at_once()) {
             let addresses = part.iter().map(|&row| listing.address(row)).collect_vec();
-            let vectors = self.fetch(addresses.clone(), vec![aim.column.field]).await?;
+            let vectors = self.fetcher.fetch(addresses.clone(), vec![aim.column.field]).await?;
             let score_all = || {
                 for (&row, (address, _)) in part.iter().zip(&addresses) {
                     let score = aim.score(&aim.query.values, &vectors, address);
                     listing.set_score(row, score.unwrap_or(f64::INFINITY));
                 }
             };
-            self.node.compute(false, score_all).await;
+            self.dispatch.node.compute(false, score_all).await;
         }
         Ok(())
     }
+}
+
+/// Whether a query needs every row within its `max_distance`: to count them, or because its page ends beyond
+/// the hits that a cursor can list, or follows one that went by score.
+pub fn needs_all_within(request: &SearchRequest, plan: &Plan, progress: &PagingProgress) -> bool {
+    let is_deep_page = progress.hits.saturating_add(plan.limit) > HITS || progress.last.is_some();
+    plan.max_distance.is_some() && (is_deep_page || request.has_counts())
 }
 
 /// Tells a query that ran out of time within its `max_distance` what would help.
@@ -200,19 +217,4 @@ pub fn with_remedy(error: QueryError, has_max_distance: bool) -> QueryError {
          narrow the filter, lower the distance, or leave it out and ask for the best hits",
         error.message
     ))
-}
-
-impl Listings {
-    fn take(&self, key: ObjectId) -> Option<Held> {
-        self.0.lock().remove(&key).map(|(_, held)| held)
-    }
-
-    fn keep(&self, key: ObjectId, held: Held) {
-        self.0.lock().insert(key, (Instant::now(), held));
-        let waiting = self.0.clone();
-        tokio::spawn(async move {
-            sleep(KEPT_FOR).await;
-            waiting.lock().retain(|_, (since, _)| since.elapsed() < KEPT_FOR);
-        });
-    }
 }

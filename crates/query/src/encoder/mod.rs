@@ -77,7 +77,7 @@ pub(crate) struct Encoder {
 }
 
 #[derive(Serialize)]
-struct Call<'a> {
+struct EmbeddingCall<'a> {
     input: [String; 1],
     #[serde(skip_serializing_if = "Option::is_none")]
     model: Option<&'a str>,
@@ -86,7 +86,7 @@ struct Call<'a> {
 }
 
 #[derive(Deserialize)]
-struct Reply {
+struct EmbeddingReply {
     data: [Embedding; 1],
     model: Option<String>,
 }
@@ -127,7 +127,7 @@ impl Encoder {
         let EncoderSettings { url, model, key, .. } = &self.settings;
         let _turn = self.turns.acquire().await;
         let modality = matches!(input, Input::Image(_)).then_some("image");
-        let call = Call { input: [text], model: model.as_deref(), modality };
+        let call = EmbeddingCall { input: [text], model: model.as_deref(), modality };
         let mut request = self.http.post(url.clone()).json(&call);
         drop(call);
         if let Some(key) = key {
@@ -138,8 +138,9 @@ impl Encoder {
         if !status.is_success() {
             return Err(self.refusal(input, status, &body));
         }
-        let Reply { data: [Embedding { embedding }], model: named } = serde_json::from_slice(&body)
-            .map_err(|_| self.misconfigured("did not answer with one embedding"))?;
+        let EmbeddingReply { data: [Embedding { embedding }], model: named } =
+            serde_json::from_slice(&body)
+                .map_err(|_| self.misconfigured("did not answer with one embedding"))?;
         let name = named.as_ref().or(model.as_ref()).map_or("unnamed", String::as_str);
         Ok((embedding, name.chars().take(QUOTED_CHARS).collect()))
     }

@@ -93,15 +93,20 @@ impl Links {
         Ok(opened)
     }
 
-    /// Returns when it is the turn of `node`.
-    pub async fn begin_turn(&self, node: NodeId) {
+    /// Returns when it is the turn of `node`. A growing cluster has ever new watchers, so a former one
+    /// gives no more.
+    pub async fn begin_turn(&self, node: NodeId) -> Result<()> {
         self.end_turn(node);
         let place = self.turns.places.clone().acquire_owned().await;
+        if !self.peers.watchers(LISTING).is_empty() {
+            return Err(Failure::Unanswered("the node no longer watches the catalog".into()));
+        }
         let hold = tokio::spawn(async move {
             sleep(LONGEST_TURN).await;
             drop(place);
         });
         self.turns.given.lock().insert(node, AbortOnDropHandle::new(hold));
+        Ok(())
     }
 
     pub fn end_turn(&self, node: NodeId) {

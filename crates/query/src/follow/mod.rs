@@ -20,6 +20,6 @@ mod table;
 mod tables;
 
 pub use knowledge::freshness::{Freshness, Staleness};
-pub use knowledge::state::{Pinned, State};
-pub use table::{ASK_EVERY, Table};
-pub use tables::Tables;
+pub use knowledge::state::{Pinned, TableState};
+pub use table::{ASK_EVERY, FollowedTable};
+pub use tables::FollowedTables;

@@ -11,13 +11,13 @@ use lakepin_segment::Address;
 use lakepin_segment::text::TextQuery;
 use parking_lot::Mutex;
 
-use super::matching::Groups;
-use super::ties::{Tie, key_bytes};
-use super::{Leaf, Scope};
+use super::matching::DistinctValues;
+use super::ties::{SortTie, key_bytes};
+use super::{Leaf, SegmentMatches};
 use crate::admission::{Allowance, Use};
 use crate::calls::reply;
 use crate::mount::Version;
-use crate::protocol::{GroupChoice, Order, Place, Ranked, Reply, RowId, SortKey, Window};
+use crate::protocol::{GroupChoice, Order, Place, RankedRow, Reply, RowId, SortKey, Window};
 
 /// How many rows of one group a search for distinct groups first expects.
 const ROWS_PER_GROUP: usize = 64;
@@ -39,7 +39,7 @@ pub(super) struct First<'a> {
 type Located<'a> = (usize, u32, &'a SortKey, Address);
 
 impl Leaf<'_> {
-    /// Replies with the [`Ranked`] rows in a `window` of the ranking by `order`. The `version` serves
+    /// Replies with the [`RankedRow`] rows in a `window` of the ranking by `order`. The `version` serves
     /// only to read a lone row's values.
     pub(super) async fn first(
         &self,
@@ -63,12 +63,17 @@ impl Leaf<'_> {
 }
 
 impl First<'_> {
-    fn run(&self, reads: &Reads, scopes: &[Scope], window: &Window) -> Result<Vec<Ranked>> {
+    fn run(
+        &self,
+        reads: &Reads,
+        scopes: &[SegmentMatches],
+        window: &Window,
+    ) -> Result<Vec<RankedRow>> {
         let &Window { depth, distinct_by, .. } = window;
         let Some(field) = distinct_by else {
             return self.first_rows(reads, scopes, depth, None, 0);
         };
-        let groups = Groups::of(reads, scopes, field)?;
+        let groups = DistinctValues::of(reads, scopes, field)?;
         let mut scopes = scopes.to_vec();
         let mut passed = HashSet::default();
         match &window.groups {
@@ -82,13 +87,13 @@ impl First<'_> {
         if depth >= MANY_GROUPS && rows / depth <= PASSED_ROWS_A_GROUP {
             all(scopes.iter_mut().map(|scope| self.keep_leaders(reads, scope, field)))?;
         }
-        let mut leaders = Vec::<Ranked>::new();
+        let mut leaders = Vec::<RankedRow>::new();
         let mut round_rows = depth.saturating_mul(ROWS_PER_GROUP).min(MOST_ROWS_A_ROUND);
         for round in 0.. {
             let held_bytes = leaders.iter().map(|row| ranked_bytes(&row.place.key)).sum();
             let rows = self.first_rows(reads, &scopes, round_rows, Some(&groups), held_bytes)?;
             let exhausted = rows.len() < round_rows;
-            let is_leader = |row: &Ranked| row.group.is_none_or(|group| passed.insert(group));
+            let is_leader = |row: &RankedRow| row.group.is_none_or(|group| passed.insert(group));
             leaders.extend(rows.into_iter().filter(is_leader));
             if exhausted || leaders.len() >= depth {
                 break;
@@ -109,8 +114,13 @@ impl First<'_> {
     }
 
     /// Leaves only the first row of each group in `scope`, unless BM25 ranks them.
-    fn keep_leaders(&self, reads: &Reads, scope: &mut Scope, distinct_by: i32) -> Result<()> {
-        let column = |field| Groups::column(reads, &scope.mounted, field);
+    fn keep_leaders(
+        &self,
+        reads: &Reads,
+        scope: &mut SegmentMatches,
+        distinct_by: i32,
+    ) -> Result<()> {
+        let column = |field| DistinctValues::column(reads, &scope.mounted, field);
         let (keys, descending) = match *self.order {
             Order::Bm25(_) => return Ok(()),
             Order::Address => (None, false),
@@ -134,19 +144,19 @@ impl First<'_> {
     fn first_rows(
         &self,
         reads: &Reads,
-        scopes: &[Scope],
+        scopes: &[SegmentMatches],
         depth: usize,
-        groups: Option<&Groups>,
+        groups: Option<&DistinctValues>,
         held_bytes: usize,
-    ) -> Result<Vec<Ranked>> {
+    ) -> Result<Vec<RankedRow>> {
         let ties = self.ties(reads, scopes, depth, held_bytes)?;
         let located = self.locate(reads, scopes, &ties, depth)?;
-        let tie_bytes: usize = ties.iter().map(Tie::bytes).sum();
+        let tie_bytes: usize = ties.iter().map(SortTie::bytes).sum();
         let row_bytes: usize = located.iter().map(|(_, _, key, _)| ranked_bytes(key)).sum();
         if !self.covers(held_bytes + tie_bytes + row_bytes) {
             return Ok(Vec::new());
         }
-        let ranked = |(scope, row, key, address): Located| Ranked {
+        let ranked = |(scope, row, key, address): Located| RankedRow {
             values: None,
             row: scopes[scope].row(row),
             place: Place { key: key.clone(), address },
@@ -159,8 +169,8 @@ impl First<'_> {
     fn locate<'t>(
         &self,
         reads: &Reads,
-        scopes: &[Scope],
-        ties: &'t [Tie],
+        scopes: &[SegmentMatches],
+        ties: &'t [SortTie],
         depth: usize,
     ) -> Result<Vec<Located<'t>>> {
         let compare = |a: &Located, b: &Located| {
@@ -214,16 +224,16 @@ impl First<'_> {
 
 /// What a row with `key` takes while it is located, ranked and encoded.
 fn ranked_bytes(key: &SortKey) -> usize {
-    size_of::<Located>() + 2 * (size_of::<Ranked>() + key_bytes(key))
+    size_of::<Located>() + 2 * (size_of::<RankedRow>() + key_bytes(key))
 }
 
 /// Each row of `scopes`, with its group.
 pub(super) fn with_groups(
     reads: &Reads,
-    scopes: &[Scope],
+    scopes: &[SegmentMatches],
     distinct_by: Option<i32>,
 ) -> Result<Vec<(RowId, Option<u64>)>> {
-    let groups = &distinct_by.map(|field| Groups::of(reads, scopes, field)).transpose()?;
+    let groups = &distinct_by.map(|field| DistinctValues::of(reads, scopes, field)).transpose()?;
     let rows = scopes.iter().enumerate().flat_map(|(at, scope)| {
         scope
             .rows
@@ -235,12 +245,12 @@ pub(super) fn with_groups(
 
 /// Those of `tied` whose files may hold one of their lowest `wanted` addresses beyond `after`.
 fn lowest_files<'a>(
-    scopes: &[Scope],
-    tied: &'a [Tie],
+    scopes: &[SegmentMatches],
+    tied: &'a [SortTie],
     after: Option<&Address>,
     wanted: usize,
-) -> Vec<&'a Tie> {
-    let files = |tie: &Tie| scopes[tie.scope].mounted.row_map.files();
+) -> Vec<&'a SortTie> {
+    let files = |tie: &SortTie| scopes[tie.scope].mounted.row_map.files();
     let after = after.map(|after| &after.file);
     let mut tied = tied.iter().filter(|tie| files(tie).last() >= after).collect_vec();
     tied.sort_by_key(|tie| files(tie).last());

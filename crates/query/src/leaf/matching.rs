@@ -5,14 +5,14 @@ use std::sync::{Arc, OnceLock};
 
 use foldhash::HashMap;
 use lakepin_blocks::{Reads, Result, all};
-use lakepin_segment::filter::{Column, Key};
-use lakepin_segment::vector::{CellId, Round};
+use lakepin_segment::filter::{Key, KeyColumn};
+use lakepin_segment::vector::{CellId, ScanRound};
 use lakepin_segment::{RowSet, Segment};
 
 use super::ties::value_bytes;
-use super::{Leaf, Scope};
+use super::{Leaf, SegmentMatches};
 use crate::mount::MountedSegment;
-use crate::protocol::{Matching, Order, RowId, Step, Task};
+use crate::protocol::{Matching, Order, RowId, SegmentTask, Step};
 
 /// The whole row map of such a segment takes one short read.
 const SMALL_SEGMENT_ROWS: u32 = 1 << 16;
@@ -21,10 +21,10 @@ const HINTED_KEY_BYTES: usize = 1 << 20;
 
 /// The matching rows of each segment that a session was asked about, as far as they are known.
 #[derive(Default)]
-pub(super) struct Matches(HashMap<u32, Progress>);
+pub(super) struct Matches(HashMap<u32, MatchProgress>);
 
 #[derive(Default)]
-struct Progress {
+struct MatchProgress {
     /// A header often decides the filter a wave before the words' postings come.
     filtered: OnceLock<RowSet>,
     matching: OnceLock<RowSet>,
@@ -52,7 +52,7 @@ impl Matches {
         mounted: &MountedSegment,
         leaf: &Leaf,
     ) -> Result<RowSet> {
-        let Progress { filtered, matching } = &self.0[&segment];
+        let MatchProgress { filtered, matching } = &self.0[&segment];
         once(matching, || {
             let filter = leaf.step.matching.filter.as_ref();
             let filtered = filter.map(|filter| once(filtered, || mounted.filter(reads, filter)));
@@ -61,7 +61,7 @@ impl Matches {
     }
 
     /// Those of each of the leaf's segments that has any.
-    pub fn scopes(&self, reads: &Reads, leaf: &Leaf) -> Result<Vec<Scope>> {
+    pub fn scopes(&self, reads: &Reads, leaf: &Leaf) -> Result<Vec<SegmentMatches>> {
         let of = |(index, mounted): &(_, Arc<_>)| self.of(reads, *index, mounted, leaf);
         scopes_of(reads, leaf, leaf.segments.iter().map(of).collect())
     }
@@ -73,7 +73,7 @@ pub(super) fn in_cells(
     leaf: &Leaf,
     field: i32,
     cells: &[CellId],
-) -> Result<Vec<Scope>> {
+) -> Result<Vec<SegmentMatches>> {
     among_few(reads, leaf, |index, segment| match segment.vector(field) {
         Some(part) => part.rows_of(reads, segment.id(), CellId::of_segment(cells, index)),
         None => Ok(RowSet::empty()),
@@ -91,13 +91,13 @@ pub(super) fn hint_cells(reads: &Reads, leaf: &Leaf, field: i32, cells: &[CellId
         let matching = segment.matches_among(reads, few, filter.as_ref(), text.as_ref());
         if !matching.is_ok_and(|rows| rows.is_empty()) {
             part.hint_cells(reads, segment.id(), cells, |rows| mounted.row_map.hint(reads, rows));
-            leaf.step.grouped.inspect(|field| _ = Groups::column(reads, mounted, *field));
+            leaf.step.grouped.inspect(|field| _ = DistinctValues::column(reads, mounted, *field));
         }
     }
 }
 
 /// The matching rows of the ascending `rows`. No other rows are tested.
-pub(super) fn in_rows(reads: &Reads, leaf: &Leaf, rows: &[RowId]) -> Result<Vec<Scope>> {
+pub(super) fn in_rows(reads: &Reads, leaf: &Leaf, rows: &[RowId]) -> Result<Vec<SegmentMatches>> {
     among_few(reads, leaf, |index, _| Ok(RowSet::from_sorted(numbers_in(rows, index))))
 }
 
@@ -105,7 +105,7 @@ fn among_few(
     reads: &Reads,
     leaf: &Leaf,
     few_of: impl Fn(u32, &Segment) -> Result<RowSet>,
-) -> Result<Vec<Scope>> {
+) -> Result<Vec<SegmentMatches>> {
     let Matching { filter, text, .. } = &leaf.step.matching;
     let of = |(index, mounted): &(u32, Arc<MountedSegment>)| {
         let segment = &mounted.segment;
@@ -138,11 +138,15 @@ fn numbers_in(rows: &[RowId], segment: u32) -> impl Iterator<Item = u32> {
 }
 
 /// Pairs the leaf's segments with their `matching` rows, and leaves out those that have none.
-fn scopes_of(reads: &Reads, leaf: &Leaf, matching: Vec<Result<RowSet>>) -> Result<Vec<Scope>> {
+fn scopes_of(
+    reads: &Reads,
+    leaf: &Leaf,
+    matching: Vec<Result<RowSet>>,
+) -> Result<Vec<SegmentMatches>> {
     let possible = (leaf.segments.iter().zip(&matching))
         .filter(|(_, rows)| !rows.as_ref().is_ok_and(RowSet::is_empty));
     let scopes = all(possible.clone().map(|((index, mounted), rows)| {
-        Ok(Scope { index: *index, mounted: mounted.clone(), rows: rows.clone()? })
+        Ok(SegmentMatches { index: *index, mounted: mounted.clone(), rows: rows.clone()? })
     }));
     scopes.inspect_err(|_| {
         possible.for_each(|((index, mounted), _)| hint_ranking(reads, *index, mounted, leaf.step))
@@ -150,7 +154,7 @@ fn scopes_of(reads: &Reads, leaf: &Leaf, matching: Vec<Result<RowSet>>) -> Resul
 }
 
 /// Applies the lists of rows that earlier steps have made: the examples, and the only ones allowed.
-pub(super) fn narrow(scopes: &mut Vec<Scope>, Matching { except, among, .. }: &Matching) {
+pub(super) fn narrow(scopes: &mut Vec<SegmentMatches>, Matching { except, among, .. }: &Matching) {
     for scope in scopes.iter_mut() {
         let own = except.iter().filter(|row| row.segment == scope.index).map(|row| row.number);
         let matched: RowSet = own.filter(|number| scope.rows.contains(*number)).collect();
@@ -201,27 +205,31 @@ fn matching_rows(
 fn hint_ranking(reads: &Reads, index: u32, mounted: &MountedSegment, step: &Step) {
     let segment = &mounted.segment;
     let part = match &step.task {
-        Task::Prefetch { field } | Task::Nearest { field, .. } => segment.vector(*field),
+        SegmentTask::Prefetch { field } | SegmentTask::Nearest { field, .. } => {
+            segment.vector(*field)
+        }
         _ => None,
     };
     if let Some(part) = part {
         part.hint(reads, segment.id());
-        if let Task::Nearest { round: Round::Scan { cells, .. }, .. } = &step.task {
+        if let SegmentTask::Nearest { round: ScanRound::Scan { cells, .. }, .. } = &step.task {
             let cells = CellId::of_segment(cells, index);
             part.hint_cells(reads, segment.id(), cells, |rows| mounted.row_map.hint(reads, rows));
         }
     }
-    if let Task::Statistics { .. } | Task::First { order: Order::Bm25(_), .. } = step.task
+    if let SegmentTask::Statistics { .. } | SegmentTask::First { order: Order::Bm25(_), .. } =
+        step.task
         && let Some(query) = &step.matching.text
     {
         segment.texts().hint(reads, query);
     }
     // A ranking may take a second round, so each round finds its addresses in the same wave.
-    if matches!(step.task, Task::First { .. }) && segment.rows() <= SMALL_SEGMENT_ROWS {
+    if matches!(step.task, SegmentTask::First { .. }) && segment.rows() <= SMALL_SEGMENT_ROWS {
         mounted.row_map.hint(reads, 0..segment.rows());
     }
     // Any error but a miss comes again when these are needed.
-    if let Task::First { order: Order::Column { field, descending }, ref window, .. } = step.task
+    if let SegmentTask::First { order: Order::Column { field, descending }, ref window, .. } =
+        step.task
         && let Some(part) = segment.filter(field)
     {
         let (rows, from) =
@@ -241,22 +249,22 @@ fn hint_ranking(reads: &Reads, index: u32, mounted: &MountedSegment, step: &Step
 }
 
 /// The value of `distinct_by` in each row of some scopes.
-pub(super) struct Groups(Vec<Arc<Column>>);
+pub(super) struct DistinctValues(Vec<Arc<KeyColumn>>);
 
-impl Groups {
-    pub fn of(reads: &Reads, scopes: &[Scope], field: i32) -> Result<Self> {
+impl DistinctValues {
+    pub fn of(reads: &Reads, scopes: &[SegmentMatches], field: i32) -> Result<Self> {
         all(scopes.iter().map(|scope| Self::column(reads, &scope.mounted, field))).map(Self)
     }
 
-    pub fn column(reads: &Reads, mounted: &MountedSegment, field: i32) -> Result<Arc<Column>> {
+    pub fn column(reads: &Reads, mounted: &MountedSegment, field: i32) -> Result<Arc<KeyColumn>> {
         match mounted.segment.filter(field) {
             Some(part) => part.column(reads, mounted.id()),
-            None => Ok(Column::all_null().into()),
+            None => Ok(KeyColumn::all_null().into()),
         }
     }
 
     /// Narrows `scopes`, which are the ones that it was made of, to the groups that are `wanted`.
-    pub fn retain(&self, scopes: &mut [Scope], wanted: impl Fn(u64) -> bool) {
+    pub fn retain(&self, scopes: &mut [SegmentMatches], wanted: impl Fn(u64) -> bool) {
         for (scope, column) in scopes.iter_mut().zip(&self.0) {
             scope.rows = column.rows_of(&scope.rows, &wanted);
         }

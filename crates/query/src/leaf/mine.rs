@@ -8,7 +8,7 @@ use itertools::Itertools;
 use lakepin_blocks::{Reads, all};
 use lakepin_segment::filter::Key;
 
-use super::{Leaf, Scope};
+use super::{Leaf, SegmentMatches};
 use crate::admission::Use;
 use crate::calls::reply;
 use crate::failure::Result;
@@ -34,7 +34,7 @@ impl Leaf<'_> {
                 self.in_waves(|reads, scope| keys(reads, scope, *fields)).await
             }
             MineTask::CountClipped(clips) => {
-                let count = |reads: &Reads, scope: &Scope| {
+                let count = |reads: &Reads, scope: &SegmentMatches| {
                     let mut rows = 0usize;
                     for_each_clipped(reads, scope, clips, |_| rows += 1)?;
                     Ok(vec![(scope.index, rows)])
@@ -51,7 +51,7 @@ impl Leaf<'_> {
     /// Replies with all that `of_scope` gives. It reads whole columns, so only a few segments share a wave.
     async fn in_waves<T: serde::Serialize>(
         &self,
-        of_scope: impl Fn(&Reads, &Scope) -> lakepin_blocks::Result<Vec<T>>,
+        of_scope: impl Fn(&Reads, &SegmentMatches) -> lakepin_blocks::Result<Vec<T>>,
     ) -> Result<Bytes> {
         let mut session = self.resume();
         let scopes = self.on_matches(&session, |_, scopes| Ok(scopes.to_vec())).await?;
@@ -77,7 +77,7 @@ impl Leaf<'_> {
 /// Shows `visit` the rows of `scope` that are not null in `field`, by ascending key.
 fn for_each_key(
     reads: &Reads,
-    Scope { mounted, rows, .. }: &Scope,
+    SegmentMatches { mounted, rows, .. }: &SegmentMatches,
     field: i32,
     visit: impl FnMut(&Key, u32),
 ) -> lakepin_blocks::Result<()> {
@@ -87,7 +87,7 @@ fn for_each_key(
 
 fn keys(
     reads: &Reads,
-    scope: &Scope,
+    scope: &SegmentMatches,
     [by, order]: [i32; 2],
 ) -> lakepin_blocks::Result<Vec<(RowId, Key, Key)>> {
     let (mut firsts, mut both) = (HashMap::default(), Vec::new());
@@ -100,7 +100,7 @@ fn keys(
 
 fn for_each_clipped(
     reads: &Reads,
-    scope: &Scope,
+    scope: &SegmentMatches,
     Clips { by, order, of_keys }: &Clips,
     mut visit: impl FnMut(InClip),
 ) -> lakepin_blocks::Result<()> {
@@ -130,7 +130,11 @@ fn for_each_clipped(
     all([of_by, of_order]).map(drop)
 }
 
-fn clipped(reads: &Reads, scope: &Scope, clips: &Clips) -> lakepin_blocks::Result<Clipped> {
+fn clipped(
+    reads: &Reads,
+    scope: &SegmentMatches,
+    clips: &Clips,
+) -> lakepin_blocks::Result<Clipped> {
     let (mut rows, mut by_file) = (Vec::new(), HashMap::<Arc<str>, Vec<_>>::default());
     for_each_clipped(reads, scope, clips, |row| rows.push(row))?;
     rows.sort_unstable_by_key(|(row, ..)| *row);

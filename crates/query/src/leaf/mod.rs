@@ -30,7 +30,7 @@ use crate::admission::{Admission, Lane, cores, meter};
 use crate::calls::reply;
 use crate::failure::Result;
 use crate::mount::{MountedSegment, Objects, Version};
-use crate::protocol::{Cost, Matching, Reply, RowId, Step, Task};
+use crate::protocol::{Cost, Matching, Reply, RowId, SegmentTask, Step};
 use session::{Session, Sessions};
 
 /// However little it asks of each, a step over more segments than this is not light.
@@ -38,14 +38,14 @@ const LIGHT_SEGMENTS: usize = 100;
 
 /// The matching rows of one segment.
 #[derive(Clone)]
-struct Scope {
+struct SegmentMatches {
     /// The segment's place in the version.
     index: u32,
     mounted: Arc<MountedSegment>,
     rows: RowSet,
 }
 
-impl Scope {
+impl SegmentMatches {
     fn row(&self, number: u32) -> RowId {
         RowId { segment: self.index, number }
     }
@@ -74,9 +74,9 @@ impl Searcher {
     pub fn start(cache: Arc<NodeCache>, admission: Arc<Admission>, fetcher: &Fetcher) -> Self {
         let fetcher_of = |lane| match cores::threads_of(lane) {
             Some(threads) if lane == Lane::Bulk => {
-                fetcher.in_background(threads.clone()).joining(Joining::THRIFTY)
+                fetcher.in_background(threads).joining(Joining::THRIFTY)
             }
-            Some(threads) => fetcher.in_background(threads.clone()),
+            Some(threads) => fetcher.in_background(threads),
             None => fetcher.clone(),
         };
         Self { cache, admission, fetchers: Lane::ALL.map(fetcher_of), sessions: Sessions::start() }
@@ -104,7 +104,7 @@ impl Searcher {
         ));
         let leaf = Leaf { searcher: self, objects: &version.objects, session_key, step, segments };
         match &step.task {
-            Task::Example { filters, vectors, reads_store } => {
+            SegmentTask::Example { filters, vectors, reads_store } => {
                 let session = Session::new(self);
                 let pick = |like| leaf.examples(&session.reads, like, *vectors);
                 let may_wait = || *reads_store || session.reads.awaits_disk();
@@ -115,28 +115,28 @@ impl Searcher {
                 let value = leaf.drive(&session, find, drop).await?;
                 Ok(reply(Reply { value, cost: session.take_cost() }))
             }
-            Task::Prefetch { .. } => leaf.look_ahead(|_| Ok(())).await,
-            Task::Statistics { looks_ahead: true } => {
+            SegmentTask::Prefetch { .. } => leaf.look_ahead(|_| Ok(())).await,
+            SegmentTask::Statistics { looks_ahead: true } => {
                 leaf.look_ahead(|reads| leaf.statistics(reads)).await
             }
-            Task::Statistics { looks_ahead: false } => {
+            SegmentTask::Statistics { looks_ahead: false } => {
                 let session = Session::new(self);
                 let value = leaf.drive(&session, || leaf.statistics(&session.reads), drop).await?;
                 Ok(reply(Reply { value, cost: session.take_cost() }))
             }
-            &Task::Nearest { field, ref request, ref round, distinct_by, ref ahead, .. } => {
-                leaf.nearest(field, request.clone(), (round, ahead), distinct_by).await
-            }
-            Task::Within { field, sweep, most_listed } => {
+            &SegmentTask::Nearest {
+                field, ref request, ref round, distinct_by, ref ahead, ..
+            } => leaf.nearest(field, request.clone(), (round, ahead), distinct_by).await,
+            SegmentTask::Within { field, sweep, most_listed } => {
                 Box::pin(leaf.within(*field, sweep, *most_listed)).await
             }
-            Task::Mine(task) => Box::pin(leaf.mine(task)).await,
-            Task::First { order, window, .. } => leaf.first(version, order, window).await,
-            &Task::Test { distinct_by } => {
+            SegmentTask::Mine(task) => Box::pin(leaf.mine(task)).await,
+            SegmentTask::First { order, window, .. } => leaf.first(version, order, window).await,
+            &SegmentTask::Test { distinct_by } => {
                 leaf.conclude(|reads, scopes| first::with_groups(reads, scopes, distinct_by)).await
             }
-            Task::Tally(counting) => leaf.tally(counting).await,
-            Task::Select(selected) => Box::pin(leaf.select(selected)).await,
+            SegmentTask::Tally(counting) => leaf.tally(counting).await,
+            SegmentTask::Select(selected) => Box::pin(leaf.select(selected)).await,
         }
     }
 }
@@ -148,11 +148,11 @@ impl Leaf<'_> {
         compute: impl Fn(&Reads) -> lakepin_blocks::Result<T>,
     ) -> Result<Bytes> {
         let session = self.resume();
-        let with_matches = |scopes: lakepin_blocks::Result<Vec<Scope>>| {
+        let with_matches = |scopes: lakepin_blocks::Result<Vec<SegmentMatches>>| {
             let value = compute(&session.reads);
             let scopes = scopes?;
             if let Some(field) = self.step.grouped {
-                matching::Groups::of(&session.reads, &scopes, field)?;
+                matching::DistinctValues::of(&session.reads, &scopes, field)?;
             }
             value
         };
@@ -163,7 +163,7 @@ impl Leaf<'_> {
     /// Runs a session's last step, on the matching rows.
     async fn conclude<T: Serialize>(
         &self,
-        compute: impl Fn(&Reads, &[Scope]) -> lakepin_blocks::Result<T>,
+        compute: impl Fn(&Reads, &[SegmentMatches]) -> lakepin_blocks::Result<T>,
     ) -> Result<Bytes> {
         let session = self.resume();
         let value = self.on_matches(&session, compute).await?;
@@ -193,7 +193,7 @@ impl Leaf<'_> {
     async fn on_matches<T>(
         &self,
         session: &Session,
-        compute: impl Fn(&Reads, &[Scope]) -> lakepin_blocks::Result<T>,
+        compute: impl Fn(&Reads, &[SegmentMatches]) -> lakepin_blocks::Result<T>,
     ) -> Result<T> {
         if let Matching { among: Some(rows), vector: None, .. } = &self.step.matching {
             let reads = &session.reads;
@@ -213,7 +213,7 @@ impl Leaf<'_> {
     async fn drive_matching<T>(
         &self,
         session: &Session,
-        compute: impl Fn(lakepin_blocks::Result<Vec<Scope>>) -> lakepin_blocks::Result<T>,
+        compute: impl Fn(lakepin_blocks::Result<Vec<SegmentMatches>>) -> lakepin_blocks::Result<T>,
     ) -> Result<T> {
         let Session { reads, matches, .. } = session;
         let by_object = LazyLock::new(|| {
@@ -242,7 +242,7 @@ impl Leaf<'_> {
         let in_turn = || self.searcher.admission.cores.search(is_light, || session.timed(&compute));
         let fetch = |wave| Box::pin(self.fetch(session, wave, arrived));
         // Any other step reads all that it needs in the same wave as the keys.
-        if matches!(self.step.task, Task::Example { .. } | Task::Nearest { .. }) {
+        if matches!(self.step.task, SegmentTask::Example { .. } | SegmentTask::Nearest { .. }) {
             objects.first_blocks.supply(reads, self.segments.iter().map(|(_, it)| it.id()));
         }
         reads.run(in_turn, fetch).await.inspect_err(|_| objects.note_damage(reads))

@@ -3,15 +3,15 @@
 use bytes::Bytes;
 use lakepin_blocks::{Reads, Result, all};
 use lakepin_segment::filter::Pick;
-use lakepin_segment::vector::{self, CellId, Request, Round, Segments, VectorPart};
+use lakepin_segment::vector::{self, CellId, Request, ScanRound, Segments, VectorPart};
 
-use super::matching::{self, Groups};
-use super::{Leaf, Scope};
+use super::matching::{self, DistinctValues};
+use super::{Leaf, SegmentMatches};
 use crate::calls::reply;
 use crate::mount::MountedSegment;
-use crate::protocol::{Example, Reply, RowId, Vectors};
+use crate::protocol::{Example, Reply, RowId, UsableVectors};
 
-impl Vectors {
+impl UsableVectors {
     /// A segment's part for the column, unless its vectors have another length.
     pub(super) fn part_of(self, mounted: &MountedSegment) -> Option<&VectorPart> {
         mounted.segment.vector(self.field).filter(|part| part.dimensions() == self.dimensions)
@@ -24,7 +24,7 @@ impl Leaf<'_> {
         &self,
         reads: &Reads,
         like: &Pick,
-        vectors: Vectors,
+        vectors: UsableVectors,
     ) -> Result<Vec<Example>> {
         let segments = &self.segments;
         let picked = all(segments.iter().map(|(_, mounted)| match like {
@@ -55,15 +55,15 @@ impl Leaf<'_> {
         &self,
         field: i32,
         mut request: Request,
-        (round, ahead): (&Round, &[CellId]),
+        (round, ahead): (&ScanRound, &[CellId]),
         distinct_by: Option<i32>,
     ) -> crate::failure::Result<Bytes> {
-        let begin = |reads: &Reads, scopes: &[Scope]| {
+        let begin = |reads: &Reads, scopes: &[SegmentMatches]| {
             let begin = |segments: &Segments| segments.begin(reads, &request, round);
             Ok((with_segments(reads, scopes, field, distinct_by, begin)?, scopes.to_vec()))
         };
         let mut session;
-        let ((mut found, passes), scopes) = if let Round::Scan { cells, .. } = round {
+        let ((mut found, passes), scopes) = if let ScanRound::Scan { cells, .. } = round {
             session = self.session();
             session.ahead.foresee(field, ahead.to_vec());
             let reads = &session.reads;
@@ -73,7 +73,7 @@ impl Leaf<'_> {
             session = self.resume();
             self.on_matches(&session, begin).await?
         };
-        if matches!(round, Round::Rank { .. }) && round.is_short() && !passes.is_empty() {
+        if matches!(round, ScanRound::Rank { .. }) && round.is_short() && !passes.is_empty() {
             session.ahead.foresee(field, found.ranked_cells().collect());
         }
         for (index, cells) in passes.iter().enumerate() {
@@ -91,7 +91,7 @@ impl Leaf<'_> {
         if !ahead.is_empty() {
             self.read_ahead(&session, &Vec::new());
         }
-        let is_scan = matches!(round, Round::Scan { .. });
+        let is_scan = matches!(round, ScanRound::Scan { .. });
         let is_followed = found.leaves_cells() || is_scan && session.has_fetched();
         let cost = if is_followed { self.suspend(session) } else { session.take_cost() };
         Ok(reply(Reply { value: found, cost }))
@@ -101,16 +101,19 @@ impl Leaf<'_> {
 /// Shows `search` the vector parts of `scopes`, with their rows' groups and addresses.
 pub(super) fn with_segments<T>(
     reads: &Reads,
-    scopes: &[Scope],
+    scopes: &[SegmentMatches],
     field: i32,
     distinct_by: Option<i32>,
     search: impl FnOnce(&Segments) -> Result<T>,
 ) -> Result<T> {
-    let groups = distinct_by.map(|field| Groups::of(reads, scopes, field)).transpose()?;
+    let groups = distinct_by.map(|field| DistinctValues::of(reads, scopes, field)).transpose()?;
     let (indexes, parts): (Vec<usize>, Vec<_>) = (scopes.iter().enumerate())
-        .filter_map(|(index, Scope { index: segment, mounted, rows })| {
+        .filter_map(|(index, SegmentMatches { index: segment, mounted, rows })| {
             let part = mounted.segment.vector(field)?;
-            Some((index, vector::Scope { segment: *segment, object: mounted.id(), part, rows }))
+            Some((
+                index,
+                vector::VectorScope { segment: *segment, object: mounted.id(), part, rows },
+            ))
         })
         .unzip();
     let row_map = |scope: usize| &scopes[indexes[scope]].mounted.row_map;

@@ -9,11 +9,11 @@ use parking_lot::Mutex;
 use super::Searcher;
 use crate::admission::{Use, meter};
 use crate::calls::reply_of_size;
-use crate::failure::Result;
-use crate::limits::{ROW_COPIES, SMALL_ROW_BYTES, check_row_bytes};
+use crate::failure::{Result, check_row_bytes};
+use crate::limits::{ROW_COPIES, SMALL_ROW_BYTES};
 use crate::mount::Version;
 use crate::packed_rows::PackedRows;
-use crate::protocol::{Cost, FileRows, Ranked, Reply, Selection};
+use crate::protocol::{Cost, FileRows, RankedRow, Reply, Selection};
 
 /// A row that takes more is left to a call of its own, which reserves memory for it.
 const LONE_ROW_BYTES: usize = 64 << 10;
@@ -24,7 +24,7 @@ impl Searcher {
         &self,
         version: &Version,
         columns: &Selection,
-        Ranked { row, place, .. }: &Ranked,
+        RankedRow { row, place, .. }: &RankedRow,
     ) -> Option<Box<PackedRows>> {
         let (location, positions) = (&place.address.file, [place.address.position]);
         if version.waves_to_file(row.segment, location) > 0 {

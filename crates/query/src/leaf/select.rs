@@ -5,11 +5,10 @@ use lakepin_blocks::{Reads, all};
 use lakepin_segment::filter::{KeyUnion, Selected};
 use parking_lot::Mutex;
 
-use super::{Leaf, Scope};
+use super::{Leaf, SegmentMatches};
 use crate::admission::{Allowance, Use};
 use crate::calls::reply_of_size;
-use crate::failure::Result;
-use crate::limits::check_subquery_keys;
+use crate::failure::{Result, check_subquery_keys};
 use crate::protocol::{Reply, SelectedKeys};
 
 /// The keys are in memory once more as the reply.
@@ -19,8 +18,9 @@ impl Leaf<'_> {
     pub(super) async fn select(&self, selected: &Selected) -> Result<Bytes> {
         let (session, memory) =
             (self.resume(), Mutex::new(self.searcher.admission.allowance(Use::Subquery)));
-        let find =
-            |reads: &Reads, scopes: &[Scope]| select(reads, scopes, selected, &mut memory.lock());
+        let find = |reads: &Reads, scopes: &[SegmentMatches]| {
+            select(reads, scopes, selected, &mut memory.lock())
+        };
         let value = self.on_matches(&session, find).await?;
         check_subquery_keys(&value.keys)?;
         let _memory = memory.into_inner().finish()?;
@@ -32,7 +32,7 @@ impl Leaf<'_> {
 /// It stops once the keys are past their limit, or `memory` has been refused.
 fn select(
     reads: &Reads,
-    scopes: &[Scope],
+    scopes: &[SegmentMatches],
     selected: &Selected,
     memory: &mut Allowance,
 ) -> lakepin_blocks::Result<SelectedKeys> {
@@ -41,7 +41,7 @@ fn select(
         keys.known_parts().all(|part| check_subquery_keys(part).is_ok())
             && memory.covers_growing(COPIES * keys.bytes())
     };
-    let nulls = all(scopes.iter().map(|Scope { mounted, rows, .. }| {
+    let nulls = all(scopes.iter().map(|SegmentMatches { mounted, rows, .. }| {
         let Some(part) = mounted.segment.filter(selected.field()) else { return Ok(true) };
         part.select(reads, mounted.id(), (selected, rows), &mut keys, &mut may_grow)
     }))?;

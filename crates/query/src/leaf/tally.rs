@@ -5,8 +5,8 @@ use lakepin_blocks::{Reads, all, to_bytes};
 use lakepin_segment::filter::{Count, FilterColumns, Room, Totals};
 use parking_lot::Mutex;
 
-use super::matching::Groups;
-use super::{Leaf, Scope};
+use super::matching::DistinctValues;
+use super::{Leaf, SegmentMatches};
 use crate::admission::{Allowance, Use};
 use crate::calls::reply;
 use crate::failure::Result;
@@ -18,7 +18,7 @@ impl Leaf<'_> {
     pub(super) async fn tally(&self, counting: &Counting) -> Result<Bytes> {
         let (session, memory) =
             (self.resume(), Mutex::new(self.searcher.admission.allowance(Use::Counts)));
-        let count = |reads: &Reads, scopes: &[Scope]| {
+        let count = |reads: &Reads, scopes: &[SegmentMatches]| {
             let sum = tally(reads, scopes, counting, &mut memory.lock())?;
             Ok(Bytes::from(to_bytes(&sum)))
         };
@@ -31,18 +31,19 @@ impl Leaf<'_> {
 /// It counts nothing more once `memory` has been refused.
 fn tally(
     reads: &Reads,
-    scopes: &[Scope],
+    scopes: &[SegmentMatches],
     counting: &Counting,
     memory: &mut Allowance,
 ) -> lakepin_blocks::Result<Tally> {
     let mut sum = Tally::empty(counting);
     all(scopes.iter().filter(|scope| !scope.rows.is_empty()).map(
-        |Scope { mounted, rows, .. }| {
+        |SegmentMatches { mounted, rows, .. }| {
             let mut held_bytes = sum.bytes();
             if !memory.covers(held_bytes) {
                 return Ok(());
             }
-            let groups = counting.distinct_by.map(|field| Groups::column(reads, mounted, field));
+            let groups =
+                counting.distinct_by.map(|field| DistinctValues::column(reads, mounted, field));
             // The facets' blocks are asked for in the same wave, even if the groups are missing.
             let known_groups = groups.as_ref().and_then(|groups| groups.as_deref().ok());
             let count = Count::of(rows, known_groups);

@@ -8,19 +8,19 @@ use lakepin_segment::RowSet;
 use lakepin_segment::filter::Key;
 use lakepin_segment::text::{self, Statistics, TextQuery};
 
-use super::Scope;
+use super::SegmentMatches;
 use super::first::First;
 use crate::protocol::{Order, SortKey};
 
 /// Rows of one scope with one sort key.
-pub(super) struct Tie {
+pub(super) struct SortTie {
     pub key: SortKey,
     pub scope: usize,
     pub rows: RowSet,
 }
 
-impl Tie {
-    fn of_all(scopes: &[Scope], scope: usize) -> Self {
+impl SortTie {
+    fn of_all(scopes: &[SegmentMatches], scope: usize) -> Self {
         Self { key: SortKey::None, scope, rows: scopes[scope].rows.clone() }
     }
 
@@ -45,10 +45,10 @@ impl First<'_> {
     pub(super) fn ties(
         &self,
         reads: &Reads,
-        scopes: &[Scope],
+        scopes: &[SegmentMatches],
         depth: usize,
         held_bytes: usize,
-    ) -> Result<Vec<Tie>> {
+    ) -> Result<Vec<SortTie>> {
         match (self.order, self.text) {
             (Order::Bm25(statistics), Some(text)) => {
                 self.text_ties(reads, scopes, text, statistics, depth)
@@ -56,19 +56,19 @@ impl First<'_> {
             (&Order::Column { field, descending }, _) => {
                 self.column_ties(reads, scopes, (field, descending), depth, held_bytes)
             }
-            _ => Ok((0..scopes.len()).map(|scope| Tie::of_all(scopes, scope)).collect()),
+            _ => Ok((0..scopes.len()).map(|scope| SortTie::of_all(scopes, scope)).collect()),
         }
     }
 
     fn text_ties(
         &self,
         reads: &Reads,
-        scopes: &[Scope],
+        scopes: &[SegmentMatches],
         query: &TextQuery,
         statistics: &[Statistics],
         depth: usize,
-    ) -> Result<Vec<Tie>> {
-        let ranked = scopes.iter().map(|Scope { mounted, rows, .. }| text::Scope {
+    ) -> Result<Vec<SortTie>> {
+        let ranked = scopes.iter().map(|SegmentMatches { mounted, rows, .. }| text::TextScope {
             texts: mounted.segment.texts(),
             rows,
         });
@@ -76,10 +76,10 @@ impl First<'_> {
         let ceiling = self.after.and_then(|after| after.key.score());
         let (mut ties, mut rows_beyond) = (Vec::new(), 0);
         for tied in text::Bm25Ranking::new(reads, query, statistics, &ranked, ceiling)? {
-            let text::Tie { score, rows } = tied?;
+            let text::ScoreTie { score, rows } = tied?;
             for (scope, rows) in rows {
                 rows_beyond += if Some(score) == ceiling { 0 } else { rows.len() as usize };
-                ties.push(Tie { key: SortKey::Score(score), scope, rows });
+                ties.push(SortTie { key: SortKey::Score(score), scope, rows });
             }
             if rows_beyond >= depth {
                 break;
@@ -92,16 +92,16 @@ impl First<'_> {
     fn column_ties(
         &self,
         reads: &Reads,
-        scopes: &[Scope],
+        scopes: &[SegmentMatches],
         (field, descending): (i32, bool),
         depth: usize,
         held_bytes: usize,
-    ) -> Result<Vec<Tie>> {
+    ) -> Result<Vec<SortTie>> {
         let (mut ties, mut last_key, mut unmerged_rows) = (Vec::new(), None::<Key>, 0);
         let bytes = Cell::new(held_bytes);
         all((0..scopes.len()).map(|scope| {
             let goes_on = |key: &Key, rows: &RowSet| {
-                bytes.set(bytes.get() + size_of::<Tie>() + value_bytes(key) + rows.weight());
+                bytes.set(bytes.get() + size_of::<SortTie>() + value_bytes(key) + rows.weight());
                 let is_before = |last| if descending { key > last } else { key < last };
                 self.covers(bytes.get()) && last_key.as_ref().is_none_or(is_before)
             };
@@ -112,7 +112,7 @@ impl First<'_> {
             if unmerged_rows >= depth {
                 last_key = self.keep_first_ties(&mut ties, depth);
                 unmerged_rows = 0;
-                bytes.set(held_bytes + ties.iter().map(Tie::bytes).sum::<usize>());
+                bytes.set(held_bytes + ties.iter().map(SortTie::bytes).sum::<usize>());
             }
             Ok(())
         }))?;
@@ -122,7 +122,7 @@ impl First<'_> {
 
     /// Sorts `ties`, and drops those after the key at which they hold `depth` rows beyond the cursor's.
     /// Returns that key, if it is a value.
-    fn keep_first_ties(&self, ties: &mut Vec<Tie>, depth: usize) -> Option<Key> {
+    fn keep_first_ties(&self, ties: &mut Vec<SortTie>, depth: usize) -> Option<Key> {
         ties.sort_by(|a, b| self.order.compare_keys(&a.key, &b.key));
         let mut beyond = ties.iter().filter(|tie| self.after.is_none_or(|at| at.key != tie.key));
         let mut rows = 0;
@@ -138,15 +138,15 @@ impl First<'_> {
     fn scope_ties(
         &self,
         reads: &Reads,
-        scopes: &[Scope],
+        scopes: &[SegmentMatches],
         scope: usize,
         (field, descending): (i32, bool),
         depth: usize,
         goes_on: &dyn Fn(&Key, &RowSet) -> bool,
-    ) -> Result<Vec<Tie>> {
-        let Scope { mounted, rows, .. } = &scopes[scope];
+    ) -> Result<Vec<SortTie>> {
+        let SegmentMatches { mounted, rows, .. } = &scopes[scope];
         let Some(part) = mounted.segment.filter(field) else {
-            return Ok(vec![Tie::of_all(scopes, scope)]);
+            return Ok(vec![SortTie::of_all(scopes, scope)]);
         };
         let from = self.after.map(|after| after.key.value());
         let in_order = |at_least| {
@@ -157,7 +157,7 @@ impl First<'_> {
         if let Some((_, passed)) = ties.first().filter(|(key, _)| Some(key) == from.as_ref()) {
             ties = in_order(depth + passed.len() as usize)?;
         }
-        let tie = |(key, rows): (Option<Key>, _)| Tie {
+        let tie = |(key, rows): (Option<Key>, _)| SortTie {
             key: key.map_or(SortKey::None, SortKey::Value),
             scope,
             rows,

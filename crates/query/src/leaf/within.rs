@@ -7,21 +7,21 @@ use itertools::Itertools;
 use lakepin_blocks::{Reads, all};
 use lakepin_segment::vector::{CellId, Segments, Sweep, Swept};
 
-use super::matching::Groups;
+use super::matching::DistinctValues;
 use super::nearest::with_segments;
-use super::{Leaf, Scope};
+use super::{Leaf, SegmentMatches};
 use crate::admission::Use;
 use crate::calls::reply;
 use crate::failure::Result;
 use crate::limits::ROWS_WITHIN;
-use crate::protocol::mining::{Listed, Mark, Shortlist, Shortlisted, Stretch};
+use crate::protocol::mining::{MiningWindow, RowWithFile, ScoreMark, Shortlist, Shortlisted};
 use crate::protocol::{Cost, Near, Nearby, Reply, RowId};
 
 /// A list has room to grow, and is copied into the reply.
 const BYTES_A_ROW: usize = 3 * size_of::<Near>();
 /// A sweep holds more of a row than its list does, so it takes a few cells at a time.
 const CELLS_AT_ONCE: usize = 512;
-const SWEEP_BYTES_A_CELL: usize = 128 * 4 * size_of::<Listed>();
+const SWEEP_BYTES_A_CELL: usize = 128 * 4 * size_of::<RowWithFile>();
 
 impl Leaf<'_> {
     /// Replies with the rows [`Nearby`]. More than `most_listed` are only counted.
@@ -32,7 +32,7 @@ impl Leaf<'_> {
         most_listed: usize,
     ) -> Result<Bytes> {
         let (mut nearby, mut memory) = (Nearby::default(), Vec::new());
-        let take = |rows: Vec<Listed>| {
+        let take = |rows: Vec<RowWithFile>| {
             nearby.rows += rows.len();
             if nearby.rows <= most_listed {
                 memory
@@ -58,13 +58,13 @@ impl Leaf<'_> {
         &self,
         field: i32,
         sweep: &Sweep,
-        stretch: &Stretch,
+        stretch: &MiningWindow,
     ) -> Result<Bytes> {
         let mut list = Shortlist { rows: Vec::new(), until: stretch.until };
         let mut memory = self.searcher.admission.allowance(Use::Mined);
         let ceiling = |list: &Shortlist| list.until.map_or(sweep.ceiling, |until| until.lower);
         let sweep = Sweep { ceiling: ceiling(&list), ..sweep.clone() };
-        let take = |rows: Vec<Listed>| {
+        let take = |rows: Vec<RowWithFile>| {
             list.rows.extend(rows);
             if !memory.covers(list.rows.len() * Shortlist::BYTES_A_ROW) {
                 return Ok(ControlFlow::Break(()));
@@ -82,15 +82,15 @@ impl Leaf<'_> {
         &self,
         field: i32,
         mut sweep: Sweep,
-        stretch: Option<&Stretch>,
-        mut take: impl FnMut(Vec<Listed>) -> Result<ControlFlow<(), f64>>,
+        stretch: Option<&MiningWindow>,
+        mut take: impl FnMut(Vec<RowWithFile>) -> Result<ControlFlow<(), f64>>,
     ) -> Result<Cost> {
         let mut session = self.resume();
-        let begin = |reads: &Reads, scopes: &[Scope]| {
+        let begin = |reads: &Reads, scopes: &[SegmentMatches]| {
             let takes = |cell: &CellId| stretch.is_none_or(|stretch| stretch.takes(cell));
             let passes = |segments: &Segments| segments.sweep_passes(reads, &sweep, takes);
             let passes = with_segments(reads, scopes, field, None, passes);
-            let groups = self.step.grouped.map(|field| Groups::of(reads, scopes, field));
+            let groups = self.step.grouped.map(|field| DistinctValues::of(reads, scopes, field));
             Ok((passes?, groups.transpose()?, scopes.to_vec()))
         };
         let (passes, groups, scopes) = self.on_matches(&session, begin).await?;
@@ -99,7 +99,8 @@ impl Leaf<'_> {
             let of_cells = |segments: &Segments, cells| {
                 let mut found = segments.sweep(reads, &sweep, cells)?;
                 found.retain(|row| {
-                    stretch.is_none_or(|it| it.holds(&Mark { lower: row.bounds.0, row: id(row) }))
+                    stretch
+                        .is_none_or(|it| it.holds(&ScoreMark { lower: row.bounds.0, row: id(row) }))
                 });
                 let of_segments = found.chunk_by(|a, b| a.segment == b.segment);
                 all(of_segments.map(|rows| listed(reads, rows, &scopes, groups.as_ref())))
@@ -131,9 +132,9 @@ fn id(&Swept { segment, row, .. }: &Swept) -> RowId {
 fn listed(
     reads: &Reads,
     rows: &[Swept],
-    scopes: &[Scope],
-    groups: Option<&Groups>,
-) -> lakepin_blocks::Result<Vec<Listed>> {
+    scopes: &[SegmentMatches],
+    groups: Option<&DistinctValues>,
+) -> lakepin_blocks::Result<Vec<RowWithFile>> {
     let scope = scopes.partition_point(|scope| scope.index < rows[0].segment);
     let numbers = rows.iter().map(|swept| swept.row).collect_vec();
     let addresses = scopes[scope].mounted.row_map.addresses(reads, &numbers)?;

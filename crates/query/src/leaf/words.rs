@@ -4,17 +4,16 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use itertools::Itertools;
 use lakepin_blocks::{Error, Reads, to_bytes};
-use lakepin_directory::{LiveRows, Run, Scored, Wanted};
+use lakepin_directory::{LiveRows, Run, ScoredRow, TextWindow};
 use lakepin_segment::text::TextQuery;
 
 use super::Searcher;
 use super::session::Session;
 use crate::api::ErrorCode;
 use crate::calls::reply;
-use crate::coordinator::note_directory_failure;
-use crate::failure::Result;
+use crate::failure::{Result, note_directory_failure};
 use crate::mount::Version;
-use crate::protocol::{Cost, Place, Ranked, Reply, RowId, RunStep, RunTask, SortKey};
+use crate::protocol::{Cost, Place, RankedRow, Reply, RowId, RunStep, RunTask, SortKey};
 
 /// A search learns of its blocks one after another. After so many waves, its segments would be quicker.
 const MOST_STORE_WAVES: u32 = 2;
@@ -95,7 +94,7 @@ impl Searcher {
             RunTask::First { ref statistics, ref after, depth, .. } => {
                 let depth = cold_depth.unwrap_or(depth);
                 let after = after.as_ref().and_then(|at| Some((at.key.score()?, &at.address)));
-                leaf.first(Wanted { query, statistics, after, depth }).await
+                leaf.first(TextWindow { query, statistics, after, depth }).await
             }
         }
     }
@@ -110,13 +109,13 @@ impl RunLeaf<'_> {
         Ok(Some(to_bytes(&found.collect_vec())))
     }
 
-    async fn first(&self, wanted: Wanted<'_>) -> Result<Option<Vec<u8>>> {
+    async fn first(&self, wanted: TextWindow<'_>) -> Result<Option<Vec<u8>>> {
         let is_light = wanted.depth <= LIGHT_DEPTH && wanted.query.has_few_words();
         let search = |reads: &_| self.run.search(reads, &self.rows, wanted);
         let Some(ties) = self.drive(is_light, search).await? else { return Ok(None) };
         let locate = |reads: &_| self.run.locate(reads, &self.rows, wanted, &ties).map(Some);
         let Some(found) = self.drive(is_light, locate).await? else { return Ok(None) };
-        let ranked = |Scored { score, address, segment, row }| Ranked {
+        let ranked = |ScoredRow { score, address, segment, row }| RankedRow {
             values: None,
             row: RowId { segment: self.indexes[segment], number: row },
             place: Place { key: SortKey::Score(score), address },

@@ -17,9 +17,9 @@ const LEAST_WINDOW_LOG: u32 = 10;
 
 /// The stored roots that a node has last received or sent, the latest first.
 #[derive(Default)]
-pub(super) struct RecentRoots(Mutex<VecDeque<Kept>>);
+pub(super) struct RecentRoots(Mutex<VecDeque<CachedDifference>>);
 
-struct Kept {
+struct CachedDifference {
     object: ObjectRef,
     bytes: Bytes,
     /// From other roots, as far as those were asked for.
@@ -34,7 +34,7 @@ impl RecentRoots {
     pub fn keep(&self, object: ObjectRef, bytes: Bytes) {
         let mut roots = self.0.lock();
         if roots.iter().all(|kept| kept.object != object) {
-            roots.push_front(Kept { object, bytes, differences: HashMap::default() });
+            roots.push_front(CachedDifference { object, bytes, differences: HashMap::default() });
             roots.truncate(KEPT_ROOTS);
         }
     }

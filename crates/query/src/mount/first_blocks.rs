@@ -20,10 +20,10 @@ const ROOM_BYTES: usize = 256 << 20;
 
 /// Those of one table, by their objects.
 #[derive(Default)]
-pub struct FirstBlocks(RwLock<HashMap<ObjectId, Held>>);
+pub struct FirstBlocks(RwLock<HashMap<ObjectId, HeldBlocks>>);
 
 #[derive(Default)]
-struct Held {
+struct HeldBlocks {
     /// Each with its offset.
     ranges: Vec<(u64, Bytes)>,
     room: Option<SemaphorePermit<'static>>,
@@ -66,13 +66,13 @@ impl FirstBlocks {
     ) -> Result<()> {
         ranges.retain(|range| !range.is_empty());
         let bytes: u64 = ranges.iter().map(|range| range.end - range.start).sum();
-        let mut held = Held::default();
+        let mut held = HeldBlocks::default();
         if let Ok(room) = ROOM.try_acquire_many(bytes.try_into().unwrap_or(u32::MAX)) {
             let reads: Vec<_> = ranges.iter().cloned().map(read).collect();
             // A reply's buffer is larger than its body.
             let ranges = (ranges.iter().zip(try_join_all(reads).await?))
                 .map(|(range, read)| (range.start, Bytes::copy_from_slice(&read)));
-            held = Held { ranges: ranges.collect(), room: Some(room) };
+            held = HeldBlocks { ranges: ranges.collect(), room: Some(room) };
         }
         self.0.write().insert(object, held);
         Ok(())

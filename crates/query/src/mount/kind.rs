@@ -8,7 +8,7 @@ use strum::{EnumCount, VariantArray};
 
 /// A list of a version's parts. Each list is spread over the nodes on its own.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, EnumCount, VariantArray)]
-pub enum Kind {
+pub enum PartKind {
     /// The root's segments.
     Segment,
     /// The segments as they will be after the merges that the root announces, if it announces any.
@@ -25,9 +25,9 @@ pub enum Kind {
 
 /// The placements of a table's served version, from which later ones learn the former owners.
 #[derive(Default)]
-pub(super) struct LatestPlacements(pub Mutex<[Option<Arc<Placement>>; Kind::COUNT]>);
+pub(super) struct LatestPlacements(pub Mutex<[Option<Arc<Placement>>; PartKind::COUNT]>);
 
-impl Kind {
+impl PartKind {
     /// The kinds that queries ask about.
     pub fn served() -> impl Iterator<Item = Self> + Clone {
         Self::VARIANTS.iter().copied().filter(|kind| kind.placed_like() == *kind)

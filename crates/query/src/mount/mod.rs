@@ -43,20 +43,20 @@ use strum::{EnumCount, VariantArray};
 use tokio::sync::OnceCell;
 
 pub use files::{Files, OpenFile};
-pub use kind::Kind;
+pub use kind::PartKind;
 pub use lowest::LowestAddresses;
 pub use mounts::Pin;
 pub use objects::Objects;
 pub use parts::Part;
 pub use ranges::COPY_CHUNK_BYTES;
 pub use segments::MountedSegment;
-pub use stripes::CellCoverage;
+pub use stripes::{CellCoverage, mount_shard, shards_at_once};
 
 use crate::api::{ErrorCode, Reading, SnapshotName};
 use crate::failure::Result;
 use crate::protocol::{Selection, VersionName};
 
-use parts::Parts;
+use parts::PlacedParts;
 use recent::Recent;
 
 const KEPT_PROJECTIONS: usize = 256;
@@ -80,7 +80,7 @@ pub struct Version {
     /// By segment, once its run has been searched here.
     live_rows: Vec<OnceLock<Arc<LiveRows>>>,
     lowest_addresses: OnceCell<Arc<LowestAddresses>>,
-    parts: [Parts; Kind::COUNT],
+    parts: [PlacedParts; PartKind::COUNT],
     spread: Mutex<Option<Arc<Spread>>>,
     projections: Mutex<HashMap<Selection, Projection>>,
     /// Ancestors too old for the root to name, which queries have asked about.
@@ -105,7 +105,7 @@ impl Version {
             live_rows: vec![OnceLock::new(); root.segments.len()],
             lowest_addresses: OnceCell::new(),
             parts: std::array::from_fn(|kind| {
-                Parts::of(&root, objects.store().location(), Kind::VARIANTS[kind])
+                PlacedParts::of(&root, objects.store().location(), PartKind::VARIANTS[kind])
             }),
             root,
             objects: objects.clone(),
@@ -169,21 +169,21 @@ impl Version {
         ancestors.push_front(id);
     }
 
-    pub fn parts(&self, kind: Kind) -> &[Part] {
+    pub fn parts(&self, kind: PartKind) -> &[Part] {
         &self.parts[kind as usize].list
     }
 
-    pub fn recent(&self, kind: Kind) -> &Recent {
+    pub fn recent(&self, kind: PartKind) -> &Recent {
         &self.parts[kind as usize].recent
     }
 
-    pub fn part(&self, kind: Kind, index: u32) -> Result<&Part> {
+    pub fn part(&self, kind: PartKind, index: u32) -> Result<&Part> {
         let unknown = || ErrorCode::BadRequest.because(format!("the version has no part {index}"));
         Ok(self.parts(kind).get(index as usize).ok_or_else(unknown)?)
     }
 
     /// The routes to the parts of one kind, on the present members.
-    pub fn placement(&self, kind: Kind) -> Arc<Placement> {
+    pub fn placement(&self, kind: PartKind) -> Arc<Placement> {
         let latest =
             || self.objects.latest_placements.0.lock()[kind.placed_like() as usize].clone();
         let members = self.objects.peers.cluster.members();
@@ -210,14 +210,14 @@ impl Version {
 
     /// Notes the owners of the served version, which will still be warm when others replace them.
     pub fn remember_owners(&self) {
-        let placements = std::array::from_fn(|kind| Some(self.placement(Kind::VARIANTS[kind])));
+        let placements = std::array::from_fn(|kind| Some(self.placement(PartKind::VARIANTS[kind])));
         *self.objects.latest_placements.0.lock() = placements;
     }
 
     /// The owners of the parts that `previous` lacks.
     pub fn owners_of_additions(&self, previous: &Self) -> HashSet<NodeId> {
         let mut owners = HashSet::default();
-        for kind in Kind::served() {
+        for kind in PartKind::served() {
             let old = previous.parts(kind).iter().flat_map(|part| previous.mount_keys(part));
             let (old, placement) = (old.collect::<HashSet<_>>(), self.placement(kind));
             let is_new = |part: &Part| self.mount_keys(part).any(|key| !old.contains(&key));
@@ -241,12 +241,12 @@ impl Version {
     }
 
     async fn mount_segments(&self, indexes: &[u32]) -> Result<Vec<(u32, Arc<MountedSegment>)>> {
-        let recent = self.recent(Kind::Segment);
+        let recent = self.recent(PartKind::Segment);
         if let Some(segments) = recent.segments(indexes) {
             return Ok(segments);
         }
         try_join_all(indexes.iter().map(async |index| {
-            self.part(Kind::Segment, *index)?;
+            self.part(PartKind::Segment, *index)?;
             let entry = &self.root.segments[*index as usize];
             let segment = MountedSegment::mount(&self.objects, entry).await?;
             recent.note_segment(*index, &segment);

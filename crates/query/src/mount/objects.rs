@@ -26,7 +26,7 @@ use super::differences::RecentRoots;
 use super::first_blocks::FirstBlocks;
 use super::kind::LatestPlacements;
 use super::mounts::Mounts;
-use super::ranges::{Ranges, Reader};
+use super::ranges::{Ranges, ReadPurpose};
 use super::store_health::StoreHealth;
 use crate::api::ErrorCode;
 use crate::calls::Peers;
@@ -38,9 +38,9 @@ const RELAYED_KEPT: Duration = Duration::from_secs(30);
 const RELAY_WAIT: Duration = Duration::from_secs(2);
 const LARGEST_RELAYED_BYTES: u64 = 64 << 20;
 
-type Parsed<T> = lakepin_blocks::Result<T>;
-type Parse<T> = fn(&Reads, ObjectRef) -> Parsed<T>;
-type Kept = (Instant, Arc<OnceCell<Bytes>>);
+type ParsedObject<T> = lakepin_blocks::Result<T>;
+type Parse<T> = fn(&Reads, ObjectRef) -> ParsedObject<T>;
+type CachedObject = (Instant, Arc<OnceCell<Bytes>>);
 
 pub struct Objects {
     pub table: Arc<str>,
@@ -58,7 +58,7 @@ pub struct Objects {
     pub(super) lowest_addresses: Mutex<Arc<LowestAddresses>>,
     /// The headers that are held elsewhere, and that others may share.
     opened: Mutex<HashMap<ObjectId, Weak<dyn Any + Send + Sync>>>,
-    relayed: Mutex<HashMap<ObjectRef, Kept>>,
+    relayed: Mutex<HashMap<ObjectRef, CachedObject>>,
     roots: RecentRoots,
     /// The objects that were found lost or corrupt, and that the indexers have yet to be told of.
     pub damaged: watch::Sender<HashSet<ObjectId>>,
@@ -108,15 +108,15 @@ impl Objects {
         arrived: impl Fn(ObjectId),
     ) -> Result<()> {
         let reader = match tries_for(wave.iter().map(|(_, range)| range)) {
-            tries @ 2.. if self.ranges.is_at_ease() => Reader::Race(tries),
-            _ => Reader::Search,
+            tries @ 2.. if self.ranges.is_at_ease() => ReadPurpose::Race(tries),
+            _ => ReadPurpose::Search,
         };
         self.fetch(reader, reads, wave, arrived).await
     }
 
     /// The same for a `wave` that nobody waits for yet.
     pub async fn fetch_ahead(self: &Arc<Self>, reads: &Reads, wave: Wave) -> Result<()> {
-        self.fetch(Reader::Ahead, reads, wave, drop).await
+        self.fetch(ReadPurpose::Ahead, reads, wave, drop).await
     }
 
     /// A range of an object that stays in memory, and so need not be on the disk.
@@ -127,7 +127,7 @@ impl Objects {
 
     async fn fetch(
         self: &Arc<Self>,
-        reader: Reader,
+        reader: ReadPurpose,
         reads: &Reads,
         mut wave: Wave,
         arrived: impl Fn(ObjectId),
@@ -173,16 +173,17 @@ impl Objects {
         parse: Parse<T>,
     ) -> Result<Arc<T>> {
         let reads = Reads::new(self.ranges.cache.clone());
-        self.shared(object, self.parse_from(Reader::Search, reads, object, parse)).await
+        self.shared(object, self.parse_from(ReadPurpose::Search, reads, object, parse)).await
     }
 
     /// An object as `parse` makes it.
     pub async fn parse<T>(
         self: &Arc<Self>,
         object: ObjectRef,
-        parse: impl Fn(&Reads, ObjectRef) -> Parsed<T>,
+        parse: impl Fn(&Reads, ObjectRef) -> ParsedObject<T>,
     ) -> Result<T> {
-        self.parse_from(Reader::Mount, Reads::new(self.ranges.cache.clone()), object, parse).await
+        self.parse_from(ReadPurpose::Mount, Reads::new(self.ranges.cache.clone()), object, parse)
+            .await
     }
 
     /// Opens a small object that every node needs. Only the table's watchers read it from the store.
@@ -214,7 +215,7 @@ impl Objects {
             (&self.peers.cluster, Call::Relay { table: self.table.clone(), object, base });
         let parse = |bytes: Bytes| async move {
             let reads = Reads::of_objects([(object.id, bytes.clone())]);
-            let parsed = self.parse_from(Reader::Mount, reads, object, parse).await?;
+            let parsed = self.parse_from(ReadPurpose::Mount, reads, object, parse).await?;
             roots.inspect(|roots| roots.keep(object, bytes));
             Ok(parsed)
         };
@@ -335,14 +336,14 @@ impl Objects {
 
     async fn parse_from<T>(
         self: &Arc<Self>,
-        of_blocks: Reader,
+        of_blocks: ReadPurpose,
         reads: Reads,
         object: ObjectRef,
-        parse: impl Fn(&Reads, ObjectRef) -> Parsed<T>,
+        parse: impl Fn(&Reads, ObjectRef) -> ParsedObject<T>,
     ) -> Result<T> {
         let fetch = |wave: Wave| {
             let is_header = wave.iter().all(|(_, range)| range.start >= object.header.offset);
-            let reader = if is_header { Reader::Mount } else { of_blocks };
+            let reader = if is_header { ReadPurpose::Mount } else { of_blocks };
             self.store_health.observe(self.fetch(reader, &reads, wave, drop))
         };
         let parsed = reads.run(|| ready(parse(&reads, object)), fetch).await;

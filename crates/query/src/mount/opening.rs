@@ -6,7 +6,7 @@ use foldhash::HashSet;
 use futures::future::try_join_all;
 use lakepin_cells::Shard;
 use lakepin_directory::LiveRows;
-use lakepin_nearest::Size;
+use lakepin_nearest::SearchedSize;
 use lakepin_segment::{Address, RowSet};
 use lakepin_version::{Root, RunEntry};
 
@@ -14,14 +14,14 @@ use super::files::find;
 use super::runs::MountedRun;
 use super::segments::live_rows;
 use super::stripes::MountedStripe;
-use super::{Files, Kind, LowestAddresses, OpenFile, Part, Version};
+use super::{Files, LowestAddresses, OpenFile, Part, PartKind, Version};
 use crate::api::ErrorCode;
 use crate::failure::Result;
 
 impl Version {
     /// A data file of the segment at this index in the root. No other location can be read.
     pub async fn file(&self, segment: u32, location: &str) -> Result<Arc<OpenFile>> {
-        self.part(Kind::Segment, segment)?;
+        self.part(PartKind::Segment, segment)?;
         let (segment, own) = (&self.root.segments[segment as usize], &mut None);
         let entry = match segment.files {
             Some(_) => own.insert(Files::of(&self.objects, segment, &[]).await?).get(location),
@@ -59,7 +59,7 @@ impl Version {
             return Ok(all);
         }
         try_join_all(indexes.iter().map(async |&index| {
-            self.part(Kind::Segment, index)?;
+            self.part(PartKind::Segment, index)?;
             let rows = live_rows(&self.objects, &self.root.segments[index as usize]).await?;
             Ok(&**self.live_rows[index as usize].get_or_init(|| rows))
         }))
@@ -92,7 +92,7 @@ impl Version {
 
     /// The run at this index in the root.
     pub fn run_entry(&self, index: u32) -> Result<&RunEntry> {
-        self.part(Kind::Run, index).map(|_| &self.root.runs[index as usize])
+        self.part(PartKind::Run, index).map(|_| &self.root.runs[index as usize])
     }
 
     /// The same as its owners hold it.
@@ -104,8 +104,10 @@ impl Version {
     pub fn uncovered_segments(&self) -> u32 {
         let Root { segments, columns, dimensions, .. } = &*self.root;
         let rows = segments.iter().map(|entry| u64::from(entry.rows)).sum();
-        let (all, whole) =
-            (RowSet::all(segments.len() as u32), Size { segments: segments.len() as u32, rows });
+        let (all, whole) = (
+            RowSet::all(segments.len() as u32),
+            SearchedSize { segments: segments.len() as u32, rows },
+        );
         let uncovered = |field: &i32| match self.cells.coverage(*field) {
             Some(coverage) => all.and_not(&coverage.segments),
             None if whole.needs_directory() && dimensions.contains_key(field) => all.clone(),
@@ -117,7 +119,7 @@ impl Version {
 
     /// The stripe of this `copy`, with the index of each segment of each of its shards.
     pub async fn stripe(&self, copy: u32) -> Result<(Arc<MountedStripe>, &[Vec<Option<u32>>])> {
-        let Part::Stripe(part) = self.part(Kind::Stripe, copy)? else {
+        let Part::Stripe(part) = self.part(PartKind::Stripe, copy)? else {
             return Err(ErrorCode::Internal.because("a stripe is another part").into());
         };
         let stripe = MountedStripe::mount(&self.objects, part).await?;

@@ -16,7 +16,7 @@ use super::recent::Recent;
 use super::runs::MountedRun;
 use super::segments::{MountedSegment, live_rows, live_rows_key};
 use super::stripes::{MountedStripe, StripeCopy};
-use super::{Kind, Objects};
+use super::{Objects, PartKind};
 use crate::failure::Result;
 
 /// Something that its owners mount and copy to their disks.
@@ -37,29 +37,29 @@ pub enum Part {
 }
 
 /// The parts of one kind, and their placement on the members that were last asked about.
-pub(super) struct Parts {
+pub(super) struct PlacedParts {
     pub list: Vec<Part>,
     pub recent: Recent,
     placement: Mutex<Option<Arc<Placement>>>,
 }
 
-impl Parts {
-    pub fn of(root: &Root, index: &str, kind: Kind) -> Self {
+impl PlacedParts {
+    pub fn of(root: &Root, index: &str, kind: PartKind) -> Self {
         let stripes = |cells| StripeCopy::of(index, cells).into_iter().map(Part::Stripe).collect();
         let list: Vec<_> = match kind {
-            Kind::Segment => root.segments.iter().cloned().map(Part::Segment).collect(),
-            Kind::Run => root.runs.iter().map(Part::of_run).collect(),
-            Kind::ComingRun if root.coming_runs.is_empty() => Vec::new(),
-            Kind::ComingRun => {
+            PartKind::Segment => root.segments.iter().cloned().map(Part::Segment).collect(),
+            PartKind::Run => root.runs.iter().map(Part::of_run).collect(),
+            PartKind::ComingRun if root.coming_runs.is_empty() => Vec::new(),
+            PartKind::ComingRun => {
                 let covered: HashSet<_> =
                     root.coming_runs.iter().flat_map(|it| it.segments.iter()).collect();
                 let stays = |run: &&RunEntry| !run.segments.iter().any(|it| covered.contains(it));
                 root.runs.iter().filter(stays).chain(&root.coming_runs).map(Part::of_run).collect()
             }
-            Kind::Stripe => stripes(&root.cells),
-            Kind::ComingStripe => stripes(&root.coming_cells),
-            Kind::AfterMerges if root.coming.is_empty() => Vec::new(),
-            Kind::AfterMerges => {
+            PartKind::Stripe => stripes(&root.cells),
+            PartKind::ComingStripe => stripes(&root.coming_cells),
+            PartKind::AfterMerges if root.coming.is_empty() => Vec::new(),
+            PartKind::AfterMerges => {
                 let mut segments = root.segments.clone();
                 root.coming.iter().for_each(|coming| coming.replace_inputs(&mut segments));
                 segments.into_iter().map(Part::Segment).collect()

@@ -44,12 +44,12 @@ const CHUNKS_OF_ONE_OBJECT: usize = 16;
 /// A store that has asked to slow down gets no needless reads for this long.
 const SPARED_FOR: Duration = Duration::from_secs(10);
 
-type Loaded = Result<Option<Bytes>>;
-type Load = WeakShared<BoxFuture<'static, Loaded>>;
+type LoadedRange = Result<Option<Bytes>>;
+type RangeLoad = WeakShared<BoxFuture<'static, LoadedRange>>;
 
 /// What a range is read for.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Reader {
+pub enum ReadPurpose {
     Search,
     /// The same, with so many tries at once.
     Race(u64),
@@ -62,7 +62,7 @@ pub enum Reader {
 pub struct Ranges {
     pub store: IndexStore,
     pub cache: Arc<NodeCache>,
-    loads: Mutex<HashMap<(ObjectId, Range<u64>), Load>>,
+    loads: Mutex<HashMap<(ObjectId, Range<u64>), RangeLoad>>,
     loading_kib: Semaphore,
     /// Whether all nodes are making their first copies, and this one has yet to finish.
     pub are_all_copying: AtomicBool,
@@ -81,7 +81,7 @@ pub struct Ranges {
 }
 
 /// Takes a load off the list when it ends, or when its last query gives up.
-struct Listed(Arc<Ranges>, (ObjectId, Range<u64>));
+struct LoadGuard(Arc<Ranges>, (ObjectId, Range<u64>));
 
 impl Ranges {
     pub fn new(store: IndexStore, cache: Arc<NodeCache>) -> Arc<Self> {
@@ -118,15 +118,15 @@ impl Ranges {
     /// Joins or starts the read of a range. Gives none if the disk holds it by the time its turn comes.
     pub async fn load(
         self: &Arc<Self>,
-        reader: Reader,
+        reader: ReadPurpose,
         object: ObjectId,
         range: Range<u64>,
-    ) -> Loaded {
+    ) -> LoadedRange {
         let key = (object, range);
         let load = {
             let mut loads = self.loads.lock();
             loads.get(&key).and_then(WeakShared::upgrade).unwrap_or_else(|| {
-                let load = Listed(self.clone(), key.clone()).load(reader).boxed().shared();
+                let load = LoadGuard(self.clone(), key.clone()).load(reader).boxed().shared();
                 loads.extend(load.downgrade().map(|load| (key, load)));
                 load
             })
@@ -233,12 +233,12 @@ impl Ranges {
     }
 }
 
-impl Listed {
-    async fn load(self, reader: Reader) -> Loaded {
+impl LoadGuard {
+    async fn load(self, reader: ReadPurpose) -> LoadedRange {
         let Self(ranges, (object, range)) = &self;
         let kib =
             ((range.end - range.start) >> 10).clamp(LEAST_LOAD_KIB.into(), LOADING_KIB.into());
-        if matches!(reader, Reader::Search | Reader::Race(_)) {
+        if matches!(reader, ReadPurpose::Search | ReadPurpose::Race(_)) {
             ranges.await_ration(*object, range, kib << 10).await;
         }
         let is_being_copied = ranges.copies.lock().contains_key(object);
@@ -247,7 +247,7 @@ impl Listed {
             false => None,
         };
         let _turn = match reader {
-            Reader::Ahead => None,
+            ReadPurpose::Ahead => None,
             _ => Some(ranges.loading_kib.acquire_many(kib as u32).await),
         };
         if ranges.cache.holds(*object, range.clone()) {
@@ -258,7 +258,7 @@ impl Listed {
             async move { ranges.read(object, range).await }.boxed()
         };
         let bytes = match reader {
-            Reader::Race(tries) => racing::quickest(tries, send).await?,
+            ReadPurpose::Race(tries) => racing::quickest(tries, send).await?,
             _ => send().await?,
         };
         ranges.cache.keep_stored(*object, range.start, bytes.clone());
@@ -266,7 +266,7 @@ impl Listed {
     }
 }
 
-impl Drop for Listed {
+impl Drop for LoadGuard {
     fn drop(&mut self) {
         self.0.loads.lock().remove(&self.1);
     }

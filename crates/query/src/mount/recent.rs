@@ -14,10 +14,10 @@ use super::MountedSegment;
 /// A part that has been evicted meanwhile is read from the store, as if its call had come earlier.
 const WARM_FOR: Duration = Duration::from_millis(250);
 
-pub struct Recent(Mutex<Vec<Found>>);
+pub struct Recent(Mutex<Vec<RecentSegment>>);
 
 #[derive(Clone, Default)]
-struct Found {
+struct RecentSegment {
     warm_until: Option<Instant>,
     /// The calls since it was last checked.
     calls: u32,
@@ -26,7 +26,7 @@ struct Found {
 
 impl Recent {
     pub(super) fn new(parts: usize) -> Self {
-        Self(Mutex::new(vec![Found::default(); parts]))
+        Self(Mutex::new(vec![RecentSegment::default(); parts]))
     }
 
     /// Counts a call about some parts. Returns the offsets in `indexes` of those that have not just

@@ -7,12 +7,12 @@ use std::sync::{Arc, OnceLock};
 
 use foldhash::HashMap;
 use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use lakepin_blocks::{ObjectId, ObjectRef};
 use lakepin_cells::{Shard, ShardSupplement, Tree};
 use lakepin_segment::RowSet;
 use lakepin_version::{CellDirectory, Root};
-use tokio::sync::Semaphore;
 use tokio::task::block_in_place;
 
 use super::Objects;
@@ -21,7 +21,9 @@ use crate::failure::Result;
 /// A directory has at least so many copies of its stripes together, if its size allows. It takes about a third
 /// of a query's work, so their owners can serve some thousands of queries a second.
 const COPIES: u32 = 16;
-/// A stripe's shards are read side by side, up to this size together.
+/// Each stripe has at least so many, likewise. More stripes come only with more rows, and each then has more work.
+const COPIES_A_STRIPE: u32 = 4;
+/// A stripe's shards are read side by side, up to about this size together.
 const MOUNTING_BYTES: u64 = 512 << 20;
 
 /// One copy of a stripe.
@@ -60,7 +62,8 @@ impl StripeCopy {
 }
 
 fn copies(directory: &CellDirectory) -> u32 {
-    COPIES.div_ceil(directory.stripes.max(1)).min(directory.most_copies.max(1)) * directory.stripes
+    let wanted = COPIES.div_ceil(directory.stripes.max(1)).max(COPIES_A_STRIPE);
+    wanted.min(directory.most_copies.max(1)) * directory.stripes
 }
 
 /// A stripe as its owners hold it.
@@ -75,8 +78,9 @@ pub struct MountedStripe {
 impl MountedStripe {
     pub(super) async fn mount(objects: &Arc<Objects>, copy: &StripeCopy) -> Result<Arc<Self>> {
         let open = async || {
-            let room = &Semaphore::new(MOUNTING_BYTES as usize);
-            let shards = try_join_all(copy.shards.iter().map(|it| open_shard(objects, *it, room)));
+            let mounts = copy.shards.iter().map(|it| mount_shard(objects, *it)).collect_vec();
+            let at_once = shards_at_once(copy.shards.iter().copied());
+            let shards = stream::iter(mounts).buffered(at_once).try_collect();
             let open_all = |all: &Vec<ObjectRef>| {
                 try_join_all(
                     all.iter().map(|it| objects.open(*it, ShardSupplement::open)).collect_vec(),
@@ -93,13 +97,14 @@ impl MountedStripe {
 
 /// A shard takes twice its memory until it is open. Checking and copying a large one would hold up the
 /// thread's other tasks for a few hundred milliseconds.
-async fn open_shard(
-    objects: &Arc<Objects>,
-    shard: ObjectRef,
-    room: &Semaphore,
-) -> Result<Arc<Shard>> {
-    let _held = room.acquire_many(shard.size().min(MOUNTING_BYTES) as u32).await;
-    objects.open_large(shard, |reads, shard| block_in_place(|| Shard::open(reads, shard))).await
+pub async fn mount_shard(objects: &Arc<Objects>, shard: ObjectRef) -> Result<Arc<Shard>> {
+    let open = || objects.open_large(shard, |reads, it| block_in_place(|| Shard::open(reads, it)));
+    objects.mounts.get_or_open(shard.id, open).await.map(Arc::unwrap_or_clone)
+}
+
+/// How many of some `shards` to mount side by side.
+pub fn shards_at_once(shards: impl Iterator<Item = ObjectRef>) -> usize {
+    MOUNTING_BYTES.div_ceil(shards.map(|it| it.size()).fold(1, u64::max)) as usize
 }
 
 /// What a version knows of one column's directory.

@@ -20,7 +20,7 @@ const LOT_CELLS: u32 = 8;
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum MineTask {
     /// The [`Shortlisted`] rows that a sweep of the column `field` finds in a `stretch`.
-    Nearest { field: i32, sweep: Sweep, stretch: Stretch },
+    Nearest { field: i32, sweep: Sweep, stretch: MiningWindow },
     /// Each matching row that has a key in both `fields`, with those keys.
     Keys { fields: [i32; 2] },
     /// For each segment, how many of its matching rows lie in the clips.
@@ -31,35 +31,35 @@ pub enum MineTask {
 
 /// Orders rows by their least scores, without ties.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub struct Mark {
+pub struct ScoreMark {
     pub lower: f64,
     pub row: RowId,
 }
 
 /// The first rows beyond `after` and up to `until`, in some of the [`SHARES`].
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct Stretch {
+pub struct MiningWindow {
     pub shares: Range<u32>,
-    pub after: Option<Mark>,
-    pub until: Option<Mark>,
+    pub after: Option<ScoreMark>,
+    pub until: Option<ScoreMark>,
     pub most: usize,
 }
 
 /// A row with bounds on its score, and its file.
-pub type Listed = (Arc<str>, Near);
+pub type RowWithFile = (Arc<str>, Near);
 
 /// All rows of a stretch that may hit, up to the mark `until` if it has one.
 #[derive(Default)]
 pub struct Shortlist {
-    pub rows: Vec<Listed>,
-    pub until: Option<Mark>,
+    pub rows: Vec<RowWithFile>,
+    pub until: Option<ScoreMark>,
 }
 
 /// A [`Shortlist`] as it travels.
 #[derive(Serialize, Deserialize)]
 pub struct Shortlisted {
     pub by_file: HashMap<Arc<str>, Vec<Near>>,
-    pub until: Option<Mark>,
+    pub until: Option<ScoreMark>,
 }
 
 /// Ranges of the column `order`, for some keys of the column `by`.
@@ -88,7 +88,7 @@ pub struct ClippedRow {
     pub offset: u64,
 }
 
-impl Mark {
+impl ScoreMark {
     pub fn of(near: &Near) -> Self {
         Self { lower: near.bounds.0, row: near.row }
     }
@@ -98,13 +98,13 @@ impl Mark {
     }
 }
 
-impl Stretch {
+impl MiningWindow {
     pub fn takes(&self, &CellId { segment, cell }: &CellId) -> bool {
         let lot = u64::from(segment) << 32 | u64::from(cell / LOT_CELLS);
         self.shares.contains(&(xxh3_64(&lot.to_le_bytes()) as u32 % SHARES))
     }
 
-    pub fn holds(&self, mark: &Mark) -> bool {
+    pub fn holds(&self, mark: &ScoreMark) -> bool {
         self.after.is_none_or(|after| after.compare(mark).is_lt())
             && self.until.is_none_or(|until| mark.compare(&until).is_le())
     }
@@ -112,11 +112,11 @@ impl Stretch {
 
 impl Shortlist {
     /// A list has room to grow.
-    pub const BYTES_A_ROW: usize = 2 * size_of::<Listed>();
+    pub const BYTES_A_ROW: usize = 2 * size_of::<RowWithFile>();
 
     /// Takes in other rows of the same stretch.
     pub fn add(&mut self, Shortlisted { by_file, until }: Shortlisted) {
-        self.until = self.until.into_iter().chain(until).min_by(Mark::compare);
+        self.until = self.until.into_iter().chain(until).min_by(ScoreMark::compare);
         for (file, rows) in by_file {
             self.rows.extend(rows.into_iter().map(|near| (file.clone(), near)));
         }
@@ -131,18 +131,18 @@ impl Shortlist {
         }
         self.rows.retain(|(_, near)| {
             near.group.is_none_or(|group| near.bounds.0 <= of_group[&group])
-                && self.until.is_none_or(|until| Mark::of(near).compare(&until).is_le())
+                && self.until.is_none_or(|until| ScoreMark::of(near).compare(&until).is_le())
         });
         if self.rows.len() > most {
             let (_, (_, last), _) = self.rows.select_nth_unstable_by(most.max(1) - 1, by_mark);
-            self.until = Some(Mark::of(last));
+            self.until = Some(ScoreMark::of(last));
             self.rows.truncate(most.max(1));
         }
     }
 }
 
-pub fn by_mark((_, a): &Listed, (_, b): &Listed) -> Ordering {
-    Mark::of(a).compare(&Mark::of(b))
+pub fn by_mark((_, a): &RowWithFile, (_, b): &RowWithFile) -> Ordering {
+    ScoreMark::of(a).compare(&ScoreMark::of(b))
 }
 
 impl From<Shortlist> for Shortlisted {

@@ -2,25 +2,25 @@
 
 use std::sync::Arc;
 
-use futures::FutureExt;
-use futures::future::{BoxFuture, try_join_all};
+use futures::future::BoxFuture;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use lakepin_blocks::ObjectId;
 use lakepin_pages::{Fetcher, Projection};
-use lakepin_serving::residency::{Job, Lane, Role, Urgency};
+use lakepin_serving::residency::{Lane, ResidencyJob, Role, Urgency};
 
-use super::held_signs::Signs;
+use super::held_signs::SegmentSigns;
 use super::owned_files::OwnedFiles;
-use super::sources::{Sources, Wanted};
+use super::sources::{Sources, WantedObject};
 use crate::admission::cores;
 use crate::failure::Result;
-use crate::mount::{Objects, Part};
+use crate::mount::{Objects, Part, shards_at_once};
 
 /// A spare copy of this size leaves the page cache to those in use. A smaller one is not worth the
 /// wait for the disk.
 const COOLED_BYTES: u64 = 32 << 20;
 
 /// Names a job in every plan.
-pub type Key = (Lane, ObjectId);
+pub type ChoreKey = (Lane, ObjectId);
 
 /// Something that the plan has room for and the node lacks.
 pub struct Missing {
@@ -32,10 +32,10 @@ pub struct Missing {
 
 pub enum Chore {
     /// With the copies that come first, since mounting reads most of them.
-    Mount(Arc<Objects>, Part, Vec<Wanted>),
+    Mount(Arc<Objects>, Part, Vec<WantedObject>),
     MountFirstBlocks(Arc<Objects>, Part),
-    Copy(Arc<Objects>, Wanted, Role),
-    LoadSigns(Arc<Signs>),
+    Copy(Arc<Objects>, WantedObject, Role),
+    LoadSigns(Arc<SegmentSigns>),
     /// Of these files, this many may be unmounted.
     MountPageMaps(Arc<OwnedFiles>, usize),
     /// Of these files, the first so many.
@@ -47,17 +47,21 @@ pub enum Chore {
 pub struct Copied {
     pub projection: Projection,
     pub is_short_of_room: bool,
+    /// Whether queries fetch their rows elsewhere meanwhile.
+    pub can_wait: bool,
 }
 
 impl Missing {
-    pub fn job(&self) -> Job<Key> {
+    pub fn job(&self) -> ResidencyJob<ChoreKey> {
         let at_once = |lane: Lane, count: &usize| lane.width().min(*count) as u64;
         let (lane, id, size) = match &self.chore {
             Chore::Mount(_, part, _) => (Lane::Headers, part.mount_key(), 1),
             Chore::MountFirstBlocks(_, part) => {
                 (Lane::Headers, ObjectId::derived(("first blocks", part.mount_key())), 1)
             }
-            Chore::Copy(_, Wanted { object, .. }, _) => (Lane::Copies, object.id, object.size()),
+            Chore::Copy(_, WantedObject { object, .. }, _) => {
+                (Lane::Copies, object.id, object.size())
+            }
             Chore::LoadSigns(signs) => {
                 (Lane::Signs, signs.entry.segment.id, signs.entry.segment.size())
             }
@@ -68,7 +72,7 @@ impl Missing {
                 (Lane::Columns, files.id, at_once(Lane::Columns, count))
             }
         };
-        Job { key: (lane, id), lane, urgency: self.urgency, size }
+        ResidencyJob { key: (lane, id), lane, urgency: self.urgency, size }
     }
 
     /// Does the chore. A long one gets a thread of low priority, so that no call waits behind it,
@@ -90,7 +94,9 @@ impl Missing {
         let urgency = self.urgency;
         match self.chore {
             Chore::Mount(objects, part, copies) => Box::pin(async move {
-                try_join_all(copies.iter().map(|wanted| sources.copy(&objects, wanted))).await?;
+                let at_once = shards_at_once(copies.iter().map(|it| it.object));
+                let copies = Vec::from_iter(copies.iter().map(|it| sources.copy(&objects, it)));
+                stream::iter(copies).buffer_unordered(at_once).try_collect::<()>().await?;
                 for object in part.copied() {
                     sources.turn_to_open(&objects, object, urgency).await;
                 }
@@ -102,19 +108,25 @@ impl Missing {
                 }
                 part.mount_first_blocks(&objects).await
             }),
-            Chore::Copy(objects, wanted @ Wanted { object, .. }, role) => Box::pin(async move {
-                sources.copy(&objects, &wanted).await?;
-                if matches!(role, Role::StandsBy | Role::WillStandBy)
-                    && object.size() >= COOLED_BYTES
-                {
-                    objects.ranges.cache.cool(object.id).await;
-                }
-                Ok(())
-            }),
+            Chore::Copy(objects, wanted @ WantedObject { object, .. }, role) => {
+                Box::pin(async move {
+                    sources.copy(&objects, &wanted).await?;
+                    if matches!(role, Role::StandsBy | Role::WillStandBy)
+                        && object.size() >= COOLED_BYTES
+                    {
+                        objects.ranges.cache.cool(object.id).await;
+                    }
+                    Ok(())
+                })
+            }
             Chore::LoadSigns(signs) => signs.load().boxed(),
             Chore::MountPageMaps(files, _) => files.mount_page_maps(sources, urgency).boxed(),
-            Chore::CopyColumns(files, count, Copied { projection, is_short_of_room }) => {
-                let fetcher = fetcher.clone();
+            Chore::CopyColumns(files, count, Copied { projection, is_short_of_room, can_wait }) => {
+                let fetcher = if can_wait {
+                    fetcher.in_background(cores::chore_threads())
+                } else {
+                    fetcher.clone()
+                };
                 let fetcher = if is_short_of_room { fetcher.short_of_room() } else { fetcher };
                 files.copy_columns(fetcher, projection, count, sources, urgency).boxed()
             }

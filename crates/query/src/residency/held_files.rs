@@ -5,13 +5,14 @@ use std::sync::Arc;
 use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 use lakepin_blocks::ObjectId;
+use lakepin_cluster::LifeStage;
 use lakepin_serving::residency::{Holding, Role, Urgency, Want};
 use lakepin_version::SegmentEntry;
 
 use super::chore::{Chore, Copied, Missing};
 use super::owned_files::{Measured, OwnedFiles};
 use crate::mount::Version;
-use crate::protocol::Selection;
+use crate::protocol::{Selection, Stock};
 
 /// What a row's narrow columns are taken to need, until some file's have been read.
 const COLUMN_BYTES_PER_ROW: f64 = 50.0;
@@ -21,7 +22,8 @@ const FILES_BEFORE_READY: usize = 1024;
 
 #[derive(Default)]
 pub struct HeldFiles {
-    by_list: HashMap<ObjectId, Arc<OwnedFiles>>,
+    /// Each with whether other nodes had them first.
+    by_list: HashMap<ObjectId, (Arc<OwnedFiles>, bool)>,
     /// The columns that those were found for.
     found_for: Option<(Selection, bool)>,
     copied: Option<Copied>,
@@ -29,16 +31,20 @@ pub struct HeldFiles {
     is_short_of_room: bool,
     /// What the narrow columns of a file that was never read are taken to need.
     bytes_per_row: f64,
-    wanted: Vec<Wanted>,
+    is_serving: bool,
+    wanted: Vec<WantedFiles>,
 }
 
 /// Some files, for which there are two wants: their page maps, and their narrow columns.
-struct Wanted {
+struct WantedFiles {
+    segment: ObjectId,
+    has_moved: bool,
+    can_wait: bool,
     files: Arc<OwnedFiles>,
     role: Role,
     urgency: Urgency,
     column_bytes: u64,
-    /// Only the first that has this wants room for the page maps.
+    /// Only the first that has this wants room, since the others have the same files.
     page_maps_id: ObjectId,
 }
 
@@ -53,14 +59,15 @@ impl HeldFiles {
     ) -> impl Iterator<Item = Want> {
         let columns = Selection { fields: newest.default_fields(false), as_written: false };
         let mut known = std::mem::take(&mut self.by_list);
-        let measured = known.values().map(|files| files.measure()).collect_vec();
+        let measured = known.values().map(|(files, _)| files.measure()).collect_vec();
         self.bytes_per_row = bytes_per_row(&measured).unwrap_or(COLUMN_BYTES_PER_ROW);
         self.is_short_of_room |= measured.iter().any(|it| it.has_overflowed);
         let is_short_of_room = self.is_short_of_room;
-        self.copied = newest
-            .projection(&columns)
-            .ok()
-            .map(|projection| Copied { projection, is_short_of_room });
+        self.copied = newest.projection(&columns).ok().map(|projection| Copied {
+            projection,
+            is_short_of_room,
+            can_wait: false,
+        });
         let found_for = Some((columns, is_short_of_room));
         if self.found_for != found_for {
             self.found_for = found_for;
@@ -70,53 +77,80 @@ impl HeldFiles {
             leaving.map(|old| old.root.segments.iter().map(list_id).collect());
         let shared = leaving.filter(|_| newest.shared_lists.is_empty()).unwrap_or(newest);
         self.wanted.clear();
+        self.is_serving = newest.objects.peers.cluster.stage() == LifeStage::Serving;
         for (segment, role) in segments {
             let id = list_id(segment);
             if self.by_list.contains_key(&id) {
                 continue;
             }
             let new = || OwnedFiles::new(&newest.objects, segment.clone(), &shared.shared_lists);
-            let files = known.remove(&id).unwrap_or_else(new);
             let is_new =
                 !role.is_future() && old_lists.as_ref().is_some_and(|old| !old.contains(&id));
+            let (files, has_moved) =
+                known.remove(&id).unwrap_or_else(|| (new(), !is_new && !role.is_future()));
+            let can_wait = role > Role::StandsIn;
             let role = if role < Role::StandsBy { Role::Answers } else { Role::StandsBy };
             let (urgency, column_bytes) =
                 (Urgency::of(false, is_new), files.column_bytes(self.bytes_per_row));
             let page_maps_id = files.page_maps_id();
-            self.wanted.push(Wanted {
+            self.wanted.push(WantedFiles {
+                segment: segment.segment.id,
+                has_moved,
+                can_wait,
                 files: files.clone(),
                 role,
                 urgency,
                 column_bytes,
                 page_maps_id,
             });
-            self.by_list.insert(id, files);
+            self.by_list.insert(id, (files, has_moved));
         }
         self.wanted.sort_by_key(|wanted| wanted.role);
         let mut counted = HashSet::default();
         self.wanted.iter().flat_map(
-            move |Wanted { files, role, column_bytes, page_maps_id, .. }| {
-                let map_bytes =
-                    if counted.insert(page_maps_id) { files.page_map_bytes() } else { 0 };
+            move |WantedFiles { files, role, column_bytes, page_maps_id, .. }| {
+                let is_first = counted.insert(page_maps_id);
                 let want = |holding, bytes| Want {
                     holding,
                     role: *role,
-                    bytes,
+                    bytes: if is_first { bytes } else { 0 },
                     is_in_use: false,
                     calls_per_second: 0.0,
                     is_held: false,
                 };
-                [want(Holding::PageMaps, map_bytes), want(Holding::Columns, *column_bytes)]
+                [
+                    want(Holding::PageMaps, files.page_map_bytes()),
+                    want(Holding::Columns, *column_bytes),
+                ]
             },
         )
     }
 
     /// Takes a grant for each want. It keeps what has room, and lists what is `missing` of that.
-    pub fn take_up(&mut self, grants: &mut impl Iterator<Item = u64>, missing: &mut Vec<Missing>) {
+    /// Returns what the node has of each segment's narrow columns. They count as coming only if another
+    /// node should have them meanwhile.
+    pub fn take_up(
+        &mut self,
+        grants: &mut impl Iterator<Item = u64>,
+        missing: &mut Vec<Missing>,
+    ) -> HashMap<ObjectId, Stock> {
+        let mut stocks = HashMap::default();
         let (mut files_so_far, mut granted) = (0, HashMap::default());
-        for &Wanted { ref files, role, urgency, column_bytes, page_maps_id } in &self.wanted {
-            let [for_page_maps, for_columns] = [(); 2].map(|()| grants.next().unwrap_or(0));
-            let for_page_maps = *granted.entry(page_maps_id).or_insert(for_page_maps);
+        for &WantedFiles {
+            segment,
+            has_moved,
+            can_wait,
+            ref files,
+            role,
+            urgency,
+            column_bytes,
+            page_maps_id,
+        } in &self.wanted
+        {
+            let own = [(); 2].map(|()| grants.next().unwrap_or(0));
+            let ([for_page_maps, for_columns], first_wanted) =
+                *granted.entry(page_maps_id).or_insert((own, column_bytes));
+            let for_columns = if for_columns < first_wanted { for_columns } else { column_bytes };
             self.is_short_of_room |= role == Role::Answers && for_columns < column_bytes;
             files_so_far += files.count().saturating_sub(1);
             let delays_readiness = files_so_far <= FILES_BEFORE_READY;
@@ -128,11 +162,19 @@ impl HeldFiles {
                 files.protect_columns(for_columns, column_bytes, self.bytes_per_row)
                 && let Some(copied) = &self.copied
             {
-                let chore = Chore::CopyColumns(files.clone(), count, copied.clone());
+                let chore =
+                    Chore::CopyColumns(files.clone(), count, Copied { can_wait, ..copied.clone() });
                 let delays_readiness = delays_readiness && role == Role::Answers;
+                // Busy cores would starve the copy, while each fetch decodes whole pages for lack of it.
+                let is_missed = has_moved && !can_wait && self.is_serving;
+                let urgency = if is_missed { Urgency::Missed } else { urgency };
                 missing.push(Missing { chore, urgency, delays_readiness });
+                stocks.extend(has_moved.then_some((segment, Stock::Coming)));
+            } else if for_columns == column_bytes {
+                stocks.insert(segment, Stock::Whole);
             }
         }
+        stocks
     }
 }
 

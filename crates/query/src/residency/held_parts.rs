@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 use lakepin_blocks::{ObjectId, ObjectRef};
-use lakepin_cluster::{NodeCache, NodeId, Stage};
-use lakepin_serving::placement::OWNERS;
+use lakepin_cluster::{LifeStage, NodeCache, NodeId};
 use lakepin_serving::residency::{Asked, Holding, Role, Tense, Urgency, Want};
 use lakepin_serving::routing::Routes;
 use lakepin_version::SegmentEntry;
@@ -16,13 +16,16 @@ use tokio::time::Instant;
 
 use super::chore::{Chore, Missing};
 use super::held_signs::HeldSigns;
-use super::sources::Wanted;
-use crate::mount::{Kind, MountedSegment, Objects, OpenFile, Part, Pin, Version};
+use super::sources::WantedObject;
+use crate::mount::{MountedSegment, Objects, OpenFile, Part, PartKind, Pin, Version};
 
 /// A node that answers for this many rows has enough in memory to fill huge pages.
 const HUGE_PAGES_FROM_ROWS: u64 = 250_000;
 /// A mounted header takes about this much of its stored bytes.
 const MOUNTED_PERCENT: u64 = 150;
+/// Commits and merges keep taking a little room and giving it back. So a spare copy that has lost its
+/// room is mended only once it has had it again for this long.
+const DISPLACED_FOR: Duration = Duration::from_secs(60);
 
 type Route = Arc<[NodeId]>;
 
@@ -45,20 +48,31 @@ pub struct HeldParts {
     /// The parts that the node has a role for, the most needed first.
     parts: Vec<(Part, Role, Urgency, Route)>,
     /// The objects of those parts, each once.
-    wanted: Vec<(Wanted, Role)>,
+    wanted: Vec<(WantedObject, Role)>,
     /// By the names under which the parts are mounted.
     pins: HashMap<ObjectId, Pin>,
+    /// A shard is mounted as soon as it is copied, and stays so while the rest of its stripe comes.
+    shard_pins: Vec<Pin>,
     /// The objects that the last plan has room for.
     granted: HashSet<ObjectId>,
-    /// The objects that some plan has put on the disk.
-    copied: HashSet<ObjectId>,
+    /// The objects that some plan has put on the disk, and when a later one last had no room for each.
+    copied: HashMap<ObjectId, Option<Instant>>,
     signs: HeldSigns,
 }
 
 impl HeldParts {
     pub fn new(objects: Arc<Objects>) -> Self {
-        let (pins, granted, copied, signs) = Default::default();
-        Self { objects, parts: Vec::new(), wanted: Vec::new(), pins, granted, copied, signs }
+        let (pins, shard_pins, granted, copied, signs) = Default::default();
+        Self {
+            objects,
+            parts: Vec::new(),
+            wanted: Vec::new(),
+            pins,
+            shard_pins,
+            granted,
+            copied,
+            signs,
+        }
     }
 
     /// What the node has a use for of the `newest` version, and of the one that queries are `leaving`.
@@ -72,11 +86,13 @@ impl HeldParts {
     ) -> impl Iterator<Item = Want> {
         let (cache, now) = (&self.objects.ranges.cache, Instant::now().into_std());
         let old_keys = leaving.into_iter().flat_map(|old| {
-            Kind::served().flat_map(|kind| old.parts(kind)).flat_map(|part| old.mount_keys(part))
+            PartKind::served()
+                .flat_map(|kind| old.parts(kind))
+                .flat_map(|part| old.mount_keys(part))
         });
         let old_keys: HashSet<_> = old_keys.collect();
         let old_parts =
-            leaving.into_iter().flat_map(|old| Kind::served().flat_map(|it| old.parts(it)));
+            leaving.into_iter().flat_map(|old| PartKind::served().flat_map(|it| old.parts(it)));
         let old_ids: HashSet<_> = old_parts.clone().map(Part::id).collect();
         let old_objects: HashSet<_> = old_parts.flat_map(Part::copied).map(|it| it.id).collect();
         let versions =
@@ -103,7 +119,10 @@ impl HeldParts {
                 true => Role::of_further_copy(rank, tense),
                 false => Role::of(rank, tense, asked.is_some(), 2 * held() > bytes),
             };
-            let role = Role::of_receiver(role, tense, is_receiver);
+            let is_silent =
+                |node: &NodeId| self.objects.peers.cluster.suspect_since(*node).is_some();
+            let is_next = || route.iter().take(rank).all(is_silent);
+            let role = Role::of_receiver(role, tense, is_receiver, is_next);
             let role = Role::of_sought(role, sought.contains(&id))?;
             Some((part, role, urgency, route))
         });
@@ -115,11 +134,8 @@ impl HeldParts {
         self.parts = roles
             .sorted_by_key(|(_, role, urgency, _)| (*role != Role::WillAnswer, *role, *urgency))
             .collect();
-        let me = self.objects.peers.cluster.me();
-        let is_joining = self.objects.peers.cluster.stage() == Stage::Joining;
+        let is_joining = self.objects.peers.cluster.stage() == LifeStage::Joining;
         let objects = self.parts.iter().flat_map(|&(ref part, role, urgency, ref route)| {
-            let is_whole =
-                !matches!(part, Part::Stripe(_)) || route.iter().take(OWNERS).contains(&me);
             let old_objects = &old_objects;
             let wanted = move |object: ObjectRef| {
                 // A version waits only for the objects that it adds.
@@ -127,7 +143,17 @@ impl HeldParts {
                 let urgency =
                     if can_wait && urgency == Urgency::Awaited { Urgency::Later } else { urgency };
                 let urgency = urgency.of_copy(role, is_joining);
-                (Wanted { object, urgency, route: route.clone(), is_whole }, role)
+                let is_shard = matches!(part, Part::Stripe(it) if it.shards.contains(&object));
+                (
+                    WantedObject {
+                        object,
+                        urgency,
+                        route: route.clone(),
+                        is_shard,
+                        is_whole: true,
+                    },
+                    role,
+                )
             };
             part.copied().into_iter().map(wanted)
         });
@@ -138,25 +164,8 @@ impl HeldParts {
         });
         let rates = rates.into_grouping_map().reduce(|most, _, rate| most.max(rate));
         let objects = &self.objects;
-        self.wanted.iter().map(move |&(ref wanted @ Wanted { object, is_whole, .. }, role)| {
-            if !is_whole {
-                objects.keep_only_searched(object);
-            }
-            let blocks: u64 = wanted.ranges(objects).iter().map(|it| it.end - it.start).sum();
-            let (bytes, held) =
-                (blocks + object.size() - object.header.offset, cache.disk_bytes_of(object.id));
-            let room =
-                cache.disk_room_of(object.id) + NodeCache::room_for(bytes.saturating_sub(held));
-            // Every mounted part has its header on the disk, and that must not outrank a copy.
-            let is_held = 2 * held > bytes;
-            Want {
-                holding: Holding::Part,
-                role,
-                bytes: room,
-                is_in_use: rates.contains_key(&object),
-                calls_per_second: rates.get(&object).copied().unwrap_or(0.0),
-                is_held,
-            }
+        self.wanted.iter().flat_map(move |(wanted, role)| {
+            wants_of(objects, wanted, *role, rates.get(&wanted.object).copied())
         })
     }
 
@@ -176,26 +185,57 @@ impl HeldParts {
         missing: &mut Vec<Missing>,
     ) -> bool {
         let (mut protected, mut evicted, mut fits) = (Vec::new(), Vec::new(), true);
-        for (&(ref wanted, role), granted) in self.wanted.iter().zip(grants) {
-            let Wanted { object, urgency, .. } = *wanted;
+        for (&mut (ref mut wanted, role), (granted, for_peers)) in
+            self.wanted.iter_mut().zip(grants.tuples())
+        {
+            let WantedObject { object, urgency, is_shard, .. } = *wanted;
+            wanted.is_whole = !is_shard || for_peers > 0;
+            if !wanted.is_whole {
+                self.objects.keep_only_searched(object);
+            }
             fits &= granted > 0 || role > Role::TakesOver;
+            let displaced_at = self.copied.get_mut(&object.id).and_then(|at| {
+                *at = (granted == 0).then(Instant::now).or(*at);
+                *at
+            });
+            let can_wait = (urgency == Urgency::Spare || role == Role::Replicates)
+                && displaced_at.is_some_and(|at| at.elapsed() < DISPLACED_FOR);
             if role == Role::HasCopy {
                 evicted.extend((granted == 0).then_some(object.id));
             } else if granted > 0 {
                 protected.push(object.id);
-                if !wanted.is_held(&self.objects) {
+                if !can_wait && !wanted.is_held(&self.objects) {
                     let chore = Chore::Copy(self.objects.clone(), wanted.clone(), role);
                     missing.push(Missing { chore, urgency, delays_readiness: !role.is_future() });
                 }
             }
         }
+        self.drop_partial_replicas(&mut protected, missing);
+        let shards = self.wanted.iter().filter(|(it, role)| it.is_shard && *role != Role::HasCopy);
+        self.shard_pins = shards.map(|(it, _)| self.objects.mounts.pin(it.object.id)).collect();
         let are_all_copying = self.starts_with_all() && !missing.is_empty();
         self.objects.ranges.are_all_copying.store(are_all_copying, Relaxed);
-        self.copied.extend(&protected);
+        protected.iter().for_each(|object| _ = self.copied.entry(*object).or_default());
         self.granted = protected.iter().copied().collect();
         self.objects.protect(protected);
         self.objects.ranges.cache.forget_objects(evicted);
         fits
+    }
+
+    /// A further copy of a stripe is asked only while it is warm, so it is of no use without some shard.
+    fn drop_partial_replicas(&self, granted: &mut Vec<ObjectId>, missing: &mut Vec<Missing>) {
+        let stripes = self.parts.iter().filter(|(part, ..)| matches!(part, Part::Stripe(_)));
+        let (mut useless, mut of_use) = (HashSet::default(), HashSet::default());
+        for (part, role, ..) in stripes {
+            let objects = part.copied().into_iter().map(|object| object.id);
+            match *role == Role::Replicates && !objects.clone().all(|it| granted.contains(&it)) {
+                true => useless.extend(objects),
+                false => of_use.extend(objects),
+            }
+        }
+        let stays = |object: &ObjectId| !useless.contains(object) || of_use.contains(object);
+        granted.retain(stays);
+        missing.retain(|it| !matches!(&it.chore, Chore::Copy(_, it, _) if !stays(&it.object.id)));
     }
 
     /// Likewise for the signs that fit in `room_bytes` of memory, which are then so much less.
@@ -260,7 +300,7 @@ impl HeldParts {
     }
 
     /// Those of the `missing` copies that mounting a `part` would otherwise read once more.
-    fn copies_before(&self, part: &Part, missing: &[Missing]) -> Vec<Wanted> {
+    fn copies_before(&self, part: &Part, missing: &[Missing]) -> Vec<WantedObject> {
         let Part::Stripe(stripe) = part else { return Vec::new() };
         let copies = missing.iter().filter_map(|missing| match &missing.chore {
             Chore::Copy(_, wanted, _) if stripe.shards.contains(&wanted.object) => Some(wanted),
@@ -271,7 +311,7 @@ impl HeldParts {
 
     fn starts_with_all(&self) -> bool {
         let cluster = &self.objects.peers.cluster;
-        cluster.stage() == Stage::Joining
+        cluster.stage() == LifeStage::Joining
             && !cluster.members().is_serving()
             && !self.objects.ranges.cache.is_disk_late()
     }
@@ -284,22 +324,49 @@ impl HeldParts {
         metrics::gauge!("lakepin_mounted_headers", "table" => objects.table.clone())
             .set(headers as f64);
         let wanted: HashSet<_> = wanted.iter().map(|(wanted, _)| wanted.object.id).collect();
-        let unneeded = copied.extract_if(|id| !wanted.contains(id) && !objects.is_open(*id));
-        objects.ranges.cache.forget_objects(unneeded);
+        let unneeded = copied.extract_if(|id, _| !wanted.contains(id) && !objects.is_open(*id));
+        objects.ranges.cache.forget_objects(unneeded.map(|(id, _)| id));
     }
 }
 
 impl Drop for HeldParts {
     fn drop(&mut self) {
         self.objects.protect([]);
-        self.objects.ranges.cache.forget_objects(self.copied.drain());
+        self.objects.ranges.cache.forget_objects(self.copied.keys().copied());
     }
+}
+
+/// What searches read of an object, which get so many `calls_per_second`, and then the rest. The owners
+/// of a stripe's first copy keep that for their peers, if they have room.
+fn wants_of(
+    objects: &Objects,
+    wanted: &WantedObject,
+    role: Role,
+    calls_per_second: Option<f64>,
+) -> [Want; 2] {
+    let (cache, object) = (&objects.ranges.cache, wanted.object);
+    let (bytes, held) = (wanted.searched_bytes(objects), cache.disk_bytes_of(object.id));
+    let room = cache.disk_room_of(object.id) + NodeCache::room_for(bytes.saturating_sub(held));
+    let searched = Want {
+        holding: Holding::Part,
+        role,
+        bytes: room.saturating_sub(held.saturating_sub(bytes)),
+        is_in_use: calls_per_second.is_some(),
+        calls_per_second: calls_per_second.unwrap_or(0.0),
+        // Every mounted part has its header on the disk, and that must not outrank a copy.
+        is_held: 2 * held > bytes,
+    };
+    let is_source = wanted.is_source(objects.peers.cluster.me());
+    // What has been given up once is not worth reading again.
+    let is_at_hand = objects.ranges.has_copy(object) || !objects.has_searched(object);
+    let bytes = if is_source && is_at_hand { object.size() - bytes } else { 0 };
+    [searched, Want { role: role.max(Role::Supplies), bytes, ..searched }]
 }
 
 /// The parts on whose routes this node stands, the newest first, with its rank on each.
 fn share_of(version: &Version, tense: Tense) -> Vec<Stake> {
     let mut share = Vec::new();
-    for &kind in Kind::VARIANTS {
+    for &kind in PartKind::VARIANTS {
         let placement = version.placement(kind);
         for (index, rank) in placement.share_of(version.objects.peers.cluster.me()).rev() {
             let part = version.parts(kind)[index as usize].clone();
@@ -307,8 +374,8 @@ fn share_of(version: &Version, tense: Tense) -> Vec<Stake> {
             let (route, is_further_copy) = (placement.nodes(first).collect(), first != index);
             let is_receiver = !is_further_copy && rank < placement.receivers(index).count();
             let tense = match tense {
-                _ if Kind::served().contains(&kind) => tense,
-                Tense::Current if kind == Kind::ComingStripe || version.announces(&part) => {
+                _ if PartKind::served().contains(&kind) => tense,
+                Tense::Current if kind == PartKind::ComingStripe || version.announces(&part) => {
                     Tense::Coming
                 }
                 _ => continue,
@@ -332,7 +399,7 @@ fn first_copy(parts: &[Part], index: u32) -> u32 {
 /// The parts that this node answers for when its group is asked.
 fn replicas_of(version: &Version) -> Vec<(Part, Route)> {
     let mut replicas = Vec::new();
-    for kind in Kind::served() {
+    for kind in PartKind::served() {
         let placement = version.placement(kind);
         for index in placement.replicas_of(version.objects.peers.cluster.me()) {
             let part = &version.parts(kind)[index as usize];

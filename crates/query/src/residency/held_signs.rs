@@ -22,10 +22,10 @@ const STEP_BYTES: u64 = 2 << 20;
 
 /// By their segments.
 #[derive(Default)]
-pub struct HeldSigns(HashMap<ObjectId, Arc<Signs>>);
+pub struct HeldSigns(HashMap<ObjectId, Arc<SegmentSigns>>);
 
 /// Those of one segment.
-pub struct Signs {
+pub struct SegmentSigns {
     objects: Arc<Objects>,
     pub entry: SegmentEntry,
     segment: Arc<Segment>,
@@ -56,7 +56,7 @@ impl HeldSigns {
             let new = || {
                 let segment =
                     objects.mounts.get::<MountedSegment>(part.mount_key())?.segment.clone();
-                Some(Arc::new(Signs {
+                Some(Arc::new(SegmentSigns {
                     objects: objects.clone(),
                     entry: entry.clone(),
                     segment,
@@ -79,7 +79,7 @@ impl HeldSigns {
     }
 }
 
-impl Signs {
+impl SegmentSigns {
     fn parts(&self) -> impl Iterator<Item = &VectorPart> {
         self.segment.vectors()
     }

@@ -8,28 +8,28 @@ use lakepin_cluster::NodeId;
 use lakepin_serving::residency::{Role, Urgency, Want};
 use tokio::time::Instant;
 
-use super::chore::{Chore, Key, Missing};
+use super::chore::{Chore, ChoreKey, Missing};
 use super::held_files::HeldFiles;
 use super::held_parts::HeldParts;
-use super::share::{Planned, Share, Versions};
-use crate::mount::Kind;
+use super::share::{NodeShare, Planned, Versions};
+use crate::mount::PartKind;
 
 pub struct Holdings {
-    share: Arc<Share>,
+    share: Arc<NodeShare>,
     parts: HeldParts,
     files: HeldFiles,
     /// That of the newest version in the plan.
     generation: u64,
     /// The jobs that this version waits for.
-    awaited: HashSet<Key>,
+    awaited: HashSet<ChoreKey>,
     /// The jobs that the node's readiness waits for.
-    first_jobs: HashSet<Key>,
+    first_jobs: HashSet<ChoreKey>,
     /// The copies that it is to answer from.
-    first_copies: HashSet<Key>,
+    first_copies: HashSet<ChoreKey>,
 }
 
 impl Holdings {
-    pub fn new(share: Arc<Share>) -> Self {
+    pub fn new(share: Arc<NodeShare>) -> Self {
         Self {
             parts: HeldParts::new(share.objects.clone()),
             files: HeldFiles::default(),
@@ -69,16 +69,20 @@ impl Holdings {
         let fits_memory = self.parts.take_up_headers(room_for_headers, &mut missing);
         self.parts.take_up_first_blocks(&mut missing);
         self.parts.take_up_signs(room_for_signs, &mut missing);
-        self.files.take_up(grants, &mut missing);
+        let columns = self.files.take_up(grants, &mut missing);
         if self.share.objects.store_health.is_cut_off() {
             missing.clear();
+        }
+        // While all nodes start, the store is left to what queries need.
+        if self.share.objects.ranges.are_all_copying.load(Relaxed) {
+            missing.retain(|it| it.delays_readiness || !matches!(it.chore, Chore::CopyColumns(..)));
         }
         let coming = missing.iter().filter_map(|missing| match &missing.chore {
             Chore::Copy(_, wanted, _) => Some(wanted.object.id),
             _ => None,
         });
         *self.share.planned.lock() =
-            Some(Planned { coming: coming.collect(), fits_disk, disk_room });
+            Some(Planned { coming: coming.collect(), columns, fits_disk, disk_room });
         self.share.lacks_memory.store(!fits_memory, Relaxed);
         // A node that has yet to mount older page maps would hold back every version for them.
         let is_behind = missing.iter().any(|missing| {
@@ -102,7 +106,7 @@ impl Holdings {
     }
 
     /// Stops waiting for the jobs that `have_ended`, and tells those who wait for this table.
-    pub fn report(&mut self, have_ended: impl Fn(&Key) -> bool) {
+    pub fn report(&mut self, have_ended: impl Fn(&ChoreKey) -> bool) {
         let Self { share, generation, awaited, first_jobs, first_copies, .. } = self;
         awaited.retain(|key| !have_ended(key));
         if awaited.is_empty() {
@@ -122,7 +126,7 @@ impl Holdings {
         let Some((_, served)) = self.share.versions.lock().served.clone() else {
             return Vec::new();
         };
-        let placement = served.placement(Kind::Segment);
+        let placement = served.placement(PartKind::Segment);
         let is_narrow = placement.width() < placement.members().nodes().len();
         if is_narrow { placement.home().to_vec() } else { Vec::new() }
     }

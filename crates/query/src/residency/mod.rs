@@ -1,6 +1,6 @@
 //! Keeps a node's share of every table mounted and on its disk.
 //!
-//! Each table's [`Share`] says which versions are wanted and what the node is being asked about. One
+//! Each table's [`NodeShare`] says which versions are wanted and what the node is being asked about. One
 //! task, the reconciler, turns all of them into a plan and works towards it.
 
 mod chore;
@@ -19,7 +19,7 @@ use lakepin_cluster::{Cluster, NodeCache};
 use lakepin_pages::Fetcher;
 use tokio::sync::{Notify, mpsc};
 
-pub use share::Share;
+pub use share::{Need, NodeShare};
 pub use sources::chunk_for_peer;
 
 use crate::mount::Objects;
@@ -27,7 +27,7 @@ use reconciler::Reconciler;
 
 /// The way to a node's reconciler.
 pub struct Residency {
-    new_shares: mpsc::UnboundedSender<Arc<Share>>,
+    new_shares: mpsc::UnboundedSender<Arc<NodeShare>>,
     replan: Arc<Notify>,
 }
 
@@ -39,7 +39,7 @@ impl Residency {
     }
 
     /// The node's share of one more table. The reconciler learns of it when it first wants a version.
-    pub fn share_of(&self, objects: Arc<Objects>) -> Arc<Share> {
-        Arc::new(Share::new(objects, self.new_shares.clone(), self.replan.clone()))
+    pub fn share_of(&self, objects: Arc<Objects>) -> Arc<NodeShare> {
+        Arc::new(NodeShare::new(objects, self.new_shares.clone(), self.replan.clone()))
     }
 }

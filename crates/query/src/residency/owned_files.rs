@@ -41,12 +41,12 @@ pub struct OwnedFiles {
     segment: SegmentEntry,
     /// Empty, unless the segment is of format 4.
     shared_lists: Arc<[Arc<Files>]>,
-    list: OnceCell<Listed>,
+    list: OnceCell<OwnedList>,
     _list_pin: Option<Pin>,
-    held: Mutex<Held>,
+    held: Mutex<ListHoldings>,
 }
 
-struct Listed {
+struct OwnedList {
     files: Arc<Files>,
     /// Those of other segments included.
     rows: u64,
@@ -55,7 +55,7 @@ struct Listed {
 }
 
 #[derive(Default)]
-struct Held {
+struct ListHoldings {
     /// The memory that the last plan has given to the page maps.
     room_for_maps: u64,
     pins: Vec<Pin>,
@@ -75,7 +75,7 @@ struct Held {
     protected: Option<usize>,
 }
 
-impl Held {
+impl ListHoldings {
     /// Learns that the pages of a `file` with so many `rows` take at least so many `bytes`.
     fn note_size(&mut self, file: usize, rows: u64, bytes: u64) {
         let size = self.sizes[file].get_or_insert_with(|| {
@@ -143,7 +143,7 @@ impl OwnedFiles {
             let page_map_bytes = files.entries.iter().map(page_map_bytes).sum();
             let keys = files.entries.iter().map(OpenFile::mount_key);
             let page_maps_id = ObjectId::derived(keys.collect_vec());
-            Result::Ok(Listed { files, rows, page_map_bytes, page_maps_id })
+            Result::Ok(OwnedList { files, rows, page_map_bytes, page_maps_id })
         };
         self.list.get_or_try_init(open).await.map(drop)
     }
@@ -193,7 +193,7 @@ impl OwnedFiles {
         }
         let count =
             self.fitting(bytes, self.page_map_bytes(), |file| page_map_bytes(self.entry(file)));
-        let Held { pins, mounted, .. } = &mut *self.held.lock();
+        let ListHoldings { pins, mounted, .. } = &mut *self.held.lock();
         pins.truncate(count);
         let unpinned = self.entries().take(count).skip(pins.len());
         pins.extend(unpinned.map(|entry| self.objects.mounts.pin(OpenFile::mount_key(entry))));
@@ -267,7 +267,7 @@ impl OwnedFiles {
     ) -> Result<()> {
         self.open_list(&sources, urgency).await?;
         let missing = {
-            let Held { pages, sizes, .. } = &mut *self.held.lock();
+            let ListHoldings { pages, sizes, .. } = &mut *self.held.lock();
             sizes.resize(sizes.len().max(count), None);
             pages.resize(pages.len().max(count), None);
             pages.iter().take(count).positions(Option::is_none).collect_vec()

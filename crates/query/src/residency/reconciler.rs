@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
-use lakepin_cluster::{Cluster, NodeCache, Stage};
+use lakepin_cluster::{Cluster, LifeStage, NodeCache};
 use lakepin_pages::Fetcher;
 use lakepin_serving::residency::{
     Backlog, Budgets, Holding, Lane, PLAN_EVERY, Role, Settling, Urgency, plan, room_left,
@@ -14,9 +14,9 @@ use tokio::sync::{Notify, mpsc};
 use tokio::task::{AbortHandle, Id, JoinError, JoinSet};
 use tokio::time::{Instant, sleep_until};
 
-use super::chore::{Key, Missing};
+use super::chore::{ChoreKey, Missing};
 use super::holdings::Holdings;
-use super::share::Share;
+use super::share::NodeShare;
 use super::sources::Sources;
 use crate::calls::Peers;
 use crate::failure::{Failure, Result};
@@ -38,12 +38,12 @@ pub struct Reconciler {
     fetcher: Fetcher,
     sources: Arc<Sources>,
     tables: Vec<Holdings>,
-    backlog: Backlog<Key>,
+    backlog: Backlog<ChoreKey>,
     /// What each job that waits in the backlog is to fetch.
-    waiting: HashMap<Key, Missing>,
-    running: HashMap<Key, AbortHandle>,
+    waiting: HashMap<ChoreKey, Missing>,
+    running: HashMap<ChoreKey, AbortHandle>,
     /// The jobs that wait for another node's copy, while the whole cluster starts.
-    deferred: HashSet<Key>,
+    deferred: HashSet<ChoreKey>,
     tasks: JoinSet<Result<()>>,
     /// Whether a failure has been logged since the last sweep.
     has_warned: bool,
@@ -68,7 +68,7 @@ impl Reconciler {
 
     pub async fn run(
         mut self,
-        mut added: mpsc::UnboundedReceiver<Arc<Share>>,
+        mut added: mpsc::UnboundedReceiver<Arc<NodeShare>>,
         replan: Arc<Notify>,
     ) {
         let mut members = self.cluster.watch();
@@ -82,7 +82,7 @@ impl Reconciler {
             if now >= plan_at {
                 self.tables.extend(std::iter::from_fn(|| added.try_recv().ok()).map(Holdings::new));
                 self.plan();
-                if settles_at.is_none() && self.cluster.stage() == Stage::Serving {
+                if settles_at.is_none() && self.cluster.stage() == LifeStage::Serving {
                     self.link_to_homes();
                 }
                 plan_at = settles_at.into_iter().fold(now + PLAN_EVERY, Instant::min);
@@ -93,7 +93,7 @@ impl Reconciler {
             }
             // A node that knows only part of a starting cluster would take on the others' reads.
             let has_joined = self.cluster.joined() || now > joined_by;
-            let stays = has_joined && self.cluster.stage() != Stage::Leaving;
+            let stays = has_joined && self.cluster.stage() != LifeStage::Leaving;
             let least = if stays { Urgency::Spare } else { Urgency::Awaited };
             self.start_jobs(least.min(settling.least_urgency(now.into_std())));
             tokio::select! {
@@ -104,7 +104,7 @@ impl Reconciler {
                     if !before.ranks_like(&known) {
                         let count = known.iter().count();
                         plan_at = settling.note_change(count, Instant::now().into_std()).into();
-                    } else if before.count(Stage::Joining) == 0 {
+                    } else if before.count(LifeStage::Joining) == 0 {
                         // A node has started again, which placement must see before it is warm.
                         plan_at = now;
                     }
@@ -145,7 +145,8 @@ impl Reconciler {
             self.running.remove(&cancelled).inspect(|task| task.abort());
         }
         self.deferred.retain(|key| self.backlog.is_resting(key));
-        let is_due = |key: &Key| !self.running.contains_key(key) && !self.backlog.is_resting(key);
+        let is_due =
+            |key: &ChoreKey| !self.running.contains_key(key) && !self.backlog.is_resting(key);
         let missing = missing.into_iter().map(|missing| (missing.job().key, missing));
         self.waiting = missing.filter(|(key, _)| is_due(key)).collect();
         self.report();
@@ -192,7 +193,7 @@ impl Reconciler {
 
     fn report(&mut self) {
         let Self { running, waiting, deferred, tables, .. } = self;
-        let has_ended = |key: &Key| {
+        let has_ended = |key: &ChoreKey| {
             !running.contains_key(key) && !waiting.contains_key(key) && !deferred.contains(key)
         };
         tables.iter_mut().for_each(|table| table.report(has_ended));

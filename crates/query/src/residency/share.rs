@@ -9,25 +9,26 @@ use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 use lakepin_blocks::{ObjectId, ObjectRef};
 use lakepin_serving::residency::{Asked, Demand};
+use lakepin_serving::routing::Detour;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::Instant;
 
 use crate::api::{ErrorCode, QueryError};
 use crate::failure::{Failure, Result};
-use crate::mount::{Kind, Objects, Part, Version};
+use crate::mount::{Objects, Part, PartKind, Version};
 use crate::protocol::{FileRows, Stock};
 
 /// In a cluster that starts as a whole, a node is ready after this long, and goes on copying.
 const LONGEST_START: Duration = Duration::from_secs(10);
 
-pub struct Share {
+pub struct NodeShare {
     pub(super) objects: Arc<Objects>,
     pub(super) versions: Mutex<Versions>,
     /// The parts that this node has lately taken calls for. It keeps them even if their owners change.
     asked: Mutex<HashMap<ObjectId, Asked>>,
     pub(super) replica: Mutex<Demand>,
-    /// The same for each part whose calls it has declined. They come when no owner is fit to answer.
+    /// The same for each part that it lacks, and is asked about since the owners keep stalling.
     sought: Mutex<HashMap<ObjectId, Demand>>,
     /// The newest generation that need not wait for this node any longer.
     pub(super) prepared: watch::Sender<u64>,
@@ -40,14 +41,23 @@ pub struct Share {
     /// When the node first had a version to hold.
     began: OnceLock<Instant>,
     /// Taken when the share is handed to the reconciler.
-    reconciler: Mutex<Option<mpsc::UnboundedSender<Arc<Share>>>>,
+    reconciler: Mutex<Option<mpsc::UnboundedSender<Arc<NodeShare>>>>,
     replan: Arc<Notify>,
+}
+
+/// How much a caller depends on this node.
+#[derive(Clone, Copy)]
+pub struct Need {
+    pub may_decline: bool,
+    pub detour: Option<Detour>,
 }
 
 /// What the last plan has made of the disk.
 pub(super) struct Planned {
     /// The objects that were yet to be copied.
     pub coming: HashSet<ObjectId>,
+    /// What it had of the narrow columns of each segment's files, unless it lacked some for good.
+    pub columns: HashMap<ObjectId, Stock>,
     /// Whether it has room for all parts that the node is to answer for.
     pub fits_disk: bool,
     /// How many more bytes it could take, if queries came to need them.
@@ -63,10 +73,10 @@ pub(super) struct Versions {
     pub is_dropped: bool,
 }
 
-impl Share {
+impl NodeShare {
     pub(super) fn new(
         objects: Arc<Objects>,
-        reconciler: mpsc::UnboundedSender<Arc<Share>>,
+        reconciler: mpsc::UnboundedSender<Arc<NodeShare>>,
         replan: Arc<Notify>,
     ) -> Self {
         Self {
@@ -170,9 +180,9 @@ impl Share {
     pub fn take_parts(
         &self,
         version: &Version,
-        kind: Kind,
+        kind: PartKind,
         indexes: &[u32],
-        may_decline: bool,
+        Need { may_decline, detour }: Need,
     ) -> Result<bool> {
         if let Some(refusal) = self.overtaxed() {
             return Err(refusal.into());
@@ -189,7 +199,7 @@ impl Share {
         }
         if may_decline {
             let cold = parts.iter().filter(|(.., is_cold)| *is_cold);
-            for (_, part, ..) in cold.clone() {
+            for (_, part, ..) in cold.clone().filter(|_| detour == Some(Detour::Stalls)) {
                 self.sought.lock().entry(part.id()).or_default().note_call(at.into_std());
             }
             let roomless = cold.clone().filter(|(_, part, ..)| self.lacks_room_for(part));
@@ -200,12 +210,14 @@ impl Share {
         }
         let is_cold = parts.iter().any(|(.., is_cold)| *is_cold);
         for (offset, part, calls, was_cold) in parts {
-            let id = part.id();
+            let (id, mut asked) = (part.id(), self.asked.lock());
+            let earlier = asked.get(&id).copied();
+            if !Asked::counts(earlier, detour, at.into_std()) {
+                continue;
+            }
             if !was_cold {
                 recent.note_warm(indexes[offset], at);
             }
-            let mut asked = self.asked.lock();
-            let earlier = asked.get(&id).copied();
             let again = Asked::again(earlier, calls, at.into_std(), was_cold);
             asked.insert(id, again);
             if again.is_news(earlier) {
@@ -230,19 +242,25 @@ impl Share {
         }
     }
 
-    /// Like [`Self::take_parts`], for rows. A file is cold while its page map is not mounted.
-    pub fn take_files(
-        &self,
-        version: &Version,
-        files: &[FileRows],
-        may_decline: bool,
-    ) -> Result<()> {
-        let is_cold = |rows: &FileRows| version.waves_to_file(rows.segment, &rows.file) > 0;
-        if may_decline {
-            self.decline(files.iter().positions(is_cold), Failure::Cold)
-        } else {
-            Ok(())
+    /// Like [`Self::take_parts`], for rows. A file is cold while its page map is not mounted. Without its
+    /// narrow columns a row takes ten times the work, so it is then cold too, if another node should have them.
+    pub fn take_files(&self, version: &Version, files: &[FileRows], need: Need) -> Result<()> {
+        if !need.may_decline {
+            return Ok(());
         }
+        let lacks_columns = |segment: &Part| {
+            let planned = self.planned.lock();
+            match planned.as_ref().and_then(|it| it.columns.get(&segment.id())) {
+                Some(Stock::Whole) => false,
+                Some(Stock::Coming) if self.objects.peers.cluster.members().is_serving() => true,
+                _ => need.detour.is_some(),
+            }
+        };
+        let is_cold = |rows: &FileRows| {
+            version.waves_to_file(rows.segment, &rows.file) > 0
+                || version.part(PartKind::Segment, rows.segment).is_ok_and(lacks_columns)
+        };
+        self.decline(files.iter().positions(is_cold), Failure::Cold)
     }
 
     /// Fails if this node has lost the store, or if the items at some offsets of the call are `cold`.

@@ -9,7 +9,8 @@ use bytes::Bytes;
 use futures::stream::{FuturesUnordered, StreamExt};
 use lakepin_blocks::{Cache, ObjectId, ObjectRef};
 use lakepin_cluster::{NodeCache, NodeId};
-use lakepin_serving::residency::{BUSY_PEER_PAUSE, Pace, Urgency};
+use lakepin_serving::placement::OWNERS;
+use lakepin_serving::residency::{BUSY_PEER_PAUSE, ReadPace, Urgency};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::sync::Semaphore;
@@ -17,19 +18,24 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::calls::{Peers, reply_of_size};
 use crate::failure::{Failure, Result};
-use crate::mount::{COPY_CHUNK_BYTES, Objects};
+use crate::mount::{COPY_CHUNK_BYTES, Objects, mount_shard};
 use crate::protocol::{Call, Stock};
 
 /// A peer that takes longer over a question or a chunk is passed over.
 const PEER_WAIT: Duration = Duration::from_secs(2);
+/// Peers take up a new version within about this time of each other.
+const NEWS_WAIT: Duration = Duration::from_millis(250);
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 /// A peer is near, so these fill the link to it.
 const PEER_CHUNKS_AT_ONCE: usize = 3;
+/// Until a shard is mounted, it is taken to be this many times what searches read of it.
+const SHARD_PER_SEARCHED: u64 = 3;
 const URGENCIES: usize = Urgency::Spare as usize + 1;
 
 pub struct Sources {
     peers: Peers,
     /// Its line is that of the reads which wait for their turns.
-    pace: tokio::sync::Mutex<Pace>,
+    pace: tokio::sync::Mutex<ReadPace>,
     peer_turns: [Semaphore; URGENCIES],
     /// When the copies of each urgency may go on.
     resume_at: Mutex<[Instant; URGENCIES]>,
@@ -37,20 +43,39 @@ pub struct Sources {
 
 /// An object to copy.
 #[derive(Clone)]
-pub struct Wanted {
+pub struct WantedObject {
     pub object: ObjectRef,
     pub urgency: Urgency,
     /// The nodes that may have it, with its first owner first.
     pub route: Arc<[NodeId]>,
+    /// Whether it is a shard of a stripe, most of which stays in memory once it is mounted.
+    pub is_shard: bool,
     /// Whether the node keeps all of it, for its peers too, and not only what searches read.
     pub is_whole: bool,
 }
 
-impl Wanted {
+impl WantedObject {
+    /// Whether `node` is one of the owners that others copy it from.
+    pub fn is_source(&self, node: NodeId) -> bool {
+        self.route.iter().take(OWNERS).any(|owner| *owner == node)
+    }
+
     /// What the disk is to have of its blocks.
-    pub fn ranges(&self, objects: &Objects) -> Vec<Range<u64>> {
+    fn ranges(&self, objects: &Objects) -> Vec<Range<u64>> {
         let searched = objects.searched_ranges(self.object).filter(|_| !self.is_whole);
-        searched.unwrap_or_else(|| Vec::from_iter(std::iter::once(0..self.object.header.offset)))
+        // Many nodes mount a shard, so its header comes from the peer too.
+        let end = if self.is_shard { self.object.size() } else { self.object.header.offset };
+        searched.unwrap_or_else(|| Vec::from_iter(std::iter::once(0..end)))
+    }
+
+    /// The bytes that the disk needs of it, if the node does not keep it whole.
+    pub fn searched_bytes(&self, objects: &Objects) -> u64 {
+        let blocks = match objects.searched_ranges(self.object) {
+            Some(ranges) => ranges.iter().map(|it| it.end - it.start).sum(),
+            None if self.is_shard => self.object.header.offset / SHARD_PER_SEARCHED,
+            None => self.object.header.offset,
+        };
+        blocks + self.object.size() - self.object.header.offset
     }
 
     pub fn is_held(&self, objects: &Objects) -> bool {
@@ -65,7 +90,7 @@ impl Sources {
     pub fn new(peers: Peers) -> Arc<Self> {
         Arc::new(Self {
             peers,
-            pace: Pace::new(Instant::now().into_std()).into(),
+            pace: ReadPace::new(Instant::now().into_std()).into(),
             peer_turns: std::array::from_fn(|_| Semaphore::new(PEER_CHUNKS_AT_ONCE)),
             resume_at: Mutex::new([Instant::now(); URGENCIES]),
         })
@@ -91,53 +116,87 @@ impl Sources {
 
     /// Copies to the disk what it lacks of an object. It fails as [`Failure::Cold`] if the copy can
     /// wait for the first owner's, so that the bytes leave the store only once.
-    pub async fn copy(&self, objects: &Objects, wanted: &Wanted) -> Result<()> {
-        let Wanted { object, urgency, .. } = *wanted;
-        let holder = if urgency.asks_peers() { self.holder(objects, wanted).await? } else { None };
+    pub async fn copy(&self, objects: &Arc<Objects>, wanted: &WantedObject) -> Result<()> {
+        let WantedObject { object, urgency, .. } = *wanted;
+        let holder =
+            if urgency.asks_peers() { self.await_holder(objects, wanted).await? } else { None };
         tracing::debug!(object = %object.id, bytes = object.size(), ?urgency, ?holder, "copying");
         let holder = &Mutex::new(holder);
         let read = |chunk: Range<u64>| async move {
-            self.turn_for(chunk.end - chunk.start, urgency).await;
-            if let Some(bytes) = self.read_peer(holder, object.id, chunk.clone(), urgency).await {
+            self.turn_for(chunk.end - chunk.start, wanted).await;
+            if let Some(bytes) = self.read_peer(holder, wanted, chunk.clone()).await {
                 return Ok(bytes);
             }
             self.turn_at_store(urgency).await;
             objects.store_health.observe(objects.ranges.read(object.id, chunk)).await
         };
-        objects.ranges.copy(object.id, &wanted.ranges(objects), urgency, read).await
+        objects.ranges.copy(object.id, &wanted.ranges(objects), urgency, read).await?;
+        // The plan has no room for all of it, so the next one needs what this one frees.
+        if !wanted.is_whole {
+            mount_shard(objects, object).await?;
+            objects.keep_only_searched(object);
+        }
+        Ok(())
     }
 
-    /// The first peer to say that it has all of the object.
-    async fn holder(&self, objects: &Objects, wanted: &Wanted) -> Result<Option<NodeId>> {
+    /// A version waits for a new shard on dozens of nodes. Two read the store, and the others give them
+    /// a little time, and more if they say that they are at it.
+    async fn await_holder(
+        &self,
+        objects: &Objects,
+        wanted: &WantedObject,
+    ) -> Result<Option<NodeId>> {
+        let is_further_owner = wanted.is_shard && !wanted.is_source(self.peers.cluster.me());
+        let began = Instant::now();
+        loop {
+            let patience = match self.holder(objects, wanted).await {
+                Ok(peer) => return Ok(Some(peer)),
+                Err(Stock::Coming) if wanted.urgency.yields() => {
+                    return Err(Failure::Cold(Vec::new()));
+                }
+                Err(Stock::Coming) => PEER_WAIT,
+                Err(_) => NEWS_WAIT,
+            };
+            if !is_further_owner || wanted.urgency.yields() || began.elapsed() > patience {
+                return Ok(None);
+            }
+            sleep(ASK_AGAIN_AFTER).await;
+        }
+    }
+
+    /// The first peer to say that it has all of the object, or else what its first owner says.
+    async fn holder(
+        &self,
+        objects: &Objects,
+        wanted: &WantedObject,
+    ) -> std::result::Result<NodeId, Stock> {
         let call = Call::Holds { table: objects.table.clone(), object: wanted.object };
         let mut stocks = FuturesUnordered::new();
         for &peer in wanted.route.iter().filter(|node| **node != self.peers.cluster.me()) {
             let stock = self.ask(peer, &call, wanted.urgency);
             stocks.push(async move { (peer, stock.await) });
         }
-        let mut outcome = Ok(None);
+        let mut of_first = Stock::Lacking;
         while let Some((peer, stock)) = stocks.next().await {
             match stock {
-                Some(Ok(Stock::Whole)) => return Ok(Some(peer)),
-                Some(Ok(Stock::Coming)) if peer == wanted.route[0] && wanted.urgency.yields() => {
-                    outcome = Err(Failure::Cold(Vec::new()));
-                }
+                Some(Ok(Stock::Whole)) => return Ok(peer),
+                Some(Ok(stock)) if peer == wanted.route[0] => of_first = stock,
                 _ => {}
             }
         }
-        outcome
+        Err(of_first)
     }
 
     /// A `holder` that fails once is not asked again, unless it is only busy.
     async fn read_peer(
         &self,
         holder: &Mutex<Option<NodeId>>,
-        object: ObjectId,
+        &WantedObject { object, urgency, ref route, .. }: &WantedObject,
         range: Range<u64>,
-        urgency: Urgency,
     ) -> Option<Bytes> {
+        let cluster = &self.peers.cluster;
         let _turn = self.peer_turns[urgency as usize].acquire().await;
-        let call = Call::Chunk { object, range };
+        let call = Call::Chunk { object: object.id, range };
         loop {
             let peer = (*holder.lock())?;
             match self.ask::<Option<Bytes>>(peer, &call, urgency).await {
@@ -146,7 +205,7 @@ impl Sources {
                     return Some(it);
                 }
                 Some(Err(failure)) if failure.is_overload() => {
-                    if !urgency.awaits_busy_peer(&self.peers.cluster.members()) {
+                    if !urgency.awaits_busy_peer(&cluster.members(), route[0] == cluster.me()) {
                         return None;
                     }
                     sleep(BUSY_PEER_PAUSE).await;
@@ -171,13 +230,13 @@ impl Sources {
         }
     }
 
-    /// Waits until copies of this `urgency` may move so many more `bytes`.
-    async fn turn_for(&self, bytes: u64, urgency: Urgency) {
-        if urgency.yields() && self.is_serving() {
+    /// Waits until such copies may move so many more `bytes`.
+    async fn turn_for(&self, bytes: u64, &WantedObject { urgency, ref route, .. }: &WantedObject) {
+        let cluster = &self.peers.cluster;
+        if urgency.is_paced(&cluster.members(), route[0] == cluster.me()) {
             let turn = {
                 let next = &mut self.resume_at.lock()[urgency as usize];
                 let turn = Instant::now().max(*next);
-                let cluster = &self.peers.cluster;
                 *next = turn + urgency.least_time(bytes, cluster.size().cores, cluster.stage());
                 turn
             };

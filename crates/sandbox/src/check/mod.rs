@@ -22,15 +22,15 @@ use parking_lot::Mutex;
 use rayon::iter::{ParallelBridge, ParallelIterator};
 use serde::{Deserialize, Serialize};
 
-use self::rows::Rows;
+use self::rows::TableRows;
 use self::share::{ScannedFile, files_of};
 pub use self::spread::{Samples, ScanArgs, run};
-use self::truth::Address;
+use self::truth::FilePosition;
 pub use self::truth::Truth;
 pub use self::verdict::judge;
-use crate::mix::Query;
+use crate::mix::MixQuery;
 use crate::table::{GeneratedTable, read_columns};
-use crate::turn::Turn;
+use crate::turn::EveryNth;
 
 /// Each file is held in memory while it is scanned, and small ones mostly wait for the store.
 const CONCURRENT_FILES: RangeInclusive<u64> = 6..=256;
@@ -39,27 +39,27 @@ const CONCURRENT_BYTES: u64 = 1 << 30;
 /// A query, and what the service answered.
 #[derive(Clone)]
 pub struct Case {
-    pub query: Query,
+    pub query: MixQuery,
     pub snapshot_id: i64,
-    pub hits: Vec<Hit>,
+    pub hits: Vec<CheckedHit>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Hit {
+pub struct CheckedHit {
     pub score: Option<f64>,
     pub row: serde_json::Value,
     pub file: String,
     pub position: u64,
 }
 
-struct Scan {
+struct CheckScan {
     cases: Vec<(Case, Mutex<Truth>)>,
     words: HashSet<&'static str>,
 }
 
 /// Finds the truth for each case, in order. `table` must still have their snapshots.
 pub async fn scan(generated: &GeneratedTable, table: &Table, cases: &[Case]) -> Result<Vec<Truth>> {
-    scan_share(generated, table, cases, Turn::ALONE).await
+    scan_share(generated, table, cases, EveryNth::ALONE).await
 }
 
 /// The same for a share of the files. The truths of all shares merge into the whole.
@@ -67,12 +67,12 @@ async fn scan_share(
     generated: &GeneratedTable,
     table: &Table,
     cases: &[Case],
-    turn: Turn,
+    turn: EveryNth,
 ) -> Result<Vec<Truth>> {
     let alternatives = cases.iter().flat_map(|case| &case.query.text);
     let words =
         alternatives.flat_map(|words| words.required.iter().flatten().chain(&words.excluded));
-    let scan = Arc::new(Scan {
+    let scan = Arc::new(CheckScan {
         words: words.copied().collect(),
         cases: cases.iter().map(|case| (case.clone(), Mutex::default())).collect(),
     });
@@ -103,13 +103,13 @@ async fn scan_share(
     Ok(scan.cases.iter().map(|(_, truth)| std::mem::take(&mut *truth.lock())).collect())
 }
 
-impl Scan {
+impl CheckScan {
     fn add_batch(&self, file: &ScannedFile, position: u64, batch: &RecordBatch) {
         let notes = batch["notes"].as_string::<i32>().iter();
         let notes: Vec<_> = notes.map(|text| text.unwrap_or_default().to_lowercase()).collect();
         let tokens: Vec<_> = notes.iter().map(|text| rows::tokens(text)).collect();
-        let mut rows = Rows::new(batch, &tokens, &self.words);
-        let start: Address = (file.data.file_path().into(), position);
+        let mut rows = TableRows::new(batch, &tokens, &self.words);
+        let start: FilePosition = (file.data.file_path().into(), position);
         let mut live_in = HashMap::default();
         for (case, truth) in &self.cases {
             if !file.is_in(case.snapshot_id) {

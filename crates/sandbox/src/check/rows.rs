@@ -6,7 +6,7 @@ use arrow::datatypes::{DataType, Float32Type, Int32Type, Int64Type, TimestampMic
 use foldhash::{HashMap, HashSet};
 use serde_json::Value;
 
-use crate::mix::{Condition, Query, SELECTED};
+use crate::mix::{FilterClause, MixQuery, SELECTED};
 
 /// Splits lowercased text into tokens. Generated notes are ASCII, which NFC leaves as it is.
 pub fn tokens(lowercased: &str) -> Vec<&str> {
@@ -16,16 +16,16 @@ pub fn tokens(lowercased: &str) -> Vec<&str> {
 /// Its values and its length.
 type Vector<'a> = (&'a [f32], f32);
 
-pub struct Rows<'a> {
+pub struct TableRows<'a> {
     batch: &'a RecordBatch,
     /// Each row's notes, which are never null.
     pub tokens: &'a [Vec<&'a str>],
     with_word: HashMap<&'a str, Vec<usize>>,
     vectors: Vec<Vector<'a>>,
-    meeting: HashMap<Condition, BooleanBuffer>,
+    meeting: HashMap<FilterClause, BooleanBuffer>,
 }
 
-impl<'a> Rows<'a> {
+impl<'a> TableRows<'a> {
     /// `words` are all that any query will ask about.
     pub fn new(batch: &'a RecordBatch, tokens: &'a [Vec<&'a str>], words: &HashSet<&str>) -> Self {
         let mut with_word: HashMap<_, Vec<_>> = HashMap::default();
@@ -42,7 +42,7 @@ impl<'a> Rows<'a> {
     }
 
     /// The rows that a query's filter, text and examples allow.
-    pub fn matching(&mut self, query: &Query) -> BooleanBuffer {
+    pub fn matching(&mut self, query: &MixQuery) -> BooleanBuffer {
         let count = self.batch.num_rows();
         let mut matching = BooleanBuffer::new_set(count);
         for condition in &query.filter {
@@ -62,7 +62,7 @@ impl<'a> Rows<'a> {
             matching &= &any;
         }
         for &example in query.vector.iter().flat_map(|it| it.like.iter().chain(&it.unlike)) {
-            matching &= &!&self.evaluate(&Condition::Equals("frame_id", example));
+            matching &= &!&self.evaluate(&FilterClause::Equals("frame_id", example));
         }
         matching
     }
@@ -78,17 +78,17 @@ impl<'a> Rows<'a> {
         holds.finish()
     }
 
-    fn evaluate(&self, condition: &Condition) -> BooleanBuffer {
+    fn evaluate(&self, condition: &FilterClause) -> BooleanBuffer {
         match condition {
-            Condition::Reviewed => {
+            FilterClause::Reviewed => {
                 let reviewed = self.batch["reviewed"].as_boolean();
                 self.rows_where("reviewed", |row| reviewed.value(row))
             }
-            Condition::Is(column, value) => {
+            FilterClause::Is(column, value) => {
                 let values = self.batch[column].as_string::<i32>();
                 self.rows_where(column, |row| values.value(row) == value)
             }
-            Condition::Equals(column, value) => match self.batch[column].data_type() {
+            FilterClause::Equals(column, value) => match self.batch[column].data_type() {
                 DataType::Int32 => {
                     let values = self.batch[column].as_primitive::<Int32Type>();
                     self.rows_where(column, |row| values.value(row) as u64 == *value)
@@ -98,11 +98,11 @@ impl<'a> Rows<'a> {
                     self.rows_where(column, |row| values.value(row) as u64 == *value)
                 }
             },
-            Condition::Differs(column, value) => {
-                let equal = self.evaluate(&Condition::Equals(column, *value));
+            FilterClause::Differs(column, value) => {
+                let equal = self.evaluate(&FilterClause::Equals(column, *value));
                 self.rows_where(column, |row| !equal.value(row))
             }
-            Condition::Captured(first, last) => {
+            FilterClause::Captured(first, last) => {
                 let times = self.batch["captured_at"].as_primitive::<TimestampMicrosecondType>();
                 self.rows_where("captured_at", |row| (*first..=*last).contains(&times.value(row)))
             }

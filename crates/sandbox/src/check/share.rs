@@ -13,7 +13,7 @@ use lakepin_lake::Table;
 use roaring::RoaringTreemap;
 
 use crate::table::{GeneratedTable, holds_data, rows_in};
-use crate::turn::Turn;
+use crate::turn::EveryNth;
 
 const CONCURRENT_SNAPSHOTS: usize = 16;
 
@@ -36,7 +36,7 @@ pub async fn files_of(
     generated: &GeneratedTable,
     table: &Table,
     snapshot_ids: Vec<i64>,
-    turn: Turn,
+    turn: EveryNth,
 ) -> Result<Vec<ScannedFile>> {
     let list = |id: i64| async move {
         let snapshot = table.metadata.snapshot_by_id(id);
@@ -69,7 +69,7 @@ async fn own_files(
     generated: &GeneratedTable,
     table: &Table,
     manifests: Vec<(ManifestFile, HashSet<i64>)>,
-    turn: Turn,
+    turn: EveryNth,
 ) -> Result<BTreeMap<String, ScannedFile>> {
     let rows: u64 = manifests.iter().map(|(manifest, _)| rows_in(manifest)).sum();
     let stretch = rows * turn.number / turn.of..rows * (turn.number + 1) / turn.of;
@@ -137,8 +137,9 @@ mod tests {
         for of in [1, 2, 7, 100] {
             let mut found = Vec::new();
             for number in 0..of {
-                let share =
-                    files_of(&generated, &table, ids.clone(), Turn { number, of }).await.unwrap();
+                let share = files_of(&generated, &table, ids.clone(), EveryNth { number, of })
+                    .await
+                    .unwrap();
                 for (file, id) in
                     share.iter().cartesian_product(&ids).filter(|(it, id)| it.is_in(**id))
                 {

@@ -2,14 +2,17 @@
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 use lakepin_lake::{CatalogConfig, Table, TableName};
 use serde::{Deserialize, Serialize};
 
-use super::{Case, Hit, Truth};
+use super::{Case, CheckedHit, Truth};
 use crate::mix::MixArgs;
 use crate::table::{GeneratedTable, insist, wait_for};
-use crate::turn::Turn;
+use crate::turn::EveryNth;
+
+/// A load that waits for its scanners must not disturb the next one with its polls.
+const AWAITED_AT_ONCE: usize = 32;
 
 /// The flags of `sandbox scan`.
 #[derive(Debug, clap::Args)]
@@ -21,7 +24,7 @@ pub struct ScanArgs {
     scan_folders: Vec<String>,
     /// This scanner's number, from 0, and the load's --scanners, as in 3/8
     #[arg(long)]
-    turn: Turn,
+    turn: EveryNth,
 }
 
 /// Answers to check. A query is named by its number in the mix.
@@ -30,12 +33,12 @@ pub struct Samples {
     pub mix: MixArgs,
     pub frames: u64,
     /// The query's number, the snapshot's id and the hits.
-    pub answers: Vec<(u64, i64, Vec<Hit>)>,
+    pub answers: Vec<(u64, i64, Vec<CheckedHit>)>,
 }
 
 impl Samples {
     pub fn cases(&self, generated: &GeneratedTable) -> Vec<Case> {
-        let case = |(number, snapshot_id, hits): &(u64, i64, Vec<Hit>)| Case {
+        let case = |(number, snapshot_id, hits): &(u64, i64, Vec<CheckedHit>)| Case {
             query: self.mix.query(&generated.world, self.frames, *number).1,
             snapshot_id: *snapshot_id,
             hits: hits.clone(),
@@ -50,7 +53,8 @@ impl Samples {
         anyhow::ensure!(is_new, "{folder} was used by another load");
         let parts = (0..by).map(|number| wait_for(table, format!("{folder}/truths-{number}")));
         let mut truths: Vec<_> = self.answers.iter().map(|_| Truth::default()).collect();
-        for part in try_join_all(parts).await? {
+        let mut parts = stream::iter(parts).buffered(AWAITED_AT_ONCE);
+        while let Some(part) = parts.try_next().await? {
             let part: Result<Vec<Truth>, String> = part;
             let part = part.map_err(anyhow::Error::msg).context("a scanner failed")?;
             truths.iter_mut().zip(part).for_each(|(truth, found)| truth.merge(found));

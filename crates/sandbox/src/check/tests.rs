@@ -1,8 +1,8 @@
 //! The check must pass right answers and catch planted faults.
 
-use super::truth::Row;
+use super::truth::TrueRow;
 use super::*;
-use crate::mix::{Condition, Target, Words};
+use crate::mix::{FilterClause, QueryVector, TextAlternative};
 use crate::testing::TestLake;
 
 struct Fixture {
@@ -23,11 +23,11 @@ impl Fixture {
     }
 
     /// What a flawless service would answer on the current snapshot.
-    async fn answered(&self, query: Query) -> Case {
+    async fn answered(&self, query: MixQuery) -> Case {
         let (snapshot_id, _) = self.generated.head(&self.generated.load().await.unwrap()).unwrap();
         let mut case = Case { query, snapshot_id, hits: Vec::new() };
         let truth = self.truth(&case).await;
-        let hit = |row: &Row| Hit {
+        let hit = |row: &TrueRow| CheckedHit {
             score: Some(truth.score(&row.basis)),
             row: serde_json::Value::Null,
             file: row.address.0.to_string(),
@@ -45,22 +45,22 @@ impl Fixture {
         judge(case, &self.truth(case).await)
     }
 
-    fn like(&self, frame: u64, filter: Vec<Condition>) -> Query {
+    fn like(&self, frame: u64, filter: Vec<FilterClause>) -> MixQuery {
         let values = self.generated.world.vector(frame);
-        let target = Target { values, like: vec![frame], unlike: vec![] };
-        Query { vector: Some(target), filter, ..Query::default() }
+        let target = QueryVector { values, like: vec![frame], unlike: vec![] };
+        MixQuery { vector: Some(target), filter, ..MixQuery::default() }
     }
 }
 
-fn words(words: &[&'static str]) -> Query {
-    let text = words.iter().map(|word| Words::all([*word])).collect();
-    Query { text, ..Query::default() }
+fn words(words: &[&'static str]) -> MixQuery {
+    let text = words.iter().map(|word| TextAlternative::all([*word])).collect();
+    MixQuery { text, ..MixQuery::default() }
 }
 
 #[tokio::test]
 async fn planted_faults_are_caught() {
     let fixture = Fixture::new().await;
-    type Fault = fn(&mut Vec<Hit>);
+    type Fault = fn(&mut Vec<CheckedHit>);
     let faults: [(Fault, &str); 6] = [
         (|hits| hits.truncate(9), "9 hits instead of 10"),
         (|hits| hits[9] = hits[8].clone(), "twice"),
@@ -69,7 +69,7 @@ async fn planted_faults_are_caught() {
         (|hits| hits[3].score = hits[3].score.map(|score| score + 1e-3), "should score"),
         (|hits| hits.swap(0, 9), ""),
     ];
-    for query in [fixture.like(700, vec![Condition::Reviewed]), words(&["steady", "lift"])] {
+    for query in [fixture.like(700, vec![FilterClause::Reviewed]), words(&["steady", "lift"])] {
         let right = fixture.answered(query).await;
         let truth = fixture.truth(&right).await;
         assert_eq!(judge(&right, &truth).unwrap(), right.query.vector.as_ref().map(|_| 1.0));
@@ -86,7 +86,8 @@ async fn planted_faults_are_caught() {
 async fn worse_neighbours_lower_the_recall_and_the_example_is_no_hit() {
     let fixture = Fixture::new().await;
     let mut case = fixture.answered(fixture.like(700, vec![])).await;
-    let far = fixture.answered(fixture.like(700, vec![Condition::Equals("episode_id", 20)])).await;
+    let far =
+        fixture.answered(fixture.like(700, vec![FilterClause::Equals("episode_id", 20)])).await;
     case.hits[7..].clone_from_slice(&far.hits[..3]);
     assert_eq!(fixture.verdict(&case).await.unwrap(), Some(0.7));
 
@@ -100,7 +101,7 @@ async fn worse_neighbours_lower_the_recall_and_the_example_is_no_hit() {
 #[tokio::test]
 async fn one_hit_an_episode_is_the_nearest_frame_of_each_of_the_nearest_episodes() {
     let fixture = Fixture::new().await;
-    let query = Query { is_one_an_episode: true, ..fixture.like(700, vec![]) };
+    let query = MixQuery { is_one_an_episode: true, ..fixture.like(700, vec![]) };
     let case = fixture.answered(query.clone()).await;
     let (world, aim) = (&fixture.generated.world, fixture.generated.world.vector(700));
     let likeness = |frame| world.vector(frame).iter().zip(&aim).map(|(a, b)| a * b).sum::<f32>();
@@ -132,11 +133,11 @@ async fn each_answer_is_held_to_the_snapshot_that_it_names() {
 async fn the_shares_of_a_scan_merge_into_the_whole() {
     let fixture = Fixture::new().await;
     let table = fixture.generated.load().await.unwrap();
-    for query in [fixture.like(77, vec![Condition::Reviewed]), words(&["slipped", "the"])] {
+    for query in [fixture.like(77, vec![FilterClause::Reviewed]), words(&["slipped", "the"])] {
         let cases = [fixture.answered(query).await];
         let mut merged = Truth::default();
         for number in 0..4 {
-            let share = scan_share(&fixture.generated, &table, &cases, Turn { number, of: 4 });
+            let share = scan_share(&fixture.generated, &table, &cases, EveryNth { number, of: 4 });
             let sent = serde_json::to_vec(&share.await.unwrap()[0]).unwrap();
             merged.merge(serde_json::from_slice(&sent).unwrap());
         }

@@ -8,11 +8,11 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use super::Case;
-use super::rows::Rows;
-use crate::mix::{LIMIT, Query};
+use super::rows::TableRows;
+use crate::mix::{LIMIT, MixQuery};
 
 /// A row's file and position. Ties are ranked in this order.
-pub type Address = (Arc<str>, u64);
+pub type FilePosition = (Arc<str>, u64);
 
 /// All that a row's score depends on, apart from the snapshot's statistics.
 #[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -34,8 +34,8 @@ impl Basis {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Row {
-    pub address: Address,
+pub struct TrueRow {
+    pub address: FilePosition,
     pub frame_id: i64,
     pub basis: Basis,
 }
@@ -43,11 +43,11 @@ pub struct Row {
 #[derive(Default, Serialize, Deserialize)]
 pub struct Truth {
     /// The rows that may be among the best.
-    contenders: Vec<Row>,
+    contenders: Vec<TrueRow>,
     /// How many the last pruning left.
     kept: usize,
     /// Those of the service's hits that are live and match, with their fields.
-    hits: Vec<(Address, Basis, Value)>,
+    hits: Vec<(FilePosition, Basis, Value)>,
     /// BM25's statistics.
     live_rows: usize,
     live_tokens: usize,
@@ -58,8 +58,8 @@ impl Truth {
     /// Scans the rows that start at `start`. None beyond the `farthest` distance is a contender.
     pub fn of_batch(
         case: &Case,
-        rows: &mut Rows,
-        start: &Address,
+        rows: &mut TableRows,
+        start: &FilePosition,
         live: &BooleanBuffer,
         farthest: f64,
     ) -> Self {
@@ -93,7 +93,7 @@ impl Truth {
         let mut found: Vec<_> = near.into_iter().map(|row| (basis(row), row)).collect();
         keep_contenders(&mut found, |(basis, _)| basis);
         let describe =
-            |(basis, row)| Row { address: address(row), frame_id: rows.frame_id(row), basis };
+            |(basis, row)| TrueRow { address: address(row), frame_id: rows.frame_id(row), basis };
         truth.contenders = found.into_iter().map(describe).collect();
         for hit in case.hits.iter().filter(|hit| *hit.file == *start.0) {
             let row = hit.position.wrapping_sub(start.1) as usize;
@@ -106,7 +106,7 @@ impl Truth {
 
     /// A distance within which enough rows have been found already.
     pub fn farthest(&self) -> f64 {
-        let distance = |row: &Row| match row.basis {
+        let distance = |row: &TrueRow| match row.basis {
             Basis::Distance(bits, None) => f64::from_bits(bits),
             _ => f64::INFINITY,
         };
@@ -131,7 +131,7 @@ impl Truth {
     }
 
     /// The row of one of the service's hits, if it is live and matches.
-    pub fn hit(&self, address: &Address) -> Option<(&Basis, &Value)> {
+    pub fn hit(&self, address: &FilePosition) -> Option<(&Basis, &Value)> {
         let (_, basis, fields) = self.hits.iter().find(|hit| hit.0 == *address)?;
         Some((basis, fields))
     }
@@ -153,9 +153,9 @@ impl Truth {
     }
 
     /// The right answer.
-    pub fn best(&self, query: &Query) -> Vec<&Row> {
+    pub fn best(&self, query: &MixQuery) -> Vec<&TrueRow> {
         let sign = if query.vector.is_some() { 1.0 } else { -1.0 };
-        let rank = |row: &Row| sign * self.score(&row.basis);
+        let rank = |row: &TrueRow| sign * self.score(&row.basis);
         let mut best = Vec::from_iter(&self.contenders);
         best.sort_by(|a, b| rank(a).total_cmp(&rank(b)).then_with(|| a.address.cmp(&b.address)));
         keep_first_of_groups(&mut best, |row| &row.basis);

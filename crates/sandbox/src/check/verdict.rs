@@ -4,7 +4,7 @@ use anyhow::{Context, Result, ensure};
 use itertools::Itertools;
 
 use super::Case;
-use super::truth::{Address, Truth};
+use super::truth::{FilePosition, Truth};
 
 /// The scan computes distances in single precision.
 const SCORE_TOLERANCE: f64 = 1e-5;
@@ -16,7 +16,7 @@ const TIE_TOLERANCE: f64 = 1e-6;
 pub fn judge(case: &Case, truth: &Truth) -> Result<Option<f64>> {
     let (query, hits, best) = (&case.query, &case.hits, truth.best(&case.query));
     ensure!(hits.len() == best.len(), "{} hits instead of {}", hits.len(), best.len());
-    let addresses: Vec<Address> =
+    let addresses: Vec<FilePosition> =
         hits.iter().map(|hit| (hit.file[..].into(), hit.position)).collect();
     ensure!(addresses.iter().all_unique(), "a row comes twice");
     let mut groups = addresses.iter().filter_map(|address| truth.hit(address)?.0.group());

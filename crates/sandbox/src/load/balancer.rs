@@ -7,22 +7,22 @@ use serde_json::Value;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
-use super::client::{Answer, Client, Failure, Health};
+use super::client::{Health, LoadClient, NoAnswer, TimedAnswer};
 
 const CHECK_PAUSE: Duration = Duration::from_millis(50);
 const CHECK_LIMIT: Duration = Duration::from_millis(150);
 
 /// The node that had a query last, and what came of it.
-type Outcome = (usize, Result<Answer, Failure>);
+type LastTry = (usize, Result<TimedAnswer, NoAnswer>);
 
 pub struct Balancer {
-    client: Arc<Client>,
+    client: Arc<LoadClient>,
     health: Vec<watch::Receiver<Health>>,
     _checks: JoinSet<()>,
 }
 
 impl Balancer {
-    pub fn start(client: Arc<Client>) -> Self {
+    pub fn start(client: Arc<LoadClient>) -> Self {
         let mut checks = JoinSet::new();
         let start_checking = |node| {
             let (client, (verdict, health)) = (client.clone(), watch::channel(Health::Ready));
@@ -40,14 +40,14 @@ impl Balancer {
 
     /// Gives the ready nodes equal shares. A query is sent once more, and only once, if its node
     /// cannot be reached or falls silent. A refusal stands.
-    pub async fn search(&self, number: u64, request: Value, deadline: Duration) -> Outcome {
+    pub async fn search(&self, number: u64, request: Value, deadline: Duration) -> LastTry {
         let Some(node) = self.pick(number, &[]) else {
             return self.search_anywhere(number, request, deadline).await;
         };
         let mut health = self.health[node].clone();
         tokio::select! {
             outcome = self.client.search(node, request.clone(), deadline) => {
-                if !outcome.as_ref().is_err_and(Failure::is_of_connection) {
+                if !outcome.as_ref().is_err_and(NoAnswer::is_of_connection) {
                     return (node, outcome);
                 }
             }
@@ -66,14 +66,14 @@ impl Balancer {
 
     /// While no node is ready, some balancers refuse queries and others send them to any node. So
     /// such a query both loads a node and counts as failed.
-    async fn search_anywhere(&self, number: u64, request: Value, deadline: Duration) -> Outcome {
+    async fn search_anywhere(&self, number: u64, request: Value, deadline: Duration) -> LastTry {
         let is_refused = self.health.iter().all(|health| *health.borrow() == Health::Unready);
         let node = number as usize % self.health.len();
         let outcome = self.client.search(node, request, deadline).await;
         (
             node,
             if is_refused {
-                Err(Failure::new("no_ready_node", "all fail /readyz"))
+                Err(NoAnswer::new("no_ready_node", "all fail /readyz"))
             } else {
                 outcome
             },

@@ -8,16 +8,16 @@ use reqwest::Url;
 use serde::Deserialize;
 use serde_json::Value;
 
-use crate::check::Hit;
+use crate::check::CheckedHit;
 
 /// How long past its deadline an answer is waited for.
 const GRACE: Duration = Duration::from_secs(1);
 const CONNECTION: &str = "connection";
 
 #[derive(Deserialize)]
-pub struct Answer {
+pub struct TimedAnswer {
     pub snapshot: Snapshot,
-    pub hits: Vec<Hit>,
+    pub hits: Vec<CheckedHit>,
     skipped: Vec<Value>,
     pub explain: Option<Explain>,
 }
@@ -38,12 +38,12 @@ pub struct Explain {
 /// Why a query has no answer.
 #[derive(Debug, Deserialize, thiserror::Error)]
 #[error("{code}: {message}")]
-pub struct Failure {
+pub struct NoAnswer {
     pub code: String,
     pub message: String,
 }
 
-impl Failure {
+impl NoAnswer {
     pub fn new(code: &str, message: impl ToString) -> Self {
         Self { code: code.into(), message: message.to_string() }
     }
@@ -53,7 +53,7 @@ impl Failure {
     }
 }
 
-impl From<reqwest::Error> for Failure {
+impl From<reqwest::Error> for NoAnswer {
     fn from(error: reqwest::Error) -> Self {
         let code = if error.is_timeout() { "no_answer" } else { CONNECTION };
         Self::new(code, format!("{:#}", anyhow::Error::from(error)))
@@ -68,13 +68,13 @@ pub enum Health {
     Silent,
 }
 
-pub struct Client {
+pub struct LoadClient {
     pub http: reqwest::Client,
     search_urls: Vec<Url>,
     token: Option<String>,
 }
 
-impl Client {
+impl LoadClient {
     pub fn new(nodes: &[Url], table: &TableName, token: Option<String>) -> Result<Self> {
         let path = format!("v1/tables/{table}/search");
         let search_urls = nodes.iter().map(|node| node.join(&path)).collect::<Result<_, _>>()?;
@@ -99,10 +99,10 @@ impl Client {
         node: usize,
         mut request: Value,
         deadline: Duration,
-    ) -> Result<Answer, Failure> {
+    ) -> Result<TimedAnswer, NoAnswer> {
         #[derive(Deserialize)]
         struct Refusal {
-            error: Failure,
+            error: NoAnswer,
         }
         request["deadline_ms"] = (deadline.as_millis() as u64).into();
         let mut post = self.http.post(self.search_urls[node].clone()).timeout(deadline + GRACE);
@@ -111,13 +111,13 @@ impl Client {
         }
         let response = post.json(&request).send().await?;
         let (status, body) = (response.status(), response.bytes().await?);
-        let malformed = |error| Failure::new("malformed", format!("status {status}: {error}"));
+        let malformed = |error| NoAnswer::new("malformed", format!("status {status}: {error}"));
         if !status.is_success() {
             return Err(serde_json::from_slice::<Refusal>(&body).map_err(malformed)?.error);
         }
-        let answer: Answer = serde_json::from_slice(&body).map_err(malformed)?;
+        let answer: TimedAnswer = serde_json::from_slice(&body).map_err(malformed)?;
         match answer.skipped.first() {
-            Some(skipped) => Err(Failure::new("partial", skipped)),
+            Some(skipped) => Err(NoAnswer::new("partial", skipped)),
             None => Ok(answer),
         }
     }

@@ -9,20 +9,20 @@ use serde_json::json;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
-use super::Load;
-use super::client::Failure;
+use super::LoadRun;
+use super::client::NoAnswer;
 
 const POLL_PAUSE: Duration = Duration::from_millis(100);
 const FRESHNESS_BOUND: Duration = Duration::from_secs(60);
 
-impl Load {
+impl LoadRun {
     /// Asks a node for `snapshot` or a later one, and returns its refusal, if any. An answer from
     /// an older snapshot is an error.
     pub(super) async fn ask_for(
         &self,
         turn: u64,
         snapshot: &SnapshotRef,
-    ) -> Result<Option<Failure>> {
+    ) -> Result<Option<NoAnswer>> {
         let at_least = snapshot.snapshot_id().to_string();
         let request = json!({"filter": "frame_id < 0", "snapshot": {"at_least": at_least}});
         let served = match self.search(turn, request, FRESHNESS_BOUND).await.1 {

@@ -22,13 +22,13 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
 use self::balancer::Balancer;
-use self::client::{Answer, Client, Explain, Failure};
-use self::report::Report;
+use self::client::{Explain, LoadClient, NoAnswer, TimedAnswer};
+use self::report::LoadReport;
 use self::usage::UsageArgs;
 use crate::check::{self, Samples};
-use crate::mix::{Kind, MixArgs};
+use crate::mix::{MixArgs, QueryKind};
 use crate::table::GeneratedTable;
-use crate::world::Stream;
+use crate::world::RandomStream;
 
 /// Explaining costs a little, so only this share of the queries ask for it.
 const EXPLAINED_SHARE: f64 = 0.2;
@@ -79,30 +79,30 @@ pub struct LoadArgs {
     usage: UsageArgs,
 }
 
-struct Load {
+struct LoadRun {
     args: LoadArgs,
     generated: Arc<GeneratedTable>,
-    client: Arc<Client>,
+    client: Arc<LoadClient>,
     balancer: Option<Balancer>,
     frames: u64,
 }
 
 /// What became of one measured query.
-struct Outcome {
+struct QueryOutcome {
     number: u64,
-    kind: Kind,
+    kind: QueryKind,
     node: usize,
     second: u64,
     send_delay_ms: f64,
     latency_ms: f64,
-    failure: Option<Failure>,
+    failure: Option<NoAnswer>,
     explain: Option<Explain>,
     /// The answer, if it is to be checked.
-    sample: Option<Box<Answer>>,
-    verdict: Option<Verdict>,
+    sample: Option<Box<TimedAnswer>>,
+    verdict: Option<Judgement>,
 }
 
-enum Verdict {
+enum Judgement {
     Right { recall: Option<f64> },
     Wrong(String),
     Expired,
@@ -114,10 +114,10 @@ pub async fn run(args: LoadArgs, catalog: &CatalogConfig, token: Option<&str>) -
     let generated = GeneratedTable::open(catalog, &args.table).await?;
     args.mix.check(&generated.world)?;
     let table = generated.load().await?;
-    let client = Arc::new(Client::new(&args.nodes, &table.name, token.map(String::from))?);
+    let client = Arc::new(LoadClient::new(&args.nodes, &table.name, token.map(String::from))?);
     let balancer = args.balance.then(|| Balancer::start(client.clone()));
     let (snapshot_id, frames) = generated.head(&table)?;
-    let load = Arc::new(Load { args, generated, client, balancer, frames });
+    let load = Arc::new(LoadRun { args, generated, client, balancer, frames });
     let snapshot = table.metadata.snapshot_by_id(snapshot_id).expect("the head is a snapshot");
     // Any frame may be an example, so every node must serve them all.
     let asks = (0..load.args.nodes.len() as u64).map(|turn| load.ask_for(turn, snapshot));
@@ -134,8 +134,8 @@ pub async fn run(args: LoadArgs, catalog: &CatalogConfig, token: Option<&str>) -
     Ok(())
 }
 
-impl Load {
-    async fn measure(self: &Arc<Self>) -> Result<Report> {
+impl LoadRun {
+    async fn measure(self: &Arc<Self>) -> Result<LoadReport> {
         let start = Instant::now() + self.args.warm_up;
         let end = start + self.args.duration;
         let sending = tokio::spawn(self.clone().send(start, end));
@@ -151,8 +151,8 @@ impl Load {
             futures::try_join!(usage, self.watch_commits(end))?;
         let mut outcomes = sending.await?;
         let answered = outcomes.iter().filter(|outcome| outcome.failure.is_none()).count();
-        let report = |outcomes: &[Outcome]| {
-            Report::new(outcomes, after.cost_since(&before, answered), commit_delays_ms.clone())
+        let report = |outcomes: &[QueryOutcome]| {
+            LoadReport::new(outcomes, after.cost_since(&before, answered), commit_delays_ms.clone())
         };
         if self.args.scanners.is_some() {
             // The scan may come much later, or fail.
@@ -162,7 +162,7 @@ impl Load {
         Ok(report(&outcomes))
     }
 
-    fn show(&self, report: &Report) -> Result<()> {
+    fn show(&self, report: &LoadReport) -> Result<()> {
         print!("{report}");
         let Some(path) = &self.args.json else { return Ok(()) };
         std::fs::write(path, serde_json::to_vec_pretty(report)?)
@@ -170,8 +170,8 @@ impl Load {
     }
 
     /// Sends Poisson arrivals until `end`, and returns the outcomes of those due from `start`.
-    async fn send(self: Arc<Self>, start: Instant, end: Instant) -> Vec<Outcome> {
-        let mut rng = Stream::Arrival.rng(self.args.mix.query_seed, []);
+    async fn send(self: Arc<Self>, start: Instant, end: Instant) -> Vec<QueryOutcome> {
+        let mut rng = RandomStream::Arrival.rng(self.args.mix.query_seed, []);
         let (mut due, mut measured) = (start - self.args.warm_up, JoinSet::new());
         for number in 0.. {
             let gap_s = -(1.0 - rng.f64()).ln() / f64::from(self.args.rate.get());
@@ -192,10 +192,10 @@ impl Load {
         measured.join_all().await
     }
 
-    async fn ask(self: Arc<Self>, number: u64, due: Instant, second: u64) -> Outcome {
+    async fn ask(self: Arc<Self>, number: u64, due: Instant, second: u64) -> QueryOutcome {
         let LoadArgs { mix, rate, duration, check, deadline, .. } = &self.args;
         let (kind, query) = mix.query(&self.generated.world, self.frames, number);
-        let mut rng = Stream::Arrival.rng(mix.query_seed, [number]);
+        let mut rng = RandomStream::Arrival.rng(mix.query_seed, [number]);
         let queries_of_kind =
             f64::from(rate.get()) * duration.as_secs_f64() * mix.share(&self.generated.world, kind);
         let is_sampled = rng.f64() * queries_of_kind < f64::from(*check);
@@ -211,7 +211,7 @@ impl Load {
             Ok(answer) => (Some(answer), None),
             Err(failure) => (None, Some(failure)),
         };
-        Outcome {
+        QueryOutcome {
             number,
             kind,
             node,
@@ -231,7 +231,7 @@ impl Load {
         number: u64,
         request: Value,
         deadline: Duration,
-    ) -> (usize, Result<Answer, Failure>) {
+    ) -> (usize, Result<TimedAnswer, NoAnswer>) {
         let node = number as usize % self.client.nodes();
         match &self.balancer {
             Some(balancer) => balancer.search(number, request, deadline).await,
@@ -240,10 +240,10 @@ impl Load {
     }
 
     /// Gives each sampled outcome its verdict.
-    async fn check(&self, outcomes: &mut [Outcome]) -> Result<()> {
+    async fn check(&self, outcomes: &mut [QueryOutcome]) -> Result<()> {
         let table = self.generated.load().await?;
         let (mut answers, mut verdicts) = (Vec::new(), Vec::new());
-        for Outcome { number, sample, verdict, .. } in outcomes {
+        for QueryOutcome { number, sample, verdict, .. } in outcomes {
             let Some(answer) = sample.take() else { continue };
             let named = &answer.snapshot;
             let snapshot = named.id.parse().ok().and_then(|id| table.metadata.snapshot_by_id(id));
@@ -257,9 +257,9 @@ impl Load {
                 None if !is_taken
                     && named.sequence_number < table.metadata.last_sequence_number() =>
                 {
-                    *verdict = Some(Verdict::Expired);
+                    *verdict = Some(Judgement::Expired);
                 }
-                _ => *verdict = Some(Verdict::Wrong(format!("no such snapshot: {}", named.id))),
+                _ => *verdict = Some(Judgement::Wrong(format!("no such snapshot: {}", named.id))),
             }
         }
         let samples = Samples { mix: self.args.mix.clone(), frames: self.frames, answers };
@@ -270,9 +270,9 @@ impl Load {
         };
         for (case, truth, verdict) in itertools::izip!(cases, truths, verdicts) {
             *verdict = Some(match check::judge(&case, &truth) {
-                Ok(recall) => Verdict::Right { recall },
+                Ok(recall) => Judgement::Right { recall },
                 Err(reason) => {
-                    Verdict::Wrong(format!("{reason:#}, in snapshot {}", case.snapshot_id))
+                    Judgement::Wrong(format!("{reason:#}, in snapshot {}", case.snapshot_id))
                 }
             });
         }

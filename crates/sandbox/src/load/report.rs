@@ -6,17 +6,17 @@ use std::fmt;
 
 use serde::Serialize;
 
-use super::usage::Cost;
-use super::{Outcome, Verdict};
+use super::usage::MeanCost;
+use super::{Judgement, QueryOutcome};
 
 #[derive(Serialize)]
-pub struct Report {
-    pub all: Summary,
-    kinds: BTreeMap<String, Summary>,
-    nodes: Vec<Summary>,
+pub struct LoadReport {
+    pub all: KindSummary,
+    kinds: BTreeMap<String, KindSummary>,
+    nodes: Vec<KindSummary>,
     /// By the second in which the queries were due.
-    seconds: Vec<Summary>,
-    pub per_query: Cost,
+    seconds: Vec<KindSummary>,
+    pub per_query: MeanCost,
     commit_to_searchable: Times,
     /// How soon the failed queries failed.
     failures: Times,
@@ -27,7 +27,7 @@ pub struct Report {
 }
 
 #[derive(Serialize)]
-pub struct Summary {
+pub struct KindSummary {
     #[serde(flatten)]
     latency: Times,
     errors: BTreeMap<String, usize>,
@@ -67,24 +67,25 @@ fn mean(values: impl Iterator<Item = f64>) -> Option<f64> {
     (count > 0).then(|| sum / f64::from(count))
 }
 
-impl Summary {
-    fn of(outcomes: &[&Outcome]) -> Self {
+impl KindSummary {
+    fn of(outcomes: &[&QueryOutcome]) -> Self {
         let mut errors = BTreeMap::new();
         for failure in outcomes.iter().filter_map(|outcome| outcome.failure.as_ref()) {
             *errors.entry(failure.code.clone()).or_default() += 1;
         }
-        let latency = |o: &&Outcome| if o.failure.is_some() { f64::INFINITY } else { o.latency_ms };
+        let latency =
+            |o: &&QueryOutcome| if o.failure.is_some() { f64::INFINITY } else { o.latency_ms };
         let verdicts = || outcomes.iter().filter_map(|outcome| outcome.verdict.as_ref());
-        let expired = verdicts().filter(|verdict| matches!(verdict, Verdict::Expired)).count();
+        let expired = verdicts().filter(|verdict| matches!(verdict, Judgement::Expired)).count();
         let explains = || outcomes.iter().filter_map(|outcome| outcome.explain);
         Self {
             latency: Times::of(outcomes.iter().map(latency)),
             errors,
             checked: verdicts().count() - expired,
             expired,
-            wrong: verdicts().filter(|verdict| matches!(verdict, Verdict::Wrong(_))).count(),
+            wrong: verdicts().filter(|verdict| matches!(verdict, Judgement::Wrong(_))).count(),
             recall: mean(verdicts().filter_map(|verdict| match verdict {
-                Verdict::Right { recall } => *recall,
+                Judgement::Right { recall } => *recall,
                 _ => None,
             })),
             waves: mean(explains().map(|explain| explain.waves.into())),
@@ -95,27 +96,30 @@ impl Summary {
     }
 }
 
-fn summaries<K: Ord>(outcomes: &[Outcome], key: fn(&Outcome) -> K) -> BTreeMap<K, Summary> {
+fn summaries<K: Ord>(
+    outcomes: &[QueryOutcome],
+    key: fn(&QueryOutcome) -> K,
+) -> BTreeMap<K, KindSummary> {
     let mut groups: BTreeMap<K, Vec<_>> = BTreeMap::new();
     outcomes.iter().for_each(|outcome| groups.entry(key(outcome)).or_default().push(outcome));
-    groups.into_iter().map(|(key, group)| (key, Summary::of(&group))).collect()
+    groups.into_iter().map(|(key, group)| (key, KindSummary::of(&group))).collect()
 }
 
-impl Report {
-    pub fn new(outcomes: &[Outcome], per_query: Cost, commit_delays_ms: Vec<f64>) -> Self {
+impl LoadReport {
+    pub fn new(outcomes: &[QueryOutcome], per_query: MeanCost, commit_delays_ms: Vec<f64>) -> Self {
         let mut messages = BTreeMap::new();
         for outcome in outcomes {
             if let Some(failure) = &outcome.failure {
                 messages.insert(failure.code.clone(), failure.message.clone());
             }
-            if let Some(Verdict::Wrong(reason)) = &outcome.verdict {
+            if let Some(Judgement::Wrong(reason)) = &outcome.verdict {
                 messages
                     .insert(format!("wrong answer to query {}", outcome.number), reason.clone());
             }
         }
         let failed = outcomes.iter().filter(|outcome| outcome.failure.is_some());
         Self {
-            all: Summary::of(&Vec::from_iter(outcomes)),
+            all: KindSummary::of(&Vec::from_iter(outcomes)),
             kinds: summaries(outcomes, |outcome| outcome.kind.to_string()),
             nodes: summaries(outcomes, |outcome| outcome.node).into_values().collect(),
             seconds: summaries(outcomes, |outcome| outcome.second).into_values().collect(),
@@ -142,7 +146,7 @@ const HEADINGS: [&str; 11] = [
     "requests", "kB",
 ];
 
-impl Summary {
+impl KindSummary {
     fn cells(&self) -> [String; HEADINGS.len()] {
         [
             self.latency.count.to_string(),
@@ -160,14 +164,14 @@ impl Summary {
     }
 }
 
-impl fmt::Display for Report {
+impl fmt::Display for LoadReport {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let kinds = self.kinds.iter().map(|(kind, summary)| (&kind[..], summary.cells()));
         let heading = ("kind", HEADINGS.map(String::from));
         for (name, cells) in [heading].into_iter().chain(kinds).chain([("all", self.all.cells())]) {
             writeln!(f, "{name:<16}{}", cells.map(|cell| format!("{cell:>9}")).concat())?;
         }
-        let Cost { cpu_ms, store_requests, store_bytes } = self.per_query;
+        let MeanCost { cpu_ms, store_requests, store_bytes } = self.per_query;
         let (cpu, requests, bytes) =
             (show(cpu_ms, 2), show(store_requests, 1), kilobytes(store_bytes));
         writeln!(f, "a query took {cpu} CPU ms, {requests} store requests and {bytes} kB")?;

@@ -6,7 +6,7 @@ use anyhow::Result;
 use reqwest::Url;
 use serde::Serialize;
 
-use crate::store::{Count, Statistics};
+use crate::store::{RequestCount, Statistics};
 
 /// Linux reports CPU time in hundredths of a second on every architecture.
 const TICK_MS: f64 = 10.0;
@@ -26,15 +26,15 @@ pub struct UsageArgs {
     store_client: String,
 }
 
-pub struct Reading {
+pub struct UsageSample {
     /// None for a process that has ended.
     cpu_ticks: Vec<Option<u64>>,
-    store: Option<Count>,
+    store: Option<RequestCount>,
 }
 
 /// Means over the answered queries.
 #[derive(Serialize)]
-pub struct Cost {
+pub struct MeanCost {
     /// Unknown if a process ended meanwhile.
     pub cpu_ms: Option<f64>,
     pub store_requests: Option<f64>,
@@ -42,13 +42,16 @@ pub struct Cost {
 }
 
 impl UsageArgs {
-    pub async fn read(&self, http: &reqwest::Client) -> Reading {
+    pub async fn read(&self, http: &reqwest::Client) -> UsageSample {
         let cpu_ticks = self.pids.iter().map(|pid| cpu_ticks(*pid)).collect();
         let warn = |error: &_| tracing::warn!(%error, "cannot read the stores' counts");
-        Reading { cpu_ticks, store: self.read_stores(http).await.inspect_err(warn).unwrap_or(None) }
+        UsageSample {
+            cpu_ticks,
+            store: self.read_stores(http).await.inspect_err(warn).unwrap_or(None),
+        }
     }
 
-    async fn read_stores(&self, http: &reqwest::Client) -> Result<Option<Count>> {
+    async fn read_stores(&self, http: &reqwest::Client) -> Result<Option<RequestCount>> {
         let mut store = None;
         for url in &self.stores {
             let request = http.get(url.join("_stats")?).query(&[("client", &self.store_client)]);
@@ -60,13 +63,14 @@ impl UsageArgs {
     }
 }
 
-impl Reading {
-    pub fn cost_since(&self, before: &Self, queries: usize) -> Cost {
+impl UsageSample {
+    pub fn cost_since(&self, before: &Self, queries: usize) -> MeanCost {
         let mean = |total: Option<u64>| Some(total? as f64 / queries as f64);
         let ticks = self.cpu_ticks.iter().zip(&before.cpu_ticks);
         let ticks = ticks.map(|(after, before)| (*after)?.checked_sub((*before)?)).sum();
-        let store = |field: fn(Count) -> u64| field(self.store?).checked_sub(field(before.store?));
-        Cost {
+        let store =
+            |field: fn(RequestCount) -> u64| field(self.store?).checked_sub(field(before.store?));
+        MeanCost {
             cpu_ms: mean(ticks).filter(|_| !self.cpu_ticks.is_empty()).map(|ticks| ticks * TICK_MS),
             store_requests: mean(store(|count| count.requests)),
             store_bytes: mean(store(|count| count.bytes_read)),

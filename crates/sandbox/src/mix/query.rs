@@ -12,20 +12,20 @@ pub const SELECTED: [&str; 3] = ["frame_id", "notes", "video_uri"];
 
 /// One search.
 #[derive(Clone, Default)]
-pub struct Query {
+pub struct MixQuery {
     /// The vector that ranks, if one does.
-    pub vector: Option<Target>,
+    pub vector: Option<QueryVector>,
     /// Alternatives, of which one must match. None means that there is no text.
-    pub text: Vec<Words>,
+    pub text: Vec<TextAlternative>,
     /// Conditions that must all hold.
-    pub filter: Vec<Condition>,
+    pub filter: Vec<FilterClause>,
     /// Whether only the nearest frame of each episode counts.
     pub is_one_an_episode: bool,
 }
 
 /// The vector of a query.
 #[derive(Clone)]
-pub struct Target {
+pub struct QueryVector {
     /// Its values.
     pub values: Vec<f32>,
     /// The frames that give these values, if the query names them instead of sending the values.
@@ -39,7 +39,7 @@ pub type Phrase = Vec<&'static str>;
 
 /// One alternative of a text query.
 #[derive(Clone, Default)]
-pub struct Words {
+pub struct TextAlternative {
     /// The notes must hold all of these.
     pub required: Vec<Phrase>,
     /// The notes must hold none of these.
@@ -48,7 +48,7 @@ pub struct Words {
 
 /// One part of a filter.
 #[derive(Clone, PartialEq, Eq, Hash)]
-pub enum Condition {
+pub enum FilterClause {
     /// The frame is reviewed.
     Reviewed,
     /// A string column has this value.
@@ -61,11 +61,11 @@ pub enum Condition {
     Captured(i64, i64),
 }
 
-impl Query {
+impl MixQuery {
     /// The body of a search request.
     pub fn request(&self) -> Value {
         let mut request = json!({"select": SELECTED, "limit": LIMIT});
-        if let Some(Target { values, like, unlike }) = &self.vector {
+        if let Some(QueryVector { values, like, unlike }) = &self.vector {
             let pick = |frame: &u64| format!("frame_id = {frame}");
             let picks = |frames: &[u64]| frames.iter().map(pick).collect_vec();
             request["vector"] = match (&like[..], &unlike[..]) {
@@ -93,14 +93,14 @@ impl Query {
     }
 }
 
-impl Words {
+impl TextAlternative {
     /// Requires each of these words.
     pub fn all(words: impl IntoIterator<Item = &'static str>) -> Self {
         Self { required: words.into_iter().map(|word| vec![word]).collect(), excluded: Vec::new() }
     }
 }
 
-impl fmt::Display for Words {
+impl fmt::Display for TextAlternative {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let required = self.required.iter().map(|phrase| match phrase[..] {
             [word] => word.to_owned(),
@@ -111,7 +111,7 @@ impl fmt::Display for Words {
     }
 }
 
-impl fmt::Display for Condition {
+impl fmt::Display for FilterClause {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let time = |micros| chrono::DateTime::from_timestamp_micros(micros).ok_or(fmt::Error);
         match self {

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use axum::http::{HeaderMap, Method, request::Parts};
 use percent_encoding::percent_decode_str;
 
-use super::counters::{Counters, Label, Tally};
-use super::objects::Condition;
+use super::counters::{Counters, Label, StoreTally};
+use super::objects::EtagCondition;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Operation {
@@ -30,17 +30,17 @@ pub enum Operation {
     Unsupported,
 }
 
-pub struct Call {
+pub struct StoreCall {
     pub method: Method,
     pub bucket: String,
     pub key: String,
     pub label: Label,
-    pub tally: Arc<Tally>,
+    pub tally: Arc<StoreTally>,
     query: HashMap<String, String>,
     headers: HeaderMap,
 }
 
-impl Call {
+impl StoreCall {
     /// Parses a request and counts it.
     pub fn parse(head: Parts, counters: &Counters) -> Self {
         let Parts { method, uri, headers, .. } = head;
@@ -74,8 +74,11 @@ impl Call {
         self.query.get(name).map_or("", String::as_str)
     }
 
-    pub fn condition(&self) -> Condition<'_> {
-        Condition { if_none_match: self.header("if-none-match"), if_match: self.header("if-match") }
+    pub fn condition(&self) -> EtagCondition<'_> {
+        EtagCondition {
+            if_none_match: self.header("if-none-match"),
+            if_match: self.header("if-match"),
+        }
     }
 }
 

@@ -26,24 +26,24 @@ pub(super) fn routes(store: Arc<Store>) -> Router {
         .with_state(store)
 }
 
-type Shared = State<Arc<Store>>;
+type SharedStore = State<Arc<Store>>;
 
-async fn statistics(store: Shared, Query(selector): Query<Selector>) -> Json<Statistics> {
+async fn statistics(store: SharedStore, Query(selector): Query<Selector>) -> Json<Statistics> {
     Json(store.counters.statistics(&selector))
 }
 
-async fn reset(store: Shared) {
+async fn reset(store: SharedStore) {
     store.counters.reset();
 }
 
 async fn configure(
-    store: Shared,
+    store: SharedStore,
     Query(change): Query<SpeedChange>,
 ) -> Result<Json<Speed>, (StatusCode, String)> {
     store.pacer.change(change).map(Json).map_err(bad_request)
 }
 
-async fn set_faults(store: Shared, rules: Bytes) -> Result<(), (StatusCode, String)> {
+async fn set_faults(store: SharedStore, rules: Bytes) -> Result<(), (StatusCode, String)> {
     store.faults.replace(serde_json::from_slice(&rules).map_err(bad_request)?);
     Ok(())
 }

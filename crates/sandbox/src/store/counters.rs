@@ -47,13 +47,13 @@ impl Selector {
 }
 
 #[derive(Default)]
-pub struct Tally {
+pub struct StoreTally {
     requests: AtomicU64,
     bytes_read: AtomicU64,
     bytes_written: AtomicU64,
 }
 
-impl Tally {
+impl StoreTally {
     pub fn read(&self, bytes: u64) {
         self.bytes_read.fetch_add(bytes, Relaxed);
     }
@@ -62,8 +62,8 @@ impl Tally {
         self.bytes_written.fetch_add(bytes, Relaxed);
     }
 
-    fn count(&self) -> Count {
-        Count {
+    fn count(&self) -> RequestCount {
+        RequestCount {
             requests: self.requests.load(Relaxed),
             bytes_read: self.bytes_read.load(Relaxed),
             bytes_written: self.bytes_written.load(Relaxed),
@@ -73,7 +73,7 @@ impl Tally {
 
 /// Some requests and the bytes of their bodies.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Count {
+pub struct RequestCount {
     /// Requests that arrived, whatever became of them.
     pub requests: u64,
     /// Bytes of objects and listings that left the store.
@@ -82,7 +82,7 @@ pub struct Count {
     pub bytes_written: u64,
 }
 
-impl AddAssign for Count {
+impl AddAssign for RequestCount {
     fn add_assign(&mut self, other: Self) {
         self.requests += other.requests;
         self.bytes_read += other.bytes_read;
@@ -95,15 +95,15 @@ impl AddAssign for Count {
 pub struct Statistics {
     /// All of the selected requests.
     #[serde(flatten)]
-    pub total: Count,
+    pub total: RequestCount,
     /// The same by operation, such as `Get`.
-    pub operations: BTreeMap<String, Count>,
+    pub operations: BTreeMap<String, RequestCount>,
     /// The same by access key id.
-    pub clients: BTreeMap<String, Count>,
+    pub clients: BTreeMap<String, RequestCount>,
     /// The same by the first word of the user agent.
-    pub agents: BTreeMap<String, Count>,
+    pub agents: BTreeMap<String, RequestCount>,
     /// The same by `bucket/key`, if the request had a `key` pattern.
-    pub keys: BTreeMap<String, Count>,
+    pub keys: BTreeMap<String, RequestCount>,
 }
 
 impl AddAssign for Statistics {
@@ -123,11 +123,11 @@ impl AddAssign for Statistics {
 }
 
 #[derive(Default)]
-pub struct Counters(Mutex<HashMap<Label, Arc<Tally>>>);
+pub struct Counters(Mutex<HashMap<Label, Arc<StoreTally>>>);
 
 impl Counters {
     /// Counts a request and returns the place for its bytes.
-    pub fn count_request(&self, label: &Label) -> Arc<Tally> {
+    pub fn count_request(&self, label: &Label) -> Arc<StoreTally> {
         let mut tallies = self.0.lock();
         let is_full = tallies.len() >= MOST_LABELS;
         let tally = match tallies.get(label) {

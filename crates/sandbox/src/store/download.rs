@@ -11,15 +11,15 @@ use axum::response::Response;
 use tokio::time::Instant;
 
 use super::Store;
-use super::call::{Call, Operation};
-use super::counters::Tally;
+use super::call::{Operation, StoreCall};
+use super::counters::StoreTally;
 use super::error::{Result, S3Error};
 use super::objects::{etag, etag_matches};
 
 const CHUNK_BYTES: u64 = 256 << 10;
 
 impl Store {
-    pub(super) fn get(self: Arc<Self>, call: Call) -> Result<Response> {
+    pub(super) fn get(self: Arc<Self>, call: StoreCall) -> Result<Response> {
         let (file, metadata) = self.objects.read(&call.bucket, &call.key)?;
         let (size, condition) = (metadata.len(), call.condition());
         if condition.if_match.is_some_and(|tag| !etag_matches(tag, &metadata)) {
@@ -56,7 +56,7 @@ impl Store {
 
 struct Download {
     store: Arc<Store>,
-    tally: Arc<Tally>,
+    tally: Arc<StoreTally>,
     file: File,
     range: Range<u64>,
     clock: Instant,

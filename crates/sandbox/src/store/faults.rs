@@ -10,12 +10,12 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::{Mutex, RwLock};
 use serde::Deserialize;
 
-use super::call::Call;
+use super::call::StoreCall;
 use super::counters::Selector;
 
 #[derive(Clone, Copy, Deserialize)]
 #[serde(tag = "fault", rename_all = "snake_case")]
-pub enum Fault {
+pub enum StoreFault {
     /// 503 SlowDown.
     Unavailable,
     /// 403 AccessDenied.
@@ -31,9 +31,9 @@ pub enum Fault {
 }
 
 #[derive(Deserialize)]
-pub struct Rule {
+pub struct FaultRule {
     #[serde(flatten)]
-    fault: Fault,
+    fault: StoreFault,
     #[serde(flatten)]
     selector: Selector,
     /// HTTP methods; none means all.
@@ -50,8 +50,8 @@ pub struct Rule {
     spared_until: Mutex<Option<Instant>>,
 }
 
-impl Rule {
-    fn strikes(&self, call: &Call) -> bool {
+impl FaultRule {
+    fn strikes(&self, call: &StoreCall) -> bool {
         let is_called = |method: &String| method.eq_ignore_ascii_case(call.method.as_str());
         let take_one = |left: &AtomicU64| left.fetch_update(Relaxed, Relaxed, |n| n.checked_sub(1));
         (self.methods.is_empty() || self.methods.iter().any(is_called))
@@ -73,15 +73,15 @@ impl Rule {
 }
 
 #[derive(Default)]
-pub struct Faults(RwLock<Vec<Rule>>);
+pub struct Faults(RwLock<Vec<FaultRule>>);
 
 impl Faults {
-    pub fn replace(&self, rules: Vec<Rule>) {
+    pub fn replace(&self, rules: Vec<FaultRule>) {
         *self.0.write() = rules;
     }
 
     /// The fault of the first rule that strikes.
-    pub fn draw(&self, call: &Call) -> Option<Fault> {
+    pub fn draw(&self, call: &StoreCall) -> Option<StoreFault> {
         self.0.read().iter().find(|rule| rule.strikes(call)).map(|rule| rule.fault)
     }
 }

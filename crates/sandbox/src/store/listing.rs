@@ -8,7 +8,7 @@ use chrono::{DateTime, SecondsFormat, Utc};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::{Deserialize, Serialize};
 
-use super::call::{Call, decode};
+use super::call::{StoreCall, decode};
 use super::error::{Result, element, xml};
 use super::objects::{Objects, etag};
 
@@ -22,16 +22,18 @@ pub const MOST_ENTRIES: &str = "x-most-entries";
 
 /// A key, or a common prefix.
 #[derive(Serialize, Deserialize)]
-pub struct Entry {
+pub struct KeyOrPrefix {
     pub name: String,
     /// The XML that describes a key's object.
     details: Option<String>,
 }
 
-pub fn list(objects: &Objects, call: &Call) -> Result<Response> {
+pub fn list(objects: &Objects, call: &StoreCall) -> Result<Response> {
     let entry = |(name, is_key): (String, bool)| {
         let metadata = if is_key { Some(objects.metadata(&call.bucket, &name)?) } else { None };
-        Some(metadata.as_ref().map(details).transpose().map(|details| Entry { name, details }))
+        Some(
+            metadata.as_ref().map(details).transpose().map(|details| KeyOrPrefix { name, details }),
+        )
     };
     let for_gateway = call.header(MOST_ENTRIES).and_then(|most| most.parse().ok());
     let first = entries(objects, call)?.into_iter().filter_map(entry);
@@ -48,7 +50,7 @@ fn details(metadata: &Metadata) -> Result<String> {
 }
 
 /// The answer to a request, from the sorted entries that follow its marker.
-pub fn page(call: &Call, mut entries: Vec<Entry>) -> Response {
+pub fn page(call: &StoreCall, mut entries: Vec<KeyOrPrefix>) -> Response {
     let max_keys = call.parameter("max-keys").parse().unwrap_or(MAX_KEYS).min(MAX_KEYS);
     let is_truncated = entries.len() > max_keys && max_keys > 0;
     entries.truncate(max_keys);
@@ -64,12 +66,12 @@ pub fn page(call: &Call, mut entries: Vec<Entry>) -> Response {
     if encodes {
         content += &element("EncodingType", "url");
     }
-    if let Some(Entry { name: last, .. }) = entries.last().filter(|_| is_truncated) {
+    if let Some(KeyOrPrefix { name: last, .. }) = entries.last().filter(|_| is_truncated) {
         content += &element("NextContinuationToken", encode(last));
         content += &element("NextMarker", show(last));
     }
     let mut prefixes = String::new();
-    for Entry { name, details } in entries {
+    for KeyOrPrefix { name, details } in entries {
         let Some(details) = details else {
             let prefix = element("Prefix", show(&name));
             prefixes += &format!("<CommonPrefixes>{prefix}</CommonPrefixes>");
@@ -83,7 +85,7 @@ pub fn page(call: &Call, mut entries: Vec<Entry>) -> Response {
 }
 
 /// The keys after the request's marker and the common prefixes, each with whether it is a key.
-fn entries(objects: &Objects, call: &Call) -> Result<Vec<(String, bool)>> {
+fn entries(objects: &Objects, call: &StoreCall) -> Result<Vec<(String, bool)>> {
     let (prefix, delimiter) = (call.parameter("prefix"), call.parameter("delimiter"));
     let after = match call.parameter("continuation-token") {
         "" => call.parameter("start-after").max(call.parameter("marker")).to_owned(),

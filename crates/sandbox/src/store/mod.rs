@@ -29,12 +29,12 @@ use hyper_util::rt::TokioIo;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::time::Instant;
 
-use call::Call;
+use call::StoreCall;
 use counters::Counters;
-pub use counters::{Count, Statistics};
+pub use counters::{RequestCount, Statistics};
 pub(crate) use download::parse_range;
 use error::S3Error;
-use faults::{Fault, Faults};
+use faults::{Faults, StoreFault};
 use objects::Objects;
 use pace::Pacer;
 pub use pace::Speed;
@@ -140,25 +140,25 @@ impl Store {
             );
         }
         let (head, body) = request.into_parts();
-        let call = Call::parse(head, &self.counters);
+        let call = StoreCall::parse(head, &self.counters);
         // The delay comes first, so that a read sees the objects as they are when it is answered.
         if call.method.is_safe() {
             pace::wait_until(arrived + self.pacer.draw_delay()).await;
         }
         let fault = self.faults.draw(&call);
         match fault {
-            Some(Fault::Unavailable) => return Ok(refuse(503, "SlowDown", body).await),
-            Some(Fault::Forbidden) => return Ok(refuse(403, "AccessDenied", body).await),
-            Some(Fault::Reset) => return Err(io::ErrorKind::ConnectionReset.into()),
-            Some(Fault::Stall { stall_ms }) => {
+            Some(StoreFault::Unavailable) => return Ok(refuse(503, "SlowDown", body).await),
+            Some(StoreFault::Forbidden) => return Ok(refuse(403, "AccessDenied", body).await),
+            Some(StoreFault::Reset) => return Err(io::ErrorKind::ConnectionReset.into()),
+            Some(StoreFault::Stall { stall_ms }) => {
                 tokio::time::sleep(Duration::from_millis(stall_ms)).await;
             }
-            Some(Fault::LostReply | Fault::CutShort) | None => {}
+            Some(StoreFault::LostReply | StoreFault::CutShort) | None => {}
         }
         let response = self.serve(call, body).await.into_response();
         match fault {
-            Some(Fault::LostReply) => Err(io::ErrorKind::ConnectionReset.into()),
-            Some(Fault::CutShort) => Ok(faults::cut_short(response)),
+            Some(StoreFault::LostReply) => Err(io::ErrorKind::ConnectionReset.into()),
+            Some(StoreFault::CutShort) => Ok(faults::cut_short(response)),
             _ => Ok(response),
         }
     }

@@ -32,12 +32,12 @@ pub fn etag_matches(header: &str, file: &Metadata) -> bool {
 }
 
 #[derive(Default)]
-pub struct Condition<'a> {
+pub struct EtagCondition<'a> {
     pub if_none_match: Option<&'a str>,
     pub if_match: Option<&'a str>,
 }
 
-impl Condition<'_> {
+impl EtagCondition<'_> {
     fn allows_replacing(&self, old: Option<&Metadata>) -> Result<()> {
         let Some(old) = old else {
             return self.if_match.map_or(Ok(()), |_| Err(S3Error::new(404, "NoSuchKey")));
@@ -149,7 +149,12 @@ impl Objects {
     }
 
     /// Durably moves a staged file into place if the condition holds, and returns its ETag.
-    pub fn publish(&self, staged: NamedTempFile, to: &Path, when: &Condition) -> Result<String> {
+    pub fn publish(
+        &self,
+        staged: NamedTempFile,
+        to: &Path,
+        when: &EtagCondition,
+    ) -> Result<String> {
         // The kernel's own stamp is coarse: with a reused inode it could repeat an ETag.
         staged.as_file().set_modified(SystemTime::now())?;
         staged.as_file().sync_all()?;

@@ -11,9 +11,9 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use tempfile::NamedTempFile;
 
-use super::call::{Call, Operation, decode};
+use super::call::{Operation, StoreCall, decode};
 use super::error::{Result, S3Error, element, xml};
-use super::objects::{Condition, Objects};
+use super::objects::{EtagCondition, Objects};
 use super::{Store, listing};
 
 pub const MAX_XML_BYTES: usize = 16 << 20;
@@ -25,7 +25,7 @@ pub const OBJECT_BYTES: &str = "x-object-bytes";
 pub const LARGEST_BYTES: &str = "x-largest-bytes";
 
 impl Store {
-    pub(super) async fn serve(self: Arc<Self>, call: Call, body: Body) -> Result<Response> {
+    pub(super) async fn serve(self: Arc<Self>, call: StoreCall, body: Body) -> Result<Response> {
         if call.header(SOME_PARTS).is_some() {
             self.objects.join_upload(call.parameter("uploadId"))?;
         }
@@ -45,7 +45,7 @@ impl Store {
     }
 }
 
-fn serve_blocking(objects: &Objects, call: &Call, body: &[u8]) -> Result<Response> {
+fn serve_blocking(objects: &Objects, call: &StoreCall, body: &[u8]) -> Result<Response> {
     let (bucket, no_content) = (&call.bucket, |()| StatusCode::NO_CONTENT.into_response());
     match call.label.operation {
         Operation::List => listing::list(objects, call),
@@ -80,27 +80,27 @@ pub fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T> {
     quick_xml::de::from_reader(body).map_err(|e| S3Error::new(400, "MalformedXML").because(e))
 }
 
-fn bucket_and_key(call: &Call) -> String {
+fn bucket_and_key(call: &StoreCall) -> String {
     element("Bucket", &call.bucket) + &element("Key", &call.key)
 }
 
-fn publish(objects: &Objects, call: &Call, staged: NamedTempFile) -> Result<String> {
+fn publish(objects: &Objects, call: &StoreCall, staged: NamedTempFile) -> Result<String> {
     objects.publish(staged, &objects.target(&call.bucket, &call.key)?, &call.condition())
 }
 
-fn put(objects: &Objects, call: &Call, staged: NamedTempFile) -> Result<Response> {
+fn put(objects: &Objects, call: &StoreCall, staged: NamedTempFile) -> Result<Response> {
     let etag = if call.label.operation == Operation::UploadPart {
         let number = call.parameter("partNumber").parse::<u16>();
         let number = number.map_err(|error| S3Error::new(400, "InvalidArgument").because(error))?;
         let part = objects.upload_folder(call.parameter("uploadId"))?.join(number.to_string());
-        objects.publish(staged, &part, &Condition::default())?
+        objects.publish(staged, &part, &EtagCondition::default())?
     } else {
         publish(objects, call, staged)?
     };
     Ok([("etag", etag)].into_response())
 }
 
-fn copy(objects: &Objects, call: &Call) -> Result<Response> {
+fn copy(objects: &Objects, call: &StoreCall) -> Result<Response> {
     let source = decode(call.header("x-amz-copy-source").unwrap_or_default());
     let (bucket, key) = source.trim_start_matches('/').split_once('/').unwrap_or_default();
     let ((mut file, _), mut staged) = (objects.read(bucket, key)?, objects.stage()?);
@@ -142,18 +142,22 @@ fn delete_many(objects: &Objects, bucket: &str, deletion: Deletion) -> Result<Re
 #[derive(Deserialize)]
 #[serde(rename_all = "PascalCase")]
 pub struct Completion {
-    pub part: Vec<Part>,
+    pub part: Vec<UploadedPart>,
 }
 
 #[derive(Deserialize)]
 #[serde(rename_all = "PascalCase")]
-pub struct Part {
+pub struct UploadedPart {
     pub part_number: u16,
     #[serde(default)]
     pub e_tag: String,
 }
 
-fn complete_upload(objects: &Objects, call: &Call, completion: Completion) -> Result<Response> {
+fn complete_upload(
+    objects: &Objects,
+    call: &StoreCall,
+    completion: Completion,
+) -> Result<Response> {
     if !completion.part.is_sorted_by(|a, b| a.part_number < b.part_number) {
         return Err(S3Error::new(400, "InvalidPartOrder"));
     }
@@ -169,7 +173,7 @@ fn complete_upload(objects: &Objects, call: &Call, completion: Completion) -> Re
         }
         let bytes = |name| call.header(name).and_then(|text| text.parse::<u64>().ok());
         staged.as_file().set_len(bytes(OBJECT_BYTES).unwrap_or(0))?;
-        for (Part { part_number, .. }, part) in completion.part.iter().zip(&parts) {
+        for (UploadedPart { part_number, .. }, part) in completion.part.iter().zip(&parts) {
             if let Some(each) = bytes(SOME_PARTS) {
                 staged.seek(SeekFrom::Start(each * u64::from(part_number.saturating_sub(1))))?;
             }

@@ -9,7 +9,7 @@ use tempfile::NamedTempFile;
 use tokio::time::Instant;
 
 use super::Store;
-use super::call::Call;
+use super::call::StoreCall;
 use super::error::{Result, S3Error};
 
 /// A chunk's size and signature take under 100 bytes.
@@ -20,7 +20,7 @@ fn incomplete() -> S3Error {
 }
 
 impl Store {
-    pub(super) async fn receive(&self, call: &Call, body: Body) -> Result<NamedTempFile> {
+    pub(super) async fn receive(&self, call: &StoreCall, body: Body) -> Result<NamedTempFile> {
         let signing = call.header("x-amz-content-sha256").unwrap_or_default();
         let mut dechunker = signing.starts_with("STREAMING-").then(Dechunker::default);
         let (mut staged, mut clock) = (self.objects.stage()?, Instant::now());

@@ -21,7 +21,7 @@ use serde::de::DeserializeOwned;
 use self::contents::ManifestCache;
 pub use self::contents::{LiveFile, files_in, holds_data, rows_in};
 pub use self::read::read_columns;
-use crate::world::{self, Vectors, World};
+use crate::world::{self, VectorModel, World};
 
 const SEED_PROPERTY: &str = "sandbox.seed";
 const DIMENSIONS_PROPERTY: &str = "sandbox.dimensions";
@@ -61,7 +61,7 @@ impl GeneratedTable {
         location: Option<String>,
         seed: u64,
         dimensions: usize,
-        vectors: Vectors,
+        vectors: VectorModel,
         streams: NonZeroU64,
     ) -> Result<Arc<Self>> {
         let catalog = Catalog::connect(&CatalogConfig { create: true, ..config.clone() }).await?;
@@ -91,8 +91,8 @@ impl GeneratedTable {
     fn new(table: &Table, catalog: Catalog) -> Result<Arc<Self>> {
         let dimensions: NonZeroUsize = property(table, DIMENSIONS_PROPERTY)?;
         let vectors = match table.metadata.properties().get(VECTORS_PROPERTY) {
-            Some(name) => Vectors::from_str(name, false).map_err(anyhow::Error::msg)?,
-            None => Vectors::Plain,
+            Some(name) => VectorModel::from_str(name, false).map_err(anyhow::Error::msg)?,
+            None => VectorModel::Plain,
         };
         Ok(Arc::new(Self {
             catalog,

@@ -37,7 +37,7 @@ pub async fn read_columns(
     let (storage, location) = (table.storage.clone(), file.file_path().to_owned());
     let source: Box<dyn AsyncFileReader> = match file.file_size_in_bytes() {
         ..=SMALL_FILE_BYTES => Box::new(Cursor::new(insist(|| storage.get(&location)).await?)),
-        size => Box::new(Source { storage, location, size }),
+        size => Box::new(StoredParquet { storage, location, size }),
     };
     let builder = ParquetRecordBatchStreamBuilder::new(source).await?;
     let fields = builder.schema().fields();
@@ -51,13 +51,13 @@ pub async fn read_columns(
     Ok(row_groups.into_iter().flatten())
 }
 
-struct Source {
+struct StoredParquet {
     storage: Storage,
     location: String,
     size: u64,
 }
 
-impl AsyncFileReader for Source {
+impl AsyncFileReader for StoredParquet {
     fn get_bytes(&mut self, range: Range<u64>) -> BoxFuture<'_, Result<Bytes, ParquetError>> {
         let Self { storage, location, .. } = &*self;
         let end = range.end;

@@ -50,11 +50,12 @@ mod tests {
     use itertools::Itertools;
 
     use super::*;
-    use crate::world::Vectors;
+    use crate::world::VectorModel;
 
     #[test]
     fn any_places_are_those_of_one_order_in_which_every_frame_comes_once() {
-        let (world, mut rng) = (World::new(1, 4, Vectors::Gaussian), fastrand::Rng::with_seed(1));
+        let (world, mut rng) =
+            (World::new(1, 4, VectorModel::Gaussian), fastrand::Rng::with_seed(1));
         assert!(world.arrivals(NonZeroU64::MIN, 5..900).into_iter().eq(5..900));
         for streams in [2, 7, 100].map(|streams| NonZeroU64::new(streams).unwrap()) {
             let all = world.arrivals(streams, 0..80_000);
@@ -73,7 +74,7 @@ mod tests {
 
     #[test]
     fn so_many_episodes_take_turns_and_each_keeps_its_order() {
-        let world = World::new(1, 4, Vectors::Gaussian);
+        let world = World::new(1, 4, VectorModel::Gaussian);
         let ids = world.arrivals(NonZeroU64::new(500).unwrap(), 200_000..205_000);
         let by_episode = ids.into_iter().into_group_map_by(|id| world.episode_number(*id));
         assert!((490..560).contains(&by_episode.len()), "{}", by_episode.len());

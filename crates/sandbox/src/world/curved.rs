@@ -6,10 +6,10 @@ use std::f32::consts::{FRAC_1_SQRT_2, TAU};
 use std::sync::Arc;
 
 use super::EPISODE_FRAMES;
-use super::directions::{Directions, Part, add, multiply, normalize};
+use super::directions::{DirectionKind, Directions, add, multiply, normalize};
 use super::embedder::Embedder;
 use super::labels::Episode;
-use super::random::Stream;
+use super::random::RandomStream;
 
 const LATENT_DIMENSIONS: usize = 32;
 /// An episode is about one of 30 things and one of 8 actions. Each count comes with its weight.
@@ -43,7 +43,11 @@ impl Curved {
     pub fn new(seed: u64, directions: Arc<Directions>, dimensions: usize) -> Self {
         let bend = |latent: usize| {
             let turns = (latent as f32 + 1.0).powf(-0.35) * 0.5 / TAU;
-            directions.get(Part::Bend, latent as u64, 0).iter().map(|x| x * turns).collect()
+            directions
+                .get(DirectionKind::Bend, latent as u64, 0)
+                .iter()
+                .map(|x| x * turns)
+                .collect()
         };
         let mut spectrum = Vec::from_iter((1..=dimensions).map(|axis| (axis as f32).powf(-0.3)));
         normalize(&mut spectrum);
@@ -52,25 +56,32 @@ impl Curved {
             latent_directions: Directions::new(seed, LATENT_DIMENSIONS),
             bend: (0..LATENT_DIMENSIONS).map(bend).collect(),
             spectrum,
-            shared: directions.unit(Part::Shared, 0),
-            language: directions.unit(Part::Language, 0),
+            shared: directions.unit(DirectionKind::Shared, 0),
+            language: directions.unit(DirectionKind::Language, 0),
             directions,
         }
     }
 
     /// Adds a direction whose values have this deviation. It is the sum of two, so that even
     /// millions of episodes each have their own.
-    fn step(&self, latent: &mut Latent, deviation: f32, part: Part, owner: u64, index: u64) {
+    fn step(
+        &self,
+        latent: &mut Latent,
+        deviation: f32,
+        part: DirectionKind,
+        owner: u64,
+        index: u64,
+    ) {
         for half in [2 * index, 2 * index + 1] {
             add(latent, deviation * FRAC_1_SQRT_2, self.latent_directions.get(part, owner, half));
         }
     }
 
     fn subject(&self, episode: &Episode) -> Latent {
-        let mut rng = Stream::Subject.rng(self.seed, [episode.number]);
+        let mut rng = RandomStream::Subject.rng(self.seed, [episode.number]);
         let mut latent = Latent::default();
         for (index, (count, deviation)) in (0..).zip(SUBJECTS) {
-            self.step(&mut latent, deviation, Part::Subject, rng.u64(..count), index);
+            self.step(&mut latent, deviation, DirectionKind::Subject, rng.u64(..count), index);
         }
         latent
     }
@@ -99,13 +110,13 @@ impl Curved {
 impl Embedder for Curved {
     fn frame(&self, episode: &Episode, frame_id: u64, out: &mut [f32]) {
         let mut latent = self.subject(episode);
-        self.step(&mut latent, 0.45, Part::Site, episode.site, 0);
-        self.step(&mut latent, 0.5, Part::Scene, episode.scene, 0);
-        self.step(&mut latent, 0.5, Part::Episode, episode.number, 0);
+        self.step(&mut latent, 0.45, DirectionKind::Site, episode.site, 0);
+        self.step(&mut latent, 0.5, DirectionKind::Scene, episode.scene, 0);
+        self.step(&mut latent, 0.5, DirectionKind::Episode, episode.number, 0);
         let time = (frame_id - episode.frames.start) as f32 / EPISODE_FRAMES as f32;
         for wave in HALF_PERIODS {
             let deviation = 0.45 / wave as f32 * sine(wave as f32 * time / 2.0 + 0.25);
-            self.step(&mut latent, deviation, Part::Motion, episode.number, wave);
+            self.step(&mut latent, deviation, DirectionKind::Motion, episode.number, wave);
         }
         self.lift(&latent, out);
         add(out, SHARED_LENGTH, &self.shared);
@@ -114,7 +125,7 @@ impl Embedder for Curved {
 
     fn prompt(&self, episode: &Episode) -> Vec<f32> {
         let (mut latent, mut out) = (self.subject(episode), self.zeros());
-        self.step(&mut latent, 0.3, Part::Wording, episode.number, 0);
+        self.step(&mut latent, 0.3, DirectionKind::Wording, episode.number, 0);
         self.lift(&latent, &mut out);
         self.finish_text(out)
     }
@@ -125,7 +136,7 @@ impl Embedder for Curved {
 
     fn site(&self, site: u64) -> Vec<f32> {
         let (mut latent, mut out) = (Latent::default(), self.zeros());
-        self.step(&mut latent, 0.45, Part::Site, site, 0);
+        self.step(&mut latent, 0.45, DirectionKind::Site, site, 0);
         self.lift(&latent, &mut out);
         normalize(&mut out);
         out

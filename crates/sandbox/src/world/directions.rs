@@ -1,13 +1,13 @@
 //! Random directions that cost nothing to draw, and the arithmetic that turns them into vectors.
 
-use super::random::{Stream, normal};
+use super::random::{RandomStream, normal};
 
 /// A direction is a slice of one pool of normal numbers, and starts at one of this many offsets.
 const POOL_OFFSETS: usize = 1 << 20;
 
 /// What a direction stands for. The order is part of every generated table.
 #[derive(Clone, Copy)]
-pub enum Part {
+pub enum DirectionKind {
     Shared,
     Site,
     Scene,
@@ -30,18 +30,18 @@ pub struct Directions {
 
 impl Directions {
     pub fn new(seed: u64, length: usize) -> Self {
-        let mut rng = Stream::Pool.rng(seed, []);
+        let mut rng = RandomStream::Pool.rng(seed, []);
         Self { seed, length, pool: (0..POOL_OFFSETS + length).map(|_| normal(&mut rng)).collect() }
     }
 
     /// Standard normal values, which are the same whenever they are asked for by the same name.
-    pub fn get(&self, part: Part, owner: u64, index: u64) -> &[f32] {
-        let mut rng = Stream::Direction.rng(self.seed, [part as u64, owner, index]);
+    pub fn get(&self, part: DirectionKind, owner: u64, index: u64) -> &[f32] {
+        let mut rng = RandomStream::Direction.rng(self.seed, [part as u64, owner, index]);
         &self.pool[rng.u32(..POOL_OFFSETS as u32) as usize..][..self.length]
     }
 
     /// A direction of length 1. It is the sum of two, so that no other owner is likely to share it.
-    pub fn unit(&self, part: Part, owner: u64) -> Vec<f32> {
+    pub fn unit(&self, part: DirectionKind, owner: u64) -> Vec<f32> {
         let mut direction = self.get(part, owner, 0).to_vec();
         add(&mut direction, 1.0, self.get(part, owner, 1));
         normalize(&mut direction);
@@ -52,7 +52,7 @@ impl Directions {
     pub fn rotate(&self, out: &mut [f32]) {
         let (length, block) = (out.len(), 1 << out.len().ilog2());
         for (round, start) in [0, length - block].into_iter().enumerate() {
-            let signs = self.get(Part::Signs, round as u64, 0);
+            let signs = self.get(DirectionKind::Signs, round as u64, 0);
             for (value, sign) in out[start..start + block].iter_mut().zip(signs) {
                 *value *= (block as f32).recip().sqrt().copysign(*sign);
             }

@@ -6,7 +6,7 @@ use super::labels::Episode;
 
 /// How a table's vectors are made.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
-pub enum Vectors {
+pub enum VectorModel {
     /// Sums of random directions, with scenes that grow with the table, and rare events
     Gaussian,
     /// Smooth paths on a curved sheet, with scenes that grow with the table, and rare events

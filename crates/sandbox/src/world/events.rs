@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use super::random::{Stream, weighted};
+use super::random::{RandomStream, weighted};
 
 /// The least and the most frames that an event of some kind lasts, with the share of such kinds in
 /// percent. An event lasts 6 frames on average.
@@ -30,12 +30,12 @@ pub struct Event {
 impl Event {
     /// The event of the episode that has these frames, if it has one.
     pub(super) fn of(seed: u64, episode: u64, frames: &Range<u64>) -> Option<Self> {
-        let mut rng = Stream::Event.rng(seed, [episode]);
+        let mut rng = RandomStream::Event.rng(seed, [episode]);
         if rng.u64(..EPISODES_PER_EVENT) != 0 {
             return None;
         }
         let kind = rng.u64(..FIRST_KINDS.max(episode / (EPISODES_PER_EVENT * EVENTS_PER_KIND)));
-        let mut kind_rng = Stream::EventKind.rng(seed, [kind]);
+        let mut kind_rng = RandomStream::EventKind.rng(seed, [kind]);
         let (shortest, longest) = weighted(&mut kind_rng, &LENGTHS);
         let usual = STRENGTHS.start * (STRENGTHS.end / STRENGTHS.start).powf(kind_rng.f32());
         let length = rng.u64(shortest..=longest);

@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use super::directions::{Directions, Part, add, dot, multiply, normalize};
+use super::directions::{DirectionKind, Directions, add, dot, multiply, normalize};
 use super::embedder::Embedder;
 use super::labels::Episode;
 
@@ -40,7 +40,7 @@ fn spectrum(dimensions: usize, knee: f32) -> Vec<f32> {
 
 impl Gaussian {
     pub fn new(directions: Arc<Directions>, dimensions: usize) -> Self {
-        let shared = directions.get(Part::Shared, 0, 0);
+        let shared = directions.get(DirectionKind::Shared, 0, 0);
         Self {
             signal_scale: spectrum(dimensions, SIGNAL_KNEE),
             noise_scale: spectrum(dimensions, NOISE_KNEE),
@@ -55,8 +55,12 @@ impl Gaussian {
 
     fn start_with_scene(&self, episode: &Episode, out: &mut [f32]) {
         out.fill(0.0);
-        add(out, SITE_VARIANCE.sqrt(), self.directions.get(Part::Site, episode.site, 0));
-        add(out, SCENE_VARIANCE.sqrt(), self.directions.get(Part::Scene, episode.scene, 0));
+        add(out, SITE_VARIANCE.sqrt(), self.directions.get(DirectionKind::Site, episode.site, 0));
+        add(
+            out,
+            SCENE_VARIANCE.sqrt(),
+            self.directions.get(DirectionKind::Scene, episode.scene, 0),
+        );
     }
 
     fn add_noise(&self, out: &mut [f32], weight: f32, direction: &[f32]) {
@@ -66,8 +70,8 @@ impl Gaussian {
     }
 
     fn finish_text(&self, mut out: Vec<f32>) -> Vec<f32> {
-        add(&mut out, self.shared_weight, self.directions.get(Part::Language, 0, 0));
-        add(&mut out, 0.25 * self.shared_weight, self.directions.get(Part::Shared, 0, 0));
+        add(&mut out, self.shared_weight, self.directions.get(DirectionKind::Language, 0, 0));
+        add(&mut out, 0.25 * self.shared_weight, self.directions.get(DirectionKind::Shared, 0, 0));
         self.finish(&mut out);
         out
     }
@@ -82,18 +86,27 @@ impl Embedder for Gaussian {
     fn frame(&self, episode: &Episode, frame_id: u64, out: &mut [f32]) {
         let directions = &self.directions;
         self.start_with_scene(episode, out);
-        add(out, EPISODE_VARIANCE.sqrt(), directions.get(Part::Episode, episode.number, 0));
+        add(
+            out,
+            EPISODE_VARIANCE.sqrt(),
+            directions.get(DirectionKind::Episode, episode.number, 0),
+        );
         let frame = frame_id - episode.frames.start;
         for (spacing, variance) in MOTION {
             let (key, along) = (frame / spacing, (frame % spacing) as f32 / spacing as f32);
             let weight = (variance / (along * along + (1.0 - along) * (1.0 - along))).sqrt();
-            let direction = |key| directions.get(Part::Motion, episode.number, spacing << 32 | key);
+            let direction =
+                |key| directions.get(DirectionKind::Motion, episode.number, spacing << 32 | key);
             add(out, weight * (1.0 - along), direction(key));
             add(out, weight * along, direction(key + 1));
         }
         multiply(out, &self.signal_scale);
-        self.add_noise(out, NOISE_VARIANCE.sqrt(), directions.get(Part::Noise, frame_id, 0));
-        add(out, self.shared_weight, directions.get(Part::Shared, 0, 0));
+        self.add_noise(
+            out,
+            NOISE_VARIANCE.sqrt(),
+            directions.get(DirectionKind::Noise, frame_id, 0),
+        );
+        add(out, self.shared_weight, directions.get(DirectionKind::Shared, 0, 0));
         self.finish(out);
     }
 
@@ -101,7 +114,11 @@ impl Embedder for Gaussian {
         let mut out = self.zeros();
         self.start_with_scene(episode, &mut out);
         multiply(&mut out, &self.signal_scale);
-        self.add_noise(&mut out, 0.5, self.directions.get(Part::Wording, episode.number, 0));
+        self.add_noise(
+            &mut out,
+            0.5,
+            self.directions.get(DirectionKind::Wording, episode.number, 0),
+        );
         self.finish_text(out)
     }
 
@@ -110,7 +127,7 @@ impl Embedder for Gaussian {
     }
 
     fn site(&self, site: u64) -> Vec<f32> {
-        let mut centre = self.directions.get(Part::Site, site, 0).to_vec();
+        let mut centre = self.directions.get(DirectionKind::Site, site, 0).to_vec();
         multiply(&mut centre, &self.signal_scale);
         self.finish(&mut centre);
         centre

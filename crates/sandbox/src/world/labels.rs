@@ -5,7 +5,7 @@ use std::ops::Range;
 use fastrand::Rng;
 
 use super::events::Event;
-use super::random::{Stream, weighted, zipf};
+use super::random::{RandomStream, weighted, zipf};
 use super::words::{self, COLOURS, OBJECTS, PLACES, VERBS};
 
 /// The number of sites. A site's scenes look alike.
@@ -90,9 +90,9 @@ impl Episode {
         scenes: u64,
         event: Option<Event>,
     ) -> Self {
-        let mut rng = Stream::Episode.rng(seed, [number]);
+        let mut rng = RandomStream::Episode.rng(seed, [number]);
         let scene = rng.u64(..scenes);
-        let mut scene_rng = Stream::Scene.rng(seed, [scene]);
+        let mut scene_rng = RandomStream::Scene.rng(seed, [scene]);
         let (site, colour) = (scene % SITES, scene_rng.usize(..COLOURS.len()));
         let object = OBJECTS[zipf(&mut scene_rng, 0..OBJECTS.len())];
         let outcome = weighted(&mut rng, &OUTCOMES);
@@ -128,7 +128,7 @@ impl Episode {
 
     /// Whether a frame is reviewed. Relabelling gives a frame a new `revision`.
     pub fn is_reviewed(&self, frame_id: u64, revision: u64) -> bool {
-        Stream::Frame.rng(self.seed, [frame_id, revision]).f32() < self.reviewed_share
+        RandomStream::Frame.rng(self.seed, [frame_id, revision]).f32() < self.reviewed_share
     }
 
     /// The episode's instruction and topic, then words that differ from frame to frame.
@@ -142,7 +142,7 @@ impl Episode {
     }
 
     fn drawn_words(&self, frame_id: u64, revision: u64) -> impl Iterator<Item = &'static str> {
-        let mut rng = Stream::Notes.rng(self.seed, [frame_id, revision]);
+        let mut rng = RandomStream::Notes.rng(self.seed, [frame_id, revision]);
         (0..rng.usize(1..=7)).map(move |_| words::draw(&mut rng))
     }
 

@@ -21,14 +21,14 @@ use std::sync::Arc;
 
 use curved::Curved;
 pub(crate) use directions::add;
-use directions::{Directions, Part, dot, normalize};
+use directions::{DirectionKind, Directions, dot, normalize};
 use embedder::Embedder;
-pub use embedder::Vectors;
+pub use embedder::VectorModel;
 pub use events::Event;
 use gaussian::Gaussian;
 pub use labels::{Episode, captured_at_micros, site_name};
 pub(crate) use labels::{ROBOTS, SITES, draw_model};
-pub(crate) use random::{Stream, weighted, zipf};
+pub(crate) use random::{RandomStream, weighted, zipf};
 pub(crate) use rows::FRAME_ID;
 pub use rows::schema;
 
@@ -47,20 +47,20 @@ const EVENT_WORDING_LENGTH: f32 = 0.4;
 pub struct World {
     seed: u64,
     dimensions: usize,
-    vectors: Vectors,
+    vectors: VectorModel,
     directions: Arc<Directions>,
     embedder: Box<dyn Embedder>,
 }
 
 impl World {
     /// A world whose vectors have `dimensions` values, at least one.
-    pub fn new(seed: u64, dimensions: usize, vectors: Vectors) -> Self {
+    pub fn new(seed: u64, dimensions: usize, vectors: VectorModel) -> Self {
         let directions = Arc::new(Directions::new(seed, dimensions));
         let embedder: Box<dyn Embedder> = match vectors {
-            Vectors::Gaussian | Vectors::Plain => {
+            VectorModel::Gaussian | VectorModel::Plain => {
                 Box::new(Gaussian::new(directions.clone(), dimensions))
             }
-            Vectors::Curved => Box::new(Curved::new(seed, directions.clone(), dimensions)),
+            VectorModel::Curved => Box::new(Curved::new(seed, directions.clone(), dimensions)),
         };
         Self { seed, dimensions, vectors, directions, embedder }
     }
@@ -72,7 +72,7 @@ impl World {
 
     /// Whether some of the episodes hold a rare event.
     pub fn has_events(&self) -> bool {
-        self.vectors != Vectors::Plain
+        self.vectors != VectorModel::Plain
     }
 
     /// The episode that holds a frame.
@@ -105,8 +105,10 @@ impl World {
 
     fn scenes_until(&self, episode: u64) -> u64 {
         match self.vectors {
-            Vectors::Plain => FIRST_SCENES,
-            Vectors::Gaussian | Vectors::Curved => FIRST_SCENES.max(episode / EPISODES_PER_SCENE),
+            VectorModel::Plain => FIRST_SCENES,
+            VectorModel::Gaussian | VectorModel::Curved => {
+                FIRST_SCENES.max(episode / EPISODES_PER_SCENE)
+            }
         }
     }
 
@@ -123,7 +125,7 @@ impl World {
         if episode == 0 {
             return 0;
         }
-        let jitter = Stream::Start.rng(self.seed, [episode]).u64(..=2 * START_JITTER_FRAMES);
+        let jitter = RandomStream::Start.rng(self.seed, [episode]).u64(..=2 * START_JITTER_FRAMES);
         episode * EPISODE_FRAMES + jitter - START_JITTER_FRAMES
     }
 
@@ -148,7 +150,7 @@ impl World {
     pub fn embed(&self, episode: &Episode, frame_id: u64, out: &mut [f32]) {
         self.embedder.frame(episode, frame_id, out);
         if let Some(event) = episode.event.as_ref().filter(|e| e.frames.contains(&frame_id)) {
-            add(out, event.strength, &self.directions.unit(Part::Event, event.kind));
+            add(out, event.strength, &self.directions.unit(DirectionKind::Event, event.kind));
             normalize(out);
         }
     }
@@ -161,8 +163,12 @@ impl World {
     /// The embedding of a text prompt that asks for a kind of event, in one of many wordings.
     pub fn event_prompt_vector(&self, kind: u64, wording: u64) -> Vec<f32> {
         let mut vector = self.embedder.language();
-        add(&mut vector, PROMPTED_EVENT_LENGTH, &self.directions.unit(Part::Event, kind));
-        add(&mut vector, EVENT_WORDING_LENGTH, &self.directions.unit(Part::Wording, wording));
+        add(&mut vector, PROMPTED_EVENT_LENGTH, &self.directions.unit(DirectionKind::Event, kind));
+        add(
+            &mut vector,
+            EVENT_WORDING_LENGTH,
+            &self.directions.unit(DirectionKind::Wording, wording),
+        );
         normalize(&mut vector);
         vector
     }
@@ -182,7 +188,7 @@ mod tests {
 
     #[test]
     fn episodes_tile_the_frame_ids() {
-        let world = World::new(3, 4, Vectors::Gaussian);
+        let world = World::new(3, 4, VectorModel::Gaussian);
         let mut next = 0;
         for number in 0..500 {
             let frames = world.frames_of(number);
@@ -196,7 +202,7 @@ mod tests {
     #[test]
     fn scenes_grow_with_the_table_and_unseen_episodes_show_known_ones() {
         let (frames, unseen) = (1_000_000_000, 1 << 40);
-        for (vectors, scenes) in [(Vectors::Plain, 5000), (Vectors::Curved, 50_000)] {
+        for (vectors, scenes) in [(VectorModel::Plain, 5000), (VectorModel::Curved, 50_000)] {
             let world = World::new(1, 4, vectors);
             let late = (1..1000).map(|n| world.episode_of(frames - n * 300).scene);
             let new = (1..1000).map(|n| world.unseen_episode_of(unseen + n * 300, frames).scene);
@@ -208,17 +214,17 @@ mod tests {
 
     #[test]
     fn one_frame_in_a_thousand_holds_an_event_and_each_kind_is_rare() {
-        let world = World::new(1, 4, Vectors::Gaussian);
+        let world = World::new(1, 4, VectorModel::Gaussian);
         let events = Vec::from_iter((0..1_000_000).filter_map(|number| world.event_of(number)));
         let frames: u64 = events.iter().map(|event| event.frames.end - event.frames.start).sum();
         assert!((170_000..230_000).contains(&frames), "{frames}");
         assert!((2000..3000).contains(&events.iter().map(|event| event.kind).unique().count()));
-        assert!(World::new(1, 4, Vectors::Plain).next_event(0, 1_000_000).is_none());
+        assert!(World::new(1, 4, VectorModel::Plain).next_event(0, 1_000_000).is_none());
     }
 
     #[test]
     fn a_prompt_for_a_strong_event_finds_its_frames() {
-        for vectors in [Vectors::Gaussian, Vectors::Curved] {
+        for vectors in [VectorModel::Gaussian, VectorModel::Curved] {
             let world = World::new(1, 256, vectors);
             let mut events = (0..).filter_map(|number| world.event_of(number));
             let event = events.find(|event| event.strength > 0.7).unwrap();
@@ -245,7 +251,7 @@ mod tests {
     #[test]
     fn distances_match_real_frames() {
         for dimensions in [100, 256, 768] {
-            let world = World::new(7, dimensions, Vectors::Gaussian);
+            let world = World::new(7, dimensions, VectorModel::Gaussian);
             let episodes = (0..3000).map(|number| world.episode_of(number * EPISODE_FRAMES + 70));
             let mut frames: Vec<_> = episodes
                 .map(|episode| (episode.scene, episode.frames.start + episode.number % 64))

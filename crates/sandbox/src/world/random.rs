@@ -5,7 +5,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// What a stream of random numbers is for. The order is part of every generated table.
 #[derive(Clone, Copy)]
-pub enum Stream {
+pub enum RandomStream {
     Pool,
     Start,
     Episode,
@@ -25,7 +25,7 @@ pub enum Stream {
     RareQuery,
 }
 
-impl Stream {
+impl RandomStream {
     /// The generator for one thing of this kind.
     pub fn rng<const N: usize>(self, seed: u64, name: [u64; N]) -> Rng {
         let stream = xxh3_64_with_seed(&[self as u8], seed);

@@ -45,7 +45,7 @@ static ARROW_SCHEMA: LazyLock<SchemaRef> = LazyLock::new(|| {
     Arc::new(iceberg::arrow::schema_to_arrow_schema(&schema()).expect("a valid schema"))
 });
 
-type Frame = (u64, Arc<Episode>);
+type EpisodeFrame = (u64, Arc<Episode>);
 
 impl World {
     /// The rows of some frames. Each `revision` has other labels and notes, and the same vectors.
@@ -55,7 +55,7 @@ impl World {
 
     /// The same, with the addresses of `videos` on the web if those are served there.
     pub fn rows_with(&self, frame_ids: &[u64], revision: u64, videos: Option<&str>) -> RecordBatch {
-        let mut frames: Vec<Frame> = Vec::with_capacity(frame_ids.len());
+        let mut frames: Vec<EpisodeFrame> = Vec::with_capacity(frame_ids.len());
         for &id in frame_ids {
             let same = frames.last().filter(|(_, episode)| episode.frames.contains(&id));
             let episode = same.map_or_else(|| self.episode_of(id).into(), |last| last.1.clone());
@@ -81,7 +81,7 @@ impl World {
         RecordBatch::try_new(ARROW_SCHEMA.clone(), columns).expect("columns that fit the schema")
     }
 
-    fn embeddings(&self, frames: &[Frame]) -> ArrayRef {
+    fn embeddings(&self, frames: &[EpisodeFrame]) -> ArrayRef {
         let mut values = vec![0.0; frames.len() * self.dimensions()];
         for ((id, episode), out) in frames.iter().zip(values.chunks_exact_mut(self.dimensions())) {
             self.embed(episode, *id, out);
@@ -100,7 +100,7 @@ impl World {
     }
 }
 
-fn notes(frames: &[Frame], revision: u64) -> ArrayRef {
+fn notes(frames: &[EpisodeFrame], revision: u64) -> ArrayRef {
     let (mut column, mut text) = (StringBuilder::new(), String::new());
     for (id, episode) in frames {
         episode.notes(*id, revision, &mut text);
@@ -109,7 +109,7 @@ fn notes(frames: &[Frame], revision: u64) -> ArrayRef {
     Arc::new(column.finish())
 }
 
-fn video_uris(frames: &[Frame], videos: Option<&str>) -> ArrayRef {
+fn video_uris(frames: &[EpisodeFrame], videos: Option<&str>) -> ArrayRef {
     let mut column = StringBuilder::new();
     for (id, episode) in frames {
         let (robot, number, frame) = (episode.robot, episode.number, id - episode.frames.start);
@@ -126,7 +126,7 @@ fn video_uris(frames: &[Frame], videos: Option<&str>) -> ArrayRef {
     Arc::new(column.finish())
 }
 
-fn thumbnails(frames: &[Frame]) -> ArrayRef {
+fn thumbnails(frames: &[EpisodeFrame]) -> ArrayRef {
     let (mut column, mut png) = (LargeBinaryBuilder::new(), Vec::new());
     for (id, episode) in frames {
         picture::draw(episode, *id, &mut png);
@@ -140,10 +140,10 @@ mod tests {
     use arrow::array::AsArray;
 
     use super::*;
-    use crate::world::Vectors;
+    use crate::world::VectorModel;
 
     fn world(seed: u64, dimensions: usize) -> World {
-        World::new(seed, dimensions, Vectors::Gaussian)
+        World::new(seed, dimensions, VectorModel::Gaussian)
     }
 
     #[test]

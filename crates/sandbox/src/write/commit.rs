@@ -27,13 +27,13 @@ const INHERITED: i64 = -1;
 const MANIFEST_FILES: usize = 10_000;
 
 /// What a snapshot changes.
-pub struct Change {
-    pub kind: Kind,
+pub struct SnapshotChange {
+    pub kind: CommitKind,
     /// Data files and delete files.
     pub added: Vec<DataFile>,
 }
 
-pub enum Kind {
+pub enum CommitKind {
     /// Adds the frames that arrive at these places.
     Append(Range<u64>),
     /// Deletes rows of this file and adds them again.
@@ -44,18 +44,18 @@ pub enum Kind {
     Compact(Vec<LiveFile>),
 }
 
-impl Change {
+impl SnapshotChange {
     fn operation(&self) -> Operation {
         match self.kind {
-            Kind::Append(_) => Operation::Append,
-            Kind::Relabel(_) => Operation::Overwrite,
-            Kind::Delete(_) => Operation::Delete,
-            Kind::Compact(_) => Operation::Replace,
+            CommitKind::Append(_) => Operation::Append,
+            CommitKind::Relabel(_) => Operation::Overwrite,
+            CommitKind::Delete(_) => Operation::Delete,
+            CommitKind::Compact(_) => Operation::Replace,
         }
     }
 
     fn replaced(&self) -> &[LiveFile] {
-        if let Kind::Compact(files) = &self.kind { files } else { &[] }
+        if let CommitKind::Compact(files) = &self.kind { files } else { &[] }
     }
 
     fn removed(&self) -> impl Iterator<Item = &DataFile> {
@@ -70,10 +70,10 @@ impl Change {
         manifests: &[ManifestFile],
     ) -> Result<()> {
         let basis = match &self.kind {
-            Kind::Append(new) if frames(table)? == new.start => return Ok(()),
-            Kind::Append(_) => bail!("another writer has appended the same frames"),
-            Kind::Relabel(file) => std::slice::from_ref(&**file),
-            Kind::Delete(files) | Kind::Compact(files) => files,
+            CommitKind::Append(new) if frames(table)? == new.start => return Ok(()),
+            CommitKind::Append(_) => bail!("another writer has appended the same frames"),
+            CommitKind::Relabel(file) => std::slice::from_ref(&**file),
+            CommitKind::Delete(files) | CommitKind::Compact(files) => files,
         };
         let wanted: HashSet<_> = basis.iter().map(|file| file.data.file_path()).collect();
         let is_wanted = |data: &DataFile, _: &[DataFile]| wanted.contains(data.file_path());
@@ -99,8 +99,8 @@ fn may_list<'a>(
 }
 
 /// A change with all that does not depend on the snapshot before it, so that its commit is brief.
-pub struct Draft {
-    change: Change,
+pub struct PreparedCommit {
+    change: SnapshotChange,
     snapshot_id: i64,
     added: Vec<ManifestFile>,
     summary: Summary,
@@ -108,8 +108,8 @@ pub struct Draft {
     took: Duration,
 }
 
-impl Draft {
-    pub async fn new(table: &Table, change: Change) -> Result<Self> {
+impl PreparedCommit {
+    pub async fn new(table: &Table, change: SnapshotChange) -> Result<Self> {
         Self::of_snapshot(table, change, fastrand::i64(1..)).await
     }
 
@@ -119,20 +119,21 @@ impl Draft {
         together: Together<'_>,
         added: Vec<DataFile>,
     ) -> Result<()> {
-        let change = Change { kind: Kind::Append(together.own_frames()), added };
+        let change = SnapshotChange { kind: CommitKind::Append(together.own_frames()), added };
         let mut draft = Self::of_snapshot(together.table, change, together.snapshot_id()).await?;
         if together.turn.number > 0 {
             return together.hand_in(draft.added, draft.summary).await;
         }
         together.gather(&mut draft.added, &mut draft.summary).await?;
-        draft.change.kind = Kind::Append(together.frames.clone());
+        draft.change.kind = CommitKind::Append(together.frames.clone());
         draft.commit(generated).await?;
         together.tidy().await
     }
 
-    async fn of_snapshot(table: &Table, change: Change, snapshot_id: i64) -> Result<Self> {
+    async fn of_snapshot(table: &Table, change: SnapshotChange, snapshot_id: i64) -> Result<Self> {
         let (start, mut added) = (Instant::now(), Vec::new());
-        let first_frame = if let Kind::Append(frames) = &change.kind { frames.start } else { 0 };
+        let first_frame =
+            if let CommitKind::Append(frames) = &change.kind { frames.start } else { 0 };
         for (content, kind) in [
             (ManifestContentType::Data, DataContentType::Data),
             (ManifestContentType::Deletes, DataContentType::PositionDeletes),
@@ -212,7 +213,7 @@ impl Draft {
             TableUpdate::AddSnapshot { snapshot },
             TableUpdate::SetSnapshotRef { ref_name: MAIN_BRANCH.into(), reference },
         ];
-        if let Kind::Append(frames) = &self.change.kind {
+        if let CommitKind::Append(frames) = &self.change.kind {
             let frames = HashMap::from([(FRAMES_PROPERTY.into(), frames.end.to_string())]);
             updates.push(TableUpdate::SetProperties { updates: frames });
         }
@@ -267,7 +268,7 @@ impl Draft {
     }
 }
 
-fn summary_of(table: &Table, change: &Change) -> Summary {
+fn summary_of(table: &Table, change: &SnapshotChange) -> Summary {
     let (schema, spec) = (table.metadata.current_schema(), table.metadata.default_partition_spec());
     let mut counts = SnapshotSummaryCollector::default();
     for file in &change.added {

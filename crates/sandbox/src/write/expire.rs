@@ -10,12 +10,12 @@ use iceberg::{TableRequirement, TableUpdate};
 use lakepin_lake::Table;
 use serde_json::json;
 
-use super::Writer;
+use super::TableWriter;
 use super::commit::MAX_ATTEMPTS;
 
 const CONCURRENT_REQUESTS: usize = 32;
 
-impl Writer {
+impl TableWriter {
     /// Removes the snapshots that are older than `retention` and that no branch or tag names, and
     /// deletes the files that only they used.
     pub(super) async fn expire(&self, retention: Duration) -> Result<()> {

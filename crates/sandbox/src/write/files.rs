@@ -16,7 +16,7 @@ use parquet::file::metadata::ParquetMetaData;
 use parquet::file::properties::WriterProperties;
 use uuid::Uuid;
 
-use super::Layout;
+use super::PageLayout;
 use crate::table::insist;
 
 /// The field ids that the Iceberg specification reserves for a position delete file's columns.
@@ -26,7 +26,7 @@ const POSITION_FIELD: i32 = 2_147_483_545;
 /// Writes one data file. The batches are made and encoded on a thread of their own.
 pub async fn write_data(
     table: &Table,
-    layout: Layout,
+    layout: PageLayout,
     batches: impl Iterator<Item = Result<RecordBatch>> + Send + 'static,
 ) -> Result<DataFile> {
     let mut file =

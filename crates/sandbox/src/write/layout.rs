@@ -8,7 +8,7 @@ use parquet::schema::types::ColumnPath;
 
 /// How data files are cut into pages.
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]
-pub enum Layout {
+pub enum PageLayout {
     /// PyIceberg on pyarrow 27: zstd level 1, 1 MiB v2 pages, 2 MiB dictionaries, no offset index
     Pyiceberg,
     /// The same with v1 pages, as on pyarrow 25
@@ -19,7 +19,7 @@ pub enum Layout {
     SmallPages,
 }
 
-impl Layout {
+impl PageLayout {
     pub(super) fn properties(self) -> WriterProperties {
         match self {
             Self::Pyiceberg => pyiceberg(),

@@ -23,12 +23,12 @@ use iceberg::spec::DataFile;
 use lakepin_lake::{CatalogConfig, Table, TableName};
 use tokio::time::{Instant, sleep_until};
 
-use self::commit::{Change, Draft, Kind};
-pub use self::layout::Layout;
+use self::commit::{CommitKind, PreparedCommit, SnapshotChange};
+pub use self::layout::PageLayout;
 use self::together::Together;
 use crate::table::{GeneratedTable, frames};
-use crate::turn::Turn;
-use crate::world::{Stream, Vectors};
+use crate::turn::EveryNth;
+use crate::world::{RandomStream, VectorModel};
 
 const BATCH_ROWS: usize = 4096;
 /// PyIceberg starts a new file after this many bytes of Arrow data.
@@ -53,8 +53,8 @@ pub struct WriteArgs {
     #[arg(long, default_value = "256")]
     dimensions: NonZeroUsize,
     /// How a new table's vectors are made
-    #[arg(long, value_enum, default_value_t = Vectors::Gaussian)]
-    vectors: Vectors,
+    #[arg(long, value_enum, default_value_t = VectorModel::Gaussian)]
+    vectors: VectorModel,
     /// How many episodes of a new table are interleaved by time, as a fleet sends them
     #[arg(long, default_value = "1")]
     streams: NonZeroU64,
@@ -62,8 +62,8 @@ pub struct WriteArgs {
     #[arg(long, value_name = "URL")]
     videos: Option<String>,
     /// Whose Parquet defaults to follow
-    #[arg(long, value_enum, default_value_t = Layout::Pyiceberg)]
-    layout: Layout,
+    #[arg(long, value_enum, default_value_t = PageLayout::Pyiceberg)]
+    layout: PageLayout,
     /// The most rows in a file [default: 512 MiB of rows, as PyIceberg does]
     #[arg(long)]
     file_rows: Option<NonZeroU64>,
@@ -76,7 +76,7 @@ pub struct WriteArgs {
     /// Be one of several writers that have the same flags, such as 3/8. Their --rows make one
     /// commit, and with --rate they take turns
     #[arg(long, default_value = "0/1")]
-    turn: Turn,
+    turn: EveryNth,
 
     /// Append this many rows in one commit
     #[arg(long, default_value_t = 0)]
@@ -136,13 +136,13 @@ pub async fn run(args: WriteArgs, catalog: &CatalogConfig) -> Result<()> {
     .await?;
     let full_file_rows = FILE_BYTES.div_ceil(4 * generated.world.dimensions() as u64 + ROW_BYTES);
     let file_rows = args.file_rows.map_or(full_file_rows, NonZeroU64::get);
-    let writer = Arc::new(Writer { generated, args, file_rows, turn: Default::default() });
+    let writer = Arc::new(TableWriter { generated, args, file_rows, turn: Default::default() });
     writer.change_once().await?;
     futures::try_join!(writer.keep_appending(), writer.keep_up())?;
     Ok(())
 }
 
-struct Writer {
+struct TableWriter {
     generated: Arc<GeneratedTable>,
     args: WriteArgs,
     file_rows: u64,
@@ -157,7 +157,7 @@ enum Upkeep {
     Expire,
 }
 
-impl Writer {
+impl TableWriter {
     async fn change_once(&self) -> Result<()> {
         let args = &self.args;
         if args.rows > 0 {
@@ -168,7 +168,7 @@ impl Writer {
             let added = self.write_range(&table, together.own_frames()).await?;
             match args.turn.of {
                 1 => self.append(&table, together.frames, added).await?,
-                _ => Draft::commit_together(&self.generated, together, added).await?,
+                _ => PreparedCommit::commit_together(&self.generated, together, added).await?,
             }
         }
         if args.relabel {
@@ -230,7 +230,11 @@ impl Writer {
 
     /// Commits new frames, once those before them are in the table.
     async fn append(&self, table: &Table, new: Range<u64>, added: Vec<DataFile>) -> Result<()> {
-        let draft = Draft::new(table, Change { kind: Kind::Append(new.clone()), added }).await?;
+        let draft = PreparedCommit::new(
+            table,
+            SnapshotChange { kind: CommitKind::Append(new.clone()), added },
+        )
+        .await?;
         while self.args.turn.of > 1
             && let missing @ 1.. = new.start.saturating_sub(frames(&self.generated.load().await?)?)
         {
@@ -272,7 +276,7 @@ impl Writer {
     async fn write_range(&self, table: &Table, frames: Range<u64>) -> Result<Vec<DataFile>> {
         let mut ids = self.generated.world.arrivals(self.generated.streams, frames.clone());
         if self.args.shuffle {
-            Stream::Order.rng(frames.start, []).shuffle(&mut ids);
+            RandomStream::Order.rng(frames.start, []).shuffle(&mut ids);
         }
         let file_rows = ids.len().div_ceil(ids.len().div_ceil(self.file_rows as usize));
         let write = |ids: &[u64]| {
@@ -292,8 +296,8 @@ impl Writer {
         files::write_data(table, self.args.layout, batches).await
     }
 
-    async fn commit(&self, table: &Table, change: Change) -> Result<()> {
-        let draft = Draft::new(table, change).await?;
+    async fn commit(&self, table: &Table, change: SnapshotChange) -> Result<()> {
+        let draft = PreparedCommit::new(table, change).await?;
         let _turn = self.turn.lock().await;
         draft.commit(&self.generated).await
     }

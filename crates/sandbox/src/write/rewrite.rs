@@ -8,18 +8,18 @@ use futures::{StreamExt, TryStreamExt, stream};
 use iceberg::spec::{DataFile, ManifestFile};
 use lakepin_lake::Table;
 
-use super::commit::{Change, Kind};
+use super::commit::{CommitKind, SnapshotChange};
 use super::files::{write_data, write_deletes};
-use super::{BATCH_ROWS, Writer};
+use super::{BATCH_ROWS, TableWriter};
 use crate::table::{LiveFile, files_in, holds_data, read_columns};
-use crate::world::{FRAME_ID, Stream};
+use crate::world::{FRAME_ID, RandomStream};
 
-impl Writer {
+impl TableWriter {
     /// Gives a run of live rows in one file new labels and notes, by position deletes and new rows.
     pub(super) async fn relabel(&self, rows: usize) -> Result<()> {
         let table = self.generated.load().await?;
         let revision = table.metadata.next_sequence_number() as u64;
-        let mut rng = Stream::Relabelling.rng(revision, []);
+        let mut rng = RandomStream::Relabelling.rng(revision, []);
         let manifests = self.generated.current_manifests(&table).await?;
         let chosen = draw_by_files(&manifests, &mut rng);
         let is_chosen = |it: &ManifestFile| Some(it) == chosen;
@@ -41,15 +41,18 @@ impl Writer {
             self.write_frames(&table, ids, revision),
             write_deletes(&table, &file.data, positions),
         )?;
-        self.commit(&table, Change { kind: Kind::Relabel(file.into()), added: vec![data, deletes] })
-            .await
+        self.commit(
+            &table,
+            SnapshotChange { kind: CommitKind::Relabel(file.into()), added: vec![data, deletes] },
+        )
+        .await
     }
 
     /// Deletes each row with the probability `share`.
     pub(super) async fn delete(&self, share: f64) -> Result<()> {
         ensure!((0.0..=1.0).contains(&share), "--delete-share is from 0 to 1, not {share}");
         let table = self.generated.load().await?;
-        let mut rng = Stream::Deletion.rng(table.metadata.next_sequence_number() as u64, []);
+        let mut rng = RandomStream::Deletion.rng(table.metadata.next_sequence_number() as u64, []);
         let files: Vec<_> = self.generated.current_files(&table).await?.into_values().collect();
         let mut added = Vec::new();
         for file in &files {
@@ -60,7 +63,7 @@ impl Writer {
                 added.push(write_deletes(&table, &file.data, &positions).await?);
             }
         }
-        self.commit(&table, Change { kind: Kind::Delete(files), added }).await
+        self.commit(&table, SnapshotChange { kind: CommitKind::Delete(files), added }).await
     }
 
     /// Rewrites small files and files with deletes, or `all` files, into full ones in a new order.
@@ -80,7 +83,8 @@ impl Writer {
         let merged: Vec<_> =
             stream::iter(merges).buffered(self.args.parallel_files.get()).try_collect().await?;
         let added = merged.into_iter().flatten().collect();
-        self.commit(&table, Change { kind: Kind::Compact(groups.concat()), added }).await
+        self.commit(&table, SnapshotChange { kind: CommitKind::Compact(groups.concat()), added })
+            .await
     }
 
     /// Writes the live rows of some files as one, if there are any.
@@ -134,7 +138,7 @@ fn reorder(batches: &[RecordBatch], rows: &mut [(usize, usize)], seed: u64) {
     };
     rows.sort_by_cached_key(|&row| {
         let episode = value("episode_id", row) as u64;
-        (Stream::Order.rng(seed, [episode]).u64(..), value(FRAME_ID, row))
+        (RandomStream::Order.rng(seed, [episode]).u64(..), value(FRAME_ID, row))
     });
 }
 

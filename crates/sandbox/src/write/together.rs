@@ -12,11 +12,11 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::table::wait_for;
-use crate::turn::Turn;
+use crate::turn::EveryNth;
 
 /// What one writer hands in.
 #[derive(Serialize, Deserialize)]
-struct Share {
+struct WriterShare {
     /// The location, length, files and rows of each.
     manifests: Vec<(String, i64, Option<u32>, Option<u64>)>,
     counts: HashMap<String, String>,
@@ -26,7 +26,7 @@ struct Share {
 pub struct Together<'a> {
     pub table: &'a Table,
     pub frames: Range<u64>,
-    pub turn: Turn,
+    pub turn: EveryNth,
 }
 
 impl Together<'_> {
@@ -49,7 +49,7 @@ impl Together<'_> {
         };
         let manifests = manifests.into_iter().map(facts).collect();
         let share =
-            serde_json::to_vec(&Share { manifests, counts: summary.additional_properties })?;
+            serde_json::to_vec(&WriterShare { manifests, counts: summary.additional_properties })?;
         let location = format!("{}/{}", self.folder(), self.turn.number);
         Ok(self.table.storage.put(&location, share.into()).await?)
     }
@@ -60,7 +60,7 @@ impl Together<'_> {
         manifests: &mut Vec<ManifestFile>,
         summary: &mut Summary,
     ) -> Result<()> {
-        let read = |name| wait_for::<Share>(self.table, format!("{}/{name}", self.folder()));
+        let read = |name| wait_for::<WriterShare>(self.table, format!("{}/{name}", self.folder()));
         for share in try_join_all(self.others().map(read)).await? {
             for (manifest_path, manifest_length, added_files_count, added_rows_count) in
                 share.manifests

@@ -5,10 +5,10 @@ use std::ops::Range;
 use itertools::Itertools;
 use lakepin_blocks::{ObjectId, Reads, Result, all, go_on};
 
-use super::bin::{Entries, Posting};
+use super::bin::{ParsedBin, Posting};
 use super::expression::Expression;
 use super::key::{Key, KeyRef};
-use super::part::{Bin, FilterPart, Stretch};
+use super::part::{Bin, BinRange, FilterPart};
 use crate::RowSet;
 
 /// Rows that have one value. Others may have it too.
@@ -49,7 +49,7 @@ impl FilterPart {
             }
             if value.is_none() {
                 let payload = self.inlined.bytes(reads, object, first.block)?;
-                for (key, posting) in Entries::parse(&payload, self.rows)?.iter() {
+                for (key, posting) in ParsedBin::parse(&payload, self.rows)?.iter() {
                     if !is_of_map || domain.at(key).0 {
                         goes_on &= visit(key, Alike::Posting(posting))?;
                     }
@@ -59,7 +59,7 @@ impl FilterPart {
             let rows = match bins.len() {
                 1 if first.alone => self.set(reads, object, first.block)?,
                 _ => {
-                    self.gather(reads, object, domain.as_set(), &[Stretch { bins, whole: true }])?
+                    self.gather(reads, object, domain.as_set(), &[BinRange { bins, whole: true }])?
                 }
             };
             goes_on = visit(first.span.start.as_ref(), Alike::Set(rows))?;
@@ -73,7 +73,7 @@ impl FilterPart {
     fn runs(
         &self,
         expression: &Expression,
-        stretches: &[Stretch],
+        stretches: &[BinRange],
     ) -> Vec<(Option<Key>, Range<usize>)> {
         let keeps_order = expression.keeps_order();
         let only_value = |bin: &Bin| {

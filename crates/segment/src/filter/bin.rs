@@ -5,14 +5,14 @@
 //! posting is only its distance from the last such row.
 
 use itertools::Itertools;
-use lakepin_blocks::{Error, Result, from_bytes, to_bytes};
+use lakepin_blocks::{Error, Result, from_bytes, to_bytes, varint};
 use serde::{Deserialize, Serialize};
 
-use super::key::{Key, KeyRef, Keys};
+use super::key::{Key, KeyRef, SortedKeys};
 use super::key_set::KeySet;
 use crate::dictionary::shared_prefix_len;
 use crate::rows::{encode_sorted, for_each_encoded};
-use crate::{RowBits, RowSet, varint};
+use crate::{RowBits, RowSet};
 
 /// A bin is full at any of these, which bound the work of looking up one key.
 const FULL_KEYS: usize = 2_048;
@@ -72,12 +72,12 @@ impl Posting<'_> {
 }
 
 /// A parsed bin, with as many `postings` as `keys`.
-pub(super) struct Entries<'a> {
-    pub keys: Keys,
+pub(super) struct ParsedBin<'a> {
+    pub keys: SortedKeys,
     pub postings: Vec<Posting<'a>>,
 }
 
-impl<'a> Entries<'a> {
+impl<'a> ParsedBin<'a> {
     /// Parses a bin of a segment that has `rows` rows.
     pub fn parse(payload: &'a [u8], rows: u32) -> Result<Self> {
         let mut postings = Vec::with_capacity(FULL_KEYS.min(payload.len()));
@@ -135,12 +135,12 @@ pub(super) fn for_each_posting<'a>(
     Ok(payload)
 }
 
-fn parse_keys(stored: StoredKeys<'_>, count: usize) -> Result<Keys> {
-    let mut keys = Keys::default();
+fn parse_keys(stored: StoredKeys<'_>, count: usize) -> Result<SortedKeys> {
+    let mut keys = SortedKeys::default();
     match stored {
         StoredKeys::Numbers { first, unit, steps } if steps.is_empty() => {
             let number = |index| first.wrapping_add_unsigned(unit.wrapping_mul(index as u128));
-            keys = Keys::of_numbers((0..count).map(number).collect());
+            keys = SortedKeys::of_numbers((0..count).map(number).collect());
         }
         StoredKeys::Numbers { first, unit, steps } => {
             let mut number = first;
@@ -148,7 +148,7 @@ fn parse_keys(stored: StoredKeys<'_>, count: usize) -> Result<Keys> {
                 number = number.wrapping_add_unsigned(unit.wrapping_mul(step));
                 number
             };
-            keys = Keys::of_numbers(std::iter::once(0).chain(steps).map(next).collect());
+            keys = SortedKeys::of_numbers(std::iter::once(0).chain(steps).map(next).collect());
         }
         StoredKeys::Bytes(parts) => {
             let (mut key, mut total_bytes) = (Vec::new(), 0);

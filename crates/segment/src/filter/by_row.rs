@@ -11,29 +11,40 @@ use lakepin_blocks::{ObjectId, Reads, Result, Weight};
 
 use super::alike::Alike;
 use super::expression::Expression;
-use super::key::{Key, KeyRef, Keys};
+use super::key::{Key, KeyRef, SortedKeys};
 use super::part::FilterPart;
 use crate::RowSet;
 
 /// A row has one value of an expression that has more, and so a set for each would cost too much.
 const MOST_SETS: usize = 64;
 pub(super) const WORD_ROWS: u32 = u64::BITS;
+/// Runs are short if they have fewer rows than this on average.
+const SHORT_RUN_ROWS: u32 = 8;
+
+/// Something of each row of a word.
+pub(super) type Word<T> = [T; WORD_ROWS as usize];
 
 /// The rows of each value, null included.
 pub(super) struct Sets {
     pub values: Vec<(Option<Key>, RowSet)>,
-    /// How many [`Runs`] they would make.
+    /// How many [`ValueRuns`] they would make.
     pub runs: usize,
 }
 
 /// The value of each run of neighbouring rows that are alike. A segment has similar rows side by side,
 /// so the runs of a label are long.
-pub(super) struct Runs {
+pub(super) struct ValueRuns {
     /// Ascending. The first has rank 1, since null has 0.
-    values: Keys,
+    values: SortedKeys,
     /// For each word of rows, those that start a run, as its first does, and the number of earlier runs.
     words: Vec<(u64, u32)>,
-    ranks: Vec<u32>,
+    ranks: StoredRanks,
+}
+
+enum StoredRanks {
+    ByRun(Vec<u32>),
+    /// Where the runs are short.
+    ByRow(Vec<Word<u16>>),
 }
 
 impl FilterPart {
@@ -78,11 +89,11 @@ impl FilterPart {
         reads: &Reads,
         object: ObjectId,
         expression: &Expression,
-    ) -> Result<Arc<Runs>> {
+    ) -> Result<Arc<ValueRuns>> {
         reads.memo((object, self, expression), |reads, (object, part, expression)| {
             let nulls = part.nulls_of(reads, object, expression, &RowSet::all(part.rows));
             let (mut values, mut computed) =
-                (Keys::default(), IndexSet::<Key, RandomState>::default());
+                (SortedKeys::default(), IndexSet::<Key, RandomState>::default());
             let mut starts = Starts::default();
             part.for_each_alike(reads, object, expression, |key, alike| {
                 let rank = if expression.functions.is_empty() {
@@ -103,11 +114,11 @@ impl FilterPart {
                 }
                 starts.0.iter_mut().for_each(|(_, rank)| *rank = ranks[*rank as usize]);
             }
-            Ok(Runs::new(values, &starts.0, part.rows))
+            Ok(ValueRuns::new(values, &starts.0, part.rows))
         })
     }
 
-    /// About the most memory that it takes to make [`Runs`]. A run takes at least a bit in the index.
+    /// About the most memory that it takes to make [`ValueRuns`]. A run takes at least a bit in the index.
     pub(super) fn bytes_for_runs(&self) -> usize {
         let runs = u64::from(self.rows).min(8 * self.key_bytes()) as usize;
         16 * runs + 24 * self.key_count as usize + self.rows as usize / 4
@@ -115,10 +126,16 @@ impl FilterPart {
 }
 
 impl Sets {
-    /// About the most memory that it takes to make [`Runs`] of the same values. Each word starts one.
+    /// About the most memory that it takes to make [`ValueRuns`] of the same values. Each word starts one.
     pub fn bytes_for_runs(&self) -> usize {
         32 * self.runs
     }
+}
+
+/// The number of the run that holds this `bit` of one of the words of [`ValueRuns`].
+#[inline(always)]
+fn run_at((starts, earlier): (u64, u32), bit: u32) -> usize {
+    (earlier + (starts << (WORD_ROWS - 1 - bit)).count_ones() - 1) as usize
 }
 
 /// The bits of `word` whose lower neighbours are not set.
@@ -159,8 +176,8 @@ impl Starts {
     }
 }
 
-impl Runs {
-    fn new(values: Keys, starts: &[(u32, u32)], rows: u32) -> Self {
+impl ValueRuns {
+    fn new(values: SortedKeys, starts: &[(u32, u32)], rows: u32) -> Self {
         let mut words = vec![(1u64, 0); rows.div_ceil(WORD_ROWS) as usize];
         for (row, _) in starts {
             words[(row / WORD_ROWS) as usize].0 |= 1 << (row % WORD_ROWS);
@@ -169,12 +186,21 @@ impl Runs {
         for (starts, earlier) in &mut words {
             (*earlier, count) = (count, count + starts.count_ones());
         }
-        let mut runs = Self { values, words, ranks: vec![0; count as usize] };
+        let mut ranks = vec![0; count as usize];
         for &(row, rank) in starts {
-            let run = runs.run_at(row / WORD_ROWS, row % WORD_ROWS);
-            runs.ranks[run] = rank;
+            ranks[run_at(words[(row / WORD_ROWS) as usize], row % WORD_ROWS)] = rank;
+        }
+        let mut runs = Self { values, words, ranks: StoredRanks::ByRun(ranks) };
+        if count > rows / SHORT_RUN_ROWS && u16::try_from(runs.values.len()).is_ok() {
+            let of_word = |place| runs.ranks_of_word(place).map(|rank| rank as u16);
+            runs.ranks = StoredRanks::ByRow((0..runs.words.len() as u32).map(of_word).collect());
         }
         runs
+    }
+
+    /// How many runs there are.
+    pub fn count(&self) -> usize {
+        self.words.last().map_or(0, |&last| run_at(last, WORD_ROWS - 1) + 1)
     }
 
     /// The rows of the word at `place` that start a run.
@@ -186,13 +212,32 @@ impl Runs {
     /// That of the row at this `bit` of the word at `place`.
     #[inline(always)]
     pub fn rank_at(&self, place: u32, bit: u32) -> u32 {
-        self.ranks[self.run_at(place, bit)]
+        match &self.ranks {
+            StoredRanks::ByRun(ranks) => ranks[run_at(self.words[place as usize], bit)],
+            StoredRanks::ByRow(ranks) => ranks[place as usize][bit as usize].into(),
+        }
     }
 
+    /// Those of all rows of that word.
     #[inline(always)]
-    fn run_at(&self, place: u32, bit: u32) -> usize {
-        let (starts, earlier) = self.words[place as usize];
-        (earlier + (starts << (WORD_ROWS - 1 - bit)).count_ones() - 1) as usize
+    pub fn ranks_of_word(&self, place: u32) -> Word<u32> {
+        let mut of_rows = [0; _];
+        match &self.ranks {
+            StoredRanks::ByRun(ranks) => {
+                let (starts, earlier) = self.words[place as usize];
+                for (start, &rank) in bits_of(starts).zip(&ranks[earlier as usize..]) {
+                    for (bit, of_row) in (0..WORD_ROWS).zip(&mut of_rows) {
+                        *of_row = if bit >= start { rank } else { *of_row };
+                    }
+                }
+            }
+            StoredRanks::ByRow(ranks) => {
+                for (of_row, &rank) in of_rows.iter_mut().zip(&ranks[place as usize]) {
+                    *of_row = rank.into();
+                }
+            }
+        }
+        of_rows
     }
 
     /// How many ranks there are.
@@ -214,9 +259,13 @@ impl Weight for Sets {
     }
 }
 
-impl Weight for Runs {
+impl Weight for ValueRuns {
     /// The values have grown by doubling.
     fn weight(&self) -> usize {
-        2 * self.values.bytes() + size_of_val(&self.words[..]) + size_of_val(&self.ranks[..])
+        let of_ranks = match &self.ranks {
+            StoredRanks::ByRun(ranks) => size_of_val(&ranks[..]),
+            StoredRanks::ByRow(ranks) => size_of_val(&ranks[..]),
+        };
+        2 * self.values.bytes() + size_of_val(&self.words[..]) + of_ranks
     }
 }

@@ -20,12 +20,12 @@ const DAYS_PER_CYCLE: i128 = 146_097;
 
 /// A function of instants.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(super) enum Step {
+pub(super) enum CalendarStep {
     Truncate(TimeUnit),
     Add(Interval),
 }
 
-impl Step {
+impl CalendarStep {
     /// Its value for `instant`, which stays infinite if it is as far out as `infinity`.
     pub fn apply(self, instant: i128, infinity: i128) -> i128 {
         match self {
@@ -198,7 +198,7 @@ mod tests {
         let mut random = fastrand::Rng::with_seed(39);
         for _ in 0..20_000 {
             let units = [TimeUnit::Week, TimeUnit::Year, TimeUnit::Decade, TimeUnit::Century];
-            let step = Step::Truncate(units[random.usize(..units.len())]);
+            let step = CalendarStep::Truncate(units[random.usize(..units.len())]);
             let value = start_of_month(6 * random.i128(-500..500)) + random.i128(-1..=1);
             let first = step.first_reaching(value, INFINITY);
             let [before, at] = [first - 1, first].map(|instant| step.apply(instant, INFINITY));

@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use lakepin_blocks::{ObjectId, Reads, Result, Stored, all};
+use lakepin_blocks::{ObjectId, Reads, Result, StoredInput, all};
 
 use super::expression::KeyTest;
 use super::key_list::NamedList;
-use super::part::{FilterPart, Stretch};
+use super::part::{BinRange, FilterPart};
 use super::predicate::{Condition, Join, Predicate, Within};
 use crate::RowSet;
 use crate::rows::{Among, narrowed};
@@ -26,8 +26,8 @@ impl Predicate {
         rows: u32,
         part_of: &dyn Fn(i32) -> Option<&'p FilterPart>,
     ) -> Result<RowSet> {
-        let plan = Plan::new(&self.0, part_of);
-        if matches!(plan, Plan::Joined(..) | Plan::Not(_))
+        let plan = Undecided::new(&self.0, part_of);
+        if matches!(plan, Undecided::Joined(..) | Undecided::Not(_))
             && plan.tests_only_labels()
             && let Some(passing) = &*self.of_labels(reads, object, rows, part_of)?
         {
@@ -49,7 +49,7 @@ impl Predicate {
         // To make a plan misses the processor's cache more often than this look-up does.
         match &*self.of_labels(reads, object, rows, part_of)? {
             Some(passing) => Ok(few.and(passing)),
-            None => Plan::new(&self.0, part_of).run(reads, object, Among::Few(few)),
+            None => Undecided::new(&self.0, part_of).run(reads, object, Among::Few(few)),
         }
     }
 
@@ -62,27 +62,27 @@ impl Predicate {
         rows: u32,
         part_of: PartOf,
     ) -> Result<Arc<Option<RowSet>>> {
-        let inputs = (object, rows, Stored((), part_of), self);
+        let inputs = (object, rows, StoredInput((), part_of), self);
         reads.memo(inputs, |reads, (object, rows, part_of, filter)| {
-            let plan = Plan::new(&filter.0, part_of.1);
-            let is_kept = plan.tests_only_labels() && !matches!(plan, Plan::Constant(_));
+            let plan = Undecided::new(&filter.0, part_of.1);
+            let is_kept = plan.tests_only_labels() && !matches!(plan, Undecided::Constant(_));
             is_kept.then(|| plan.run(reads, object, Among::All(rows))).transpose()
         })
     }
 }
 
 /// What is left of a condition once a segment's header has decided all that it can.
-enum Plan<'c, 'p> {
+enum Undecided<'c, 'p> {
     Constant(bool),
     Null(&'p FilterPart),
-    Within(&'p FilterPart, &'c Within, Vec<Stretch>),
+    Within(&'p FilterPart, &'c Within, Vec<BinRange>),
     Scanned(&'p FilterPart, &'c Within, &'c KeyTest),
     Listed(&'p FilterPart, &'c NamedList),
     Not(Box<Self>),
     Joined(Join, Vec<Self>),
 }
 
-impl<'c, 'p> Plan<'c, 'p> {
+impl<'c, 'p> Undecided<'c, 'p> {
     fn new(condition: &'c Condition, part_of: PartOf<'_, 'p>) -> Self {
         match condition {
             Condition::Constant(value) => Self::Constant(*value),

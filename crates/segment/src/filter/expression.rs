@@ -6,7 +6,7 @@
 use lakepin_blocks::{Result, to_bytes};
 use serde::{Deserialize, Serialize};
 
-use super::calendar::Step;
+use super::calendar::CalendarStep;
 use super::key::{Key, KeyRef, float_of_rank, float_rank};
 use super::key_list::NamedList;
 use super::number::Exact;
@@ -34,7 +34,7 @@ pub(super) enum Function {
     Remainder(i128),
     /// A function of a date or a timestamp, whose infinity lies at `infinity`.
     Time {
-        step: Step,
+        step: CalendarStep,
         infinity: i128,
     },
     /// Casts an integer or a decimal of this `scale` to a double, or to a float if it `is_single`.

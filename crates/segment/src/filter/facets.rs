@@ -11,7 +11,7 @@ use super::bin::Posting;
 use super::expression::Expression;
 use super::key::Key;
 use super::part::FilterPart;
-use super::values::Column;
+use super::values::KeyColumn;
 use crate::{RowBits, RowSet};
 
 /// How many rows there are of some kind, and which groups they belong to.
@@ -25,7 +25,7 @@ pub struct Count {
 
 impl Count {
     /// That of `rows`, with their `groups` if those are counted.
-    pub fn of(rows: &RowSet, groups: Option<&Column>) -> Self {
+    pub fn of(rows: &RowSet, groups: Option<&KeyColumn>) -> Self {
         let groups = groups.map(|column| column.groups_of(rows).collect());
         Self { rows: rows.len().into(), groups: groups.unwrap_or_default() }
     }
@@ -50,7 +50,7 @@ impl FilterPart {
         object: ObjectId,
         among: &RowSet,
         expression: &Expression,
-        groups: Option<&Column>,
+        groups: Option<&KeyColumn>,
     ) -> Result<Facets> {
         if among.is_empty() {
             return Ok(Facets::new());
@@ -92,7 +92,7 @@ impl FilterPart {
         &self,
         posting: Posting<'_>,
         among: &RowBits,
-        groups: Option<&Column>,
+        groups: Option<&KeyColumn>,
     ) -> Result<Count> {
         let mut count = Count { rows: posting.count_among(among)?.into(), ..Count::default() };
         if let Some(column) = groups.filter(|_| count.rows > 0) {

@@ -2,6 +2,7 @@
 //!
 //! Where the groups are few, each one's rows are an intersection of sets. Otherwise each word of rows
 //! is cut where any value changes, which costs a step for each such piece however many groups there are.
+//! Where those pieces would be single rows, the rows are added up [by their codes](super::by_code).
 
 use std::sync::Arc;
 
@@ -12,10 +13,11 @@ use itertools::{Itertools, izip};
 use lakepin_blocks::{ObjectId, Reads, Result, all, go_on};
 use multiversion::multiversion;
 
-use super::by_row::{Runs, Sets, WORD_ROWS};
+use super::by_code::ByCode;
+use super::by_row::{Sets, ValueRuns, WORD_ROWS};
 use super::expression::Expression;
 use super::key::{Key, KeyRef};
-use super::measuring::{Gauge, Piece, Source};
+use super::measuring::{Gauge, GroupedRows, MeasureSource};
 use super::numbered::Numbered;
 use super::part::FilterPart;
 use super::totals::{Grouping, Measure, Total, Totals};
@@ -23,8 +25,14 @@ use crate::RowSet;
 
 /// A piece costs as much as intersecting this many words.
 const WORDS_A_PIECE: usize = 24;
+/// A row that is added by its code costs this many, and a word of such rows as much as a piece.
+const WORDS_A_ROW: usize = 3;
 /// So many words are cut before their pieces are measured.
 const WORDS_AT_ONCE: usize = 512;
+/// The codes of so many words fit in the processor's first cache.
+const CODED_WORDS_AT_ONCE: usize = 64;
+/// Rows are added by their codes only if there are this many for each possible one.
+const CODE_ROWS: u128 = 4;
 /// Up to this many combinations of ranks are looked up in an array.
 const MOST_DENSE_CODES: u128 = 1 << 20;
 
@@ -89,9 +97,9 @@ impl Grouping {
         by_sets.sort_by_key(|(_, sets)| sets.values.len());
         let (by_runs, gauges) = (all(by_runs)?, gauges?);
         let by_runs = by_runs.iter().map(|(at, runs)| (*at, &**runs)).collect_vec();
-        let mut ranked = vec![Ranked::OnlyNull; self.by.len()];
-        by_sets.iter().for_each(|&(at, sets)| ranked[at] = Ranked::Sets(sets));
-        by_runs.iter().for_each(|&(at, runs)| ranked[at] = Ranked::Runs(runs));
+        let mut ranked = vec![RankMeaning::OnlyNull; self.by.len()];
+        by_sets.iter().for_each(|&(at, sets)| ranked[at] = RankMeaning::Sets(sets));
+        by_runs.iter().for_each(|&(at, runs)| ranked[at] = RankMeaning::Runs(runs));
         let (key, zeros, keys) = (vec![0; self.by.len()], self.zeros(), Vec::new());
         let mut splitter =
             Splitter { rows, gauges, zeros, ranked, key, keys, groups: 0, room, held_bytes };
@@ -108,12 +116,19 @@ fn are_few(sets: &[Arc<Option<Sets>>], among: &RowSet, rows: u32, measures: &[Me
     };
     let (matching, words) = (among.len() as usize, rows.div_ceil(WORD_ROWS) as usize);
     let groups = sets.iter().map(|it| it.values.len()).fold(1, usize::saturating_mul);
-    let pieces =
-        matching.min(words + sets.iter().map(|it| it.runs.saturating_sub(words)).sum::<usize>());
+    let (in_pieces, by_code) = costs(among, rows, sets.iter().map(|it| it.runs));
     // To read its values, each group's set is cut into pieces too.
     let reads_values = measures.iter().any(|measure| measure.field().is_some());
     let cost_a_word = if reads_values { WORDS_A_PIECE } else { 1 + measures.len() };
-    groups.saturating_mul(words.min(matching) * cost_a_word) <= WORDS_A_PIECE * pieces
+    groups.saturating_mul(words.min(matching) * cost_a_word) <= in_pieces.min(by_code)
+}
+
+/// What it costs to add up the rows `among` so many in pieces, and what by their codes, if each of their
+/// values has so many `runs`.
+fn costs(among: &RowSet, rows: u32, runs: impl Iterator<Item = usize>) -> (usize, usize) {
+    let (matching, words) = (among.len() as usize, rows.div_ceil(WORD_ROWS) as usize);
+    let pieces = matching.min(words + runs.map(|it| it.saturating_sub(words)).sum::<usize>());
+    (WORDS_A_PIECE * pieces, WORDS_A_PIECE * words.min(matching) + WORDS_A_ROW * matching)
 }
 
 impl Measure {
@@ -135,9 +150,9 @@ impl Measure {
 
     fn gauge(&self, columns: FilterColumns, among: &RowSet) -> Result<Gauge> {
         let FilterColumns { reads, object, rows, part_of } = columns;
-        let of_values = |of: &Expression, source: &dyn Fn(&FilterPart) -> Result<Source>| {
+        let of_values = |of: &Expression, source: &dyn Fn(&FilterPart) -> Result<MeasureSource>| {
             let Some(part) = part_of(of.field) else {
-                return Ok(Gauge::new(None, Source::Nothing));
+                return Ok(Gauge::new(None, MeasureSource::Nothing));
             };
             let (nulls, source) = (part.nulls_of(reads, object, of, among), source(part));
             let known = Some(nulls?).filter(|it| !it.is_empty()).map(|nulls| among.and_not(&nulls));
@@ -146,13 +161,13 @@ impl Measure {
         match self {
             Self::Count(predicate) => {
                 let passing = predicate.evaluate(reads, object, rows, part_of)?;
-                Ok(Gauge::new((passing.len() < rows).then_some(passing), Source::Rows))
+                Ok(Gauge::new((passing.len() < rows).then_some(passing), MeasureSource::Rows))
             }
             Self::Numbers(fold, of) => of_values(of, &|part| {
-                Ok(Source::Numbers(*fold, part.numbers_of(reads, object, of)?))
+                Ok(MeasureSource::Numbers(*fold, part.numbers_of(reads, object, of)?))
             }),
             &Self::Bytes { is_least, ref of } => of_values(of, &|part| {
-                Ok(Source::Bytes { is_least, runs: part.runs_of(reads, object, of)? })
+                Ok(MeasureSource::Bytes { is_least, runs: part.runs_of(reads, object, of)? })
             }),
         }
     }
@@ -160,17 +175,17 @@ impl Measure {
 
 /// Values by which rows are split, with their place in a group's key.
 type BySets<'a> = (usize, &'a Sets);
-type ByRuns<'a> = (usize, &'a Runs);
+type ByRuns<'a> = (usize, &'a ValueRuns);
 
 /// What the ranks in one part of a key stand for.
 #[derive(Clone, Copy)]
-enum Ranked<'a> {
+enum RankMeaning<'a> {
     Sets(&'a Sets),
-    Runs(&'a Runs),
+    Runs(&'a ValueRuns),
     OnlyNull,
 }
 
-impl<'a> Ranked<'a> {
+impl<'a> RankMeaning<'a> {
     fn value(self, rank: u32) -> Option<KeyRef<'a>> {
         match self {
             Self::Sets(sets) => sets.values[rank as usize].0.as_ref().map(Key::as_ref),
@@ -184,7 +199,7 @@ struct Splitter<'a, 'r> {
     rows: u32,
     gauges: Vec<Gauge>,
     zeros: Vec<Total>,
-    ranked: Vec<Ranked<'a>>,
+    ranked: Vec<RankMeaning<'a>>,
     /// The ranks of the values that have been chosen so far.
     key: Vec<u32>,
     /// Those of one group after those of another.
@@ -202,7 +217,8 @@ impl<'a> Splitter<'a, '_> {
         by_sets: &[BySets<'a>],
         by_runs: &[ByRuns<'a>],
     ) -> Result<()> {
-        let only_counts = self.gauges.iter().all(|gauge| matches!(gauge.source, Source::Rows));
+        let only_counts =
+            self.gauges.iter().all(|gauge| matches!(gauge.source, MeasureSource::Rows));
         match by_sets {
             _ if rows.is_empty() => Ok(()),
             [] => self.split_by_runs(rows, by_runs),
@@ -241,6 +257,13 @@ impl<'a> Splitter<'a, '_> {
         let runs = by_runs.iter().map(|(_, runs)| *runs).collect_vec();
         let codes: u128 = runs.iter().map(|runs| runs.ranks() as u128).product();
         let dense_codes = codes.min(MOST_DENSE_CODES).min(rows.len().into()) as usize;
+        let (in_pieces, by_code) = costs(rows, self.rows, runs.iter().map(|it| it.count()));
+        let has_bytes =
+            self.gauges.iter().any(|it| matches!(it.source, MeasureSource::Bytes { .. }));
+        let are_codes_few = codes <= MOST_DENSE_CODES.min(rows.len().into()) / CODE_ROWS;
+        if by_code < in_pieces && are_codes_few && !has_bytes {
+            return self.split_by_codes(rows, by_runs, codes as usize);
+        }
         let mut groups = GroupOfCode { dense: vec![0; dense_codes], sparse: HashMap::default() };
         let (mut unread, mut words) = (rows.words(), Vec::new());
         let (mut pieces, mut codes) = (Vec::new(), Vec::new());
@@ -267,6 +290,36 @@ impl<'a> Splitter<'a, '_> {
                 gauge.add(&pieces, self.rows);
             }
         }
+    }
+
+    /// The same row by row, if the values have so many combinations, or `codes`.
+    fn split_by_codes(&mut self, rows: &RowSet, by_runs: &[ByRuns], codes: usize) -> Result<()> {
+        let bytes = ByCode::bytes_for(codes, self.gauges.len());
+        self.held_bytes += bytes;
+        if !self.has_room() {
+            return Ok(());
+        }
+        let runs = by_runs.iter().map(|(_, runs)| *runs).collect_vec();
+        let mut sums = ByCode::new(&runs, &mut self.gauges, &self.zeros, self.rows);
+        let (mut unread, mut words) = (rows.words().filter(|it| it.1 != 0).peekable(), Vec::new());
+        while unread.peek().is_some() {
+            words.clear();
+            words.extend(unread.by_ref().take(CODED_WORDS_AT_ONCE));
+            go_on(CODED_WORDS_AT_ONCE * WORD_ROWS as usize)?;
+            sums.add(&words, &self.gauges);
+        }
+        for code in sums.found() {
+            if self.groups.is_multiple_of(WORDS_AT_ONCE) && !self.has_room() {
+                break;
+            }
+            for ((at, _), rank) in izip!(by_runs.iter().rev(), sums.ranks_backwards(code)) {
+                self.key[*at] = rank;
+            }
+            self.open_group();
+            izip!(&mut self.gauges, sums.totals(code)).for_each(|(it, sum)| it.totals.push(sum));
+        }
+        self.held_bytes -= bytes;
+        Ok(())
     }
 
     /// Begins the group of the chosen values, and gives its number from 1.
@@ -330,14 +383,19 @@ impl GroupOfCode {
 /// Cuts `words` into `pieces` that have no group yet, and writes the code of each one's ranks. Only the
 /// cutting branches on the rows, so the look-ups have loops of their own, in which they overlap.
 #[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
-fn cut(words: &[(u32, u64)], runs: &[&Runs], pieces: &mut Vec<Piece>, codes: &mut Vec<u128>) {
+fn cut(
+    words: &[(u32, u64)],
+    runs: &[&ValueRuns],
+    pieces: &mut Vec<GroupedRows>,
+    codes: &mut Vec<u128>,
+) {
     pieces.clear();
     for &(place, word) in words {
         let (mut left, starts) = (word, runs.iter().fold(0, |all, runs| all | runs.starts(place)));
         while left != 0 {
             let later_starts = starts & (!1 << left.trailing_zeros());
             let bits = left & !later_starts & later_starts.wrapping_sub(1);
-            pieces.push(Piece { bits, place, group: 0 });
+            pieces.push(GroupedRows { bits, place, group: 0 });
             left ^= bits;
         }
     }

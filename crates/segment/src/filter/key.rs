@@ -142,14 +142,14 @@ fn float_to_json(digits: String) -> Value {
 
 /// Ascending keys of one column, without an allocation for each.
 #[derive(Default)]
-pub(super) struct Keys {
+pub(super) struct SortedKeys {
     numbers: Vec<i128>,
     bytes: Vec<u8>,
     /// Where each key of `bytes` ends. Either this or `numbers` is empty.
     ends: Vec<usize>,
 }
 
-impl Keys {
+impl SortedKeys {
     pub fn of_numbers(numbers: Vec<i128>) -> Self {
         Self { numbers, ..Self::default() }
     }

@@ -14,7 +14,7 @@ use itertools::Itertools;
 use lakepin_blocks::{Error, ObjectId, Result, go_on};
 use serde::{Deserialize, Serialize};
 
-use super::key::{Key, KeyRef, Keys};
+use super::key::{Key, KeyRef, SortedKeys};
 
 /// A page is full with keys that take this much before they are packed.
 const PAGE_BYTES: usize = 1 << 20;
@@ -26,12 +26,12 @@ const NUMBER_BYTES: usize = size_of::<u128>();
 #[derive(Debug, Hash, Serialize, Deserialize)]
 pub struct KeyPage {
     len: usize,
-    layout: Layout,
+    layout: KeyLayout,
     bytes: Bytes,
 }
 
 #[derive(Debug, Hash, Serialize, Deserialize)]
-enum Layout {
+enum KeyLayout {
     /// Each key's distance from the `least`, in so many bytes. Padding lets each be read as 16.
     Numbers { least: i128, width: usize },
     /// Keys of one length.
@@ -41,7 +41,7 @@ enum Layout {
 }
 
 impl KeyPage {
-    fn of(keys: &Keys) -> Self {
+    fn of(keys: &SortedKeys) -> Self {
         let (len, mut bytes) = (keys.len(), Vec::new());
         let all = (0..len).map(|index| keys.get(index));
         let layout =
@@ -52,7 +52,7 @@ impl KeyPage {
                     bytes.extend(&number.abs_diff(least).to_le_bytes()[..width]);
                 }
                 bytes.extend([0; NUMBER_BYTES]);
-                Layout::Numbers { least, width }
+                KeyLayout::Numbers { least, width }
             } else {
                 let lengths = all.map(|key| key.bytes()).inspect(|key| bytes.extend(*key));
                 let lengths = lengths.map(<[u8]>::len).collect_vec();
@@ -61,8 +61,8 @@ impl KeyPage {
                     Some(*end)
                 };
                 match lengths.iter().all_equal_value() {
-                    Ok(&width) => Layout::Even { width },
-                    Err(_) => Layout::Uneven(lengths.iter().scan(0, end_of).collect()),
+                    Ok(&width) => KeyLayout::Even { width },
+                    Err(_) => KeyLayout::Uneven(lengths.iter().scan(0, end_of).collect()),
                 }
             };
         Self { len, layout, bytes: bytes.into_boxed_slice().into() }
@@ -70,7 +70,8 @@ impl KeyPage {
 
     /// Its memory.
     pub fn bytes(&self) -> usize {
-        let ends = if let Layout::Uneven(ends) = &self.layout { size_of_val(&ends[..]) } else { 0 };
+        let ends =
+            if let KeyLayout::Uneven(ends) = &self.layout { size_of_val(&ends[..]) } else { 0 };
         size_of::<Self>() + self.bytes.len() + ends
     }
 
@@ -79,14 +80,14 @@ impl KeyPage {
     fn get(&self, index: usize) -> KeyRef<'_> {
         let from = |start: usize| self.bytes.get(start..).unwrap_or_default();
         let (start, length) = match self.layout {
-            Layout::Numbers { least, width } => {
+            KeyLayout::Numbers { least, width } => {
                 let word = from(index.wrapping_mul(width)).first_chunk().copied();
                 let beyond = u128::MAX.unbounded_shl((width as u32).wrapping_mul(8));
                 let distance = u128::from_le_bytes(word.unwrap_or_default()) & !beyond;
                 return Key::Number(least.wrapping_add_unsigned(distance));
             }
-            Layout::Even { width } => (index.wrapping_mul(width), width),
-            Layout::Uneven(ref ends) => {
+            KeyLayout::Even { width } => (index.wrapping_mul(width), width),
+            KeyLayout::Uneven(ref ends) => {
                 let end_of = |index: usize| ends.get(index).map_or(0, |end| *end as usize);
                 let start = end_of(index.wrapping_sub(1));
                 (start, end_of(index).saturating_sub(start))
@@ -119,19 +120,19 @@ impl KeyList {
         self.0.iter().flat_map(|page| (0..page.len).map(|index| page.get(index)))
     }
 
-    pub(super) fn seeker(&self) -> Seeker<'_> {
-        Seeker { pages: &self.0, index: 0 }
+    pub(super) fn seeker(&self) -> KeySeeker<'_> {
+        KeySeeker { pages: &self.0, index: 0 }
     }
 }
 
 /// Looks up ascending keys, each in steps that grow with its distance from the last.
-pub(super) struct Seeker<'a> {
+pub(super) struct KeySeeker<'a> {
     pages: &'a [Arc<KeyPage>],
     /// In the first of the `pages`.
     index: usize,
 }
 
-impl<'a> Seeker<'a> {
+impl<'a> KeySeeker<'a> {
     /// The least key of the list that is not below `key`.
     #[inline]
     pub fn first_from(&mut self, key: KeyRef<'_>) -> Option<KeyRef<'a>> {
@@ -206,13 +207,13 @@ impl Eq for NamedList {}
 
 /// Packs ascending keys.
 #[derive(Default)]
-struct Writer {
+struct KeyPacker {
     list: KeyList,
     /// Those that are in no page yet. The last key is always among them.
-    open: Keys,
+    open: SortedKeys,
 }
 
-impl Writer {
+impl KeyPacker {
     /// Adds `key`, unless it is the last one again. It is false if `key` lies below that one.
     #[inline]
     fn push(&mut self, key: KeyRef<'_>) -> bool {
@@ -245,7 +246,7 @@ pub struct KeyUnion {
     /// The first is the result of the last merge.
     runs: Vec<KeyList>,
     run_bytes: usize,
-    open: Writer,
+    open: KeyPacker,
 }
 
 impl KeyUnion {
@@ -298,7 +299,7 @@ fn merged(mut runs: Vec<KeyList>) -> Result<KeyList> {
         Some(Unread { page: later.next()?, index: 0, later })
     };
     let mut unread: BinaryHeap<Unread> = runs.into_iter().filter_map(start).collect();
-    let mut writer = Writer::default();
+    let mut writer = KeyPacker::default();
     while let Some(mut least) = unread.peek_mut() {
         go_on(16)?;
         writer.push(least.page.get(least.index));

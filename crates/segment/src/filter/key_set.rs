@@ -4,16 +4,16 @@ use std::hash::{Hash, Hasher};
 
 use lakepin_blocks::{ObjectId, Result};
 
-use super::key::{Key, KeyRef, Keys};
+use super::key::{Key, KeyRef, SortedKeys};
 use super::key_list::{KeyList, NamedList};
 use super::ranges::KeyRanges;
 
 /// A set of keys.
 #[derive(Clone, Copy)]
-pub struct KeySet<'a>(pub(super) Form<'a>);
+pub struct KeySet<'a>(pub(super) KeySetForm<'a>);
 
 #[derive(Clone, Copy)]
-pub(super) enum Form<'a> {
+pub(super) enum KeySetForm<'a> {
     Ranges(&'a KeyRanges),
     /// With its digest.
     List(&'a KeyList, ObjectId),
@@ -22,39 +22,39 @@ pub(super) enum Form<'a> {
 impl Hash for KeySet<'_> {
     fn hash<H: Hasher>(&self, state: &mut H) {
         match self.0 {
-            Form::Ranges(ranges) => ranges.hash(state),
-            Form::List(_, digest) => (usize::MAX, digest).hash(state),
+            KeySetForm::Ranges(ranges) => ranges.hash(state),
+            KeySetForm::List(_, digest) => (usize::MAX, digest).hash(state),
         }
     }
 }
 
 impl KeyRanges {
     pub fn as_set(&self) -> KeySet<'_> {
-        KeySet(Form::Ranges(self))
+        KeySet(KeySetForm::Ranges(self))
     }
 }
 
 impl NamedList {
     pub(super) fn as_set(&self) -> Result<KeySet<'_>> {
-        Ok(KeySet(Form::List(self.keys()?, self.name.id)))
+        Ok(KeySet(KeySetForm::List(self.keys()?, self.name.id)))
     }
 }
 
 impl KeySet<'_> {
     /// Whether it is a subquery's result. Those come again and again, unlike a filter's own values.
     pub fn is_of_subquery(self) -> bool {
-        matches!(self.0, Form::List(..))
+        matches!(self.0, KeySetForm::List(..))
     }
 
     /// Whether it holds any key from `least` to `greatest`, inclusive.
     #[inline]
     pub fn overlaps(self, (least, greatest): &(Key, Key)) -> bool {
         match self.0 {
-            Form::Ranges(ranges) => {
+            KeySetForm::Ranges(ranges) => {
                 let (inside, change) = ranges.at(least.as_ref());
                 inside || change.is_some_and(|start| start <= greatest)
             }
-            Form::List(list, _) => {
+            KeySetForm::List(list, _) => {
                 list.seeker().first_from(least.as_ref()).is_some_and(|it| it <= greatest.as_ref())
             }
         }
@@ -63,8 +63,8 @@ impl KeySet<'_> {
     /// The [`Key::stable_hash`] of each of its keys, if it consists of at most `most` single keys.
     pub fn hashes(self, most: usize) -> Option<Vec<u64>> {
         let ranges = match self.0 {
-            Form::Ranges(ranges) => ranges,
-            Form::List(list, _) => {
+            KeySetForm::Ranges(ranges) => ranges,
+            KeySetForm::List(list, _) => {
                 return (list.count() <= most).then(|| list.iter().map(KeyRef::digest).collect());
             }
         };
@@ -79,10 +79,10 @@ impl KeySet<'_> {
     }
 
     /// Those of `items`, one for each of the keys that are `held`, whose keys it has.
-    pub(super) fn pick<T: Copy>(self, held: &Keys, items: &[T]) -> Vec<T> {
+    pub(super) fn pick<T: Copy>(self, held: &SortedKeys, items: &[T]) -> Vec<T> {
         let (mut picked, mut start) = (Vec::new(), 0);
         match self.0 {
-            Form::Ranges(ranges) => {
+            KeySetForm::Ranges(ranges) => {
                 while start < held.len() {
                     let (inside, change) = ranges.at(held.get(start));
                     let end =
@@ -93,7 +93,7 @@ impl KeySet<'_> {
                     start = end;
                 }
             }
-            Form::List(list, _) => {
+            KeySetForm::List(list, _) => {
                 let mut seeker = list.seeker();
                 while start < held.len()
                     && let Some(listed) = seeker.first_from(held.get(start))

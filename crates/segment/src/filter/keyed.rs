@@ -44,14 +44,14 @@ impl Predicate {
 
 /// How far from a value of some column another may lie.
 #[derive(Debug, Clone, Copy, PartialEq)]
-pub enum Reach {
+pub enum ValueReach {
     /// In the units of the keys.
     Whole(i128),
     /// For a column of floats or doubles.
     Real(f64),
 }
 
-impl Reach {
+impl ValueReach {
     /// Reads a number for a numeric `column`, and a length of time for one of dates or times.
     pub fn parse(text: &str, column: &Type) -> std::result::Result<Self, FilterError> {
         use PrimitiveType::*;
@@ -98,12 +98,12 @@ impl Reach {
 }
 
 /// The whole part of a number times ten to the `scale`. It goes by the `text` unless that has an exponent.
-fn digits(text: &str, number: f64, scale: u32) -> Option<Reach> {
+fn digits(text: &str, number: f64, scale: u32) -> Option<ValueReach> {
     let text = if text.contains(['e', 'E']) { number.to_string() } else { text.trim().to_owned() };
     let (whole, fraction) = text.split_once('.').unwrap_or((&text, ""));
     let scaled =
         format!("0{}{fraction:0<1$.1$}", whole.trim_start_matches(['+', '-']), scale as usize);
-    Some(Reach::Whole(scaled.parse().unwrap_or(i128::MAX)))
+    Some(ValueReach::Whole(scaled.parse().unwrap_or(i128::MAX)))
 }
 
 #[cfg(test)]
@@ -133,8 +133,8 @@ mod tests {
             ("1", String, None),
         ] {
             assert_eq!(
-                Reach::parse(text, &column.into()).ok(),
-                expected.map(Reach::Whole),
+                ValueReach::parse(text, &column.into()).ok(),
+                expected.map(ValueReach::Whole),
                 "{text}"
             );
         }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use multiversion::multiversion;
 
-use super::by_row::{Runs, bits_of};
+use super::by_row::{ValueRuns, bits_of};
 use super::key::KeyRef;
 use super::numbers::Numbers;
 use super::totals::{Fold, Total};
@@ -15,7 +15,7 @@ const PIECES_AHEAD: usize = 16;
 
 /// Some rows of one word, all in one group.
 #[derive(Clone, Copy)]
-pub(super) struct Piece {
+pub(super) struct GroupedRows {
     pub bits: u64,
     pub place: u32,
     pub group: u32,
@@ -26,49 +26,59 @@ pub(super) struct Gauge {
     /// The only rows that it takes, unless it takes all that match.
     pub among: Option<RowSet>,
     /// The same as words, once they are needed.
-    words: Option<Vec<u64>>,
-    pub source: Source,
+    pub words: Option<Vec<u64>>,
+    pub source: MeasureSource,
     /// By group.
     pub totals: Vec<Total>,
 }
 
-pub(super) enum Source {
+pub(super) enum MeasureSource {
     Rows,
     Numbers(Fold, Arc<Numbers>),
     Bytes {
         is_least: bool,
-        runs: Arc<Runs>,
+        runs: Arc<ValueRuns>,
     },
     /// A column that the segment lacks.
     Nothing,
 }
 
 impl Gauge {
-    pub fn new(among: Option<RowSet>, source: Source) -> Self {
+    pub fn new(among: Option<RowSet>, source: MeasureSource) -> Self {
         Self { among, words: None, source, totals: Vec::new() }
     }
 
     /// Adds `pieces` of a segment of so many `rows`.
-    pub fn add(&mut self, pieces: &[Piece], rows: u32) {
+    pub fn add(&mut self, pieces: &[GroupedRows], rows: u32) {
+        self.make_words(rows);
+        add_pieces(&self.source, pieces, self.words.as_deref(), &mut self.totals);
+    }
+
+    pub fn make_words(&mut self, rows: u32) {
         if self.words.is_none() {
             self.words = self.among.as_ref().map(|among| among.to_words(rows));
         }
-        add_pieces(&self.source, pieces, self.words.as_deref(), &mut self.totals);
     }
 }
 
 #[multiversion(targets("x86_64+avx2+bmi1+popcnt"))]
-fn add_pieces(source: &Source, pieces: &[Piece], among: Option<&[u64]>, totals: &mut [Total]) {
-    let taken = |it: &Piece| among.map_or(it.bits, |among| it.bits & among[it.place as usize]);
+fn add_pieces(
+    source: &MeasureSource,
+    pieces: &[GroupedRows],
+    among: Option<&[u64]>,
+    totals: &mut [Total],
+) {
+    let taken =
+        |it: &GroupedRows| among.map_or(it.bits, |among| it.bits & among[it.place as usize]);
     match source {
-        Source::Rows => {
+        MeasureSource::Rows => {
             for piece in pieces {
                 if let Total::Sum(Some(count)) = &mut totals[piece.group as usize] {
                     *count += i128::from(taken(piece).count_ones());
                 }
             }
         }
-        Source::Numbers(fold, numbers) => {
+        MeasureSource::Numbers(fold, numbers) => {
             let folder = numbers.folder(*fold);
             for (at, piece) in pieces.iter().enumerate() {
                 if let Some(later) = pieces.get(at + PIECES_AHEAD) {
@@ -77,7 +87,7 @@ fn add_pieces(source: &Source, pieces: &[Piece], among: Option<&[u64]>, totals: 
                 folder.add(piece.place, taken(piece), &mut totals[piece.group as usize]);
             }
         }
-        Source::Bytes { is_least, runs } => {
+        MeasureSource::Bytes { is_least, runs } => {
             let value = |rank: Option<u32>| runs.value(rank?).map(KeyRef::owned);
             for piece in pieces {
                 let ranks = bits_of(taken(piece)).map(|bit| runs.rank_at(piece.place, bit));
@@ -87,6 +97,6 @@ fn add_pieces(source: &Source, pieces: &[Piece], among: Option<&[u64]>, totals: 
                 };
             }
         }
-        Source::Nothing => {}
+        MeasureSource::Nothing => {}
     }
 }

@@ -7,6 +7,7 @@
 mod alike;
 mod bin;
 mod build;
+mod by_code;
 mod by_row;
 mod calendar;
 mod columns;
@@ -47,7 +48,7 @@ pub use grouping::{FilterColumns, Room};
 pub use key::Key;
 pub use key_list::{KeyList, KeyPage, KeyUnion, ListName, NamedList};
 pub use key_set::KeySet;
-pub use keyed::Reach;
+pub use keyed::ValueReach;
 pub use nesting::{column_path, column_type, is_shape, shapes_of};
 pub use outline::{Extent, Test};
 pub use part::FilterPart;
@@ -59,7 +60,7 @@ pub use sql::{
     tables_of_subqueries,
 };
 pub use totals::{Aggregate, Figure, Grouping, Total, Totals};
-pub use values::Column;
+pub use values::KeyColumn;
 
 /// Why a filter or a column's name is refused. The message names the part and the remedy.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]

@@ -9,7 +9,7 @@ use std::sync::{Arc, OnceLock};
 use itertools::Itertools;
 use lakepin_blocks::{ObjectId, Reads, Result, Weight};
 
-use super::by_row::{WORD_ROWS, bits_of};
+use super::by_row::{WORD_ROWS, Word, bits_of};
 use super::expression::Expression;
 use super::key::{Key, float_of_rank, float_rank};
 use super::part::FilterPart;
@@ -20,8 +20,6 @@ use crate::prefetch;
 const FEW_ROWS: u32 = 4;
 /// Floats are added in so many sums at once, since the compiler may not reorder one.
 const FLOAT_LANES: usize = 8;
-
-type Word<N> = [N; WORD_ROWS as usize];
 
 pub(super) struct Numbers {
     by_row: ByRow,
@@ -38,7 +36,7 @@ enum ByRow {
 }
 
 /// Applies one fold to some numbers.
-pub(super) struct Folder<'a> {
+pub(super) struct NumberFold<'a> {
     fold: Fold,
     by_row: &'a ByRow,
     by_word: &'a [i128],
@@ -86,17 +84,17 @@ impl ByRow {
 }
 
 impl Numbers {
-    pub fn folder(&self, fold: Fold) -> Folder<'_> {
+    pub fn folder(&self, fold: Fold) -> NumberFold<'_> {
         let by_word = self.by_word[fold as usize].get_or_init(|| match &self.by_row {
             ByRow::Short(all) => of_each_word(fold, all),
             ByRow::Long(all) => of_each_word(fold, all),
             ByRow::Huge(_) => Vec::new(),
         });
-        Folder { fold, by_row: &self.by_row, by_word }
+        NumberFold { fold, by_row: &self.by_row, by_word }
     }
 }
 
-impl Folder<'_> {
+impl NumberFold<'_> {
     /// Adds the rows that `bits` choose of the word at `place` to a `total`.
     #[inline(always)]
     pub fn add(&self, place: u32, bits: u64, total: &mut Total) {
@@ -111,6 +109,17 @@ impl Folder<'_> {
             ByRow::Long(all) => of_chosen(fold, &all.as_chunks().0[place as usize], bits),
         };
         add(fold, key, total);
+    }
+
+    /// The same, but each row goes to that of the `totals` which its one of the `codes` numbers.
+    #[inline(always)]
+    pub fn add_each(&self, place: u32, bits: u64, codes: &Word<u32>, totals: &mut [Total]) {
+        let (fold, place) = (self.fold, place as usize);
+        match self.by_row {
+            ByRow::Short(all) => add_each(fold, &all.as_chunks().0[place], bits, codes, totals),
+            ByRow::Long(all) => add_each(fold, &all.as_chunks().0[place], bits, codes, totals),
+            ByRow::Huge(all) => add_each(fold, &all.as_chunks().0[place], bits, codes, totals),
+        }
     }
 
     /// Starts to bring what [`Self::add`] will read into the processor's cache.
@@ -133,6 +142,19 @@ fn add(fold: Fold, key: i128, total: &mut Total) {
         Fold::SumOfFloats => *total += Total::SumOfFloats(float_of_rank(key)),
         Fold::Least => *total += Total::Least(Some(Key::Number(key))),
         Fold::Greatest => *total += Total::Greatest(Some(Key::Number(key))),
+    }
+}
+
+#[inline(always)]
+fn add_each<N: Into<i128> + Copy>(
+    fold: Fold,
+    keys: &Word<N>,
+    bits: u64,
+    codes: &Word<u32>,
+    totals: &mut [Total],
+) {
+    for row in bits_of(bits).map(|bit| bit as usize) {
+        add(fold, keys[row].into(), &mut totals[codes[row] as usize]);
     }
 }
 

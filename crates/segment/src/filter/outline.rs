@@ -6,7 +6,7 @@
 use lakepin_blocks::{ObjectId, ObjectWriter, Reads, Result, all};
 use serde::{Deserialize, Serialize};
 
-use super::bin::{Entries, Posting};
+use super::bin::{ParsedBin, Posting};
 use super::key::Key;
 use super::key_set::KeySet;
 use super::part::FilterPart;
@@ -164,7 +164,7 @@ impl FilterPart {
             if bin.alone {
                 visit(bin.span.start.as_ref(), Posting::Encoded(payload))?;
             } else if wanted(payload)? {
-                let entries = Entries::parse(payload, self.rows)?;
+                let entries = ParsedBin::parse(payload, self.rows)?;
                 entries.iter().try_for_each(|(key, posting)| visit(key, posting))?;
             }
         }

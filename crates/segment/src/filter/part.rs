@@ -8,13 +8,13 @@ use itertools::Itertools;
 use lakepin_blocks::{Block, ObjectId, Reads, Result, all, go_on};
 use serde::{Deserialize, Serialize};
 
-use super::bin::{Entries, for_each_posting};
+use super::bin::{ParsedBin, for_each_posting};
 use super::expression::{Expression, KeyTest};
 use super::key::{Key, KeyRef};
-use super::key_set::{Form, KeySet};
+use super::key_set::{KeySet, KeySetForm};
 use super::predicate::Within;
 use super::ranges::KeyRanges;
-use super::slices::{Band, Slices};
+use super::slices::{Band, BitSlices};
 use crate::inlined::Inlined;
 use crate::{RowBits, RowSet};
 
@@ -60,7 +60,7 @@ pub(super) struct Bin {
 }
 
 /// Neighbouring bins that a search needs.
-pub(super) struct Stretch {
+pub(super) struct BinRange {
     pub bins: Range<usize>,
     /// All their keys match.
     pub whole: bool,
@@ -107,22 +107,22 @@ impl FilterPart {
     }
 
     /// The bins that may hold any of `keys`.
-    pub(super) fn stretches(&self, keys: KeySet) -> Vec<Stretch> {
+    pub(super) fn stretches(&self, keys: KeySet) -> Vec<BinRange> {
         let mut seeker = match keys.0 {
-            Form::Ranges(ranges) => return self.stretches_of_ranges(ranges),
-            Form::List(list, _) => list.seeker(),
+            KeySetForm::Ranges(ranges) => return self.stretches_of_ranges(ranges),
+            KeySetForm::List(list, _) => list.seeker(),
         };
         let holds_any = |bin: &Bin| {
             let first = seeker.first_from(bin.span.start.as_ref());
             first.is_some_and(|first| first < bin.span.end.as_ref())
         };
-        let stretch = |index| Stretch { bins: index..index + 1, whole: false };
+        let stretch = |index| BinRange { bins: index..index + 1, whole: false };
         self.bins.iter().positions(holds_any).map(stretch).collect()
     }
 
     /// It takes a step for each range or bin, whichever are fewer.
-    fn stretches_of_ranges(&self, keys: &KeyRanges) -> Vec<Stretch> {
-        let (mut stretches, mut start) = (Vec::<Stretch>::new(), 0);
+    fn stretches_of_ranges(&self, keys: &KeyRanges) -> Vec<BinRange> {
+        let (mut stretches, mut start) = (Vec::<BinRange>::new(), 0);
         while let Some(bin) = self.bins.get(start) {
             let (inside, change) = keys.at(bin.span.start.as_ref());
             let alike = self.bins[start..]
@@ -134,15 +134,15 @@ impl FilterPart {
                 Some(last) if last.whole == whole && last.bins.end == bins.start => {
                     last.bins.end = bins.end;
                 }
-                _ => stretches.push(Stretch { bins, whole }),
+                _ => stretches.push(BinRange { bins, whole }),
             }
         }
         stretches
     }
 
     /// Whether `stretches` hold every row that is not null.
-    pub(super) fn is_all_but_nulls(&self, stretches: &[Stretch]) -> bool {
-        matches!(stretches, [Stretch { bins, whole: true }] if bins.len() == self.bins.len())
+    pub(super) fn is_all_but_nulls(&self, stretches: &[BinRange]) -> bool {
+        matches!(stretches, [BinRange { bins, whole: true }] if bins.len() == self.bins.len())
             && !self.list
     }
 
@@ -152,7 +152,7 @@ impl FilterPart {
         reads: &Reads,
         object: ObjectId,
         within: &Within,
-        stretches: &[Stretch],
+        stretches: &[BinRange],
     ) -> Result<RowSet> {
         if let [stretch] = stretches
             && let [bin @ Bin { alone: true, .. }] = &self.bins[stretch.bins.clone()]
@@ -198,7 +198,7 @@ impl FilterPart {
                         go_on(bin.block.len as usize)?;
                         if !bin.alone {
                             let payload = part.inlined.bytes(reads, object, bin.block)?;
-                            let entries = Entries::parse(&payload, part.rows)?;
+                            let entries = ParsedBin::parse(&payload, part.rows)?;
                             for (key, posting) in entries.iter() {
                                 if passes(key)? {
                                     posting.add_to(&mut bits)?;
@@ -221,13 +221,13 @@ impl FilterPart {
         reads: &Reads,
         object: ObjectId,
         keys: KeySet,
-        stretches: &[Stretch],
+        stretches: &[BinRange],
     ) -> Result<RowSet> {
         if let [stretch] = stretches
             && let [bin @ Bin { alone: false, .. }] = &self.bins[stretch.bins.clone()]
         {
             let payload = self.inlined.bytes(reads, object, bin.block)?;
-            let postings = Entries::parse(&payload, self.rows)?.within(keys);
+            let postings = ParsedBin::parse(&payload, self.rows)?.within(keys);
             // One key is not worth a bitmap of the whole segment.
             if postings.len() <= 1 {
                 return postings.first().map_or(Ok(RowSet::empty()), |it| it.to_set(self.rows));
@@ -252,7 +252,7 @@ impl FilterPart {
     }
 
     /// The bands that lie wholly in `stretch`, if the slices are the cheaper way to their rows.
-    fn sliced_bands(&self, stretch: &Stretch) -> Option<RangeInclusive<Band>> {
+    fn sliced_bands(&self, stretch: &BinRange) -> Option<RangeInclusive<Band>> {
         let Range { start, end } = stretch.bins;
         let before = self.bins[..start].last().map_or(0, |bin| bin.band);
         let last = match self.bins.get(end) {
@@ -280,12 +280,12 @@ impl FilterPart {
         let Some(keys) = keys else {
             return for_each_posting(&payload, self.rows, |posting| posting.add_to(bits)).map(drop);
         };
-        let postings = Entries::parse(&payload, self.rows)?.within(keys);
+        let postings = ParsedBin::parse(&payload, self.rows)?.within(keys);
         postings.iter().try_for_each(|posting| posting.add_to(bits))
     }
 
-    pub(super) fn slices(&self, reads: &Reads, object: ObjectId) -> Result<Slices> {
-        all(self.slices.iter().map(|&block| self.set(reads, object, block))).map(Slices)
+    pub(super) fn slices(&self, reads: &Reads, object: ObjectId) -> Result<BitSlices> {
+        all(self.slices.iter().map(|&block| self.set(reads, object, block))).map(BitSlices)
     }
 
     /// The rows in a block that is a plain set.

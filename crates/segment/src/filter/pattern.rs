@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 const TRY_STEPS: usize = 64;
 
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum Piece {
+pub(super) enum PatternPiece {
     Char(char),
     AnyChar,
     AnyText,
@@ -17,23 +17,24 @@ pub(super) enum Piece {
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) struct Pattern {
-    first: Stretch,
+    first: FixedPart,
     /// What follows each `%`.
-    later: Vec<Stretch>,
+    later: Vec<FixedPart>,
 }
 
 /// A part without `%`: some texts, each after so many `_`.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-struct Stretch(Vec<(usize, String)>);
+struct FixedPart(Vec<(usize, String)>);
 
 impl Pattern {
-    pub fn new(pieces: &[Piece]) -> Self {
+    pub fn new(pieces: &[PatternPiece]) -> Self {
         // `%_` means `_%`, and in that order no character is passed over twice.
         let mut pieces = pieces.to_vec();
-        for marks in pieces.split_mut(|piece| matches!(piece, Piece::Char(_))) {
-            marks.sort_by_key(|piece| *piece == Piece::AnyText);
+        for marks in pieces.split_mut(|piece| matches!(piece, PatternPiece::Char(_))) {
+            marks.sort_by_key(|piece| *piece == PatternPiece::AnyText);
         }
-        let mut stretches = pieces.split(|piece| *piece == Piece::AnyText).map(Stretch::new);
+        let mut stretches =
+            pieces.split(|piece| *piece == PatternPiece::AnyText).map(FixedPart::new);
         Self { first: stretches.next().unwrap_or_default(), later: stretches.collect() }
     }
 
@@ -49,13 +50,13 @@ impl Pattern {
     }
 }
 
-impl Stretch {
-    fn new(pieces: &[Piece]) -> Self {
+impl FixedPart {
+    fn new(pieces: &[PatternPiece]) -> Self {
         let mut texts = Vec::<(usize, String)>::new();
         for piece in pieces {
             match (piece, texts.last_mut()) {
-                (Piece::Char(letter), Some((_, text))) => text.push(*letter),
-                (Piece::Char(letter), None) => texts.push((0, letter.to_string())),
+                (PatternPiece::Char(letter), Some((_, text))) => text.push(*letter),
+                (PatternPiece::Char(letter), None) => texts.push((0, letter.to_string())),
                 (_, Some((skipped, text))) if text.is_empty() => *skipped += 1,
                 _ => texts.push((1, String::new())),
             }
@@ -109,14 +110,15 @@ fn starts_char(byte: &u8) -> bool {
 mod tests {
     use super::*;
 
-    fn naive(pieces: &[Piece], text: &[char]) -> bool {
+    fn naive(pieces: &[PatternPiece], text: &[char]) -> bool {
         match (pieces.split_first(), text.split_first()) {
             (None, rest) => rest.is_none(),
-            (Some((Piece::AnyText, later)), _) => {
+            (Some((PatternPiece::AnyText, later)), _) => {
                 (0..=text.len()).any(|at| naive(later, &text[at..]))
             }
             (Some((piece, later)), Some((letter, rest))) => {
-                [Piece::AnyChar, Piece::Char(*letter)].contains(piece) && naive(later, rest)
+                [PatternPiece::AnyChar, PatternPiece::Char(*letter)].contains(piece)
+                    && naive(later, rest)
             }
             (Some(_), None) => false,
         }
@@ -124,15 +126,19 @@ mod tests {
 
     #[test]
     fn a_search_starts_with_text() {
-        let (any, one, a) = (Piece::AnyText, Piece::AnyChar, Piece::Char('a'));
+        let (any, one, a) = (PatternPiece::AnyText, PatternPiece::AnyChar, PatternPiece::Char('a'));
         assert_eq!(Pattern::new(&[any, one, one, a, any]), Pattern::new(&[one, one, any, a, any]));
     }
 
     #[test]
     fn it_matches_what_trying_every_way_does() {
         let (letters, mut rng) = (['a', 'a', 'é', '😀'], fastrand::Rng::with_seed(1));
-        let kinds =
-            [&letters.map(Piece::Char)[..], &[Piece::AnyChar], &[Piece::AnyText; 2]].concat();
+        let kinds = [
+            &letters.map(PatternPiece::Char)[..],
+            &[PatternPiece::AnyChar],
+            &[PatternPiece::AnyText; 2],
+        ]
+        .concat();
         for _ in 0..200_000 {
             let pieces: Vec<_> = (0..rng.usize(..8)).map(|_| kinds[rng.usize(..7)]).collect();
             let text: Vec<_> = (0..rng.usize(..9)).map(|_| letters[rng.usize(..4)]).collect();

@@ -3,7 +3,7 @@
 use lakepin_blocks::{ObjectId, Reads, Result, all, go_on};
 use serde::{Deserialize, Serialize};
 
-use super::bin::{Entries, holds_any};
+use super::bin::{ParsedBin, holds_any};
 use super::expression::Expression;
 use super::key::{Key, KeyRef};
 use super::key_list::KeyUnion;
@@ -77,7 +77,7 @@ impl FilterPart {
             }
             let (payload, mut found) = (self.inlined.bytes(reads, object, bin.block)?, Vec::new());
             if holds_any(&payload, self.rows, &bits)? {
-                for (key, posting) in Entries::parse(&payload, self.rows)?.iter() {
+                for (key, posting) in ParsedBin::parse(&payload, self.rows)?.iter() {
                     if posting.count_among(&bits)? > 0 && domain.at(key).0 {
                         found.extend(selected.value(key));
                     }

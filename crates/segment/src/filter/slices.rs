@@ -15,9 +15,9 @@ pub(super) type Band = u8;
 pub(super) const MAX_SLICES: u32 = 7;
 
 /// The slices of one column, from the lowest bit.
-pub(super) struct Slices(pub Vec<RowSet>);
+pub(super) struct BitSlices(pub Vec<RowSet>);
 
-impl Slices {
+impl BitSlices {
     /// Slices `band_of` each row into `count` sets.
     pub fn new(band_of: &[Band], count: u32) -> Self {
         let slice = |bit| {

@@ -209,7 +209,7 @@ fn facets_and_columns_equal_a_scan() {
         assert!(waves <= 1);
         for (row, &value) in (0..).zip(&sample.values) {
             let digest = sample.key(value).map(|key| key.as_ref().digest());
-            assert_eq!(column.group(row), digest.unwrap_or(Column::NULL_GROUP));
+            assert_eq!(column.group(row), digest.unwrap_or(KeyColumn::NULL_GROUP));
         }
     }
 }

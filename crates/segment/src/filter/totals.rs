@@ -70,12 +70,12 @@ pub struct Totals {
 pub struct Aggregate {
     /// The place of its measure.
     pub(super) measure: usize,
-    pub(super) form: Form,
+    pub(super) form: AggregateForm,
 }
 
 /// `known` is the place of the measure that counts the values, and without any the aggregate is null.
 #[derive(Debug, Clone)]
-pub(super) enum Form {
+pub(super) enum AggregateForm {
     Count,
     Sum { known: usize, decimal_scale: Option<u32> },
     Mean { known: usize, scale: u32 },
@@ -250,24 +250,27 @@ impl Aggregate {
             Key::Number(float_rank(value).into()).to_json(&PrimitiveType::Double.into())
         };
         Some(Figure::Other(match (&self.form, totals.get(self.measure)?) {
-            (Form::Sum { known, .. } | Form::Mean { known, .. }, _) if count_at(*known) == 0 => {
+            (AggregateForm::Sum { known, .. } | AggregateForm::Mean { known, .. }, _)
+                if count_at(*known) == 0 =>
+            {
                 Value::Null
             }
-            (&Form::Mean { known, scale }, Total::Sum(sum)) => {
+            (&AggregateForm::Mean { known, scale }, Total::Sum(sum)) => {
                 double((*sum)? as f64 / (count_at(known) as f64 * 10f64.powi(scale as i32)))
             }
-            (&Form::Mean { known, .. }, Total::SumOfFloats(sum)) => {
+            (&AggregateForm::Mean { known, .. }, Total::SumOfFloats(sum)) => {
                 double(sum / count_at(known) as f64)
             }
-            (&Form::Sum { decimal_scale: Some(scale), .. }, Total::Sum(sum)) => {
+            (&AggregateForm::Sum { decimal_scale: Some(scale), .. }, Total::Sum(sum)) => {
                 Key::Number((*sum)?)
                     .to_json(&PrimitiveType::Decimal { precision: 38, scale }.into())
             }
             (_, Total::Sum(sum)) => return sum.map(Figure::Whole),
             (_, Total::SumOfFloats(sum)) => double(*sum),
-            (Form::Extreme(kind), Total::Least(Some(key)) | Total::Greatest(Some(key))) => {
-                key.to_json(kind)
-            }
+            (
+                AggregateForm::Extreme(kind),
+                Total::Least(Some(key)) | Total::Greatest(Some(key)),
+            ) => key.to_json(kind),
             (_, Total::Least(_) | Total::Greatest(_)) => Value::Null,
         }))
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use itertools::{Either, Itertools};
 use lakepin_blocks::{Error, ObjectId, Reads, Result, Weight, all};
 
-use super::bin::{Entries, Posting, holds_any};
+use super::bin::{ParsedBin, Posting, holds_any};
 use super::key::{Key, KeyRef};
 use super::part::{Bin, FilterPart};
 use crate::{RowBits, RowSet};
@@ -14,7 +14,7 @@ use crate::{RowBits, RowSet};
 const FIRST_BINS: usize = 2;
 
 /// The rows that have one key, or that are null.
-type Tie = (Option<Key>, RowSet);
+type KeyTie = (Option<Key>, RowSet);
 
 impl FilterPart {
     /// The first `at_least` rows of `among` in the order of their keys, with nulls last, in whole
@@ -27,7 +27,7 @@ impl FilterPart {
         descending: bool,
         from: Option<&Option<Key>>,
         at_least: usize,
-    ) -> Result<Vec<Tie>> {
+    ) -> Result<Vec<KeyTie>> {
         self.in_order_while(reads, object, among, (descending, from), at_least, &|_, _| true)
     }
 
@@ -41,7 +41,7 @@ impl FilterPart {
         (descending, from): (bool, Option<&Option<Key>>),
         at_least: usize,
         goes_on: &dyn Fn(&Key, &RowSet) -> bool,
-    ) -> Result<Vec<Tie>> {
+    ) -> Result<Vec<KeyTie>> {
         if among.is_empty() || at_least == 0 {
             return Ok(Vec::new());
         }
@@ -69,7 +69,7 @@ impl FilterPart {
         among: &RowSet,
         mut bins: Vec<&Bin>,
         walk: &Walk<'_>,
-    ) -> Result<(Vec<Tie>, usize)> {
+    ) -> Result<(Vec<KeyTie>, usize)> {
         if !self.slices.is_empty() && bins.len() > FIRST_BINS {
             let hint_slices = |_: &Error| {
                 self.slices.iter().for_each(|&one| self.inlined.hint(reads, object, one))
@@ -94,7 +94,7 @@ impl FilterPart {
         among: &RowSet,
         bins: &[&Bin],
         walk: &Walk<'_>,
-    ) -> Result<(Vec<Tie>, usize)> {
+    ) -> Result<(Vec<KeyTie>, usize)> {
         let (mut ties, mut found, mut bits) = (Vec::new(), 0, None);
         let mut add = |key: KeyRef<'_>, rows: RowSet| {
             if !rows.is_empty() {
@@ -115,7 +115,7 @@ impl FilterPart {
             if !holds_any(&payload, self.rows, bits)? {
                 return Ok(false);
             }
-            for (key, posting) in walk.ordered(Entries::parse(&payload, self.rows)?.iter()) {
+            for (key, posting) in walk.ordered(ParsedBin::parse(&payload, self.rows)?.iter()) {
                 if walk.is_ahead(key) && posting.count_among(bits)? > 0 {
                     let mut rows = Vec::new();
                     posting.for_each(self.rows, |row| rows.push(row))?;
@@ -138,11 +138,12 @@ impl FilterPart {
     }
 
     /// Each row's group. Takes one wave, and is kept in memory.
-    pub fn column(&self, reads: &Reads, object: ObjectId) -> Result<Arc<Column>> {
+    pub fn column(&self, reads: &Reads, object: ObjectId) -> Result<Arc<KeyColumn>> {
         reads.memo((object, self), |reads, (object, part)| {
             let payloads =
                 all(part.bins.iter().map(|bin| part.inlined.bytes(reads, object, bin.block)))?;
-            let (mut groups, mut ranks) = (vec![Column::NULL_GROUP], vec![0; part.rows as usize]);
+            let (mut groups, mut ranks) =
+                (vec![KeyColumn::NULL_GROUP], vec![0; part.rows as usize]);
             let mut add = |key: KeyRef<'_>, posting: Posting<'_>| {
                 let rank = groups.len() as u32;
                 groups.push(key.digest());
@@ -153,11 +154,11 @@ impl FilterPart {
                     add(bin.span.start.as_ref(), Posting::Encoded(payload))?;
                     continue;
                 }
-                let entries = Entries::parse(payload, part.rows)?;
+                let entries = ParsedBin::parse(payload, part.rows)?;
                 entries.iter().try_for_each(|(key, posting)| add(key, posting))?;
             }
             let narrow = ranks.iter().map(|&rank| u16::try_from(rank)).try_collect();
-            Ok(Column { groups, ranks: narrow.map_or(Either::Right(ranks), Either::Left) })
+            Ok(KeyColumn { groups, ranks: narrow.map_or(Either::Right(ranks), Either::Left) })
         })
     }
 }
@@ -195,15 +196,15 @@ impl Walk<'_> {
 }
 
 /// Tells which rows have equal keys, also across segments.
-pub struct Column {
+pub struct KeyColumn {
     /// That of null, then that of each key.
     groups: Vec<u64>,
     /// Each row's place in `groups`.
     ranks: Either<Vec<u16>, Vec<u32>>,
 }
 
-impl Column {
-    /// What [`Column::group`] gives for null.
+impl KeyColumn {
+    /// What [`KeyColumn::group`] gives for null.
     pub const NULL_GROUP: u64 = 0;
 
     /// That of a field that a segment lacks.
@@ -244,7 +245,7 @@ impl Column {
     }
 }
 
-impl Weight for Column {
+impl Weight for KeyColumn {
     fn weight(&self) -> usize {
         self.groups.weight() + self.ranks.as_ref().either(Vec::weight, Vec::weight)
     }

@@ -7,7 +7,7 @@ use lakepin_blocks::ObjectWriter;
 use super::bin::EntriesWriter;
 use super::key::{Key, KeyRef};
 use super::part::{Bin, FilterPart};
-use super::slices::{Band, MAX_SLICES, Slices};
+use super::slices::{Band, BitSlices, MAX_SLICES};
 use crate::RowSet;
 use crate::dictionary::shared_prefix_len;
 use crate::inlined::Inlined;
@@ -87,7 +87,7 @@ impl<'a> PartWriter<'a> {
             bin.band = 1 + ((bin.block.offset - start) * bands / (out.position() - start)) as Band;
             rows.by_ref().take(count).for_each(|row| band_of[row as usize] = bin.band);
         }
-        let Slices(slices) = Slices::new(&band_of, slice_count);
+        let BitSlices(slices) = BitSlices::new(&band_of, slice_count);
         part.slices = slices.iter().map(|slice| out.block(&slice.encode())).collect();
         part
     }

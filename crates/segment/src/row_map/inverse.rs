@@ -6,12 +6,11 @@
 use std::sync::Arc;
 
 use itertools::Itertools;
-use lakepin_blocks::{Block, Error, ObjectId, ObjectWriter, Reads, Result, all};
+use lakepin_blocks::{Block, Error, ObjectId, ObjectWriter, Reads, Result, all, varint};
 use serde::{Deserialize, Serialize};
 
 use super::RowMap;
 use crate::packed::Packed;
-use crate::varint;
 
 const BLOCK_SPANS: usize = 2048;
 /// Fewer spans are gone through about as quickly as they are looked up.

@@ -23,7 +23,7 @@ use crate::inlined::Inlined;
 use crate::{MAX_SEGMENT_ROWS, RowSet};
 pub use inverse::RowFinder;
 use inverse::SortedSpans;
-use runs::{BLOCK_ROWS, Runs};
+use runs::{AddressRuns, BLOCK_ROWS};
 pub use span::Span;
 
 /// A row's place in the table. Addresses sort by file, then position.
@@ -39,13 +39,13 @@ pub struct Address {
 #[derive(Debug)]
 pub struct RowMap {
     id: ObjectId,
-    header: Header,
+    header: RowMapHeader,
     /// Indexes of the blocks, by their lowest ordinal.
     by_lowest: Vec<u32>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-struct Header {
+struct RowMapHeader {
     rows: u32,
     files: Vec<Arc<str>>,
     /// The ordinal at which each file starts, then the one at which the last ends.
@@ -55,7 +55,7 @@ struct Header {
     sorted: SortedSpans,
 }
 
-impl ObjectKind for Header {
+impl ObjectKind for RowMapHeader {
     const NAME: &str = "row map";
     const FORMAT: u32 = 4;
 }
@@ -105,7 +105,7 @@ impl RowMap {
             let runs = later.iter().take_while(|span| span.row < end).map(run).collect_vec();
             let lowest = runs.iter().map(|(_, ordinal)| *ordinal).min();
             let beyond = runs.iter().map(|(rows, ordinal)| ordinal + rows.len() as u64).max();
-            let block = out.block(&Runs::encode(first_row..end, &runs));
+            let block = out.block(&AddressRuns::encode(first_row..end, &runs));
             BlockEntry { block, ordinals: lowest.unwrap_or(0)..beyond.unwrap_or(0) }
         };
         let blocks = (0..rows).step_by(BLOCK_ROWS as usize).map(write_block).collect();
@@ -113,12 +113,12 @@ impl RowMap {
         let by_ordinal =
             |span: &Span| (starts[span.file as usize] + span.position, span.len, span.row);
         let (files, sorted) = (sorted, SortedSpans::write(spans.iter().map(by_ordinal), &mut out));
-        out.finish(&Header { rows, files, file_starts, blocks, inlined, sorted })
+        out.finish(&RowMapHeader { rows, files, file_starts, blocks, inlined, sorted })
     }
 
     /// Reads a row map's header, in one wave.
     pub fn open(reads: &Reads, object: ObjectRef) -> Result<Self> {
-        let header: Header = reads.header(object)?;
+        let header: RowMapHeader = reads.header(object)?;
         let consistent = header.rows <= MAX_SEGMENT_ROWS
             && header.blocks.len() == header.rows.div_ceil(BLOCK_ROWS) as usize
             && header.file_starts.len() == header.files.len() + 1
@@ -157,7 +157,7 @@ impl RowMap {
     /// Puts the addresses of `rows` into the next wave, should there be one.
     pub fn hint(&self, reads: &Reads, rows: Range<u32>) {
         let indexes = rows.start / BLOCK_ROWS..rows.end.min(self.rows()).div_ceil(BLOCK_ROWS);
-        let Header { blocks, inlined, .. } = &self.header;
+        let RowMapHeader { blocks, inlined, .. } = &self.header;
         indexes.for_each(|index| inlined.hint(reads, self.id, blocks[index as usize].block));
     }
 
@@ -296,10 +296,10 @@ impl RowMap {
         index * BLOCK_ROWS..self.rows().min((index + 1) * BLOCK_ROWS)
     }
 
-    fn runs(&self, reads: &Reads, index: u32) -> Result<Arc<Runs>> {
+    fn runs(&self, reads: &Reads, index: u32) -> Result<Arc<AddressRuns>> {
         let entry = self.header.blocks.get(index as usize);
         let block = entry.ok_or_else(|| self.lacks(index * BLOCK_ROWS))?.block;
-        self.header.inlined.decoded(reads, self.id, block, Runs::decode)
+        self.header.inlined.decoded(reads, self.id, block, AddressRuns::decode)
     }
 
     /// The lowest ordinal whose address is above `address`, whose file may not be one of this map's.

@@ -13,13 +13,13 @@ pub const BLOCK_ROWS: u32 = 1024;
 
 /// One block. A row's *shift* is its ordinal plus its distance from the block's end, so it is the
 /// same all through a run, and never zero. Zero marks rows without an address.
-pub struct Runs {
+pub struct AddressRuns {
     /// Where each run starts, counted from the block's first row.
     starts: Ranks,
     shifts: Packed,
 }
 
-impl Runs {
+impl AddressRuns {
     /// The stored form of a `block` of rows. Each of the ascending `runs` has its first ordinal.
     pub fn encode(block: Range<u32>, runs: &[(Range<u32>, u64)]) -> Vec<u8> {
         let (mut shifted, mut next_row) = (Vec::with_capacity(runs.len()), block.start);
@@ -61,7 +61,7 @@ impl Runs {
     }
 }
 
-impl Weight for Runs {
+impl Weight for AddressRuns {
     fn weight(&self) -> usize {
         self.starts.weight() + self.shifts.weight()
     }

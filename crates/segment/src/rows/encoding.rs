@@ -7,11 +7,10 @@
 use std::ops::Range;
 
 use itertools::Itertools;
-use lakepin_blocks::{Error, Result};
+use lakepin_blocks::{Error, Result, varint};
 
 use super::build::{SortedWords, words_of_run};
 use super::{RowSet, WORD_ROWS, rows_of_word};
-use crate::varint;
 
 const BITMAP: u8 = 0;
 const WORD_BYTES: usize = size_of::<u64>();

@@ -33,7 +33,7 @@ pub use partition::Partition;
 use places::Places;
 pub use postings::Postings;
 pub use ranks::{RankCursor, Ranks};
-pub use window::Window;
+pub use window::RowWindow;
 
 const WORD_ROWS: u32 = u64::BITS;
 /// A set keeps its empty words too once one word in this many holds a row.
@@ -43,10 +43,10 @@ const SPARE_WORDS: usize = 256;
 
 /// An immutable set of row numbers, cheap to clone.
 #[derive(Clone, Default)]
-pub struct RowSet(Arc<Words>);
+pub struct RowSet(Arc<BitWords>);
 
 #[derive(Default)]
-struct Words {
+struct BitWords {
     /// The ascending place of each of `words`, none of them zero. Absent if no word is left out.
     places: Option<Places>,
     /// The last is not zero.
@@ -66,7 +66,7 @@ impl RowSet {
         if let Some(last) = words.last_mut() {
             *last >>= rows.wrapping_neg() % WORD_ROWS;
         }
-        Self(Arc::new(Words { places: None, words, len: rows }))
+        Self(Arc::new(BitWords { places: None, words, len: rows }))
     }
 
     /// The set of `rows`, which never descend. To gather rows in any order, use [`RowBits`].
@@ -89,7 +89,7 @@ impl RowSet {
         let (len, occupied) = count_bits_and_words(&words);
         if occupied * DENSE_FROM_ONE_IN >= words.len() {
             words.shrink_to_fit();
-            return Self(Arc::new(Words { places: None, words, len }));
+            return Self(Arc::new(BitWords { places: None, words, len }));
         }
         Self::of_occupied(occupied, (0..).zip(words))
     }
@@ -117,9 +117,9 @@ impl RowSet {
         if words.len() * DENSE_FROM_ONE_IN >= span {
             let mut dense = vec![0; span];
             places.iter().zip(words).for_each(|(&place, word)| dense[place as usize] = word);
-            return Self(Arc::new(Words { places: None, words: dense, len }));
+            return Self(Arc::new(BitWords { places: None, words: dense, len }));
         }
-        Self(Arc::new(Words { places: Some(Places::new(places)), words, len }))
+        Self(Arc::new(BitWords { places: Some(Places::new(places)), words, len }))
     }
 
     /// How many rows it holds.
@@ -265,7 +265,7 @@ impl FromIterator<u32> for RowSet {
 
 impl Weight for RowSet {
     fn weight(&self) -> usize {
-        size_of::<Words>()
+        size_of::<BitWords>()
             + self.0.words.weight()
             + self.0.places.as_ref().map_or(0, Places::weight)
     }

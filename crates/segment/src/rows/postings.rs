@@ -15,14 +15,14 @@ use crate::prefetch;
 const SKIPPED_BYTES: usize = 16;
 
 /// A set of rows in its stored form.
-pub struct Postings(Form);
+pub struct Postings(PostingsForm);
 
-enum Form {
+enum PostingsForm {
     Bitmap(RowSet),
-    Runs(Runs),
+    Runs(RowRuns),
 }
 
-struct Runs {
+struct RowRuns {
     bytes: Box<[u8]>,
     /// For each stretch of rows, the first run that ends beyond its start.
     skips: Box<[Skip]>,
@@ -41,7 +41,7 @@ impl Postings {
     /// Checks what [`RowSet::encode`] wrote for a segment of `rows` rows.
     pub fn new(stored: &[u8], rows: u32) -> Result<Self> {
         if bitmap(stored, rows)?.is_some() {
-            return RowSet::decode(stored, rows).map(Form::Bitmap).map(Self);
+            return RowSet::decode(stored, rows).map(PostingsForm::Bitmap).map(Self);
         }
         let stretches = (stored.len() / SKIPPED_BYTES).max(1) as u32;
         let shift = (rows.div_ceil(WORD_ROWS) / stretches).next_power_of_two().ilog2();
@@ -52,25 +52,25 @@ impl Postings {
             end = take_run(&mut rest, end, rows)?.end;
             skips.resize((((end - 1) / WORD_ROWS) >> shift) as usize + 1, skip);
         }
-        Ok(Self(Form::Runs(Runs { bytes: stored.into(), skips: skips.into(), shift })))
+        Ok(Self(PostingsForm::Runs(RowRuns { bytes: stored.into(), skips: skips.into(), shift })))
     }
 
     /// Those of its rows that are in `among`. It takes a step for each word of that.
     pub fn among(&self, among: &RowSet) -> RowSet {
         let runs = match &self.0 {
-            Form::Bitmap(set) => return among.and(set),
-            Form::Runs(runs) => runs,
+            PostingsForm::Bitmap(set) => return among.and(set),
+            PostingsForm::Runs(runs) => runs,
         };
         // These loads do not wait for each other, as those between the runs would.
         for skip in among.words().filter_map(|(place, _)| runs.skip_to(place)) {
             prefetch(&runs.bytes[skip.offset as usize..][..1]);
         }
-        let mut cursor = Cursor { runs, rest: &runs.bytes, run: 0..0 };
+        let mut cursor = WordCursor { runs, rest: &runs.bytes, run: 0..0 };
         among.masked_by(|place| cursor.word_at(place))
     }
 }
 
-impl Runs {
+impl RowRuns {
     #[inline(always)]
     fn skip_to(&self, place: u32) -> Option<Skip> {
         self.skips.get((place >> self.shift) as usize).copied()
@@ -78,14 +78,14 @@ impl Runs {
 }
 
 /// One pass over ascending words.
-struct Cursor<'a> {
-    runs: &'a Runs,
+struct WordCursor<'a> {
+    runs: &'a RowRuns,
     /// What follows `run`.
     rest: &'a [u8],
     run: Range<u32>,
 }
 
-impl Cursor<'_> {
+impl WordCursor<'_> {
     #[inline(always)]
     fn word_at(&mut self, place: u32) -> u64 {
         let Some(Skip { offset, end }) = self.runs.skip_to(place) else { return 0 };
@@ -106,8 +106,8 @@ impl Cursor<'_> {
 impl Weight for Postings {
     fn weight(&self) -> usize {
         match &self.0 {
-            Form::Bitmap(set) => set.weight(),
-            Form::Runs(runs) => runs.bytes.len() + size_of_val(&*runs.skips),
+            PostingsForm::Bitmap(set) => set.weight(),
+            PostingsForm::Runs(runs) => runs.bytes.len() + size_of_val(&*runs.skips),
         }
     }
 }

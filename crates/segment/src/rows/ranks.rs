@@ -1,9 +1,8 @@
 //! Finds a row's place within a set, so that a list beside the set can hold a value for each row.
 
-use lakepin_blocks::{Result, Weight};
+use lakepin_blocks::{Result, Weight, varint};
 
 use super::{Places, RowSet, WORD_ROWS, encode_sorted};
-use crate::varint;
 
 /// A set of rows that also knows how many of them precede any row.
 pub struct Ranks {

@@ -6,9 +6,9 @@ use super::{RowSet, WORD_ROWS, rows_of_word};
 
 /// Some of 256 neighbouring rows, such as the matches of a cell.
 #[derive(Clone, Copy)]
-pub struct Window([u64; 4]);
+pub struct RowWindow([u64; 4]);
 
-impl Window {
+impl RowWindow {
     /// How many it holds.
     #[inline]
     pub fn count(self) -> u32 {
@@ -25,10 +25,10 @@ impl Window {
 impl RowSet {
     /// Its rows within a `range` of 256 at most, as bits that count from the start of that.
     #[inline]
-    pub fn window(&self, range: Range<u32>) -> Window {
+    pub fn window(&self, range: Range<u32>) -> RowWindow {
         let (first, shift, mut words) = (range.start / WORD_ROWS, range.start % WORD_ROWS, [0; 5]);
         self.words_within(range).for_each(|(place, word)| words[(place - first) as usize] = word);
         let pair = |at: usize| u128::from(words[at + 1]) << WORD_ROWS | u128::from(words[at]);
-        Window(std::array::from_fn(|at| (pair(at) >> shift) as u64))
+        RowWindow(std::array::from_fn(|at| (pair(at) >> shift) as u64))
     }
 }

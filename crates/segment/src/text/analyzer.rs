@@ -187,7 +187,9 @@ fn word_bits(bytes: &[u8; 64]) -> u64 {
 
 fn split_plain(text: &str, mut visit: impl FnMut(&str)) {
     let text = ComposingNormalizerBorrowed::new_nfc().normalize(text);
-    let words = text.split(|character| matches!(Role::of(character), Role::Gap | Role::Mark));
+    let words = text.split(|character| {
+        matches!(CharacterRole::of(character), CharacterRole::Gap | CharacterRole::Mark)
+    });
     // A whole word is lowercased at once, since a Greek sigma depends on its position.
     words.filter(|word| !word.is_empty()).for_each(|word| visit(&word.to_lowercase()));
 }
@@ -205,7 +207,7 @@ pub(super) fn ends_in_word(text: &str) -> bool {
 
 /// Whether a character is no letter, number or mark.
 pub(super) fn is_gap(character: char) -> bool {
-    Role::of(character) == Role::Gap
+    CharacterRole::of(character) == CharacterRole::Gap
 }
 
 /// `text` in NFKC, case-folded and without accents.
@@ -218,24 +220,27 @@ fn fold(text: &str) -> String {
 }
 
 fn split_folded(text: &str, mut visit: impl FnMut(&str)) {
-    let (mut start, mut current) = (0, Role::Gap);
+    let (mut start, mut current) = (0, CharacterRole::Gap);
     for (at, character) in text.char_indices().chain([(text.len(), ' ')]) {
-        let role = Role::of(character);
-        if matches!((current, role), (Role::Joining, Role::Joining | Role::Mark))
-            || (current, role) == (Role::Alone, Role::Mark)
+        let role = CharacterRole::of(character);
+        if matches!(
+            (current, role),
+            (CharacterRole::Joining, CharacterRole::Joining | CharacterRole::Mark)
+        ) || (current, role) == (CharacterRole::Alone, CharacterRole::Mark)
         {
             continue;
         }
-        if current != Role::Gap {
+        if current != CharacterRole::Gap {
             visit(&text[start..at]);
         }
-        (start, current) = (at, if role == Role::Mark { Role::Joining } else { role });
+        (start, current) =
+            (at, if role == CharacterRole::Mark { CharacterRole::Joining } else { role });
     }
 }
 
 /// What a character does in a word.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Role {
+enum CharacterRole {
     Gap,
     /// A number, or a letter of a script that has spaces.
     Joining,
@@ -244,7 +249,7 @@ enum Role {
     Mark,
 }
 
-impl Role {
+impl CharacterRole {
     fn of(character: char) -> Self {
         let category = CodePointMapData::<GeneralCategory>::new().get(character);
         if GeneralCategoryGroup::Letter.contains(category) {

@@ -11,7 +11,7 @@ use lakepin_blocks::ObjectWriter;
 use super::analyzer::Splitter;
 use super::lengths::Lengths;
 use super::part::PostingKind;
-use super::postings::{Encoded, Encoder, Occurrence};
+use super::postings::{Encoded, Occurrence, PostingsEncoder};
 use super::{Analyzer, TextPart};
 use crate::dictionary::DictionaryWriter;
 use crate::{BuildError, Numbering};
@@ -105,7 +105,7 @@ impl TextBuilder {
 
         let mut postings = DictionaryWriter::default();
         let mut positions_by_term = Vec::with_capacity(terms.len());
-        let mut encoder = Encoder::default();
+        let mut encoder = PostingsEncoder::default();
         let texts = TermIds { tokens: &tokens, shares: &shares };
         texts.invert(
             &TermIds { tokens: &tokens, shares: &rows }.count(terms.len()),

@@ -31,7 +31,8 @@ pub use outline::{ColumnWords, Peak, TermOutline, TextOutline};
 pub use part::TextPart;
 pub use postings::Repeats;
 pub use query::{
-    Condition, MAX_QUERY_BYTES, MAX_QUERY_TOKENS, Phrase, ScoredColumn, Term, TextError, TextQuery,
+    MAX_QUERY_BYTES, MAX_QUERY_TOKENS, Phrase, ScoredColumn, Term, TextCondition, TextError,
+    TextQuery,
 };
-pub use ranking::{Bm25Ranking, Scope, Tie};
+pub use ranking::{Bm25Ranking, ScoreTie, TextScope};
 pub use texts::Texts;

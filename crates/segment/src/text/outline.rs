@@ -2,9 +2,9 @@
 
 use lakepin_blocks::{Reads, Result, all};
 
-use super::part::Reader;
+use super::part::TextReader;
 use super::prefix::Prefix;
-use super::{Condition, Phrase, Repeats, Term, TextQuery, Texts};
+use super::{Phrase, Repeats, Term, TextCondition, TextQuery, Texts};
 use crate::{RowSet, Set};
 
 /// A row's length, and how often it holds a term.
@@ -52,7 +52,7 @@ impl Texts<'_> {
     /// The words of each column. Takes one wave.
     pub fn words(self, reads: &Reads) -> Result<Vec<ColumnWords>> {
         all(self.parts.iter().map(|(field, part)| {
-            let reader = Reader { reads, object: part.object, part };
+            let reader = TextReader { reads, object: part.object, part };
             let words = Prefix { reader, start: "", stem: None }.words();
             let lengths = reader.lengths()?;
             let lengths = (0..part.rows()).map(|row| lengths.of(row)).collect();
@@ -67,7 +67,7 @@ impl Texts<'_> {
         mut visit: impl FnMut(i32, Vec<u8>, &RowSet),
     ) -> Result<()> {
         let columns = all(self.parts.iter().map(|(field, part)| {
-            let reader = Reader { reads, object: part.object, part };
+            let reader = TextReader { reads, object: part.object, part };
             Ok((*field, Prefix { reader, start: "", stem: None }.words()?))
         }))?;
         for (field, mut words) in columns {
@@ -115,7 +115,7 @@ impl TextQuery {
     }
 }
 
-impl Condition {
+impl TextCondition {
     fn may_be_met<S: Set>(
         &self,
         groups: &S,

@@ -4,7 +4,7 @@ use std::hash::Hash;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lakepin_blocks::{Block, Error, ObjectId, Reads, Result, Stored, Weight, all};
+use lakepin_blocks::{Block, Error, ObjectId, Reads, Result, StoredInput, Weight, all};
 use serde::{Deserialize, Serialize};
 
 use super::lengths::{Class, Lengths};
@@ -59,7 +59,7 @@ impl TextPart {
 
 /// Decodes the pieces of a part, or finds them in memory.
 #[derive(Clone, Copy)]
-pub(super) struct Reader<'a> {
+pub(super) struct TextReader<'a> {
     pub reads: &'a Reads,
     pub object: ObjectId,
     pub part: &'a TextPart,
@@ -78,7 +78,7 @@ impl Weight for DeadTotals {
     }
 }
 
-impl Reader<'_> {
+impl TextReader<'_> {
     /// What the live rows add to the statistics of `terms`.
     pub fn statistics(&self, terms: &[Term], mask: Option<&Mask>) -> Result<Statistics> {
         let dead = mask.map(|mask| self.dead_totals(mask)).transpose();
@@ -99,16 +99,16 @@ impl Reader<'_> {
     pub fn memo<I: Hash, T: Weight>(
         &self,
         inputs: I,
-        compute: impl FnOnce(Reader, I) -> Result<T> + 'static,
+        compute: impl FnOnce(TextReader, I) -> Result<T> + 'static,
     ) -> Result<Arc<T>> {
-        let part = Stored(self.part.lengths.first(), self.part);
+        let part = StoredInput(self.part.lengths.first(), self.part);
         self.reads.memo((self.object, part, inputs), move |reads, (object, part, inputs)| {
-            compute(Reader { reads, object, part: part.1 }, inputs)
+            compute(TextReader { reads, object, part: part.1 }, inputs)
         })
     }
 
     pub fn lengths(&self) -> Result<Arc<Lengths>> {
-        self.memo((), |Reader { reads, object, part }, ()| {
+        self.memo((), |TextReader { reads, object, part }, ()| {
             if !part.lengths.is_sorted_by(|block, next| block.range().end <= next.offset) {
                 return Err(Error::corrupt("the blocks of a text column's lengths overlap"));
             }
@@ -119,8 +119,10 @@ impl Reader<'_> {
 
     /// `lengths` are those of this part.
     pub fn class_rows(&self, lengths: &Lengths, class: Class) -> Result<RowSet> {
-        self.memo((Stored((), lengths), class), |_, (lengths, class)| Ok(lengths.1.rows_of(class)))
-            .map(Arc::unwrap_or_clone)
+        self.memo((StoredInput((), lengths), class), |_, (lengths, class)| {
+            Ok(lengths.1.rows_of(class))
+        })
+        .map(Arc::unwrap_or_clone)
     }
 
     pub fn rows(&self, term: &Term) -> Result<RowSet> {

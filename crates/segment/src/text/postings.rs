@@ -32,7 +32,7 @@ pub struct Encoded {
 
 /// Encodes one term after another, reusing its buffers.
 #[derive(Default)]
-pub struct Encoder {
+pub struct PostingsEncoder {
     rows: Vec<u32>,
     firsts: Vec<u32>,
     repeats: Vec<u32>,
@@ -40,7 +40,7 @@ pub struct Encoder {
     further: Vec<u32>,
 }
 
-impl Encoder {
+impl PostingsEncoder {
     /// Encodes a term's `occurrences`, which are sorted by row and then position.
     pub fn encode(&mut self, occurrences: &[Occurrence]) -> Encoded {
         let Self { rows, firsts, repeats, counts, further } = self;

@@ -3,15 +3,15 @@
 use bytes::Bytes;
 use lakepin_blocks::{Error, Result, all, go_on};
 
-use super::part::{PostingKind, Reader};
-use super::postings::{Encoder, Positions, Repeats};
+use super::part::{PostingKind, TextReader};
+use super::postings::{Positions, PostingsEncoder, Repeats};
 use crate::dictionary::Dictionary;
 use crate::{RowBits, RowSet};
 
 /// The words of one segment that begin with `start` or equal `stem`.
 #[derive(Clone, Copy)]
 pub(super) struct Prefix<'a> {
-    pub reader: Reader<'a>,
+    pub reader: TextReader<'a>,
     pub start: &'a str,
     pub stem: Option<&'a str>,
 }
@@ -42,7 +42,7 @@ impl Prefix<'_> {
         }
         occurrences.sort_unstable();
         occurrences.dedup();
-        let merged = Encoder::default().encode(&occurrences);
+        let merged = PostingsEncoder::default().encode(&occurrences);
         let repeats = Some(&merged.repeats[..]).filter(|repeats| !repeats.is_empty());
         let (rows, repeats) =
             (RowSet::decode(&merged.rows, part.rows)?, Repeats::decode(repeats, part.rows)?);
@@ -88,7 +88,7 @@ impl Prefix<'_> {
         dictionary: &Dictionary,
         keys: impl Fn(&str) -> Vec<Vec<u8>>,
     ) -> Result<Vec<(Vec<u8>, Bytes)>> {
-        let Reader { reads, object, .. } = self.reader;
+        let TextReader { reads, object, .. } = self.reader;
         let starting = dictionary.starting_with(reads, object, self.start.as_bytes());
         let keyed = |key: Vec<u8>| Ok(dictionary.get(reads, object, &key)?.map(|it| (key, it)));
         let of_stem = all(self.stem.into_iter().flat_map(keys).map(keyed))?;

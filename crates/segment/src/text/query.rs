@@ -41,7 +41,7 @@ pub enum TextError {
 /// A parsed text query.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct TextQuery {
-    condition: Condition,
+    condition: TextCondition,
     columns: Vec<ScoredColumn>,
 }
 
@@ -57,7 +57,7 @@ pub struct ScoredColumn {
 /// What a row must hold. Every `NOT` has been pushed down to the words.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(bound(deserialize = "L: Deserialize<'de>"))]
-pub enum Condition<L = Vec<Phrase>> {
+pub enum TextCondition<L = Vec<Phrase>> {
     /// The row holds a word or a phrase. It has a [`Phrase`] for each column, and one is enough.
     Has(L),
     /// The row has a text, and does not hold this.
@@ -140,14 +140,18 @@ impl TextQuery {
             let terms = words.iter().map(|word| Term::Word(analyzer.term(word).into()));
             let terms = terms.unique().collect_vec();
             tokens = tokens.max(terms.len());
-            let has = |term| Condition::Has(vec![Phrase { field, terms: vec![term] }]);
+            let has = |term| TextCondition::Has(vec![Phrase { field, terms: vec![term] }]);
             sides.extend(terms.into_iter().map(has));
         }
-        let condition = if sides.len() == 1 { sides.remove(0) } else { Condition::Any(sides) };
+        let condition = if sides.len() == 1 { sides.remove(0) } else { TextCondition::Any(sides) };
         Self::new(condition, tokens, columns)
     }
 
-    fn new(condition: Condition, tokens: usize, columns: &[TextColumn]) -> Result<Self, TextError> {
+    fn new(
+        condition: TextCondition,
+        tokens: usize,
+        columns: &[TextColumn],
+    ) -> Result<Self, TextError> {
         if tokens > MAX_QUERY_TOKENS {
             return Err(TextError::TooManyTokens(tokens));
         }
@@ -162,7 +166,7 @@ impl TextQuery {
     }
 
     /// What a row must hold.
-    pub fn condition(&self) -> &Condition {
+    pub fn condition(&self) -> &TextCondition {
         &self.condition
     }
 
@@ -208,7 +212,7 @@ fn terms_of(typed: Typed, analyzer: Analyzer) -> Result<Vec<Term>, &'static str>
     Ok(terms)
 }
 
-impl<L> Condition<L> {
+impl<L> TextCondition<L> {
     pub(super) fn negated(self) -> Self {
         match self {
             Self::Has(leaf) => Self::Lacks(leaf),
@@ -219,7 +223,7 @@ impl<L> Condition<L> {
     }
 }
 
-impl Condition {
+impl TextCondition {
     /// Its phrases, with or without those that a row must lack.
     pub(super) fn phrases(&self, with_excluded: bool) -> Vec<&Phrase> {
         match self {
@@ -236,16 +240,18 @@ impl Condition {
 mod tests {
     use super::*;
 
-    fn spell(condition: &Condition) -> String {
+    fn spell(condition: &TextCondition) -> String {
         let term = |term: &Term| match term {
             Term::Word(word) => word.clone(),
             Term::Prefix { start, .. } => format!("{start}*"),
         };
         match condition {
-            Condition::Has(phrases) => phrases[0].terms.iter().map(term).join("_"),
-            Condition::Lacks(phrases) => format!("-{}", spell(&Condition::Has(phrases.clone()))),
-            Condition::All(parts) => format!("({})", parts.iter().map(spell).join(" ")),
-            Condition::Any(sides) => format!("({})", sides.iter().map(spell).join("|")),
+            TextCondition::Has(phrases) => phrases[0].terms.iter().map(term).join("_"),
+            TextCondition::Lacks(phrases) => {
+                format!("-{}", spell(&TextCondition::Has(phrases.clone())))
+            }
+            TextCondition::All(parts) => format!("({})", parts.iter().map(spell).join(" ")),
+            TextCondition::Any(sides) => format!("({})", sides.iter().map(spell).join("|")),
         }
     }
 

@@ -18,7 +18,7 @@ use itertools::Itertools;
 use lakepin_blocks::{ITEM_STEPS, Reads, Result, all, go_on};
 
 use super::bm25::Bm25;
-use super::region::{Plan, Region, Source};
+use super::region::{RankedColumn, Region, TermOrder};
 use super::{ScoredColumn, Statistics, TextQuery, Texts, sweep};
 use crate::RowSet;
 
@@ -37,7 +37,7 @@ const SWEPT_ROWS: usize = if cfg!(test) { 4 } else { 64 };
 const BOUND_MARGIN: f64 = 1.0 + 1e-12;
 
 /// Where to rank.
-pub struct Scope<'a> {
+pub struct TextScope<'a> {
     /// The segment's text columns.
     pub texts: Texts<'a>,
     /// The rows to rank. All must match the query.
@@ -46,14 +46,14 @@ pub struct Scope<'a> {
 
 /// All the rows that have one score.
 #[derive(Debug, Clone, PartialEq)]
-pub struct Tie {
+pub struct ScoreTie {
     /// Their BM25 score.
     pub score: f64,
     /// By ascending index of their scope. No set is empty.
     pub rows: Vec<(usize, RowSet)>,
 }
 
-/// The rows of several segments as [`Tie`]s, by descending score. The work grows with how far it is
+/// The rows of several segments as [`ScoreTie`]s, by descending score. The work grows with how far it is
 /// read. It never returns [`lakepin_blocks::Error::Pending`].
 pub struct Bm25Ranking<'a> {
     /// For each of the query's columns.
@@ -61,18 +61,18 @@ pub struct Bm25Ranking<'a> {
     /// The number of scored terms, in all columns.
     terms: u64,
     /// Present if the query has one column.
-    plan: Option<Plan>,
+    plan: Option<TermOrder>,
     /// Scores above this are left out, or have been returned.
     ceiling: f64,
-    segments: Vec<Ranked<'a>>,
+    segments: Vec<RankedScope<'a>>,
     queue: BinaryHeap<Queued>,
 }
 
-struct Ranked<'a> {
+struct RankedScope<'a> {
     scope: usize,
     rows: &'a RowSet,
     /// Those of the query's columns that the segment has, each after its index.
-    sources: Vec<(usize, Source<'a>)>,
+    sources: Vec<(usize, RankedColumn<'a>)>,
     /// What splitting may still cost, in a sweep's steps. Absent once the segment has been swept.
     budget: Option<u64>,
 }
@@ -81,10 +81,10 @@ struct Queued {
     /// The exact score of the best of these rows, or while they are unscored a bound on it.
     score: f64,
     segment: usize,
-    rows: Rows,
+    rows: RegionRows,
 }
 
-enum Rows {
+enum RegionRows {
     Region(Region),
     /// What a sweep left over, and how many rows the next is to score.
     Unswept(RowSet, usize),
@@ -100,22 +100,22 @@ impl<'a> Bm25Ranking<'a> {
         reads: &'a Reads,
         query: &'a TextQuery,
         statistics: &[Statistics],
-        scopes: &[Scope<'a>],
+        scopes: &[TextScope<'a>],
         ceiling: Option<f64>,
     ) -> Result<Self> {
         let columns = query.columns();
         let occupied = scopes.iter().enumerate().filter(|(_, scope)| !scope.rows.is_empty());
-        let load = |(index, &Scope { texts, rows }): (usize, &Scope<'a>)| {
+        let load = |(index, &TextScope { texts, rows }): (usize, &TextScope<'a>)| {
             let sources =
                 all((0..).zip(columns).filter_map(|(column, ScoredColumn { field, terms })| {
                     Some(
-                        Source::load(texts.reader(reads, *field)?, terms, rows)
+                        RankedColumn::load(texts.reader(reads, *field)?, terms, rows)
                             .map(|it| (column, it)),
                     )
                 }))?;
             let steps: u64 = sources.iter().map(|(_, source)| sweep::steps(source, rows)).sum();
             let budget = Some(steps + FREE_SPLITS * SPLIT_STEPS);
-            Ok(Ranked { scope: index, rows, sources, budget })
+            Ok(RankedScope { scope: index, rows, sources, budget })
         };
         let none = Statistics::default();
         let bm25_of = |(index, column): (usize, &ScoredColumn)| {
@@ -125,7 +125,7 @@ impl<'a> Bm25Ranking<'a> {
         let mut ranking = Self {
             segments: all(occupied.map(load))?,
             terms: columns.iter().map(|column| column.terms.len() as u64).sum(),
-            plan: (columns.len() == 1).then(|| Plan::new(query, &columns[0].terms, &bm25[0])),
+            plan: (columns.len() == 1).then(|| TermOrder::new(query, &columns[0].terms, &bm25[0])),
             bm25,
             ceiling: ceiling.unwrap_or(f64::INFINITY),
             queue: BinaryHeap::new(),
@@ -135,7 +135,7 @@ impl<'a> Bm25Ranking<'a> {
     }
 
     fn push_segment(&mut self, segment: usize) {
-        let Ranked { rows, ref sources, budget, .. } = self.segments[segment];
+        let RankedScope { rows, ref sources, budget, .. } = self.segments[segment];
         if self.terms == 0 || sources.is_empty() {
             self.push_tied(segment, 0.0, rows.clone());
         } else if rows.len() <= FEW_IN_SEGMENT {
@@ -155,21 +155,21 @@ impl<'a> Bm25Ranking<'a> {
         u64::from(rows.len()) * self.terms * LOOK_UP_STEPS
     }
 
-    fn columns(&self, segment: usize) -> impl Iterator<Item = (&Source<'a>, &Bm25)> {
+    fn columns(&self, segment: usize) -> impl Iterator<Item = (&RankedColumn<'a>, &Bm25)> {
         self.segments[segment].sources.iter().map(|(column, source)| (source, &self.bm25[*column]))
     }
 
     fn push_region(&mut self, segment: usize, region: Region) {
         if self.plan.as_ref().is_some_and(|plan| plan.allows(&region.counts)) {
             let best = self.bm25[0].score(region.counts.iter().copied(), region.class.shortest());
-            let rows = Rows::Region(region);
+            let rows = RegionRows::Region(region);
             self.queue.push(Queued { score: best * BOUND_MARGIN, segment, rows });
         }
     }
 
     fn push_tied(&mut self, segment: usize, score: f64, rows: RowSet) {
         if score <= self.ceiling {
-            self.queue.push(Queued { score, segment, rows: Rows::Tied(rows) });
+            self.queue.push(Queued { score, segment, rows: RegionRows::Tied(rows) });
         }
     }
 
@@ -186,7 +186,7 @@ impl<'a> Bm25Ranking<'a> {
 
     fn push_sorted(&mut self, segment: usize, scored: Vec<(f64, u32)>) {
         if let Some(&(score, _)) = scored.last() {
-            self.queue.push(Queued { score, segment, rows: Rows::Scored(scored) });
+            self.queue.push(Queued { score, segment, rows: RegionRows::Scored(scored) });
         }
     }
 
@@ -216,7 +216,7 @@ impl<'a> Bm25Ranking<'a> {
         let (best, score) = sweep::most_promising(self.columns(segment), rows, count);
         self.push_scored(segment, &best);
         if best.len() < rows.len() {
-            let rows = Rows::Unswept(rows.and_not(&best), count.saturating_mul(SWEPT_ROWS));
+            let rows = RegionRows::Unswept(rows.and_not(&best), count.saturating_mul(SWEPT_ROWS));
             self.queue.push(Queued { score, segment, rows });
         }
     }
@@ -250,7 +250,7 @@ impl<'a> Bm25Ranking<'a> {
         Ok(())
     }
 
-    fn next_tie(&mut self) -> Result<Option<Tie>> {
+    fn next_tie(&mut self) -> Result<Option<ScoreTie>> {
         let (mut tied_at, mut found) = (None, Vec::new());
         // The tie is whole once nothing in the queue can reach its score.
         while self.queue.peek().is_some_and(|next| tied_at.is_none_or(|tie| next.score >= tie))
@@ -258,16 +258,16 @@ impl<'a> Bm25Ranking<'a> {
         {
             go_on(ITEM_STEPS)?;
             let rows = match rows {
-                Rows::Region(region) => {
+                RegionRows::Region(region) => {
                     self.refine(segment, region)?;
                     continue;
                 }
-                Rows::Unswept(rows, count) => {
+                RegionRows::Unswept(rows, count) => {
                     self.sweep(segment, &rows, count);
                     continue;
                 }
-                Rows::Tied(rows) => rows,
-                Rows::Scored(mut scored) => {
+                RegionRows::Tied(rows) => rows,
+                RegionRows::Scored(mut scored) => {
                     let best = scored.drain(scored.partition_point(|row| row.0 < score)..);
                     let rows = best.map(|(_, row)| row).collect();
                     self.push_sorted(segment, scored);
@@ -282,12 +282,13 @@ impl<'a> Bm25Ranking<'a> {
         let joined = |a: (usize, RowSet), b: (usize, RowSet)| {
             if a.0 == b.0 { Ok((a.0, a.1.or(&b.1))) } else { Err((a, b)) }
         };
-        Ok(tied_at.map(|score| Tie { score, rows: found.into_iter().coalesce(joined).collect() }))
+        Ok(tied_at
+            .map(|score| ScoreTie { score, rows: found.into_iter().coalesce(joined).collect() }))
     }
 }
 
 impl Iterator for Bm25Ranking<'_> {
-    type Item = Result<Tie>;
+    type Item = Result<ScoreTie>;
 
     fn next(&mut self) -> Option<Self::Item> {
         self.next_tie().transpose()

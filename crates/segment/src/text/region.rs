@@ -7,9 +7,9 @@ use lakepin_blocks::{Error, Result, all};
 
 use super::bm25::Bm25;
 use super::lengths::{Class, Lengths};
-use super::part::Reader;
+use super::part::TextReader;
 use super::term::TermRows;
-use super::{Condition, Phrase, Term, TextQuery};
+use super::{Phrase, Term, TextCondition, TextQuery};
 use crate::RowSet;
 
 /// A set of more rows is not narrowed by a condition that would leave most of them.
@@ -18,7 +18,7 @@ const MANY_ROWS: u32 = if cfg!(test) { 128 } else { 1024 };
 const MAX_WAITING_OPTIONAL: usize = 2;
 
 /// The order in which a query's terms split rows, and which of them a row must hold.
-pub struct Plan {
+pub struct TermOrder {
     /// Indexes of the scored terms, rarest first.
     pub order: Vec<usize>,
     /// The query's condition, on the indexes of the scored terms.
@@ -34,7 +34,7 @@ enum Needs {
     Any(Vec<Self>),
 }
 
-impl Plan {
+impl TermOrder {
     /// The plan for a `query` of one column, which scores `terms`.
     pub fn new(query: &TextQuery, terms: &[Term], bm25: &Bm25) -> Self {
         let needs = Needs::of(query.condition(), terms);
@@ -50,18 +50,18 @@ impl Plan {
 }
 
 impl Needs {
-    fn of(condition: &Condition, scored: &[Term]) -> Self {
-        let each = |parts: &[Condition]| parts.iter().map(|it| Self::of(it, scored)).collect();
+    fn of(condition: &TextCondition, scored: &[Term]) -> Self {
+        let each = |parts: &[TextCondition]| parts.iter().map(|it| Self::of(it, scored)).collect();
         match condition {
-            Condition::Has(phrases) => {
+            TextCondition::Has(phrases) => {
                 let terms = phrases.iter().flat_map(|Phrase { terms, .. }| terms);
                 Self::All(
                     terms.flat_map(|term| scored.binary_search(term)).map(Self::Term).collect(),
                 )
             }
-            Condition::Lacks(_) => Self::All(Vec::new()),
-            Condition::All(parts) => Self::All(each(parts)),
-            Condition::Any(sides) => Self::Any(each(sides)),
+            TextCondition::Lacks(_) => Self::All(Vec::new()),
+            TextCondition::All(parts) => Self::All(each(parts)),
+            TextCondition::Any(sides) => Self::Any(each(sides)),
         }
     }
 
@@ -74,7 +74,7 @@ impl Needs {
     }
 }
 
-/// The rows of a length class that hold the first few terms of a [`Plan`] certain numbers of times.
+/// The rows of a length class that hold the first few terms of a [`TermOrder`] certain numbers of times.
 #[derive(Clone)]
 pub struct Region {
     pub class: Class,
@@ -88,7 +88,7 @@ pub struct Region {
 
 impl Region {
     /// The term that was last split by.
-    fn term(&self, plan: &Plan) -> usize {
+    fn term(&self, plan: &TermOrder) -> usize {
         plan.order[self.depth]
     }
 
@@ -108,15 +108,15 @@ impl Region {
 }
 
 /// One column of a segment that has rows to rank.
-pub struct Source<'a> {
-    reader: Reader<'a>,
+pub struct RankedColumn<'a> {
+    reader: TextReader<'a>,
     pub lengths: Arc<Lengths>,
     pub terms: Vec<TermRows<'a>>,
 }
 
-impl<'a> Source<'a> {
+impl<'a> RankedColumn<'a> {
     /// Takes one wave.
-    pub fn load(reader: Reader<'a>, terms: &'a [Term], rows: &RowSet) -> Result<Self> {
+    pub fn load(reader: TextReader<'a>, terms: &'a [Term], rows: &RowSet) -> Result<Self> {
         if rows.end() > reader.part.rows {
             return Err(Error::Corrupt(format!("{} lacks a row to be ranked", reader.object)));
         }
@@ -134,7 +134,7 @@ impl<'a> Source<'a> {
     }
 
     /// The region that differs from `region` by the next lower count of its last term.
-    pub fn next_region(&mut self, plan: &Plan, region: &Region) -> Result<Option<Region>> {
+    pub fn next_region(&mut self, plan: &TermOrder, region: &Region) -> Result<Option<Region>> {
         let term = region.term(plan);
         let lower_count = match region.counts[term] {
             0 => return Ok(None),
@@ -148,7 +148,7 @@ impl<'a> Source<'a> {
 
     /// Whether to split `region` further before finding its rows. Few rows repeat a term, so it is
     /// cheaper to start from those of a later term than from all that lack this one or hold it once.
-    pub fn should_wait(&self, plan: &Plan, region: &Region) -> bool {
+    pub fn should_wait(&self, plan: &TermOrder, region: &Region) -> bool {
         let term = region.term(plan);
         let waiting = &plan.order[region.applied..=region.depth];
         let optional =
@@ -164,7 +164,7 @@ impl<'a> Source<'a> {
     }
 
     /// The rows of `region`.
-    pub fn rows(&mut self, plan: &Plan, region: &Region) -> Result<RowSet> {
+    pub fn rows(&mut self, plan: &TermOrder, region: &Region) -> Result<RowSet> {
         let Region { class, ref counts, depth, ref within, applied } = *region;
         let last = region.term(plan);
         let narrowest = if counts[last] > 1 {

@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 use super::bm25::{Bm25, weight};
-use super::region::Source;
+use super::region::RankedColumn;
 use crate::RowSet;
 
 /// Lifts a bound clear of the rounding of a few hundred `f32` operations.
@@ -15,14 +15,14 @@ const BOUND_MARGIN: f64 = 1.0 + 1e-4;
 
 /// The steps that a sweep over `rows` takes: two for each of them and for each row of the segment,
 /// and one for each row of each term.
-pub fn steps(source: &Source, rows: &RowSet) -> u64 {
+pub fn steps(source: &RankedColumn, rows: &RowSet) -> u64 {
     let of_terms: u64 = source.terms.iter().map(|term| u64::from(term.rows.len())).sum();
     of_terms + 2 * (u64::from(rows.len()) + u64::from(source.lengths.rows()))
 }
 
 /// At least `count` of `rows`, or all, and a bound on the scores of the others.
 pub fn most_promising<'a>(
-    columns: impl Iterator<Item = (&'a Source<'a>, &'a Bm25)>,
+    columns: impl Iterator<Item = (&'a RankedColumn<'a>, &'a Bm25)>,
     rows: &RowSet,
     count: usize,
 ) -> (RowSet, f64) {
@@ -49,8 +49,8 @@ pub fn most_promising<'a>(
 }
 
 /// Each row's score if it were the shortest of its class.
-fn bounds(source: &Source, bm25: &Bm25) -> Vec<f32> {
-    let Source { lengths, terms, .. } = source;
+fn bounds(source: &RankedColumn, bm25: &Bm25) -> Vec<f32> {
+    let RankedColumn { lengths, terms, .. } = source;
     let (mut norms, mut once) = ([0.0; 256], [0.0; 256]);
     for class in lengths.classes() {
         norms[class.index()] = bm25.norm(class.shortest());

@@ -11,7 +11,7 @@ use std::vec;
 
 use super::TextError;
 use super::analyzer::{ends_in_word, is_gap, is_ignorable};
-use super::query::Condition;
+use super::query::TextCondition;
 
 const QUOTES: [char; 4] = ['"', '“', '”', '„'];
 /// With the full-width forms, which Chinese and Japanese keyboards type.
@@ -30,7 +30,7 @@ pub(super) struct Typed<'a> {
 }
 
 #[derive(PartialEq)]
-enum Item<L> {
+enum SyntaxItem<L> {
     Leaf(L),
     And,
     Or,
@@ -45,9 +45,9 @@ pub(super) fn parse<L: PartialEq>(
     query: &str,
     column_names: &[&str],
     bind: impl FnMut(Typed) -> Result<Option<L>, &'static str>,
-) -> Result<Condition<L>, TextError> {
+) -> Result<TextCondition<L>, TextError> {
     let items = items(query, column_names, bind)?;
-    if !items.iter().any(|(_, item)| matches!(item, Item::Leaf(_))) {
+    if !items.iter().any(|(_, item)| matches!(item, SyntaxItem::Leaf(_))) {
         return Err(TextError::NoToken);
     }
     let mut parser = Parser { query, items: items.into_iter().peekable(), last: 0 };
@@ -63,19 +63,19 @@ fn items<L>(
     query: &str,
     column_names: &[&str],
     mut bind: impl FnMut(Typed) -> Result<Option<L>, &'static str>,
-) -> Result<Vec<(usize, Item<L>)>, TextError> {
+) -> Result<Vec<(usize, SyntaxItem<L>)>, TextError> {
     let (mut items, mut rest) = (Vec::new(), query.trim_start_matches(is_blank));
     let mut plus_at = None;
     while !rest.is_empty() {
         let at = query.len() - rest.len();
         let refuse = |cause| refusal(query, at, cause);
-        let mut leaf = |typed| Ok(bind(typed).map_err(refuse)?.map(Item::Leaf));
+        let mut leaf = |typed| Ok(bind(typed).map_err(refuse)?.map(SyntaxItem::Leaf));
         let (item, after) = if let Some(after) = rest.strip_prefix(OPENING) {
-            (Some(Item::Open), after)
+            (Some(SyntaxItem::Open), after)
         } else if let Some(after) = rest.strip_prefix(CLOSING) {
-            (Some(Item::Close), after)
+            (Some(SyntaxItem::Close), after)
         } else if is_sign('-', &query[..at], rest) {
-            (Some(Item::Not), &rest[1..])
+            (Some(SyntaxItem::Not), &rest[1..])
         } else if let Some(quoted) = rest.strip_prefix(QUOTES) {
             let unclosed = || refuse("this quote is never closed");
             let (text, after) = quoted.split_once(QUOTES).ok_or_else(unclosed)?;
@@ -92,9 +92,9 @@ fn items<L>(
             let (word, text) = shown.strip_suffix(STARS).map_or((word, word), |text| (shown, text));
             let item = match shown {
                 _ if query[..at].ends_with('-') => leaf(typed_word(word, text).map_err(refuse)?)?,
-                "AND" => Some(Item::And),
-                "OR" => Some(Item::Or),
-                "NOT" => Some(Item::Not),
+                "AND" => Some(SyntaxItem::And),
+                "OR" => Some(SyntaxItem::Or),
+                "NOT" => Some(SyntaxItem::Not),
                 _ => leaf(typed_word(word, text).map_err(refuse)?)?,
             };
             (item, after)
@@ -103,7 +103,7 @@ fn items<L>(
         rest = after.trim_start_matches(is_blank);
     }
     // Without an OR every word is required, with or without Lucene's +.
-    match plus_at.filter(|_| items.iter().any(|(_, item)| matches!(item, Item::Or))) {
+    match plus_at.filter(|_| items.iter().any(|(_, item)| matches!(item, SyntaxItem::Or))) {
         Some(at) => Err(refusal(query, at, "a + requires nothing: write a (b OR c) to require a")),
         None => Ok(items),
     }
@@ -232,30 +232,30 @@ fn refusal(query: &str, at: usize, cause: &'static str) -> TextError {
 
 struct Parser<'a, L> {
     query: &'a str,
-    items: Peekable<vec::IntoIter<(usize, Item<L>)>>,
+    items: Peekable<vec::IntoIter<(usize, SyntaxItem<L>)>>,
     /// Where the item that was taken last starts.
     last: usize,
 }
 
 impl<L: PartialEq> Parser<'_, L> {
-    fn any(&mut self, depth: usize) -> Result<Condition<L>, TextError> {
+    fn any(&mut self, depth: usize) -> Result<TextCondition<L>, TextError> {
         let mut sides = vec![self.all(depth)?];
-        while self.take(&Item::Or) {
+        while self.take(&SyntaxItem::Or) {
             sides.push(self.all(depth)?);
         }
-        Ok(if sides.len() == 1 { sides.remove(0) } else { Condition::Any(sides) })
+        Ok(if sides.len() == 1 { sides.remove(0) } else { TextCondition::Any(sides) })
     }
 
-    fn all(&mut self, depth: usize) -> Result<Condition<L>, TextError> {
+    fn all(&mut self, depth: usize) -> Result<TextCondition<L>, TextError> {
         let mut parts = vec![self.one(depth)?];
-        while !matches!(self.items.peek(), None | Some((_, Item::Or | Item::Close))) {
-            self.take(&Item::And);
+        while !matches!(self.items.peek(), None | Some((_, SyntaxItem::Or | SyntaxItem::Close))) {
+            self.take(&SyntaxItem::And);
             parts.push(self.one(depth)?);
         }
-        Ok(if parts.len() == 1 { parts.remove(0) } else { Condition::All(parts) })
+        Ok(if parts.len() == 1 { parts.remove(0) } else { TextCondition::All(parts) })
     }
 
-    fn one(&mut self, depth: usize) -> Result<Condition<L>, TextError> {
+    fn one(&mut self, depth: usize) -> Result<TextCondition<L>, TextError> {
         let refuse = |at, cause| Err(refusal(self.query, at, cause));
         let Some((at, item)) = self.items.next() else {
             return refuse(self.last, "a word must follow this");
@@ -263,23 +263,23 @@ impl<L: PartialEq> Parser<'_, L> {
         self.last = at;
         match item {
             _ if depth > MAX_DEPTH => refuse(at, "parentheses and NOTs nest too deeply here"),
-            Item::Leaf(leaf) => Ok(Condition::Has(leaf)),
-            Item::Not => Ok(self.one(depth + 1)?.negated()),
-            Item::Open => {
+            SyntaxItem::Leaf(leaf) => Ok(TextCondition::Has(leaf)),
+            SyntaxItem::Not => Ok(self.one(depth + 1)?.negated()),
+            SyntaxItem::Open => {
                 let inner = self.any(depth + 1)?;
-                match self.take(&Item::Close) {
+                match self.take(&SyntaxItem::Close) {
                     true => Ok(inner),
                     false => Err(refusal(self.query, at, "this parenthesis is never closed")),
                 }
             }
-            Item::Close => refuse(at, "a word must come before this parenthesis"),
-            Item::And | Item::Or => {
+            SyntaxItem::Close => refuse(at, "a word must come before this parenthesis"),
+            SyntaxItem::And | SyntaxItem::Or => {
                 refuse(at, "a word must come before this; in lower case, it is a word itself")
             }
         }
     }
 
-    fn take(&mut self, wanted: &Item<L>) -> bool {
+    fn take(&mut self, wanted: &SyntaxItem<L>) -> bool {
         let taken = self.items.next_if(|(_, item)| item == wanted);
         taken.inspect(|(at, _)| self.last = *at).is_some()
     }

@@ -5,17 +5,17 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use itertools::Itertools;
-use lakepin_blocks::{Result, Stored, Weight};
+use lakepin_blocks::{Result, StoredInput, Weight};
 
 use super::Term;
 use super::lengths::{Class, Lengths};
-use super::part::Reader;
+use super::part::TextReader;
 use super::postings::Repeats;
 use crate::RowSet;
 
 /// What ranking needs of a term.
 pub struct TermRows<'a> {
-    reader: Reader<'a>,
+    reader: TextReader<'a>,
     term: &'a Term,
     pub rows: RowSet,
     pub repeats: Arc<Repeats>,
@@ -58,15 +58,15 @@ impl Weight for Levels {
 impl<'a> TermRows<'a> {
     /// Asks for the term's blocks even while `lengths` is pending.
     pub fn load(
-        reader: Reader<'a>,
+        reader: TextReader<'a>,
         term: &'a Term,
         lengths: &Result<Arc<Lengths>>,
     ) -> Result<Self> {
         let (rows, repeats) = (reader.rows(term), reader.repeats(term));
         let (rows, repeats, lengths) = (rows?, repeats?, lengths.as_ref().map_err(Clone::clone)?);
         let peaks = reader.memo(
-            Stored(term, (&repeats, lengths)),
-            |_, Stored(_, (repeats, lengths))| {
+            StoredInput(term, (&repeats, lengths)),
+            |_, StoredInput(_, (repeats, lengths))| {
                 let mut peaks = Vec::new();
                 for (row, count) in repeats.iter() {
                     let class = lengths.class_of(row).index();
@@ -90,9 +90,9 @@ impl<'a> TermRows<'a> {
             Entry::Occupied(levels) => return Ok(levels.into_mut()),
             Entry::Vacant(slot) => slot,
         };
-        let inputs = (Stored(self.term, (&self.repeats, lengths)), class);
+        let inputs = (StoredInput(self.term, (&self.repeats, lengths)), class);
         let levels =
-            self.reader.memo(inputs, |reader, (Stored(_, (repeats, lengths)), class)| {
+            self.reader.memo(inputs, |reader, (StoredInput(_, (repeats, lengths)), class)| {
                 let rows = repeats.rows().and(&reader.class_rows(lengths, class)?);
                 let mut count_in = repeats.counter();
                 let counted =

@@ -228,12 +228,13 @@ fn search(
         let rows = fixture.texts().matches(reads, query)?;
         Ok(RowSet::from_sorted(rows.iter().filter(|&row| fixture.is_live(row) && filter(row))))
     }))?;
-    let scopes = fixtures.iter().zip(&among).map(|(of, rows)| Scope { texts: of.texts(), rows });
+    let scopes =
+        fixtures.iter().zip(&among).map(|(of, rows)| TextScope { texts: of.texts(), rows });
     let ranking = Bm25Ranking::new(reads, query, &statistics, &scopes.collect_vec(), ceiling)?;
-    let ties: Vec<Tie> = ranking.try_collect()?;
+    let ties: Vec<ScoreTie> = ranking.try_collect()?;
     assert!(ties.is_sorted_by(|a, b| a.score > b.score), "a tie came in pieces");
     let mut hits = Vec::new();
-    for Tie { score, rows } in ties {
+    for ScoreTie { score, rows } in ties {
         for (scope, rows) in rows {
             assert!(!rows.is_empty());
             hits.extend(rows.iter().map(|row| (score, scope, row)));

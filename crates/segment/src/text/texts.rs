@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use lakepin_blocks::{Reads, Result, all};
 
-use super::part::Reader;
-use super::{Condition, Phrase, ScoredColumn, Statistics, TextPart, TextQuery};
+use super::part::TextReader;
+use super::{Phrase, ScoredColumn, Statistics, TextCondition, TextPart, TextQuery};
 use crate::{Mask, RowSet};
 
 /// The text parts of one segment. A column that has no part is null in every row.
@@ -53,31 +53,31 @@ impl<'a> Texts<'a> {
         }
     }
 
-    pub(super) fn reader(self, reads: &'a Reads, field: i32) -> Option<Reader<'a>> {
+    pub(super) fn reader(self, reads: &'a Reads, field: i32) -> Option<TextReader<'a>> {
         let (_, part) = self.parts.iter().find(|(id, _)| *id == field)?;
-        Some(Reader { reads, object: part.object, part })
+        Some(TextReader { reads, object: part.object, part })
     }
 
     fn meeting(
         self,
         reads: &Reads,
         query: &TextQuery,
-        condition: &Condition,
+        condition: &TextCondition,
         few: Option<&RowSet>,
     ) -> Result<RowSet> {
         let parts = match condition {
-            Condition::Has(phrases) => return self.holding(reads, phrases, few),
-            Condition::Any(sides) => {
+            TextCondition::Has(phrases) => return self.holding(reads, phrases, few),
+            TextCondition::Any(sides) => {
                 let sides = all(sides.iter().map(|side| self.meeting(reads, query, side, few)))?;
                 return Ok(RowSet::union(&sides));
             }
-            Condition::Lacks(_) => std::slice::from_ref(condition),
-            Condition::All(parts) => parts,
+            TextCondition::Lacks(_) => std::slice::from_ref(condition),
+            TextCondition::All(parts) => parts,
         };
         let (mut required, mut excluded) = (Vec::new(), Vec::new());
         for part in parts {
             match part {
-                Condition::Lacks(phrases) => excluded.push(self.holding(reads, phrases, few)),
+                TextCondition::Lacks(phrases) => excluded.push(self.holding(reads, phrases, few)),
                 _ => required.push(self.meeting(reads, query, part, few)),
             }
         }

@@ -3,10 +3,10 @@
 use arrow::array::Array;
 use lakepin_blocks::ObjectWriter;
 
-use super::encoder::Encoder;
-use super::metric::{Lists, Metric};
+use super::encoder::PointEncoder;
+use super::metric::{Metric, NumberLists};
 use super::order;
-use super::part::{Header, MAX_DIMENSIONS, VectorPart};
+use super::part::{MAX_DIMENSIONS, VectorHeader, VectorPart};
 use crate::{BuildError, Numbering};
 
 /// Builds the vector part of a segment from one column.
@@ -16,7 +16,7 @@ pub struct VectorBuilder {
     /// The rows that have no score, by arrival.
     unrankable: Vec<u32>,
     /// Absent until a vector shows the dimensions.
-    encoder: Option<Encoder>,
+    encoder: Option<PointEncoder>,
 }
 
 impl VectorBuilder {
@@ -27,7 +27,7 @@ impl VectorBuilder {
 
     /// The length of each row's vector, if that has a score. A builder takes only one length.
     pub fn lengths(metric: Metric, array: &dyn Array) -> Vec<Option<usize>> {
-        let (lists, mut converted) = (Lists::of(array), Vec::new());
+        let (lists, mut converted) = (NumberLists::of(array), Vec::new());
         let length = |row| {
             let vector = lists.as_ref()?.get(row, &mut converted)?;
             metric.scale_of(vector).map(|_| vector.len())
@@ -37,7 +37,7 @@ impl VectorBuilder {
 
     /// Adds the next rows, from a list of floats or doubles.
     pub fn push(&mut self, array: &dyn Array) -> Result<(), BuildError> {
-        let lists = Lists::of(array).ok_or_else(|| {
+        let lists = NumberLists::of(array).ok_or_else(|| {
             BuildError::Values(format!(
                 "vectors are lists of floats or doubles, not {}",
                 array.data_type()
@@ -61,7 +61,7 @@ impl VectorBuilder {
             let message = format!("a vector has {found} dimensions: the most is {MAX_DIMENSIONS}");
             return Err(BuildError::Values(message));
         }
-        let encoder = self.encoder.get_or_insert_with(|| Encoder::new(found));
+        let encoder = self.encoder.get_or_insert_with(|| PointEncoder::new(found));
         let expected = encoder.dimensions();
         if found != expected {
             let message = format!("a vector has {found} dimensions, and earlier ones {expected}");
@@ -97,7 +97,7 @@ impl VectorBuilder {
     }
 
     /// Also returns every row's arrival, in the order of the cells. Unrankable rows come last.
-    fn write_cells(self, out: &mut ObjectWriter) -> Result<(Header, Vec<u32>), BuildError> {
+    fn write_cells(self, out: &mut ObjectWriter) -> Result<(VectorHeader, Vec<u32>), BuildError> {
         let (header, mut arrivals) = match self.encoder {
             Some(encoder) => encoder.finish(out).map_err(BuildError::of_scratch)?,
             None => Default::default(),

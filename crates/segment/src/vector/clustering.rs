@@ -181,7 +181,7 @@ fn draw(
     (chosen, chosen_means)
 }
 
-struct Place {
+struct CellPlace {
     point: u32,
     cell: u32,
     squared_distance: f32,
@@ -193,7 +193,7 @@ fn choose(
     clumps: &[Vec<u32>],
     choices: &[Choices],
     centroids: &Points,
-) -> Vec<Place> {
+) -> Vec<CellPlace> {
     let place_all = |(clumps, choices): (&[Vec<u32>], &[Choices])| {
         let (members, mut scratch) = (clumps.concat(), Scratch::default());
         let (mut places, mut members) =
@@ -202,7 +202,7 @@ fn choose(
             let near = centroids.select(choices.iter().map(|&(_, seed)| seed));
             places.extend(members.by_ref().take(clump.len()).map(|point| {
                 let (choice, squared_distance) = points.nearest(point, &near, &mut scratch);
-                Place { point, cell: choices[choice].1, squared_distance }
+                CellPlace { point, cell: choices[choice].1, squared_distance }
             }));
         }
         places
@@ -213,7 +213,7 @@ fn choose(
 
 /// Lets the points that fit worst choose among all cells. Their clumps were often mixed. The
 /// first `own` cells are those of `places`.
-fn rehome_strays(points: &Points, centroids: &Points, own: usize, places: &mut [Place]) {
+fn rehome_strays(points: &Points, centroids: &Points, own: usize, places: &mut [CellPlace]) {
     let mut totals = vec![(f32::MIN_POSITIVE, 0.0); centroids.len()];
     for place in places.iter() {
         let (squares, count) = &mut totals[place.cell as usize];
@@ -221,7 +221,7 @@ fn rehome_strays(points: &Points, centroids: &Points, own: usize, places: &mut [
     }
     // A point may be far for its cell, or be in a cell of nothing but strays.
     let radii = totals.iter().map(|(squares, count)| (squares / count).sqrt()).collect_vec();
-    let misfit = |place: &Place| place.squared_distance / radii[place.cell as usize];
+    let misfit = |place: &CellPlace| place.squared_distance / radii[place.cell as usize];
     let (count, mut rest) = (points.len() / ONE_STRAY_IN, places);
     for _ in 0..MAX_STRAY_ROUNDS {
         if count < rest.len() {
@@ -232,7 +232,7 @@ fn rehome_strays(points: &Points, centroids: &Points, own: usize, places: &mut [
         choose_among(points, centroids, 0..own, 1.0, strays);
         choose_among(points, centroids, own..centroids.len(), MUCH_NEARER, strays);
         let is_much_nearer =
-            |(stray, before): &(&Place, f32)| stray.squared_distance < 0.8 * before;
+            |(stray, before): &(&CellPlace, f32)| stray.squared_distance < 0.8 * before;
         if strays.iter().zip(before).filter(is_much_nearer).count() <= count / 10 {
             break;
         }
@@ -245,7 +245,7 @@ fn choose_among(
     centroids: &Points,
     cells: Range<usize>,
     share: f32,
-    places: &mut [Place],
+    places: &mut [CellPlace],
 ) {
     const CENTROIDS_IN_CACHE: usize = 512;
     let mut limits = places.iter().map(|place| share * place.squared_distance).collect_vec();

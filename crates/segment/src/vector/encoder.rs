@@ -14,12 +14,12 @@ use super::codes::{self, Coarse, coarse_bytes, fine_bytes};
 use super::entries::EntriesBuilder;
 use super::floats::add_bytes;
 use super::outliers;
-use super::part::{Cell, FINE_BLOCK_ROWS, Header};
+use super::part::{Cell, FINE_BLOCK_ROWS, VectorHeader};
 use super::points::Points;
 use super::rotation::{Rotation, width_for};
-use super::simd::Rows;
+use super::simd::FlatRows;
 use super::tours::tour;
-use super::waiting::Waiting;
+use super::waiting::WaitingRows;
 use crate::prefetch;
 
 const MAX_BATCH_ROWS: usize = 1 << 21;
@@ -31,19 +31,19 @@ const FULL_CELL_ROWS: usize = 64;
 /// A stream has ended once this many of its rows are overdue.
 const OVERDUE_ROWS: usize = 3;
 
-pub(super) struct Encoder {
-    header: Header,
+pub(super) struct PointEncoder {
+    header: VectorHeader,
     rotation: Rotation,
-    waiting: Waiting,
+    waiting: WaitingRows,
     /// Those that are not written yet, and where the first one was.
-    batches: Vec<Batch>,
+    batches: Vec<PointBatch>,
     offset: Option<u64>,
     entries: EntriesBuilder,
     /// The arrival of each row of the finished batches, by cell.
     arrivals: Vec<u32>,
 }
 
-struct Batch {
+struct PointBatch {
     /// Both layers of each row that is in a cell, by arrival.
     codes: Vec<u8>,
     /// The rows of each cell, as indices of those.
@@ -58,12 +58,12 @@ struct Clustered {
     cells: Vec<Vec<u32>>,
 }
 
-impl Encoder {
+impl PointEncoder {
     pub fn new(dimensions: usize) -> Self {
         Self {
-            header: Header { dimensions, ..Header::default() },
+            header: VectorHeader { dimensions, ..VectorHeader::default() },
             rotation: Rotation::new(dimensions),
-            waiting: Waiting::new(width_for(dimensions)),
+            waiting: WaitingRows::new(width_for(dimensions)),
             batches: Vec::new(),
             offset: None,
             entries: EntriesBuilder::default(),
@@ -121,7 +121,7 @@ impl Encoder {
         drop(points);
 
         let batch = self.encode(&cell_of, &centroids, unit)?;
-        let codes = Rows { bytes: &batch.codes, stride: code_bytes(self.waiting.width) };
+        let codes = FlatRows { bytes: &batch.codes, stride: code_bytes(self.waiting.width) };
         let split = coarse_bytes(self.waiting.width);
         for (cell, members) in (0..).zip(&batch.cells) {
             let (centroid, step) = centroids.get(cell);
@@ -139,7 +139,7 @@ impl Encoder {
         cell_of: &[Option<u32>],
         centroids: &Points,
         unit: f32,
-    ) -> io::Result<Batch> {
+    ) -> io::Result<PointBatch> {
         let width = self.waiting.width;
         let mut codes = vec![0; cell_of.iter().flatten().count() * code_bytes(width)];
         let (mut cells, mut levels) = (vec![Vec::new(); centroids.len()], vec![0.0; width]);
@@ -153,7 +153,7 @@ impl Encoder {
             codes::encode(row, &mut levels, coarse, fine);
             cells[cell as usize].push(slot);
         })?;
-        Ok(Batch { codes, cells })
+        Ok(PointBatch { codes, cells })
     }
 
     /// Writes the cells that are finished, and frees their codes. No other block may follow until all are written.
@@ -161,8 +161,8 @@ impl Encoder {
         self.header.offset = *self.offset.get_or_insert(out.position());
         let (split, stride) = (coarse_bytes(self.waiting.width), code_bytes(self.waiting.width));
         let mut block = Vec::new();
-        for Batch { codes, cells } in self.batches.drain(..) {
-            let codes = Rows { bytes: &codes, stride };
+        for PointBatch { codes, cells } in self.batches.drain(..) {
+            let codes = FlatRows { bytes: &codes, stride };
             for members in &cells {
                 members.iter().for_each(|&row| prefetch(codes.get(row)));
                 let fine =
@@ -177,7 +177,7 @@ impl Encoder {
     }
 
     /// Writes the other cells. Also returns each row's arrival, in the order of all.
-    pub fn finish(mut self, out: &mut ObjectWriter) -> io::Result<(Header, Vec<u32>)> {
+    pub fn finish(mut self, out: &mut ObjectWriter) -> io::Result<(VectorHeader, Vec<u32>)> {
         if !self.waiting.arrivals.is_empty() {
             let clustered = self.cluster()?;
             self.finish_batch(clustered, |_| false)?;

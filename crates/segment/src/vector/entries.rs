@@ -15,8 +15,8 @@ use super::codes::{self, Coarse, coarse_bytes};
 use super::floats::{add_bytes, quantise};
 use super::part::VectorPart;
 use super::points::Points;
-use super::query::Target;
-use super::simd::{Rows, masked_sums, vectorised};
+use super::query::RankableScope;
+use super::simd::{FlatRows, masked_sums, vectorised};
 use super::stretches;
 
 /// The entries of this many cells share a block.
@@ -26,7 +26,7 @@ const LEAST_ROWS_AN_ENTRY: usize = 3;
 
 /// The entries of some consecutive cells, as they are stored.
 #[derive(Default, Serialize, Deserialize)]
-struct Stored {
+struct StoredEntries {
     /// How many each cell has.
     counts: Vec<u16>,
     /// For each cell, how far its rows lie from their entries at most.
@@ -82,14 +82,18 @@ impl EntriesBuilder {
         let write = |(counts, radii): (&[u16], &[f32])| {
             let entries: usize = counts.iter().map(|&count| usize::from(count)).sum();
             let codes = codes.split_to(entries * coarse_bytes(width));
-            out.block(&to_bytes(&Stored { counts: counts.into(), radii: radii.into(), codes }))
+            out.block(&to_bytes(&StoredEntries {
+                counts: counts.into(),
+                radii: radii.into(),
+                codes,
+            }))
         };
         self.counts.chunks(BLOCK_CELLS).zip(self.radii.chunks(BLOCK_CELLS)).map(write).collect()
     }
 }
 
 /// The entries of one block. Lengths are measured in the part's typical one.
-struct Entries {
+struct EntryBlock {
     /// Where each cell's entries start, and then where the last ones end.
     starts: Vec<u32>,
     radii: Vec<f32>,
@@ -100,16 +104,16 @@ struct Entries {
     offsets: Vec<f32>,
 }
 
-impl Weight for Entries {
+impl Weight for EntryBlock {
     fn weight(&self) -> usize {
         let Self { starts, radii, signs, scales, offsets } = self;
         starts.weight() + radii.weight() + signs.weight() + scales.weight() + offsets.weight()
     }
 }
 
-impl Entries {
+impl EntryBlock {
     fn decode(bytes: &[u8], part: &VectorPart, first_cell: usize) -> Result<Self> {
-        let Stored { counts, radii, codes } = from_bytes(bytes)?;
+        let StoredEntries { counts, radii, codes } = from_bytes(bytes)?;
         let ends = counts.iter().scan(0, |end, &count| {
             *end += u32::from(count);
             Some(*end)
@@ -162,11 +166,16 @@ pub(super) struct Lifts {
 }
 
 /// The lifts of `cells`, which are in ascending order, in one wave.
-pub(super) fn lifts(reads: &Reads, target: &Target, is_dot: bool, cells: &[u32]) -> Result<Lifts> {
+pub(super) fn lifts(
+    reads: &Reads,
+    target: &RankableScope,
+    is_dot: bool,
+    cells: &[u32],
+) -> Result<Lifts> {
     let (part, block_of) = (target.part, |cell: u32| cell as usize / BLOCK_CELLS);
     let blocks = all(cells.chunk_by(|&a, &b| block_of(a) == block_of(b)).map(|cells| {
         let index = block_of(cells[0]);
-        let decode = |bytes: &[u8]| Entries::decode(bytes, part, index * BLOCK_CELLS);
+        let decode = |bytes: &[u8]| EntryBlock::decode(bytes, part, index * BLOCK_CELLS);
         Ok((cells, reads.decoded(target.object, part.header.entries[index], decode)?))
     }))?;
     let mut bytes = vec![0; part.width];
@@ -177,7 +186,7 @@ pub(super) fn lifts(reads: &Reads, target: &Target, is_dot: bool, cells: &[u32])
     };
     let (mut lifts, mut picks, mut sums, mut gains) = (Lifts::default(), vec![], vec![], vec![]);
     for (cells, entries) in blocks {
-        let signs = Rows { bytes: &entries.signs, stride: part.width / 8 };
+        let signs = FlatRows { bytes: &entries.signs, stride: part.width / 8 };
         let start =
             |cell: u32, end: usize| entries.starts[cell as usize % BLOCK_CELLS + end] as usize;
         for cells in cells.chunk_by(|a, b| a + 1 == *b) {

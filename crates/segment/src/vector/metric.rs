@@ -80,16 +80,16 @@ impl std::str::FromStr for Metric {
 /// list is null or holds a null, and for an array of any other type.
 pub fn values(array: &dyn Array, row: usize) -> Option<Vec<f32>> {
     let mut converted = Vec::new();
-    Lists::of(array)?.get(row, &mut converted).map(<[f32]>::to_vec)
+    NumberLists::of(array)?.get(row, &mut converted).map(<[f32]>::to_vec)
 }
 
 /// An Arrow array of lists of floats, doubles or integers.
-pub(super) struct Lists<'a> {
+pub(super) struct NumberLists<'a> {
     lists: &'a dyn Array,
     elements: &'a dyn Array,
 }
 
-impl<'a> Lists<'a> {
+impl<'a> NumberLists<'a> {
     pub fn of(lists: &'a dyn Array) -> Option<Self> {
         let elements = match lists.data_type() {
             DataType::List(_) => lists.as_list::<i32>().values(),

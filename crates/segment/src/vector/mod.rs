@@ -53,7 +53,7 @@ pub mod kernels {
     pub use super::hadamard::hadamard;
     pub use super::metric::dot;
     pub use super::ranking::indexes_between;
-    pub use super::simd::{Rows, byte_products, masked_sums};
+    pub use super::simd::{FlatRows, byte_products, masked_sums};
 }
 
 pub use builder::VectorBuilder;
@@ -63,10 +63,10 @@ pub use metric::{Metric, values};
 pub use moments::{Moments, Spread};
 pub use part::{Approximate, VectorPart};
 pub use query::hoped_cosine;
-pub use ranking::{Effort, Ranked, by_key};
+pub use ranking::{Effort, KeyedCell, by_key};
 pub use resident::FirstLayer;
-pub use rounds::{CellId, Found, Open, Request, Round, Yield};
-pub use segments::{Scope, Segments};
-pub use stretches::{Outline, Piece, Stretch, residual};
+pub use rounds::{CellId, Open, Request, RoundFindings, ScanRound, Yield};
+pub use segments::{Segments, VectorScope};
+pub use stretches::{CellOutline, MarkedPiece, Stretch, residual};
 pub use surrounding::Move;
 pub use within::{Sweep, Swept};

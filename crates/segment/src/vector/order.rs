@@ -46,9 +46,9 @@ impl Weight for Permutation {
     }
 }
 
-pub(super) struct Order(Option<Arc<Permutation>>);
+pub(super) struct RowOrder(Option<Arc<Permutation>>);
 
-impl Order {
+impl RowOrder {
     pub fn read(
         reads: &Reads,
         object: ObjectId,

@@ -28,8 +28,9 @@ const WILD_FACTOR: f32 = 16.0;
 /// ordinary row is within.
 pub(super) fn set_apart(points: &Points, cells: Vec<Vec<u32>>) -> (Vec<Vec<u32>>, f32) {
     let mut scratch = Scratch::default();
-    let cells = cells.into_iter().map(|rows| Cell::new(points, rows, &mut scratch)).collect_vec();
-    let limits = Limits::of(&cells);
+    let cells =
+        cells.into_iter().map(|rows| CellSpread::new(points, rows, &mut scratch)).collect_vec();
+    let limits = DecidingRadii::of(&cells);
     let mut excursion_of = vec![None; points.len()];
     for rows in excursions::find(points, cells.iter().map(|cell| &*cell.rows), limits.ordinary) {
         rows.iter().for_each(|&row| excursion_of[row as usize] = Some(rows[0]));
@@ -52,13 +53,13 @@ pub(super) fn set_apart(points: &Points, cells: Vec<Vec<u32>>) -> (Vec<Vec<u32>>
     (done, limits.ordinary)
 }
 
-struct Cell {
+struct CellSpread {
     rows: Vec<u32>,
     /// Each row's squared distance from their mean.
     squared_radii: Vec<f32>,
 }
 
-impl Cell {
+impl CellSpread {
     fn new(points: &Points, rows: Vec<u32>, scratch: &mut Scratch) -> Self {
         let members = points.select(rows.iter().copied());
         let squared_radii = points.means(&[&rows]).distances(0, &members, scratch).to_vec();
@@ -82,7 +83,12 @@ impl Cell {
     }
 
     /// If the farthest row sticks out, parts the rows that are nearer to it from the rest.
-    fn split(&self, points: &Points, limits: &Limits, scratch: &mut Scratch) -> Option<[Self; 2]> {
+    fn split(
+        &self,
+        points: &Points,
+        limits: &DecidingRadii,
+        scratch: &mut Scratch,
+    ) -> Option<[Self; 2]> {
         let farthest = self.squared_radii.iter().position_max_by(|a, b| a.total_cmp(b))?;
         if !limits.are_exceeded(self.squared_radii[farthest], &self.squared_radii) {
             return None;
@@ -109,14 +115,14 @@ impl Cell {
 }
 
 /// Squared radii that decide without a look at the row's own cell.
-struct Limits {
+struct DecidingRadii {
     /// Up to here a row is like most, unless its own cell is much tighter.
     ordinary: f32,
     outlying: f32,
 }
 
-impl Limits {
-    fn of(cells: &[Cell]) -> Self {
+impl DecidingRadii {
+    fn of(cells: &[CellSpread]) -> Self {
         let mut all = cells.iter().flat_map(|cell| &cell.squared_radii).copied().collect_vec();
         let mut percentile = |percent: usize| {
             let rank = all.len() * percent / 100;

@@ -8,7 +8,7 @@ use itertools::Itertools;
 
 use super::clustering::CELL_ROWS;
 use super::floats::{add_bytes, distance_to_bytes};
-use super::part::Header;
+use super::part::VectorHeader;
 
 /// Cells that each mix five streams lie about so far apart, in their median radii.
 const OVERLAPPING_GAP: f32 = FRAC_1_SQRT_2;
@@ -24,7 +24,7 @@ pub(super) enum Overlap {
 }
 
 /// That of each cell of `header`, whose centroids have this `width`.
-pub(super) fn of_cells(header: &Header, width: usize) -> Vec<Overlap> {
+pub(super) fn of_cells(header: &VectorHeader, width: usize) -> Vec<Overlap> {
     let cells = &header.cells;
     let full = cells.iter().positions(|cell| usize::from(cell.rows) >= CELL_ROWS / 2).collect_vec();
     let bytes_of = |cell: usize| &header.centroids[cell * width..][..width];

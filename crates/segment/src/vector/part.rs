@@ -15,14 +15,14 @@ use super::codes::{self, Coarse, coarse_bytes, fine_bytes};
 use super::entries::BLOCK_CELLS;
 use super::floats::{add_bytes, median};
 use super::metric::{dot, norm};
-use super::order::Order;
+use super::order::RowOrder;
 use super::overlaps::{self, Overlap};
 use super::query::ROUNDING;
 use super::resident::Resident;
 use super::rotation::{Rotation, SHRINK, width_for};
 use super::rounds::CellId;
 use super::shelf::{SHELF_CELLS, Shelved};
-use super::simd::Rows;
+use super::simd::FlatRows;
 use crate::prefetch;
 use crate::{Partition, RowSet};
 
@@ -34,7 +34,7 @@ pub(super) const BLUR_REACH: f64 = 4.0;
 const SAMPLED_ROWS: usize = 64;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub(super) struct Header {
+pub(super) struct VectorHeader {
     /// Zero if no row is rankable.
     pub dimensions: usize,
     /// Centroids are stored relative to this. Like them, it is rotated.
@@ -103,9 +103,9 @@ pub(super) struct Sketch {
 
 /// The vector part of a segment, as far as it lives in the segment's header.
 #[derive(Debug, Deserialize)]
-#[serde(try_from = "Header")]
+#[serde(try_from = "VectorHeader")]
 pub struct VectorPart {
-    pub(super) header: Header,
+    pub(super) header: VectorHeader,
     pub(super) width: usize,
     pub(super) centre_length: f64,
     /// About how far rows lie from the centre.
@@ -128,10 +128,10 @@ impl Serialize for VectorPart {
     }
 }
 
-impl TryFrom<Header> for VectorPart {
+impl TryFrom<VectorHeader> for VectorPart {
     type Error = &'static str;
 
-    fn try_from(header: Header) -> std::result::Result<Self, Self::Error> {
+    fn try_from(header: VectorHeader) -> std::result::Result<Self, Self::Error> {
         let width = width_for(header.dimensions.min(MAX_DIMENSIONS));
         let is_valid = header.dimensions <= MAX_DIMENSIONS
             && (width == 0) == header.cells.is_empty()
@@ -155,7 +155,7 @@ pub struct Approximate {
 }
 
 impl VectorPart {
-    pub(super) fn new(mut header: Header) -> Self {
+    pub(super) fn new(mut header: VectorHeader) -> Self {
         header.cells.shrink_to_fit();
         header.centroids.shrink_to_fit();
         let (width, cells) = (width_for(header.dimensions), &header.cells);
@@ -321,8 +321,8 @@ impl VectorPart {
         }))
     }
 
-    pub(super) fn order(&self, reads: &Reads, object: ObjectId) -> Result<Order> {
-        Order::read(reads, object, self.header.order, self.rankable_rows())
+    pub(super) fn order(&self, reads: &Reads, object: ObjectId) -> Result<RowOrder> {
+        RowOrder::read(reads, object, self.header.order, self.rankable_rows())
     }
 
     /// How many rows have a score.
@@ -428,12 +428,12 @@ impl VectorPart {
         Block { offset, len: stored_bytes(rows) }
     }
 
-    pub(super) fn coarse_rows<'a>(&self, bytes: &'a [u8]) -> Rows<'a> {
-        Rows { bytes, stride: coarse_bytes(self.width) }
+    pub(super) fn coarse_rows<'a>(&self, bytes: &'a [u8]) -> FlatRows<'a> {
+        FlatRows { bytes, stride: coarse_bytes(self.width) }
     }
 
-    pub(super) fn fine_rows<'a>(&self, bytes: &'a [u8]) -> Rows<'a> {
-        Rows { bytes, stride: fine_bytes(self.width) }
+    pub(super) fn fine_rows<'a>(&self, bytes: &'a [u8]) -> FlatRows<'a> {
+        FlatRows { bytes, stride: fine_bytes(self.width) }
     }
 }
 

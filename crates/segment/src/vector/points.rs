@@ -5,7 +5,7 @@ use rayon::prelude::*;
 
 use super::codes;
 use super::floats::{add_bytes, quantise};
-use super::simd::{Rows, byte_product, byte_products, vectorised};
+use super::simd::{FlatRows, byte_product, byte_products, vectorised};
 use crate::prefetch;
 
 /// Points are measured in a typical length, and held this near to it so that squares stay finite.
@@ -129,7 +129,7 @@ impl Points {
         scratch.distances.resize(others.len(), 0.0);
         let blocks = bytemuck::cast_slice(&others.bytes).chunks(TOGETHER * self.width);
         for (block, products) in blocks.zip(scratch.products.chunks_mut(TOGETHER)) {
-            let rows = Rows { bytes: block, stride: self.width };
+            let rows = FlatRows { bytes: block, stride: self.width };
             byte_products(bytes, rows, &PICKS[..products.len()], products);
         }
         finish_distances(step, self.squared_norms[point as usize], others, scratch);

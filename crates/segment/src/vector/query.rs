@@ -8,7 +8,7 @@
 //! | L2, and cosine on unit vectors | `q - c` | `|q - c|² + |r|² - 2 arm·r` |
 //! | Dot | `q` | `-q·c - arm·r` |
 //!
-//! Scores here are those of rotated vectors. [`Query::published`] gives them as the API does.
+//! Scores here are those of rotated vectors. [`SegmentsQuery::published`] gives them as the API does.
 
 use std::sync::Arc;
 
@@ -17,17 +17,17 @@ use lakepin_blocks::{Error, ObjectId, Reads, Result, all};
 use super::candidate::{Estimate, WIDE};
 use super::floats::{add_bytes, combine, distance_to_bytes, product_with_bytes, subtract};
 use super::metric::{Metric, dot, norm};
-use super::order::Order;
+use super::order::RowOrder;
 use super::part::VectorPart;
 use super::resident::{FirstLayer, Layer};
 use super::rotation::{Rotation, SHRINK, width_for};
 use super::rounds::{CellId, Request};
-use super::segments::{Scope, Segments};
+use super::segments::{Segments, VectorScope};
 use super::shortlist::Cuts;
 use super::surrounding::Move;
 use crate::RowSet;
 use crate::prefetch;
-use crate::rows::Window;
+use crate::rows::RowWindow;
 
 /// The most that rounding moves a vector on its way into a code, as a share of its length.
 pub(super) const ROUNDING: f64 = 5e-6;
@@ -46,7 +46,7 @@ pub fn hoped_cosine(dimensions: usize) -> f64 {
     (HOPE.0 / (dimensions as f64).sqrt()).clamp(HOPE.1, 1.0)
 }
 
-pub(super) struct Query<'a> {
+pub(super) struct SegmentsQuery<'a> {
     pub request: &'a Request,
     pub segments: &'a Segments<'a>,
     pub width: usize,
@@ -56,8 +56,10 @@ pub(super) struct Query<'a> {
     pub is_whole: bool,
     /// Whether the signs are to rule out only rows that are far from being hits.
     pub has_wide_margin: bool,
+    /// That does not hold for the cells beyond this key.
+    pub late_key: f64,
     /// In ascending order of their segments.
-    pub targets: Vec<Target<'a>>,
+    pub targets: Vec<RankableScope<'a>>,
     rotated: Vec<f32>,
     pub length: f64,
     /// How far the true query may lie from `rotated`.
@@ -65,12 +67,12 @@ pub(super) struct Query<'a> {
 }
 
 /// A scope that has a rankable row.
-pub(super) struct Target<'a> {
+pub(super) struct RankableScope<'a> {
     pub scope: usize,
     pub segment: u32,
     pub object: ObjectId,
     pub part: &'a VectorPart,
-    pub order: Order,
+    pub order: RowOrder,
     resident: Option<Arc<FirstLayer>>,
     /// The places of the scope's rows.
     pub places: RowSet,
@@ -84,7 +86,7 @@ pub(super) struct Target<'a> {
     from_centre: f64,
 }
 
-impl Target<'_> {
+impl RankableScope<'_> {
     pub fn cell_id(&self, cell: u32) -> CellId {
         CellId { segment: self.segment, cell }
     }
@@ -132,10 +134,10 @@ pub(super) struct Lever {
 
 /// A cell that holds a match, and what its header says of its rows' scores.
 pub(super) struct Visit<'a> {
-    pub target: &'a Target<'a>,
+    pub target: &'a RankableScope<'a>,
     pub cell: u32,
     /// The indexes of its matching rows, and how many they are.
-    pub rows: Window,
+    pub rows: RowWindow,
     pub matches: u32,
     pub pivot: Pivot,
     /// The greatest radius of its rows.
@@ -175,7 +177,7 @@ impl Visit<'_> {
     }
 }
 
-impl<'a> Query<'a> {
+impl<'a> SegmentsQuery<'a> {
     /// The query for some of the `scopes` of `segments`.
     pub fn new(
         reads: &Reads,
@@ -195,6 +197,7 @@ impl<'a> Query<'a> {
             is_dot: request.metric == Metric::Dot,
             is_whole: false,
             has_wide_margin: false,
+            late_key: f64::INFINITY,
             hoped_cosine: hoped_cosine(values.len()),
             targets: Vec::new(),
             length: norm(&rotated).max(1e-300),
@@ -202,15 +205,15 @@ impl<'a> Query<'a> {
             rotated,
         };
         let useful = scopes.filter(|&index| {
-            let Scope { part, rows, .. } = segments.scopes[index];
+            let VectorScope { part, rows, .. } = segments.scopes[index];
             !rows.is_empty() && part.dimensions() == Some(values.len())
         });
         query.targets = all(useful.map(|index| query.target(reads, index)))?;
         Ok(query)
     }
 
-    fn target(&self, reads: &Reads, scope: usize) -> Result<Target<'a>> {
-        let Scope { segment, object, part, rows } = self.segments.scopes[scope];
+    fn target(&self, reads: &Reads, scope: usize) -> Result<RankableScope<'a>> {
+        let VectorScope { segment, object, part, rows } = self.segments.scopes[scope];
         let order = part.order(reads, object)?;
         let mut arm = self.rotated.clone();
         let (arm_length, base) = if self.is_dot {
@@ -227,7 +230,7 @@ impl<'a> Query<'a> {
         let places = order.places_of(rows);
         let all_below = if places.len() == places.end() { places.len() } else { 0 };
         let resident = part.resident.get();
-        Ok(Target {
+        Ok(RankableScope {
             scope,
             segment,
             object,
@@ -253,7 +256,8 @@ impl<'a> Query<'a> {
                 own.map(|id| (target, id.cell, target.places.window(target.part.places(id.cell))));
             matching.extend(rows.filter(|(.., rows)| rows.count() > 0));
         }
-        let prefetch = |(target, cell, _): &(&Target, u32, Window)| target.part.prefetch(*cell);
+        let prefetch =
+            |(target, cell, _): &(&RankableScope, u32, RowWindow)| target.part.prefetch(*cell);
         matching.iter().take(AHEAD).for_each(prefetch);
         let visits = matching.iter().enumerate().map(|(index, &(target, cell, rows))| {
             matching.get(index + AHEAD).into_iter().for_each(prefetch);
@@ -262,7 +266,7 @@ impl<'a> Query<'a> {
         visits.collect()
     }
 
-    fn visit<'b>(&self, target: &'b Target<'b>, cell: u32, rows: Window) -> Visit<'b> {
+    fn visit<'b>(&self, target: &'b RankableScope<'b>, cell: u32, rows: RowWindow) -> Visit<'b> {
         let (pivot, stored) = (self.pivot(target, cell), &target.part.header.cells[cell as usize]);
         let outer = f64::from(stored.outer);
         // Vectors that lost their digits, to underflow or beside a far longer centroid, err alike,
@@ -322,12 +326,12 @@ impl<'a> Query<'a> {
     }
 
     /// How far it may have been moved from its kin in a `target`, in this `unit`.
-    pub fn moved(&self, target: &Target, unit: f64) -> Move {
+    pub fn moved(&self, target: &RankableScope, unit: f64) -> Move {
         Move::of(self.request, target.from_centre, target.part.typical_length.into(), unit)
     }
 
     /// The kin key of a cell that has this `pivot`, or infinity unless it surrounds the query.
-    pub fn kin_key(&self, target: &Target, cell: u32, pivot: Pivot) -> f64 {
+    pub fn kin_key(&self, target: &RankableScope, cell: u32, pivot: Pivot) -> f64 {
         let (part, unit) = (target.part, f64::from(target.part.typical_length));
         let [radius, norm] = [&part.sketch.outer_radii, &part.sketch.norms]
             .map(|column| (f64::from(column[cell as usize]) / unit) as f32);
@@ -341,7 +345,7 @@ impl<'a> Query<'a> {
     }
 
     /// A cell's pivot in single precision, whose base errs only on the low side.
-    pub fn pivot(&self, target: &Target, cell: u32) -> Pivot {
+    pub fn pivot(&self, target: &RankableScope, cell: u32) -> Pivot {
         let (centroid, step) = target.part.centroid(cell);
         // A sum's rounding grows with the terms in each of its lanes.
         let rounding = ROUNDING + self.width as f64 * 1e-8;
@@ -359,7 +363,7 @@ impl<'a> Query<'a> {
     }
 
     /// Writes a cell's arm.
-    pub fn arm(&self, target: &Target, cell: u32, arm: &mut [f32]) {
+    pub fn arm(&self, target: &RankableScope, cell: u32, arm: &mut [f32]) {
         arm.copy_from_slice(&target.arm);
         if !self.is_dot {
             let (centroid, step) = target.part.centroid(cell);
@@ -403,7 +407,7 @@ impl<'a> Query<'a> {
     }
 
     /// Writes a cell's arm, and returns its pivot in double precision.
-    pub fn exact_pivot(&self, target: &Target, cell: u32, arm: &mut [f32]) -> Pivot {
+    pub fn exact_pivot(&self, target: &RankableScope, cell: u32, arm: &mut [f32]) -> Pivot {
         let mut product = 0.0;
         if self.is_dot {
             let (centroid, step) = target.part.centroid(cell);
@@ -418,7 +422,7 @@ impl<'a> Query<'a> {
     }
 
     /// The group of the row at `place`, if the search has groups.
-    pub fn group_at(&self, target: &Target, place: u32) -> Option<u64> {
+    pub fn group_at(&self, target: &RankableScope, place: u32) -> Option<u64> {
         self.segments.group_of.map(|group_of| group_of(target.scope, target.order.number_at(place)))
     }
 

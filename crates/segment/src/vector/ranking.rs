@@ -16,10 +16,10 @@ use super::VectorPart;
 use super::codes::coarse_bytes;
 use super::entries::{self, Lifts};
 use super::floats::quantise;
-use super::query::{Query, Target};
+use super::query::{RankableScope, SegmentsQuery};
 use super::rounds::CellId;
 use super::signs::WIDE_SIGN_DEVIATIONS;
-use super::simd::{Rows, masked_sums, vectorised};
+use super::simd::{FlatRows, masked_sums, vectorised};
 use super::surrounding::{Move, Surrounding};
 use crate::prefetch;
 
@@ -78,8 +78,8 @@ impl AddAssign for Effort {
 }
 
 /// The cells of one target that may hold a match.
-pub(super) struct Listed<'a> {
-    target: &'a Target<'a>,
+pub(super) struct MatchingCells<'a> {
+    target: &'a RankableScope<'a>,
     /// Absent if so many do that it is cheaper to find out later.
     cells: Option<Vec<u32>>,
     /// About how many matches those hold.
@@ -88,10 +88,10 @@ pub(super) struct Listed<'a> {
     pub lifts: Option<Lifts>,
 }
 
-impl<'a> Listed<'a> {
-    pub fn of(target: &'a Target<'a>) -> Self {
+impl<'a> MatchingCells<'a> {
+    pub fn of(target: &'a RankableScope<'a>) -> Self {
         const SAMPLED_CELLS: usize = 32;
-        let Target { part, places, .. } = target;
+        let RankableScope { part, places, .. } = target;
         let sampled = (0..part.cells() as u32).step_by(part.cells().div_ceil(SAMPLED_CELLS));
         let is_dense = places.len() >= part.rankable_rows() / 2
             || places.len() as usize >= part.cells() / 2
@@ -103,7 +103,7 @@ impl<'a> Listed<'a> {
 
     /// Drops the `scanned` cells, which are in ascending order, and those in which even a residual that points
     /// straight at the query would not reach the request's ceiling.
-    pub fn keep_possible(&mut self, query: &Query, scanned: &[CellId]) {
+    pub fn keep_possible(&mut self, query: &SegmentsQuery, scanned: &[CellId]) {
         let mut floors = Vec::with_capacity(self.len() as usize);
         let mut scorer = Scorer { is_far: true, hoped_cosine: 1.0, ..Scorer::new(query) };
         scorer.score(query, self, &mut floors);
@@ -130,7 +130,7 @@ impl<'a> Listed<'a> {
     }
 
     /// Has the cells ranked by their entries, which takes a wave.
-    pub fn by_entries(self, reads: &Reads, query: &Query) -> Result<Self> {
+    pub fn by_entries(self, reads: &Reads, query: &SegmentsQuery) -> Result<Self> {
         let all = || (0..self.target.part.cells() as u32).collect();
         let cells: Cow<[u32]> = self.cells.as_deref().map_or_else(all, Cow::Borrowed);
         let lifts = Some(entries::lifts(reads, self.target, query.is_dot, &cells)?);
@@ -155,19 +155,19 @@ impl<'a> Listed<'a> {
 }
 
 /// A cell's key, the cell, and its *plain key*: that of a row which does not lean to the query at all.
-pub type Ranked = (f64, CellId, f32);
+pub type KeyedCell = (f64, CellId, f32);
 
 /// The order of a ranking.
 #[inline]
-pub fn by_key(a: &Ranked, b: &Ranked) -> Ordering {
+pub fn by_key(a: &KeyedCell, b: &KeyedCell) -> Ordering {
     a.0.total_cmp(&b.0).then(a.1.cmp(&b.1))
 }
 
 /// The cells that a search should consider.
 #[derive(Default)]
-pub(super) struct Best {
+pub(super) struct BestCells {
     /// Those with the least keys.
-    pub ranked: Vec<Ranked>,
+    pub ranked: Vec<KeyedCell>,
     /// Those that lie so near the query that their centroids' rounding hides how near, as happens when
     /// one dimension dwarfs the others. They have no key, and must be scanned.
     pub blurred: Vec<CellId>,
@@ -176,14 +176,19 @@ pub(super) struct Best {
 }
 
 /// Ranks `count` cells.
-pub(super) fn best_cells(query: &Query, listed: &[Listed], count: usize) -> Best {
-    let mut floors = Vec::with_capacity(listed.iter().map(Listed::len).sum::<u64>() as usize);
+pub(super) fn best_cells(
+    query: &SegmentsQuery,
+    listed: &[MatchingCells],
+    count: usize,
+) -> BestCells {
+    let mut floors =
+        Vec::with_capacity(listed.iter().map(MatchingCells::len).sum::<u64>() as usize);
     let mut scorer = Scorer::new(query);
     listed.iter().for_each(|listed| scorer.score(query, listed, &mut floors));
     let stride = floors.len() / SAMPLED_FLOORS + 1;
     let mut sample = floors.iter().step_by(stride).copied().collect_vec();
 
-    let (mut best, mut reached, mut wanted) = (Best::default(), f32::NEG_INFINITY, count);
+    let (mut best, mut reached, mut wanted) = (BestCells::default(), f32::NEG_INFINITY, count);
     let mut last_key = f64::INFINITY;
     while f64::from(reached) < last_key {
         wanted = wanted.saturating_mul(2);
@@ -213,12 +218,12 @@ pub(super) fn best_cells(query: &Query, listed: &[Listed], count: usize) -> Best
 /// Adds those of the cells at `indexes` among the `floors` that hold a match to `best`, whose ranking ends
 /// at the `last_key` so far.
 fn add_keys(
-    query: &Query,
-    listed: &[Listed],
+    query: &SegmentsQuery,
+    listed: &[MatchingCells],
     floors: &[f32],
     mut indexes: &[u32],
     last_key: f64,
-    best: &mut Best,
+    best: &mut BestCells,
 ) {
     let mut first = 0;
     let mut cells = Vec::with_capacity(indexes.len());
@@ -238,7 +243,8 @@ fn add_keys(
         first = end;
     }
     const AHEAD: usize = 8;
-    for (index, &(Listed { target, lifts, .. }, at, cell, floor)) in cells.iter().enumerate() {
+    for (index, &(MatchingCells { target, lifts, .. }, at, cell, floor)) in cells.iter().enumerate()
+    {
         cells.get(index + AHEAD).inspect(|(listed, _, cell, _)| listed.target.part.prefetch(*cell));
         let (pivot, stored) = (query.pivot(target, cell), &target.part.header.cells[cell as usize]);
         if !query.is_dot && pivot.arm_length < stored.blur(query.width) {
@@ -304,7 +310,7 @@ struct Scorer {
 
 /// What the floors of one target share. Lengths are measured in a typical `unit`.
 #[derive(Clone, Copy)]
-struct Terms {
+struct FloorFactors {
     is_dot: bool,
     hoped_cosine: f32,
     width: f32,
@@ -319,7 +325,7 @@ struct Terms {
 }
 
 impl Scorer {
-    fn new(query: &Query) -> Self {
+    fn new(query: &SegmentsQuery) -> Self {
         let (is_dot, bytes) = (query.is_dot, vec![0; query.width]);
         let hoped_cosine = query.hoped_cosine as f32;
         Self {
@@ -333,14 +339,18 @@ impl Scorer {
         }
     }
 
-    fn terms(&mut self, query: &Query, Listed { target, lifts, .. }: &Listed) -> Terms {
+    fn terms(
+        &mut self,
+        query: &SegmentsQuery,
+        MatchingCells { target, lifts, .. }: &MatchingCells,
+    ) -> FloorFactors {
         let is_far = self.is_far || lifts.is_some();
         let deviations = if is_far { WIDE_SIGN_DEVIATIONS } else { DOUBT_DEVIATIONS };
         let (arm, typical) = (quantise(&target.arm, &mut self.bytes), target.part.typical_length);
         let unit =
             (if self.is_dot { typical } else { typical + target.arm_length as f32 }).max(1e-35);
         let arm_unit = if self.is_dot { target.arm_length.max(1e-300) } else { unit.into() };
-        Terms {
+        FloorFactors {
             is_dot: self.is_dot,
             hoped_cosine: self.hoped_cosine,
             width: query.width as f32,
@@ -355,9 +365,9 @@ impl Scorer {
         }
     }
 
-    fn score(&mut self, query: &Query, listed: &Listed, floors: &mut Vec<f32>) {
+    fn score(&mut self, query: &SegmentsQuery, listed: &MatchingCells, floors: &mut Vec<f32>) {
         let (terms, sketch) = (self.terms(query, listed), &listed.target.part.sketch);
-        let signs = Rows { bytes: &sketch.signs, stride: self.bytes.len() / 8 };
+        let signs = FlatRows { bytes: &sketch.signs, stride: self.bytes.len() / 8 };
         let columns =
             [&sketch.lengths, &sketch.scales, &sketch.outer_radii, &sketch.norms, &sketch.overlaps];
         let total = listed.len() as usize;
@@ -391,8 +401,8 @@ impl Scorer {
 }
 
 vectorised! {
-    fn write_floors(terms: Terms, sums: &[i32], columns: [&[f32]; 6], floors: &mut [f32]) {
-        let Terms { is_dot, hoped_cosine, width, doubt, unit, base, arm_length, arm_step, arm_sum, of_gain, moved } = terms;
+    fn write_floors(terms: FloorFactors, sums: &[i32], columns: [&[f32]; 6], floors: &mut [f32]) {
+        let FloorFactors { is_dot, hoped_cosine, width, doubt, unit, base, arm_length, arm_step, arm_sum, of_gain, moved } = terms;
         let ([lengths, scales, radii, gains, norms, overlaps], per_unit) = (columns, 1.0 / unit);
         for (floor, &sum, length, scale, radius, gain, norm, &overlap) in itertools::izip!(floors, sums, lengths, scales, radii, gains, norms, overlaps) {
             let moved = moved.and(overlap);

@@ -9,7 +9,7 @@ use super::Metric;
 use super::candidate::Candidate;
 use super::glance::Glimpse;
 use super::part::Approximate;
-use super::ranking::{Effort, Ranked};
+use super::ranking::{Effort, KeyedCell};
 use super::surrounding::Surrounding;
 
 /// What to look for.
@@ -64,7 +64,7 @@ impl CellId {
 
 /// What a search asks of the segments.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
-pub enum Round {
+pub enum ScanRound {
     /// The best `cells` that hold a match. A segment with few matches is scanned instead.
     Rank {
         /// How many are wanted.
@@ -96,12 +96,14 @@ pub enum Round {
         glances: bool,
         /// Whether the signs are to rule out fewer rows, as in a closer look and for a remote query.
         is_close: bool,
+        /// The cells beyond this key are many, and hold few hits. So their signs rule out as much as for a near query.
+        late_key: f64,
     },
     /// The best rows of all cells.
     ScanAll,
 }
 
-impl Round {
+impl ScanRound {
     /// Whether it is a scan whose bar is only a guess, so that another may follow on its cells.
     pub fn is_glance(&self) -> bool {
         matches!(self, Self::Scan { glances: true, .. })
@@ -132,7 +134,7 @@ impl Round {
             segments.clone().flat_map(|&it| CellId::of_segment(cells, it)).copied().collect()
         };
         match *self {
-            Self::Scan { ref cells, bar, ref again, earlier_bar, glances, is_close } => {
+            Self::Scan { ref cells, bar, ref again, earlier_bar, glances, is_close, late_key } => {
                 Self::Scan {
                     cells: own(cells),
                     bar,
@@ -140,6 +142,7 @@ impl Round {
                     earlier_bar,
                     glances,
                     is_close,
+                    late_key,
                 }
             }
             Self::Look { cells, quick_bytes_a_row, ref except } => {
@@ -152,28 +155,28 @@ impl Round {
 
 /// What a round found.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
-pub struct Found {
+pub struct RoundFindings {
     /// Every scanned row that may be among the best.
     pub candidates: Vec<Candidate>,
     /// Cells that are still to be scanned. Smaller keys are better.
-    pub ranked: Vec<Ranked>,
+    pub ranked: Vec<KeyedCell>,
     /// The cells that surround the query, as far as their kin keys lie within that ranking.
     pub surrounding: Vec<Surrounding>,
     /// The segments whose cells were ranked and not scanned.
     pub open: Open,
-    /// What each cell of a [`Round::Scan`] held, unless its radius ruled it out.
+    /// What each cell of a [`ScanRound::Scan`] held, unless its radius ruled it out.
     pub yields: Vec<Yield>,
     /// The best rows of a glance.
     pub glimpses: Vec<Glimpse>,
     /// How many cells' signs were scanned.
     pub scanned: u64,
     /// What else was scored.
-    pub scored: Scored,
+    pub scored: ScoredSigns,
 }
 
 /// The records whose signs a round scored.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
-pub struct Scored {
+pub struct ScoredSigns {
     /// In its scans.
     pub rows: u64,
     /// In a closer look.
@@ -206,7 +209,7 @@ pub struct Yield {
     pub noise: f32,
 }
 
-impl Found {
+impl RoundFindings {
     /// Whether it ranked cells that a later round may scan.
     pub fn leaves_cells(&self) -> bool {
         !self.open.segments.is_empty()

@@ -10,11 +10,11 @@ use super::codes::{self, Coarse};
 use super::floats::product;
 use super::glance::Glimpse;
 use super::part::{FINE_BLOCK_ROWS, VectorPart};
-use super::query::{Query, Visit};
+use super::query::{SegmentsQuery, Visit};
 use super::resident::Layer;
-use super::rounds::{CellId, Found, Scored, Yield};
+use super::rounds::{CellId, RoundFindings, ScoredSigns, Yield};
 use super::shortlist::Cuts;
-use super::signs::Signs;
+use super::signs::SignsScratch;
 
 /// The cut is brought up to date after this many cells, or sooner.
 const MAX_STEP_CELLS: usize = 64;
@@ -25,7 +25,7 @@ const FIRST_STEP_ROWS: u32 = 192;
 const ROWS_AHEAD: u32 = 64;
 const DISK_WAVE_BLOCKS: usize = 128;
 
-/// Which rows are refined. [`Round::Scan`](super::Round::Scan) says what each means.
+/// Which rows are refined. [`ScanRound::Scan`](super::ScanRound::Scan) says what each means.
 pub(super) struct Bars<'a> {
     pub bar: f64,
     pub again: &'a [CellId],
@@ -65,10 +65,10 @@ struct Contender {
     estimate: Estimate,
 }
 
-struct Scan<'a> {
-    query: &'a Query<'a>,
+struct CellScan<'a> {
+    query: &'a SegmentsQuery<'a>,
     reads: &'a Reads,
-    signs: Signs,
+    signs: SignsScratch,
     contenders: Vec<Contender>,
     cuts: Cuts,
     /// How many contenders those left.
@@ -81,7 +81,7 @@ struct Scan<'a> {
     /// No row whose signs score above this is glimpsed.
     last_glimpse: f64,
     yields: Vec<Yield>,
-    scored: Scored,
+    scored: ScoredSigns,
     /// Once a block is missing, the scan only works out which further ones the wave should bring.
     is_cold: bool,
     /// Those of the second layer, each after the least floor of its rows.
@@ -93,14 +93,14 @@ struct Scan<'a> {
 /// Scans `cells`, which are in ascending order, in one wave.
 pub(super) fn scan(
     reads: &Reads,
-    query: &Query,
+    query: &SegmentsQuery,
     cells: &[CellId],
     Bars { bar, again, earlier_bar, glances }: Bars,
-) -> Result<Found> {
-    let mut scan = Scan {
+) -> Result<RoundFindings> {
+    let mut scan = CellScan {
         query,
         reads,
-        signs: Signs::new(query.width),
+        signs: SignsScratch::new(query.width),
         contenders: Vec::new(),
         cuts: query.cuts(std::iter::empty()),
         cut_contenders: 0,
@@ -113,7 +113,7 @@ pub(super) fn scan(
             f64::NEG_INFINITY
         },
         yields: Vec::with_capacity(cells.len()),
-        scored: Scored::default(),
+        scored: ScoredSigns::default(),
         is_cold: false,
         unread: Vec::new(),
         arm: vec![0.0; query.width],
@@ -146,7 +146,7 @@ fn best_first<'a>(visits: &'a [Visit<'a>]) -> Vec<&'a Visit<'a>> {
     ordered
 }
 
-impl<'a> Scan<'a> {
+impl<'a> CellScan<'a> {
     fn step(&mut self, visits: &[&'a Visit<'a>]) -> Result<()> {
         let (query, mut cells) = (self.query, Vec::with_capacity(visits.len()));
         for &visit in visits {
@@ -325,7 +325,7 @@ impl<'a> Scan<'a> {
         self.cut_contenders = self.contenders.len();
     }
 
-    fn finish(mut self) -> Result<Found> {
+    fn finish(mut self) -> Result<RoundFindings> {
         self.update_cuts();
         self.ask_disk();
         let (query, contenders) = (self.query, &mut self.contenders);
@@ -345,6 +345,13 @@ impl<'a> Scan<'a> {
         });
         let (candidates, scanned) = (candidates.collect(), self.yields.len() as u64);
         let (yields, glimpses) = (self.yields, self.glimpses);
-        Ok(Found { candidates, yields, glimpses, scanned, scored: self.scored, ..Found::default() })
+        Ok(RoundFindings {
+            candidates,
+            yields,
+            glimpses,
+            scanned,
+            scored: self.scored,
+            ..RoundFindings::default()
+        })
     }
 }

@@ -5,8 +5,8 @@ use std::ops::Range;
 use itertools::Itertools;
 use lakepin_blocks::{ObjectId, Reads, Result, all};
 
-use super::query::{Query, Target};
-use super::rounds::{CellId, Found, Request, Round};
+use super::query::{RankableScope, SegmentsQuery};
+use super::rounds::{CellId, Request, RoundFindings, ScanRound};
 use super::scan::Bars;
 use super::{VectorPart, ranking, scan};
 use crate::{Address, RowSet};
@@ -16,7 +16,7 @@ const PASS_BYTES: u64 = 64 << 20;
 
 /// The rows of one segment that may hit. Those that have no score are passed over.
 #[derive(Clone, Copy)]
-pub struct Scope<'a> {
+pub struct VectorScope<'a> {
     /// The segment's index in the version.
     pub segment: u32,
     /// The segment's object.
@@ -33,7 +33,7 @@ type AddressesOf<'a> = dyn Fn(usize, &[u32]) -> Result<Vec<Address>> + 'a;
 #[derive(Clone, Copy)]
 pub struct Segments<'a> {
     /// In ascending order of their segments.
-    pub scopes: &'a [Scope<'a>],
+    pub scopes: &'a [VectorScope<'a>],
     /// The group of a row, if only the best row of each group counts.
     pub group_of: Option<&'a dyn Fn(usize, u32) -> u64>,
     /// The addresses of some rows, which are in ascending order.
@@ -42,7 +42,7 @@ pub struct Segments<'a> {
     pub will_need: &'a dyn Fn(usize, Range<u32>),
 }
 
-impl Found {
+impl RoundFindings {
     /// The cells that were ranked, in no order.
     pub fn ranked_cells(&self) -> impl Iterator<Item = CellId> {
         self.ranked.iter().map(|(_, cell, _)| *cell)
@@ -55,22 +55,22 @@ impl Segments<'_> {
         &self,
         reads: &Reads,
         request: &Request,
-        round: &Round,
-    ) -> Result<(Found, Vec<Vec<CellId>>)> {
-        let mut found = Found::default();
+        round: &ScanRound,
+    ) -> Result<(RoundFindings, Vec<Vec<CellId>>)> {
+        let mut found = RoundFindings::default();
         let cells = match round {
-            Round::Scan { cells, .. } => return Ok((found, self.passes(cells))),
-            Round::ScanAll => {
-                let query = Query::new(reads, request, self, 0..self.scopes.len())?;
-                query.targets.iter().flat_map(Target::matching_cells).collect()
+            ScanRound::Scan { cells, .. } => return Ok((found, self.passes(cells))),
+            ScanRound::ScanAll => {
+                let query = SegmentsQuery::new(reads, request, self, 0..self.scopes.len())?;
+                query.targets.iter().flat_map(RankableScope::matching_cells).collect()
             }
-            &Round::Rank { cells, quick_bytes_a_row }
-            | &Round::Look { cells, quick_bytes_a_row, .. } => {
-                let by_entries = matches!(round, Round::Look { .. });
-                let query = Query::new(reads, request, self, 0..self.scopes.len())?;
+            &ScanRound::Rank { cells, quick_bytes_a_row }
+            | &ScanRound::Look { cells, quick_bytes_a_row, .. } => {
+                let by_entries = matches!(round, ScanRound::Look { .. });
+                let query = SegmentsQuery::new(reads, request, self, 0..self.scopes.len())?;
                 let (mut quick, mut open) = (Vec::new(), Vec::new());
                 for target in &query.targets {
-                    let mut listed = ranking::Listed::of(target);
+                    let mut listed = ranking::MatchingCells::of(target);
                     if by_entries {
                         listed.keep_possible(
                             &query,
@@ -109,22 +109,30 @@ impl Segments<'_> {
         &self,
         reads: &Reads,
         request: &Request,
-        round: &Round,
+        round: &ScanRound,
         cells: &[CellId],
-    ) -> Result<Found> {
+    ) -> Result<RoundFindings> {
         let segments = cells.iter().map(|cell| cell.segment).dedup();
         let scopes = segments.filter_map(|segment| self.scope_of(segment));
-        let mut query = Query::new(reads, request, self, scopes)?;
-        if let &Round::Scan { bar, ref again, earlier_bar, glances, is_close, .. } = round {
-            query.has_wide_margin = is_close;
+        let mut query = SegmentsQuery::new(reads, request, self, scopes)?;
+        if let &ScanRound::Scan {
+            bar, ref again, earlier_bar, glances, is_close, late_key, ..
+        } = round
+        {
+            (query.has_wide_margin, query.late_key) = (is_close, late_key);
             return scan::scan(reads, &query, cells, Bars { bar, again, earlier_bar, glances });
         }
         (query.is_whole, query.has_wide_margin) = (true, true);
-        Ok(Found { yields: Vec::new(), ..scan::scan(reads, &query, cells, Bars::NONE)? })
+        Ok(RoundFindings { yields: Vec::new(), ..scan::scan(reads, &query, cells, Bars::NONE)? })
     }
 
     /// Carries out a whole round. Under a cold cache, all its passes stay in memory.
-    pub fn run(&self, reads: &Reads, request: &Request, round: &Round) -> Result<Found> {
+    pub fn run(
+        &self,
+        reads: &Reads,
+        request: &Request,
+        round: &ScanRound,
+    ) -> Result<RoundFindings> {
         let (mut found, passes) = self.begin(reads, request, round)?;
         let mut request = request.clone();
         for cells in passes {

@@ -5,8 +5,8 @@ use std::f64::consts::SQRT_2;
 use super::clustering::MAX_CELL_ROWS;
 use super::codes::Coarse;
 use super::floats::quantise;
-use super::query::{Lever, Query, ROUNDING, Visit};
-use super::simd::{Rows, masked_sums, vectorised};
+use super::query::{Lever, ROUNDING, SegmentsQuery, Visit};
+use super::simd::{FlatRows, masked_sums, vectorised};
 
 /// A row's floor lies this many deviations of its signs' error below its estimate.
 const SIGN_DEVIATIONS: f64 = 2.3;
@@ -21,7 +21,7 @@ const SIGN_ERROR: f32 = 0.755;
 const SLACK: f32 = 1e-5;
 
 /// Room to work in, with one value for each matching row.
-pub(super) struct Signs {
+pub(super) struct SignsScratch {
     arm: Vec<f32>,
     arm_bytes: Vec<i8>,
     picks: [u32; MAX_CELL_ROWS],
@@ -34,7 +34,7 @@ pub(super) struct Signs {
 
 /// The factors of one cell. Lengths are measured in its radius, so that single precision holds them.
 #[derive(Clone, Copy)]
-struct Terms {
+struct CellFactors {
     per_unit: f32,
     width: f32,
     of_squared_radius: f32,
@@ -43,7 +43,7 @@ struct Terms {
     arm_sum: i32,
 }
 
-impl Signs {
+impl SignsScratch {
     pub fn new(width: usize) -> Self {
         let (arm, arm_bytes) = (vec![0.0; width], vec![0; width]);
         Self { arm, arm_bytes, picks: [0; _], sums: [0; _], gains: [0.0; _], errors: [0.0; _] }
@@ -54,7 +54,7 @@ impl Signs {
     /// [noise](super::Yield::noise) of that estimate.
     pub fn scan(
         &mut self,
-        query: &Query,
+        query: &SegmentsQuery,
         visit: &Visit,
         layer: &[u8],
         cut: f64,
@@ -74,17 +74,18 @@ impl Signs {
         let lever = (leverage * pivot.arm_length + if query.is_dot { 0.0 } else { unit }).max(step);
         let is_spanning = outer * SQRT_2 > f64::from(target.part.typical_length);
         let is_far = query.is_dot || visit.pivot.arm_length > f64::from(target.part.typical_length);
+        let is_early = query.key(visit.hope) <= query.late_key;
         // The arm's bytes are each up to half a step off, and a scale is at most the radius.
         let (deviations, rounded) = match visit.is_certain || visit.is_blurred {
             true => (1.0, 0.51 * step * width * outer),
-            false if query.has_wide_margin || is_spanning || is_far => {
+            false if is_spanning || is_early && (query.has_wide_margin || is_far) => {
                 (WIDE_SIGN_DEVIATIONS / width.sqrt(), step * outer)
             }
             false => (SIGN_DEVIATIONS / width.sqrt(), step * outer),
         };
         let base = pivot.base - rounding - leverage * rounded - 10.0 * ROUNDING * lever * outer;
         let reach = leverage * deviations * pivot.arm_length;
-        let terms = Terms {
+        let terms = CellFactors {
             per_unit: (1.0 / unit) as f32,
             width: width as f32,
             of_squared_radius: (of_squared_radius * unit / lever) as f32,
@@ -115,7 +116,7 @@ impl Signs {
     }
 
     /// Lists the matching rows with their factors, and tells how many they are.
-    fn pick(&mut self, visit: &Visit, rows: Rows) -> usize {
+    fn pick(&mut self, visit: &Visit, rows: FlatRows) -> usize {
         let all = rows.bytes.chunks_exact(rows.stride);
         if all.len() == visit.matches as usize {
             self.picks.iter_mut().zip(0..visit.matches).for_each(|(pick, index)| *pick = index);
@@ -156,7 +157,7 @@ vectorised! {
 
 vectorised! {
     /// Returns the least gain, and the least that a gain may be within its error.
-    fn estimate(terms: Terms, sums: &[i32], gains: &mut [f32], errors: &mut [f32]) -> [f32; 2] {
+    fn estimate(terms: CellFactors, sums: &[i32], gains: &mut [f32], errors: &mut [f32]) -> [f32; 2] {
         // Floats in an order that integers keep, since the least of those takes no branch.
         let ordered = |value: f32| {
             let bits = value.to_bits() as i32;

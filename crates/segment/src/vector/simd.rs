@@ -20,14 +20,14 @@ pub(super) use vectorised;
 
 /// Rows of equal length that lie one after another.
 #[derive(Clone, Copy)]
-pub struct Rows<'a> {
+pub struct FlatRows<'a> {
     /// All of them.
     pub bytes: &'a [u8],
     /// The length of each.
     pub stride: usize,
 }
 
-impl<'a> Rows<'a> {
+impl<'a> FlatRows<'a> {
     /// One of them.
     #[inline(always)]
     pub fn get(self, row: u32) -> &'a [u8] {
@@ -36,7 +36,7 @@ impl<'a> Rows<'a> {
 }
 
 /// For each of `picks`, the sum of the `query` values whose bits are set at the start of that row.
-pub fn masked_sums(query: &[i8], rows: Rows, picks: &[u32], sums: &mut [i32]) {
+pub fn masked_sums(query: &[i8], rows: FlatRows, picks: &[u32], sums: &mut [i32]) {
     #[cfg(target_arch = "x86_64")]
     if x86::has_avx512() {
         // SAFETY: the processor has the features that the function is compiled for.
@@ -53,7 +53,7 @@ pub fn masked_sums(query: &[i8], rows: Rows, picks: &[u32], sums: &mut [i32]) {
     masked_sums_plain(query, rows, picks, sums);
 }
 
-fn masked_sums_plain(query: &[i8], rows: Rows, picks: &[u32], sums: &mut [i32]) {
+fn masked_sums_plain(query: &[i8], rows: FlatRows, picks: &[u32], sums: &mut [i32]) {
     for (sum, &pick) in sums.iter_mut().zip(picks) {
         let bytes = query.as_chunks::<8>().0.iter().zip(rows.get(pick));
         let masked = bytes.flat_map(|(values, &bits)| {
@@ -64,7 +64,7 @@ fn masked_sums_plain(query: &[i8], rows: Rows, picks: &[u32], sums: &mut [i32]) 
 }
 
 /// For each of `picks`, the inner product of `query` with that row, which holds signed bytes.
-pub fn byte_products(query: &[i8], rows: Rows, picks: &[u32], products: &mut [i32]) {
+pub fn byte_products(query: &[i8], rows: FlatRows, picks: &[u32], products: &mut [i32]) {
     #[cfg(target_arch = "x86_64")]
     if x86::has_avx512() {
         // SAFETY: the processor has the features that the function is compiled for.
@@ -76,7 +76,7 @@ pub fn byte_products(query: &[i8], rows: Rows, picks: &[u32], products: &mut [i3
     byte_products_plain(query, rows, picks, products);
 }
 
-fn byte_products_plain(query: &[i8], rows: Rows, picks: &[u32], products: &mut [i32]) {
+fn byte_products_plain(query: &[i8], rows: FlatRows, picks: &[u32], products: &mut [i32]) {
     for (product, &pick) in products.iter_mut().zip(picks) {
         let pairs = query.iter().zip(rows.get(pick));
         *product = pairs.map(|(&a, &b)| i32::from(a) * i32::from(b as i8)).sum();
@@ -99,7 +99,7 @@ mod x86 {
 
     use bytemuck::cast;
 
-    use super::Rows;
+    use super::FlatRows;
 
     /// Rows go through the loops together, so that they share the sums across lanes.
     const TOGETHER: usize = 8;
@@ -109,7 +109,7 @@ mod x86 {
     }
 
     #[target_feature(enable = "avx512bw,avx512vnni")]
-    pub fn masked_sums_avx512(query: &[i8], rows: Rows, picks: &[u32], sums: &mut [i32]) {
+    pub fn masked_sums_avx512(query: &[i8], rows: FlatRows, picks: &[u32], sums: &mut [i32]) {
         check(rows, picks, query.len() / 8);
         let query = query.as_chunks::<64>().0;
         for (picks, sums) in picks.chunks(TOGETHER).zip(sums.chunks_mut(TOGETHER)) {
@@ -128,7 +128,7 @@ mod x86 {
     }
 
     #[target_feature(enable = "avx512bw,avx512vnni")]
-    pub fn byte_products_avx512(query: &[i8], rows: Rows, picks: &[u32], products: &mut [i32]) {
+    pub fn byte_products_avx512(query: &[i8], rows: FlatRows, picks: &[u32], products: &mut [i32]) {
         check(rows, picks, query.len());
         // One side of the instruction is unsigned, so rows are raised by 128 and the sums lowered.
         let (query, raise) = (query.as_chunks::<64>().0, _mm512_set1_epi8(i8::MIN));
@@ -152,14 +152,14 @@ mod x86 {
 
     /// Checks once that every picked row is there and has `bytes`, so that the loops need not.
     #[inline(always)]
-    fn check(rows: Rows, picks: &[u32], bytes: usize) {
+    fn check(rows: FlatRows, picks: &[u32], bytes: usize) {
         let last = picks.iter().copied().fold(0, u32::max);
         assert!(picks.is_empty() || rows.get(last).len() >= bytes);
     }
 
     /// Where each picked row starts. A short group repeats its last row.
     #[inline(always)]
-    fn group(rows: Rows, picks: &[u32]) -> [*const u8; TOGETHER] {
+    fn group(rows: FlatRows, picks: &[u32]) -> [*const u8; TOGETHER] {
         let start = |pick: u32| rows.bytes.as_ptr().wrapping_add(pick as usize * rows.stride);
         let mut starts = [start(picks[picks.len() - 1]); TOGETHER];
         if let Some(picks) = picks.first_chunk::<TOGETHER>() {
@@ -200,7 +200,7 @@ mod x86 {
     }
 
     #[target_feature(enable = "avx2")]
-    pub fn masked_sums_avx2(query: &[i8], rows: Rows, picks: &[u32], sums: &mut [i32]) {
+    pub fn masked_sums_avx2(query: &[i8], rows: FlatRows, picks: &[u32], sums: &mut [i32]) {
         check(rows, picks, query.len() / 8);
         // Each of a register's eight lanes gets a copy of 32 bits, and tests one bit of their four bytes.
         let bit_of_lane = cast(std::array::from_fn::<u8, 32, _>(|byte| 1 << (byte / 4)));
@@ -254,7 +254,7 @@ mod x86 {
 
     /// No value may be -128, whose negation wraps.
     #[target_feature(enable = "avx2")]
-    pub fn byte_products_avx2(query: &[i8], rows: Rows, picks: &[u32], products: &mut [i32]) {
+    pub fn byte_products_avx2(query: &[i8], rows: FlatRows, picks: &[u32], products: &mut [i32]) {
         let query = query.as_chunks::<32>().0;
         for (picks, products) in picks.chunks(4).zip(products.chunks_mut(4)) {
             let pick = |index: usize| picks[index.min(picks.len() - 1)];
@@ -301,10 +301,10 @@ mod arm {
 
     use bytemuck::cast;
 
-    use super::Rows;
+    use super::FlatRows;
 
     #[target_feature(enable = "neon")]
-    pub fn masked_sums(query: &[i8], rows: Rows, picks: &[u32], sums: &mut [i32]) {
+    pub fn masked_sums(query: &[i8], rows: FlatRows, picks: &[u32], sums: &mut [i32]) {
         let bit_of_lane: uint8x16_t = cast([[1u8, 2, 4, 8, 16, 32, 64, 128]; 2]);
         for (sum, &pick) in sums.iter_mut().zip(picks) {
             let mut total = vdupq_n_s32(0);
@@ -324,7 +324,7 @@ mod arm {
 mod tests {
     use super::*;
 
-    type Kernel = fn(&[i8], Rows, &[u32], &mut [i32]);
+    type Kernel = fn(&[i8], FlatRows, &[u32], &mut [i32]);
 
     /// Each vector version that this processor can run, with the plain one.
     fn versions() -> Vec<(Kernel, Kernel)> {
@@ -356,12 +356,12 @@ mod tests {
             let query: Vec<i8> = (0..width).map(|_| value()).collect();
             let bytes: Vec<u8> = (0..20 * stride).map(|_| value() as u8).collect();
             let mut first = [0];
-            byte_products_plain(&query, Rows { bytes: &bytes, stride }, &[0], &mut first);
+            byte_products_plain(&query, FlatRows { bytes: &bytes, stride }, &[0], &mut first);
             assert_eq!([byte_product(&query, bytemuck::cast_slice(&bytes[..width]))], first);
             for (fast, plain) in versions() {
                 let (mut found, mut expected) = (vec![1; picks.len()], vec![2; picks.len()]);
-                fast(&query, Rows { bytes: &bytes, stride }, &picks, &mut found);
-                plain(&query, Rows { bytes: &bytes, stride }, &picks, &mut expected);
+                fast(&query, FlatRows { bytes: &bytes, stride }, &picks, &mut found);
+                plain(&query, FlatRows { bytes: &bytes, stride }, &picks, &mut expected);
                 assert_eq!(found, expected);
             }
         }

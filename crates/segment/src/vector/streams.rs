@@ -23,7 +23,7 @@ const SIGN_WORDS: usize = 4;
 const SCRAMBLE: u64 = 0x9E37_79B9_7F4A_7C15;
 
 /// A point's first signs, with zeros where it has too few.
-type Signs = [u64; SIGN_WORDS];
+type FirstSigns = [u64; SIGN_WORDS];
 
 /// The two likest points that a point has met. Each has its number of other signs in its upper half.
 #[derive(Clone, Copy)]
@@ -96,7 +96,7 @@ fn meetings(points: &Points) -> (Vec<Likest>, Vec<Likest>) {
         table.clear();
         table.resize(signs.len().next_power_of_two().min(2 << bits).max(2), u32::MAX);
         let shift = u64::BITS - table.len().ilog2();
-        let last_alike = |(point, own): (u32, &Signs)| {
+        let last_alike = |(point, own): (u32, &FirstSigns)| {
             let slot = (own[word] & mask).wrapping_mul(SCRAMBLE) >> shift;
             (point, std::mem::replace(&mut table[slot as usize], point))
         };
@@ -108,8 +108,8 @@ fn meetings(points: &Points) -> (Vec<Likest>, Vec<Likest>) {
 }
 
 vectorised! {
-    fn signs_of(bytes: &[i8]) -> Signs {
-        let mut signs = Signs::default();
+    fn signs_of(bytes: &[i8]) -> FirstSigns {
+        let mut signs = FirstSigns::default();
         for (word, bytes) in signs.iter_mut().zip(bytes.as_chunks::<64>().0) {
             for (bit, byte) in bytes.iter().enumerate() {
                 *word |= u64::from(*byte < 0) << bit;
@@ -120,7 +120,7 @@ vectorised! {
 }
 
 vectorised! {
-    fn meet(signs: &[Signs], pairs: &[(u32, u32)], earlier: &mut [Likest], later: &mut [Likest]) {
+    fn meet(signs: &[FirstSigns], pairs: &[(u32, u32)], earlier: &mut [Likest], later: &mut [Likest]) {
         const AHEAD: usize = 12;
         for (index, &(point, other)) in pairs.iter().enumerate() {
             if let Some(&(_, coming)) = pairs.get(index + AHEAD) {

@@ -28,7 +28,7 @@ const NOISE: f32 = 0.6;
 const HOST_REACH: u32 = 8;
 
 /// What the directory of cells makes a cell's marks of. All its vectors are rotated.
-pub struct Outline {
+pub struct CellOutline {
     /// The cell's centroid.
     pub centroid: Vec<f32>,
     /// The median distance of its rows from that.
@@ -51,7 +51,7 @@ pub struct Stretch {
 
 /// What of a cell a mark records.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum Piece {
+pub enum MarkedPiece {
     /// The stretch of this number, beside the centroid.
     Stretch(u8),
     /// The centroid of a cell of outliers, beside that of the cell that they left. It counts as a stretch.
@@ -109,7 +109,7 @@ fn mean_square(points: &Points, rows: &[u32]) -> f32 {
 
 impl VectorPart {
     /// The outline of a cell, from both layers of its rows. Takes one wave.
-    pub fn outline(&self, reads: &Reads, object: ObjectId, cell: u32) -> Result<Outline> {
+    pub fn outline(&self, reads: &Reads, object: ObjectId, cell: u32) -> Result<CellOutline> {
         let (points, unit) = (self.residuals(reads, object, cell)?, self.typical_length);
         let centroid = self.rotated_centroid(cell);
         let squared_length = dot(&centroid, &centroid);
@@ -131,7 +131,7 @@ impl VectorPart {
             .filter(|it| it.len() < rows.len());
         let stretches = stretches.map(stretch).collect();
         let host = self.host(cell).map(|host| self.rotated_centroid(host));
-        Ok(Outline { centroid, radius: self.radii(cell)[0], stretches, host })
+        Ok(CellOutline { centroid, radius: self.radii(cell)[0], stretches, host })
     }
 
     /// What a cell's rows would be without the things in them: its centroid, or that of the cell that they left.

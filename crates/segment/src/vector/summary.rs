@@ -3,7 +3,7 @@
 use lakepin_blocks::{Error, ObjectId, Reads, Result};
 
 use super::floats::{quantise, subtract};
-use super::part::{Cell, Header};
+use super::part::{Cell, VectorHeader};
 use super::rotation::{Rotation, SHRINK, width_for};
 use super::rounds::Request;
 use super::{Metric, VectorPart};
@@ -46,7 +46,8 @@ impl VectorPart {
         let dimensions = cells.first().map_or(0, |cell| cell.0.len());
         let (rotation, width) = (Rotation::new(dimensions), width_for(dimensions));
         let mut centroids = vec![0.0; width * cells.len()];
-        let mut header = Header { dimensions, centre: vec![0.0; width], ..Header::default() };
+        let mut header =
+            VectorHeader { dimensions, centre: vec![0.0; width], ..VectorHeader::default() };
         for (cell, rotated) in cells.iter().zip(centroids.chunks_mut(width)) {
             rotation.apply(&cell.0, 1.0, rotated);
             let pairs = header.centre.iter_mut().zip(rotated);

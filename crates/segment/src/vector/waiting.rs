@@ -14,7 +14,7 @@ const SPILL_FROM_BYTES: usize = 100 << 20;
 const PIECE_VALUES: usize = 64 << 10;
 const SAMPLE_ROWS: usize = 256;
 
-pub(super) struct Waiting {
+pub(super) struct WaitingRows {
     pub width: usize,
     pub arrivals: Vec<u32>,
     file: SpooledTempFile,
@@ -25,7 +25,7 @@ pub(super) struct Waiting {
     rng: fastrand::Rng,
 }
 
-impl Waiting {
+impl WaitingRows {
     pub fn new(width: usize) -> Self {
         Self {
             width,
@@ -142,7 +142,7 @@ mod tests {
 
     #[test]
     fn rows_come_back_from_the_disk_also_after_a_longer_batch() {
-        let (mut waiting, width) = (Waiting::new(1024), 1024);
+        let (mut waiting, width) = (WaitingRows::new(1024), 1024);
         for (rows, centre) in [(SPILL_FROM_BYTES / 4 / width + 100, 1.0), (77, 2.0)] {
             for row in 0..rows as u32 {
                 waiting.push(row, |values| values.fill(row as f32 + centre)).unwrap();
@@ -158,7 +158,7 @@ mod tests {
     #[test]
     fn rows_that_are_kept_come_back_before_the_new_ones() {
         let (mut waiting, is_kept) =
-            (Waiting::new(1024), |row: usize| row > 70 && !row.is_multiple_of(3));
+            (WaitingRows::new(1024), |row: usize| row > 70 && !row.is_multiple_of(3));
         for row in 0..500 {
             if row == 400 {
                 waiting.retain(is_kept).unwrap();

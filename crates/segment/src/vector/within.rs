@@ -11,9 +11,9 @@ use super::candidate::WIDE;
 use super::codes::{self, Coarse};
 use super::floats::product;
 use super::part::FINE_BLOCK_ROWS;
-use super::query::{Query, Visit};
-use super::signs::Signs;
-use super::{Approximate, CellId, Metric, Request, Round, Scope, Segments, VectorPart};
+use super::query::{SegmentsQuery, Visit};
+use super::signs::SignsScratch;
+use super::{Approximate, CellId, Metric, Request, ScanRound, Segments, VectorPart, VectorScope};
 
 /// The queries' views of so many cells are held at once.
 const CELLS_AT_ONCE: usize = 128;
@@ -45,10 +45,10 @@ pub struct Swept {
 /// Room to sweep one cell after another in.
 struct Sweeper<'a> {
     reads: &'a Reads,
-    queries: &'a [Query<'a>],
+    queries: &'a [SegmentsQuery<'a>],
     /// The ceiling, as the cells see it.
     cut: f64,
-    signs: Signs,
+    signs: SignsScratch,
     /// The rows that their signs do not rule out: the query, the index in the cell, and the floor.
     survivors: Vec<(usize, u32, f64)>,
     arm: Vec<f32>,
@@ -72,7 +72,7 @@ impl Segments<'_> {
         takes: impl Fn(&CellId) -> bool,
     ) -> Result<Vec<Vec<CellId>>> {
         let Some(query) = sweep.queries.first() else { return Ok(Vec::new()) };
-        let passes = self.begin(reads, &sweep.request(query), &Round::ScanAll)?.1;
+        let passes = self.begin(reads, &sweep.request(query), &ScanRound::ScanAll)?.1;
         let cells = passes.into_iter().flatten().filter(takes).collect_vec();
         Ok(self.passes(&cells))
     }
@@ -88,9 +88,10 @@ impl Segments<'_> {
             // Each query may have to put the rows in the order of the cells, so it sees only those of the pass.
             let rows = &scope.rows.and(&scope.part.rows_of(reads, scope.object, cells)?);
             let (scopes, will_need) =
-                (&[Scope { rows, ..*scope }], &|_, it| (self.will_need)(index, it));
+                (&[VectorScope { rows, ..*scope }], &|_, it| (self.will_need)(index, it));
             let alone = Segments { scopes, will_need, ..*self };
-            let mut queries = all(requests.iter().map(|it| Query::new(reads, it, &alone, 0..1)))?;
+            let mut queries =
+                all(requests.iter().map(|it| SegmentsQuery::new(reads, it, &alone, 0..1)))?;
             queries.iter_mut().for_each(|query| query.has_wide_margin = true);
             Sweeper::new(reads, &queries).sweep(cells)
         }))?;
@@ -99,11 +100,11 @@ impl Segments<'_> {
 }
 
 impl<'a> Sweeper<'a> {
-    fn new(reads: &'a Reads, queries: &'a [Query<'a>]) -> Self {
+    fn new(reads: &'a Reads, queries: &'a [SegmentsQuery<'a>]) -> Self {
         let (first, width) = (&queries[0], queries[0].width);
         let cut = first.request.ceiling / first.published(1.0);
         let (survivors, arm, residuals) = (Vec::new(), vec![0.0; width], Vec::new());
-        Self { reads, queries, cut, signs: Signs::new(width), survivors, arm, residuals }
+        Self { reads, queries, cut, signs: SignsScratch::new(width), survivors, arm, residuals }
     }
 
     fn sweep(&mut self, cells: &[CellId]) -> Result<Vec<Swept>> {

@@ -1,6 +1,6 @@
 //! Decides which queries run, which wait and which are refused. It has no clock and does no I/O.
 //!
-//! Each lane has a [`Window`] of queries that may run at once. The excess waits here, where it holds
+//! Each lane has a [`AdmissionWindow`] of queries that may run at once. The excess waits here, where it holds
 //! up nobody, and the client that takes the least CPU time goes first. Nothing is known of a query
 //! before it runs: a client is charged for what its last queries took.
 
@@ -11,7 +11,7 @@ use foldhash::HashMap;
 
 use super::bill::Bill;
 use super::priority::{ClientId, Lane, Priority};
-use super::window::Window;
+use super::window::AdmissionWindow;
 
 /// A line of this length is full, whatever holds it up.
 pub(super) const MOST_WAITING: usize = 2048;
@@ -29,7 +29,7 @@ pub struct Refused;
 /// The admission of one node.
 pub struct Gate {
     /// By [`Lane`], the most urgent first.
-    lines: [Line; 3],
+    lines: [LaneQueue; 3],
     queries: HashMap<QueryId, Priority>,
 }
 
@@ -49,21 +49,21 @@ pub struct Occupancy {
 }
 
 /// The queries of one lane.
-struct Line {
+struct LaneQueue {
     lane: Lane,
-    window: Window,
+    window: AdmissionWindow,
     running: usize,
     waiting: usize,
     /// The most that have waited since none did, and how many have ended while nearly as many did.
     most_waiting: usize,
     stood_for: usize,
-    clients: HashMap<ClientId, Share>,
+    clients: HashMap<ClientId, ClientQueue>,
     /// The clients that wait, in the order in which they are served.
-    turns: BTreeSet<Turn>,
+    turns: BTreeSet<ClientTurn>,
 }
 
 /// The queries of one client in one lane.
-struct Share {
+struct ClientQueue {
     running: usize,
     waiting: BTreeSet<QueryId>,
     /// The mean CPU time of its recent queries. It starts at the lane's.
@@ -71,7 +71,7 @@ struct Share {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Turn {
+struct ClientTurn {
     running_cost: Duration,
     running: usize,
     oldest: QueryId,
@@ -81,7 +81,10 @@ struct Turn {
 impl Gate {
     /// The gate of a node with this many cores.
     pub fn new(cores: usize) -> Self {
-        Self { lines: Lane::ALL.map(|lane| Line::new(cores, lane)), queries: HashMap::default() }
+        Self {
+            lines: Lane::ALL.map(|lane| LaneQueue::new(cores, lane)),
+            queries: HashMap::default(),
+        }
     }
 
     /// Puts a query in line. This is the only moment at which one is refused, so a refusal takes no time.
@@ -126,7 +129,7 @@ impl Gate {
 
     /// The state of `lane`.
     pub fn occupancy(&self, lane: Lane) -> Occupancy {
-        let Line { ref window, running, waiting, ref clients, .. } = self.lines[lane as usize];
+        let LaneQueue { ref window, running, waiting, ref clients, .. } = self.lines[lane as usize];
         let waiting_of_one = clients.values().map(|it| it.waiting.len()).max().unwrap_or(0);
         Occupancy {
             window: window.size(),
@@ -138,11 +141,11 @@ impl Gate {
     }
 }
 
-impl Line {
+impl LaneQueue {
     fn new(cores: usize, lane: Lane) -> Self {
         Self {
             lane,
-            window: Window::new(cores, lane),
+            window: AdmissionWindow::new(cores, lane),
             running: 0,
             waiting: 0,
             most_waiting: 0,
@@ -161,7 +164,7 @@ impl Line {
     /// A client that has nothing running does not wait for the long queries of those who fill the
     /// window. The lane `makes_way` if a more urgent one is congested.
     fn admit(&mut self, makes_way: bool) -> Option<QueryId> {
-        let &Turn { running, oldest, client, .. } = self.turns.first()?;
+        let &ClientTurn { running, oldest, client, .. } = self.turns.first()?;
         let size =
             if makes_way { self.window.size_beside_congestion() } else { self.window.size() };
         let room = size * if running == 0 { 2 } else { 1 };
@@ -203,12 +206,12 @@ impl Line {
     }
 
     /// Changes a client's share, and keeps its turn up to date.
-    fn change(&mut self, client: ClientId, change: impl FnOnce(&mut Share)) {
-        let turn = |&Share { running, ref waiting, cost }: &Share| {
+    fn change(&mut self, client: ClientId, change: impl FnOnce(&mut ClientQueue)) {
+        let turn = |&ClientQueue { running, ref waiting, cost }: &ClientQueue| {
             let (running_cost, oldest) = (cost * running as u32, *waiting.first()?);
-            Some(Turn { running_cost, running, oldest, client })
+            Some(ClientTurn { running_cost, running, oldest, client })
         };
-        let new = || Share { running: 0, waiting: BTreeSet::new(), cost: self.window.cost() };
+        let new = || ClientQueue { running: 0, waiting: BTreeSet::new(), cost: self.window.cost() };
         let share = self.clients.entry(client).or_insert_with(new);
         turn(share).map(|turn| self.turns.remove(&turn));
         change(share);

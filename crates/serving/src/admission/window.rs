@@ -23,7 +23,7 @@ const FEWEST_HEARD: usize = 8;
 /// A peak of the queries that run fades by this part of itself while as many end.
 const PEAK_FADES: f64 = 0.25;
 
-pub(super) struct Window {
+pub(super) struct AdmissionWindow {
     size: f64,
     cores: f64,
     /// Its size at rest, if queries cost little or have yet to show their cost.
@@ -36,7 +36,7 @@ pub(super) struct Window {
     busiest: f64,
 }
 
-impl Window {
+impl AdmissionWindow {
     pub fn new(cores: usize, lane: Lane) -> Self {
         let most_at_rest = SMALLEST.max((cores * lane.resting_per_core()) as f64);
         Self {

@@ -1,5 +1,6 @@
 //! Chooses each part's owners by their ranks, within a bound on each node's load.
 
+use foldhash::HashMap;
 use itertools::Itertools;
 use lakepin_blocks::ObjectId;
 use lakepin_cluster::Members;
@@ -22,6 +23,8 @@ pub(super) struct Loads<'a> {
     held: Vec<f64>,
     /// What each node is the first owner of.
     led: Vec<f64>,
+    /// What each node would take over from each zone, if there are three or more and none has most nodes.
+    inherited: Option<HashMap<(u32, Option<u32>), f64>>,
 }
 
 impl<'a> Loads<'a> {
@@ -30,9 +33,13 @@ impl<'a> Loads<'a> {
         let step = 1 << total.max(1).ilog2().saturating_sub(TOTAL_BITS - 1);
         let (unplaced, nodes) = (total.next_multiple_of(step) as f64, members.nodes().len());
         let (held, led) = (vec![0.0; nodes], vec![0.0; nodes]);
+        let zones = zones_apart(members);
+        let sizes = zones.iter().flatten().counts();
+        let spans_zones = sizes.len() > OWNERS && sizes.values().all(|size| 2 * size <= nodes);
         Self {
             members,
-            zones: zones_apart(members),
+            zones,
+            inherited: spans_zones.then(HashMap::default),
             share: unplaced / nodes as f64,
             unplaced,
             held,
@@ -42,24 +49,56 @@ impl<'a> Loads<'a> {
 
     /// Chooses the owners of the next part.
     pub fn assign(&mut self, id: ObjectId, weight: f64, ranking: &[u32]) -> Nodes<OWNERS> {
+        match &self.inherited {
+            Some(_) => self.assign_across_zones(id, weight, ranking),
+            None => self.assign_as_pair(id, weight, ranking),
+        }
+    }
+
+    /// The load up to which a node has room: half the part must fit under the bound, or the node be empty.
+    fn bound(&self, shares: f64, weight: f64) -> f64 {
+        f64::max(LOAD_SLACK * (self.share * shares) - weight / 2.0, 0.0)
+    }
+
+    /// Shares each zone's parts evenly among the second owners in the others. By chance alone, a zone's
+    /// loss would leave some node 1.4 times the mean, which neither its cores nor its disk could take.
+    fn assign_across_zones(&mut self, id: ObjectId, weight: f64, ranking: &[u32]) -> Nodes<OWNERS> {
+        let mut inherited = self.inherited.take().unwrap_or_default();
+        let choose = |shares, load: &dyn Fn(u32) -> f64, taken: &[u32]| {
+            let is_full = |node| self.held[node as usize] > self.bound(OWNERS as f64, weight);
+            let has_room = |node| !is_full(node) && load(node) <= self.bound(shares, weight);
+            let burden = |node| (is_full(node), self.led[node as usize] + load(node));
+            let best = self.best_with(id, ranking, has_room, taken);
+            best.unwrap_or_else(|| self.least_by(burden, taken))
+        };
+        let first = choose(1.0, &|node| self.led[node as usize], &[]);
+        let zone = self.zones[first as usize];
+        let lost = self.zones.iter().filter(|it| **it == zone).count();
+        let shares = lost as f64 / (self.zones.len() - lost) as f64;
+        let second =
+            choose(shares, &|node| *inherited.get(&(node, zone)).unwrap_or(&0.0), &[first]);
+        *inherited.entry((second, zone)).or_default() += weight;
+        self.inherited = Some(inherited);
+        self.led[first as usize] += weight;
+        self.held[first as usize] += weight;
+        self.held[second as usize] += weight;
+        [first, second].into()
+    }
+
+    /// Balances what the nodes hold, and then which of the two owners leads.
+    fn assign_as_pair(&mut self, id: ObjectId, weight: f64, ranking: &[u32]) -> Nodes<OWNERS> {
         let copies = OWNERS.min(self.held.len());
         let even_load = self.share * copies as f64;
-        // A node has room if half the part fits under the bound, or if it is empty.
-        let max_load = f64::max(LOAD_SLACK * even_load - weight / 2.0, 0.0);
+        let max_load = self.bound(copies as f64, weight);
         // One that needs all the remaining parts goes first, or the others would overflow.
         let lagging_load = even_load / LOAD_SLACK - (self.unplaced - weight / 2.0);
         self.unplaced -= weight;
         let mut owners = Nodes::new();
         for _ in 0..copies {
-            let best = |max_load| self.best_within(id, ranking, max_load, &owners);
-            let free = (0..self.held.len() as u32).filter(|node| self.is_apart(*node, &owners));
-            let load = |node: &u32| self.held[*node as usize];
-            let name = |node: &u32| self.members.profile(*node as usize).name;
+            let load = |node| self.held[node as usize];
+            let best = |max_load| self.best_with(id, ranking, |it| load(it) <= max_load, &owners);
             let node = (best(lagging_load).or_else(|| best(max_load)))
-                .or_else(|| {
-                    free.min_by(|a, b| load(a).total_cmp(&load(b)).then(name(a).cmp(&name(b))))
-                })
-                .expect("a part has no more owners than there are nodes");
+                .unwrap_or_else(|| self.least_by(load, &owners));
             self.held[node as usize] += weight;
             owners.push(node);
         }
@@ -81,19 +120,23 @@ impl<'a> Loads<'a> {
         owners.iter().all(|it| *it != node && (zone.is_none() || zone != self.zones[*it as usize]))
     }
 
-    /// The best-ranked node within `max_load` that is apart from those that are `taken`.
-    fn best_within(
+    /// The node with the least `load` that is apart from those that are `taken`.
+    fn least_by<T: PartialOrd>(&self, load: impl Fn(u32) -> T, taken: &[u32]) -> u32 {
+        let free = (0..self.held.len() as u32).filter(|node| self.is_apart(*node, taken));
+        let ranked = free.map(|node| (load(node), self.members.profile(node as usize).name, node));
+        let least = ranked.reduce(|least, other| if other < least { other } else { least });
+        least.expect("a part has no more owners than there are nodes").2
+    }
+
+    /// The best-ranked node that `has_room`, and is apart from those that are `taken`.
+    fn best_with(
         &self,
         id: ObjectId,
         ranking: &[u32],
-        max_load: f64,
+        has_room: impl Fn(u32) -> bool,
         taken: &[u32],
     ) -> Option<u32> {
-        if max_load < 0.0 {
-            return None;
-        }
-        let has_room =
-            |node: &u32| self.held[*node as usize] <= max_load && self.is_apart(*node, taken);
+        let has_room = |node: &u32| self.is_apart(*node, taken) && has_room(*node);
         let beyond_ranking = || {
             let roomy = (0..self.held.len() as u32).filter(has_room);
             Some(self.members.best_of(id, roomy.map(|node| node as usize))? as u32)

@@ -16,17 +16,16 @@ use std::sync::Arc;
 use arrayvec::ArrayVec;
 use foldhash::HashMap;
 use lakepin_blocks::ObjectId;
-use lakepin_cluster::{Members, NodeId, Stage};
+use lakepin_cluster::{LifeStage, Members, NodeId};
 
+use crate::owners::LONGEST_ROUTE;
+pub use crate::owners::OWNERS;
 use crate::routing::Routes;
 use crate::spread::Spread;
 use loads::Loads;
 
-/// The first owner answers, and the second stands by.
-pub const OWNERS: usize = 2;
 /// A route always has this many of the nodes that rank highest for its part, if it has room.
 const STAND_INS: usize = 4;
-pub(crate) const LONGEST_ROUTE: usize = 7;
 /// When a whole route has failed, the nodes down to this rank are asked.
 const FURTHEST_RANK: usize = 16;
 /// This many of the highest-ranking nodes are remembered for each part. When all of them are full,
@@ -59,7 +58,7 @@ struct Placed {
 
 /// What has become of the nodes of an earlier placement.
 #[derive(Clone, Copy)]
-enum Change {
+enum MemberChange {
     None,
     /// Some are gone without having handed their parts over, and that is all.
     Loss,
@@ -67,14 +66,14 @@ enum Change {
     Other,
 }
 
-impl Change {
+impl MemberChange {
     fn between(before: &Spread, after: &Spread) -> Self {
         let (then, now) = (before.members().nodes(), after.members());
         let is_leaving = |node: &NodeId| now.index_of(*node) >= Some(now.nodes().len());
         let has_joined = |node: &NodeId| !before.members().contains(*node);
         match then.len() == now.nodes().len() {
             // A node that has started again at its address knows of no loss.
-            _ if now.count(Stage::Joining) > 0 => Self::Other,
+            _ if now.count(LifeStage::Joining) > 0 => Self::Other,
             true if before.width() == after.width() && then == now.nodes() => Self::None,
             false if !then.iter().any(is_leaving) && !now.nodes().iter().any(has_joined) => {
                 Self::Loss
@@ -90,11 +89,11 @@ impl Placed {
     }
 
     /// The owners that keep their places after a `change`, as far as they are still there.
-    fn staying_owners(&self, change: Change) -> Option<&[u32]> {
+    fn staying_owners(&self, change: MemberChange) -> Option<&[u32]> {
         let count = match change {
-            Change::None => self.survivors?,
-            Change::Loss => self.survivors.unwrap_or(OWNERS.min(self.ever_owners)),
-            Change::Other => return None,
+            MemberChange::None => self.survivors?,
+            MemberChange::Loss => self.survivors.unwrap_or(OWNERS.min(self.ever_owners)),
+            MemberChange::Other => return None,
         };
         Some(&self.route[..count])
     }
@@ -116,14 +115,15 @@ impl Placement {
         let has_new_parts = parts.iter().any(|(id, _)| !known.contains_key(id));
         let established = has_new_parts.then(|| spread.established()).flatten();
         let established = established.map(|spread| Self::on(spread, parts, None));
-        let change = previous.map_or(Change::Other, |it| Change::between(&it.spread, &spread));
+        let change =
+            previous.map_or(MemberChange::Other, |it| MemberChange::between(&it.spread, &spread));
         // Nodes that join together own many parts for a moment, and would crowd out the warm ones.
         let still_warm = |nodes: &[u32], then: &Arc<Members>| -> Nodes<LONGEST_ROUTE> {
             let index = |node: &u32| match are_same_members && Arc::ptr_eq(then, before) {
                 true => Some(*node as usize),
                 false => members.index_of(then.node(*node as usize)),
             };
-            let is_warm = |node: &usize| members.profile(*node).stage != Stage::Joining;
+            let is_warm = |node: &usize| members.profile(*node).stage != LifeStage::Joining;
             nodes.iter().filter_map(index).filter(is_warm).map(|node| node as u32).collect()
         };
         let mut loads = Loads::new(members, parts.iter().map(|(_, weight)| *weight).sum());

@@ -103,7 +103,12 @@ fn only_a_loss_lets_history_choose_owners_and_former_owners_follow_while_they_ar
         let items = &items[..random.usize(200..300)];
         let next = Placement::new(&members, items, Some(&previous));
         has_lost = next.width() < previous.width() || has_lost && next.width() == previous.width();
-        assert!(has_lost || owners_in(&next) == place(&members, items));
+        let (owners, fresh) = (owners_in(&next), place(&members, items));
+        assert!(has_lost || owners == fresh);
+        for ranks in 1..=OWNERS {
+            let most = |placed| sorted_loads(&members, placed, ranks).pop().unwrap();
+            assert!(2 * most(&owners) <= 3 * most(&fresh));
+        }
         for index in 0..200 {
             let former = previous.owners(index).filter(|node| members.contains(*node));
             let expected = next.owners(index).chain(former).unique().collect_vec();
@@ -138,6 +143,29 @@ fn owners_lie_in_different_zones_and_the_nodes_of_equal_zones_have_even_loads() 
 }
 
 #[test]
+fn the_parts_of_any_lost_zone_fall_evenly_on_the_other_nodes() {
+    for (salt, (size, items, most)) in
+        itertools::iproduct!(0..5, [(4, 32, 5), (11, 241, 12), (83, 2500, 17)])
+    {
+        let members = zoned(&[size; 3]);
+        let zone = |node| members.profile(members.index_of(node).unwrap()).zone;
+        let placed = place(&members, &equal_items(salt, items));
+        for lost in members.nodes().iter().map(|node| zone(*node)).unique() {
+            let loads =
+                placed.iter().counts_by(|owners| owners.iter().find(|it| zone(**it) != lost));
+            assert!(loads.values().all(|load| *load <= most), "{size} {:?}", loads.values().max());
+        }
+    }
+}
+
+#[test]
+fn no_node_owns_two_parts_while_many_own_none() {
+    for members in [members(249), zoned(&[83; 3])] {
+        assert!(place(&members, &equal_items(0, 68)).concat().iter().all_unique());
+    }
+}
+
+#[test]
 fn one_node_in_a_second_zone_does_not_stand_by_for_all_others() {
     let members = zoned(&[11, 1]);
     assert!(sorted_loads(&members, &place(&members, &equal_items(0, 180)), 2)[11] <= 33);
@@ -159,9 +187,9 @@ fn a_named_node_has_the_same_share_at_any_address() {
 fn a_node_without_history_routes_to_the_owners_from_before_nodes_joined_and_began_to_leave() {
     let items = equal_items(0, 100);
     let stage = |number| match number {
-        0..4 => Stage::Leaving,
-        4..12 => Stage::Serving,
-        _ => Stage::Joining,
+        0..4 => LifeStage::Leaving,
+        4..12 => LifeStage::Serving,
+        _ => LifeStage::Joining,
     };
     let staged = |(number, (node, it))| (node, Profile { stage: stage(number), ..it });
     let changing: Arc<Members> = Arc::new(members(24).iter().enumerate().map(staged).collect());
@@ -200,5 +228,17 @@ fn the_owners_that_outlive_a_zone_stay_in_whatever_order_its_nodes_are_dropped()
             assert!(new.starts_with(&old) && zone(new[0]) != zone(new[1]));
         }
         assert_eq!(owners_in(&Placement::new(&all, &items, Some(&after))), owners_in(&usual));
+    }
+}
+
+/// Such are the copies of a large directory's stripes, each of which takes gigabytes of its owners' memory.
+#[test]
+fn few_parts_on_many_nodes_have_owners_of_their_own() {
+    for salt in 0..5 {
+        let items = (0..68).map(|copy| (ObjectId::derived((salt, copy)), 1)).collect_vec();
+        let before = Placement::new(&zoned(&[84, 83, 83]), &items, None);
+        assert!(owners_in(&before).iter().flatten().all_unique());
+        let after = Placement::new(&zoned(&[84, 83]), &items, Some(&before));
+        assert!(owners_in(&after).iter().flatten().counts().values().all(|count| *count <= 2));
     }
 }

@@ -2,6 +2,9 @@
 
 use std::time::{Duration, Instant};
 
+use crate::placement::OWNERS;
+use crate::routing::Detour;
+
 /// A part that a node has not been asked about for this long is being answered elsewhere.
 const ASKED_FOR: Duration = Duration::from_secs(2);
 /// A part that a node has not been asked about for this long gives way to one that is in use. It is
@@ -9,6 +12,8 @@ const ASKED_FOR: Duration = Duration::from_secs(2);
 const USED_FOR: Duration = Duration::from_secs(600);
 /// A copy that queries are missing moves so many bytes a second.
 const COPY_RATE: f64 = 400e6;
+/// Any copy takes a few waves, and so about as long as so many bytes would at that rate.
+const LEAST_COPY_BYTES: u64 = 120_000_000;
 /// A cold call waits this long for the store anyway.
 const WAVE: Duration = Duration::from_millis(120);
 
@@ -30,6 +35,11 @@ impl Asked {
         let calls_per_second =
             f64::from(calls) + earlier.map_or(0.0, |it| it.calls_per_second(now));
         Self { first, last: now, calls_per_second, was_cold }
+    }
+
+    /// Whether a call belongs to a series. One that is a `detour` may prolong one, but begins none.
+    pub fn counts(earlier: Option<Self>, detour: Option<Detour>, now: Instant) -> bool {
+        detour.is_none() || earlier.is_some_and(|it| it.is_recent(now))
     }
 
     /// The rate of the calls of the last second or so.
@@ -66,6 +76,7 @@ impl Asked {
     /// copies them only once the calls have lasted as long as that takes, since the first may just
     /// have paused. Later nodes wait longer, since they share the cold calls only until an earlier one is warm.
     pub fn is_worth_holding(&self, rank: usize, bytes: u64) -> bool {
+        let bytes = if rank < OWNERS { bytes } else { bytes.max(LEAST_COPY_BYTES) };
         let copied = COPY_RATE * self.lasted().as_secs_f64();
         rank == 0 || !self.was_cold || bytes as f64 * (rank + 1) as f64 / 2.0 <= copied
     }
@@ -127,9 +138,13 @@ mod tests {
         assert!(once.is_worth_holding(1, 10 << 20) && !once.is_worth_holding(1, large));
         assert!(Asked::again(None, 1, start, false).is_worth_holding(1, large));
         assert!(once.is_worth_holding(0, large) && !once.is_worth_holding(2, large));
+        assert!(!once.is_worth_holding(2, 10 << 20));
         let thrice =
             (1..3).fold(once, |it, at| Asked::again(Some(it), 1, start + at * second, true));
         assert!(thrice.is_worth_holding(1, large) && !thrice.is_worth_holding(3, large));
+        let often =
+            (3..5).fold(thrice, |it, at| Asked::again(Some(it), 1, start + at * second, true));
+        assert!((0..=3).all(|rank| often.is_worth_holding(rank, large)));
         assert!(
             !Asked::again(Some(thrice), 1, start + 9 * second, true).is_worth_holding(1, large)
         );

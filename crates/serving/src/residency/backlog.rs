@@ -5,7 +5,7 @@ use std::hash::Hash;
 use std::time::{Duration, Instant};
 
 use foldhash::{HashMap, HashSet};
-use lakepin_cluster::{Members, Stage};
+use lakepin_cluster::{LifeStage, Members};
 
 use super::Role;
 
@@ -88,9 +88,14 @@ impl Urgency {
     }
 
     /// Whether such a copy waits for a peer that is too busy to send it, and does not read the store.
-    /// While all the `members` start, the store has the first copies to give.
-    pub fn awaits_busy_peer(self, members: &Members) -> bool {
-        self == Self::Spare || self == Self::Later && !members.is_serving()
+    /// While all the `members` start, the store is left to the first owners.
+    pub fn awaits_busy_peer(self, members: &Members, is_first_owner: bool) -> bool {
+        self == Self::Spare || self == Self::Later && !is_first_owner && !members.is_serving()
+    }
+
+    /// Whether it takes its [`Self::least_time`]. The first copies of such a start hold up no query.
+    pub fn is_paced(self, members: &Members, is_first_owner: bool) -> bool {
+        self.yields() && (members.is_serving() || !is_first_owner)
     }
 
     /// The least time that a node with so many `cores` takes for so many `bytes` of such copies.
@@ -98,10 +103,10 @@ impl Urgency {
     ///
     /// A node that is joining has cores to spare, and its peers may be overloaded until it is warm. So
     /// it goes twice as fast.
-    pub fn least_time(self, bytes: u64, cores: u16, stage: Stage) -> Duration {
+    pub fn least_time(self, bytes: u64, cores: u16, stage: LifeStage) -> Duration {
         let per_core_second = match self {
             Self::Missed | Self::Awaited => return Duration::ZERO,
-            Self::Later if stage == Stage::Joining => 128e6,
+            Self::Later if stage == LifeStage::Joining => 128e6,
             Self::Later => 64e6,
             Self::Spare => 16e6,
         };
@@ -111,7 +116,7 @@ impl Urgency {
 
 /// Some work towards a plan.
 #[derive(Debug, Clone, Copy)]
-pub struct Job<K> {
+pub struct ResidencyJob<K> {
     /// Names it, in every plan.
     pub key: K,
     /// Its kind.
@@ -125,12 +130,12 @@ pub struct Job<K> {
 /// The jobs that wait, and those under way.
 pub struct Backlog<K> {
     queues: BTreeMap<(Urgency, Lane), Queue<K>>,
-    running: HashMap<K, Job<K>>,
+    running: HashMap<K, ResidencyJob<K>>,
     rests_until: HashMap<K, Instant>,
 }
 
 struct Queue<K> {
-    waiting: VecDeque<Job<K>>,
+    waiting: VecDeque<ResidencyJob<K>>,
     under_way: u64,
 }
 
@@ -147,7 +152,7 @@ impl<K> Default for Backlog<K> {
 impl<K: Copy + Eq + Hash> Backlog<K> {
     /// Replaces the backlog with `jobs`, which start in their order. Returns the jobs to cancel: those
     /// that are no longer wanted, and those that start again since they have become more urgent.
-    pub fn replace(&mut self, mut jobs: Vec<Job<K>>, now: Instant) -> Vec<K> {
+    pub fn replace(&mut self, mut jobs: Vec<ResidencyJob<K>>, now: Instant) -> Vec<K> {
         // Tables that share an index want the same jobs. The most urgent stands for all.
         jobs.sort_by_key(|job| job.urgency);
         let mut seen = HashSet::default();
@@ -171,13 +176,13 @@ impl<K: Copy + Eq + Hash> Backlog<K> {
     }
 
     /// The next job to start, if one that is at least this urgent has room.
-    pub fn start(&mut self, least: Urgency) -> Option<Job<K>> {
+    pub fn start(&mut self, least: Urgency) -> Option<ResidencyJob<K>> {
         let mut queues = self.queues.iter_mut().filter(|((urgency, _), _)| *urgency <= least);
         let job = queues.find_map(|((_, lane), queue)| {
             let (window, least_size) = lane.window();
             let job = queue.waiting.pop_front_if(|_| queue.under_way < window)?;
             queue.under_way += job.size.max(least_size);
-            Some(Job { size: job.size.max(least_size), ..job })
+            Some(ResidencyJob { size: job.size.max(least_size), ..job })
         })?;
         self.running.insert(job.key, job);
         Some(job)
@@ -209,8 +214,8 @@ impl<K: Copy + Eq + Hash> Backlog<K> {
 mod tests {
     use super::*;
 
-    fn copy(key: u32, urgency: Urgency) -> Job<u32> {
-        Job { key, lane: Lane::Copies, urgency, size: 40 << 20 }
+    fn copy(key: u32, urgency: Urgency) -> ResidencyJob<u32> {
+        ResidencyJob { key, lane: Lane::Copies, urgency, size: 40 << 20 }
     }
 
     fn started(backlog: &mut Backlog<u32>) -> Vec<u32> {

@@ -12,8 +12,8 @@ mod ration;
 mod settling;
 
 pub use asked::{Asked, Demand};
-pub use backlog::{Backlog, Job, Lane, Urgency};
-pub use pace::Pace;
+pub use backlog::{Backlog, Lane, ResidencyJob, Urgency};
+pub use pace::ReadPace;
 pub use plan::{Budgets, Holding, Role, Tense, Want, plan, room_left};
 pub use ration::{READING_BYTES, Ration};
 pub use settling::Settling;

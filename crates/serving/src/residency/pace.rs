@@ -17,7 +17,7 @@ const WARY_FOR: Duration = Duration::from_secs(30);
 const REST: Duration = Duration::from_secs(1);
 
 /// The turns of one node's reads.
-pub struct Pace {
+pub struct ReadPace {
     per_second: f64,
     next_at: Instant,
     refusals: u64,
@@ -26,7 +26,7 @@ pub struct Pace {
     has_just_rested: bool,
 }
 
-impl Pace {
+impl ReadPace {
     /// That of a node which has read nothing.
     pub fn new(now: Instant) -> Self {
         let (per_second, next_at) = (FIRST_RATE, now);
@@ -70,7 +70,7 @@ mod tests {
     /// half of that. Returns the paced reads of a minute, and the share of the queries' that failed.
     fn beside_queries(nodes: usize, limit: f64) -> (f64, f64) {
         let (start, mut random) = (Instant::now(), fastrand::Rng::with_seed(1));
-        let mut nodes: Vec<_> = (0..nodes).map(|_| (Pace::new(start), 0)).collect();
+        let mut nodes: Vec<_> = (0..nodes).map(|_| (ReadPace::new(start), 0)).collect();
         let (mut reserve, mut paced, mut queries, mut failed) = (limit, 0.0, 0.0, 0.0);
         for step in 0..600_000 {
             let now = start + Duration::from_micros(100 * step);
@@ -100,7 +100,7 @@ mod tests {
     #[test]
     fn a_store_that_keeps_refusing_is_still_read() {
         let (start, mut reads) = (Instant::now(), 0);
-        let mut pace = Pace::new(start);
+        let mut pace = ReadPace::new(start);
         for ms in 0..60_000 {
             reads += u32::from(pace.take(ms, true, start + Duration::from_millis(ms)).is_ok());
         }

@@ -9,8 +9,8 @@ const PARTS_PERCENT: u64 = 99;
 /// How much of the disk may be filled ahead of time with anything else. The rest is for what queries
 /// turn out to need.
 const OTHERS_PERCENT: u64 = 96;
-/// How much of the disk narrow columns may take ahead of parts.
-const COLUMNS_FIRST_PERCENT: u64 = 24;
+/// How much of the disk the narrow columns of one role may take.
+const COLUMNS_PERCENT: u64 = 24;
 /// So many calls in a second may be chance, and displace no copy.
 const CHANCE_CALLS: u64 = 4;
 
@@ -27,6 +27,8 @@ pub enum Role {
     WillAnswer,
     /// It shares the owners' work while it is warm, since they would have too much to do.
     Replicates,
+    /// It has no use for this itself, but its peers copy it from here.
+    Supplies,
     /// It is the second owner.
     StandsBy,
     /// It will be the second owner of a merge that is announced.
@@ -70,9 +72,18 @@ impl Role {
         }
     }
 
-    /// A node's `role`, but at least a second owner's if it `is_receiver` of a new part.
-    pub fn of_receiver(role: Option<Self>, tense: Tense, is_receiver: bool) -> Option<Self> {
-        Self::of_sought(role, is_receiver && tense == Tense::New)
+    /// A node's `role`, but at least a second owner's if it `is_receiver` of a new part. If it `is_next`,
+    /// since the nodes before it are silent, the part would go ahead cold without it.
+    pub fn of_receiver(
+        role: Option<Self>,
+        tense: Tense,
+        is_receiver: bool,
+        is_next: impl FnOnce() -> bool,
+    ) -> Option<Self> {
+        match is_receiver && tense == Tense::New {
+            true if is_next() => Some(Self::Answers),
+            receives => Self::of_sought(role, receives),
+        }
     }
 
     /// A node's `role`, but at least a second owner's if queries keep seeking the part there.
@@ -119,6 +130,10 @@ impl Want {
     fn is_part_in_use(&self) -> bool {
         self.holding == Holding::Part && self.role <= Role::StandsIn
     }
+
+    fn is_answered_columns(&self) -> bool {
+        (self.holding, self.role) == (Holding::Columns, Role::Answers)
+    }
 }
 
 /// What a node has room for, in bytes.
@@ -145,23 +160,26 @@ pub fn plan(wants: &[Want], budgets: Budgets) -> Vec<u64> {
         (!(parts_first && want.is_part_in_use()), claim(want))
     });
     let (mut grants, mut on_disk, mut in_memory) = (vec![0; wants.len()], 0, 0);
-    let (disk, mut of_columns) = (|percent| budgets.disk / 100 * percent, 0);
+    let (disk, mut of_columns) = (|percent| budgets.disk / 100 * percent, [0, 0]);
     for index in order {
         let Want { holding, role, bytes, .. } = wants[index];
+        let of_columns = &mut of_columns[usize::from(role == Role::Answers)];
         let (taken, limit) = match (holding, role) {
             (Holding::PageMaps, _) => (&mut in_memory, budgets.page_maps),
-            (Holding::Columns, Role::Answers) => {
-                let limit: u64 = on_disk + disk(COLUMNS_FIRST_PERCENT) - of_columns;
+            (_, Role::HasCopy) => (&mut on_disk, disk(OTHERS_PERCENT)),
+            (Holding::Columns, _) => {
+                let limit: u64 = on_disk + disk(COLUMNS_PERCENT) - *of_columns;
                 (&mut on_disk, limit.min(disk(PARTS_PERCENT)))
             }
-            (Holding::Columns, _) | (_, Role::HasCopy) => (&mut on_disk, disk(OTHERS_PERCENT)),
             (Holding::Part, _) => (&mut on_disk, disk(PARTS_PERCENT)),
         };
         let room = limit.saturating_sub(*taken);
-        grants[index] = if holding == Holding::Part && bytes > room { 0 } else { bytes.min(room) };
+        let is_of_use_only_whole =
+            holding == Holding::Part || (holding, role) == (Holding::Columns, Role::StandsBy);
+        grants[index] = if is_of_use_only_whole && bytes > room { 0 } else { bytes.min(room) };
         *taken += grants[index];
-        if (holding, role) == (Holding::Columns, Role::Answers) {
-            of_columns += grants[index];
+        if holding == Holding::Columns {
+            *of_columns += grants[index];
         }
     }
     grants
@@ -169,24 +187,28 @@ pub fn plan(wants: &[Want], budgets: Budgets) -> Vec<u64> {
 
 /// How much more of the `disk` parts could take, if queries came to need them, beside these `grants`.
 pub fn room_left(wants: &[Want], grants: &[u64], disk: u64) -> u64 {
-    let in_use = wants.iter().zip(grants).filter(|(want, _)| want.is_part_in_use());
+    let is_in_use = |it: &Want| it.is_part_in_use() || it.is_answered_columns();
+    let in_use = wants.iter().zip(grants).filter(|(want, _)| is_in_use(want));
     (disk / 100 * PARTS_PERCENT).saturating_sub(in_use.map(|(_, granted)| granted).sum())
 }
 
-/// The narrow columns that a node answers for come before parts, and the others after them.
+/// The narrow columns that a node answers for come first. Spare ones come before spare parts, since
+/// they are an eighth of the bytes and take more CPU time to replace.
 fn claim(want: &Want) -> impl Ord + use<> {
-    let tier = match (want.holding, want.role) {
-        (Holding::Columns, Role::Answers) => 0,
-        (_, Role::HasCopy) => 3,
-        (Holding::Columns, _) => 2,
-        _ => 1,
-    };
     let demand = match want.role {
         Role::StandsIn if want.is_held => 2 * want.calls_per_second as u64 + CHANCE_CALLS,
         Role::StandsIn => want.calls_per_second as u64,
         _ => 0,
     };
-    (tier, want.role, Reverse(demand), !want.is_in_use, !want.is_held)
+    let is_part = want.holding == Holding::Part;
+    (
+        !want.is_answered_columns(),
+        want.role,
+        is_part,
+        Reverse(demand),
+        !want.is_in_use,
+        !want.is_held,
+    )
 }
 
 #[cfg(test)]
@@ -203,7 +225,7 @@ mod tests {
     fn the_most_needed_get_room_and_parts_get_all_or_nothing() {
         let wants = [
             want(Holding::Part, Role::HasCopy, 10),
-            want(Holding::Columns, Role::StandsBy, 100),
+            want(Holding::Columns, Role::StandsBy, 30),
             want(Holding::Part, Role::StandsBy, 300),
             want(Holding::Part, Role::StandsBy, 100),
             want(Holding::Part, Role::StandsIn, 200),
@@ -212,7 +234,17 @@ mod tests {
             want(Holding::PageMaps, Role::StandsBy, 40),
             want(Holding::PageMaps, Role::Answers, 40),
         ];
-        assert_eq!(plan(&wants, BUDGETS), [0, 20, 0, 100, 200, 400, 240, 10, 40]);
+        assert_eq!(plan(&wants, BUDGETS), [0, 30, 0, 100, 200, 400, 240, 10, 40]);
+    }
+
+    #[test]
+    fn a_second_owner_holds_narrow_columns_before_parts() {
+        let wants = |bytes| {
+            [(Holding::Part, 800), (Holding::Columns, bytes)]
+                .map(|(it, bytes)| want(it, Role::StandsBy, bytes))
+        };
+        assert_eq!(plan(&wants(240), BUDGETS), [0, 240]);
+        assert_eq!(plan(&wants(250), BUDGETS), [800, 0]);
     }
 
     #[test]

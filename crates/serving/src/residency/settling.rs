@@ -7,12 +7,12 @@ use super::Urgency;
 /// The members have settled when they have been the same for a moment, or have kept changing for long.
 pub struct Settling {
     members: usize,
-    run: Option<Run>,
+    run: Option<Burst>,
 }
 
 /// Changes that follow each other closely.
 #[derive(Clone, Copy)]
-struct Run {
+struct Burst {
     began: Instant,
     /// Unless another change comes.
     ends: Instant,
@@ -32,12 +32,12 @@ impl Settling {
 
     /// Takes in that there are now so many `members`, and returns when to plan for them.
     pub fn note_change(&mut self, members: usize, now: Instant) -> Instant {
-        let new = Run { began: now, ends: now, members_before: self.members };
+        let new = Burst { began: now, ends: now, members_before: self.members };
         let run = self.run.filter(|run| now < run.ends).unwrap_or(new);
         self.members = members;
         let (soon, latest) = (now + Self::QUIET, run.began + Self::LONGEST);
         let ends = if self.has_lost_most(run) { latest } else { soon.min(latest) };
-        self.run = Some(Run { ends, ..run });
+        self.run = Some(Burst { ends, ..run });
         ends.min(soon)
     }
 
@@ -58,7 +58,7 @@ impl Settling {
         self.run.map(|run| run.ends).filter(|end| now < *end)
     }
 
-    fn has_lost_most(&self, run: Run) -> bool {
+    fn has_lost_most(&self, run: Burst) -> bool {
         2 * self.members < run.members_before
     }
 }

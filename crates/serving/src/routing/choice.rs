@@ -5,10 +5,11 @@ use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use lakepin_cluster::NodeId;
+use serde::{Deserialize, Serialize};
 
 use super::Routes;
 use super::router::{ABSENT, Lack, Router};
-use crate::placement::{LONGEST_ROUTE, OWNERS};
+use crate::owners::{LONGEST_ROUTE, OWNERS};
 
 /// The delay that is expected of a node that has to read an item from the store: two waves.
 pub(super) const COLD: Duration = Duration::from_millis(250);
@@ -73,6 +74,16 @@ impl View<'_> {
     }
 }
 
+/// Why a call passes over a node that is up and warm. Such a call must cost no more where it goes, and
+/// displace nothing there. Otherwise an overload would add to itself.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Detour {
+    /// The hosts of its owners keep stopping them, and others have the cores for a further copy.
+    Stalls,
+    /// Some such node only has a queue, or all nodes have.
+    Queue,
+}
+
 /// A node to ask about an item.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) struct Choice {
@@ -84,11 +95,18 @@ pub(super) struct Choice {
     /// Whether it will read the store for an item that it does not own, although an earlier node on
     /// the route is there to answer.
     pub stands_in: bool,
+    pub detour: Option<Detour>,
+}
+
+impl Choice {
+    fn insisting_on(node: NodeId) -> Self {
+        Self { node, insist: true, is_cold: false, stands_in: false, detour: None }
+    }
 }
 
 /// What limits the choice for some items, given what has been tried for them.
 #[derive(Default)]
-pub(super) struct Limits {
+pub(super) struct ChoiceLimits {
     /// The nodes that have failed, or are still being waited for.
     pub tried: Vec<NodeId>,
     /// The nodes that have declined once.
@@ -101,19 +119,26 @@ pub(super) struct Limits {
 /// Chooses for many items, and looks up each node's delay once.
 pub(super) struct Chooser<'a> {
     view: &'a View<'a>,
-    limits: &'a Limits,
+    limits: &'a ChoiceLimits,
     margin: Duration,
     group: Option<usize>,
+    are_cores_to_spare: bool,
     /// Each node's queue, and its unsteadiness.
     delays: HashMap<NodeId, (Duration, Duration)>,
 }
 
 impl<'a> Chooser<'a> {
-    pub fn new(view: &'a View<'a>, limits: &'a Limits, routes: &impl Routes, seed: u64) -> Self {
+    pub fn new(
+        view: &'a View<'a>,
+        limits: &'a ChoiceLimits,
+        routes: &impl Routes,
+        seed: u64,
+    ) -> Self {
         let margin =
             Duration::from_micros(MARGIN_US.start + seed % (MARGIN_US.end - MARGIN_US.start));
-        let group = routes.spread().and_then(|spread| view.router.group_in(spread, view.now));
-        Self { view, limits, margin, group, delays: HashMap::default() }
+        let group = routes.spread().and_then(|spread| view.router.group_in(spread, seed, view.now));
+        let are_cores_to_spare = view.router.are_cores_to_spare(view.now);
+        Self { view, limits, margin, group, are_cores_to_spare, delays: HashMap::default() }
     }
 
     /// A node further along the route has less of the item in memory, so it takes over only if it
@@ -126,16 +151,17 @@ impl<'a> Chooser<'a> {
             && !limits.tried.contains(&node)
             && self.delays_of(node).0 < COLD
         {
-            return Some(Choice { node, insist: true, is_cold: false, stands_in: false });
+            return Some(Choice::insisting_on(node));
         }
-        let (mut best, mut to_beat, mut is_only_busy) = (None, limits.to_beat, false);
+        let (mut best, mut to_beat, mut detour) = (None, limits.to_beat, None);
+        let mut stalls = self.are_cores_to_spare;
         let replica = self.group.and_then(|group| Some((0, routes.replica(item, group)?)));
         for (rank, node) in replica.into_iter().chain(routes.nodes(item).enumerate()) {
             if to_beat.is_some_and(|delay| delay <= margin) {
                 break;
             }
             // It would probably decline, and busy nodes can least afford a wasted call.
-            if is_only_busy && rank >= OWNERS && !routes.has_owned(item, node) {
+            if detour == Some(Detour::Queue) && rank >= OWNERS && !routes.has_owned(item, node) {
                 continue;
             }
             let lack_of = |node| view.router.lack(node, routes.id(item), view.now);
@@ -148,9 +174,11 @@ impl<'a> Chooser<'a> {
             };
             let stands_in =
                 is_cold && rank >= OWNERS && routes.nodes(item).take(rank).any(could_read);
+            // Without room it would need a wave more than an owner, for this query and every later one.
+            let stays_colder = lack == Some(Lack::Room) && limits.tried.is_empty();
             if limits.tried.contains(&node)
                 || (is_cold && !routes.may_read(item, node))
-                || (stands_in && limits.without_stand_ins)
+                || (stands_in && (limits.without_stand_ins || stays_colder))
             {
                 continue;
             }
@@ -159,11 +187,16 @@ impl<'a> Chooser<'a> {
                 view.cold_delay(lack, rank) + COLD_WORK * queue
             });
             if to_beat.is_none_or(|to_beat| delay + queue + margin < to_beat) {
-                let is_alone = routes.nodes(item).nth(1).is_none();
-                let insist = is_cold || is_alone || limits.declined.contains(&node);
-                (best, to_beat) = (Some(Choice { node, insist, is_cold, stands_in }), Some(delay));
-                is_only_busy = delay < COLD && unsteadiness <= margin;
+                let (is_alone, detour) =
+                    (routes.nodes(item).nth(1).is_none(), detour.filter(|_| !is_cold));
+                let insist =
+                    is_cold || is_alone || detour.is_none() && limits.declined.contains(&node);
+                (best, to_beat) =
+                    (Some(Choice { node, insist, is_cold, stands_in, detour }), Some(delay));
             }
+            stalls &= rank < OWNERS && unsteadiness > margin;
+            let cause = if stalls { Detour::Stalls } else { Detour::Queue };
+            detour = (detour.is_some() || delay < COLD).then_some(cause);
         }
         best.or_else(|| self.last_resort(routes, item))
     }
@@ -177,12 +210,13 @@ impl<'a> Chooser<'a> {
     /// The next node in rank once the whole route has failed, so that all coordinators turn to the same
     /// one, and this node only after those. Nodes that are only silent may be busy, and have not failed.
     fn last_resort(&self, routes: &impl Routes, item: u32) -> Option<Choice> {
-        let (view, Limits { tried, to_beat, without_stand_ins, .. }) = (self.view, self.limits);
+        let (view, ChoiceLimits { tried, to_beat, without_stand_ins, .. }) =
+            (self.view, self.limits);
         if to_beat.is_some() || *without_stand_ins {
             return None;
         }
         let heard = routes.further_nodes(item).into_iter().filter(|node| !view.is_silent(*node));
         let node = heard.chain([view.router.me]).find(|node| !tried.contains(node))?;
-        Some(Choice { node, insist: true, is_cold: false, stands_in: true })
+        Some(Choice { stands_in: true, ..Choice::insisting_on(node) })
     }
 }

@@ -14,8 +14,8 @@ mod tests;
 use lakepin_blocks::ObjectId;
 use lakepin_cluster::NodeId;
 
-pub use choice::View;
-pub use round::{CHECK_EVERY, Call, Outcome, Round, Verdict, Work};
+pub use choice::{Detour, View};
+pub use round::{CHECK_EVERY, CallEnd, Round, RoundOutcome, RoundWork, RoutedCall};
 pub use router::{Lack, Router};
 
 use crate::spread::Spread;

@@ -11,9 +11,9 @@ use itertools::Itertools;
 use lakepin_cluster::NodeId;
 
 use super::Routes;
-use super::choice::{COLD, COLD_WORK, Choice, Chooser, Limits, View};
+use super::choice::{COLD, COLD_WORK, Choice, ChoiceLimits, Chooser, Detour, View};
 use super::router::Lack;
-use crate::placement::OWNERS;
+use crate::owners::OWNERS;
 
 /// How often to call [`Round::check`] while a round lasts.
 pub const CHECK_EVERY: Duration = Duration::from_millis(40);
@@ -24,7 +24,7 @@ const STALLED_AFTER: Duration = Duration::from_millis(500);
 
 /// What kind of work a round asks for.
 #[derive(Clone, Copy)]
-pub struct Work {
+pub struct RoundWork {
     /// Whether it is small enough to do twice when a node that is up is slow.
     pub light: bool,
     /// Present if the round is to find out which items fail, and to go on without them. Calls that
@@ -34,7 +34,7 @@ pub struct Work {
     pub seed: u64,
 }
 
-impl Work {
+impl RoundWork {
     /// When to call [`Round::check`] for the first time.
     pub fn first_check_after(&self) -> Duration {
         if self.isolate_from.is_some() { CHECK_EVERY } else { FIRST_CHECK_AFTER }
@@ -42,7 +42,7 @@ impl Work {
 }
 
 /// A call to send.
-pub struct Call<'a> {
+pub struct RoutedCall<'a> {
     /// Counts from zero.
     pub id: usize,
     /// Whom to ask.
@@ -51,11 +51,13 @@ pub struct Call<'a> {
     pub items: &'a [u32],
     /// Whether the node should say so if it is cold, and not read the store.
     pub may_decline: bool,
+    /// Present if another node could answer too.
+    pub detour: Option<Detour>,
 }
 
 /// How a call ended.
 #[derive(Debug, Clone, PartialEq, Eq)]
-pub enum Verdict {
+pub enum CallEnd {
     /// The node answered for all the items.
     Answered,
     /// It declined, since it lacks the items at these offsets in the call, or else their version.
@@ -78,7 +80,7 @@ pub enum Verdict {
 
 /// What became of some items.
 #[derive(Debug, PartialEq, Eq)]
-pub struct Outcome {
+pub struct RoundOutcome {
     /// The items.
     pub items: Vec<u32>,
     /// The call whose reply is their answer, or tells why they have none. It may be unanswered.
@@ -90,7 +92,7 @@ pub struct Outcome {
 /// The calls of one stage.
 pub struct Round<R> {
     routes: R,
-    work: Work,
+    work: RoundWork,
     attempts: Vec<Attempt>,
     /// The attempts that back up no other come first, and are this many.
     first_attempts: usize,
@@ -109,13 +111,13 @@ struct Attempt {
     is_split: bool,
     /// How much longer it was expected to take when it was last found overdue.
     overdue_by: Option<Duration>,
-    verdict: Option<Verdict>,
-    progress: Progress,
+    verdict: Option<CallEnd>,
+    progress: AttemptProgress,
 }
 
 /// How far an attempt and its backups have come. Several attempts have come as far as the greatest.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Progress {
+enum AttemptProgress {
     Answered,
     /// Some item has failed, and would on any node.
     Hopeless,
@@ -126,7 +128,7 @@ enum Progress {
 
 impl<R: Routes> Round<R> {
     /// Starts to ask about `items`. The time that this takes follows their number alone.
-    pub fn start(routes: R, items: &[u32], work: Work, view: &mut View) -> Self {
+    pub fn start(routes: R, items: &[u32], work: RoundWork, view: &mut View) -> Self {
         let mut round = Self {
             routes,
             work,
@@ -136,7 +138,7 @@ impl<R: Routes> Round<R> {
             has_failed: false,
             sent: 0,
         };
-        let shares = round.share_out(items, Limits::default(), false, view);
+        let shares = round.share_out(items, ChoiceLimits::default(), false, view);
         round.add(shares.expect("an item that is untried has a node"), None, view.now);
         (round.first_attempts, round.open_attempts) = (round.attempts.len(), round.attempts.len());
         view.router.earn(round.attempts.len(), view.now);
@@ -144,10 +146,11 @@ impl<R: Routes> Round<R> {
     }
 
     /// The next call to send, if any is due.
-    pub fn next_call(&mut self) -> Option<Call<'_>> {
+    pub fn next_call(&mut self) -> Option<RoutedCall<'_>> {
         let (id, Attempt { choice, items, .. }) = (self.sent, self.attempts.get(self.sent)?);
         self.sent += 1;
-        Some(Call { id, node: choice.node, items, may_decline: !choice.insist })
+        let Choice { node, insist, detour, .. } = *choice;
+        Some(RoutedCall { id, node, items, may_decline: !insist, detour })
     }
 
     /// Whether every item has its outcome, or one has failed that the round cannot go on without.
@@ -161,25 +164,25 @@ impl<R: Routes> Round<R> {
     }
 
     /// Takes in how a call ended.
-    pub fn end_call(&mut self, call: usize, verdict: Verdict, view: &mut View) {
+    pub fn end_call(&mut self, call: usize, verdict: CallEnd, view: &mut View) {
         let attempt = &mut self.attempts[call];
         let node = attempt.choice.node;
         match &verdict {
-            Verdict::Cold(offsets) | Verdict::NoRoom(offsets) => {
+            CallEnd::Cold(offsets) | CallEnd::NoRoom(offsets) => {
                 let lack =
-                    if matches!(verdict, Verdict::Cold(_)) { Lack::Copy } else { Lack::Room };
+                    if matches!(verdict, CallEnd::Cold(_)) { Lack::Copy } else { Lack::Room };
                 let named = offsets.iter().filter_map(|offset| attempt.items.get(*offset as usize));
                 for item in named.chain(attempt.items.iter().filter(|_| offsets.is_empty())) {
                     view.router.note_lack(node, self.routes.id(*item), lack, view.now);
                 }
             }
-            Verdict::NoStore | Verdict::Unreachable => view.router.note_absence(node, view.now),
+            CallEnd::NoStore | CallEnd::Unreachable => view.router.note_absence(node, view.now),
             // A quick refusal shows no queue, but other nodes should now take what this one is cold for.
-            Verdict::Full => view.router.note_delay(node, COLD, view.now),
+            CallEnd::Full => view.router.note_delay(node, COLD, view.now),
             _ => {}
         }
         let may_not_decline = attempt.choice.insist && is_decline(&verdict);
-        attempt.verdict = Some(if may_not_decline { Verdict::Unable } else { verdict });
+        attempt.verdict = Some(if may_not_decline { CallEnd::Unable } else { verdict });
         if self.matters(call) {
             self.recover(call, view);
             self.settle(call);
@@ -194,7 +197,7 @@ impl<R: Routes> Round<R> {
                 let late = (view.now - attempt.sent_at).saturating_sub(STALLED_AFTER);
                 view.router.note_late_read(late, view.now);
             }
-            let has_open_backups = self.progress_of_backups(call) == Some(Progress::Open);
+            let has_open_backups = self.progress_of_backups(call) == Some(AttemptProgress::Open);
             if attempt.verdict.is_some() || attempt.is_split || has_open_backups {
                 continue;
             }
@@ -217,19 +220,19 @@ impl<R: Routes> Round<R> {
     }
 
     /// Each item is in exactly one outcome.
-    pub fn outcomes(mut self) -> Vec<Outcome> {
+    pub fn outcomes(mut self) -> Vec<RoundOutcome> {
         let mut outcomes = Vec::with_capacity(self.first_attempts);
         let mut unvisited = (0..self.first_attempts).rev().collect_vec();
         while let Some(last) = unvisited.pop() {
             let Attempt { backups, verdict, .. } = &self.attempts[last];
-            if !backups.is_empty() && *verdict != Some(Verdict::Answered) {
+            if !backups.is_empty() && *verdict != Some(CallEnd::Answered) {
                 unvisited.extend(backups.clone().rev());
                 continue;
             }
             // A decline says less than the failure or the silence that led to it.
             let call = self.chain(last).find(|call| !self.was_declined(*call)).unwrap_or(last);
             let items = std::mem::take(&mut self.attempts[last].items);
-            outcomes.push(Outcome { items, call, node: self.attempts[call].choice.node });
+            outcomes.push(RoundOutcome { items, call, node: self.attempts[call].choice.node });
         }
         outcomes
     }
@@ -241,20 +244,20 @@ impl<R: Routes> Round<R> {
         };
         // An item that was only declined has not failed yet, even if it is alone.
         let (verdict, may_split) = (verdict.clone(), items.len() > 1 || is_decline(verdict));
-        let has_open_backups = self.progress_of_backups(call) == Some(Progress::Open);
+        let has_open_backups = self.progress_of_backups(call) == Some(AttemptProgress::Open);
         // While the call was open, its backups asked only the nodes that would have been quicker.
         if *is_split || (has_open_backups && !self.has_stuck_backup(call)) {
             return;
         }
         self.attempts[call].backups = 0..0;
         let is_backed_up = match verdict {
-            Verdict::Answered | Verdict::BadRequest => return,
+            CallEnd::Answered | CallEnd::BadRequest => return,
             // The node did none of the work, so asking another adds no load.
-            Verdict::Cold(_) | Verdict::NoRoom(_) | Verdict::NoStore | Verdict::Unreachable => {
+            CallEnd::Cold(_) | CallEnd::NoRoom(_) | CallEnd::NoStore | CallEnd::Unreachable => {
                 self.back_up(call, false, view)
             }
-            Verdict::Unable | Verdict::Full => self.back_up(call, true, view),
-            Verdict::BadData => false,
+            CallEnd::Unable | CallEnd::Full => self.back_up(call, true, view),
+            CallEnd::BadData => false,
         };
         if !is_backed_up && may_split && self.work.isolate_from.is_some() {
             self.split(call, view.now);
@@ -263,12 +266,12 @@ impl<R: Routes> Round<R> {
 
     /// Asks other nodes about the items of `call`, if each has one. Calls that add load are `extra`.
     fn back_up(&mut self, call: usize, extra: bool, view: &mut View) -> bool {
-        let mut limits = Limits::default();
+        let mut limits = ChoiceLimits::default();
         for earlier in self.chain(call) {
             let Attempt { choice, verdict, overdue_by, is_split, .. } = &self.attempts[earlier];
             let to_beat = match verdict {
                 None if !is_split => *overdue_by,
-                Some(Verdict::Full) => Some(COLD),
+                Some(CallEnd::Full) => Some(COLD),
                 _ => None,
             };
             limits.to_beat = limits.to_beat.into_iter().chain(to_beat).min();
@@ -284,7 +287,7 @@ impl<R: Routes> Round<R> {
     /// Repeats a call item by item, so that one item that stalls or fails takes no other with it.
     fn split(&mut self, call: usize, now: Instant) {
         let Attempt { choice, items, is_split, .. } = &mut self.attempts[call];
-        let choice = Choice { insist: true, ..*choice };
+        let choice = Choice { insist: true, detour: None, ..*choice };
         let shares = items.iter().map(|item| (choice, vec![*item])).collect();
         *is_split = true;
         self.add(shares, Some(call), now);
@@ -294,7 +297,7 @@ impl<R: Routes> Round<R> {
     fn share_out(
         &self,
         items: &[u32],
-        limits: Limits,
+        limits: ChoiceLimits,
         extra: bool,
         view: &mut View,
     ) -> Option<Vec<(Choice, Vec<u32>)>> {
@@ -305,7 +308,7 @@ impl<R: Routes> Round<R> {
             if choice.insist && choice.node == view.router.me && self.hears_nobody(*item, view) {
                 let (tried, declined) =
                     ([&limits.tried[..], &[choice.node]].concat(), limits.declined.clone());
-                let others = Limits { tried, declined, ..limits };
+                let others = ChoiceLimits { tried, declined, ..limits };
                 let other = Chooser::new(view, &others, &self.routes, self.work.seed)
                     .choose(&self.routes, *item);
                 choice = other.or(limits.to_beat.is_none().then_some(choice))?;
@@ -319,7 +322,7 @@ impl<R: Routes> Round<R> {
                 shares.into_iter().sorted_unstable_by_key(|(_, items)| items[0]).collect(),
             );
         }
-        let owners_only = Limits { without_stand_ins: true, ..limits };
+        let owners_only = ChoiceLimits { without_stand_ins: true, ..limits };
         (!extra).then(|| self.share_out(items, owners_only, false, view))?
     }
 
@@ -342,7 +345,7 @@ impl<R: Routes> Round<R> {
             is_split: false,
             overdue_by: None,
             verdict: None,
-            progress: Progress::Open,
+            progress: AttemptProgress::Open,
         }));
         if let Some(call) = backs_up {
             self.attempts[call].backups = start..self.attempts.len();
@@ -353,36 +356,36 @@ impl<R: Routes> Round<R> {
     fn settle(&mut self, mut call: usize) {
         loop {
             let progress = match (&self.attempts[call].verdict, self.progress_of_backups(call)) {
-                (Some(Verdict::Answered), _) => Progress::Answered,
-                (None, None | Some(Progress::Stuck)) => Progress::Open,
+                (Some(CallEnd::Answered), _) => AttemptProgress::Answered,
+                (None, None | Some(AttemptProgress::Stuck)) => AttemptProgress::Open,
                 (_, Some(progress)) => progress,
-                (Some(Verdict::BadData | Verdict::BadRequest), None) => Progress::Hopeless,
-                (Some(_), None) => Progress::Stuck,
+                (Some(CallEnd::BadData | CallEnd::BadRequest), None) => AttemptProgress::Hopeless,
+                (Some(_), None) => AttemptProgress::Stuck,
             };
             self.attempts[call].progress = progress;
             match self.attempts[call].backs_up {
-                _ if progress == Progress::Open => return,
+                _ if progress == AttemptProgress::Open => return,
                 Some(earlier) => call = earlier,
                 None => {
                     self.open_attempts -= 1;
-                    self.has_failed |= progress != Progress::Answered;
+                    self.has_failed |= progress != AttemptProgress::Answered;
                     return;
                 }
             }
         }
     }
 
-    fn progress_of_backups(&self, call: usize) -> Option<Progress> {
+    fn progress_of_backups(&self, call: usize) -> Option<AttemptProgress> {
         self.attempts[self.attempts[call].backups.clone()].iter().map(|it| it.progress).max()
     }
 
     /// Whether some item of `call` will get no answer from its backups, even if others are open.
     fn has_stuck_backup(&self, call: usize) -> bool {
         self.attempts[call].backups.clone().any(|backup| match &self.attempts[backup] {
-            Attempt { progress: Progress::Open, verdict: Some(_), .. } => {
+            Attempt { progress: AttemptProgress::Open, verdict: Some(_), .. } => {
                 self.has_stuck_backup(backup)
             }
-            Attempt { progress, .. } => *progress == Progress::Stuck,
+            Attempt { progress, .. } => *progress == AttemptProgress::Stuck,
         })
     }
 
@@ -391,7 +394,7 @@ impl<R: Routes> Round<R> {
         self.chain(call).all(|call| {
             let Attempt { progress, backs_up, .. } = self.attempts[call];
             let is_current = |earlier: usize| self.attempts[earlier].backups.contains(&call);
-            progress == Progress::Open && backs_up.is_none_or(is_current)
+            progress == AttemptProgress::Open && backs_up.is_none_or(is_current)
         })
     }
 
@@ -405,6 +408,6 @@ impl<R: Routes> Round<R> {
     }
 }
 
-fn is_decline(verdict: &Verdict) -> bool {
-    matches!(verdict, Verdict::Cold(_) | Verdict::NoRoom(_) | Verdict::NoStore)
+fn is_decline(verdict: &CallEnd) -> bool {
+    matches!(verdict, CallEnd::Cold(_) | CallEnd::NoRoom(_) | CallEnd::NoStore)
 }

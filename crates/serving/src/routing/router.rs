@@ -7,6 +7,7 @@ use lakepin_blocks::ObjectId;
 use lakepin_cluster::NodeId;
 
 use super::fading::{Fading, FadingMean};
+use crate::admission::Timing;
 use crate::spread::Spread;
 
 /// The delay that is expected of a node that is silent, refuses connections or cannot read the store.
@@ -19,6 +20,9 @@ const STORE_MEMORY: Duration = Duration::from_secs(5);
 /// falls slowly, so a queue is left soon after it forms, and one lucky call brings no load back.
 const QUICKLY: f64 = 0.5;
 const SLOWLY: f64 = 0.1;
+
+/// Where the mean call waits so long, the cluster has no cores to spare.
+const CROWDED: Duration = Duration::from_millis(10);
 
 /// A host that stops its node in bursts keeps doing so, and a lucky call says nothing of that.
 const HOLD_UP_MEMORY: Duration = Duration::from_secs(10);
@@ -38,6 +42,8 @@ const SAVINGS_LAST: Duration = Duration::from_secs(10);
 
 /// A table's load is the mean over about this long.
 const LOAD_LASTS: Duration = Duration::from_secs(20);
+/// Even an idle node tells of a wait of up to this long, since its timers are no finer.
+const USUAL_WAIT: Duration = Duration::from_millis(2);
 
 /// One node's knowledge for routing, shared by all its queries.
 pub struct Router {
@@ -47,6 +53,7 @@ pub struct Router {
     /// The delay of the quickest peers. It includes the queues of this node, which its calls to
     /// itself mostly skip, and it stands for the nodes that have not been asked lately.
     least_delay: Fading,
+    usual_delay: FadingMean,
     /// How long each peer's host, link and disk have held up its calls, in seconds, and those of all.
     hold_ups: HashMap<NodeId, FadingMean>,
     usual_hold_up: FadingMean,
@@ -88,6 +95,7 @@ impl Router {
             me,
             delays,
             least_delay: nothing,
+            usual_delay: FadingMean::new(now),
             hold_ups: HashMap::default(),
             usual_hold_up: FadingMean::new(now),
             absent,
@@ -112,7 +120,12 @@ impl Router {
         delay.move_towards(queued, now, [QUICKLY, SLOWLY]);
         if node != self.me {
             self.least_delay.move_towards(queued, now, [SLOWLY, QUICKLY]);
+            self.usual_delay.add(queued, now, MEMORY);
         }
+    }
+
+    pub(super) fn are_cores_to_spare(&self, now: Instant) -> bool {
+        self.usual_delay.at(now, MEMORY) < CROWDED.as_secs_f64()
     }
 
     /// Notes that something other than its queue held up a call to `node` for so long.
@@ -133,16 +146,19 @@ impl Router {
         Duration::from_secs_f64(WORST_PER_MEAN_HOLD_UP * excess).min(MOST_UNSTEADINESS)
     }
 
-    /// Notes that some calls about a `table` took so much CPU time.
-    pub fn note_work(&mut self, table: ObjectId, worked: Duration, now: Instant) {
+    /// Notes that a call about a `table` took so long. Its wait for a core counts too, since a node that
+    /// is starved of CPU time never uses much.
+    pub fn note_work(&mut self, table: ObjectId, timing: Timing, now: Instant) {
+        let worked = timing.worked + timing.queued.saturating_sub(USUAL_WAIT);
         let before = self.loads.get(&table).map_or(0.0, |load| load.at(now, LOAD_LASTS));
         let value = before + worked.div_duration_f64(LOAD_LASTS);
         self.loads.insert(table, Fading { value, since: now });
     }
 
-    /// The group of replicas to ask first, if the table's load calls for any.
-    pub fn group_in(&self, spread: &Spread, now: Instant) -> Option<usize> {
-        spread.group_for(self.me, self.loads.get(&spread.table())?.at(now, LOAD_LASTS))
+    /// The group of replicas to ask first, if the table's load calls for any. The `seed` is random.
+    pub fn group_in(&self, spread: &Spread, seed: u64, now: Instant) -> Option<usize> {
+        let draw = (seed >> 32) as f64 / (1u64 << 32) as f64;
+        spread.group_for(self.me, self.loads.get(&spread.table())?.at(now, LOAD_LASTS), draw)
     }
 
     pub(super) fn note_absence(&mut self, node: NodeId, now: Instant) {

@@ -5,7 +5,7 @@ use itertools::Itertools;
 use super::*;
 use crate::placement::Placement;
 
-const LIGHT: Work = Work { light: true, isolate_from: None, seed: 10_000 };
+const LIGHT: RoundWork = RoundWork { light: true, isolate_from: None, seed: 10_000 };
 
 fn node(port: u16) -> NodeId {
     NodeId(([127, 0, 0, 1], port).into())
@@ -40,12 +40,16 @@ impl Rig {
     }
 
     /// Runs a round of two items for up to 2 s. Gives its calls, and the nodes of its outcomes.
-    fn run(&mut self, work: Work, end: impl Fn(&Sent) -> Option<Verdict>) -> (Vec<Sent>, Vec<u16>) {
+    fn run(
+        &mut self,
+        work: RoundWork,
+        end: impl Fn(&Sent) -> Option<CallEnd>,
+    ) -> (Vec<Sent>, Vec<u16>) {
         let routes = [0, 1].map(|item| (ObjectId::derived(item), [1, 2, 3, 4].map(node).to_vec()));
         let mut round = self.with_view(|view| Round::start(&routes[..], &[0, 1], work, view));
         let (mut sent, until) = (Vec::new(), self.now + Duration::from_secs(2));
         while !round.is_done() && self.now < until {
-            let Some(Call { id, node, items, may_decline }) = round.next_call() else {
+            let Some(RoutedCall { id, node, items, may_decline, .. }) = round.next_call() else {
                 self.now += CHECK_EVERY;
                 self.with_view(|view| round.check(view));
                 continue;
@@ -58,17 +62,17 @@ impl Rig {
         (sent, round.outcomes().iter().map(|outcome| outcome.node.0.port()).collect())
     }
 
-    fn asked(&mut self, work: Work, end: impl Fn(&Sent) -> Option<Verdict>) -> Vec<u16> {
+    fn asked(&mut self, work: RoundWork, end: impl Fn(&Sent) -> Option<CallEnd>) -> Vec<u16> {
         self.run(work, end).0.iter().map(|(node, ..)| *node).collect()
     }
 }
 
-fn answer(_: &Sent) -> Option<Verdict> {
-    Some(Verdict::Answered)
+fn answer(_: &Sent) -> Option<CallEnd> {
+    Some(CallEnd::Answered)
 }
 
-fn all_cold((.., may_decline): &Sent) -> Option<Verdict> {
-    Some(if *may_decline { Verdict::Cold(Vec::new()) } else { Verdict::Answered })
+fn all_cold((.., may_decline): &Sent) -> Option<CallEnd> {
+    Some(if *may_decline { CallEnd::Cold(Vec::new()) } else { CallEnd::Answered })
 }
 
 #[test]
@@ -91,8 +95,8 @@ fn a_queue_moves_calls_only_to_a_node_that_is_much_quicker_and_only_for_a_while(
 fn only_the_cold_items_move_on_and_the_next_round_remembers() {
     let mut rig = Rig::new();
     let lacks_one = |(node, items, _): &Sent| match *node == 1 && items.contains(&1) {
-        true => Some(Verdict::Cold(vec![1])),
-        false => Some(Verdict::Answered),
+        true => Some(CallEnd::Cold(vec![1])),
+        false => Some(CallEnd::Answered),
     };
     assert_eq!(rig.asked(LIGHT, lacks_one), [1, 1, 2]);
     assert_eq!(rig.run(LIGHT, lacks_one).0, [(1, vec![0], true), (2, vec![1], true)]);
@@ -109,7 +113,7 @@ fn where_all_are_cold_the_first_owner_reads_the_store() {
 fn a_cold_owner_that_has_no_room_leaves_the_reads_to_the_other() {
     let mut rig = Rig::new();
     let first_is_full = |sent: &Sent| match sent {
-        (1, _, false) => Some(Verdict::Full),
+        (1, _, false) => Some(CallEnd::Full),
         _ => all_cold(sent),
     };
     assert_eq!(rig.run(LIGHT, first_is_full).1, [1]);
@@ -121,7 +125,7 @@ fn the_first_node_with_room_on_its_disk_reads_the_store() {
     for (full_disks, reader) in [(2, 3), (4, 1)] {
         let mut rig = Rig::new();
         let some_lack_room = |sent: &Sent| match sent {
-            (node, _, true) if *node <= full_disks => Some(Verdict::NoRoom(vec![0, 1])),
+            (node, _, true) if *node <= full_disks => Some(CallEnd::NoRoom(vec![0, 1])),
             _ => all_cold(sent),
         };
         assert_eq!(rig.run(LIGHT, some_lack_room).1, [reader]);
@@ -156,12 +160,12 @@ fn a_call_that_is_declined_after_a_hedge_was_half_declined_is_asked_again() {
     let asked = std::iter::from_fn(|| round.next_call().map(|call| call.node.0.port()));
     assert_eq!(asked.collect_vec(), [1, 2, 3]);
     for (call, verdict) in
-        [(1, Verdict::Cold(vec![0])), (0, Verdict::Cold(vec![1])), (2, Verdict::Answered)]
+        [(1, CallEnd::Cold(vec![0])), (0, CallEnd::Cold(vec![1])), (2, CallEnd::Answered)]
     {
         rig.with_view(|view| round.end_call(call, verdict, view));
     }
     while let Some(id) = round.next_call().map(|call| call.id) {
-        rig.with_view(|view| round.end_call(id, Verdict::Answered, view));
+        rig.with_view(|view| round.end_call(id, CallEnd::Answered, view));
     }
     assert!(round.is_answered());
 }
@@ -169,9 +173,9 @@ fn a_call_that_is_declined_after_a_hedge_was_half_declined_is_asked_again() {
 #[test]
 fn a_stalled_call_is_doubled_only_if_it_is_light_and_another_node_is_warm() {
     let stalls =
-        |then: fn(&Sent) -> Option<Verdict>| move |sent: &Sent| then(sent).filter(|_| sent.0 != 1);
+        |then: fn(&Sent) -> Option<CallEnd>| move |sent: &Sent| then(sent).filter(|_| sent.0 != 1);
     assert_eq!(Rig::new().run(LIGHT, stalls(answer)).1, [2]);
-    assert_eq!(Rig::new().asked(Work { light: false, ..LIGHT }, stalls(answer)), [1]);
+    assert_eq!(Rig::new().asked(RoundWork { light: false, ..LIGHT }, stalls(answer)), [1]);
     let (sent, blamed) = Rig::new().run(LIGHT, stalls(all_cold));
     assert!(sent.iter().all(|(.., may_decline)| *may_decline));
     assert_eq!(blamed, [1]);
@@ -180,7 +184,7 @@ fn a_stalled_call_is_doubled_only_if_it_is_light_and_another_node_is_warm() {
 #[test]
 fn the_coordinator_stands_in_for_a_route_that_has_failed_but_not_for_a_silent_one() {
     let unreachable =
-        |sent: &Sent| if sent.0 == 0 { answer(sent) } else { Some(Verdict::Unreachable) };
+        |sent: &Sent| if sent.0 == 0 { answer(sent) } else { Some(CallEnd::Unreachable) };
     assert_eq!(Rig::new().asked(LIGHT, unreachable), [1, 2, 3, 4, 0]);
     let mut rig = Rig { silent: vec![1, 2, 3, 4], ..Rig::new() };
     assert_eq!(rig.asked(LIGHT, |_| None), [1]);
@@ -202,7 +206,7 @@ fn when_all_are_busy_neither_a_longer_queue_nor_silence_sends_a_call_to_a_cold_n
 #[test]
 fn a_node_without_the_store_is_passed_over_until_it_may_have_it_again() {
     let mut rig = Rig::new();
-    let refused = |sent: &Sent| if sent.0 == 1 { Some(Verdict::NoStore) } else { answer(sent) };
+    let refused = |sent: &Sent| if sent.0 == 1 { Some(CallEnd::NoStore) } else { answer(sent) };
     assert_eq!(rig.asked(LIGHT, refused), [1, 2]);
     assert_eq!(rig.asked(LIGHT, refused), [2]);
     rig.now += Duration::from_secs(6);
@@ -224,18 +228,18 @@ fn without_any_budget_an_item_is_still_not_given_up_for_anothers_failure() {
     let mut rig = Rig::new();
     let routes =
         [[1, 2, 3], [1, 2, 4]].map(|ports| (ObjectId::derived(ports), ports.map(node).to_vec()));
-    let work = Work { isolate_from: Some(rig.now + Duration::from_secs(9)), ..LIGHT };
+    let work = RoundWork { isolate_from: Some(rig.now + Duration::from_secs(9)), ..LIGHT };
     while rig.router.spend(1, rig.now) {}
     rig.router.earn(15, rig.now);
     let mut round = rig.with_view(|view| Round::start(&routes[..], &[0, 1], work, view));
     let mut answered = false;
-    while let Some(Call { id, node, items, may_decline }) = round.next_call() {
+    while let Some(RoutedCall { id, node, items, may_decline, .. }) = round.next_call() {
         let verdict = match (node.0.port() > 2 && may_decline, items.contains(&1)) {
-            (true, _) => Verdict::Cold(Vec::new()),
-            (_, true) => Verdict::Unable,
-            _ => Verdict::Answered,
+            (true, _) => CallEnd::Cold(Vec::new()),
+            (_, true) => CallEnd::Unable,
+            _ => CallEnd::Answered,
         };
-        answered |= verdict == Verdict::Answered;
+        answered |= verdict == CallEnd::Answered;
         rig.with_view(|view| round.end_call(id, verdict, view));
     }
     assert!(answered);
@@ -246,7 +250,7 @@ fn when_every_call_fails_retries_add_a_fifth() {
     let mut rig = Rig::new();
     let calls = (0..20_000).map(|_| {
         rig.now += Duration::from_millis(1);
-        rig.asked(LIGHT, |_| Some(Verdict::Unable)).len()
+        rig.asked(LIGHT, |_| Some(CallEnd::Unable)).len()
     });
     assert!((23_000..24_400).contains(&calls.sum::<usize>()));
 }
@@ -256,16 +260,17 @@ fn the_other_owner_answers_for_a_dead_one_even_when_the_budget_is_spent() {
     for others in [answer, all_cold] {
         let mut rig = Rig::new();
         while rig.router.spend(1, rig.now) {}
-        let end = |sent: &Sent| if sent.0 == 1 { Some(Verdict::Unreachable) } else { others(sent) };
+        let end = |sent: &Sent| if sent.0 == 1 { Some(CallEnd::Unreachable) } else { others(sent) };
         assert_eq!(rig.run(LIGHT, end).1, [2]);
     }
 }
 
 #[test]
 fn an_item_that_fails_or_stalls_is_told_from_the_others() {
-    for trouble in [Some(Verdict::BadData), Some(Verdict::Unable), None] {
+    for trouble in [Some(CallEnd::BadData), Some(CallEnd::Unable), None] {
         let mut rig = Rig::new();
-        let work = Work { light: false, isolate_from: Some(rig.now + CHECK_EVERY * 3), seed: 0 };
+        let work =
+            RoundWork { light: false, isolate_from: Some(rig.now + CHECK_EVERY * 3), seed: 0 };
         let end = |sent: &Sent| if sent.1.contains(&1) { trouble.clone() } else { answer(sent) };
         let (sent, outcomes) = rig.run(work, end);
         assert!(sent.iter().any(|(_, items, _)| *items == [0]));
@@ -276,7 +281,7 @@ fn an_item_that_fails_or_stalls_is_told_from_the_others() {
 /// A reply that counted twice, or not at all, would make a wrong answer.
 #[test]
 fn whatever_happens_each_item_has_one_outcome_and_an_answer_is_to_exactly_its_items() {
-    use Verdict::*;
+    use CallEnd::*;
     for seed in 0..3000 {
         let (mut random, mut rig) = (fastrand::Rng::with_seed(seed), Rig::new());
         let route = |item| {
@@ -286,7 +291,7 @@ fn whatever_happens_each_item_has_one_outcome_and_an_answer_is_to_exactly_its_it
         };
         let (routes, items) = ((0..12).map(route).collect_vec(), (2..12).collect_vec());
         let isolate_from = random.bool().then(|| rig.now + Duration::from_millis(300));
-        let work = Work { light: random.bool(), isolate_from, seed };
+        let work = RoundWork { light: random.bool(), isolate_from, seed };
         let mut round = rig.with_view(|view| Round::start(&routes[..], &items, work, view));
         let (mut sent, mut waiting, mut answered) = (Vec::new(), Vec::new(), Vec::new());
         while !round.is_done() {
@@ -311,7 +316,7 @@ fn whatever_happens_each_item_has_one_outcome_and_an_answer_is_to_exactly_its_it
         let outcomes = round.outcomes();
         let covered = outcomes.iter().flat_map(|outcome| outcome.items.clone()).sorted();
         assert_eq!(covered.collect_vec(), items, "seed {seed}");
-        for Outcome { items, call, .. } in outcomes {
+        for RoundOutcome { items, call, .. } in outcomes {
             assert!(!answered.contains(&call) || sent[call] == items, "seed {seed}");
         }
     }
@@ -329,10 +334,10 @@ fn nodes_that_were_cut_off_agree_on_who_reads_the_store_once_they_are_back() {
             let routes = on(0..50, Some(&on(port..port + 1, None)));
             let mut rig = Rig { router: Router::new(node(port), Instant::now()), ..Rig::new() };
             let mut round = rig.with_view(|view| Round::start(&routes, &[0], LIGHT, view));
-            while let Some(Call { id, node, may_decline, .. }) = round.next_call() {
+            while let Some(RoutedCall { id, node, may_decline, .. }) = round.next_call() {
                 let verdict = match all_cold(&(0, Vec::new(), may_decline)) {
                     Some(verdict) if !dead.contains(&node) => verdict,
-                    _ => Verdict::Unreachable,
+                    _ => CallEnd::Unreachable,
                 };
                 rig.with_view(|view| round.end_call(id, verdict, view));
             }

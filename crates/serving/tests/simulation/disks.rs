@@ -4,13 +4,14 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Instant;
 
 use itertools::Itertools;
-use lakepin_cluster::Stage;
+use lakepin_cluster::LifeStage;
 use lakepin_serving::residency::*;
+use lakepin_serving::routing::Detour;
 
 use crate::queries::Request;
 use crate::schedule::{Bug, MS, Time, Trouble};
 use crate::sources::{LINK_BYTES_PER_US, REQUEST_BYTES};
-use crate::world::{NodeEvent, World, id};
+use crate::world::{NodeEvent, World, id, index};
 
 /// One object lies on one machine of the store, which is harsher than S3.
 const OBJECT_BYTES_PER_US: u64 = 1000;
@@ -28,7 +29,7 @@ pub struct Disk {
     copies_begun: u32,
     /// When its link is next free, for queries, for copies and for what it sends.
     pub link_free_at: [Time; 3],
-    pub pace: Option<Pace>,
+    pub pace: Option<ReadPace>,
     /// The bytes that its queries have asked of the store and still hold.
     pub cold_bytes: u64,
     /// Whether some plan has found nothing missing but what the next version adds.
@@ -104,9 +105,18 @@ impl World {
         !disk.protected.contains(&segment) && disk.room.is_some_and(|room| room < bytes)
     }
 
-    pub fn note_asked(&mut self, node: usize, segment: u32, was_cold: bool) {
+    pub fn note_asked(
+        &mut self,
+        node: usize,
+        segment: u32,
+        was_cold: bool,
+        detour: Option<Detour>,
+    ) {
         let (now, asked) = (self.instant(), &mut self.nodes[node].disk.asked);
         let earlier = asked.get(&segment).copied();
+        if !Asked::counts(earlier, detour, now) {
+            return;
+        }
         let again = Asked::again(earlier, 1, now, was_cold);
         asked.insert(segment, again);
         if again.is_news(earlier) {
@@ -158,7 +168,7 @@ impl World {
                 let (urgency, holding) = (Urgency::of(is_missed, is_new), Holding::Part);
                 let want = |role| {
                     let want = Want { holding, role, bytes, is_in_use, calls_per_second, is_held };
-                    (segment, want, urgency.of_copy(role, it.stage == Stage::Joining))
+                    (segment, want, urgency.of_copy(role, it.stage == LifeStage::Joining))
                 };
                 let tense = match tense == Tense::Current && next.is_some() {
                     true if is_new => Tense::New,
@@ -169,8 +179,12 @@ impl World {
                 let role = Role::of(rank, tense, asked.is_some(), has_copy);
                 let is_sought = it.disk.sought.get(&segment).is_some_and(|it| it.is_needed(now));
                 let role = Role::of_sought(role, is_sought);
+                let is_next = || {
+                    let mut before = layout.receivers(segment).take_while(|peer| *peer != id(node));
+                    before.all(|peer| it.owed_since.contains_key(&index(peer)))
+                };
                 let is_receiver = is_new && layout.receivers(segment).contains(&id(node));
-                wanted.extend(Role::of_receiver(role, tense, is_receiver).map(want));
+                wanted.extend(Role::of_receiver(role, tense, is_receiver, is_next).map(want));
             }
             let replicas =
                 it.disk.replica.is_needed(now).then(|| layout.placement.replicas_of(id(node)));
@@ -218,7 +232,7 @@ impl World {
                 disk.held.remove(&key);
             } else if want.role != Role::HasCopy && granted > 0 {
                 disk.protected.insert(key);
-                let job = Job { key, lane: Lane::Copies, urgency, size: want.bytes };
+                let job = ResidencyJob { key, lane: Lane::Copies, urgency, size: want.bytes };
                 jobs.extend((disk.held(key) < want.bytes && has_store).then_some(job));
             }
         }
@@ -241,7 +255,7 @@ impl World {
 
     fn start_copies(&mut self, node: usize) {
         let least = self.nodes[node].settling.least_urgency(self.instant());
-        let is_leaving = self.nodes[node].stage == Stage::Leaving;
+        let is_leaving = self.nodes[node].stage == LifeStage::Leaving;
         let least = if is_leaving { least.min(Urgency::Awaited) } else { least };
         while let Some(job) = self.nodes[node].disk.backlog.start(least) {
             self.start_copy(node, job);
@@ -250,10 +264,10 @@ impl World {
     }
 
     fn starts_with_all(&self, node: usize) -> bool {
-        self.nodes[node].stage == Stage::Joining && !self.nodes[node].members.is_serving()
+        self.nodes[node].stage == LifeStage::Joining && !self.nodes[node].members.is_serving()
     }
 
-    fn start_copy(&mut self, node: usize, Job { key, urgency, .. }: Job<u32>) {
+    fn start_copy(&mut self, node: usize, ResidencyJob { key, urgency, .. }: ResidencyJob<u32>) {
         let route = if urgency.asks_peers() { self.route_of(node, key) } else { Vec::new() };
         let is_coming = |first: &usize| {
             self.reaches(node, *first) && self.nodes[*first].disk.protected.contains(&key)
@@ -291,7 +305,10 @@ impl World {
         let Some(copy) = self.nodes[node].disk.copies.get(&segment) else { return };
         let holder = copy.holder.filter(|peer| self.has_time_to_send(*peer));
         let refusal = copy.holder.xor(holder).map_or(0, |it| self.nodes[it].cores.delay(self.now));
-        if holder != copy.holder && copy.urgency.awaits_busy_peer(&self.nodes[node].members) {
+        let is_first = self.route_of(node, segment).first() == Some(&node);
+        if holder != copy.holder
+            && copy.urgency.awaits_busy_peer(&self.nodes[node].members, is_first)
+        {
             return self.pause_copy(node, segment, refusal + BUSY_PEER_PAUSE.as_micros() as Time);
         }
         let copy = self.nodes[node].disk.copies.get_mut(&segment).expect("it is under way");
@@ -316,7 +333,7 @@ impl World {
         if urgency == Urgency::Missed || it.disk.copies_with_all {
             it.disk.ration.earn(bytes, it.disk.copies_with_all);
         }
-        if it.members.is_serving() {
+        if urgency.is_paced(&it.members, is_first) {
             let resume_at = it.disk.resume_at.entry(urgency).or_default();
             *resume_at = self.now.max(*resume_at)
                 + urgency.least_time(bytes, cores, it.stage).as_micros() as Time;

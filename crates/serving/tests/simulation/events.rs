@@ -147,7 +147,8 @@ fn a_zone_that_is_lost_beside_a_slow_store_fails_queries_for_no_longer_than_one_
 fn groups_of_replicas_bear_twice_the_load_of_the_nodes_that_a_table_needs() {
     let cluster = |workload| {
         let cloud = Cloud { zones: 3, ..Cloud::default() };
-        let mut schedule = Schedule { workload, cloud, ..Schedule::with_faults(15, &[]) };
+        let mut schedule =
+            Schedule { workload, cloud, load: 0.9, ..Schedule::with_faults(15, &[]) };
         operate(&mut schedule, 0, [Start((15..80).collect())]);
         strike(&mut schedule, Trouble::Crowded, 1, 50 * SECOND..60 * SECOND);
         schedule.cloud.further_nodes = 65;

@@ -145,6 +145,11 @@ impl Record {
         (self.copied_bytes - self.sent_bytes) as f64 / self.index_bytes as f64
     }
 
+    /// What copies read there and from peers.
+    pub fn copies(&self) -> f64 {
+        self.copied_bytes as f64 / self.index_bytes as f64
+    }
+
     /// The seconds in which a query failed, or the p99 was over so many ms.
     pub fn bad_seconds(&self, bound_ms: Time) -> Vec<usize> {
         let is_bad = |it: &Vec<_>| failures(it) > 0 || p99_ms(it, |it| it.latency) > bound_ms;

@@ -95,6 +95,23 @@ fn at_twice_the_peak_most_of_the_peak_is_answered() {
     });
 }
 
+/// H70. The disks have room for a third copy of everything, but only the 7% of the segments whose owners
+/// both keep stalling are worth one.
+#[test]
+fn an_overload_of_all_nodes_breeds_no_copies() {
+    use Trouble::*;
+    (0..2).into_par_iter().for_each(|seed| {
+        let copies = |faults: &[_]| {
+            let cluster = Schedule::of_a_billion_rows(faults);
+            run(&Schedule { seed, disk_shares: 3.5, ..cluster }).copies()
+        };
+        let of_commits = copies(&[(Crowded, 0..0)]);
+        let further = copies(&[(Crowded, 0..32), (IsHaltedOften, 0..8)]) - of_commits;
+        println!("seed {seed}: {further:.3} of the index");
+        assert!(further < 0.1, "seed {seed}");
+    });
+}
+
 #[test]
 fn nodes_that_stall_or_are_slow_refuse_nothing_while_the_others_have_cores_to_spare() {
     use Trouble::*;
@@ -166,6 +183,20 @@ fn the_p99_after_recovery_is_within_its_bound() {
 fn no_query_fails_after_recovery() {
     // The first three have a restarted node that its peers need soon, and the last has declined hedges.
     check_seeds(&[1054, 2255, 8858, 9469]);
+}
+
+/// Known bug H74.
+#[test]
+#[should_panic(expected = "failed queries after recovery")]
+fn a_small_cluster_with_small_disks_recovers_in_time() {
+    check_seeds(&[4461]);
+}
+
+/// Known bug H74.
+#[test]
+#[should_panic(expected = "share failed")]
+fn most_queries_are_answered_while_small_disks_shrink() {
+    check_seeds(&[9052]);
 }
 
 /// Known bug H16. Any change gives a seed other bursts, so this tries many, on the cluster of seed 9845.

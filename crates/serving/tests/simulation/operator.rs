@@ -1,6 +1,6 @@
 //! Starts and stops nodes as a schedule says, and takes each through the stages of its life.
 
-use lakepin_cluster::{NodeId, Profile, Size, Stage};
+use lakepin_cluster::{Capacity, LifeStage, NodeId, Profile};
 
 use crate::schedule::{Bug, MS, Operation, SECOND, Schedule, Time, Trouble};
 use crate::table::SHARE_BYTES;
@@ -19,14 +19,15 @@ pub struct Operator {
 }
 
 impl Schedule {
-    pub fn member(&self, node: usize, stage: Stage) -> (NodeId, Profile) {
+    pub fn member(&self, node: usize, stage: LifeStage) -> (NodeId, Profile) {
         let zone =
             node.checked_rem(self.cloud.zones).filter(|_| self.bug != Some(Bug::IgnoresZones));
         let zone = zone.map(|zone| zone as u32);
         // Without a size, a node cannot do without the others, and so the table lies on all.
         let disk_mib = (self.disk_shares * (SHARE_BYTES >> 20) as f64) as u32;
-        let size = Size { disk_mib, memory_mib: disk_mib / 5, cores: self.workload.cores() as u16 };
-        let size = if self.cloud.zones > 0 { size } else { Size::default() };
+        let size =
+            Capacity { disk_mib, memory_mib: disk_mib / 5, cores: self.workload.cores() as u16 };
+        let size = if self.cloud.zones > 0 { size } else { Capacity::default() };
         (id(node), Profile { stage, zone, size, ..Profile::new(id(node), None, None) })
     }
 }
@@ -41,7 +42,7 @@ impl World {
             self.nodes[node].takes_queries = true;
         }
         let is_warm = |node: &usize| self.is_joining(*node) && self.nodes[*node].disk.has_its_share;
-        self.reach(&Vec::from_iter((0..self.nodes.len()).filter(is_warm)), Stage::Serving);
+        self.reach(&Vec::from_iter((0..self.nodes.len()).filter(is_warm)), LifeStage::Serving);
         for (node, since) in std::mem::take(&mut self.operator.stopping) {
             let is_relied_on = self.nodes[node].disk.is_relied_on(self.instant());
             let stays = if is_relied_on { LONGEST_HANDOVER } else { DRAIN };
@@ -70,7 +71,7 @@ impl World {
             }
             Some(Operation::Stop(nodes)) => {
                 self.operator.stopping.extend(nodes.iter().map(|node| (*node, self.now)));
-                self.reach(&nodes, Stage::Leaving);
+                self.reach(&nodes, LifeStage::Leaving);
                 if self.has_bug(Bug::NeverHandsOver) {
                     self.set_members(&nodes, false);
                 }
@@ -87,10 +88,10 @@ impl World {
     }
 
     fn is_joining(&self, node: usize) -> bool {
-        self.nodes[node].stage == Stage::Joining && !self.nodes[node].has(Trouble::Dies)
+        self.nodes[node].stage == LifeStage::Joining && !self.nodes[node].has(Trouble::Dies)
     }
 
-    fn reach(&mut self, nodes: &[usize], stage: Stage) {
+    fn reach(&mut self, nodes: &[usize], stage: LifeStage) {
         nodes.iter().for_each(|node| self.nodes[*node].stage = stage);
         if !nodes.is_empty() {
             self.set_members(&[], true);

@@ -38,7 +38,7 @@ pub struct Query {
     round: Option<Round<QueryRoutes>>,
     calls: Vec<SentCall>,
     /// The replies that its coordinator, being paused, has yet to see.
-    unseen: Vec<(usize, Verdict)>,
+    unseen: Vec<(usize, CallEnd)>,
     bill: Bill,
 }
 
@@ -52,13 +52,14 @@ struct SentCall {
     node: usize,
     items: Vec<u32>,
     may_decline: bool,
+    detour: Option<Detour>,
     has_arrived: bool,
     has_ended: bool,
     timing: Timing,
     /// How long a stall of its callee kept it from being read.
     unread: Time,
     /// The reply, while it is on its way.
-    reply: Option<Verdict>,
+    reply: Option<CallEnd>,
 }
 
 /// A call, as its callee knows it.
@@ -189,7 +190,7 @@ impl World {
         let items = self.load.items(query.step(), &mut self.random);
         let stand_in = self.has_bug(Bug::CoordinatorsStandIn).then_some(id(node));
         let (routes, seed) = (QueryRoutes { layout, stand_in }, self.random.u64(..));
-        let work = Work { light: true, isolate_from: None, seed };
+        let work = RoundWork { light: true, isolate_from: None, seed };
         let round = self.with_view(node, |view| Round::start(routes, &items, work, view));
         self.after(
             work.first_check_after().as_micros() as Time,
@@ -235,12 +236,13 @@ impl World {
             };
         }
         let known = query.calls.len();
-        while let Some(Call { node, items, may_decline, .. }) = round.next_call() {
+        while let Some(RoutedCall { node, items, may_decline, detour, .. }) = round.next_call() {
             let (node, items) = (index(node), items.to_vec());
             let call = SentCall {
                 node,
                 items,
                 may_decline,
+                detour,
                 has_arrived: false,
                 has_ended: false,
                 timing: Timing::default(),
@@ -267,7 +269,7 @@ impl World {
         self.admit(node);
     }
 
-    fn take_reply(&mut self, number: u64, call: usize, verdict: Verdict, delay: Option<Duration>) {
+    fn take_reply(&mut self, number: u64, call: usize, verdict: CallEnd, delay: Option<Duration>) {
         let query = self.queries.get_mut(&number).expect("it is under way");
         let (node, callee) = (query.node, query.calls[call].node);
         query.calls[call].has_ended = true;
@@ -359,7 +361,7 @@ impl World {
         }
         for call in refused {
             if self.queries.get(&number).is_some_and(|query| query.stage == stage) {
-                self.take_reply(number, call, Verdict::Unreachable, None);
+                self.take_reply(number, call, CallEnd::Unreachable, None);
             }
         }
     }
@@ -392,7 +394,7 @@ impl World {
         }
     }
 
-    fn reply(&mut self, node: usize, request: Request, verdict: Verdict) {
+    fn reply(&mut self, node: usize, request: Request, verdict: CallEnd) {
         self.drop_request(node, request);
         let Some(caller) = self.caller_of(request) else { return };
         if self.is_cut(caller, node) {
@@ -419,7 +421,7 @@ impl World {
         query.bill.add_call(timing);
         if let Some(table) = query.layout.placement.spread().map(Spread::table) {
             let now = self.instant();
-            self.nodes[caller].router.note_work(table, timing.worked, now);
+            self.nodes[caller].router.note_work(table, timing, now);
         }
         if !self.has_bug(Bug::ForgetsStalls) {
             let now = self.instant();
@@ -508,13 +510,16 @@ impl World {
         let would_decline = self.knows_store_is_lost(node)
             || (!cold.is_empty() && !self.has_bug(Bug::NeverDeclines));
         if call.may_decline && would_decline {
-            cold.iter().for_each(|(_, segment)| self.note_sought(node, *segment));
+            if call.detour == Some(Detour::Stalls) {
+                cold.iter().for_each(|(_, segment)| self.note_sought(node, *segment));
+            }
             return Request { phase: Phase::Declining, ..request };
         }
         let reads = query.step() == Step::Rows || !cold.is_empty();
+        let detour = call.detour;
         let items = call.items.iter().filter(|_| query.step() == Step::Rank);
         for segment in items.map(|item| query.layout.segments[*item as usize]).collect_vec() {
-            self.note_asked(node, segment, self.is_cold(node, segment));
+            self.note_asked(node, segment, self.is_cold(node, segment), detour);
         }
         let phase = if reads { Phase::Reading } else { Phase::Answering };
         Request { phase, ..request }
@@ -540,21 +545,21 @@ impl World {
         }
         match request.phase {
             Phase::Declining if self.knows_store_is_lost(node) => {
-                self.reply(node, request, Verdict::NoStore)
+                self.reply(node, request, CallEnd::NoStore)
             }
             Phase::Declining => {
                 let cold = self.cold_segments(node, request);
                 let roomless = cold.iter().filter(|(_, segment)| self.lacks_room(node, *segment));
                 let verdict = match roomless.map(|(offset, _)| *offset).collect_vec() {
                     offsets if offsets.is_empty() => {
-                        Verdict::Cold(cold.iter().map(|(offset, _)| *offset).collect())
+                        CallEnd::Cold(cold.iter().map(|(offset, _)| *offset).collect())
                     }
-                    offsets => Verdict::NoRoom(offsets),
+                    offsets => CallEnd::NoRoom(offsets),
                 };
                 self.reply(node, request, verdict);
             }
             Phase::Reading => self.start_read(node, request),
-            Phase::New | Phase::Answering => self.reply(node, request, Verdict::Answered),
+            Phase::New | Phase::Answering => self.reply(node, request, CallEnd::Answered),
         }
     }
 
@@ -562,7 +567,7 @@ impl World {
         let cold = self.cold_segments(node, request);
         let bytes = cold.len() as u64 * COLD_BYTES;
         if self.nodes[node].disk.cold_bytes + bytes > ROOM_BYTES {
-            return self.reply(node, request, Verdict::Full);
+            return self.reply(node, request, CallEnd::Full);
         }
         self.nodes[node].disk.cold_bytes += bytes;
         request.cold = cold.len() as u16;
@@ -595,7 +600,7 @@ impl World {
         let reads =
             cold.iter().map(|(_, segment)| self.read_store(node, *segment, COLD_BYTES, false));
         let delay = reads.max().unwrap_or(0) + self.random.u64(30 * MS..120 * MS);
-        if self.schedule.cloud.store_bytes_per_us.is_some() && !cold.is_empty() {
+        if !cold.is_empty() {
             let bytes = cold.len() as u64 * COLD_BYTES;
             self.nodes[node].disk.reading_bytes += bytes;
             self.after(delay, node, NodeEvent::StoreSends { bytes });
@@ -607,7 +612,7 @@ impl World {
         match self.caller_of(request) {
             None => self.drop_request(node, request),
             Some(_) if self.nodes[node].has(Trouble::LosesStore) => {
-                self.reply(node, request, Verdict::Unable)
+                self.reply(node, request, CallEnd::Unable)
             }
             Some(_) => self.enqueue(node, Request { phase: Phase::Answering, ..request }),
         }

@@ -1,6 +1,6 @@
 //! Where a copy's chunks come from, and what they cost the peer that sends them.
 
-use lakepin_serving::residency::{BUSY_FROM, Pace, Urgency};
+use lakepin_serving::residency::{BUSY_FROM, ReadPace, Urgency};
 use lakepin_serving::routing::Routes;
 
 use crate::queries::SILENT_AFTER;
@@ -67,7 +67,7 @@ impl World {
     /// How long a copy that yields waits for the turns to read so many `bytes` of the store.
     pub fn take_turns(&mut self, node: usize, bytes: u64) -> Time {
         let (now, it) = (self.instant(), &mut self.nodes[node]);
-        let (pace, mut turn) = (it.disk.pace.get_or_insert_with(|| Pace::new(now)), now);
+        let (pace, mut turn) = (it.disk.pace.get_or_insert_with(|| ReadPace::new(now)), now);
         for _ in 0..bytes.div_ceil(REQUEST_BYTES) {
             while let Err(later) = pace.take(0, it.members.is_serving(), turn) {
                 turn = later;

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use fastrand::Rng;
 use foldhash::HashMap;
-use lakepin_cluster::{Members, NodeId, Stage};
+use lakepin_cluster::{LifeStage, Members, NodeId};
 use lakepin_serving::admission::Gate;
 use lakepin_serving::residency::Settling;
 use lakepin_serving::routing::Router;
@@ -73,7 +73,7 @@ pub enum NodeEvent {
 pub struct Node {
     /// Counts the starts of its process.
     pub run: u32,
-    pub stage: Stage,
+    pub stage: LifeStage,
     started_at: Time,
     /// Whether it has had all that it answers for while the whole cluster was starting.
     pub takes_queries: bool,
@@ -131,7 +131,7 @@ impl Node {
     ) -> Self {
         Self {
             run: 0,
-            stage: Stage::Serving,
+            stage: LifeStage::Serving,
             started_at: 0,
             takes_queries: false,
             troubles: Vec::new(),
@@ -171,8 +171,9 @@ impl World {
     /// A cluster whose nodes hold their shares.
     pub fn new(schedule: Schedule) -> Self {
         let (mut random, epoch) = (Rng::with_seed(schedule.seed), Instant::now());
-        let members =
-            Arc::new((0..schedule.nodes).map(|it| schedule.member(it, Stage::Serving)).collect());
+        let members = Arc::new(
+            (0..schedule.nodes).map(|it| schedule.member(it, LifeStage::Serving)).collect(),
+        );
         let mut table = Table::new(&schedule, &mut random);
         let layout = table.layout(&members, 0, None);
         let first_shares = table.first_shares(&members);
@@ -286,11 +287,11 @@ impl World {
     pub fn is_ready(&self, node: usize) -> bool {
         let (it, noticed) = (&self.nodes[node], self.now.saturating_sub(UNREADY_AFTER));
         let has_started = match it.stage {
-            Stage::Joining => {
+            LifeStage::Joining => {
                 it.takes_queries
                     || !it.members.is_serving() && self.now > it.started_at + LONGEST_START
             }
-            stage => stage == Stage::Serving,
+            stage => stage == LifeStage::Serving,
         };
         // The schedules without zones are the harsher for sending queries to cold nodes too.
         (has_started || self.schedule.cloud.zones == 0)
@@ -348,7 +349,7 @@ impl World {
         let (troubles, run) =
             (std::mem::take(&mut self.nodes[node].troubles), self.nodes[node].run + 1);
         self.nodes[node] =
-            Node { troubles, run, stage: Stage::Joining, started_at: self.now, ..fresh };
+            Node { troubles, run, stage: LifeStage::Joining, started_at: self.now, ..fresh };
         self.lose_calls_of(node);
         if !self.nodes[node].has(Trouble::Dies) {
             self.after(REJOINS_AFTER + GOSSIP, node, NodeEvent::Plan { is_due: true });

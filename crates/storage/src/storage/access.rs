@@ -7,22 +7,22 @@ use object_store::ObjectStore;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use super::clouds::{OnMove, Target};
+use super::clouds::{BucketSettings, OnMove};
 use super::grant::{Grant, Grants, Renew};
 use super::http::Transport;
 use super::location::{Bucket, Location, Service};
-use super::scope::{Purpose, Scope};
+use super::scope::{AllowedFolders, Purpose};
 use crate::aws::Sessions;
 use crate::error::with_causes;
 use crate::{Error, Properties, Result, settings};
 
 #[derive(Clone, Default)]
-pub(super) struct Access {
+pub(super) struct StoreAccess {
     settings: Arc<Properties>,
     /// Longest prefix first.
     grants: Arc<[Grant]>,
     /// None for a storage that is no table's.
-    pub scope: Option<Arc<Scope>>,
+    pub scope: Option<Arc<AllowedFolders>>,
     /// Until when the scope is taken to know of every other table.
     pub assured_until: Option<Instant>,
     transport: Arc<Mutex<Option<Transport>>>,
@@ -49,7 +49,7 @@ struct Use {
     stem: Option<String>,
 }
 
-impl Access {
+impl StoreAccess {
     pub fn with_bucket(name: &str, store: Arc<dyn ObjectStore>) -> Self {
         let bucket = Bucket { service: Service::S3, name: name.to_owned(), account: None };
         let clients = [(bucket, Clients { given: Some(store), ..Clients::default() })];
@@ -88,7 +88,7 @@ impl Access {
         Self { grants: grants.into(), clients: Arc::default(), ..self.clone() }
     }
 
-    pub fn confined(self, scope: Arc<Scope>) -> Self {
+    pub fn confined(self, scope: Arc<AllowedFolders>) -> Self {
         Self { scope: Some(scope), ..self }
     }
 
@@ -128,7 +128,7 @@ impl Access {
         {
             return Ok(client.clone());
         }
-        let target = Target {
+        let target = BucketSettings {
             bucket,
             stem,
             settings: &self.settings,

@@ -10,15 +10,15 @@ use tokio::time::Instant;
 use uuid::Uuid;
 
 use super::Storage;
-use super::access::Access;
+use super::access::StoreAccess;
 use super::homes::{Doubt, Home, Neighbourhood, Neighbours};
 use super::readers::Readers;
-use super::scope::{Allowed, Folders, Scope};
+use super::scope::{Allowed, AllowedFolders, Folders};
 use crate::TableName;
 
 /// A table's state as a catalog gives it.
 #[derive(Clone)]
-pub struct Loaded {
+pub struct LoadedTable {
     /// The metadata file.
     pub location: String,
     /// What it holds.
@@ -29,7 +29,7 @@ pub struct Loaded {
     pub etag: Option<String>,
 }
 
-impl Loaded {
+impl LoadedTable {
     /// A REST catalog need not name a metadata file, and then vouches for the table's `folder`.
     pub fn metadata_file(&self, folder: &str) -> String {
         match &self.location {
@@ -39,7 +39,7 @@ impl Loaded {
     }
 }
 
-type InUse = HashMap<(TableName, Uuid), Weak<RwLock<Access>>>;
+type InUse = HashMap<(TableName, Uuid), Weak<RwLock<StoreAccess>>>;
 
 /// The storages of one catalog's tables, for as long as anything uses them.
 #[derive(Default)]
@@ -95,9 +95,9 @@ impl TableStorages {
     }
 
     /// The scope of a table, and until when it is assured.
-    fn scope(&self, folders: Folders, name: &TableName) -> (Scope, Option<Instant>) {
+    fn scope(&self, folders: Folders, name: &TableName) -> (AllowedFolders, Option<Instant>) {
         let Some(readers) = &self.readers else {
-            return (Scope { folders, neighbourhood: None }, None);
+            return (AllowedFolders { folders, neighbourhood: None }, None);
         };
         let neighbours = self.neighbours.lock().clone();
         (folders.among(name, &neighbours, readers), neighbours.valid_until)
@@ -108,7 +108,7 @@ impl TableStorages {
         &self,
         table: (&TableName, Option<Uuid>),
         location: &str,
-        loaded: &Loaded,
+        loaded: &LoadedTable,
     ) -> Folders {
         let access = loaded.storage.access.read();
         let metadata_file = loaded.metadata_file(location);
@@ -120,16 +120,17 @@ impl TableStorages {
         &self,
         table: (&TableName, Option<Uuid>),
         location: &str,
-        loaded: &Loaded,
+        loaded: &LoadedTable,
     ) -> Storage {
-        let scope = Scope { folders: self.folders(table, location, loaded), neighbourhood: None };
+        let scope =
+            AllowedFolders { folders: self.folders(table, location, loaded), neighbourhood: None };
         let access = loaded.storage.access.read().clone().confined(Arc::new(scope));
         loaded.storage.with_access(access).preferring_own_credentials()
     }
 
     /// The table's storage. From now on it has the settings that came with `loaded`, and on top of
     /// them those that a table may have.
-    pub fn update(&self, name: &TableName, table: &TableMetadata, loaded: &Loaded) -> Storage {
+    pub fn update(&self, name: &TableName, table: &TableMetadata, loaded: &LoadedTable) -> Storage {
         let folders = self.folders((name, Some(table.uuid())), table.location(), loaded);
         let mut newest = loaded.storage.access.read().with_table_properties(table.properties());
         let (mut in_use, key) = (self.in_use.lock(), (name.clone(), table.uuid()));

@@ -17,7 +17,7 @@ pub struct Revision(UpdateVersion);
 
 /// What a look at a file found.
 #[derive(Debug, Clone, PartialEq, Eq)]
-pub enum Found {
+pub enum FileLook {
     /// There is no such file.
     Nothing,
     /// It still has the revision that the caller knows.
@@ -35,7 +35,11 @@ impl Revision {
 
 impl Storage {
     /// Reads a whole file, unless its revision is the `known` one.
-    pub async fn get_if_changed(&self, location: &str, known: Option<&Revision>) -> Result<Found> {
+    pub async fn get_if_changed(
+        &self,
+        location: &str,
+        known: Option<&Revision>,
+    ) -> Result<FileLook> {
         let (store, path) = self.resolve(location)?;
         let is_local = self.locate(location)?.local().is_some();
         let if_none_match = known.filter(|_| !is_local).and_then(|known| known.0.e_tag.clone());
@@ -50,10 +54,10 @@ impl Storage {
             Ok((bytes, stored)) => {
                 let revision = if is_local { Revision::of_local(&bytes) } else { stored };
                 let is_known = Some(&revision) == known;
-                Ok(if is_known { Found::Unchanged } else { Found::Changed(bytes, revision) })
+                Ok(if is_known { FileLook::Unchanged } else { FileLook::Changed(bytes, revision) })
             }
-            Err(object_store::Error::NotModified { .. }) => Ok(Found::Unchanged),
-            Err(object_store::Error::NotFound { .. }) => Ok(Found::Nothing),
+            Err(object_store::Error::NotModified { .. }) => Ok(FileLook::Unchanged),
+            Err(object_store::Error::NotFound { .. }) => Ok(FileLook::Nothing),
             Err(error) => Err(Error::of_store_or_denied(location, error)),
         }
     }
@@ -150,14 +154,14 @@ mod tests {
                 let won: Vec<_> = outcomes.filter_map(|(i, it)| Some((i, it.unwrap()?))).collect();
                 let [(winner, revision)] = &won[..] else { panic!("{won:?}") };
                 let found = storage.get_if_changed(&location, known.as_ref()).await.unwrap();
-                assert_eq!(found, Found::Changed(contents(*winner), revision.clone()));
+                assert_eq!(found, FileLook::Changed(contents(*winner), revision.clone()));
                 known = Some(revision.clone());
             }
             let look = || storage.get_if_changed(&location, known.as_ref());
-            assert_eq!(look().await, Ok(Found::Unchanged));
+            assert_eq!(look().await, Ok(FileLook::Unchanged));
             storage.delete(&location).await.unwrap();
             assert_eq!(storage.replace(&location, "late".into(), known.as_ref()).await, Ok(None));
-            assert_eq!(look().await, Ok(Found::Nothing));
+            assert_eq!(look().await, Ok(FileLook::Nothing));
         }
     }
 }

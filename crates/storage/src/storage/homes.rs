@@ -12,7 +12,7 @@ use tokio::time::Instant;
 use uuid::Uuid;
 
 use super::own_folder::{DATA, is_named_after};
-use super::place::Place;
+use super::place::CanonicalPath;
 use super::readers::{ByPolicy, Readers};
 use crate::TableName;
 
@@ -39,13 +39,13 @@ pub struct Doubt {
     pub table: TableName,
     /// Its UUID.
     pub uuid: Uuid,
-    folder: Place,
+    folder: CanonicalPath,
 }
 
 impl Doubt {
     /// Whether the file at `location` lies in the folder.
     pub fn is_about(&self, location: &str) -> bool {
-        Place::parse(location).is_some_and(|file| self.folder.holds(&file))
+        CanonicalPath::parse(location).is_some_and(|file| self.folder.holds(&file))
     }
 }
 
@@ -56,12 +56,12 @@ pub struct Home {
     pub table: TableName,
     /// Its UUID, once it has been loaded.
     pub uuid: Option<Uuid>,
-    folders: BTreeSet<(Place, Layout)>,
+    folders: BTreeSet<(CanonicalPath, FolderLayout)>,
 }
 
 /// How a table's files lie in one of its folders.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Layout {
+enum FolderLayout {
     /// In its standard folders.
     Table,
     /// Anywhere, as in a `write.data.path`.
@@ -89,27 +89,36 @@ impl Home {
 
     /// Adds a folder that is or was the table's location.
     pub fn add_location(&mut self, folder: &str) {
-        self.folders.extend(Place::parse(folder).map(|folder| (folder, Layout::Table)));
+        self.folders
+            .extend(CanonicalPath::parse(folder).map(|folder| (folder, FolderLayout::Table)));
     }
 
     /// Adds a folder into which the table's writers are told to put files.
     pub fn add_write_path(&mut self, folder: &str) {
-        self.folders.extend(Place::parse(folder).map(|folder| (folder, Layout::Free)));
+        self.folders
+            .extend(CanonicalPath::parse(folder).map(|folder| (folder, FolderLayout::Free)));
     }
 
     /// Those of `folders` that only their name ties to this table. The name outlasts a move, of
     /// which the table's metadata keeps no trace for long.
-    fn namesakes(&self, folders: &[Place]) -> impl Iterator<Item = (Place, Layout)> {
+    fn namesakes(
+        &self,
+        folders: &[CanonicalPath],
+    ) -> impl Iterator<Item = (CanonicalPath, FolderLayout)> {
         let named = folders.iter().filter(|it| is_named_after(it, &self.table));
-        named.map(|it| (it.clone(), Layout::Table)).filter(|it| !self.folders.contains(it))
+        named.map(|it| (it.clone(), FolderLayout::Table)).filter(|it| !self.folders.contains(it))
     }
 
     /// The folders in which this table is unlikely to have files, and which would shut the `other`,
     /// whose own folder is the last of those `around` it.
-    fn doubts(&self, other: &TableName, around: &[Place]) -> Vec<((Place, Layout), Doubt)> {
+    fn doubts(
+        &self,
+        other: &TableName,
+        around: &[CanonicalPath],
+    ) -> Vec<((CanonicalPath, FolderLayout), Doubt)> {
         let (Some(uuid), Some(theirs)) = (self.uuid, around.last()) else { return Vec::new() };
-        let is_astray = |(path, layout): &&(Place, Layout)| {
-            *layout == Layout::Free && theirs.holds(path) && is_named_after(theirs, other)
+        let is_astray = |(path, layout): &&(CanonicalPath, FolderLayout)| {
+            *layout == FolderLayout::Free && theirs.holds(path) && is_named_after(theirs, other)
         };
         let folders = self.namesakes(around).chain(self.folders.iter().filter(is_astray).cloned());
         let doubt = |folder| Doubt { table: self.table.clone(), uuid, folder };
@@ -117,13 +126,13 @@ impl Home {
     }
 }
 
-type Tenants = BTreeMap<Place, Vec<(TableName, Layout)>>;
+type Tenants = BTreeMap<CanonicalPath, Vec<(TableName, FolderLayout)>>;
 
 /// One table, and the folders near its own of other tables, whoever may read those.
 #[derive(Debug, PartialEq, Eq)]
 pub(super) struct Neighbourhood {
     table: TableName,
-    folder: Place,
+    folder: CanonicalPath,
     near: Tenants,
     /// The other tables that could lie anywhere.
     unknown: Vec<TableName>,
@@ -140,13 +149,14 @@ impl Neighbourhood {
     /// Of the `table` at `folder`, which reaches the folders in `reach`.
     pub fn new(
         table: &TableName,
-        folder: Place,
-        reach: &[Place],
+        folder: CanonicalPath,
+        reach: &[CanonicalPath],
         Neighbours { homes, vacant, unknown, .. }: &Neighbours,
         readers: &Readers,
     ) -> Self {
         let mut near = Tenants::new();
-        let overlaps = |theirs: &Place| reach.iter().any(|it| it.holds(theirs) || theirs.holds(it));
+        let overlaps =
+            |theirs: &CanonicalPath| reach.iter().any(|it| it.holds(theirs) || theirs.holds(it));
         let around: Vec<_> = folder.folders().collect();
         for other in homes.iter().filter(|other| other.table != *table) {
             let mut folders: BTreeSet<_> = other.namesakes(&around).collect();
@@ -189,7 +199,7 @@ impl Neighbourhood {
     /// What would have to be settled for the `table` at `folder`.
     pub fn doubts(
         table: &TableName,
-        folder: &Place,
+        folder: &CanonicalPath,
         homes: &[Home],
         readers: &Readers,
     ) -> Vec<Doubt> {
@@ -201,13 +211,13 @@ impl Neighbourhood {
 
     /// The table that `file` may belong to instead. Of two equal claims neither holds. An `allowed`
     /// folder around the file sets aside the claims of the folders that it lies in, and of no others.
-    pub fn rival_for(&self, file: &Place, allowed: &[Place]) -> Option<TableName> {
+    pub fn rival_for(&self, file: &CanonicalPath, allowed: &[CanonicalPath]) -> Option<TableName> {
         let (rivals, needed) = (self.rivals(), claim(&self.folder, file).max(Claim::Inside));
-        let is_waived = |folder: &Place| allowed.iter().any(|it| folder.holds(it));
+        let is_waived = |folder: &CanonicalPath| allowed.iter().any(|it| folder.holds(it));
         file.folders().filter(|folder| !is_waived(folder)).find_map(|folder| {
             let is_inner = folder != self.folder && self.folder.holds(&folder);
-            let holds = |layout: Layout| {
-                (layout == Layout::Free && is_inner) || claim(&folder, file) >= needed
+            let holds = |layout: FolderLayout| {
+                (layout == FolderLayout::Free && is_inner) || claim(&folder, file) >= needed
             };
             let mut rivals = rivals.near.get(&folder)?.iter();
             rivals.find(|(_, layout)| holds(*layout)).map(|(table, _)| table.clone())
@@ -215,12 +225,12 @@ impl Neighbourhood {
     }
 
     /// Whether `file` lies as that of a table in a subfolder does, which may be unknown or dropped.
-    pub fn is_nested(&self, file: &Place) -> bool {
+    pub fn is_nested(&self, file: &CanonicalPath) -> bool {
         claim(&self.folder, file) == Claim::Nested
     }
 }
 
-fn claim(folder: &Place, file: &Place) -> Claim {
+fn claim(folder: &CanonicalPath, file: &CanonicalPath) -> Claim {
     let Some(below) = file.below(folder) else { return Claim::Outside };
     let folders = &below[..below.len().saturating_sub(1)];
     match folders.iter().rposition(|folder| STANDARD_FOLDERS.contains(folder)) {

@@ -31,9 +31,9 @@ use parking_lot::RwLock;
 use tokio::io::AsyncReadExt;
 use tokio::time::Instant;
 
-use self::access::Access;
-pub use self::by_table::{Loaded, TableStorages};
-pub use self::conditional::{Found, Revision};
+use self::access::StoreAccess;
+pub use self::by_table::{LoadedTable, TableStorages};
+pub use self::conditional::{FileLook, Revision};
 pub use self::grant::{Grants, Renew};
 pub use self::habits::Habits;
 pub use self::homes::{Doubt, Home, Neighbours};
@@ -72,7 +72,7 @@ pub struct StoredFile {
 #[derive(Clone, Default)]
 pub struct Storage {
     /// A table's is replaced when its catalog shows other settings, for all clones at once.
-    access: Arc<RwLock<Access>>,
+    access: Arc<RwLock<StoreAccess>>,
     prefers_own_credentials: bool,
 }
 
@@ -98,7 +98,7 @@ impl Storage {
 
     /// A storage in which `store` stands for the S3 bucket named `bucket`.
     pub fn with_bucket(bucket: &str, store: Arc<dyn ObjectStore>) -> Self {
-        Self::default().with_access(Access::with_bucket(bucket, store))
+        Self::default().with_access(StoreAccess::with_bucket(bucket, store))
     }
 
     /// This storage with the credentials that a catalog has vended.
@@ -106,7 +106,7 @@ impl Storage {
         self.with_access(self.access.read().with_grants(grants, renew))
     }
 
-    fn with_access(&self, access: Access) -> Self {
+    fn with_access(&self, access: StoreAccess) -> Self {
         Self { access: Arc::new(RwLock::new(access)), ..*self }
     }
 

@@ -4,7 +4,7 @@
 //! its past. Only the table's name is the catalog's word.
 
 use super::location::Location;
-use super::place::Place;
+use super::place::CanonicalPath;
 use crate::TableName;
 
 /// The folder within its own in which Iceberg puts a table's data files.
@@ -15,12 +15,12 @@ pub(super) const DATA: &str = "data";
 pub(super) struct OwnFolder {
     /// It is without links.
     pub folder: Location,
-    rows: Rows,
+    rows: RowFolders,
 }
 
 /// Where in that folder the table's rows may lie.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-enum Rows {
+enum RowFolders {
     /// It is not the table's location, and holds only its metadata.
     Nowhere,
     /// It could be any folder, with anything else in it.
@@ -32,12 +32,12 @@ impl OwnFolder {
     /// That of the `table` whose metadata lies in `metadata_file` and gives `location`.
     pub fn new(table: &TableName, metadata_file: &str, location: &str) -> Option<Self> {
         let folder = Location::parse(folder_of(metadata_file)).ok()?.without_links();
-        let rows = if Place::parse(location) != Some(Place::of(&folder)) {
-            Rows::Nowhere
+        let rows = if CanonicalPath::parse(location) != Some(CanonicalPath::of(&folder)) {
+            RowFolders::Nowhere
         } else if goes_with_the_name(&folder, table) {
-            Rows::Anywhere
+            RowFolders::Anywhere
         } else {
-            Rows::InData
+            RowFolders::InData
         };
         Some(Self { folder, rows })
     }
@@ -47,9 +47,9 @@ impl OwnFolder {
         let mut below = file.parts().skip(self.folder.parts().count());
         file.is_within(&self.folder)
             && match self.rows {
-                Rows::Nowhere => false,
-                Rows::InData => below.find(|part| !part.is_empty()) == Some(DATA),
-                Rows::Anywhere => true,
+                RowFolders::Nowhere => false,
+                RowFolders::InData => below.find(|part| !part.is_empty()) == Some(DATA),
+                RowFolders::Anywhere => true,
             }
     }
 }
@@ -64,7 +64,7 @@ pub fn folder_of(metadata_file: &str) -> &str {
 pub const ANY_TABLE: &str = "*";
 
 /// Whether `folder` is one that a catalog would choose for `table`.
-pub(super) fn is_named_after(folder: &Place, table: &TableName) -> bool {
+pub(super) fn is_named_after(folder: &CanonicalPath, table: &TableName) -> bool {
     let has_name = |own| table.name == ANY_TABLE || is_spelling_of(own, &table.name);
     folder.parts().next_back().is_some_and(has_name) && lies_in(folder, &table.namespace)
 }
@@ -72,7 +72,7 @@ pub(super) fn is_named_after(folder: &Place, table: &TableName) -> bool {
 /// Whether `folder` bears the name of `table`, or lies in its namespace as it does after a rename.
 fn goes_with_the_name(folder: &Location, table: &TableName) -> bool {
     folder.parts().last().is_some_and(|own| is_spelling_of(own, &table.name))
-        || lies_in(&Place::of(folder), &table.namespace)
+        || lies_in(&CanonicalPath::of(folder), &table.namespace)
 }
 
 /// Some catalogs add a random suffix to a table's name, and some ignore its case.
@@ -86,7 +86,7 @@ fn is_spelling_of(folder: &str, name: &str) -> bool {
 }
 
 /// Whether `folder` lies directly in one that a catalog would choose for `namespace`.
-fn lies_in(folder: &Place, namespace: &[String]) -> bool {
+fn lies_in(folder: &CanonicalPath, namespace: &[String]) -> bool {
     let outwards = folder.parts().rev().skip(1);
     let is_parent =
         |parent: &str| parent.strip_suffix(".db").unwrap_or(parent) == namespace.join(".");

@@ -7,9 +7,9 @@ use super::location::Location;
 ///
 /// It leaves out Azure's account, since a location may omit that and an endpoint may override it.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Place(String);
+pub(super) struct CanonicalPath(String);
 
-impl Place {
+impl CanonicalPath {
     pub fn parse(location: &str) -> Option<Self> {
         Some(Self::of(&Location::parse(location).ok()?.without_links()))
     }

@@ -11,7 +11,7 @@ use uuid::Uuid;
 use super::homes::{Neighbourhood, Neighbours};
 use super::location::Location;
 use super::own_folder::{OwnFolder, folder_of};
-use super::place::Place;
+use super::place::CanonicalPath;
 use super::readers::Readers;
 use crate::{Error, Result, TableName};
 
@@ -57,7 +57,7 @@ pub(super) enum Purpose {
 
 /// The folders that may be read and written for one table.
 #[derive(Debug, PartialEq, Eq)]
-pub(super) struct Scope {
+pub(super) struct AllowedFolders {
     pub folders: Folders,
     /// None if all tables have the same readers.
     pub neighbourhood: Option<Neighbourhood>,
@@ -82,12 +82,12 @@ pub(super) struct Folders {
 /// Where a table's files may lie, as of one moment. Equal ones judge alike.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Confines {
-    scope: Arc<Scope>,
+    scope: Arc<AllowedFolders>,
     policy_edition: Option<u64>,
 }
 
 impl Confines {
-    pub(super) fn new(scope: Arc<Scope>) -> Self {
+    pub(super) fn new(scope: Arc<AllowedFolders>) -> Self {
         Self { policy_edition: scope.neighbourhood.as_ref().map(Neighbourhood::edition), scope }
     }
 
@@ -181,20 +181,25 @@ impl Folders {
     }
 
     /// That of the table's own.
-    pub fn place(&self) -> Place {
-        self.own().map_or_else(Place::nowhere, Place::of)
+    pub fn place(&self) -> CanonicalPath {
+        self.own().map_or_else(CanonicalPath::nowhere, CanonicalPath::of)
     }
 
     /// The scope of `table`, without the files of those `neighbours` that its readers may not see at the time.
-    pub fn among(self, table: &TableName, neighbours: &Neighbours, readers: &Readers) -> Scope {
-        let reach: Vec<_> = self.all().map(Place::of).collect();
+    pub fn among(
+        self,
+        table: &TableName,
+        neighbours: &Neighbours,
+        readers: &Readers,
+    ) -> AllowedFolders {
+        let reach: Vec<_> = self.all().map(CanonicalPath::of).collect();
         let neighbourhood =
             Some(Neighbourhood::new(table, self.place(), &reach, neighbours, readers));
-        Scope { folders: self, neighbourhood }
+        AllowedFolders { folders: self, neighbourhood }
     }
 }
 
-impl Scope {
+impl AllowedFolders {
     /// Refuses a `location`, spelled as `spelled`, that the table may not use for this `purpose`.
     pub fn check(&self, location: &Location, spelled: &str, purpose: Purpose) -> Result<()> {
         let real = location.without_links();
@@ -221,8 +226,8 @@ impl Scope {
         let outside = (!self.folders.reach(file, purpose)).then_some(Objection::Outside);
         let Some(neighbourhood) = &self.neighbourhood else { return outside };
         let allowed: Vec<_> =
-            self.folders.allowed.iter().filter(|it| holds(it)).map(Place::of).collect();
-        let place = Place::of(file);
+            self.folders.allowed.iter().filter(|it| holds(it)).map(CanonicalPath::of).collect();
+        let place = CanonicalPath::of(file);
         let is_nested = allowed.is_empty() && neighbourhood.is_nested(&place);
         let rival = neighbourhood.rival_for(&place, &allowed).map(Objection::Rival);
         rival.or(outside).or(is_nested.then_some(Objection::Nested))

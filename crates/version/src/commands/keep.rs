@@ -10,10 +10,10 @@ use crate::commits::{endless_tag, unmoved, upgrades};
 use crate::error::{Error, Result};
 use crate::index::Index;
 use crate::index::find::Standing;
-use crate::index::resolution::{Resolution, Wanted};
+use crate::index::resolution::{Resolution, WantedSnapshot};
 use crate::index::resolve::resolve;
 use crate::index::tags::TagReader;
-use crate::metadata::mark::Mark;
+use crate::metadata::mark::TagMark;
 use crate::metadata::tags::{is_our_name, kept, may_tag};
 use crate::rules::properties;
 use crate::storage::registries::indexes_of;
@@ -98,15 +98,15 @@ async fn note_for(
 }
 
 /// Notes which tag of this `name` is owed to the user, if any, by its snapshot and its mark.
-fn owe(index: &mut Registration, name: &str, tag: Option<(i64, Mark)>) {
+fn owe(index: &mut Registration, name: &str, tag: Option<(i64, TagMark)>) {
     for note in index.notes.tags.get_mut(name).into_iter().flatten() {
         note.is_kept =
             tag.is_some_and(|(id, mark)| (id, Some(mark)) == (note.snapshot_id, note.mark));
     }
 }
 
-fn mark_in(table: &Table, name: &str) -> Option<Mark> {
-    table.refs.get(name).and_then(Mark::of)
+fn mark_in(table: &Table, name: &str) -> Option<TagMark> {
+    table.refs.get(name).and_then(TagMark::of)
 }
 
 /// Without an `index`, the consent of a dropped one counts.
@@ -142,10 +142,10 @@ async fn set_tag(
     record: Option<&Registration>,
     name: &str,
     snapshot_id: i64,
-    mark: Option<Mark>,
+    mark: Option<TagMark>,
 ) -> Result<Table> {
     let (mut table, found) = (table.clone(), mark_in(table, name));
-    let mark = mark.or(found).unwrap_or(Mark::PLAIN);
+    let mark = mark.or(found).unwrap_or(TagMark::PLAIN);
     for tries in 1.. {
         require_free(&table, name, snapshot_id)?;
         // Of two commands that keep one name at once, the first holds.
@@ -220,7 +220,7 @@ async fn servable(index: &Index, snapshot_id: Option<i64>) -> Result<i64> {
     let id = id.ok_or_else(|| Error::NoSuchSnapshot("no snapshot is indexed yet".into()))?;
     let snapshot = index.table.metadata.snapshot_by_id(id);
     let is_covered = snapshot.is_some_and(|it| index.latest().covers(&index.table.metadata)(it));
-    let cause = match resolve(index, &Wanted::Exact(id)).await? {
+    let cause = match resolve(index, &WantedSnapshot::Exact(id)).await? {
         // It gets a version only if it is still the head when an indexer looks.
         Resolution::NotIndexedYet(_) if !is_covered => {
             "is older than the index, so it can be kept only once an indexer has made it searchable"

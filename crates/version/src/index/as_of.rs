@@ -12,6 +12,7 @@ use crate::error::Result;
 use crate::index::Index;
 use crate::index::resolution::Resolution;
 use crate::metadata::heads::{are_neighbours, first_state_after, is_first_commit};
+use crate::rules::lineage::Lineage;
 use crate::stored::log::versions::Versions;
 
 /// A snapshot's id, or why it cannot be told.
@@ -24,7 +25,8 @@ pub(crate) async fn head_at(index: &Index, at_ms: i64) -> Result<HeadOrRefusal> 
         Ok(id) => return Ok(Ok(id)),
         Err(refusal) => refusal,
     };
-    let mut head = Versions::load(state, store).await?.head_at(at_ms);
+    let log = Versions::load(state, store).await?;
+    let mut head = Lineage { table: metadata, log: &log }.head_at(at_ms);
     // Expiry has taken an entry that an earlier file still has. That matters if its head may be retained.
     if head.is_none()
         && metadata.snapshots().any(|snapshot| snapshot.timestamp_ms() <= at_ms)

@@ -15,7 +15,7 @@ use crate::index::{Index, StateFile};
 use crate::metadata::lag::SeenTable;
 use crate::metadata::locations::homes_of;
 use crate::metadata::trail::Trails;
-use crate::rules::lookup::{Right, Traces, Verdict, look_up};
+use crate::rules::lookup::{IndexLookup, Right, Traces, look_up};
 use crate::rules::properties;
 use crate::storage::registries::{RegistrySearch, RegistryView};
 use crate::storage::state_file::{StateContents, file_in};
@@ -57,7 +57,6 @@ impl Index {
         let (mut sources, stamp) = (RegistrySearch::of(catalog, table), properties::stamp(table));
         let (mut by_name, mut refusal) = (None, Unindexed::from(table.name.clone()));
         while let Some(source) = sources.next().await? {
-            refusal.is_known |= source.registry.indexes().iter().any(|it| it.life != Life::Purged);
             match Self::among(catalog, table, source).await? {
                 Standing::Owns(index) if stamp.is_none_or(|id| id == index.registration.id) => {
                     return Ok(*index);
@@ -80,9 +79,9 @@ impl Index {
         mended.consult_copy(table).await?;
         loop {
             let registration = match judge(catalog, table, &mended.registry).await? {
-                Verdict::Unindexed => return Ok(Standing::Unindexed),
-                Verdict::CopyOf(original) => return Ok(Standing::CopyOf(original)),
-                Verdict::Served(registration, _) => registration,
+                IndexLookup::Unindexed => return Ok(Standing::Unindexed),
+                IndexLookup::CopyOf(original) => return Ok(Standing::CopyOf(original)),
+                IndexLookup::Served(registration, _) => registration,
             };
             let store = IndexStore::new(table, registration.latest());
             let read = StateContents::read(store.storage(), &file_in(store.location())).await;
@@ -127,7 +126,7 @@ impl Index {
         let registry = self.source.registry.with_record(registration);
         let right = |ours: &Traces, twins: &[Traces]| match look_up(&registry, address, ours, twins)
         {
-            Verdict::Served(index, right) if index.id == registration.id => right,
+            IndexLookup::Served(index, right) if index.id == registration.id => right,
             _ => Right::Search,
         };
         let ours = self.traces_with_lag(catalog, &self.table, &registry).await?;
@@ -191,12 +190,12 @@ pub(super) async fn judge(
     catalog: &Catalog,
     table: &Table,
     registry: &Registry,
-) -> Result<Verdict> {
+) -> Result<IndexLookup> {
     let (address, traces) = (catalog.fingerprint(), traces_of(catalog, table, registry).await?);
     let (mut asked, mut holders) = (BTreeSet::from([table.name.clone()]), Vec::new());
     loop {
         let verdict = look_up(registry, address, &traces, &holders);
-        let Verdict::Served(index, _) = &verdict else { return Ok(verdict) };
+        let IndexLookup::Served(index, _) = &verdict else { return Ok(verdict) };
         let Some(bound) = index.binding.name.clone().filter(|it| asked.insert(it.clone())) else {
             return Ok(verdict);
         };

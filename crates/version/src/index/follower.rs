@@ -5,7 +5,7 @@ mod writing;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
-use lakepin_lake::{Catalog, Error as LakeError, Found, Revision, Table, TableName};
+use lakepin_lake::{Catalog, Error as LakeError, FileLook, Revision, Table, TableName};
 use tokio::sync::{Mutex, watch};
 use tokio::time::Instant;
 
@@ -14,7 +14,7 @@ use crate::index::Index;
 use crate::index::ages::HoldAges;
 use crate::index::find::judge;
 use crate::metadata::lag::precedes;
-use crate::rules::lookup::Verdict;
+use crate::rules::lookup::IndexLookup;
 use crate::rules::properties;
 use crate::storage::registries::RegistryView;
 use crate::storage::state_file::{StateContents, file_in};
@@ -140,7 +140,7 @@ impl Follower {
             false => &source.registry,
         };
         Ok(match judge(&self.catalog, table, registry).await? {
-            Verdict::Served(index, _) if index.id == known.registration.id => Some(index),
+            IndexLookup::Served(index, _) if index.id == known.registration.id => Some(index),
             _ => None,
         })
     }
@@ -268,9 +268,9 @@ async fn read_state(known: &Index) -> Result<Option<(Option<IndexState>, Option<
     let (location, before) = (file_in(known.store.location()), known.file.revision.as_ref());
     let found = known.store.storage().get_if_changed(&location, before).await;
     match found.map_err(|error| passing(error.into()))? {
-        Found::Unchanged => Ok(None),
-        Found::Nothing => Ok(before.map(|_| (None, None))),
-        Found::Changed(bytes, revision) => match StateContents::parse(&location, &bytes)? {
+        FileLook::Unchanged => Ok(None),
+        FileLook::Nothing => Ok(before.map(|_| (None, None))),
+        FileLook::Changed(bytes, revision) => match StateContents::parse(&location, &bytes)? {
             StateContents { dropped: Some(_), .. } => Err(known.gone()),
             StateContents { state, .. } => Ok(Some((state, Some(revision)))),
         },

@@ -7,7 +7,7 @@ use crate::stored::entry::VersionEntry;
 
 /// The snapshot that a query asks for.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Wanted {
+pub enum WantedSnapshot {
     /// This snapshot or a descendant of it on `main`.
     AtLeast(i64),
     /// Just this snapshot.

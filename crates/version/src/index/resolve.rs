@@ -7,7 +7,7 @@ use lakepin_lake::Table;
 use crate::error::Result;
 use crate::index::Index;
 use crate::index::as_of::head_at;
-use crate::index::resolution::{Resolution, Wanted};
+use crate::index::resolution::{Resolution, WantedSnapshot};
 use crate::index::tags::TagReader;
 use crate::metadata::tags::{is_our_name, tagged_snapshot};
 use crate::rules::lineage::Lineage;
@@ -18,27 +18,27 @@ use crate::stored::state::IndexState;
 use crate::stored::tag_notes::TagNote;
 
 /// Resolves `wanted` against `index`. It reads the log only if the state itself does not settle it.
-pub async fn resolve(index: &Index, wanted: &Wanted) -> Result<Resolution> {
+pub async fn resolve(index: &Index, wanted: &WantedSnapshot) -> Result<Resolution> {
     let Index { table, state, store, .. } = index;
     let wanted = match wanted {
-        Wanted::AsOf(at_ms) => match head_at(index, *at_ms).await? {
-            Ok(id) => &Wanted::Exact(id),
+        WantedSnapshot::AsOf(at_ms) => match head_at(index, *at_ms).await? {
+            Ok(id) => &WantedSnapshot::Exact(id),
             Err(refusal) => return Ok(refusal),
         },
-        Wanted::Protected(id) if table.metadata.snapshot_by_id(*id).is_some() => {
+        WantedSnapshot::Protected(id) if table.metadata.snapshot_by_id(*id).is_some() => {
             return Ok(Resolution::Protected(index.protection(*id)));
         }
-        Wanted::Protected(id) => &Wanted::Exact(*id),
+        WantedSnapshot::Protected(id) => &WantedSnapshot::Exact(*id),
         wanted => wanted,
     };
-    if let Wanted::AtLeast(id) | Wanted::Exact(id) = wanted
+    if let WantedSnapshot::AtLeast(id) | WantedSnapshot::Exact(id) = wanted
         && index.has_older_table()
         && table.metadata.snapshot_by_id(*id).is_none()
     {
         return Ok(Resolution::Unknown);
     }
     let recent = Versions::recent(&state.log);
-    if let Wanted::Ref(name) = wanted
+    if let WantedSnapshot::Ref(name) = wanted
         && tagged_snapshot(table, name).is_some_and(|id| recent.entry(id).is_none())
     {
         return answer(index, &Versions::load(state, store).await?, wanted).await;
@@ -48,27 +48,31 @@ pub async fn resolve(index: &Index, wanted: &Wanted) -> Result<Resolution> {
         (Resolution::Root(found), _) if !state.log.kept().contains(&found) => {
             Ok(Resolution::Root(found))
         }
-        (found @ Resolution::NotIndexedYet(_), Wanted::AtLeast(_)) => Ok(found),
+        (found @ Resolution::NotIndexedYet(_), WantedSnapshot::AtLeast(_)) => Ok(found),
         _ => answer(index, &Versions::load(state, store).await?, wanted).await,
     }
 }
 
-async fn answer(index: &Index, log: &Versions, wanted: &Wanted) -> Result<Resolution> {
+async fn answer(index: &Index, log: &Versions, wanted: &WantedSnapshot) -> Result<Resolution> {
     let Index { table, state, .. } = index;
     let lineage = Lineage { table: &table.metadata, log };
     Ok(match wanted {
-        Wanted::AtLeast(id) => at_least(table, state, lineage, *id),
-        Wanted::Exact(id) => exact(index, lineage, *id),
-        Wanted::Line { from, to } => {
+        WantedSnapshot::AtLeast(id) => at_least(table, state, lineage, *id),
+        WantedSnapshot::Exact(id) => exact(index, lineage, *id),
+        WantedSnapshot::Line { from, to } => {
             let main = lineage.line(table.metadata.current_snapshot_id());
             let leads_there = main.skip_while(|id| id != to).any(|id| id == *from);
             state.current.filter(|_| leads_there).map_or(Resolution::Unknown, Resolution::Root)
         }
-        Wanted::Ref(name) => match tagged_snapshot(table, name).filter(|_| !is_our_name(name)) {
-            Some(id) => by_tag(index, lineage, id, TagReader::new(index, log).tag(name).await?),
-            None => by_ref(index, lineage, name),
-        },
-        Wanted::AsOf(_) | Wanted::Protected(_) => unreachable!("it has become `Exact`"),
+        WantedSnapshot::Ref(name) => {
+            match tagged_snapshot(table, name).filter(|_| !is_our_name(name)) {
+                Some(id) => by_tag(index, lineage, id, TagReader::new(index, log).tag(name).await?),
+                None => by_ref(index, lineage, name),
+            }
+        }
+        WantedSnapshot::AsOf(_) | WantedSnapshot::Protected(_) => {
+            unreachable!("it has become `Exact`")
+        }
     })
 }
 

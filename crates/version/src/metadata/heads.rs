@@ -34,6 +34,22 @@ fn commit_of<'a>(metadata: &'a TableMetadata, entry: &SnapshotLog) -> Option<&'a
     metadata.snapshot_by_id(entry.snapshot_id).filter(|it| it.timestamp_ms() == entry.timestamp_ms)
 }
 
+/// The entries of the log of heads from a time on.
+fn heads_from(metadata: &TableMetadata, at_ms: i64) -> &[SnapshotLog] {
+    let heads = metadata.history();
+    &heads[heads.partition_point(|it| it.timestamp_ms < at_ms)..]
+}
+
+/// The first retained snapshot that was committed to `main` from a time on.
+pub(crate) fn first_commit_from(metadata: &TableMetadata, at_ms: i64) -> Option<i64> {
+    heads_from(metadata, at_ms).iter().find_map(|it| Some(commit_of(metadata, it)?.snapshot_id()))
+}
+
+/// Whether `main` moved in just that millisecond.
+pub(crate) fn has_moved_at(metadata: &TableMetadata, at_ms: i64) -> bool {
+    heads_from(metadata, at_ms).first().is_some_and(|it| it.timestamp_ms == at_ms)
+}
+
 /// Whether `after` is an ordinary commit on `before`.
 pub(crate) fn are_plainly_neighbours(
     metadata: &TableMetadata,

@@ -13,9 +13,9 @@ const MARKS: i64 = 1 << 40;
 
 /// By how much a tag's maximum age falls short of the greatest.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) struct Mark(i64);
+pub(crate) struct TagMark(i64);
 
-impl Mark {
+impl TagMark {
     /// That of all the tags that releases up to 0.4.0 have kept.
     pub const PLAIN: Self = Self(0);
 

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use serde::Deserialize;
 
 use crate::error::Result;
-use crate::metadata::mark::Mark;
+use crate::metadata::mark::TagMark;
 use crate::metadata::milestone::Milestone;
 use crate::metadata::tags::is_our_name;
 
@@ -20,27 +20,27 @@ const PARALLEL_READS: usize = 8;
 /// A query or a publication may have to wait until so many files are read.
 const MOST_FILES: usize = 1000;
 
-type Refs = BTreeMap<String, SnapshotReference>;
+type TrailRefs = BTreeMap<String, SnapshotReference>;
 
 /// The unbroken run of metadata files that have a tag.
 #[derive(Debug, Default)]
 pub(crate) struct Trail {
     /// Newest first, each with the tag's mark there. The first is the table's own.
-    pub files: Vec<(Milestone, Option<Mark>)>,
+    pub files: Vec<(Milestone, Option<TagMark>)>,
     /// Files from before the tag was set. There are none unless the trail reaches back that far.
     pub before: Vec<Milestone>,
 }
 
 /// Reads trails, and each metadata file only once. Clones share what they have read.
 #[derive(Debug, Clone, Default)]
-pub(crate) struct Trails(Arc<Mutex<HashMap<String, File>>>);
+pub(crate) struct Trails(Arc<Mutex<HashMap<String, TrailFile>>>);
 
 /// What is known of one metadata file.
 #[derive(Debug, Default)]
-struct File {
+struct TrailFile {
     previous: Option<MetadataLog>,
     /// The users' tags, once it has been read.
-    tags: Option<Arc<Refs>>,
+    tags: Option<Arc<TrailRefs>>,
 }
 
 impl Trail {
@@ -65,7 +65,7 @@ impl Trails {
         is_known: impl Fn(Milestone) -> bool,
     ) -> Result<Trail> {
         let (snapshot_id, mut trail) = (table.refs[name].snapshot_id, Trail::default());
-        trail.files.push((Milestone::of(table), Mark::of(&table.refs[name])));
+        trail.files.push((Milestone::of(table), TagMark::of(&table.refs[name])));
         // The oldest file in one log has the next log.
         while !is_known(trail.oldest()) {
             let earlier = self.files_before(table).into_iter().skip(trail.files.len() - 1);
@@ -79,7 +79,7 @@ impl Trails {
             while let Some((at, tags)) = reads.next().await {
                 let Some(tags) = tags? else { return Ok(trail) };
                 match tags.get(name).filter(|it| it.snapshot_id == snapshot_id) {
-                    Some(tag) => trail.files.push((files[at], Mark::of(tag))),
+                    Some(tag) => trail.files.push((files[at], TagMark::of(tag))),
                     None => return Ok(Trail { before: files[at..].to_vec(), ..trail }),
                 }
             }
@@ -106,11 +106,11 @@ impl Trails {
     }
 
     /// None if the file is gone or unreadable.
-    async fn tags_in(&self, table: &Table, location: &str) -> Result<Option<Arc<Refs>>> {
+    async fn tags_in(&self, table: &Table, location: &str) -> Result<Option<Arc<TrailRefs>>> {
         #[derive(Deserialize)]
         #[serde(rename_all = "kebab-case")]
         struct Metadata {
-            refs: Option<Refs>,
+            refs: Option<TrailRefs>,
             metadata_log: Option<Vec<MetadataLog>>,
         }
         if let Some(tags) = self.0.lock().get(location).and_then(|it| it.tags.clone()) {
@@ -126,7 +126,7 @@ impl Trails {
     }
 
     /// Takes in the file at `location`, and returns its users' tags.
-    fn learn(&self, location: &str, refs: &Refs, log: &[MetadataLog]) -> Arc<Refs> {
+    fn learn(&self, location: &str, refs: &TrailRefs, log: &[MetadataLog]) -> Arc<TrailRefs> {
         let mut known = self.0.lock();
         if let Some(tags) = known.get(location).and_then(|it| it.tags.clone()) {
             return tags;

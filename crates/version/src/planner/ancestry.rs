@@ -8,9 +8,9 @@ use itertools::Itertools;
 use lakepin_lake::Table;
 
 use crate::error::Result;
-use crate::metadata::heads::are_plainly_neighbours;
+use crate::metadata::heads::{are_plainly_neighbours, has_moved_at};
 use crate::rules::lineage::Lineage;
-use crate::stored::history::{Link, Reign};
+use crate::stored::history::{Reign, SnapshotLink};
 use crate::stored::log::LogHead;
 use crate::stored::log::versions::Versions;
 
@@ -42,15 +42,23 @@ pub(crate) fn unrecorded_heads<'a>(
     })
 }
 
-/// The reigns that `table` shows by itself, and that `log` lacks.
-fn plain_reigns(table: &Table, log: &Versions) -> Vec<Reign> {
-    let plain = unrecorded_heads(&table.metadata, log)
-        .filter(|(before, after)| are_plainly_neighbours(&table.metadata, before, after));
-    plain.map(|(before, after)| Reign::between(before, after)).collect()
+/// The reigns that `table` shows by itself, and that `log` lacks or has without a sequel.
+fn plain_reigns(Table { metadata, .. }: &Table, log: &Versions) -> Vec<Reign> {
+    let span = |it: &Reign| (it.start(), it.until_ms);
+    let mut known: HashSet<_> = log.reigns().filter(|it| it.sequel.is_some()).map(span).collect();
+    let plain = (metadata.history().iter().tuple_windows())
+        .filter(|(before, after)| are_plainly_neighbours(metadata, before, after))
+        .map(|(before, after)| Reign::between(before, after));
+    let open = log.reigns().filter(|it| it.sequel.is_none() && has_moved_at(metadata, it.until_ms));
+    (plain.chain(open.copied()))
+        .filter(|it| metadata.snapshot_by_id(it.snapshot_id).is_some() && known.insert(span(it)))
+        .map(|it| it.in_history_of(metadata))
+        .filter(|it| it.sequel.is_some())
+        .collect()
 }
 
 /// The snapshots that `main` has held and that `log` lacks, oldest first.
-async fn new_links(table: &Table, log: &Versions) -> Result<Vec<Link>> {
+async fn new_links(table: &Table, log: &Versions) -> Result<Vec<SnapshotLink>> {
     let heads = |metadata: &TableMetadata| {
         let heads = metadata.history().iter().map(|entry| entry.snapshot_id);
         let heads = heads.chain(metadata.current_snapshot_id());
@@ -60,10 +68,10 @@ async fn new_links(table: &Table, log: &Versions) -> Result<Vec<Link>> {
 }
 
 /// The links that the table shows by itself, and that neither `log` nor `new_links` has, oldest first.
-fn new_side_links(table: &Table, log: &Versions, new_links: &[Link]) -> Vec<Link> {
+fn new_side_links(table: &Table, log: &Versions, new_links: &[SnapshotLink]) -> Vec<SnapshotLink> {
     let on_main: HashSet<_> = new_links.iter().map(|link| link.id).collect();
     let lineage = Lineage { table: &table.metadata, log };
-    let is_due = |link: &Link| !on_main.contains(&link.id) && !lineage.is_cut(link);
+    let is_due = |link: &SnapshotLink| !on_main.contains(&link.id) && !lineage.is_cut(link);
     let mut new: Vec<_> = lineage.unrecorded().filter(is_due).collect();
     new.sort_unstable_by_key(|link| (link.sequence_number, link.id));
     new
@@ -71,7 +79,7 @@ fn new_side_links(table: &Table, log: &Versions, new_links: &[Link]) -> Vec<Link
 
 /// The lines that an expiry has cut before `log` had them, as far as earlier metadata files show them.
 /// They may be those of `main` too, which takes them up with the next publication.
-pub(crate) async fn cut_links(table: &Table, log: &Versions) -> Result<Vec<Link>> {
+pub(crate) async fn cut_links(table: &Table, log: &Versions) -> Result<Vec<SnapshotLink>> {
     let lineage = Lineage { table: &table.metadata, log };
     let mut search = LinkSearch::new(log, |id| log.any_link(id).is_some());
     search.wanted.extend(lineage.unrecorded().filter(|it| lineage.is_cut(it)).map(|it| it.id));
@@ -82,7 +90,7 @@ pub(crate) async fn cut_links(table: &Table, log: &Versions) -> Result<Vec<Link>
 struct LinkSearch<'a, F> {
     log: &'a Versions,
     is_known: F,
-    found: HashMap<i64, (i64, Link)>,
+    found: HashMap<i64, (i64, SnapshotLink)>,
     /// Snapshots that are not known yet, or whose parents an earlier file may still name.
     wanted: Vec<i64>,
 }
@@ -98,7 +106,7 @@ impl<'a, F: Fn(i64) -> bool> LinkSearch<'a, F> {
         mut self,
         table: &Table,
         more: fn(&TableMetadata) -> Vec<i64>,
-    ) -> Result<Vec<Link>> {
+    ) -> Result<Vec<SnapshotLink>> {
         self.add(&table.metadata, more(&table.metadata));
         let files = table.metadata.metadata_log().iter().rev();
         let reads: Vec<_> = files.map(|file| table.earlier_metadata(&file.metadata_file)).collect();
@@ -127,7 +135,7 @@ impl<'a, F: Fn(i64) -> bool> LinkSearch<'a, F> {
                 continue;
             }
             let snapshot = metadata.snapshot_by_id(id);
-            match self.log.side_link(id).or(snapshot.map(|it| Link::of(it))) {
+            match self.log.side_link(id).or(snapshot.map(|it| SnapshotLink::of(it))) {
                 Some(link) => {
                     self.found.insert(id, (snapshot.map_or(0, |it| it.timestamp_ms()), link));
                     open.extend(link.parent);

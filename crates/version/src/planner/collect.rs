@@ -13,7 +13,7 @@ use itertools::Itertools;
 use lakepin_blocks::{ObjectId, ObjectRef};
 use tokio::time::Instant;
 
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::index::Index;
 use crate::planner::publish::Publisher;
 use crate::storage::census::Census;
@@ -79,6 +79,17 @@ impl Collector {
     /// Leaving anything out of `keep` costs work, never a wrong version: publishing it then fails with
     /// [`crate::Error::Collected`].
     pub async fn collect(&mut self, keep: &Unpublished) -> Result<Option<Collected>> {
+        let store = self.publisher.follower.latest().store;
+        self.collect_by(keep, |doomed| async move { store.delete(&doomed).await }).await
+    }
+
+    /// The same with another way to `delete` objects. That succeeds only once all are gone. Whatever
+    /// becomes of it, it may still delete any of them at any later time.
+    pub async fn collect_by<E: From<Error>, F: Future<Output = std::result::Result<(), E>>>(
+        &mut self,
+        keep: &Unpublished,
+        delete: impl FnOnce(Vec<ObjectId>) -> F,
+    ) -> std::result::Result<Option<Collected>, E> {
         let (hold, follower) = (self.publisher.timing.hold, self.publisher.follower.clone());
         self.observe(follower.latest().state.cleanup.condemned());
         let Some(round_at) = self.round_at else {
@@ -99,7 +110,8 @@ impl Collector {
         // Most of the reading happens here, while the publisher is free.
         self.count(&base).await?;
         let (reprieved, doomed) = self.review(&base).await?;
-        base.store.delete(&doomed).await?;
+        let deleted = doomed.len();
+        delete(doomed).await?;
         let (mut lost, mut strays) = (self.census.lost.clone(), Vec::new());
         if Instant::now() >= self.list_at {
             strays = self.list(&base.store).await?;
@@ -117,7 +129,7 @@ impl Collector {
         strays.retain(|object| !self.census.needs(object));
         (self.strays, self.round_at) = (strays, Some(Instant::now()));
         let lost = lost.into_iter().unique().filter(|object| self.census.needs(object)).collect();
-        Ok(Some(Collected { deleted: doomed.len(), condemned, lost }))
+        Ok(Some(Collected { deleted, condemned, lost }))
     }
 
     /// Splits the condemned objects into those that a version has needed since the last round, and the

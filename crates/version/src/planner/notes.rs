@@ -19,6 +19,7 @@ use crate::stored::log::versions::Versions;
 use crate::stored::notes::{Announcement, Notes, Takeover};
 use crate::stored::registry::Registration;
 use crate::stored::root::Root;
+use crate::times::wall_clock_ms;
 
 /// When a planner looks for the notes that are due.
 #[derive(Clone, Copy)]
@@ -108,7 +109,7 @@ fn takeover(notes: &Notes, table: &Table, definition: ObjectId, ids: Vec<i64>) -
     let left_ms = last.map_or(notes.left_ms, |last| last.left_ms);
     let own = Milestone::of(table);
     let files = [own].into_iter().chain(notes.furthest.filter(|it| !it.may_lead_to(own))).collect();
-    Takeover { definition, snapshot_ids: ids, since, files, left_ms }
+    Takeover { definition, snapshot_ids: ids, since, files, at_ms: Some(wall_clock_ms()), left_ms }
 }
 
 /// A takeover in another history, which gave out the same sequence numbers, may claim any snapshot.

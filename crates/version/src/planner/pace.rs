@@ -38,7 +38,7 @@ const DENIALS: u32 = 2;
 
 /// Why a commit is needed.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Need {
+pub(crate) enum CommitNeed {
     /// It only brings the record and the tags up to date.
     Record,
     /// It keeps files that queries read, or will.
@@ -160,7 +160,7 @@ impl CommitPace {
     }
 
     /// Whether to commit now. If so, the caller then lets this [`Self::rest`].
-    pub fn allows(&mut self, need: Option<Need>) -> bool {
+    pub fn allows(&mut self, need: Option<CommitNeed>) -> bool {
         let now = Instant::now();
         self.waiting_since = need.map(|_| self.waiting_since.unwrap_or(now));
         let Some((need, since)) = need.zip(self.waiting_since) else { return false };
@@ -168,8 +168,8 @@ impl CommitPace {
         let is_still = now - self.written_at >= (pause * STILL_PAUSES).max(self.gap());
         let turn = (pause * THEIR_COMMITS).clamp(self.timing.hold / 4, self.timing.hold);
         let is_due = match need {
-            Need::Record => now - since >= turn,
-            Need::Pin | Need::Readers => {
+            CommitNeed::Record => now - since >= turn,
+            CommitNeed::Pin | CommitNeed::Readers => {
                 self.in_debt_until - now <= self.pin_gap() * (PIN_BURST - 1)
             }
         };
@@ -257,9 +257,9 @@ impl CommitPace {
 
     /// Sets the time of the next try, after one for `need`. However long the catalog has failed, that
     /// is within a gap between pins, unless it denies what no query is likely to gain from.
-    pub fn rest(&mut self, need: Need, has_succeeded: bool) {
+    pub fn rest(&mut self, need: CommitNeed, has_succeeded: bool) {
         let is_recent = |it: &Trial| it.since.elapsed() < self.timing.hold / 4;
-        let is_urgent = need == Need::Pin && self.expects_commits;
+        let is_urgent = need == CommitNeed::Pin && self.expects_commits;
         let pause = match self.has_given_up() {
             _ if has_succeeded => Duration::ZERO,
             false if self.trial.as_ref().is_some_and(is_recent) => RETRY_PAUSE,
@@ -287,7 +287,7 @@ mod tests {
     const TICK: Duration = Duration::from_millis(100);
 
     /// The seconds at which we commit, in ten minutes beside a writer with this period.
-    async fn commits(period_ms: i64, need: Need) -> Vec<i64> {
+    async fn commits(period_ms: i64, need: CommitNeed) -> Vec<i64> {
         let (mut pace, mut seconds, mut recorded) =
             (CommitPace::new(Timing::default(), true), Vec::new(), 0);
         for ms in (0..600_000).step_by(100) {
@@ -308,20 +308,20 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn busy_writers_meet_one_record_in_twenty_five_commits_of_theirs() {
         for period_ms in [200, 1000, 3000] {
-            let ours = commits(period_ms, Need::Record).await.len() as i64;
+            let ours = commits(period_ms, CommitNeed::Record).await.len() as i64;
             assert!((5..=600_000 / period_ms / 25).contains(&ours), "{period_ms}: {ours}");
         }
     }
 
     #[tokio::test(start_paused = true)]
     async fn each_commit_of_a_slow_writer_is_pinned_at_once_and_recorded_soon() {
-        assert_eq!(commits(150_000, Need::Pin).await, [150, 300, 450]);
-        assert_eq!(commits(150_000, Need::Record).await, [152, 302, 452]);
+        assert_eq!(commits(150_000, CommitNeed::Pin).await, [150, 300, 450]);
+        assert_eq!(commits(150_000, CommitNeed::Record).await, [152, 302, 452]);
     }
 
     #[tokio::test(start_paused = true)]
     async fn beside_a_busy_writer_pins_come_in_a_burst_and_then_in_turns() {
-        assert_eq!(commits(1000, Need::Pin).await[..8], [1, 2, 3, 4, 5, 9, 13, 17]);
+        assert_eq!(commits(1000, CommitNeed::Pin).await[..8], [1, 2, 3, 4, 5, 9, 13, 17]);
     }
 
     #[tokio::test(start_paused = true)]
@@ -362,12 +362,12 @@ mod tests {
             let mut pace = CommitPace::new(Timing::default(), true);
             pace.expects_commits = true;
             for _ in 0..200 {
-                assert!(pace.allows(Some(Need::Pin)));
+                assert!(pace.allows(Some(CommitNeed::Pin)));
                 if error.is_some() {
                     pace.note_sent(Instant::now());
                     pace.note_reply(error);
                 }
-                pace.rest(Need::Pin, false);
+                pace.rest(CommitNeed::Pin, false);
                 tokio::time::advance(pace.pin_gap()).await;
             }
         }
@@ -380,7 +380,7 @@ mod tests {
             pace.note_writers_wait(began, Duration::from_millis(wait_ms));
             for written in 0.. {
                 pace.observe((None, written), None);
-                if pace.allows(Some(Need::Pin)) {
+                if pace.allows(Some(CommitNeed::Pin)) {
                     break;
                 }
                 tokio::time::advance(TICK).await;

@@ -29,13 +29,15 @@ pub(crate) struct Pins {
     held: Arc<HoldAges>,
     /// The pins that this process has set, each with a time before that.
     own: HashMap<String, Instant>,
+    /// From which snapshot to which it has moved the guard within the hold, and when.
+    moves: Vec<(i64, i64, Instant)>,
     /// The snapshot, if it has one, of a version that is waiting to be served.
     pub wanted: Option<Option<i64>>,
 }
 
 impl Pins {
     pub fn new(hold: Duration, held: Arc<HoldAges>) -> Self {
-        Self { hold, held, own: HashMap::new(), wanted: None }
+        Self { hold, held, own: HashMap::new(), moves: Vec::new(), wanted: None }
     }
 
     pub fn observe(&mut self, table: &Table) {
@@ -53,6 +55,16 @@ impl Pins {
         let set = tags(after).into_iter().filter(|tag| !before.refs.contains_key(&tag.name));
         self.own.extend(set.map(|tag| (tag.name, began)));
         self.wanted = None;
+        let guarded = |table| tags(table).iter().find(|it| it.is_guard).map(|it| it.snapshot_id);
+        self.moves.retain(|(.., at)| at.elapsed() < self.hold);
+        self.moves.extend(guarded(before).zip(guarded(after)).map(|(from, to)| (from, to, began)));
+    }
+
+    /// The snapshots that the guard has left for one that is gone. An expiry that chose its victims before
+    /// the move takes the later snapshot with its tag, and the earlier one still has files that queries read.
+    fn forsaken(&self, table: &TableMetadata) -> impl Iterator<Item = i64> {
+        let moves = self.moves.iter().filter(|(.., at)| at.elapsed() < self.hold);
+        moves.filter(|(_, to, _)| table.snapshot_by_id(*to).is_none()).map(|(from, ..)| *from)
     }
 
     /// Whether a version of the snapshot `next` may replace the current one.
@@ -72,7 +84,8 @@ impl Pins {
         let is_unguarded = !tags.iter().any(|tag| tag.is_guard);
         let coming = (is_unguarded || tags.iter().any(has_reached)).then_some(post);
         self.wanted.is_some_and(|next| !self.allow(index, next))
-            || owed(index, &tags).chain(coming).any(|id| !is_kept(table, id, &tagged))
+            || (owed(index, &tags).chain(self.forsaken(table)).chain(coming))
+                .any(|id| !is_kept(table, id, &tagged))
     }
 
     /// Whether the guard is to be moved or renewed.
@@ -113,7 +126,7 @@ impl Pins {
         let wanted = self.wanted.into_iter().flat_map(|next| exchanged(index, next));
         wanted.for_each(|id| keep(id, &lasting));
         let pinned = staying.iter().map(|pin| pin.snapshot_id).collect_vec();
-        owed(index, &all).for_each(|id| keep(id, &pinned));
+        owed(index, &all).chain(self.forsaken(metadata)).for_each(|id| keep(id, &pinned));
 
         let is_replaced = |pin: &OwnTag| !pin.is_for_readers() && new.contains(&pin.snapshot_id);
         released.extend(staying.into_iter().filter(is_replaced));

@@ -17,7 +17,7 @@ use crate::index::Index;
 use crate::index::follower::Follower;
 use crate::metadata::lag::precedes;
 use crate::metadata::tags::{guard_post, may_tag, tags};
-use crate::planner::pace::{CommitPace, Need};
+use crate::planner::pace::{CommitNeed, CommitPace};
 use crate::planner::pins::{Pins, unpinned};
 use crate::rules::properties;
 use crate::times::{LONGEST_CATALOG_LAG, Timing, wall_clock_ms};
@@ -76,7 +76,7 @@ impl Books {
         index.may_commit() && !self.refuses_tags && may_tag(&index.table)
     }
 
-    fn need(&mut self, index: &Index) -> Option<Need> {
+    fn need(&mut self, index: &Index) -> Option<CommitNeed> {
         let table = &index.table;
         self.observe(table);
         if !index.may_commit()
@@ -104,14 +104,14 @@ impl Books {
                     || !properties::record_the_gist(table, &index.registration, &index.state))
         };
         match post {
-            Some(post) if self.pins.are_missing(index, post) => Some(Need::Pin),
-            Some(post) if self.is_readers_turn(index, post) => Some(Need::Readers),
-            Some(_) if self.pins.guard_needs_care(index) => Some(Need::Record),
+            Some(post) if self.pins.are_missing(index, post) => Some(CommitNeed::Pin),
+            Some(post) if self.is_readers_turn(index, post) => Some(CommitNeed::Readers),
+            Some(_) if self.pins.guard_needs_care(index) => Some(CommitNeed::Record),
             Some(post) if may_tidy && self.pins.are_overdue(index, post, false) => {
-                Some(Need::Record)
+                Some(CommitNeed::Record)
             }
-            None if is_vacant(index) && !tags(table).is_empty() => Some(Need::Record),
-            _ => is_outdated().then_some(Need::Record),
+            None if is_vacant(index) && !tags(table).is_empty() => Some(CommitNeed::Record),
+            _ => is_outdated().then_some(CommitNeed::Record),
         }
     }
 
@@ -234,7 +234,9 @@ impl Recorder {
             self.books.lock().pace.expects_commits = expects_commits;
         }
         match need {
-            Need::Readers => self.books.lock().pace.note_readers_reply(outcome.as_ref().err()),
+            CommitNeed::Readers => {
+                self.books.lock().pace.note_readers_reply(outcome.as_ref().err())
+            }
             _ => self.books.lock().pace.note_reply(outcome.as_ref().err()),
         }
         let after = outcome?;

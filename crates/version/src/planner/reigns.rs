@@ -16,7 +16,7 @@ use crate::index::Index;
 use crate::metadata::heads::{are_neighbours, are_plainly_neighbours, first_state_after};
 use crate::planner::ancestry::{cut_links, unrecorded_heads};
 use crate::planner::publish::Publisher;
-use crate::stored::history::{Link, Reign, ReignStart};
+use crate::stored::history::{Reign, ReignStart, SnapshotLink};
 use crate::stored::log::versions::Versions;
 
 /// How many reigns are looked up at once, and then written.
@@ -89,7 +89,8 @@ impl Publisher {
         doubts.truncate(LOOK_UPS_AT_ONCE);
         let look_ups = doubts.iter().map(|(start, next)| look_up(&index.table, start, *next));
         let outcomes = join_all(look_ups.collect_vec()).await;
-        let found = outcomes.iter().flatten().flatten().copied().collect_vec();
+        let found = outcomes.iter().flatten().flatten();
+        let found = found.map(|it| it.in_history_of(&index.table.metadata)).collect_vec();
         self.record_history(&found, &[]).await?;
         let mut passing = None;
         for ((it, _), outcome) in doubts.iter().zip(outcomes) {
@@ -104,7 +105,7 @@ impl Publisher {
         passing.map_or(Ok(!doubts.is_empty()), |error| Err(error.into()))
     }
 
-    async fn record_history(&self, reigns: &[Reign], links: &[Link]) -> Result<()> {
+    async fn record_history(&self, reigns: &[Reign], links: &[SnapshotLink]) -> Result<()> {
         if reigns.is_empty() && links.is_empty() {
             return Ok(());
         }

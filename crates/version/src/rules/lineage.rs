@@ -4,7 +4,8 @@ use std::collections::HashSet;
 
 use iceberg::spec::TableMetadata;
 
-use crate::stored::history::Link;
+use crate::metadata::heads::has_moved_at;
+use crate::stored::history::SnapshotLink;
 use crate::stored::log::versions::Versions;
 
 /// What the table and the log together know of ancestry.
@@ -16,18 +17,18 @@ pub(crate) struct Lineage<'a> {
 
 impl Lineage<'_> {
     /// The log goes first, since it keeps a parent that the table has forgotten.
-    pub fn link(&self, id: i64) -> Option<Link> {
-        self.log.any_link(id).or_else(|| Some(Link::of(self.table.snapshot_by_id(id)?)))
+    pub fn link(&self, id: i64) -> Option<SnapshotLink> {
+        self.log.any_link(id).or_else(|| Some(SnapshotLink::of(self.table.snapshot_by_id(id)?)))
     }
 
     /// The links of the table's snapshots that the log lacks.
-    pub fn unrecorded(&self) -> impl Iterator<Item = Link> {
-        let links = self.table.snapshots().map(|snapshot| Link::of(snapshot));
+    pub fn unrecorded(&self) -> impl Iterator<Item = SnapshotLink> {
+        let links = self.table.snapshots().map(|snapshot| SnapshotLink::of(snapshot));
         links.filter(|link| self.log.any_link(link.id).is_none())
     }
 
     /// Whether only earlier metadata files can show what came before `link`.
-    pub fn is_cut(&self, link: &Link) -> bool {
+    pub fn is_cut(&self, link: &SnapshotLink) -> bool {
         link.may_be_orphan() || link.parent.is_some_and(|id| self.link(id).is_none())
     }
 
@@ -35,6 +36,18 @@ impl Lineage<'_> {
     pub fn is_untraced(&self, id: i64) -> bool {
         let oldest = self.line(Some(id)).filter_map(|it| self.link(it)).last();
         oldest.is_some_and(|it| self.log.any_link(it.id).is_none())
+    }
+
+    /// The head of `main` at a time, if the log has a reign whose end this very table has seen.
+    pub fn head_at(&self, at_ms: i64) -> Option<i64> {
+        let has_had = |id| {
+            self.table.snapshot_by_id(id).is_some()
+                || self.line(self.table.current_snapshot_id()).any(|it| it == id)
+        };
+        let mut reigns = self.log.reigns().filter(|it| (it.from_ms..it.until_ms).contains(&at_ms));
+        let own = reigns
+            .find(|it| has_moved_at(self.table, it.until_ms) || it.sequel.is_some_and(has_had));
+        own.map(|it| it.snapshot_id)
     }
 
     /// `id` and its ancestors, as far as they are known. The last may be known only as a parent.

@@ -31,7 +31,7 @@ pub struct Traces {
 
 /// Which index a table has.
 #[derive(Debug, Clone, PartialEq, Eq)]
-pub enum Verdict {
+pub enum IndexLookup {
     /// None.
     Unindexed,
     /// None: its candidate belongs to this other table.
@@ -74,14 +74,19 @@ impl Right {
 /// The `twins` are other tables of that catalog with the same UUID. They matter only if the index that
 /// serves without them is bound to another name. That name alone decides whether it serves, and the
 /// others whether indexers follow.
-pub fn look_up(registry: &Registry, address: &str, table: &Traces, twins: &[Traces]) -> Verdict {
+pub fn look_up(
+    registry: &Registry,
+    address: &str,
+    table: &Traces,
+    twins: &[Traces],
+) -> IndexLookup {
     let catalog = Kin { registry, address, table, twins };
     let index = match catalog.index_of(table) {
         Ok(index) => index,
         Err(refusal) => return refusal,
     };
     let right = catalog.right_to(&index);
-    Verdict::Served(index, right)
+    IndexLookup::Served(index, right)
 }
 
 /// The tables with one UUID in one catalog.
@@ -92,7 +97,7 @@ struct Kin<'a> {
     twins: &'a [Traces],
 }
 
-type Choice = Result<Arc<Registration>, Verdict>;
+type Choice = Result<Arc<Registration>, IndexLookup>;
 
 impl Kin<'_> {
     /// Rule 1: the live index that the stamp names, or else the one with the table's name and address.
@@ -128,9 +133,9 @@ impl Kin<'_> {
 
     /// Rule 2: the candidate serves unless another table has its bound name.
     fn searched(&self, registry: &Registry, table: &Traces) -> Choice {
-        let index = self.candidate(registry, table).ok_or(Verdict::Unindexed)?;
+        let index = self.candidate(registry, table).ok_or(IndexLookup::Unindexed)?;
         match self.holder(index).filter(|it| it.name != table.name && !it.is_spelling) {
-            Some(holder) => Err(Verdict::CopyOf(holder.name.clone())),
+            Some(holder) => Err(IndexLookup::CopyOf(holder.name.clone())),
             None => Ok(index.clone()),
         }
     }

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::error::{Error, Result};
 use crate::metadata::locations::is_folder_of;
-use crate::metadata::mark::Mark;
+use crate::metadata::mark::TagMark;
 use crate::metadata::milestone::files_of;
 use crate::metadata::parts;
 use crate::metadata::tags::{guarded_index, tagged_snapshot};
@@ -176,7 +176,7 @@ fn abridged(index: &Registration, table: &Table) -> Registration {
             && table.metadata.snapshot_by_id(note.snapshot_id).is_some_and(|it| is_covered(it))
     };
     let own_note = |name: &str, id| {
-        let (notes, mark) = (|| index.notes.tags_on(name, id), Mark::of(&table.refs[name]));
+        let (notes, mark) = (|| index.notes.tags_on(name, id), TagMark::of(&table.refs[name]));
         let seen_in =
             |(_, file)| notes().filter(|it| it.seen.is_some_and(|it| it.include(file))).last();
         (notes().find(|it| mark.is_some() && it.mark == mark))

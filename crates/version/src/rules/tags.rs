@@ -1,13 +1,13 @@
 //! Which of the tags that a name has been on a snapshot a table has.
 //!
-//! 1. A tag of `keep` says so by its [`Mark`].
-//! 2. For an engine's tag it does not matter, as long as all those would be searched like a new one.
-//! 3. Otherwise its [`Trail`] leads back to a file in which it was seen, or to the commit that set it.
-//! 4. If the trail breaks off before either, it is in doubt, unless a planner has watched it since that time.
+//! 1. A tag of `keep` says so by its [`TagMark`].
+//! 2. For an engine's tag it does not matter, as long as its snapshot has had only one definition, and all
+//!    those tags would be searched like a new one.
+//! 3. Otherwise its [`Trail`] leads back to a file in which it was seen, or to the commit that set it. It
+//!    came after a takeover only if both the files and the clocks say so.
+//! 4. If the trail breaks off before either, it is in doubt, unless it reaches back before the first takeover.
 
-use itertools::Itertools;
-
-use crate::metadata::mark::Mark;
+use crate::metadata::mark::TagMark;
 use crate::metadata::milestone::Milestone;
 use crate::metadata::trail::Trail;
 use crate::stored::tag_notes::{Sightings, TagNote};
@@ -39,8 +39,8 @@ pub(crate) struct Hints {
     pub of_its_time: Option<TagNote>,
     /// Whether its snapshot had had no other definition by then.
     pub is_from_the_first: bool,
-    /// Whether the table is the one that planners follow, and no clone.
-    pub is_watched: bool,
+    /// Whether it is dated before a takeover that it follows by the files, as in a clone of an idle table.
+    pub is_dated_earlier: bool,
 }
 
 impl Tag {
@@ -61,7 +61,7 @@ impl Candidates {
     /// Rules 1 and 2, which need no trail. Nor do notes that no planner has yet looked for.
     pub fn at_a_glance(
         &self,
-        mark: Option<Mark>,
+        mark: Option<TagMark>,
         is_fresh: impl Fn(&TagNote) -> bool,
     ) -> Option<Tag> {
         if let Some(note) = self.with_mark(mark) {
@@ -94,27 +94,24 @@ impl Candidates {
             return Tag::Traced(note);
         }
         let (hints, oldest) = (hints(), trail.oldest());
+        if hints.is_dated_earlier {
+            return Tag::InDoubt;
+        }
         let then = hints.of_its_time.map(|it| it.unmarked(Some(Sightings::at(oldest))));
         let born_then = then.map_or(Tag::New(self.fresh), Tag::Traced);
         if !trail.before.is_empty() {
             return born_then;
         }
-        let watched = self.seen().filter(|(_, seen)| {
-            hints.is_watched && seen.first.may_lead_to(oldest) && oldest.may_lead_to(seen.last)
-        });
         let definition = born_then.note_to_be().and_then(|it| it.definition);
         let is_all_one = then.is_some() || self.notes.iter().all(|it| it.definition == definition);
         let alike = self.seen().filter(|(note, _)| note.definition == definition);
-        match watched.exactly_one() {
-            Ok((note, _)) => Tag::Traced(note),
-            _ if hints.is_from_the_first && is_all_one => {
-                alike.last().map_or(born_then, |(note, _)| Tag::Traced(note))
-            }
-            _ => Tag::InDoubt,
+        match hints.is_from_the_first && is_all_one {
+            true => alike.last().map_or(born_then, |(note, _)| Tag::Traced(note)),
+            false => Tag::InDoubt,
         }
     }
 
-    fn with_mark(&self, mark: Option<Mark>) -> Option<TagNote> {
+    fn with_mark(&self, mark: Option<TagMark>) -> Option<TagNote> {
         self.notes.iter().copied().find(|it| it.mark.is_some() && it.mark == mark)
     }
 

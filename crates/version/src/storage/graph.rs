@@ -23,7 +23,7 @@ pub(crate) struct NamedObjects {
 
 /// The objects that some roots need.
 #[derive(Default)]
-pub(crate) struct Reach {
+pub(crate) struct Reachable {
     /// In the order in which they were found.
     pub objects: Vec<ObjectId>,
     members: HashSet<ObjectId>,
@@ -31,7 +31,7 @@ pub(crate) struct Reach {
     pub lost: Vec<ObjectId>,
 }
 
-impl Reach {
+impl Reachable {
     fn extend(&mut self, objects: impl IntoIterator<Item = ObjectId>) {
         self.objects.extend(objects.into_iter().filter(|&object| self.members.insert(object)));
     }
@@ -66,7 +66,7 @@ impl Graph {
         store: &IndexStore,
         roots: &[ObjectRef],
         safe: Option<ObjectRef>,
-    ) -> Result<Reach> {
+    ) -> Result<Reachable> {
         let every_root = roots.iter().copied().chain(safe).collect_vec();
         self.read(store, &every_root, |root| NamedObjects::of_root(&root)).await?;
         // They are read in the roots' order, so that a simulation replays.
@@ -96,8 +96,8 @@ impl Graph {
         &self,
         nodes: impl Iterator<Item = &'a ObjectRef>,
         left_out: &HashSet<ObjectId>,
-    ) -> Reach {
-        let mut reach = Reach::default();
+    ) -> Reachable {
+        let mut reach = Reachable::default();
         for object in nodes {
             let node = self.0.get(&object.id);
             let leaves = node.into_iter().flat_map(|node| &node.leaves);

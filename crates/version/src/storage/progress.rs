@@ -16,6 +16,10 @@ pub struct Progress {
     pub background_rows_done: u64,
     /// Like `rows`, for the same.
     pub background_rows: u64,
+    /// The objects that a large clean-up has deleted so far.
+    pub objects_deleted: u64,
+    /// All that it is to delete.
+    pub objects_to_delete: u64,
 }
 
 impl Progress {

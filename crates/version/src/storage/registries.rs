@@ -40,7 +40,8 @@ impl RegistryView {
         let may_list_one =
             registry.as_ref().map_or(revision.is_some(), |it| !it.unmigrated.is_empty());
         if (may_name_one || may_list_one)
-            && let Some(old) = unless_closed(upgrade::read(catalog, table, &file).await)?
+            && let Some(old) =
+                unless_closed(upgrade::read(catalog, table, &file, revision.as_ref()).await)?
         {
             return Ok(Self { file, registry: old.registry, revision, old_states: old.states });
         }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use lakepin_lake::{Found, Revision, Storage, Table};
+use lakepin_lake::{FileLook, Revision, Storage, Table};
 use uuid::Uuid;
 
 use crate::error::{Result, contended};
@@ -63,9 +63,9 @@ impl RegistryFile {
         known: Option<&Revision>,
     ) -> Result<Option<FetchedRegistry>> {
         Ok(match self.storage.get_if_changed(&self.location, known).await? {
-            Found::Unchanged => None,
-            Found::Nothing => known.map(|_| FetchedRegistry::default()),
-            Found::Changed(bytes, revision) => {
+            FileLook::Unchanged => None,
+            FileLook::Nothing => known.map(|_| FetchedRegistry::default()),
+            FileLook::Changed(bytes, revision) => {
                 let registry = decode(&self.location, &bytes)?.filter(Registry::is_sound);
                 Some(FetchedRegistry { registry, revision: Some(revision) })
             }
@@ -122,7 +122,7 @@ impl RegistryFile {
     pub(crate) async fn copy(&self, folder: &str) -> Result<Option<Registration>> {
         let location = copy_in(folder);
         match self.storage.get_if_changed(&location, None).await? {
-            Found::Changed(bytes, _) => {
+            FileLook::Changed(bytes, _) => {
                 Ok(decode(&location, &bytes)?.filter(Registration::is_sound))
             }
             _ => Ok(None),

@@ -1,7 +1,7 @@
 //! What an index's state file holds.
 
 use bytes::Bytes;
-use lakepin_lake::{Found, Revision, Storage};
+use lakepin_lake::{FileLook, Revision, Storage};
 
 use serde::{Deserialize, Serialize};
 
@@ -47,7 +47,7 @@ impl StateContents {
     /// What the file at `location` holds, and its revision if it exists.
     pub async fn read(storage: &Storage, location: &str) -> Result<(Self, Option<Revision>)> {
         match storage.get_if_changed(location, None).await? {
-            Found::Changed(bytes, at) => Ok((Self::parse(location, &bytes)?, Some(at))),
+            FileLook::Changed(bytes, at) => Ok((Self::parse(location, &bytes)?, Some(at))),
             _ => Ok((Self::default(), None)),
         }
     }

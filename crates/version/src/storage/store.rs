@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use lakepin_blocks::{NoCache, ObjectId, ObjectKind, ObjectRef, ObjectWriter, Reads, Wave};
-use lakepin_lake::{Found, Storage, Table};
+use lakepin_lake::{FileLook, Storage, Table};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -165,7 +165,8 @@ impl IndexStore {
         Ok(files.iter().filter_map(|file| Some((file.name.parse().ok()?, file.size))).collect())
     }
 
-    pub(crate) async fn delete(&self, objects: &[ObjectId]) -> Result<()> {
+    /// Removes those of `objects` that exist. The state must have condemned any that a version may name.
+    pub async fn delete(&self, objects: &[ObjectId]) -> Result<()> {
         let names: Vec<_> = objects.iter().map(ObjectId::to_string).collect();
         Ok(self.storage.delete_in(&format!("{}/objects", self.location), names).await?)
     }
@@ -177,7 +178,7 @@ impl IndexStore {
 
     /// Whether anyone has rung since the last call.
     pub(crate) async fn has_rung(&self) -> Result<bool> {
-        if matches!(self.storage.get_if_changed(&self.bell(), None).await?, Found::Nothing) {
+        if matches!(self.storage.get_if_changed(&self.bell(), None).await?, FileLook::Nothing) {
             return Ok(false);
         }
         self.storage.delete(&self.bell()).await?;

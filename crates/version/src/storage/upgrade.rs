@@ -6,8 +6,8 @@
 use std::collections::BTreeMap;
 
 use lakepin_blocks::ObjectId;
-use lakepin_lake::{Catalog, Table};
-use lakepin_migrate::{Depth, Marker, Migrated, OldIndex, gather, migrate};
+use lakepin_lake::{Catalog, Revision, Table};
+use lakepin_migrate::{Depth, Migrated, OldIndex, OldRegistry, gather, migrate};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -49,11 +49,13 @@ pub(crate) enum Occasion {
     Bind(ObjectId),
 }
 
-/// Migrates in memory, unless no index of an earlier format lies beside `file`.
+/// Migrates in memory, unless no index of an earlier format lies beside `file`. If that no longer has the
+/// `known` revision, another process may just have stored the migration, and that is returned.
 pub(crate) async fn read(
     catalog: &Catalog,
     table: &Table,
     file: &RegistryFile,
+    known: Option<&Revision>,
 ) -> Result<Option<Upgraded>> {
     let depth = if catalog.is_command() { Depth::History } else { Depth::States };
     let marker = gather(catalog, table, file.location(), depth).await?;
@@ -67,7 +69,8 @@ pub(crate) async fn read(
         }
         upgraded.add(new);
     }
-    let has_news = !upgraded.states.is_empty() || !marker.earlier.is_empty();
+    let is_stored = marker.registry.is_some() && marker.revision.as_ref() != known;
+    let has_news = is_stored || !upgraded.states.is_empty() || !marker.earlier.is_empty();
     Ok(has_news.then_some(upgraded))
 }
 
@@ -134,7 +137,7 @@ async fn try_to_store(
 
 impl Upgraded {
     /// The registry in `marker`, with the indexes of which only the state file was written.
-    fn begun_in(marker: &Marker) -> Result<Self> {
+    fn begun_in(marker: &OldRegistry) -> Result<Self> {
         let mut upgraded = Self { registry: registry_in(marker), states: BTreeMap::new() };
         upgraded.registry.unmigrated.clear();
         upgraded.registry.earlier.extend(marker.earlier.iter().cloned());
@@ -171,7 +174,7 @@ impl Migration {
     }
 }
 
-fn registry_in(marker: &Marker) -> Registry {
+fn registry_in(marker: &OldRegistry) -> Registry {
     marker
         .registry
         .as_ref()

@@ -13,11 +13,11 @@ const MOST_FOLDERS: usize = 32;
 pub struct Folders {
     /// The most slashes in a folder's name, once there were too many folders.
     depth: Option<usize>,
-    by_name: BTreeMap<String, Folder>,
+    by_name: BTreeMap<String, FolderTally>,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-struct Folder {
+struct FolderTally {
     files: u64,
     /// A location that is judged as one of those files is.
     example: Option<String>,
@@ -51,7 +51,7 @@ impl Folders {
     }
 
     /// Counts its folders and `more` with their parents at a `depth`.
-    fn regroup(&mut self, depth: Option<usize>, more: BTreeMap<String, Folder>) {
+    fn regroup(&mut self, depth: Option<usize>, more: BTreeMap<String, FolderTally>) {
         self.depth = depth;
         for (name, inner) in std::mem::take(&mut self.by_name).into_iter().chain(more) {
             let outer = self.by_name.entry(folder_of(&name, depth).into()).or_default();

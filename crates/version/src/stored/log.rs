@@ -14,7 +14,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::stored::borrowing::is_borrowing;
 use crate::stored::entry::VersionEntry;
-use crate::stored::history::{Link, Reign};
+use crate::stored::history::{Reign, SnapshotLink};
 use crate::times::{LAPSE_MS, wall_clock_ms};
 
 /// The part of the log that the state file holds, and which leads to the rest.
@@ -26,10 +26,10 @@ pub(crate) struct LogHead {
     /// The versions that serve only tags, since their snapshots were indexed again in another way.
     kept: Vec<VersionEntry>,
     /// The ancestry that is in no chunk yet.
-    links: Vec<Link>,
+    links: Vec<SnapshotLink>,
     /// The same for the snapshots that `main` has not held.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    side_links: Vec<Link>,
+    side_links: Vec<SnapshotLink>,
     /// The times of the heads that are in no chunk yet.
     reigns: Vec<Reign>,
     /// Oldest first.
@@ -45,7 +45,7 @@ pub(crate) struct LogHead {
 #[derive(Default, Serialize, Deserialize)]
 #[serde(default)]
 pub(crate) struct RecordedLog {
-    links: Vec<Link>,
+    links: Vec<SnapshotLink>,
     log: Vec<ObjectRef>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     kept: Vec<VersionEntry>,
@@ -123,8 +123,8 @@ impl LogHead {
 
     pub fn add_history(
         &mut self,
-        links: impl IntoIterator<Item = Link>,
-        side_links: impl IntoIterator<Item = Link>,
+        links: impl IntoIterator<Item = SnapshotLink>,
+        side_links: impl IntoIterator<Item = SnapshotLink>,
         reigns: impl IntoIterator<Item = Reign>,
     ) {
         self.links.extend(links);
@@ -174,7 +174,7 @@ impl LogHead {
 /// What the object of a chunk holds: versions, the ancestry of `main`, its reigns in the order in which they
 /// were found, and the links of other snapshots, which `main` may take up long after they have expired.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct StoredChunk(Vec<VersionEntry>, Vec<Link>, Vec<Reign>, Vec<Link>);
+pub(crate) struct StoredChunk(Vec<VersionEntry>, Vec<SnapshotLink>, Vec<Reign>, Vec<SnapshotLink>);
 
 impl StoredChunk {
     /// One without history.
@@ -196,11 +196,11 @@ impl ObjectKind for StoredChunk {
 #[derive(Debug)]
 pub(crate) struct LogChunk {
     entries: BTreeMap<i64, VersionEntry>,
-    links: Vec<Link>,
-    link_of: HashMap<i64, Link>,
+    links: Vec<SnapshotLink>,
+    link_of: HashMap<i64, SnapshotLink>,
     reigns: Vec<Reign>,
-    side_links: Vec<Link>,
-    side_link_of: HashMap<i64, Link>,
+    side_links: Vec<SnapshotLink>,
+    side_link_of: HashMap<i64, SnapshotLink>,
 }
 
 impl LogChunk {

@@ -60,6 +60,9 @@ pub struct Takeover {
     /// Metadata files from before that moment: the table's, and the furthest. Earlier formats have none.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(crate) files: Vec<Milestone>,
+    /// When it was announced, by the planner's clock. The files of an idle table are dated far earlier.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) at_ms: Option<i64>,
     /// Snapshots up to this time came earlier, in another history, whatever their sequence numbers.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) left_ms: Option<i64>,
@@ -171,6 +174,7 @@ impl Notes {
                 snapshot_ids,
                 since: Since::NEVER,
                 files: Vec::new(),
+                at_ms: None,
                 left_ms: None,
             });
         }

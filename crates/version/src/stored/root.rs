@@ -167,14 +167,14 @@ pub struct SegmentEntry {
 
 /// The vectors that a segment has in one column.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Vectors {
+pub struct SegmentVectors {
     /// The length of each.
     pub dimensions: usize,
     /// How many there are, those of dead rows included.
     pub count: u32,
 }
 
-impl Vectors {
+impl SegmentVectors {
     /// How many of them are live in `segment`, if rows with and without a vector die alike.
     pub fn live_in(self, segment: &SegmentEntry) -> u64 {
         (u64::from(self.count) * u64::from(segment.live)).div_ceil(segment.rows.into())
@@ -183,7 +183,7 @@ impl Vectors {
 
 /// The segments that have vectors of another length than their version's, with all their vectors by
 /// column.
-pub type Strays = BTreeMap<ObjectId, BTreeMap<i32, Vectors>>;
+pub type Strays = BTreeMap<ObjectId, BTreeMap<i32, SegmentVectors>>;
 
 /// A run of the directory, which tells which of its segments a query may need.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

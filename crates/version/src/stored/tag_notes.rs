@@ -4,7 +4,7 @@
 use lakepin_blocks::ObjectId;
 use serde::{Deserialize, Serialize};
 
-use crate::metadata::mark::Mark;
+use crate::metadata::mark::TagMark;
 use crate::metadata::milestone::Milestone;
 
 /// What a tag is searched with, and how it is recognised.
@@ -25,7 +25,7 @@ pub struct TagNote {
     pub gone_at_ms: Option<i64>,
     /// A tag of `keep` bears this.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub(crate) mark: Option<Mark>,
+    pub(crate) mark: Option<TagMark>,
     /// Any other is recognised by these. A note from a record or an earlier format has none at first.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) seen: Option<Sightings>,
@@ -59,7 +59,8 @@ impl TagNote {
 
     /// Likewise, of the tag `name` of `keep`.
     pub(crate) fn marked(self, name: &str) -> Self {
-        let mark = self.definition.map(|it| Mark::new(name, self.snapshot_id, it, self.schema_id));
+        let mark =
+            self.definition.map(|it| TagMark::new(name, self.snapshot_id, it, self.schema_id));
         Self { mark: self.mark.or(mark), ..self.unmarked(None) }
     }
 

@@ -4,7 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use lakepin_blocks::ObjectId;
-use lakepin_version::{Life, Registration, Registry, Right, TagNote, Verdict};
+use lakepin_version::{IndexLookup, Life, Registration, Registry, Right, TagNote};
 
 use crate::rules::Rules;
 use crate::world::{ELSEWHERE, MOVED, Name, Record, Store, Table, World};
@@ -102,10 +102,10 @@ struct Place<'a> {
 }
 
 impl Place<'_> {
-    fn lakepin_steps(self, world: &World, verdict: Verdict, offer: Offer) {
+    fn lakepin_steps(self, world: &World, verdict: IndexLookup, offer: Offer) {
         let (registry, record) = (&world.store.registry, self.table.record.as_ref());
         let known = record.map_or_else(|| registry.clone(), |it| registry.with_record(&it.0));
-        if let Verdict::Served(index, right @ Right::Follow { .. }) = &verdict {
+        if let IndexLookup::Served(index, right @ Right::Follow { .. }) = &verdict {
             offer(Kind::Keep, &|world| self.keep(world, index));
             offer(Kind::Index, &|world| self.index(world, index));
             if right.may_decide() {
@@ -121,8 +121,12 @@ impl Place<'_> {
         }
         for index in known.indexes().iter().filter(|_| self.at == 0) {
             let former = match &verdict {
-                Verdict::Served(its, right) if its.id == index.id && right.may_decide() => continue,
-                Verdict::Served(its, Right::Follow { .. }) if its.id != index.id => Some(&**its),
+                IndexLookup::Served(its, right) if its.id == index.id && right.may_decide() => {
+                    continue;
+                }
+                IndexLookup::Served(its, Right::Follow { .. }) if its.id != index.id => {
+                    Some(&**its)
+                }
                 _ => None,
             };
             offer(Kind::Bind(index.id), &|world| self.bind(world, index, former));

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use lakepin_version::{Registration, Verdict};
+use lakepin_version::{IndexLookup, Registration};
 
 use self::Promise::*;
 use crate::events::{Event, Kind};
@@ -46,7 +46,7 @@ type Moment<'a> = (&'a World, &'a [Answer<'a>]);
 
 pub fn answers(rules: Rules, world: &World) -> Vec<Answer<'_>> {
     let answer = |table| match rules.verdict(&world.store, &world.catalogs[0], table) {
-        Verdict::Served(index, _) => (table, Some(index)),
+        IndexLookup::Served(index, _) => (table, Some(index)),
         _ => (table, None),
     };
     world.catalogs[0].tables().map(answer).collect()

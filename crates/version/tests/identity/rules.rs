@@ -1,7 +1,7 @@
 //! The real rules, and mutants of them. A mutant falsifies what the rules see or what they say, so that
 //! one of their conditions has no effect.
 
-use lakepin_version::{Right, Traces, Verdict, look_up};
+use lakepin_version::{IndexLookup, Right, Traces, look_up};
 
 use crate::world::{ADDRESSES, Catalog, Store, Table};
 
@@ -22,7 +22,7 @@ pub enum Flaw {
 pub struct Rules(pub Option<Flaw>);
 
 impl Rules {
-    pub fn verdict(self, store: &Store, catalog: &Catalog, table: &Table) -> Verdict {
+    pub fn verdict(self, store: &Store, catalog: &Catalog, table: &Table) -> IndexLookup {
         let ours = self.traces(store, table);
         let others = catalog.tables().filter(|other| other.name != table.name);
         let twins: Vec<_> = others.map(|other| self.traces(store, other)).collect();
@@ -30,23 +30,23 @@ impl Rules {
         let stamped = |stamp| {
             look_up(&store.registry, catalog.address, &Traces { stamp, ..ours.clone() }, &twins)
         };
-        let is_served = |verdict: &Verdict| matches!(verdict, Verdict::Served(..));
+        let is_served = |verdict: &IndexLookup| matches!(verdict, IndexLookup::Served(..));
         let real = at(catalog.address);
         let flawed = match (self.0, &real) {
             (Some(Flaw::NameGoesFirst), _) => Some(stamped(None)).filter(is_served),
-            (Some(Flaw::NameCountsForNothing), Verdict::Served(index, _)) => {
-                (table.stamp != Some(index.id)).then_some(Verdict::Unindexed)
+            (Some(Flaw::NameCountsForNothing), IndexLookup::Served(index, _)) => {
+                (table.stamp != Some(index.id)).then_some(IndexLookup::Unindexed)
             }
-            (Some(Flaw::NameCountsAtAnyAddress), Verdict::Unindexed) => {
+            (Some(Flaw::NameCountsAtAnyAddress), IndexLookup::Unindexed) => {
                 ADDRESSES.into_iter().map(at).find(is_served)
             }
-            (Some(Flaw::BorrowerNeedsNoStamp), Verdict::Unindexed) => {
+            (Some(Flaw::BorrowerNeedsNoStamp), IndexLookup::Unindexed) => {
                 store.registry.indexes().iter().map(|it| stamped(Some(it.id))).find(is_served)
             }
             _ => None,
         };
         let mut verdict = flawed.unwrap_or(real);
-        if let Verdict::Served(index, Right::Follow { is_bound, has_newest }) = &mut verdict {
+        if let IndexLookup::Served(index, Right::Follow { is_bound, has_newest }) = &mut verdict {
             match self.0 {
                 Some(Flaw::AnyAddressDecides) => *is_bound = true,
                 Some(Flaw::DeciderMayLag) => *has_newest = true,

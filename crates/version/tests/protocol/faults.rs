@@ -10,7 +10,7 @@ use async_trait::async_trait;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use iceberg::{TableCreation, TableRequirement, TableUpdate};
-use lakepin_lake::{Backend, Catalog, Error, Listed, Loaded, Storage, TableName};
+use lakepin_lake::{Backend, Catalog, Error, ListedTable, LoadedTable, Storage, TableName};
 use object_store::path::Path;
 use object_store::*;
 use parking_lot::Mutex;
@@ -222,8 +222,8 @@ struct Link {
 }
 
 impl Link {
-    fn loaded(&self, lake: &Lake) -> Loaded {
-        Loaded {
+    fn loaded(&self, lake: &Lake) -> LoadedTable {
+        LoadedTable {
             location: lake.location(),
             json: lake.json.clone(),
             storage: self.storage.clone(),
@@ -234,11 +234,15 @@ impl Link {
 
 #[async_trait]
 impl Backend for Link {
-    async fn list(&self) -> lakepin_lake::Result<Vec<Listed>> {
-        Ok(vec![Listed { name: self.process.table.clone(), location: None }])
+    async fn list(&self) -> lakepin_lake::Result<Vec<ListedTable>> {
+        Ok(vec![ListedTable { name: self.process.table.clone(), location: None }])
     }
 
-    async fn load(&self, name: &TableName, _: Option<Loaded>) -> lakepin_lake::Result<Loaded> {
+    async fn load(
+        &self,
+        name: &TableName,
+        _: Option<LoadedTable>,
+    ) -> lakepin_lake::Result<LoadedTable> {
         let World { lake, replica, .. } = &self.process.world;
         let subject = lake.lock().location();
         if !name.resembles(&self.process.table)
@@ -260,10 +264,10 @@ impl Backend for Link {
     async fn commit(
         &self,
         _: &TableName,
-        _: Option<Loaded>,
+        _: Option<LoadedTable>,
         requirements: &[TableRequirement],
         updates: &[TableUpdate],
-    ) -> lakepin_lake::Result<Loaded> {
+    ) -> lakepin_lake::Result<LoadedTable> {
         let (link, mut requirements, mut updates) =
             (self.clone(), requirements.to_vec(), updates.to_vec());
         let is_tag = |update: &TableUpdate| matches!(update, TableUpdate::SetSnapshotRef { .. });
@@ -319,7 +323,11 @@ impl Backend for Link {
         replied.await.ok().flatten().unwrap_or(Err(Error::CommitUnknown(LOST.into())))
     }
 
-    async fn create(&self, name: &TableName, _: TableCreation) -> lakepin_lake::Result<Loaded> {
+    async fn create(
+        &self,
+        name: &TableName,
+        _: TableCreation,
+    ) -> lakepin_lake::Result<LoadedTable> {
         Err(Error::TableExists(name.clone()))
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lakepin_blocks::{ObjectId, ObjectRef};
-use lakepin_lake::{Catalog, Found, Table};
+use lakepin_lake::{Catalog, FileLook, Table};
 use lakepin_version::*;
 use object_store::path::Path;
 use tokio::time::Instant;
@@ -110,7 +110,7 @@ impl Invariants {
         let mut tagged = HashMap::new();
         let mut unbound = HashSet::new();
         for KeptTag { name, .. } in kept(&table) {
-            match now(resolve(&loaded, &Wanted::Ref(name.clone()))) {
+            match now(resolve(&loaded, &WantedSnapshot::Ref(name.clone()))) {
                 Ok(Resolution::Root(it)) => {
                     _ = tagged.insert(name, (it.snapshot_id, it.definition))
                 }
@@ -120,7 +120,7 @@ impl Invariants {
         }
         let file = format!("{}/state.json", store.location());
         let stored = match now(store.storage().get_if_changed(&file, None)).unwrap() {
-            Found::Changed(bytes, _) => Some(bytes),
+            FileLook::Changed(bytes, _) => Some(bytes),
             _ => None,
         };
         let mut index = Known {
@@ -242,8 +242,8 @@ impl Invariants {
 
     fn check_answers(&self, index: &Index, id: i64) -> Verdict {
         let table = &index.table;
-        let at_least = now(resolve(index, &Wanted::AtLeast(id))).unwrap();
-        let exact = now(resolve(index, &Wanted::Exact(id))).unwrap();
+        let at_least = now(resolve(index, &WantedSnapshot::AtLeast(id))).unwrap();
+        let exact = now(resolve(index, &WantedSnapshot::Exact(id))).unwrap();
         let lake = self.world.lake.lock();
         let is_retained = table.metadata.snapshot_by_id(id).is_some();
         let at_least_is_right = match at_least {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use iceberg::{TableCreation, TableRequirement, TableUpdate};
-use lakepin_lake::{Backend, Catalog, Error, Listed, Loaded, Result, TableName};
+use lakepin_lake::{Backend, Catalog, Error, ListedTable, LoadedTable, Result, TableName};
 use parking_lot::Mutex;
 
 use crate::faults::Process;
@@ -32,30 +32,30 @@ impl Shelf {
 
 #[async_trait]
 impl Backend for Shelf {
-    async fn list(&self) -> Result<Vec<Listed>> {
+    async fn list(&self) -> Result<Vec<ListedTable>> {
         Ok(self
             .tables
             .lock()
             .keys()
-            .map(|it| Listed { name: it.clone(), location: None })
+            .map(|it| ListedTable { name: it.clone(), location: None })
             .collect())
     }
 
-    async fn load(&self, name: &TableName, known: Option<Loaded>) -> Result<Loaded> {
+    async fn load(&self, name: &TableName, known: Option<LoadedTable>) -> Result<LoadedTable> {
         self.link(name)?.load(name, known).await
     }
 
     async fn commit(
         &self,
         name: &TableName,
-        known: Option<Loaded>,
+        known: Option<LoadedTable>,
         requirements: &[TableRequirement],
         updates: &[TableUpdate],
-    ) -> Result<Loaded> {
+    ) -> Result<LoadedTable> {
         self.link(name)?.commit(name, known, requirements, updates).await
     }
 
-    async fn create(&self, name: &TableName, _: TableCreation) -> Result<Loaded> {
+    async fn create(&self, name: &TableName, _: TableCreation) -> Result<LoadedTable> {
         Err(Error::TableExists(name.clone()))
     }
 

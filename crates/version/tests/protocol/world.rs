@@ -3,6 +3,7 @@
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
+use std::time::UNIX_EPOCH;
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -170,6 +171,17 @@ impl World {
         lake.commits += CLONE_COMMITS;
         lake.epoch_ms = lake.epoch_ms.map(|epoch_ms| epoch_ms - 99_000);
         Self { lake: Arc::new(Mutex::new(lake)), ..self.without_lag() }
+    }
+
+    /// Dates the next commit by the wall clock, by which planners date their takeovers.
+    pub fn set_clock(&self) {
+        let now_ms = || UNIX_EPOCH.elapsed().unwrap().as_millis() as i64;
+        let mut lake = self.lake.lock();
+        let latest_ms = lake.metadata.last_updated_ms().max(now_ms());
+        while now_ms() <= latest_ms {
+            std::thread::sleep(std::time::Duration::from_millis(1));
+        }
+        lake.epoch_ms = Some(now_ms() - lake.commits as i64);
     }
 
     /// Has loads show the table as it is now, until [`Self::catch_up`].

@@ -8,20 +8,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use itertools::Itertools;
-use lakepin_lake::{Extent, FileSums, Inventory, Manifest};
+use lakepin_lake::{FileSums, FilesOutline, Inventory, KeyRanges, Manifest};
 use roaring::RoaringBitmap;
 
-use super::Keys;
+use super::KeyIndex;
 use super::keying::{Keying, TASK_ROWS};
 use crate::Result;
 use crate::plan::key_files::FileName;
 use crate::plan::key_notes::Gone;
 use crate::planner::chores::{Chores, Ended};
 use crate::planner::tasks::Tasks;
-use crate::work::Batch;
+use crate::work::TaskBatch;
 
-/// An upsert can read the keys of so many rows itself in a few seconds.
-const MOST_UNKEYED_ROWS: u64 = 32_000_000;
 /// A round takes up to so many times what an upsert could, so that little is lost with a planner.
 const BACKLOGS_A_ROUND: u64 = 32;
 /// Finding that there is nothing to do goes through all manifests.
@@ -31,13 +29,13 @@ const PAUSE: Duration = Duration::from_secs(3);
 #[derive(Default)]
 pub struct KeyReader {
     /// A round says whether it found work.
-    chores: Chores<Arc<Batch>, bool>,
+    chores: Chores<Arc<TaskBatch>, bool>,
     /// The files and the number of notes with which the last one found none.
     settled: Option<(FileSums, usize)>,
 }
 
 /// What has happened to the table since a round began.
-pub struct Round {
+pub struct ChangesSince {
     /// The digests of those of its manifests that have stayed.
     pub manifests: HashSet<u128>,
     /// The files that have gone.
@@ -48,7 +46,7 @@ impl KeyReader {
     /// Starts a round for `inventory` with `new_tasks`, if that may be needed.
     pub fn start(
         &mut self,
-        keys: &Arc<Keys>,
+        keys: &Arc<KeyIndex>,
         inventory: &Inventory,
         new_tasks: impl Fn() -> Tasks,
     ) {
@@ -58,7 +56,7 @@ impl KeyReader {
             return;
         }
         let (keys, inventory, tasks) = (keys.clone(), inventory.clone(), new_tasks());
-        let table = tasks.planner.site.table();
+        let table = tasks.site.table();
         let schema = table.metadata.current_schema();
         let mut wanted: BTreeSet<Vec<i32>> = notes.key_fields().unique().map(Vec::from).collect();
         wanted.insert(schema.identifier_field_ids().sorted().collect());
@@ -84,12 +82,12 @@ impl KeyReader {
     }
 
     /// The end of the round, or `None` if none is under way.
-    pub async fn next(&mut self) -> Option<Result<Ended<Arc<Batch>, bool>>> {
+    pub async fn next(&mut self) -> Option<Result<Ended<Arc<TaskBatch>, bool>>> {
         self.chores.next().await
     }
 
     /// The batch to publish a round's runs with.
-    pub fn adopt(&mut self, ended: Ended<Arc<Batch>, bool>) -> Option<Arc<Batch>> {
+    pub fn adopt(&mut self, ended: Ended<Arc<TaskBatch>, bool>) -> Option<Arc<TaskBatch>> {
         self.settled.take_if(|_| ended.made != Some(false));
         ended.made?.then_some(ended.plan)
     }
@@ -98,15 +96,14 @@ impl KeyReader {
 /// Brings the oldest manifests' files into runs, if more lack one than an upsert should wait for.
 async fn round(keying: Keying<'_>, inventory: &Inventory) -> Result<bool> {
     let Keying { keys, kind, tasks, .. } = &keying;
-    let (site, mut backlogs) = (&tasks.planner.site, 0.0);
+    let (site, mut backlogs) = (&tasks.site, 0.0);
     // Tasks are cut by rows.
-    let guessed = keying.unkeyed(inventory, Extent::is_guessed);
+    let guessed = keying.unkeyed(inventory, FilesOutline::is_guessed);
     keying.note_bounds(guessed.into_iter().map(|(manifest, _)| manifest).collect()).await?;
     let mut manifests = keying.unkeyed(inventory, |_| true);
-    manifests.retain(|(_, Extent { files, rows, .. })| {
+    manifests.retain(|(_, extent)| {
         let is_taken = backlogs < BACKLOGS_A_ROUND as f64;
-        let by_files = *files as f64 / site.machine.recent_files() as f64;
-        backlogs += by_files.max(*rows as f64 / MOST_UNKEYED_ROWS as f64);
+        backlogs += keying.backlogs_in(extent);
         is_taken
     });
     if backlogs <= 1.0 {
@@ -114,9 +111,9 @@ async fn round(keying: Keying<'_>, inventory: &Inventory) -> Result<bool> {
     }
     let turn = keys.take_turn(site).await?;
     let digests = manifests.iter().map(|it| Manifest::digest(it.0)).collect();
-    keys.state.lock().round = Some(Round { manifests: digests, forgotten: Vec::new() });
+    keys.state.lock().round = Some(ChangesSince { manifests: digests, forgotten: Vec::new() });
     // Smaller than an upsert's, which must not find its own tasks offered as unhurried.
-    let lots = keying.lots(&manifests, TASK_ROWS);
+    let lots = keying.lots(&manifests, TASK_ROWS, &KeyRanges::ANY);
     drop(turn);
     let runs = keying.read(lots).await.inspect_err(|_| keys.state.lock().round = None)?;
 
@@ -132,7 +129,7 @@ async fn round(keying: Keying<'_>, inventory: &Inventory) -> Result<bool> {
     runs.iter().zip(gone).for_each(|(run, gone)| state.notes.set_gone(run.id(), gone));
     state.runs.extend(runs);
     for (manifest, _) in manifests.iter().filter(|it| round.manifests.contains(&it.0.digest())) {
-        state.notes.set_unkeyed(kind, manifest, RoaringBitmap::new(), Extent::default());
+        state.notes.set_unkeyed(kind, manifest, RoaringBitmap::new(), FilesOutline::default());
     }
     Ok(true)
 }

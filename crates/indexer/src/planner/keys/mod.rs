@@ -22,10 +22,10 @@ use parking_lot::Mutex;
 use roaring::RoaringTreemap;
 use tokio::sync::MutexGuard;
 
+use self::ahead::ChangesSince;
 pub use self::ahead::KeyReader;
-use self::ahead::Round;
 pub use self::merger::KeyMerger;
-use self::run::Run;
+use self::run::OpenKeyRun;
 pub use self::search::deleted;
 use crate::Result;
 use crate::jobs::Holding;
@@ -39,38 +39,41 @@ pub type Positions = BTreeMap<Arc<str>, RoaringTreemap>;
 
 /// The key index of a line of versions.
 #[derive(Default)]
-pub struct Keys {
-    state: Mutex<State>,
+pub struct KeyIndex {
+    state: Mutex<KeyIndexState>,
     /// Held while files are added or taken for gone, so that none is read twice and no note is wrong.
     turn: tokio::sync::Mutex<()>,
 }
 
 #[derive(Default)]
-struct State {
+struct KeyIndexState {
     /// The runs of the version that this began with, until they are needed.
     unopened: Vec<Vec<ObjectRef>>,
-    runs: Vec<Arc<Run>>,
+    runs: Vec<Arc<OpenKeyRun>>,
     notes: Notes,
     /// Set while keys are read in the background. If it is taken away, they are of no use.
-    round: Option<Round>,
+    round: Option<ChangesSince>,
 }
 
 /// The turn to take files for gone.
 pub struct Forgetting<'a> {
-    keys: &'a Keys,
-    runs: Vec<(Arc<Run>, Arc<Gone>)>,
+    keys: &'a KeyIndex,
+    runs: Vec<(Arc<OpenKeyRun>, Arc<Gone>)>,
     _turn: MutexGuard<'a, ()>,
 }
 
-impl Keys {
+impl KeyIndex {
     /// The index that has these stored runs and `notes`.
     pub fn of(unopened: Vec<Vec<ObjectRef>>, notes: Notes) -> Self {
-        Self { state: Mutex::new(State { unopened, notes, ..State::default() }), ..Self::default() }
+        Self {
+            state: Mutex::new(KeyIndexState { unopened, notes, ..KeyIndexState::default() }),
+            ..Self::default()
+        }
     }
 
     /// The objects of each run, and the notes that go with them.
     pub fn stored(&self) -> (Vec<Vec<ObjectRef>>, Notes) {
-        let State { unopened, runs, notes, .. } = &*self.state.lock();
+        let KeyIndexState { unopened, runs, notes, .. } = &*self.state.lock();
         (
             unopened.iter().cloned().chain(runs.iter().map(|run| run.objects())).collect(),
             notes.clone(),
@@ -106,7 +109,8 @@ impl Keys {
         let turn = self.turn.lock().await;
         let unopened = self.state.lock().unopened.clone();
         let opened =
-            try_join_all(unopened.into_iter().map(|objects| Run::open(site, objects))).await?;
+            try_join_all(unopened.into_iter().map(|objects| OpenKeyRun::open(site, objects)))
+                .await?;
         let mut state = self.state.lock();
         state.unopened.clear();
         state.runs.extend(opened);
@@ -114,7 +118,7 @@ impl Keys {
     }
 
     /// The open runs whose kinds are `wanted`, each with its files that have gone.
-    fn runs(&self, wanted: impl Fn(&KeyKind) -> bool) -> Vec<(Arc<Run>, Arc<Gone>)> {
+    fn runs(&self, wanted: impl Fn(&KeyKind) -> bool) -> Vec<(Arc<OpenKeyRun>, Arc<Gone>)> {
         let state = self.state.lock();
         let runs = state.runs.iter().filter(|run| wanted(run.kind()));
         runs.map(|run| (run.clone(), state.notes.gone(run.id()))).collect()
@@ -148,13 +152,13 @@ impl Forgetting<'_> {
     }
 }
 
-impl State {
+impl KeyIndexState {
     fn is_empty(&self) -> bool {
         self.unopened.is_empty() && self.runs.is_empty() && self.round.is_none()
     }
 
     /// Drops some `runs`, of which no note may rely on any.
-    fn remove(&mut self, runs: &[Arc<Run>]) {
+    fn remove(&mut self, runs: &[Arc<OpenKeyRun>]) {
         let ids: HashSet<_> = runs.iter().map(|run| run.id()).collect();
         self.runs.retain(|run| !ids.contains(&run.id()));
         ids.into_iter().for_each(|run| self.notes.set_gone(run, Gone::default()));
@@ -179,6 +183,6 @@ impl State {
     }
 }
 
-fn holdings(runs: &[(Arc<Run>, Arc<Gone>)]) -> Vec<Holding> {
+fn holdings(runs: &[(Arc<OpenKeyRun>, Arc<Gone>)]) -> Vec<Holding> {
     runs.iter().map(|(run, gone)| (run.files.object, gone.files.clone())).collect()
 }

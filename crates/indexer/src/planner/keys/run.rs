@@ -14,7 +14,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::Result;
 use crate::filter::Filter;
-use crate::key_run::{self, KeyKind, Shard};
+use crate::key_run::{self, KeyKind, KeyShard};
 use crate::plan::key_files::RunFiles;
 use crate::site::Site;
 
@@ -33,7 +33,7 @@ const PARALLEL_LOOKUPS: usize = 32;
 static FILTERING_TURNS: Semaphore = Semaphore::const_new(2);
 
 /// An opened run.
-pub struct Run {
+pub struct OpenKeyRun {
     /// Its files.
     pub files: RunFiles,
     shards: Vec<(ObjectRef, OpenShard)>,
@@ -43,14 +43,14 @@ pub struct Run {
 #[derive(Default)]
 struct OpenShard {
     /// Its header, and all its bytes if it is small.
-    opened: OnceCell<(Shard, Option<bytes::Bytes>)>,
+    opened: OnceCell<(KeyShard, Option<bytes::Bytes>)>,
     /// How many keys have been looked up in the store since its filter was last asked for.
     reads: AtomicU64,
     filter: OnceLock<Filter>,
     filtering: Mutex<Option<AbortOnDropHandle<()>>>,
 }
 
-impl Run {
+impl OpenKeyRun {
     /// The run that has these `files` and `shards`.
     pub fn new(files: RunFiles, shards: Vec<ObjectRef>) -> Arc<Self> {
         let shards = shards.into_iter().map(|shard| (shard, OpenShard::default())).collect();
@@ -142,7 +142,7 @@ async fn read_filter(site: &Site, object: ObjectRef) -> Result<Filter> {
     let make = move || {
         let reads = Reads::of_objects([(object.id, bytes)]);
         let all = [key_run::entries_in(0, 1)];
-        Ok(Filter::of(reads.header::<Shard>(object)?.find(&reads, object, &all)?.into_iter()))
+        Ok(Filter::of(reads.header::<KeyShard>(object)?.find(&reads, object, &all)?.into_iter()))
     };
     tokio::task::spawn_blocking(make).await?
 }
@@ -150,9 +150,9 @@ async fn read_filter(site: &Site, object: ObjectRef) -> Result<Filter> {
 /// The entries of `runs` that lie in the ascending `ranges`, each of which is one key's.
 pub fn find<'a>(
     site: &'a Arc<Site>,
-    runs: &'a [Arc<Run>],
+    runs: &'a [Arc<OpenKeyRun>],
     ranges: &'a [RangeInclusive<u128>],
-) -> BoxStream<'a, Result<(&'a Run, Vec<u128>)>> {
+) -> BoxStream<'a, Result<(&'a OpenKeyRun, Vec<u128>)>> {
     let mut lookups = Vec::new();
     // A key costs a read in each run whatever its size, so the smallest get the room for filters.
     let mut rows = 0;

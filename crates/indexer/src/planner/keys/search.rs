@@ -1,17 +1,19 @@
 //! Looks the keys of equality deletes up in the runs.
 
+use std::cmp::Reverse;
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
+use arrow::array::RecordBatch;
 use futures::future::try_join_all;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
-use lakepin_lake::{Delete, Diff, Inventory, LiveFile, Table};
+use lakepin_lake::{Delete, Diff, Inventory, KeyRanges, LiveFile, Table};
 use lakepin_pages::{FileFacts, Projection, Scan, ScanOptions};
 
 use super::keying::Keying;
-use super::run::{self, Run};
-use super::{Keys, Positions};
+use super::run::{self, OpenKeyRun};
+use super::{KeyIndex, Positions};
 use crate::plan::key_files::FileName;
 use crate::planner::tasks::Tasks;
 use crate::site::Site;
@@ -20,21 +22,29 @@ use crate::{Result, fingerprint, key_run};
 const PARALLEL_DELETE_FILES: usize = 256;
 
 /// Equality deletes with one kind of key, and the files that they are to be applied to.
-struct Search<'a> {
+struct DeleteSearch<'a> {
     keying: Keying<'a>,
     inventory: &'a Inventory,
     /// The only files that matter, unless all do.
     among: Option<Vec<&'a LiveFile>>,
 }
 
+/// What some delete files hold.
+#[derive(Default)]
+struct DeletedKeys<'a> {
+    /// Their hashes, ascending, each with its delete file. The newest of those comes first.
+    hashes: Vec<(u128, &'a Delete)>,
+    values: Vec<RecordBatch>,
+}
+
 /// The rows that the equality deletes of a `diff` remove from the files of its `target`.
 pub async fn deleted(
-    keys: &Keys,
+    keys: &KeyIndex,
     diff: &Diff,
     target: &Inventory,
     tasks: &Tasks,
 ) -> Result<Positions> {
-    let (table, mut searches) = (tasks.planner.site.table(), Vec::new());
+    let (table, mut searches) = (tasks.site.table(), Vec::new());
     for (deletes, are_new) in [(&diff.new_equalities, true), (&diff.old_equalities, false)] {
         let fields = |delete: &&Arc<Delete>| {
             delete.key_fields().unwrap_or_default().iter().copied().sorted().dedup().collect()
@@ -50,7 +60,7 @@ pub async fn deleted(
             let unread = diff.added.iter().chain(&diff.doubtful).filter(is_reached);
             let among = (!are_new).then(|| unread.collect());
             let keying = Keying { keys, kind, deletes, tasks: Tasks { shape, ..tasks.clone() } };
-            searches.push(Search { keying, inventory: target, among }.run());
+            searches.push(DeleteSearch { keying, inventory: target, among }.run());
         }
     }
     let mut deleted = Positions::new();
@@ -71,18 +81,21 @@ async fn reach_any(deletes: &[&Arc<Delete>], inventory: &Inventory, table: &Tabl
     Ok(false)
 }
 
-impl<'a> Search<'a> {
+impl<'a> DeleteSearch<'a> {
     async fn run(self) -> Result<Positions> {
-        let Keying { tasks, .. } = &self.keying;
-        let site = &tasks.planner.site;
+        let Keying { tasks, kind, .. } = &self.keying;
+        let site = &tasks.site;
         let (table, projection) = (site.table(), tasks.shape.projection()?);
+        let keys = self.keys(&table, &projection).boxed().shared();
+        let ranges = keys.clone().map(|keys| Ok(KeyRanges::of(&kind.fields, &keys?.values)));
         let runs = async {
             match &self.among {
                 Some(files) => self.keying.runs_for(files.clone()).await,
-                None => self.keying.runs_for_all(self.inventory).await,
+                None => self.keying.runs_for_all(self.inventory, ranges).await,
             }
         };
-        let (keys, runs) = tokio::try_join!(self.keys(&table, &projection), runs)?;
+        let (keys, runs) = tokio::try_join!(keys, runs)?;
+        let keys = &keys.hashes;
         let ranges =
             keys.iter().map(|(key, _)| *key).dedup().map(key_run::entries_of).collect_vec();
         let found: Vec<_> = run::find(site, &runs, &ranges).try_collect().await?;
@@ -106,18 +119,17 @@ impl<'a> Search<'a> {
         Ok(deleted)
     }
 
-    /// The deleted keys, ascending, each with its delete file. The newest of those comes first.
-    async fn keys(
-        &self,
-        table: &Table,
-        projection: &Projection,
-    ) -> Result<Vec<(u128, &'a Delete)>> {
+    async fn keys(&self, table: &Table, projection: &Projection) -> Result<Arc<DeletedKeys<'a>>> {
         let reads =
             self.keying.deletes.iter().map(|delete| self.keys_in(delete, table, projection));
-        let reads = stream::iter(reads.collect_vec()).buffer_unordered(PARALLEL_DELETE_FILES);
-        let mut keys = reads.try_concat().await?;
-        keys.sort_unstable_by_key(|(key, by)| (*key, std::cmp::Reverse(by.file.sequence_number)));
-        Ok(keys)
+        let mut reads = stream::iter(reads.collect_vec()).buffer_unordered(PARALLEL_DELETE_FILES);
+        let mut keys = DeletedKeys::default();
+        while let Some(DeletedKeys { hashes, values }) = reads.try_next().await? {
+            keys.hashes.extend(hashes);
+            keys.values.extend(values);
+        }
+        keys.hashes.sort_unstable_by_key(|(key, by)| (*key, Reverse(by.file.sequence_number)));
+        Ok(Arc::new(keys))
     }
 
     async fn keys_in(
@@ -125,15 +137,16 @@ impl<'a> Search<'a> {
         delete: &'a Delete,
         table: &Table,
         projection: &Projection,
-    ) -> Result<Vec<(u128, &'a Delete)>> {
+    ) -> Result<DeletedKeys<'a>> {
         let source = table.storage.source(&delete.file.location, delete.file.size)?;
         let (facts, options) = (FileFacts::default(), ScanOptions::default());
         let mut scan = Box::pin(Scan::open(&source, projection, &facts, options)).await?;
-        let mut keys = Vec::new();
+        let mut keys = DeletedKeys::default();
         while let Some(batch) = scan.next().await? {
             let hashes =
                 fingerprint::of_rows(&self.keying.kind.fields, batch.columns(), batch.num_rows())?;
-            keys.extend(hashes.into_iter().map(|hash| (key_run::entry(hash, 0), delete)));
+            keys.hashes.extend(hashes.into_iter().map(|hash| (key_run::entry(hash, 0), delete)));
+            keys.values.push(batch);
         }
         Ok(keys)
     }
@@ -142,7 +155,7 @@ impl<'a> Search<'a> {
 /// The key, the file and the position of each entry that was `found` in one run.
 async fn locate(
     site: &Site,
-    found: Vec<(&Run, Vec<u128>)>,
+    found: Vec<(&OpenKeyRun, Vec<u128>)>,
 ) -> Result<Vec<(u128, (FileName, u32))>> {
     let entries = found.iter().flat_map(|(_, entries)| entries).copied().collect_vec();
     let ordinals = entries.iter().copied().map(key_run::ordinal_of).collect_vec();

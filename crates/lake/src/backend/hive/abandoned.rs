@@ -24,7 +24,7 @@ const RENEWAL_PAUSE: Duration = Duration::from_secs(2);
 const ABANDONED_AFTER: Duration = SILENCE_LIMIT.saturating_add(RENEWAL_PAUSE);
 
 /// A database, and a table in it.
-type Place = (String, String);
+type HiveTable = (String, String);
 
 /// Shows that the holder of `lock` is alive, until the result is dropped.
 pub fn renew(pool: Arc<Pool>, lock: i64) -> Sender<()> {
@@ -38,23 +38,23 @@ pub fn renew(pool: Arc<Pool>, lock: i64) -> Sender<()> {
 }
 
 /// An indexer's lock, and since when it is known to have had no heartbeat.
-pub struct Seen {
+pub struct SilentLock {
     lock: Lock,
     since: Instant,
 }
 
 struct Look {
     ended: Instant,
-    found: Vec<Seen>,
+    found: Vec<SilentLock>,
 }
 
 /// The last look at each table, or none while one is under way.
 #[derive(Default)]
-pub struct Looks(Mutex<HashMap<Place, Option<Look>>>);
+pub struct Looks(Mutex<HashMap<HiveTable, Option<Look>>>);
 
 impl Looks {
     /// The locks that the last look found, if it is time for the next. The caller then takes that.
-    pub fn take_if_due(&self, table: &Place) -> Option<Vec<Seen>> {
+    pub fn take_if_due(&self, table: &HiveTable) -> Option<Vec<SilentLock>> {
         let mut looks = self.0.lock();
         let first = || Some(Look { ended: Instant::now(), found: Vec::new() });
         let due = looks.entry(table.clone()).or_insert_with(first).take_if(|last| {
@@ -66,7 +66,7 @@ impl Looks {
 
     /// Frees the abandoned locks. After a failure all start anew, since their holders may have
     /// failed to reach the metastore too.
-    pub fn look(&self, pool: &Pool, table: Place, before: &[Seen]) {
+    pub fn look(&self, pool: &Pool, table: HiveTable, before: &[SilentLock]) {
         let found = free_abandoned(pool, &table, before).unwrap_or_else(|error| {
             tracing::debug!(%error, "cannot look for abandoned locks");
             Vec::new()
@@ -76,7 +76,11 @@ impl Looks {
 }
 
 /// Returns the indexers' locks that are left.
-fn free_abandoned(pool: &Pool, (database, name): &Place, before: &[Seen]) -> Result<Vec<Seen>> {
+fn free_abandoned(
+    pool: &Pool,
+    (database, name): &HiveTable,
+    before: &[SilentLock],
+) -> Result<Vec<SilentLock>> {
     // The wait for the reply must not count as a holder's silence.
     let asked = Instant::now();
     let locks = pool.repeatable(|hive| hive.locks(database, name))?;
@@ -88,7 +92,7 @@ fn free_abandoned(pool: &Pool, (database, name): &Place, before: &[Seen]) -> Res
             pool.repeatable(|hive| hive.unlock(lock.id))?;
             tracing::warn!(database, name, lock.id, "freed a lock that an indexer had left");
         } else {
-            left.push(Seen { lock, since });
+            left.push(SilentLock { lock, since });
         }
     }
     Ok(left)

@@ -24,7 +24,7 @@ use self::pool::{COMMAND, INDEXER, Pool};
 use self::thrift::Connection;
 use super::metastore::{self, database};
 use super::pointer::{Pointers, Swap};
-use super::{CatalogConfig, Listed, Namespaces};
+use super::{CatalogConfig, ListedTable, Namespaces};
 use crate::{Error, Properties, Result, Table, TableName};
 
 const DEFAULT_PORT: u16 = 9083;
@@ -106,7 +106,7 @@ impl Pointers for Hive {
         true
     }
 
-    async fn list(&self) -> Result<Vec<Listed>> {
+    async fn list(&self) -> Result<Vec<ListedTable>> {
         super::listing::all(self).await
     }
 
@@ -251,7 +251,7 @@ impl Namespaces for Hive {
         Ok(databases.into_iter().map(|database| vec![database]).collect())
     }
 
-    async fn tables_in(&self, namespace: &[String]) -> Result<Vec<Listed>> {
+    async fn tables_in(&self, namespace: &[String]) -> Result<Vec<ListedTable>> {
         let database = namespace.join(".");
         self.blocking(move |pool| pool.repeatable(|hive| hive.tables(&database))).await
     }

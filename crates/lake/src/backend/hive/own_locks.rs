@@ -8,10 +8,10 @@ use crate::{Error, Result};
 
 /// Clones count together.
 #[derive(Clone, Default)]
-pub struct OwnLocks(watch::Sender<State>);
+pub struct OwnLocks(watch::Sender<LockState>);
 
 #[derive(Default)]
-struct State {
+struct LockState {
     count: usize,
     is_closed: bool,
 }

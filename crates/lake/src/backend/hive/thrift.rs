@@ -19,7 +19,7 @@ pub const SILENCE_LIMIT: Duration = Duration::from_secs(10);
 const MAX_DEPTH: u8 = 32;
 
 #[derive(Debug, Clone, PartialEq)]
-pub enum Value {
+pub enum ThriftValue {
     Bool(bool),
     I8(i8),
     I16(i16),
@@ -29,13 +29,13 @@ pub enum Value {
     /// A string or binary.
     Bytes(Vec<u8>),
     /// Fields by their numbers.
-    Struct(BTreeMap<i16, Value>),
+    Struct(BTreeMap<i16, ThriftValue>),
     /// A list or a set, which differ only in the first of these types, and the type of its items.
-    Items(TType, TType, Vec<Value>),
-    Map(TType, TType, Vec<(Value, Value)>),
+    Items(TType, TType, Vec<ThriftValue>),
+    Map(TType, TType, Vec<(ThriftValue, ThriftValue)>),
 }
 
-impl Value {
+impl ThriftValue {
     pub fn fields(fields: impl IntoIterator<Item = (i16, Self)>) -> Self {
         Self::Struct(fields.into_iter().collect())
     }
@@ -152,13 +152,13 @@ impl Value {
     }
 }
 
-impl From<&str> for Value {
+impl From<&str> for ThriftValue {
     fn from(text: &str) -> Self {
         Self::Bytes(text.into())
     }
 }
 
-impl From<Properties> for Value {
+impl From<Properties> for ThriftValue {
     fn from(properties: Properties) -> Self {
         let entries = properties.iter().map(|(key, value)| ((&**key).into(), (&**value).into()));
         Self::Map(TType::String, TType::String, entries.collect())
@@ -166,9 +166,9 @@ impl From<Properties> for Value {
 }
 
 /// What a call gave.
-pub enum Reply {
+pub enum ThriftReply {
     /// Its result, which is an empty struct if it has none.
-    Result(Value),
+    Result(ThriftValue),
     /// The exception with this number in the call's declaration, and its message.
     Exception(i16, String),
 }
@@ -207,25 +207,27 @@ impl Connection {
     }
 
     /// After an error, the connection is of no more use.
-    pub fn call(&mut self, method: &str, arguments: Vec<Value>) -> Result<Reply> {
+    pub fn call(&mut self, method: &str, arguments: Vec<ThriftValue>) -> Result<ThriftReply> {
         self.output.write_message_begin(&TMessageIdentifier::new(method, TMessageType::Call, 0))?;
-        Value::fields((1..).zip(arguments)).write(&mut self.output)?;
+        ThriftValue::fields((1..).zip(arguments)).write(&mut self.output)?;
         self.output.flush()?;
         if self.input.read_message_begin()?.message_type == TMessageType::Exception {
             return Err(
                 thrift::Error::read_application_error_from_in_protocol(&mut self.input)?.into()
             );
         }
-        let Value::Struct(mut outcome) = Value::read(&mut self.input, TType::Struct, MAX_DEPTH)?
+        let ThriftValue::Struct(mut outcome) =
+            ThriftValue::read(&mut self.input, TType::Struct, MAX_DEPTH)?
         else {
             unreachable!("a struct was asked for")
         };
         Ok(match outcome.pop_first() {
-            None => Reply::Result(Value::fields([])),
-            Some((0, result)) => Reply::Result(result),
+            None => ThriftReply::Result(ThriftValue::fields([])),
+            Some((0, result)) => ThriftReply::Result(result),
             Some((number, exception)) => {
-                let message = exception.field(1).and_then(Value::text).unwrap_or("no reason given");
-                Reply::Exception(number, message.to_owned())
+                let message =
+                    exception.field(1).and_then(ThriftValue::text).unwrap_or("no reason given");
+                ThriftReply::Exception(number, message.to_owned())
             }
         })
     }

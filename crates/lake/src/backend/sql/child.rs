@@ -8,7 +8,7 @@ use serde::de::DeserializeOwned;
 use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::process::{self, ChildStdin, ChildStdout, Command};
 
-pub(super) type Answer<T> = Result<T, String>;
+pub(super) type ChildReply<T> = Result<T, String>;
 
 /// The parent's end. Without it, the child's input ends, and so does the child.
 pub(super) struct Child {
@@ -18,7 +18,7 @@ pub(super) struct Child {
 }
 
 impl Child {
-    pub fn start(program: &Path, argument: &str) -> Answer<Self> {
+    pub fn start(program: &Path, argument: &str) -> ChildReply<Self> {
         let mut command = Command::new(program);
         // In a group of its own, it is not suspended from the terminal with its parent.
         command.arg(argument).process_group(0).stdin(Stdio::piped()).stdout(Stdio::piped());
@@ -33,7 +33,7 @@ impl Child {
         matches!(self.process.try_wait(), Ok(None))
     }
 
-    pub async fn ask<T: DeserializeOwned>(&mut self, request: &impl Serialize) -> Answer<T> {
+    pub async fn ask<T: DeserializeOwned>(&mut self, request: &impl Serialize) -> ChildReply<T> {
         send(&mut self.requests, request).await?;
         receive(&mut self.answers).await?
     }
@@ -42,7 +42,7 @@ impl Child {
 pub(super) async fn send(
     to: &mut (impl AsyncWrite + Unpin),
     message: &impl Serialize,
-) -> Answer<()> {
+) -> ChildReply<()> {
     let line = serde_json::to_string(message).expect("it has no map") + "\n";
     let sending = async { to.write_all(line.as_bytes()).await.and(to.flush().await) };
     sending.await.map_err(ended)
@@ -50,7 +50,7 @@ pub(super) async fn send(
 
 pub(super) async fn receive<T: DeserializeOwned>(
     from: &mut (impl AsyncBufRead + Unpin),
-) -> Answer<T> {
+) -> ChildReply<T> {
     let mut line = String::new();
     from.read_line(&mut line).await.map_err(ended)?;
     serde_json::from_str(&line).map_err(ended)

@@ -12,8 +12,8 @@ use tokio::io::BufReader;
 use tokio::sync::Mutex;
 use tokio::time::timeout;
 
-use super::child::{Answer, Child, receive, send};
-use super::dialects::Row;
+use super::child::{Child, ChildReply, receive, send};
+use super::dialects::CatalogRow;
 use super::{Connections, STATEMENT_LIMIT, silence};
 use crate::backend::CatalogConfig;
 use crate::{Error, Result};
@@ -22,8 +22,8 @@ use crate::{Error, Result};
 pub const RUN_STATEMENTS: &str = "run-sqlite-statements";
 
 #[derive(Serialize, Deserialize)]
-enum Outcome {
-    Rows(Vec<Row>),
+enum DeputyOutcome {
+    Rows(Vec<CatalogRow>),
     Denied(String),
     Failed(String),
 }
@@ -46,7 +46,7 @@ impl Deputy {
         &self,
         statement: &str,
         failed: fn(String) -> Error,
-    ) -> Result<Option<Vec<Row>>> {
+    ) -> Result<Option<Vec<CatalogRow>>> {
         let preparing = async {
             let mut idle = self.idle.lock().await;
             let child = match idle.take().and_then(|mut it| it.is_running().then_some(it)) {
@@ -63,13 +63,13 @@ impl Deputy {
         let outcome = answer.map_err(|_| silence(failed))?.map_err(failed)?;
         *idle = Some(child);
         match outcome {
-            Outcome::Rows(rows) => Ok(Some(rows)),
-            Outcome::Denied(cause) => Err(Error::Denied(cause)),
-            Outcome::Failed(cause) => Err(failed(cause)),
+            DeputyOutcome::Rows(rows) => Ok(Some(rows)),
+            DeputyOutcome::Denied(cause) => Err(Error::Denied(cause)),
+            DeputyOutcome::Failed(cause) => Err(failed(cause)),
         }
     }
 
-    async fn start(&self) -> Answer<Child> {
+    async fn start(&self) -> ChildReply<Child> {
         let mut child = Child::start(&self.program, RUN_STATEMENTS)?;
         child.ask(&self.uri).await.map(|()| child)
     }
@@ -81,17 +81,17 @@ pub async fn run_statements() {
     let serving = async {
         let config = CatalogConfig::new(receive::<String>(&mut requests).await?);
         let connections = Connections::<Sqlite>::new(&config, 1).map_err(|it| it.to_string())?;
-        send(&mut answers, &Answer::Ok(())).await?;
+        send(&mut answers, &ChildReply::Ok(())).await?;
         while let Ok(statement) = receive(&mut requests).await {
             let outcome = match connections.run(statement, Error::Catalog).await {
-                Ok(rows) => Outcome::Rows(rows),
-                Err(Error::Denied(cause)) => Outcome::Denied(cause),
-                Err(Error::Catalog(cause)) => Outcome::Failed(cause),
-                Err(other) => Outcome::Failed(other.to_string()),
+                Ok(rows) => DeputyOutcome::Rows(rows),
+                Err(Error::Denied(cause)) => DeputyOutcome::Denied(cause),
+                Err(Error::Catalog(cause)) => DeputyOutcome::Failed(cause),
+                Err(other) => DeputyOutcome::Failed(other.to_string()),
             };
-            send(&mut answers, &Answer::Ok(outcome)).await?;
+            send(&mut answers, &ChildReply::Ok(outcome)).await?;
         }
         Ok(())
     };
-    let _the_parent_sees_the_end: Answer<()> = serving.await;
+    let _the_parent_sees_the_end: ChildReply<()> = serving.await;
 }

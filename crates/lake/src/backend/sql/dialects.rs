@@ -17,7 +17,7 @@ use tracing::subscriber::{NoSubscriber, with_default};
 
 use super::{STATEMENT_LIMIT, Uri, relay};
 use crate::backend::pointer::LONGEST_TURN;
-use crate::backend::{CatalogConfig, Listed};
+use crate::backend::{CatalogConfig, ListedTable};
 use crate::{Error, Result, TableName};
 
 /// A connection is replaced this often, since its address may lead to another server by then.
@@ -25,13 +25,13 @@ const CONNECTION_LIFE: Duration = Duration::from_secs(20);
 
 /// A row that a statement returns, by the columns that we read.
 #[derive(Serialize, Deserialize)]
-pub struct Row {
+pub struct CatalogRow {
     pub catalog: Option<String>,
     /// None if the row is a view's.
-    pub table: Option<Listed>,
+    pub table: Option<ListedTable>,
 }
 
-type Options<D> = <<D as Database>::Connection as Connection>::Options;
+type UrlOptions<D> = <<D as Database>::Connection as Connection>::Options;
 
 #[async_trait]
 pub trait Dialect: Database {
@@ -39,7 +39,7 @@ pub trait Dialect: Database {
     const HAS_SERVER: bool;
 
     /// Reads the URI, which is spelled as SQLAlchemy does.
-    fn options(config: &CatalogConfig) -> Result<Options<Self>>;
+    fn options(config: &CatalogConfig) -> Result<UrlOptions<Self>>;
 
     /// Keeps a connection from outliving what the URI names, which would show an old table for ever.
     fn pool() -> PoolOptions<Self>;
@@ -54,7 +54,10 @@ pub trait Dialect: Database {
     /// Begins the transaction in which a table's row is locked.
     fn begin() -> String;
 
-    async fn run(connection: &mut Self::Connection, statement: String) -> sqlx::Result<Vec<Row>>;
+    async fn run(
+        connection: &mut Self::Connection,
+        statement: String,
+    ) -> sqlx::Result<Vec<CatalogRow>>;
 }
 
 #[async_trait]
@@ -103,7 +106,10 @@ impl Dialect for Postgres {
 
     /// The server gives up before we do. It would not notice that we had left while it waited for a
     /// lock, and each try would cost it one more connection.
-    async fn run(connection: &mut Self::Connection, statement: String) -> sqlx::Result<Vec<Row>> {
+    async fn run(
+        connection: &mut Self::Connection,
+        statement: String,
+    ) -> sqlx::Result<Vec<CatalogRow>> {
         let limit_ms = STATEMENT_LIMIT.as_millis() * 7 / 8;
         let limited = format!(
             "SET LOCAL lock_timeout = {limit_ms}; SET LOCAL statement_timeout = {limit_ms}; {statement}"
@@ -148,13 +154,16 @@ impl Dialect for Sqlite {
         "BEGIN".to_owned()
     }
 
-    async fn run(connection: &mut Self::Connection, statement: String) -> sqlx::Result<Vec<Row>> {
+    async fn run(
+        connection: &mut Self::Connection,
+        statement: String,
+    ) -> sqlx::Result<Vec<CatalogRow>> {
         let rows = sqlx::raw_sql(AssertSqlSafe(statement)).fetch_all(connection).await?;
         Ok(rows.iter().map(read).collect())
     }
 }
 
-fn read<R: sqlx::Row>(row: &R) -> Row
+fn read<R: sqlx::Row>(row: &R) -> CatalogRow
 where
     for<'a> &'a str: ColumnIndex<R>,
     for<'a> String: Decode<'a, R::Database> + Type<R::Database>,
@@ -162,11 +171,11 @@ where
     let text = |column| row.try_get::<Option<String>, _>(column).ok().flatten();
     let is_table = text("iceberg_type").is_none_or(|kind| kind == "TABLE");
     let name = text("table_namespace").zip(text("table_name")).filter(|_| is_table);
-    let table = name.map(|(namespace, name)| Listed {
+    let table = name.map(|(namespace, name)| ListedTable {
         name: TableName { namespace: namespace.split('.').map(str::to_owned).collect(), name },
         location: text("metadata_location"),
     });
-    Row { catalog: text("catalog_name"), table }
+    CatalogRow { catalog: text("catalog_name"), table }
 }
 
 fn bad_uri(cause: impl std::fmt::Display) -> Error {

@@ -17,10 +17,10 @@ use tokio::io::BufReader;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Sql;
-use super::child::{Answer, Child, receive, send};
+use super::child::{Child, ChildReply, receive, send};
 use super::dialects::Dialect;
 use crate::backend::CatalogConfig;
-use crate::backend::pointer::{LONGEST_TURN, Pointers, Swap, Turn};
+use crate::backend::pointer::{LONGEST_TURN, PointerLock, Pointers, Swap};
 use crate::{Error, Result, TableName};
 
 /// The only argument with which [`CatalogConfig::lock_holder`] is started for a turn.
@@ -28,7 +28,7 @@ pub const HOLD_LOCK: &str = "hold-sqlite-lock";
 
 /// What the child is to lock.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Row {
+pub(super) struct RowToLock {
     pub uri: String,
     pub catalog: String,
     pub table: TableName,
@@ -41,14 +41,14 @@ pub(super) struct HeldRow {
 }
 
 impl HeldRow {
-    pub async fn take(program: &Path, row: &Row) -> Result<Self> {
+    pub async fn take(program: &Path, row: &RowToLock) -> Result<Self> {
         let mut child = Child::start(program, HOLD_LOCK).map_err(Error::Catalog)?;
         Ok(Self { location: child.ask(row).await.map_err(Error::Catalog)?, child })
     }
 }
 
 #[async_trait]
-impl Turn for HeldRow {
+impl PointerLock for HeldRow {
     fn metadata_file(&self) -> Option<String> {
         self.location.clone()
     }
@@ -64,7 +64,7 @@ pub async fn hold_lock() {
     let (mut requests, mut answers) = (BufReader::new(tokio::io::stdin()), tokio::io::stdout());
     let mut queue = None;
     let holding = async {
-        let Row { uri, catalog, table } = receive(&mut requests).await?;
+        let RowToLock { uri, catalog, table } = receive(&mut requests).await?;
         let config = CatalogConfig { name: catalog, ..CatalogConfig::new(uri) };
         let locking = async {
             let folder = Sqlite::options(&config)?.get_filename().with_file_name("");
@@ -74,12 +74,12 @@ pub async fn hold_lock() {
             Sql::<Sqlite>::open(&config).await?.take_turn(&table).await
         };
         let turn = locking.await.map_err(|error| error.to_string())?.expect("SQL has turns");
-        send(&mut answers, &Answer::Ok(turn.metadata_file())).await?;
+        send(&mut answers, &ChildReply::Ok(turn.metadata_file())).await?;
         let swap = timeout(LONGEST_TURN, receive(&mut requests)).await;
         let mut swap = swap.map_err(|_| format!("the lock has ended after {LONGEST_TURN:?}"))??;
         turn.swap(&mut swap).await.map_err(|error| error.to_string())
     };
-    let outcome: Answer<bool> = holding.await;
+    let outcome: ChildReply<bool> = holding.await;
     let _the_parent_may_be_gone = send(&mut answers, &outcome).await;
     if let Some((_folder, since)) = queue {
         sleep(since.elapsed()).await;

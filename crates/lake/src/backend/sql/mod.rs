@@ -21,13 +21,13 @@ use sqlx::pool::PoolConnection;
 
 use self::deputy::Deputy;
 pub use self::deputy::{RUN_STATEMENTS, run_statements};
-use self::dialects::{Dialect, Row};
+use self::dialects::{CatalogRow, Dialect};
 use self::holder::HeldRow;
 pub use self::holder::{HOLD_LOCK, hold_lock};
 use self::rounds::Rounds;
 pub(super) use self::uri::Uri;
-use super::pointer::{Pointers, Swap, Turn};
-use super::{CatalogConfig, Listed};
+use super::pointer::{PointerLock, Pointers, Swap};
+use super::{CatalogConfig, ListedTable};
 use crate::{Error, Result, TableName};
 
 /// Longer than the 5 s for which SQLite waits for another process's lock.
@@ -131,14 +131,14 @@ impl<D: Dialect> Sql<D> {
         Ok(!self.for_changes.run(statement, Error::CommitUnknown).await?.is_empty())
     }
 
-    async fn read(&self, statement: String) -> Result<Vec<Row>> {
+    async fn read(&self, statement: String) -> Result<Vec<CatalogRow>> {
         self.for_reads.run(statement, Error::Catalog).await
     }
 }
 
 #[async_trait]
 impl<D: Dialect> Pointers for Sql<D> {
-    async fn list(&self) -> Result<Vec<Listed>> {
+    async fn list(&self) -> Result<Vec<ListedTable>> {
         let select = format!("{SELECT} WHERE catalog_name = {}", D::literal(&self.name));
         let rows = self.read(select).await?;
         if self.is_name_unchecked.swap(false, Ordering::Relaxed) && rows.is_empty() {
@@ -168,9 +168,9 @@ impl<D: Dialect> Pointers for Sql<D> {
         self.for_changes.run(format!("{TOUCH} WHERE 1 = 0"), Error::Catalog).await.map(drop)
     }
 
-    async fn take_turn(&self, name: &TableName) -> Result<Option<Box<dyn Turn>>> {
+    async fn take_turn(&self, name: &TableName) -> Result<Option<Box<dyn PointerLock>>> {
         if let Some((program, uri)) = self.lock_holder.clone() {
-            let row = holder::Row { uri, catalog: self.name.clone(), table: name.clone() };
+            let row = holder::RowToLock { uri, catalog: self.name.clone(), table: name.clone() };
             return Ok(Some(Box::new(HeldRow::take(&program, &row).await?)));
         }
         let row = self.row_of(name)?;
@@ -223,7 +223,7 @@ struct LockedRow<D: Dialect> {
 }
 
 #[async_trait]
-impl<D: Dialect> Turn for LockedRow<D> {
+impl<D: Dialect> PointerLock for LockedRow<D> {
     fn metadata_file(&self) -> Option<String> {
         self.location.clone()
     }
@@ -248,7 +248,7 @@ fn update<D: Dialect>(row: &str, swap: &Swap) -> String {
     )
 }
 
-fn pointer_in(rows: Vec<Row>) -> Option<String> {
+fn pointer_in(rows: Vec<CatalogRow>) -> Option<String> {
     rows.into_iter().find_map(|row| row.table?.location)
 }
 
@@ -277,7 +277,7 @@ impl<D: Dialect> Connections<D> {
         Ok(Self { pool, deputy: holder.map(|(program, uri)| Deputy::new(program, uri)) })
     }
 
-    async fn run(&self, statement: String, failed: fn(String) -> Error) -> Result<Vec<Row>> {
+    async fn run(&self, statement: String, failed: fn(String) -> Error) -> Result<Vec<CatalogRow>> {
         if let Some(deputy) = &self.deputy
             && let Some(rows) = deputy.run(&statement, failed).await?
         {

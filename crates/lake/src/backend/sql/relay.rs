@@ -31,11 +31,11 @@ const ASK_FOR_TLS: [u8; 8] = [0, 0, 0, 8, 0x04, 0xd2, 0x16, 0x2f];
 /// Held while a pool's options are changed, so that no change undoes another.
 static CHANGING_OPTIONS: Mutex<()> = Mutex::new(());
 
-trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
-impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
+trait Duplex: AsyncRead + AsyncWrite + Send + Unpin {}
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Duplex for T {}
 
 /// The server, and how to reach it.
-struct Server {
+struct Upstream {
     address: (String, u16),
     name: ServerName<'static>,
     tls: TlsConnector,
@@ -99,7 +99,8 @@ async fn accept(listener: UnixListener, options: Arc<PgConnectOptions>) {
 /// It ends as soon as either side does, since the other may be silent for ever.
 async fn relay(mut client: UnixStream, options: Arc<PgConnectOptions>) -> io::Result<u64> {
     let (mut from_client, mut to_client) = client.split();
-    let connecting = async { spawn_blocking(move || Server::of(&options)).await??.connect().await };
+    let connecting =
+        async { spawn_blocking(move || Upstream::of(&options)).await??.connect().await };
     let (mut from_server, mut to_server) = match timeout(STATEMENT_LIMIT, connecting).await? {
         Ok(server) => split(server),
         Err(cause) => {
@@ -121,7 +122,7 @@ async fn relay(mut client: UnixStream, options: Arc<PgConnectOptions>) -> io::Re
     }
 }
 
-impl Server {
+impl Upstream {
     /// Reads the certificates as they are now.
     fn of(options: &PgConnectOptions) -> io::Result<Self> {
         let given = settings_of(options);
@@ -165,7 +166,7 @@ impl Server {
         })
     }
 
-    async fn connect(&self) -> io::Result<Box<dyn Stream>> {
+    async fn connect(&self) -> io::Result<Box<dyn Duplex>> {
         let mut stream = TcpStream::connect(self.address.clone()).await?;
         stream.set_nodelay(true)?;
         stream.write_all(&ASK_FOR_TLS).await?;

@@ -18,7 +18,7 @@ const GATHERING: Duration = Duration::from_millis(2);
 /// The metadata files, by the namespace and the name as the rows have them.
 type Pointers = Arc<HashMap<(String, String), String>>;
 
-struct Round {
+struct SharedRead {
     /// Each table's namespace and name, as a row of SQL constants.
     keys: Vec<String>,
     pointers: Shared<BoxFuture<'static, Result<Pointers>>>,
@@ -26,7 +26,7 @@ struct Round {
 
 /// The round whose statement has yet to be sent. So each table is read after it was asked for.
 #[derive(Default)]
-pub(super) struct Rounds(Arc<Mutex<Option<Round>>>);
+pub(super) struct Rounds(Arc<Mutex<Option<SharedRead>>>);
 
 impl Rounds {
     /// The metadata file of `table`, whose primary `key` is given as SQL constants.
@@ -54,8 +54,10 @@ impl Rounds {
         };
         let pointers = {
             let mut next = self.0.lock();
-            let round = next
-                .get_or_insert_with(|| Round { keys: Vec::new(), pointers: read.boxed().shared() });
+            let round = next.get_or_insert_with(|| SharedRead {
+                keys: Vec::new(),
+                pointers: read.boxed().shared(),
+            });
             round.keys.push(format!("({namespace}, {name})"));
             round.pointers.clone()
         };

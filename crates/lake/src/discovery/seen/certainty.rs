@@ -5,7 +5,7 @@ use std::time::Duration;
 use lakepin_storage::{ANY_TABLE, Home, Neighbours};
 use tokio::time::Instant;
 
-use super::{Debt, Known, Seen};
+use super::{Debt, DiscoveredTable, KnownCatalog};
 use crate::TableName;
 use crate::discovery::survey::Errand;
 use crate::discovery::tries::Tries;
@@ -19,7 +19,7 @@ const RECENT: Duration = Duration::from_secs(1);
 /// For how long what earlier sweeps have found stands in for a look that fails.
 const GRACE: Duration = Duration::from_secs(45);
 
-impl Known {
+impl KnownCatalog {
     fn pause(&self) -> Duration {
         SWEEP_PAUSE.max(SWEEP_PAUSE_PER_NAMESPACE * self.swept.len() as u32)
     }
@@ -40,7 +40,7 @@ impl Known {
 
     /// The tables whose folders count: all that are known, but for other spellings of listed ones.
     /// While the listing of its own namespace fails, a name may be another table's.
-    fn tenants(&self) -> impl Iterator<Item = (&TableName, &Seen)> {
+    fn tenants(&self) -> impl Iterator<Item = (&TableName, &DiscoveredTable)> {
         let is_unlistable = |name: &TableName| {
             let listing = self.listings.get(&Errand::ListTables(name.namespace.clone()));
             listing.is_some_and(|listing| listing.tries.error().is_some())

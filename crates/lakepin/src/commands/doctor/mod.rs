@@ -35,7 +35,7 @@ pub struct Args {
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, serde::Serialize)]
 #[serde(rename_all = "lowercase")]
-enum Level {
+enum Severity {
     Ok,
     /// Slow or wasteful.
     Warning,
@@ -45,7 +45,7 @@ enum Level {
 
 #[derive(serde::Serialize)]
 struct Finding {
-    level: Level,
+    level: Severity,
     check: &'static str,
     finding: String,
     remedy: Option<String>,
@@ -57,15 +57,15 @@ struct Check(&'static str);
 
 impl Check {
     fn ok(self, finding: impl Display) -> Finding {
-        Finding { level: Level::Ok, check: self.0, finding: finding.to_string(), remedy: None }
+        Finding { level: Severity::Ok, check: self.0, finding: finding.to_string(), remedy: None }
     }
 
     fn warning(self, finding: impl Display, remedy: impl Display) -> Finding {
-        Finding { level: Level::Warning, remedy: Some(remedy.to_string()), ..self.ok(finding) }
+        Finding { level: Severity::Warning, remedy: Some(remedy.to_string()), ..self.ok(finding) }
     }
 
     fn fault(self, finding: impl Display, remedy: impl Display) -> Finding {
-        Finding { level: Level::Fault, ..self.warning(finding, remedy) }
+        Finding { level: Severity::Fault, ..self.warning(finding, remedy) }
     }
 }
 
@@ -106,7 +106,7 @@ pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
             .collect();
     print(&findings, args.json)?;
 
-    let failing = if args.strict { Level::Warning } else { Level::Fault };
+    let failing = if args.strict { Severity::Warning } else { Severity::Fault };
     let failed = findings.iter().filter(|finding| finding.level >= failing).count();
     ensure!(failed == 0, exit::check_failed(format!("{failed} of the checks failed")));
     Ok(())
@@ -121,9 +121,9 @@ fn print(findings: &[Finding], as_json: bool) -> anyhow::Result<()> {
     let mut listing = plain_table();
     for Finding { level, check, finding, remedy } in findings {
         let level = match level {
-            Level::Ok => "ok",
-            Level::Warning => "WARNING",
-            Level::Fault => "FAULT",
+            Severity::Ok => "ok",
+            Severity::Warning => "WARNING",
+            Severity::Fault => "FAULT",
         };
         let remedy = remedy.as_ref().map(|remedy| format!("\nremedy: {remedy}"));
         listing.add_row([level, check, &(finding.clone() + &remedy.unwrap_or_default())]);

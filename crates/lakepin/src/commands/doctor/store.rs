@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use lakepin_blocks::ObjectId;
-use lakepin_lake::{Catalog, Error, Found, Revision, Storage, Table};
+use lakepin_lake::{Catalog, Error, FileLook, Revision, Storage, Table};
 use lakepin_version::Index;
 
 use super::{Check, Finding, buckets};
@@ -126,7 +126,7 @@ async fn write(
         return Ok(Some(written));
     }
     Ok(match storage.get_if_changed(file, None).await {
-        Ok(Found::Changed(bytes, revision)) if bytes == text => Some(revision),
+        Ok(FileLook::Changed(bytes, revision)) if bytes == text => Some(revision),
         _ => None,
     })
 }

@@ -3,7 +3,7 @@
 use anyhow::{Context, ensure};
 use itertools::Itertools;
 use lakepin_lake::{Catalog, TableName};
-use lakepin_version::{Dropped, Index, KeptTag, Resolution, Standing, Wanted, resolve};
+use lakepin_version::{Dropped, Index, KeptTag, Resolution, Standing, WantedSnapshot, resolve};
 
 use crate::commands::{announce, shell_word};
 use crate::exit::usage;
@@ -78,7 +78,7 @@ async fn refuse_to_strand_kept_snapshots(
 
 /// Whether a query on `tag` is answered, or will be once it has a version.
 async fn is_searchable(index: &Index, tag: &KeptTag) -> lakepin_version::Result<bool> {
-    let resolution = resolve(index, &Wanted::Ref(tag.name.clone())).await?;
+    let resolution = resolve(index, &WantedSnapshot::Ref(tag.name.clone())).await?;
     Ok(matches!(
         resolution,
         Resolution::Root(_) | Resolution::NotIndexedYet(_) | Resolution::UnknownDefinition

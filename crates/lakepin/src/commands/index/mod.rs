@@ -13,15 +13,14 @@ use lakepin_lake::{Catalog, Table, TableName};
 use lakepin_version::{Definition, Error, Follower, Index, IndexSpec};
 
 use super::announce;
-use crate::cli::variable_for;
 use crate::exit::usage;
-use crate::settings::Settings;
+use crate::settings::{Settings, variable_for};
 pub use binding::{bind_command, obstacle_to_commits};
 use columns::{ColumnFlags, EditFlags};
 pub use status::progress;
 
 #[derive(clap::Subcommand)]
-pub enum Command {
+pub enum IndexCommand {
     /// Declare the index of an existing table
     Create {
         #[command(flatten)]
@@ -67,10 +66,10 @@ pub struct Declaration {
     wait: bool,
 }
 
-pub async fn run(command: Command, settings: &Settings) -> anyhow::Result<()> {
+pub async fn run(command: IndexCommand, settings: &Settings) -> anyhow::Result<()> {
     let catalog = settings.connect().await?;
     match command {
-        Command::Create { declaration, consent } => {
+        IndexCommand::Create { declaration, consent } => {
             let table = catalog.load(&declaration.table).await?;
             let (columns, schema) = (&declaration.columns, table.metadata.current_schema());
             let spec = columns.applied_to(IndexSpec::default(), &EditFlags::default(), schema)?;
@@ -86,7 +85,7 @@ pub async fn run(command: Command, settings: &Settings) -> anyhow::Result<()> {
             binding::warn_without_commits(&catalog, &follower.latest()).await;
             declaration.conclude(&catalog, &follower, &definition).await
         }
-        Command::Alter { declaration, edits } => {
+        IndexCommand::Alter { declaration, edits } => {
             let edit = |spec, table: &Table| {
                 let edited =
                     declaration.columns.applied_to(spec, &edits, table.metadata.current_schema());
@@ -104,10 +103,10 @@ pub async fn run(command: Command, settings: &Settings) -> anyhow::Result<()> {
             changes.iter().for_each(|change| announce(format_args!("  {change}")));
             declaration.conclude(&catalog, &follower, &after).await
         }
-        Command::Status { table, json } => status::print(&catalog, table, json).await,
-        Command::Orphans(args) => orphans::run(args, &catalog, settings).await,
-        Command::Bind(args) => binding::run(args, &catalog).await,
-        Command::Drop(args) => dropping::run(args, &catalog).await,
+        IndexCommand::Status { table, json } => status::print(&catalog, table, json).await,
+        IndexCommand::Orphans(args) => orphans::run(args, &catalog, settings).await,
+        IndexCommand::Bind(args) => binding::run(args, &catalog).await,
+        IndexCommand::Drop(args) => dropping::run(args, &catalog).await,
     }
 }
 

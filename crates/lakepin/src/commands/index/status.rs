@@ -49,6 +49,8 @@ struct Status {
     index_bytes: u64,
     /// Rows done and rows in all, of the work in hand.
     progress: Option<[u64; 2]>,
+    /// Objects deleted and objects in all, during a large clean-up.
+    cleaning: Option<[u64; 2]>,
     error: Option<String>,
     /// What is indexed, but probably not as its writer meant.
     warnings: Vec<String>,
@@ -122,6 +124,8 @@ impl Status {
             }
             None => Default::default(),
         };
+        let cleaning =
+            Progress::read(store).await.map(|it| [it.objects_deleted, it.objects_to_delete]);
         Ok(Self {
             warnings,
             without_vector,
@@ -150,6 +154,7 @@ impl Status {
             segments: root.as_ref().map_or(0, |root| root.segments.len()),
             index_bytes: root.as_ref().map_or(0, |root| root.index_bytes),
             progress: if is_settled { None } else { progress(store).await },
+            cleaning: cleaning.filter(|[_, objects]| *objects > 0),
             error,
         })
     }
@@ -203,6 +208,12 @@ impl Status {
                 "working",
                 self.progress.map(|[done, rows]| {
                     format!("{} of {} rows", HumanCount(done), HumanCount(rows))
+                }),
+            ),
+            (
+                "cleaning",
+                self.cleaning.map(|[done, objects]| {
+                    format!("{} of {} objects", HumanCount(done), HumanCount(objects))
                 }),
             ),
             ("id", Some(format!("{} (created in {})", self.id, self.created_as))),

@@ -17,10 +17,10 @@ use serde::Deserialize;
 use serde_json::value::{RawValue, to_raw_value};
 use tokio::task::block_in_place;
 
-use super::client::Body;
+use super::client::BlockingBody;
 use super::output::{Output, from_metadata};
 use super::summary::{self, MORE_REMAIN};
-use super::{Client, EXPORT_DEADLINE_MS, EXPORT_PAGE_HITS};
+use super::{ApiClient, EXPORT_DEADLINE_MS, EXPORT_PAGE_HITS};
 use crate::exit;
 use crate::http::{ARROW_STREAM, RESUME_HEADER};
 
@@ -48,7 +48,7 @@ pub async fn run(
     queries: BTreeMap<usize, SearchRequest>,
     all: bool,
     columns: SearchRequest,
-    mut client: Client,
+    mut client: ApiClient,
     output: Output,
 ) -> anyhow::Result<SideNames> {
     let snapshot = snapshot_of(&queries, all)?;
@@ -81,8 +81,15 @@ pub async fn run(
         now: None,
         resume: None,
     };
-    let mut batch =
-        Batch { queries, pending, request, all, output, progress, outcome: Outcome::default() };
+    let mut batch = BatchReader {
+        queries,
+        pending,
+        request,
+        all,
+        output,
+        progress,
+        outcome: BatchOutcome::default(),
+    };
 
     let mut failures = 0;
     while !batch.pending.is_empty() {
@@ -110,7 +117,7 @@ pub async fn run(
     batch.finish()
 }
 
-struct Batch {
+struct BatchReader {
     /// By their line in the file, from 0.
     queries: BTreeMap<usize, SearchRequest>,
     /// Those that still lack an answer, as they are sent.
@@ -119,11 +126,11 @@ struct Batch {
     all: bool,
     output: Output,
     progress: ProgressBar,
-    outcome: Outcome,
+    outcome: BatchOutcome,
 }
 
 #[derive(Default)]
-struct Outcome {
+struct BatchOutcome {
     snapshot: Option<SnapshotName>,
     sides: SideNames,
     hits: u64,
@@ -137,14 +144,14 @@ struct Outcome {
 
 /// What a part of the response is: a query's answer, its error, or the end.
 #[derive(Deserialize)]
-struct Head {
+struct PartHead {
     index: Option<usize>,
     error: Option<QueryError>,
 }
 
-impl Batch {
+impl BatchReader {
     /// Sends as many of the pending queries as one request holds.
-    async fn send(&mut self, client: &mut Client) -> anyhow::Result<()> {
+    async fn send(&mut self, client: &mut ApiClient) -> anyhow::Result<()> {
         let mut bytes = 0;
         let sent = self.pending.iter().take(BATCH_QUERIES).take_while(|(_, query)| {
             let has_room = bytes < REQUEST_BYTES;
@@ -157,13 +164,13 @@ impl Batch {
         let response = client.post("batch", &self.request, media_type).await?;
         let resume = response.headers().get(RESUME_HEADER).and_then(|it| it.to_str().ok());
         let mut resume = resume.map(str::to_owned);
-        let mut parts = BufReader::new(Body::new(response));
+        let mut parts = BufReader::new(BlockingBody::new(response));
         let mut outcome = Ok(());
         loop {
             let part = block_in_place(|| next_part(&mut parts, media_type));
             let cut_off =
                 |cause| ErrorCode::Overloaded.because(format!("the answer ended early: {cause}"));
-            let (Head { index, error }, body) = part.map_err(cut_off)?;
+            let (PartHead { index, error }, body) = part.map_err(cut_off)?;
             let Some(index) = index else { return outcome };
             let line = *lines.get(index).context("the answer is not lakepin's")?;
             match error.map(|error| anyhow!(error)) {
@@ -192,7 +199,12 @@ impl Batch {
         }
     }
 
-    async fn write(&mut self, line: usize, body: Bytes, client: &mut Client) -> anyhow::Result<()> {
+    async fn write(
+        &mut self,
+        line: usize,
+        body: Bytes,
+        client: &mut ApiClient,
+    ) -> anyhow::Result<()> {
         let (mut hits, mut answer) = block_in_place(|| self.output.write_page(body, Some(line)))?;
         while self.all && answer.next_cursor.is_some() {
             let request = self.next_page(line, answer.next_cursor.take());
@@ -238,7 +250,7 @@ impl Batch {
     }
 
     fn finish(self) -> anyhow::Result<SideNames> {
-        let Outcome { snapshot, sides, hits, notes, unfinished, faults } = self.outcome;
+        let BatchOutcome { snapshot, sides, hits, notes, unfinished, faults } = self.outcome;
         self.output.finish()?;
         self.progress.finish_and_clear();
         let from = snapshot.map(|it| format!(", from snapshot {} of {}", it.id, it.committed_at));
@@ -267,7 +279,7 @@ impl Batch {
 }
 
 /// The next line of JSON, or the next Arrow stream.
-fn next_part(parts: &mut impl BufRead, media_type: &str) -> anyhow::Result<(Head, Bytes)> {
+fn next_part(parts: &mut impl BufRead, media_type: &str) -> anyhow::Result<(PartHead, Bytes)> {
     let mut bytes = Vec::new();
     let head = if media_type == ARROW_STREAM {
         let mut batches = StreamReader::try_new(Copying(parts, &mut bytes), None)?;

@@ -8,8 +8,8 @@ use itertools::Itertools;
 use lakepin_query::api::{SearchRequest, VectorSearch};
 use lakepin_segment::filter::check_syntax;
 
-use super::csv_rows::{self, Cell, Row};
-use super::query::Query;
+use super::csv_rows::{self, CsvCell, CsvRow};
+use super::query::QueryArgs;
 use super::vector_file;
 use crate::exit;
 
@@ -17,7 +17,7 @@ use crate::exit;
 type Queries = BTreeMap<usize, SearchRequest>;
 
 /// The queries in `file`, each with the `flags` applied. With `keys`, it is a CSV file whatever its name.
-pub fn read(file: &Path, keys: Option<Vec<String>>, flags: &Query) -> anyhow::Result<Queries> {
+pub fn read(file: &Path, keys: Option<Vec<String>>, flags: &QueryArgs) -> anyhow::Result<Queries> {
     let ends_in = |it| file.extension().is_some_and(|extension| extension.eq_ignore_ascii_case(it));
     let has_csv_name = ends_in("csv") || ends_in("tsv");
     let delimiter = if ends_in("tsv") { b'\t' } else { b',' };
@@ -37,7 +37,7 @@ pub fn read(file: &Path, keys: Option<Vec<String>>, flags: &Query) -> anyhow::Re
 }
 
 /// A query's own filter holds beside the shared one. A line break ends any comment in either.
-fn with_flags(mut query: SearchRequest, flags: &Query) -> anyhow::Result<SearchRequest> {
+fn with_flags(mut query: SearchRequest, flags: &QueryArgs) -> anyhow::Result<SearchRequest> {
     let own = query.filter.take();
     let mut query = flags.applied_to(query)?;
     query.filter = match (query.filter.take(), own) {
@@ -88,7 +88,7 @@ fn from_matrix(bytes: &[u8]) -> anyhow::Result<Queries> {
 fn from_csv(text: &str, keys: Option<Vec<String>>, delimiter: u8) -> anyhow::Result<Queries> {
     let rows = csv_rows::read(text, keys.as_deref().unwrap_or_default(), delimiter)?;
     let Some((header, body)) = rows.split_first() else { return Ok(Queries::new()) };
-    let header = header.cells.iter().map(Cell::name).collect_vec();
+    let header = header.cells.iter().map(CsvCell::name).collect_vec();
     let places_of = |key: &str| match header.iter().positions(|name| *name == key).collect_vec() {
         exact if !exact.is_empty() => exact,
         _ => header.iter().positions(|name| name.trim().eq_ignore_ascii_case(key)).collect(),
@@ -119,8 +119,8 @@ fn from_csv(text: &str, keys: Option<Vec<String>>, delimiter: u8) -> anyhow::Res
     if let Some((key, _)) = keys.iter().find(|(key, _)| places_of(key).len() > 1) {
         bail!("its first row names `{key}` twice");
     }
-    let missing = Cell::default();
-    let query = |Row { line, cells }: &Row| {
+    let missing = CsvCell::default();
+    let query = |CsvRow { line, cells }: &CsvRow| {
         ensure!(
             cells.iter().skip(header.len()).all(|cell| cell.text.trim().is_empty()),
             "line {} has more cells than the first row",
@@ -142,7 +142,7 @@ fn address_among(columns: &[(String, usize)]) -> Option<&[(String, usize)]> {
 
 /// Quoted text takes the type of the column, so `007` is a number, and spaces mean nothing, only
 /// where the column is one.
-fn equality(column: &str, Cell { text: cell, is_quoted }: &Cell) -> String {
+fn equality(column: &str, CsvCell { text: cell, is_quoted }: &CsvCell) -> String {
     let name = column.trim_matches('"').split('.').map(|it| it.replace('"', "\"\"")).join("\".\"");
     let literal = |text: &str| format!("'{}'", text.replace('\'', "''"));
     match super::csv::unguarded(cell) {

@@ -21,7 +21,7 @@ const CONNECT_LIMIT: Duration = Duration::from_secs(5);
 const SILENCE_LIMIT: Duration = Duration::from_secs(65);
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
 
-pub struct Client {
+pub struct ApiClient {
     http: reqwest::Client,
     /// The resource's on each node. The first is the one to try next.
     urls: Vec<Url>,
@@ -29,7 +29,7 @@ pub struct Client {
     retries: u32,
 }
 
-impl Client {
+impl ApiClient {
     pub fn new(
         nodes: &[String],
         table: &TableName,
@@ -182,18 +182,18 @@ impl Client {
 }
 
 /// A response's body, for readers that block.
-pub struct Body {
+pub struct BlockingBody {
     response: Response,
     chunk: Bytes,
 }
 
-impl Body {
+impl BlockingBody {
     pub fn new(response: Response) -> Self {
         Self { response, chunk: Bytes::new() }
     }
 }
 
-impl Read for Body {
+impl Read for BlockingBody {
     fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
         if self.chunk.is_empty() {
             let chunk =

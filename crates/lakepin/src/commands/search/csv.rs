@@ -58,7 +58,7 @@ pub fn unguarded(cell: &str) -> Option<&str> {
     cell.strip_prefix('\'').filter(|text| text.starts_with(FORMULA_STARTS))
 }
 
-fn as_text(text: &str) -> String {
+pub fn as_text(text: &str) -> String {
     let guard = if text.starts_with(FORMULA_STARTS) { "'" } else { "" };
     format!("\"{guard}{}\"", text.replace('"', "\"\""))
 }

@@ -6,20 +6,20 @@ use itertools::Itertools;
 const DELIMITERS: [u8; 3] = *b",;\t";
 const LONGEST_TITLE_LINES: usize = 5;
 
-pub struct Row {
+pub struct CsvRow {
     /// Where it starts, from 0.
     pub line: usize,
-    pub cells: Vec<Cell>,
+    pub cells: Vec<CsvCell>,
 }
 
 #[derive(Default)]
-pub struct Cell {
+pub struct CsvCell {
     /// With all its white space, which may be part of a key.
     pub text: String,
     pub is_quoted: bool,
 }
 
-impl Cell {
+impl CsvCell {
     /// The column that it names in a header.
     pub fn name(&self) -> &str {
         if self.is_quoted { &self.text } else { self.text.trim() }
@@ -32,7 +32,7 @@ impl Cell {
 
 /// The rows that are not blank. Any title above a line that names the `keys` is left out. The
 /// `delimiter` holds unless the file declares one or its first row has one.
-pub fn read(text: &str, keys: &[String], delimiter: u8) -> anyhow::Result<Vec<Row>> {
+pub fn read(text: &str, keys: &[String], delimiter: u8) -> anyhow::Result<Vec<CsvRow>> {
     let (declared, text) =
         declared_delimiter(text).map_or((None, text), |(it, rest)| (Some(it), rest));
     let title_lines = title_lines(&with_line_feeds(text), keys)?;
@@ -54,8 +54,8 @@ pub fn read(text: &str, keys: &[String], delimiter: u8) -> anyhow::Result<Vec<Ro
         let cells = cells_of(&record, written).with_context(|| {
             format!("line {} opens a quote, and does not close it at the end of a cell", line + 1)
         })?;
-        if !cells.iter().all(Cell::is_blank) {
-            rows.push(Row { line, cells });
+        if !cells.iter().all(CsvCell::is_blank) {
+            rows.push(CsvRow { line, cells });
         }
     }
     Ok(rows)
@@ -83,14 +83,14 @@ fn line_starts(text: &str) -> impl Iterator<Item = usize> {
 
 /// The cells of the `record` with which `written` starts. None if one spans lines and lacks its
 /// closing quote, since the reader has then taken further rows for the rest of it.
-fn cells_of(record: &csv::StringRecord, mut written: &str) -> Option<Vec<Cell>> {
+fn cells_of(record: &csv::StringRecord, mut written: &str) -> Option<Vec<CsvCell>> {
     let cell = |text: &str| {
         let is_quoted = written.starts_with('"');
         let spelling =
             if is_quoted { format!("\"{}\"", text.replace('"', "\"\"")) } else { text.to_owned() };
         let is_sound = written.starts_with(&spelling) || !text.contains(['\r', '\n']);
         written = written.get(spelling.len() + 1..).unwrap_or_default();
-        is_sound.then(|| Cell { text: text.to_owned(), is_quoted })
+        is_sound.then(|| CsvCell { text: text.to_owned(), is_quoted })
     };
     record.iter().map(cell).collect()
 }

@@ -14,7 +14,7 @@ use super::sweeper::Sweeper;
 const PREFIX: &str = ".lakepin-";
 
 /// It is removed unless it is published.
-pub struct Draft {
+pub struct DraftFile {
     file: File,
     /// Only where the file system has no nameless files, which go however the process ends.
     name: Option<TempPath>,
@@ -23,7 +23,7 @@ pub struct Draft {
     destination: PathBuf,
 }
 
-impl Draft {
+impl DraftFile {
     /// Opens a draft beside the file that `path` leads to. A pipe or a device holds nothing that
     /// could be lost, and is opened itself.
     pub fn open(path: &Path) -> io::Result<(File, Option<Self>)> {

@@ -13,10 +13,10 @@ use lakepin_query::api::{
 };
 use tokio::task::block_in_place;
 
-use super::client::{Body, Client};
-use super::draft::Draft;
+use super::client::{ApiClient, BlockingBody};
+use super::draft::DraftFile;
 use super::output::{from_metadata, parquet_writer};
-use super::record::Record;
+use super::record::ExportRecord;
 use super::{query, summary};
 use crate::exit;
 use crate::http::PROGRESS_HEADER;
@@ -58,7 +58,7 @@ pub struct Args {
     #[arg(long, value_name = "N", default_value_t = 3)]
     retries: u32,
     #[command(flatten)]
-    query: query::Query,
+    query: query::QueryArgs,
 }
 
 impl Args {
@@ -81,7 +81,7 @@ impl Args {
 
 pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
     let (request, location) = (args.request()?, &args.output);
-    let mut client = Client::new(&args.url, &args.table, args.retries, settings)?;
+    let mut client = ApiClient::new(&args.url, &args.table, args.retries, settings)?;
     let unwritable = || format!("cannot write {location}");
     let storage = location.contains("://").then(|| settings.catalog.storage());
     if let Some(storage) = &storage {
@@ -89,7 +89,7 @@ pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
     }
     let local = storage
         .is_none()
-        .then(|| Draft::open(location.as_ref()))
+        .then(|| DraftFile::open(location.as_ref()))
         .transpose()
         .with_context(unwritable)?;
     // Neither a pipe nor the store could take back what a failed try has written.
@@ -105,7 +105,7 @@ pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
                 .send(client.posting("mine", &request).header(PROGRESS_HEADER, "true"))
                 .await?;
             file.set_len(0).and_then(|()| file.rewind()).with_context(unwritable)?;
-            block_in_place(|| write(Body::new(response), &file, &request, &progress))
+            block_in_place(|| write(BlockingBody::new(response), &file, &request, &progress))
         };
         match write.await {
             Ok(written) => break written,
@@ -130,7 +130,7 @@ pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
 
 /// Writes a whole stream as Parquet. Returns what it says about itself, and its hits and rows.
 fn write(
-    body: Body,
+    body: BlockingBody,
     file: &File,
     request: &MineRequest,
     progress: &ProgressBar,
@@ -143,7 +143,7 @@ fn write(
     let mut about: AnswerBody = from_metadata(batches.schema().metadata.clone())?;
     // A ref may move, so the record names the snapshot itself.
     let unnamed = SearchRequest { snapshot: None, ..request.search.clone() };
-    let search = Record::new(&unnamed, None, &about).query;
+    let search = ExportRecord::new(&unnamed, None, &about).query;
     let recorded = vec![
         ("snapshot".to_owned(), serde_json::to_string(&about.snapshot)?),
         ("mine".to_owned(), serde_json::to_string(&MineRequest { search, ..request.clone() })?),
@@ -176,7 +176,7 @@ fn write(
 
 /// A stream's body, which keeps the start of what was last read. Arrow's reader hides a message's metadata.
 struct Tapped {
-    body: Body,
+    body: BlockingBody,
     message: Vec<u8>,
 }
 

@@ -6,6 +6,7 @@ mod client;
 mod csv;
 mod csv_rows;
 mod draft;
+mod groups;
 pub mod mine;
 mod output;
 mod query;
@@ -33,7 +34,8 @@ use tokio::task::spawn_blocking;
 use crate::commands::column_list::{ColumnList, names};
 use crate::exit;
 use crate::settings::Settings;
-pub use client::Client;
+pub use client::ApiClient;
+use groups::GroupRows;
 use output::{Format, Output};
 
 const EXPORT_PAGE_HITS: u64 = 10_000;
@@ -78,7 +80,7 @@ pub struct Args {
     #[arg(long, value_name = "NAME", conflicts_with = "cursor")]
     keep: Option<String>,
     #[command(flatten)]
-    query: query::Query,
+    query: query::QueryArgs,
 }
 
 pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
@@ -98,7 +100,7 @@ pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
 }
 
 async fn search(args: Args, settings: &Settings) -> anyhow::Result<SideNames> {
-    let mut client = Client::new(&args.url, &args.table, args.retries, settings)?;
+    let mut client = ApiClient::new(&args.url, &args.table, args.retries, settings)?;
     if let Some(file) = &args.batch {
         let mut queries = batch_file::read(file, names(&args.batch_key), &args.query)?;
         let output = Output::create(args.format, args.output)?;
@@ -115,12 +117,12 @@ async fn search(args: Args, settings: &Settings) -> anyhow::Result<SideNames> {
         None => (args.query.request()?, None),
     };
     let mut extent = match args.repeat {
-        Some(_) => request.limit.map_or(Extent::All, Extent::Best),
-        None if args.all => Extent::All,
-        None => Extent::Page,
+        Some(_) => request.limit.map_or(OutputExtent::All, OutputExtent::Best),
+        None if args.all => OutputExtent::All,
+        None => OutputExtent::Page,
     };
     let page_hits = recorded.and_then(|it| it.page_rows).unwrap_or(EXPORT_PAGE_HITS);
-    if let Extent::Best(hits) = extent {
+    if let OutputExtent::Best(hits) = extent {
         request.limit = Some(hits.min(page_hits));
     }
     let mut output = Output::create(args.format, args.output)?;
@@ -133,17 +135,22 @@ async fn search(args: Args, settings: &Settings) -> anyhow::Result<SideNames> {
         let kept = keep_snapshot(&request, &mut client, &args.table, name, settings).await?;
         kept.apply_to(&mut request);
     }
+    let wants_hits = request.limit.map_or(request.select.is_some(), |hits| hits > 0)
+        || extent != OutputExtent::Page;
+    if request.has_aggregates() && !wants_hits && !output.has_whole_answers() {
+        return write_groups(SearchRequest { limit: Some(0), ..request }, client, output).await;
+    }
     let limit = match extent {
-        Extent::Page => request.limit.or(Some(DEFAULT_HITS as u64)),
-        Extent::Best(hits) => Some(hits),
-        Extent::All => None,
+        OutputExtent::Page => request.limit.or(Some(DEFAULT_HITS as u64)),
+        OutputExtent::Best(hits) => Some(hits),
+        OutputExtent::All => None,
     };
-    if extent != Extent::Page {
+    if extent != OutputExtent::Page {
         request.limit.get_or_insert(page_hits);
     }
     output.record(SearchRequest { limit, ..request.clone() }, request.limit.or(limit));
     // Only a bulk query within a distance is sure to find what its repeat will.
-    if extent != Extent::Page || (output.is_repeatable() && request.has_max_distance()) {
+    if extent != OutputExtent::Page || (output.is_repeatable() && request.has_max_distance()) {
         request.deadline_ms.get_or_insert(EXPORT_DEADLINE_MS);
         request.priority.get_or_insert(Priority::Bulk);
     }
@@ -151,7 +158,8 @@ async fn search(args: Args, settings: &Settings) -> anyhow::Result<SideNames> {
         && let Some((wide, chosen)) =
             repeat::widened(&request, limit, &file, rows, &mut client).await?
     {
-        (request, extent) = (SearchRequest { limit: Some(EXPORT_PAGE_HITS), ..wide }, Extent::All);
+        (request, extent) =
+            (SearchRequest { limit: Some(EXPORT_PAGE_HITS), ..wide }, OutputExtent::All);
         output.write_only(chosen);
     }
     write_answer(request, client, output, extent, recorded).await
@@ -159,7 +167,7 @@ async fn search(args: Args, settings: &Settings) -> anyhow::Result<SideNames> {
 
 /// How much of a ranking is written.
 #[derive(Clone, Copy, PartialEq)]
-enum Extent {
+enum OutputExtent {
     Page,
     Best(u64),
     All,
@@ -177,12 +185,12 @@ fn read_input(file: &Path) -> io::Result<Vec<u8>> {
 }
 
 /// A snapshot that was just kept, and the schema that a query would have read it with before.
-struct Kept {
+struct JustKept {
     name: String,
     schema_id: i32,
 }
 
-impl Kept {
+impl JustKept {
     fn apply_to(&self, request: &mut SearchRequest) {
         request.snapshot = Some(SnapshotChoice::Ref(self.name.clone()));
         request.reading.get_or_insert(Reading::of_schema(self.schema_id));
@@ -193,11 +201,11 @@ impl Kept {
 /// refused leaves no tag.
 async fn keep_snapshot(
     request: &SearchRequest,
-    client: &mut Client,
+    client: &mut ApiClient,
     table: &TableName,
     name: String,
     settings: &Settings,
-) -> anyhow::Result<Kept> {
+) -> anyhow::Result<JustKept> {
     ensure!(request.cursor.is_none(), exit::usage("--keep cannot go with a cursor"));
     let catalog = settings.connect().await?;
     let trial = SearchRequest { limit: Some(0), ..request.clone().without_counts() };
@@ -211,14 +219,14 @@ async fn keep_snapshot(
              then, and --repeat as they are now"
         );
     }
-    Ok(Kept { name, schema_id })
+    Ok(JustKept { name, schema_id })
 }
 
 /// Expiry can take the served snapshot while the next is being indexed. Unless `trial` names that very
 /// one, this then waits for the next.
 async fn tag_served(
     trial: &SearchRequest,
-    client: &mut Client,
+    client: &mut ApiClient,
     catalog: &Catalog,
     table: &TableName,
     name: &str,
@@ -243,14 +251,16 @@ async fn tag_served(
 }
 
 /// Prints one page as a table.
-pub async fn print_table(request: SearchRequest, client: Client) -> anyhow::Result<()> {
-    write_answer(request, client, Output::create(None, None)?, Extent::Page, None).await.map(drop)
+pub async fn print_table(request: SearchRequest, client: ApiClient) -> anyhow::Result<()> {
+    write_answer(request, client, Output::create(None, None)?, OutputExtent::Page, None)
+        .await
+        .map(drop)
 }
 
 /// No flag sets the size of a repeat's pages, so they shrink until they fit.
 async fn page(
     request: &mut SearchRequest,
-    client: &mut Client,
+    client: &mut ApiClient,
     media_type: &str,
     is_repeat: bool,
 ) -> anyhow::Result<Bytes> {
@@ -272,15 +282,29 @@ fn has_code(error: &anyhow::Error, code: ErrorCode) -> bool {
     error.downcast_ref::<QueryError>().is_some_and(|it| it.code == code)
 }
 
+async fn write_groups(
+    request: SearchRequest,
+    mut client: ApiClient,
+    mut output: Output,
+) -> anyhow::Result<SideNames> {
+    let mut answer = client.answer(&request).await?;
+    let aggregates = answer.aggregates.take().context("the answer has no groups")?;
+    let groups = GroupRows::new(&request, &aggregates)?;
+    output.write_groups(&groups, &answer)?;
+    output.finish()?;
+    eprint!("{}", summary::describe_groups(groups.count(), &answer)?);
+    Ok(answer.side_snapshots)
+}
+
 async fn write_answer(
     mut request: SearchRequest,
-    mut client: Client,
+    mut client: ApiClient,
     mut output: Output,
-    extent: Extent,
+    extent: OutputExtent,
     recorded: Option<repeat::Recorded>,
 ) -> anyhow::Result<SideNames> {
     let is_repeat = recorded.is_some();
-    let progress = if extent != Extent::Page && !output.is_terminal() {
+    let progress = if extent != OutputExtent::Page && !output.is_terminal() {
         super::spinner("{spinner} {human_pos} rows in {elapsed}")
     } else {
         ProgressBar::hidden()
@@ -299,9 +323,9 @@ async fn write_answer(
     while let Some(body) = upcoming.take() {
         let page_hits = request.limit.unwrap_or_default();
         let left = match extent {
-            Extent::Page => 0,
-            Extent::Best(hits) => hits.saturating_sub(hit_count + page_hits),
-            Extent::All => u64::MAX,
+            OutputExtent::Page => 0,
+            OutputExtent::Best(hits) => hits.saturating_sub(hit_count + page_hits),
+            OutputExtent::All => u64::MAX,
         };
         request.cursor = if left > 0 { output.next_cursor(&body)? } else { None };
         request.limit = Some(page_hits.min(left));

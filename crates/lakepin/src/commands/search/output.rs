@@ -23,8 +23,9 @@ use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
 
 use super::csv;
-use super::draft::Draft;
-use super::record::Record;
+use super::draft::DraftFile;
+use super::groups::GroupRows;
+use super::record::ExportRecord;
 use super::repeat::{Chosen, Digest, Scores};
 use crate::exit;
 use crate::http::ARROW_STREAM;
@@ -55,7 +56,7 @@ type Sink = Box<dyn Write + Send>;
 pub struct Output {
     format: Format,
     sink: BufWriter<Sink>,
-    draft: Option<Draft>,
+    draft: Option<DraftFile>,
     /// Those of the first page, where all pages must have the same.
     columns: Option<SchemaRef>,
     query: Option<SearchRequest>,
@@ -78,7 +79,7 @@ impl Output {
         };
         let (sink, draft) = match path {
             Some(path) => {
-                let (file, draft) = Draft::open(&path)
+                let (file, draft) = DraftFile::open(&path)
                     .with_context(|| format!("cannot write {}", path.display()))?;
                 (Box::new(file) as Sink, draft)
             }
@@ -108,6 +109,11 @@ impl Output {
     /// Whether it records its query, for a repeat.
     pub fn is_repeatable(&self) -> bool {
         self.format == Format::Parquet
+    }
+
+    /// Whether it holds all of each answer, and not only its rows.
+    pub fn has_whole_answers(&self) -> bool {
+        self.format == Format::Json
     }
 
     /// What to ask the node for.
@@ -199,6 +205,24 @@ impl Output {
         Ok((std::mem::take(&mut answer.hits).len() as u64, answer))
     }
 
+    /// Writes the `groups` of an `answer` in place of its hits.
+    pub fn write_groups(&mut self, groups: &GroupRows, answer: &AnswerBody) -> anyhow::Result<()> {
+        match self.format {
+            Format::Table => {
+                let mut table = crate::commands::plain_table();
+                table.set_header(groups.names.iter().map(|name| printable(name)));
+                table.add_rows(groups.texts().map(|row| row.map(shown)));
+                writeln!(self.sink, "{}", table.trim_fmt())?;
+            }
+            Format::Json | Format::Jsonl => {
+                groups.objects().try_for_each(|group| write_line(&group, &mut self.sink))?;
+            }
+            Format::Csv => groups.write_csv(&mut self.sink)?,
+            Format::Parquet => self.write_parquet(&groups.to_arrow()?, answer)?,
+        }
+        Ok(())
+    }
+
     fn write_parquet(&mut self, hits: &RecordBatch, answer: &AnswerBody) -> anyhow::Result<()> {
         let writer = match &mut self.parquet {
             Some(writer) => writer,
@@ -206,7 +230,7 @@ impl Output {
                 let mut about =
                     vec![("snapshot".to_owned(), serde_json::to_string(&answer.snapshot)?)];
                 if let Some(query) = &self.query {
-                    let record = Record::new(query, self.page_rows, answer);
+                    let record = ExportRecord::new(query, self.page_rows, answer);
                     about.push(("query".into(), serde_json::to_string(&record.query)?));
                     about.extend(record.page_rows.map(|it| ("page_rows".into(), it.to_string())));
                 }
@@ -231,7 +255,7 @@ impl Output {
             self.sink.write_all(&writer.into_inner()?)?;
         }
         self.sink.flush()?;
-        Ok(self.draft.map_or(Ok(()), Draft::publish)?)
+        Ok(self.draft.map_or(Ok(()), DraftFile::publish)?)
     }
 }
 
@@ -314,12 +338,14 @@ fn as_table(hits: &[Hit]) -> anyhow::Result<String> {
             .chain(names.map(|name| printable(&name))),
     );
     for hit in hits {
-        let values = cells(hit.row.get().as_bytes())?
-            .into_values()
-            .map(|value| printable(value.as_deref().unwrap_or("NULL")));
+        let values = cells(hit.row.get().as_bytes())?.into_values().map(shown);
         table.add_row(hit.score.map(|score| format!("{score:.4}")).into_iter().chain(values));
     }
     Ok(table.trim_fmt() + "\n")
+}
+
+fn shown(value: Option<String>) -> String {
+    printable(value.as_deref().unwrap_or("NULL"))
 }
 
 /// Short, and without control characters, through which a row's text could drive the terminal.

@@ -17,7 +17,7 @@ use crate::exit;
 
 #[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Query")]
-pub struct Query {
+pub struct QueryArgs {
     /// Rank by distance to the one row that this filter picks. Repeat it for several examples
     #[arg(long, value_name = "FILTER", group = "ranking")]
     like: Vec<String>,
@@ -129,7 +129,7 @@ pub struct Query {
     request: Option<PathBuf>,
 }
 
-impl Query {
+impl QueryArgs {
     /// The request that the flags make.
     pub fn request(&self) -> anyhow::Result<SearchRequest> {
         self.applied_to(self.base()?)

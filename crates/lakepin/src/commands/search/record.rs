@@ -9,7 +9,7 @@ use parquet::file::FOOTER_SIZE;
 use parquet::file::metadata::{FooterTail, ParquetMetaData};
 use parquet::file::reader::ChunkReader;
 
-pub struct Record {
+pub struct ExportRecord {
     /// Without a `limit`, it stands for all hits.
     pub query: SearchRequest,
     pub snapshot: Option<SnapshotName>,
@@ -17,7 +17,7 @@ pub struct Record {
     pub page_rows: Option<u64>,
 }
 
-impl Record {
+impl ExportRecord {
     /// `query` with all that its `first` page fixed, and without what has no say in its hits. A kept
     /// name stays, since it also keeps its index. A cursor names the snapshot itself.
     pub fn new(query: &SearchRequest, page_rows: Option<u64>, first: &AnswerBody) -> Self {

@@ -15,9 +15,9 @@ use parquet::arrow::arrow_reader::{
     ArrowReaderMetadata, ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder,
 };
 
-use super::Client;
-use super::query::Query;
-use super::record::{Record, footer_of, is_approximate};
+use super::ApiClient;
+use super::query::QueryArgs;
+use super::record::{ExportRecord, footer_of, is_approximate};
 use crate::exit;
 
 /// By how much of itself a score may differ on another machine.
@@ -38,11 +38,12 @@ pub struct Recorded {
 /// it comes with what it must agree with.
 pub async fn repeated(
     file: &Path,
-    flags: &Query,
-    client: &mut Client,
+    flags: &QueryArgs,
+    client: &mut ApiClient,
 ) -> anyhow::Result<(SearchRequest, Option<Recorded>)> {
     let unreadable = || exit::usage(format!("cannot repeat {}", file.display()));
-    let Record { mut query, snapshot, page_rows } = Record::read(file).with_context(unreadable)?;
+    let ExportRecord { mut query, snapshot, page_rows } =
+        ExportRecord::read(file).with_context(unreadable)?;
     let mut request = flags.applied_to(query.clone())?;
     if request.snapshot != query.snapshot {
         let named = named_by(request.snapshot.clone(), client).await?;
@@ -85,7 +86,7 @@ pub async fn repeated(
 /// The snapshot that answers for `snapshot`, if there is one.
 async fn named_by(
     snapshot: Option<SnapshotChoice>,
-    client: &mut Client,
+    client: &mut ApiClient,
 ) -> anyhow::Result<Option<SnapshotId>> {
     if let Some(SnapshotChoice::Exact(id)) = snapshot {
         return Ok(Some(id));
@@ -102,7 +103,7 @@ async fn named_by(
 pub async fn leave_moved_ref(
     request: &mut SearchRequest,
     recorded: SnapshotId,
-    client: &mut Client,
+    client: &mut ApiClient,
 ) -> anyhow::Result<bool> {
     let snapshot @ Some(SnapshotChoice::Ref(_)) = request.snapshot.clone() else {
         return Ok(false);
@@ -225,7 +226,7 @@ pub async fn widened(
     limit: Option<u64>,
     file: &Path,
     rows: Digest,
-    client: &mut Client,
+    client: &mut ApiClient,
 ) -> anyhow::Result<Option<(SearchRequest, Chosen)>> {
     let is_nearest = is_approximate(request) && request.rank.is_none();
     // Counts would be those of the other search, and a cursor does not serve it.

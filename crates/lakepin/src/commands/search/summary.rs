@@ -20,13 +20,20 @@ pub fn followed_by(earlier: AnswerBody, page: AnswerBody) -> AnswerBody {
 }
 
 pub fn describe(hit_count: u64, answer: &AnswerBody) -> anyhow::Result<String> {
+    describe_output(&hits(hit_count, answer), hit_count > 0, answer)
+}
+
+/// The same for an answer whose groups were written.
+pub fn describe_groups(groups: usize, answer: &AnswerBody) -> anyhow::Result<String> {
+    let of_all = answer.count.map(|count| format!(", matching: {}", rows(count, answer.groups)));
+    describe_output(&format!("groups: {groups}{}", of_all.unwrap_or_default()), false, answer)
+}
+
+fn describe_output(amount: &str, has_hits: bool, answer: &AnswerBody) -> anyhow::Result<String> {
     let mut lines = vec![match &answer.snapshot {
-        Some(snapshot) => format!(
-            "{}, from snapshot {} of {}",
-            hits(hit_count, answer),
-            snapshot.id,
-            snapshot.committed_at
-        ),
+        Some(snapshot) => {
+            format!("{amount}, from snapshot {} of {}", snapshot.id, snapshot.committed_at)
+        }
         None => "hits: 0, since the table has no snapshot".to_owned(),
     }];
     lines.extend(sides(&answer.side_snapshots));
@@ -40,7 +47,7 @@ pub fn describe(hit_count: u64, answer: &AnswerBody) -> anyhow::Result<String> {
         lines.push(format!("skipped {name}: {}", skipped.reason));
     }
     // Who asks for no hits wants only the counts, and those are whole.
-    if answer.next_cursor.is_some() && hit_count > 0 {
+    if answer.next_cursor.is_some() && has_hits {
         lines.push(format!("more remain: {MORE_REMAIN}"));
     }
     if answer.truncated {

@@ -6,8 +6,8 @@ use arrow::array::{Array, RecordBatch};
 use lakepin_segment::Address;
 use lakepin_segment::vector::Metric;
 
-use super::live_rows::{Findings, LiveRows, Row};
-use super::probes::Probe;
+use super::live_rows::{Findings, LiveRows, VectorRow};
+use super::probes::ProbeQuery;
 
 pub const HITS: usize = 10;
 
@@ -26,8 +26,11 @@ impl Nearest {
 }
 
 /// Each query's nearest rows.
-pub async fn nearest(rows: &Arc<LiveRows>, probes: &Arc<[Probe]>) -> anyhow::Result<Vec<Nearest>> {
-    let start = |file: &str| Answers {
+pub async fn nearest(
+    rows: &Arc<LiveRows>,
+    probes: &Arc<[ProbeQuery]>,
+) -> anyhow::Result<Vec<Nearest>> {
+    let start = |file: &str| ScanAnswers {
         file: file.to_owned(),
         metric: rows.metric,
         probes: probes.clone(),
@@ -36,24 +39,24 @@ pub async fn nearest(rows: &Arc<LiveRows>, probes: &Arc<[Probe]>) -> anyhow::Res
     Ok(rows.gather(start).await?.nearest)
 }
 
-struct Answers {
+struct ScanAnswers {
     file: String,
     metric: Metric,
-    probes: Arc<[Probe]>,
+    probes: Arc<[ProbeQuery]>,
     nearest: Vec<Nearest>,
 }
 
-impl Findings for Answers {
-    fn add(&mut self, batch: &RecordBatch, rows: Vec<Row>) -> anyhow::Result<()> {
+impl Findings for ScanAnswers {
+    fn add(&mut self, batch: &RecordBatch, rows: Vec<VectorRow>) -> anyhow::Result<()> {
         for (probe, nearest) in self.probes.iter().zip(&mut self.nearest) {
             let passing = probe.filter.as_ref().map(|filter| filter.passing(batch)).transpose()?;
-            let can_hit = |row: &&Row| {
+            let can_hit = |row: &&VectorRow| {
                 row.vector.len() == probe.vector.len()
                     && passing
                         .as_ref()
                         .is_none_or(|it| it.is_valid(row.index) && it.value(row.index))
             };
-            for Row { position, vector, .. } in rows.iter().filter(can_hit) {
+            for VectorRow { position, vector, .. } in rows.iter().filter(can_hit) {
                 let address = || Address { file: self.file.as_str().into(), position: *position };
                 nearest.offer(self.metric.distance(&probe.vector, vector), address);
             }

@@ -21,7 +21,7 @@ pub struct LiveRows {
 }
 
 /// A live row whose vector can be a hit.
-pub struct Row {
+pub struct VectorRow {
     /// Its number in the batch.
     pub index: usize,
     /// Its number in the file.
@@ -32,7 +32,7 @@ pub struct Row {
 /// What is gathered from one file, and then from all of them.
 pub trait Findings: Send + 'static {
     /// Takes in the file's next rows.
-    fn add(&mut self, batch: &RecordBatch, rows: Vec<Row>) -> anyhow::Result<()>;
+    fn add(&mut self, batch: &RecordBatch, rows: Vec<VectorRow>) -> anyhow::Result<()>;
 
     /// Takes in all that another file gave.
     fn merge(&mut self, other: Self);
@@ -72,7 +72,7 @@ impl LiveRows {
         let mut positions = 0..;
         while let Some(batch) = scan.next().await? {
             let row = |(index, position)| {
-                Some(Row { index, position, vector: values(batch.column(0), index)? })
+                Some(VectorRow { index, position, vector: values(batch.column(0), index)? })
             };
             let rows = (0..batch.num_rows())
                 .zip(&mut positions)

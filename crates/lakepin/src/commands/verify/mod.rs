@@ -12,7 +12,7 @@ use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
 use indicatif::HumanCount;
 use lakepin_blocks::ObjectId;
-use lakepin_indexer::Part;
+use lakepin_indexer::CheckShare;
 use lakepin_lake::{Catalog, TableName};
 use lakepin_query::api::{ErrorCode, SnapshotId};
 use lakepin_version::{Index, VersionEntry, Versions};
@@ -37,7 +37,7 @@ pub struct Args {
     seed: u64,
     /// Check only this part of the version, such as 3/20, and not its recall
     #[arg(long, value_name = "I/N", requires = "snapshot", conflicts_with_all = ["queries", "seed"])]
-    part: Option<Part>,
+    part: Option<CheckShare>,
     /// The snapshot whose version the parts check
     #[arg(long, value_name = "ID", requires = "part", allow_negative_numbers = true)]
     snapshot: Option<i64>,
@@ -47,7 +47,7 @@ pub struct Args {
 }
 
 #[derive(serde::Serialize)]
-struct Report {
+struct VerifyReport {
     snapshot: Option<SnapshotId>,
     /// Names the version of which a part was checked.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -75,17 +75,21 @@ pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
     let (checked, version) = match args.part.zip(args.snapshot) {
         Some((part, snapshot)) => {
             let version = version_of(&index, snapshot).await?;
-            (
-                lakepin_indexer::verify_part(&index, version, part, &show).await?,
-                Some(version.root.id),
-            )
+            let report = lakepin_indexer::verify_part(&index, version, part, &show).await?;
+            let is_trusted = report.lost.is_empty()
+                || has_version(&Index::load(&catalog, &args.table).await?, version).await?;
+            ensure!(
+                is_trusted,
+                "the version was replaced and cleaned up meanwhile: run all parts again"
+            );
+            (report, Some(version.root.id))
         }
         None => {
             let whole = async |index| check(&catalog, index, &show).await;
             (outlasting_expiry(&catalog, &args.table, whole).await?, None)
         }
     };
-    let lakepin_indexer::Report {
+    let lakepin_indexer::Verification {
         snapshot_id,
         files,
         segments,
@@ -114,7 +118,7 @@ pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
     problems.extend(low.map(|kind| format!("recall is under {PROMISED_RECALL}: {kind}")));
     let snapshot = snapshot_id.map(SnapshotId);
     let report =
-        Report { snapshot, version, rows, files, segments, objects, bytes, recall, problems };
+        VerifyReport { snapshot, version, rows, files, segments, objects, bytes, recall, problems };
     let text = if args.json { serde_json::to_string(&report)? + "\n" } else { report.to_text() };
     std::io::stdout().write_all(text.as_bytes())?;
     ensure!(report.problems.is_empty(), exit::check_failed("the index did not pass"));
@@ -131,6 +135,11 @@ async fn version_of(index: &Index, snapshot: i64) -> anyhow::Result<VersionEntry
     let lacking =
         || ErrorCode::IndexBehind.because(format!("snapshot {snapshot} has no version yet"));
     versions.entry(snapshot).with_context(lacking)
+}
+
+async fn has_version(index: &Index, version: VersionEntry) -> anyhow::Result<bool> {
+    let versions = Versions::load_what_is_left(&mut index.state.clone(), &index.store).await?;
+    Ok(index.state.current == Some(version) || versions.retained(&index.table).contains(&version))
 }
 
 /// Runs a `stage` on the current version, and again if it fails and that snapshot has expired.
@@ -161,18 +170,16 @@ async fn check(
     catalog: &Catalog,
     mut index: Index,
     show: &(dyn Fn(usize, usize) + Sync),
-) -> anyhow::Result<lakepin_indexer::Report> {
+) -> anyhow::Result<lakepin_indexer::Verification> {
     let mut lost_before = Vec::new();
     for _ in 0..MOST_PASSES {
         let checked = index.state.current.context("no version is published")?;
-        let report = lakepin_indexer::verify_part(&index, checked, Part::WHOLE, show).await?;
+        let report = lakepin_indexer::verify_part(&index, checked, CheckShare::WHOLE, show).await?;
         if report.lost.is_empty() || report.lost.iter().any(|it| lost_before.contains(it)) {
             return Ok(report);
         }
         index = Index::load(catalog, &index.table.name).await?;
-        let versions = Versions::load_what_is_left(&mut index.state.clone(), &index.store).await?;
-        let mut kept = versions.retained(&index.table).into_iter().chain(index.state.current);
-        if kept.any(|entry| entry == checked) {
+        if has_version(&index, checked).await? {
             return Ok(report);
         }
         lost_before = report.lost;
@@ -180,7 +187,7 @@ async fn check(
     bail!("each version was replaced and cleaned up before it had been read: try at a quieter time")
 }
 
-impl Report {
+impl VerifyReport {
     fn to_text(&self) -> String {
         let Self { files, segments, objects, .. } = self;
         let (rows, bytes) = (HumanCount(self.rows), ByteSize(self.bytes));

@@ -10,24 +10,24 @@ use lakepin_version::Root;
 
 use super::survey::{Example, Examples, mean};
 
-pub struct Probe {
+pub struct ProbeQuery {
     pub kind: &'static str,
     pub vector: Vec<f32>,
-    pub filter: Option<Comparison>,
+    pub filter: Option<LabelFilter>,
 }
 
 /// A filter of the form `label = value` or `label <> value`.
-pub struct Comparison {
+pub struct LabelFilter {
     pub sql: String,
     /// The column's number among the labels.
     label: usize,
     /// An array of one.
     value: ArrayRef,
-    operator: Operator,
+    operator: LabelOperator,
 }
 
 #[derive(Clone, Copy)]
-enum Operator {
+enum LabelOperator {
     Equals,
     Differs,
 }
@@ -44,7 +44,7 @@ pub fn labels(root: &Root) -> Vec<NestedFieldRef> {
 }
 
 /// One query of each kind for each example, as far as the table's rows and labels allow.
-pub fn probes(examples: Examples, labels: &[NestedFieldRef]) -> anyhow::Result<Vec<Probe>> {
+pub fn probes(examples: Examples, labels: &[NestedFieldRef]) -> anyhow::Result<Vec<ProbeQuery>> {
     let Examples { mut ordinary, mut outlying } = examples;
     let lengths = ordinary.iter().map(|example| example.vector.len()).counts();
     let usual_length = lengths.into_iter().max_by_key(|(length, count)| (*count, *length));
@@ -56,7 +56,7 @@ pub fn probes(examples: Examples, labels: &[NestedFieldRef]) -> anyhow::Result<V
     let mut ask = |kind, vector: Vec<f32>, filter| {
         // A zero vector is refused as a query under all metrics but L2.
         if Metric::Cosine.can_rank(&vector) {
-            probes.push(Probe { kind, vector, filter });
+            probes.push(ProbeQuery { kind, vector, filter });
         }
     };
     for (index, example) in ordinary.iter().enumerate() {
@@ -67,7 +67,8 @@ pub fn probes(examples: Examples, labels: &[NestedFieldRef]) -> anyhow::Result<V
         ask("a row minus its surroundings", difference(vector, surroundings), None);
         ask("a row minus a nearby row", difference(vector, neighbour), None);
         if let Some(label) = index.checked_rem(labels.len())
-            && let Some(filter) = Comparison::new(labels, label, Operator::Equals, unrelated(1))?
+            && let Some(filter) =
+                LabelFilter::new(labels, label, LabelOperator::Equals, unrelated(1))?
         {
             ask("filtered", vector.clone(), Some(filter));
         }
@@ -77,7 +78,7 @@ pub fn probes(examples: Examples, labels: &[NestedFieldRef]) -> anyhow::Result<V
         let Example { vector, surroundings, .. } = example;
         ask("an outlying row minus its surroundings", difference(vector, surroundings), None);
         if let Some(label) = group
-            && let Some(filter) = Comparison::new(labels, label, Operator::Differs, example)?
+            && let Some(filter) = LabelFilter::new(labels, label, LabelOperator::Differs, example)?
         {
             ask("at an outlying row, in other groups", vector.clone(), Some(filter));
         }
@@ -104,12 +105,12 @@ fn group_label(examples: &[Example], labels: usize) -> anyhow::Result<Option<usi
     Ok(candidates.into_iter().max().map(|(_, label)| label))
 }
 
-impl Comparison {
+impl LabelFilter {
     /// Compares a label with an example's value of it, unless that is null.
     fn new(
         labels: &[NestedFieldRef],
         label: usize,
-        operator: Operator,
+        operator: LabelOperator,
         example: &Example,
     ) -> anyhow::Result<Option<Self>> {
         let (field, value) = (&labels[label], example.labels[label].clone());
@@ -121,8 +122,8 @@ impl Comparison {
             literal = format!("'{}'", literal.replace('\'', "''"));
         }
         let sign = match operator {
-            Operator::Equals => "=",
-            Operator::Differs => "<>",
+            LabelOperator::Equals => "=",
+            LabelOperator::Differs => "<>",
         };
         let sql = format!("\"{}\" {sign} {literal}", field.name.replace('"', "\"\""));
         Ok(Some(Self { sql, label, value, operator }))
@@ -132,8 +133,8 @@ impl Comparison {
     pub fn passing(&self, batch: &RecordBatch) -> anyhow::Result<BooleanArray> {
         let (column, value) = (batch.column(1 + self.label), Scalar::new(&self.value));
         Ok(match self.operator {
-            Operator::Equals => eq(column, &value)?,
-            Operator::Differs => neq(column, &value)?,
+            LabelOperator::Equals => eq(column, &value)?,
+            LabelOperator::Differs => neq(column, &value)?,
         })
     }
 }

@@ -11,13 +11,13 @@ use lakepin_cluster::{Cluster, ClusterConfig, NodeCache};
 use lakepin_lake::Catalog;
 use lakepin_pages::Projection;
 use lakepin_query::api::{Hit, SearchRequest, SnapshotId, VectorSearch};
-use lakepin_query::{Arrival, Record};
+use lakepin_query::{Arrival, QueryRecord};
 use lakepin_query::{Node, limits, smallest_segments};
 use lakepin_segment::vector::{Metric, values};
 
 use super::full_scan::{self, HITS, Nearest};
 use super::live_rows::LiveRows;
-use super::probes::{self, Probe};
+use super::probes::{self, ProbeQuery};
 use super::survey;
 use crate::commands::published::Published;
 
@@ -89,11 +89,14 @@ pub async fn measure(
         let examples = survey::examples(&rows, queries, seed).await?;
         let mut probes = probes::probes(examples, &labels)?;
         probes.extend(at_new_rows(version, column.field, &rows.projection, queries, seed).await?);
-        let probes: Arc<[Probe]> = probes.into();
+        let probes: Arc<[ProbeQuery]> = probes.into();
         let searches = stream::iter(probes.iter())
             .map(|probe| {
-                let arrival =
-                    Arrival::now(Record::new(String::new(), "verify".into(), table.to_string()));
+                let arrival = Arrival::now(QueryRecord::new(
+                    String::new(),
+                    "verify".into(),
+                    table.to_string(),
+                ));
                 held.search(request(probe, name), arrival)
             })
             .buffered(PARALLEL_QUERIES);
@@ -120,7 +123,7 @@ async fn at_new_rows(
     columns: &Projection,
     queries: usize,
     seed: u64,
-) -> anyhow::Result<Vec<Probe>> {
+) -> anyhow::Result<Vec<ProbeQuery>> {
     let (root, mut probes) = (&version.root, Vec::new());
     let segments = smallest_segments(root);
     for &index in &segments {
@@ -130,7 +133,7 @@ async fn at_new_rows(
             root.dimensions.get(&field) == Some(&vector.len()) && Metric::Cosine.can_rank(vector)
         });
         let kind = "at a new or changed row";
-        probes.extend(vectors.map(|vector| Probe { kind, vector, filter: None }));
+        probes.extend(vectors.map(|vector| ProbeQuery { kind, vector, filter: None }));
     }
     Ok(probes)
 }
@@ -143,7 +146,7 @@ async fn lone_node(catalog: Catalog) -> anyhow::Result<Arc<Node>> {
     Ok(Node::start(catalog, Cluster::start(config).await?, cache, Default::default()))
 }
 
-fn request(probe: &Probe, column: &str) -> SearchRequest {
+fn request(probe: &ProbeQuery, column: &str) -> SearchRequest {
     let (column, values) = (Some(column.to_owned()), Some(probe.vector.clone()));
     SearchRequest {
         vector: Some(VectorSearch { column, values, ..VectorSearch::default() }),

@@ -12,7 +12,7 @@ use arrow::compute::take_arrays;
 use fastrand::Rng;
 use lakepin_segment::vector::Metric;
 
-use super::live_rows::{Findings, LiveRows, Row};
+use super::live_rows::{Findings, LiveRows, VectorRow};
 
 /// Rows are averaged in runs of this many, which is about two seconds of video.
 const RUN_ROWS: usize = 64;
@@ -91,7 +91,7 @@ impl Highest {
 
 /// A row, and the other columns of the batch that it came in.
 struct HeldRow {
-    row: Row,
+    row: VectorRow,
     labels: Arc<[ArrayRef]>,
 }
 
@@ -104,7 +104,7 @@ impl HeldRow {
 }
 
 /// Rows that follow each other, and whose vectors are equally long.
-struct Run {
+struct EqualLengths {
     rows: Vec<HeldRow>,
     mean: Vec<f32>,
 }
@@ -116,13 +116,13 @@ struct Survey {
     /// The run that is being filled.
     open: Vec<HeldRow>,
     /// The last runs. Each is examined once the next one is known.
-    runs: VecDeque<Run>,
+    runs: VecDeque<EqualLengths>,
     ordinary: Highest,
     outlying: Highest,
 }
 
 impl Findings for Survey {
-    fn add(&mut self, batch: &RecordBatch, rows: Vec<Row>) -> anyhow::Result<()> {
+    fn add(&mut self, batch: &RecordBatch, rows: Vec<VectorRow>) -> anyhow::Result<()> {
         let labels: Arc<[ArrayRef]> = batch.columns()[1..].into();
         self.rows += rows.len();
         for mut row in rows {
@@ -154,7 +154,7 @@ impl Survey {
     fn close_run(&mut self) {
         let rows = std::mem::take(&mut self.open);
         let mean = mean(rows.iter().map(|held| &held.row.vector[..]));
-        self.runs.push_back(Run { rows, mean });
+        self.runs.push_back(EqualLengths { rows, mean });
         if self.runs.len() > 3 {
             self.runs.pop_front();
         }
@@ -165,7 +165,7 @@ impl Survey {
 
     /// Offers each row of a run as an ordinary example, and the farthest one as an outlying one.
     fn examine(&mut self, run: usize) {
-        let Run { rows, mean } = &self.runs[run];
+        let EqualLengths { rows, mean } = &self.runs[run];
         let around = self.runs.range(run.saturating_sub(1)..).map(|run| &run.mean);
         let means: Vec<_> = around.filter(|other| other.len() == mean.len()).collect();
         let nearest_mean = |index: usize| {

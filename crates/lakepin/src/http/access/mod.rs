@@ -1,9 +1,7 @@
 //! Who may read which tables, and the metrics.
 
 mod local;
-mod policy;
 mod provider;
-mod settings;
 mod sign_in;
 mod token;
 
@@ -22,10 +20,9 @@ use parking_lot::Mutex;
 use subtle::ConstantTimeEq;
 use tracing::{Instrument, Level};
 
-use self::policy::{Identity, Policy, PolicyFile};
 use self::provider::Provider;
-pub use self::settings::OidcSettings;
 use super::ErrorBody;
+use crate::policy::{Identity, Policy, PolicyFile};
 use crate::settings::Settings;
 
 /// The ways in which a request may prove that it is allowed. With none, it must be a local one.
@@ -226,7 +223,7 @@ impl Drop for AccessLine<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::http::client::Client;
+    use crate::http::client::ClientLabel;
 
     #[tokio::test]
     async fn a_subject_gets_one_share_whatever_it_calls_itself() {
@@ -238,7 +235,7 @@ mod tests {
                 .extension(Caller::Subject(identity, policy, SideTables::default()))
                 .body(().into())
                 .unwrap();
-            let Ok(Client(id)) = Request::extract_parts(&mut request).await;
+            let Ok(ClientLabel(id)) = Request::extract_parts(&mut request).await;
             id
         };
         assert_eq!(client("ada", "one").await, client("ada", "two").await);

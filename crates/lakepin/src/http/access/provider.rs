@@ -15,9 +15,9 @@ use serde_json::Value;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::OidcSettings;
-use super::token::{self, Key, Token};
+use super::token::{self, ProviderKey, Token};
 use crate::exit::usage;
+use crate::oidc_settings::OidcSettings;
 
 const REQUEST_LIMIT: Duration = Duration::from_secs(5);
 /// A key that the provider withdraws is trusted for at most this much longer, if the provider answers.
@@ -35,17 +35,17 @@ pub struct Provider {
     issuer: String,
     audiences: Vec<String>,
     /// The web page's client, if there is one.
-    pub client: Option<Client>,
+    pub client: Option<OidcClient>,
     pub http: reqwest::Client,
     /// None until a fetch has ended.
-    state: watch::Sender<Option<State>>,
+    state: watch::Sender<Option<ProviderState>>,
     /// Ends the pause before the next fetch.
     wanted: Notify,
     following: Once,
 }
 
 #[derive(Clone)]
-struct State {
+struct ProviderState {
     /// When the last fetch began.
     tried_at: Instant,
     /// When and why it failed, if it did.
@@ -54,7 +54,7 @@ struct State {
     known: Option<Arc<Published>>,
 }
 
-impl State {
+impl ProviderState {
     /// The keys, or why there are none. It is none if only another fetch can tell.
     fn verdict(&self) -> Option<Result<Arc<Published>, QueryError>> {
         let within = |life| self.known.clone().filter(|known| known.fetched_at.elapsed() < life);
@@ -65,7 +65,7 @@ impl State {
     }
 }
 
-pub struct Client {
+pub struct OidcClient {
     pub id: String,
     pub secret: Option<String>,
     pub scope: String,
@@ -74,7 +74,7 @@ pub struct Client {
 /// What the provider publishes.
 pub struct Published {
     pub discovery: Discovery,
-    keys: Vec<Key>,
+    keys: Vec<ProviderKey>,
     fetched_at: Instant,
     /// The claims of tokens that these keys have verified, since that costs about as much as a query.
     verified: Cache<String, Arc<Value>>,
@@ -91,7 +91,7 @@ pub struct Discovery {
 impl Provider {
     pub fn new(issuer: &str, settings: &OidcSettings) -> anyhow::Result<Arc<Self>> {
         secure_url(issuer).map_err(|cause| usage(format!("--oidc-issuer: {cause}")))?;
-        let client = settings.oidc_client_id.clone().map(|id| Client {
+        let client = settings.oidc_client_id.clone().map(|id| OidcClient {
             id,
             secret: settings.oidc_client_secret.clone(),
             scope: settings.oidc_scope.clone(),
@@ -115,7 +115,7 @@ impl Provider {
             .ok_or_else(|| refuse("the bearer token is wrong, or is not a signed JWT".into()))?;
         let (arrived, mut published) = (Instant::now(), self.published().await?);
         if !published.keys.iter().any(|key| token.names(key)) {
-            let State { failure, known, .. } = self.state_since(arrived).await;
+            let ProviderState { failure, known, .. } = self.state_since(arrived).await;
             published = failure.map_or(Ok(known), |(_, error)| Err(error))?.unwrap_or(published);
         }
         let claims = published.verified.get_or_insert_with(text, || {
@@ -133,7 +133,7 @@ impl Provider {
     pub async fn published(self: &Arc<Self>) -> Result<Arc<Published>, QueryError> {
         loop {
             let (now, verdict) =
-                (Instant::now(), self.state.borrow().as_ref().and_then(State::verdict));
+                (Instant::now(), self.state.borrow().as_ref().and_then(ProviderState::verdict));
             match verdict {
                 Some(verdict) => return verdict,
                 None => drop(self.state_since(now).await),
@@ -142,7 +142,7 @@ impl Provider {
     }
 
     /// The state after a fetch that began no earlier than `since`.
-    async fn state_since(self: &Arc<Self>, since: Instant) -> State {
+    async fn state_since(self: &Arc<Self>, since: Instant) -> ProviderState {
         let mut states = self.state.subscribe();
         loop {
             if let Some(state) =
@@ -175,7 +175,7 @@ impl Provider {
             let pause = if failure.is_some() { RETRY_PAUSE } else { KEYS_LIFE / 2 };
             // Those whom this fetch has not answered will ask again.
             let _stale_wish = self.wanted.notified().now_or_never();
-            self.state.send_replace(Some(State { tried_at, failure, known }));
+            self.state.send_replace(Some(ProviderState { tried_at, failure, known }));
             sleep(FETCH_GAP).await;
             let _either_way = timeout(pause, self.wanted.notified()).await;
         }
@@ -192,7 +192,7 @@ impl Provider {
         let named = &discovery.issuer;
         ensure!(named.trim_end_matches('/') == self.issuer, "it calls itself {named}");
         let KeySet { keys } = self.get(&discovery.jwks_uri).await?;
-        let keys = keys.into_iter().filter_map(Key::of).collect();
+        let keys = keys.into_iter().filter_map(ProviderKey::of).collect();
         let verified = Cache::new(REMEMBERED_TOKENS);
         Ok(Arc::new(Published { discovery, keys, fetched_at, verified }))
     }

@@ -17,7 +17,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use uuid::Uuid;
 
-use super::provider::{Client, Provider, secure_url, unavailable};
+use super::provider::{OidcClient, Provider, secure_url, unavailable};
 use crate::http::ErrorBody;
 
 type MaybeProvider = State<Option<Arc<Provider>>>;
@@ -95,7 +95,9 @@ async fn finish(
     Ok(Json(json!({"token": token})))
 }
 
-fn with_client(provider: &Option<Arc<Provider>>) -> Result<(&Arc<Provider>, &Client), QueryError> {
+fn with_client(
+    provider: &Option<Arc<Provider>>,
+) -> Result<(&Arc<Provider>, &OidcClient), QueryError> {
     let both = provider.as_ref().and_then(|provider| Some((provider, provider.client.as_ref()?)));
     both.ok_or_else(|| ErrorCode::NotFound.because("this node has no --oidc-client-id"))
 }

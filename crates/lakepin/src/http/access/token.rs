@@ -14,14 +14,14 @@ const LEEWAY_S: f64 = 30.0;
 
 /// A token whose signature has not been checked.
 pub struct Token<'a> {
-    header: Header,
+    header: TokenHeader,
     claims: Value,
     signed: &'a str,
     signature: &'a str,
 }
 
 #[derive(Deserialize)]
-struct Header {
+struct TokenHeader {
     alg: String,
     kid: Option<String>,
     /// Extensions that a reader must understand. We know none.
@@ -29,12 +29,12 @@ struct Header {
 }
 
 /// A provider's public key.
-pub struct Key {
+pub struct ProviderKey {
     id: Option<String>,
-    kind: Kind,
+    kind: PublicKeyKind,
 }
 
-enum Kind {
+enum PublicKeyKind {
     Common(DecodingKey),
     /// The curve of ES512, which `jsonwebtoken` lacks.
     P521(Box<p521::ecdsa::VerifyingKey>),
@@ -48,7 +48,7 @@ fn json<T: DeserializeOwned>(part: &str) -> Option<T> {
     serde_json::from_slice(&decoded(part)?).ok()
 }
 
-impl Key {
+impl ProviderKey {
     /// None for a key of an unknown kind, for encryption, or that would be a secret if it were one.
     pub fn of(jwk: Value) -> Option<Self> {
         if jwk["use"].as_str().is_some_and(|used| used != "sig") {
@@ -62,10 +62,10 @@ impl Key {
                 Some([vec![0; 66usize.checked_sub(bytes.len())?], bytes].concat())
             };
             let point = [vec![4], coordinate("x")?, coordinate("y")?].concat();
-            Kind::P521(Box::new(p521::ecdsa::VerifyingKey::from_sec1_bytes(&point).ok()?))
+            PublicKeyKind::P521(Box::new(p521::ecdsa::VerifyingKey::from_sec1_bytes(&point).ok()?))
         } else {
             let key = DecodingKey::from_jwk(&serde_json::from_value::<Jwk>(jwk).ok()?).ok();
-            Kind::Common(key.filter(|key| key.family() != AlgorithmFamily::Hmac)?)
+            PublicKeyKind::Common(key.filter(|key| key.family() != AlgorithmFamily::Hmac)?)
         };
         Some(Self { id, kind })
     }
@@ -75,25 +75,25 @@ impl<'a> Token<'a> {
     pub fn parse(text: &'a str) -> Option<Self> {
         let (signed, signature) = text.rsplit_once('.').filter(|(_, it)| !it.is_empty())?;
         let (header, claims) = signed.split_once('.')?;
-        let header = json(header).filter(|header: &Header| header.crit.is_none())?;
+        let header = json(header).filter(|header: &TokenHeader| header.crit.is_none())?;
         Some(Self { header, claims: json(claims)?, signed, signature })
     }
 
     /// Whether `key` may be the one that signed it.
-    pub fn names(&self, key: &Key) -> bool {
+    pub fn names(&self, key: &ProviderKey) -> bool {
         self.header.kid.is_none() || key.id == self.header.kid
     }
 
     /// Its claims, if `key` has signed them.
-    pub fn verified_by(&self, key: &Key) -> Option<Value> {
+    pub fn verified_by(&self, key: &ProviderKey) -> Option<Value> {
         let (message, algorithm) = (self.signed.as_bytes(), &self.header.alg);
         let is_signed = match &key.kind {
-            Kind::Common(key) => {
+            PublicKeyKind::Common(key) => {
                 let algorithm = algorithm.parse().ok();
                 let algorithm = algorithm.filter(|it: &Algorithm| it.family() == key.family())?;
                 jsonwebtoken::crypto::verify(self.signature, message, key, algorithm).ok()?
             }
-            Kind::P521(key) => {
+            PublicKeyKind::P521(key) => {
                 let signature =
                     p521::ecdsa::Signature::from_slice(&decoded(self.signature)?).ok()?;
                 algorithm == "ES512" && key.verify(message, &signature).is_ok()

@@ -54,7 +54,7 @@ impl<'a> BackwardBits<'a> {
 
 /// A state gives a symbol, and the next state is `baseline` plus `bits` bits of the stream.
 #[derive(Clone, Copy, Default)]
-pub struct State {
+pub struct FseState {
     pub symbol: u8,
     bits: u8,
     baseline: u16,
@@ -62,12 +62,12 @@ pub struct State {
 
 /// A decoding table.
 #[derive(Clone)]
-pub struct Table(Vec<State>);
+pub struct FseTable(Vec<FseState>);
 
-impl Table {
+impl FseTable {
     /// The table that gives `symbol` for ever.
     pub fn constant(symbol: u8) -> Self {
-        Self(vec![State { symbol, ..State::default() }])
+        Self(vec![FseState { symbol, ..FseState::default() }])
     }
 
     /// Splits a table's description off `input`.
@@ -102,7 +102,7 @@ impl Table {
     /// Builds the table of `counts`, which sum to `1 << accuracy`. A count of -1 stands for less than 1.
     pub fn new(counts: &[i16], accuracy: u32) -> Self {
         let size = 1usize << accuracy;
-        let mut states = vec![State::default(); size];
+        let mut states = vec![FseState::default(); size];
         let mut spread = size;
         for (symbol, _) in counts.iter().enumerate().filter(|(_, count)| **count < 0) {
             spread -= 1;
@@ -125,11 +125,11 @@ impl Table {
         Self(states)
     }
 
-    pub fn first(&self, bits: &mut BackwardBits) -> State {
+    pub fn first(&self, bits: &mut BackwardBits) -> FseState {
         self.0[bits.read(self.0.len().ilog2() as u8)]
     }
 
-    pub fn next(&self, state: State, bits: &mut BackwardBits) -> State {
+    pub fn next(&self, state: FseState, bits: &mut BackwardBits) -> FseState {
         self.0[usize::from(state.baseline) + bits.read(state.bits)]
     }
 }

@@ -1,6 +1,6 @@
 //! The prefix code of Zstandard's literals (RFC 8878, 4.2), decoded from any bit on.
 
-use super::fse::{BackwardBits, Table};
+use super::fse::{BackwardBits, FseTable};
 
 const MAX_CODE_BITS: u32 = 11;
 const MAX_WEIGHT_ACCURACY: u32 = 6;
@@ -129,7 +129,7 @@ fn weights(input: &mut &[u8]) -> Option<Vec<u8>> {
         return Some(nibbles.take(count).collect());
     }
     let mut coded = input.split_off(..header)?;
-    let table = Table::parse(&mut coded, MAX_WEIGHT_ACCURACY)?;
+    let table = FseTable::parse(&mut coded, MAX_WEIGHT_ACCURACY)?;
     let mut bits = BackwardBits::new(coded)?;
     // Two states take turns until the stream runs out, and then each gives one last weight.
     let (mut current, mut other) = (table.first(&mut bits), table.first(&mut bits));

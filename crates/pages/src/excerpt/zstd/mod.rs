@@ -23,7 +23,8 @@ pub fn parse(page: &[u8], start: usize, body: &mut BodyBuilder) -> Option<()> {
     let dictionary_id_bytes = [0, 1, 2, 4][usize::from(descriptor & 3)];
     input.split_off(..1 - is_single_segment + dictionary_id_bytes + content_size_bytes)?;
 
-    let mut frame = Frame { huffman: None, sequences: Sequences::new(body.max_matches()), body };
+    let mut frame =
+        ZstdFrame { huffman: None, sequences: Sequences::new(body.max_matches()), body };
     loop {
         let header = bits_at(input.split_off(..3)?, 0, 24) as usize;
         let (offset, size) = (page.len() - input.len(), header >> 3);
@@ -47,7 +48,7 @@ pub fn parse(page: &[u8], start: usize, body: &mut BodyBuilder) -> Option<()> {
 }
 
 /// What blocks inherit from earlier ones.
-struct Frame<'a, 'b> {
+struct ZstdFrame<'a, 'b> {
     huffman: Option<Huffman>,
     sequences: Sequences,
     body: &'a mut BodyBuilder<'b>,
@@ -61,7 +62,7 @@ enum Literals {
     LastTable,
 }
 
-impl Frame<'_, '_> {
+impl ZstdFrame<'_, '_> {
     /// Parses `block`, which ends at `end` in the page.
     fn compressed_block(&mut self, mut block: &[u8], end: usize) -> Option<()> {
         let (kind, count, stored_len, has_four_streams) = literals_header(&mut block)?;

@@ -1,7 +1,7 @@
 //! The sequences of a Zstandard block: runs of literals and the matches between them (RFC 8878,
 //! 3.1.1.3.2). The constants are the format's.
 
-use super::fse::{BackwardBits, Table};
+use super::fse::{BackwardBits, FseTable};
 
 /// The extra bits of each code. A code's baseline is the first value that earlier codes leave.
 const LITERAL_LENGTH_BITS: [u8; 36] = [
@@ -52,7 +52,7 @@ pub struct Sequence {
 
 /// Parses the sequences of one frame's blocks, in order.
 pub struct Sequences {
-    tables: [Option<Table>; 3],
+    tables: [Option<FseTable>; 3],
     recent_distances: [usize; 3],
     /// The parser gives up after this many more.
     allowance: usize,
@@ -78,9 +78,9 @@ impl Sequences {
         let modes = byte()?;
         for (index, (counts, accuracy, max_accuracy)) in TABLES.into_iter().enumerate() {
             self.tables[index] = match modes >> (6 - 2 * index) & 3 {
-                0 => Some(Table::new(counts, accuracy)),
-                1 => Some(Table::constant(*input.split_off_first()?)),
-                2 => Table::parse(&mut input, max_accuracy),
+                0 => Some(FseTable::new(counts, accuracy)),
+                1 => Some(FseTable::constant(*input.split_off_first()?)),
+                2 => FseTable::parse(&mut input, max_accuracy),
                 _ => continue,
             };
         }

@@ -8,16 +8,17 @@ use lakepin_segment::RowSet;
 use lakepin_segment::filter::{Key, Predicate};
 use serde::de::DeserializeOwned;
 
-use super::Found;
+use super::MinedRow;
 use super::harvest::Harvest;
 use super::plan::WindowPlan;
 use super::steps::Steps;
 use crate::admission::Use;
 use crate::api::ErrorCode;
+use crate::coordinator::lots::lots;
 use crate::failure::Result;
 use crate::limits::CLIPPED_ROWS;
 use crate::protocol::mining::{Clip, Clipped, ClippedRow, Clips, MineTask};
-use crate::protocol::{Matching, RowId, Task};
+use crate::protocol::{Matching, RowId, SegmentTask};
 
 /// One call names about so many hits or clips.
 const NAMED_AT_ONCE: usize = 1 << 16;
@@ -26,7 +27,7 @@ const LISTED_AT_ONCE: usize = 1 << 21;
 
 /// The window of the hit at some rank.
 #[derive(Debug, Clone)]
-struct Window {
+struct HitWindow {
     by: Key,
     range: RangeInclusive<i128>,
     rank: u32,
@@ -41,9 +42,9 @@ struct Merged {
 }
 
 /// The rows of the clips around `hits`, clip by clip.
-pub async fn around(steps: &Steps<'_>, plan: &WindowPlan, hits: Vec<Found>) -> Result<Harvest> {
-    let admission = &steps.query.node.admission;
-    let _memory = admission.reserve(Use::Mined, 2 * hits.len() * size_of::<Window>())?;
+pub async fn around(steps: &Steps<'_>, plan: &WindowPlan, hits: Vec<MinedRow>) -> Result<Harvest> {
+    let admission = &steps.query.dispatch.node.admission;
+    let _memory = admission.reserve(Use::Mined, 2 * hits.len() * size_of::<HitWindow>())?;
     let Merged { of_keys, alone } = merged(windows(steps, plan, &hits).await?, hits.len());
     let (mut rounds, mut total) = (Vec::new(), alone.len());
     for of_keys in lots(of_keys, NAMED_AT_ONCE, |(_, clips)| clips.len()) {
@@ -77,7 +78,11 @@ pub async fn around(steps: &Steps<'_>, plan: &WindowPlan, hits: Vec<Found>) -> R
 }
 
 /// Those of the `hits` that have one.
-async fn windows(steps: &Steps<'_>, plan: &WindowPlan, hits: &[Found]) -> Result<Vec<Window>> {
+async fn windows(
+    steps: &Steps<'_>,
+    plan: &WindowPlan,
+    hits: &[MinedRow],
+) -> Result<Vec<HitWindow>> {
     let mut windows = Vec::with_capacity(hits.len());
     let ranked = hits.iter().map(|hit| hit.row).zip(0..).sorted_unstable().collect_vec();
     for ranked in ranked.chunks(NAMED_AT_ONCE) {
@@ -87,13 +92,13 @@ async fn windows(steps: &Steps<'_>, plan: &WindowPlan, hits: &[Found]) -> Result
         let ranks: HashMap<RowId, u32> = ranked.iter().copied().collect();
         let keyed = ask::<(RowId, Key, Key)>(steps, None, matching, task).await?.into_iter();
         windows.extend(keyed.filter_map(|(row, by, order)| {
-            Some(Window { by, range: plan.reach.around(&order)?, rank: *ranks.get(&row)? })
+            Some(HitWindow { by, range: plan.reach.around(&order)?, rank: *ranks.get(&row)? })
         }));
     }
     Ok(windows)
 }
 
-fn merged(mut windows: Vec<Window>, hits: usize) -> Merged {
+fn merged(mut windows: Vec<HitWindow>, hits: usize) -> Merged {
     let mut is_alone = vec![true; hits];
     windows.iter().for_each(|window| is_alone[window.rank as usize] = false);
     windows.sort_unstable_by(|a, b| (&a.by, a.range.start()).cmp(&(&b.by, b.range.start())));
@@ -110,7 +115,7 @@ fn merged(mut windows: Vec<Window>, hits: usize) -> Merged {
         windows.iter().map(|clip| clip.rank).chain(alone.clone()).sorted_unstable().collect_vec();
     let number = |rank| leaders.partition_point(|other| *other < rank) as u32;
     let of_keys = windows.chunk_by(|a, b| a.by == b.by).map(|clips| {
-        let clip = |it: &Window| Clip { range: it.range.clone(), number: number(it.rank) };
+        let clip = |it: &HitWindow| Clip { range: it.range.clone(), number: number(it.rank) };
         (clips[0].by.clone(), clips.iter().map(clip).collect())
     });
     Merged {
@@ -131,33 +136,23 @@ async fn ask<T: DeserializeOwned + Send>(
     matching: Matching,
     task: MineTask,
 ) -> Result<Vec<T>> {
-    let (query, task) = (steps.query, Task::Mine(task.into()));
+    let (query, task) = (steps.query, SegmentTask::Mine(task.into()));
     let step = async {
         let segments = match segments {
             Some(segments) => segments,
-            None => query.segments_matching(&matching).await,
+            None => query.directory().segments_matching(&matching).await,
         };
-        let ask =
-            || query.ask::<Vec<T>>(fastrand::u64(..), &segments, matching.clone(), task.clone());
+        let ask = || {
+            query.dispatch.ask::<Vec<T>>(
+                fastrand::u64(..),
+                &segments,
+                matching.clone(),
+                task.clone(),
+            )
+        };
         steps.patiently(ask).await
     };
     Ok(steps.run("window", step).await?.into_iter().flat_map(|(_, items)| items).collect())
-}
-
-/// Cuts `items` where their `size`s would add up to more than `most`.
-fn lots<T>(items: Vec<T>, most: usize, size: impl Fn(&T) -> usize) -> Vec<Vec<T>> {
-    let (mut lots, mut held) = (Vec::<Vec<T>>::new(), 0);
-    for item in items {
-        held += size(&item);
-        match lots.last_mut() {
-            Some(lot) if held <= most => lot.push(item),
-            _ => {
-                held = size(&item);
-                lots.push(vec![item]);
-            }
-        }
-    }
-    lots
 }
 
 #[cfg(test)]
@@ -168,7 +163,8 @@ mod tests {
     fn windows_that_overlap_make_a_clip_which_is_numbered_by_its_best_hit() {
         let windows =
             [(7, 10..=14, 3), (7, 20..=24, 0), (5, 12..=16, 4), (7, 14..=18, 2), (7, 25..=29, 5)];
-        let windows = windows.map(|(by, range, rank)| Window { by: Key::Number(by), range, rank });
+        let windows =
+            windows.map(|(by, range, rank)| HitWindow { by: Key::Number(by), range, rank });
         let clip = |range, number| Clip { range, number };
         let of_keys = vec![
             (Key::Number(5), vec![clip(12..=16, 3)]),

@@ -10,13 +10,15 @@ use itertools::Itertools;
 use lakepin_segment::Address;
 use lakepin_segment::filter::Pick;
 
-use super::Found;
+use super::MinedRow;
 use super::outlet::{Outlet, rows_piece};
 use super::plan::MinePlan;
 use super::steps::Steps;
 use crate::admission::{Admission, Reservation, Use};
-use crate::api::{AnswerBody, ErrorCode, hits_as_arrow, unique_name};
-use crate::coordinator::query::{Query, Rest, hit};
+use crate::answer::{hits_as_arrow, unique_name};
+use crate::api::{AnswerBody, ErrorCode};
+use crate::coordinator::page::{Rest, hit};
+use crate::coordinator::query::Query;
 use crate::failure::{Failure, Result};
 use crate::follow::Staleness;
 use crate::protocol::Selection;
@@ -34,7 +36,7 @@ pub struct Harvest {
     /// Each with a segment that lists it.
     files: Vec<(Arc<str>, u32)>,
     numbers: HashMap<Arc<str>, u32>,
-    rows: Vec<Row>,
+    rows: Vec<HarvestedRow>,
     /// Those of the hits, by file and position.
     scores: HashMap<(u32, u64), f64>,
     /// How many of the rows have been sent.
@@ -44,7 +46,7 @@ pub struct Harvest {
 
 /// A [`ClippedRow`] with its file, which takes no more room.
 #[derive(Clone, Copy)]
-struct Row {
+struct HarvestedRow {
     file: u32,
     clip: u32,
     position: u64,
@@ -53,12 +55,12 @@ struct Row {
 
 impl Harvest {
     /// It has room for so many `rows`, and knows the scores of the `hits` among them.
-    pub fn new(admission: &Admission, hits: &[Found], rows: usize) -> Result<Self> {
-        let _memory =
-            admission.reserve(Use::Mined, rows * size_of::<Row>() + hits.len() * BYTES_A_SCORE)?;
+    pub fn new(admission: &Admission, hits: &[MinedRow], rows: usize) -> Result<Self> {
+        let _memory = admission
+            .reserve(Use::Mined, rows * size_of::<HarvestedRow>() + hits.len() * BYTES_A_SCORE)?;
         let ((files, numbers, scores), rows) = (Default::default(), Vec::with_capacity(rows));
         let mut harvest = Self { files, numbers, rows, scores, sent: 0, _memory };
-        for Found { row, address, score, .. } in hits {
+        for MinedRow { row, address, score, .. } in hits {
             let file = harvest.number_of(&address.file, row.segment);
             harvest.scores.extend(score.map(|score| ((file, address.position), score)));
         }
@@ -66,13 +68,13 @@ impl Harvest {
     }
 
     /// The `hits` themselves, in their order.
-    pub fn of_hits(admission: &Admission, hits: Vec<Found>) -> Result<Self> {
+    pub fn of_hits(admission: &Admission, hits: Vec<MinedRow>) -> Result<Self> {
         let mut harvest = Self::new(admission, &hits, hits.len())?;
         hits.iter().for_each(|hit| harvest.add_hit(hit, 0));
         Ok(harvest)
     }
 
-    pub fn add_hit(&mut self, Found { row, address, .. }: &Found, clip: u32) {
+    pub fn add_hit(&mut self, MinedRow { row, address, .. }: &MinedRow, clip: u32) {
         self.add(
             &address.file,
             row.segment,
@@ -87,7 +89,8 @@ impl Harvest {
         rows: impl IntoIterator<Item = ClippedRow>,
     ) {
         let file = self.number_of(file, segment);
-        let row = |ClippedRow { position, clip, offset }| Row { file, clip, position, offset };
+        let row =
+            |ClippedRow { position, clip, offset }| HarvestedRow { file, clip, position, offset };
         self.rows.extend(rows.into_iter().map(row));
     }
 
@@ -107,7 +110,7 @@ impl Harvest {
         for rows in firsts.chunks(FILES_AT_ONCE) {
             let picks = rows.iter().map(|row| Pick::Row(self.address(row))).collect_vec();
             for (row, picked) in
-                rows.iter().zip(query.picked_rows(fastrand::u64(..), &picks, 0).await?)
+                rows.iter().zip(query.examples().picked_rows(fastrand::u64(..), &picks, 0).await?)
             {
                 let lost = || {
                     ErrorCode::Internal.because("two versions of one snapshot hold different rows")
@@ -148,10 +151,15 @@ impl Harvest {
         Ok(())
     }
 
-    async fn piece(&self, query: &Query<'_>, plan: &MinePlan, rows: &[Row]) -> Result<Bytes> {
+    async fn piece(
+        &self,
+        query: &Query<'_>,
+        plan: &MinePlan,
+        rows: &[HarvestedRow],
+    ) -> Result<Bytes> {
         let by_address = rows.iter().sorted_unstable_by_key(|row| (row.file, row.position));
         let located = by_address.map(|row| (self.address(row), self.files[row.file as usize].1));
-        let fetched = query.fetch(located.collect(), query.plan.select.clone()).await?;
+        let fetched = query.fetcher().fetch(located.collect(), query.plan.select.clone()).await?;
         let hits = rows
             .iter()
             .map(|row| hit(self.address(row), self.scores.get(&(row.file, row.position)).copied()));
@@ -161,7 +169,7 @@ impl Harvest {
         Ok(rows_piece(with_clips(batch, plan, rows)?, page.memory)?)
     }
 
-    fn address(&self, row: &Row) -> Address {
+    fn address(&self, row: &HarvestedRow) -> Address {
         Address { file: self.files[row.file as usize].0.clone(), position: row.position }
     }
 
@@ -176,14 +184,15 @@ impl Harvest {
 /// A batch with the stream's schema, whose metadata is that of a search's answer.
 pub fn no_rows(query: &Query, plan: &MinePlan, staleness: Staleness) -> Result<RecordBatch> {
     let columns = Selection { fields: query.plan.select.clone(), as_written: query.as_written };
-    let rows = RecordBatch::new_empty(query.version.projection(&columns)?.schema().clone());
+    let rows =
+        RecordBatch::new_empty(query.dispatch.version.projection(&columns)?.schema().clone());
     let about = query.about();
     let about = AnswerBody { staleness_ms: about.staleness_ms.max(staleness.ms()), ..about };
     with_clips(hits_as_arrow(about, rows)?, plan, &[])
 }
 
 /// Adds the column `_clip`, with more underscores if that name is taken.
-fn with_clips(batch: RecordBatch, plan: &MinePlan, rows: &[Row]) -> Result<RecordBatch> {
+fn with_clips(batch: RecordBatch, plan: &MinePlan, rows: &[HarvestedRow]) -> Result<RecordBatch> {
     if plan.window.is_none() {
         return Ok(batch);
     }

@@ -26,19 +26,20 @@ use tokio::time::{Instant, sleep, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 use tracing::Instrument;
 
-use super::cursor::Progress;
+use super::cursor::PagingProgress;
+use super::kept::KeptNames;
 use super::origin::{Origin, tag_of};
 use super::prompt::Prompts;
 use super::sides::{Side, Sides, late};
 use super::{
     Arrival, PLAN_SHARE, deadline_of, freshness_of, named_sides, names_one_snapshot, subqueries,
 };
-use crate::activity::{Asks, Record};
+use crate::activity::{Asks, QueryRecord};
 use crate::admission::meter::Meter;
 use crate::admission::{Lane, Priority, cores};
 use crate::api::{self, ErrorCode, MineRequest, Mining, QueryError, SearchRequest, without_panic};
 use crate::failure::{Failure, Result};
-use crate::follow::{ASK_EVERY, Staleness, Table};
+use crate::follow::{ASK_EVERY, FollowedTable, Staleness};
 use crate::limits;
 use crate::mount::Version;
 use crate::node::Node;
@@ -53,7 +54,7 @@ const NO_DEADLINE: Duration = Duration::from_secs(7 * 24 * 3600);
 
 /// A row of the ranking.
 #[derive(Clone)]
-struct Found {
+struct MinedRow {
     row: RowId,
     address: Address,
     score: Option<f64>,
@@ -61,10 +62,10 @@ struct Found {
 }
 
 /// One request under way.
-struct Job {
+struct MiningJob {
     node: Arc<Node>,
-    table: Arc<Table>,
-    record: Arc<Record>,
+    table: Arc<FollowedTable>,
+    record: Arc<QueryRecord>,
     /// It is bulk, and has its `now` but no `limit`.
     search: SearchRequest,
     mining: Mining,
@@ -96,9 +97,10 @@ impl Node {
         let is_named = names_one_snapshot(&search.snapshot);
         let late = |_| ErrorCode::DeadlineExceeded.because("the table was not found in time");
         let table = timeout_at(deadline, self.tables.table_named(table)).await.map_err(late)??;
-        let pinned =
-            self.pin_after(&table, search.snapshot.as_ref(), freshness, None, deadline).await;
-        let (version, staleness) = pinned.map_err(|failure| failure.for_client(is_named))?;
+        let kept = KeptNames::of(search.reading.as_ref());
+        let pinned = kept.pin(self, &table, search.snapshot.clone(), freshness, deadline).await;
+        let ((version, staleness), choice) =
+            pinned.map_err(|failure| failure.for_client(is_named))?;
         if is_named {
             table.pins.await_pin(&version, deadline).await?;
         }
@@ -106,17 +108,18 @@ impl Node {
         let prompts =
             Prompts { node: self, table: &table, version: &version, as_written: is_named };
         let search = Arc::unwrap_or_clone(prompts.encode(&search, None, deadline).await?);
-        let mut sides = Sides::new(rights, &search.snapshot, freshness);
+        let mut sides =
+            Sides::new(rights, &search.snapshot, freshness).repeating(search.reading.as_ref());
         sides.begin(self, &[], &search.side_snapshots, deadline).await?;
         let named = [search.clone()].into_iter();
         named_sides::pin_all(self, named, (&version, is_named), &mut sides).await?;
-        let origin = Origin::new(&version, is_named, tag_of(&search.snapshot));
+        let origin = Origin::new(&version, is_named, tag_of(&choice));
         let (priority, now) = (Some(api::Priority::Bulk), search.now.or_else(|| Some(Utc::now())));
         let search = SearchRequest { limit: None, allow_partial: false, priority, now, ..search };
         let (outlet, mut pieces) = Outlet::new(limit, shows_progress);
         let meter =
             Meter::new(Priority { client: record.client(), lane: Lane::Bulk }, Patience::default());
-        let job = Job {
+        let job = MiningJob {
             node: self.clone(),
             table,
             record,
@@ -139,7 +142,7 @@ impl Node {
     }
 }
 
-impl Job {
+impl MiningJob {
     async fn run(self, version: Arc<Version>, origin: Origin) {
         let work = async {
             let outcome = Box::pin(self.on_any_version(version, origin)).await;
@@ -191,14 +194,15 @@ impl Job {
     ) -> Result<()> {
         version.check_confines()?;
         let Self { node, search, .. } = self;
-        let (progress, time) = (Progress::default(), Instant::now()..Instant::now() + NO_DEADLINE);
+        let (progress, time) =
+            (PagingProgress::default(), Instant::now()..Instant::now() + NO_DEADLINE);
         let planning = node.admission.reserve_to_plan(search).await;
         let (searched, mut sides) = ((version, as_written), self.sides.lock().clone());
         let planned = subqueries::planned(node, searched, search, &progress, time, &mut sides);
         let mut query =
             timeout_at(Instant::now() + self.patience(), planned).await.map_err(late)??;
         *self.sides.lock() = sides;
-        (query.plan.limit, query.has_origin) = (self.limit, true);
+        (query.plan.limit, query.dispatch.rules.has_origin) = (self.limit, true);
         let plan = MinePlan::new(&self.mining, &query)?;
         self.outlet.describe(&harvest::no_rows(&query, &plan, self.staleness)?);
         // Only a query that holds no memory may wait for some.

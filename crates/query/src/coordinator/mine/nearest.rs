@@ -12,9 +12,9 @@ use futures::{FutureExt, StreamExt, stream};
 use itertools::Itertools;
 use lakepin_segment::Address;
 use lakepin_segment::vector::values;
-use lakepin_separation::{Crew, Offer, Separation, Shelf, Slot};
+use lakepin_separation::{Crew, RankedVector, Separation, Slot, VectorSlots};
 
-use super::Found;
+use super::MinedRow;
 use super::steps::Steps;
 use super::unread::Unread;
 use crate::admission::{Reservation, Use, cores};
@@ -23,7 +23,7 @@ use crate::coordinator::aim::Aim;
 use crate::failure::Result;
 use crate::limits::{MINED_DEPTH, MINED_TIES};
 use crate::protocol::RowId;
-use crate::protocol::mining::Listed;
+use crate::protocol::mining::RowWithFile;
 
 /// Each slice reads pages all over the table, so it is better too large than too small.
 const SLICE_MARGIN: f64 = 1.25;
@@ -38,10 +38,10 @@ const FIRST_LISTED: usize = 20;
 const FETCHES: (usize, usize) = (8 << 20, 10);
 const OFFERS_AT_ONCE: usize = 4096;
 /// A list has room to grow.
-const BYTES_A_ROW: usize = 3 * size_of::<Listed>() / 2;
+const BYTES_A_ROW: usize = 3 * size_of::<RowWithFile>() / 2;
 
 /// A row whose true vector has been read.
-struct Scored {
+struct RescoredRow {
     score: f64,
     address: Address,
     row: RowId,
@@ -57,11 +57,11 @@ struct Descent<'a> {
     limit: usize,
     unread: Unread,
     /// Rows that one of those may still beat.
-    waiting: Vec<Scored>,
+    waiting: Vec<RescoredRow>,
     /// The values of `distinct_by` whose best row has been ranked.
     groups: HashSet<u64>,
     separation: Option<Separation>,
-    hits: Vec<Scored>,
+    hits: Vec<RescoredRow>,
     /// After each few thousand rows, how many had been ranked and how many of them were kept.
     history: Vec<(usize, usize)>,
     memory: Vec<Reservation>,
@@ -74,14 +74,14 @@ pub async fn first(
     limit: usize,
     separation: Option<f64>,
     note: impl Fn(usize),
-) -> Result<Vec<Found>> {
+) -> Result<Vec<MinedRow>> {
     let separation = separation.map(|least| {
-        let (admission, mut granted) = (steps.query.node.admission.clone(), Vec::new());
+        let (admission, mut granted) = (steps.query.dispatch.node.admission.clone(), Vec::new());
         let crew = Crew { threads: admission.cores.count, run: cores::on_threads };
         let may_grow =
             move |bytes| admission.reserve_spare(bytes).map(|it| granted.push(it)).is_some();
         Separation::new(
-            Shelf::new(aim.query.values.len(), may_grow),
+            VectorSlots::new(aim.query.values.len(), may_grow),
             aim.column.metric,
             least,
             crew,
@@ -98,7 +98,7 @@ pub async fn first(
     }
     // Without certain bounds, a row can come late.
     descent.hits.sort_by(nearer);
-    let found = |Scored { score, address, row, group, .. }| Found {
+    let found = |RescoredRow { score, address, row, group, .. }| MinedRow {
         row,
         address,
         score: Some(score),
@@ -128,7 +128,7 @@ impl Descent<'_> {
         rows.min(MOST_GROWTH * ranked.max(missing)) + 64
     }
 
-    async fn next_slice(&mut self) -> Result<Vec<Listed>> {
+    async fn next_slice(&mut self) -> Result<Vec<RowWithFile>> {
         if self.ranked() >= MINED_DEPTH {
             return Err(too_deep(self.hits.len()).into());
         }
@@ -161,19 +161,19 @@ impl Descent<'_> {
     }
 
     /// Reads the true vectors of a `slice`.
-    async fn score(&mut self, mut slice: Vec<Listed>) -> Result<()> {
+    async fn score(&mut self, mut slice: Vec<RowWithFile>) -> Result<()> {
         self.cover(2 * slice.len()).await?;
         slice.sort_unstable_by_key(|(file, near)| {
             (near.row.segment, Arc::as_ptr(file).addr(), near.position)
         });
         let (steps, aim, field) = (self.steps, self.aim, self.aim.column.field);
         let address =
-            |(file, near): &Listed| Address { file: file.clone(), position: near.position };
+            |(file, near): &RowWithFile| Address { file: file.clone(), position: near.position };
         let parts =
             slice.chunks(FETCHES.0.div_ceil(size_of_val(&aim.query.values[..]))).map(|part| {
                 let located =
                     move || part.iter().map(|row| (address(row), row.1.row.segment)).collect();
-                let fetch = move || steps.query.fetch(located(), vec![field]);
+                let fetch = move || steps.query.fetcher().fetch(located(), vec![field]);
                 steps.patiently(fetch).map(move |rows| rows.map(|rows| (part, rows))).boxed()
             });
         let mut parts = stream::iter(parts.collect_vec()).buffer_unordered(FETCHES.1);
@@ -189,7 +189,7 @@ impl Descent<'_> {
                 if score <= aim.ceiling {
                     let slot = self.separation.as_mut().map(|it| it.shelf().put(&vector));
                     let slot = slot.transpose().map_err(no_disk)?.unwrap_or_default();
-                    self.waiting.push(Scored {
+                    self.waiting.push(RescoredRow {
                         score,
                         address,
                         row: near.row,
@@ -230,12 +230,15 @@ impl Descent<'_> {
     }
 
     /// Those of the ranking's next `rows` that lead their groups, and lie apart from all earlier hits.
-    fn kept_of(&mut self, rows: impl Iterator<Item = Scored>) -> std::io::Result<Vec<Scored>> {
-        let leads = |row: &Scored| row.group.is_none_or(|group| self.groups.insert(group));
+    fn kept_of(
+        &mut self,
+        rows: impl Iterator<Item = RescoredRow>,
+    ) -> std::io::Result<Vec<RescoredRow>> {
+        let leads = |row: &RescoredRow| row.group.is_none_or(|group| self.groups.insert(group));
         let (mut rows, beaten): (Vec<_>, Vec<_>) = rows.partition(leads);
         if let Some(separation) = &mut self.separation {
             beaten.iter().for_each(|row| separation.shelf().free(row.slot));
-            let offers = rows.iter().map(|it| Offer { slot: it.slot, place: it.row.into() });
+            let offers = rows.iter().map(|it| RankedVector { slot: it.slot, place: it.row.into() });
             let mut verdicts = separation.keep(&offers.collect_vec())?.into_iter();
             rows.retain(|_| verdicts.next() == Some(true));
         }
@@ -247,14 +250,14 @@ impl Descent<'_> {
         let rows = self.unread.listed.len() + self.waiting.len() + more;
         let bytes = rows * BYTES_A_ROW + self.groups.capacity() * size_of::<u64>();
         let lacking = bytes.saturating_sub(self.memory.iter().map(|it| it.bytes() as usize).sum());
-        let admission = &self.steps.query.node.admission;
+        let admission = &self.steps.query.dispatch.node.admission;
         let reserve = || async { Ok(admission.reserve(Use::Mined, lacking)?) };
         self.memory.push(self.steps.patiently(reserve).await?);
         Ok(())
     }
 }
 
-fn nearer(a: &Scored, b: &Scored) -> Ordering {
+fn nearer(a: &RescoredRow, b: &RescoredRow) -> Ordering {
     a.score.total_cmp(&b.score).then_with(|| a.address.cmp(&b.address))
 }
 

@@ -29,10 +29,10 @@ const REST_OF_END: [u8; 4] = [0; 4];
 const LONGEST_SILENCE: Duration = Duration::from_secs(20);
 const PROGRESS_EVERY: Duration = Duration::from_millis(250);
 
-type Piece = Result<Bytes, QueryError>;
+type OutletPiece = Result<Bytes, QueryError>;
 
 pub struct Outlet {
-    pieces: mpsc::Sender<Piece>,
+    pieces: mpsc::Sender<OutletPiece>,
     /// It has the stream's schema.
     no_rows: OnceLock<RecordBatch>,
     has_begun: Mutex<bool>,
@@ -41,7 +41,7 @@ pub struct Outlet {
 }
 
 impl Outlet {
-    pub fn new(limit: usize, shows_progress: bool) -> (Self, mpsc::Receiver<Piece>) {
+    pub fn new(limit: usize, shows_progress: bool) -> (Self, mpsc::Receiver<OutletPiece>) {
         let (pieces, reader) = mpsc::channel(1);
         let progress = Mutex::new(MineProgress { limit, ..MineProgress::default() });
         (

@@ -1,19 +1,19 @@
 //! Checks what `mine` adds to a search, and binds its names to fields.
 
-use lakepin_segment::filter::{Reach, check_single_valued, column_type, resolve_indexed};
+use lakepin_segment::filter::{ValueReach, check_single_valued, column_type, resolve_indexed};
 use lakepin_segment::vector::Metric;
 use lakepin_separation::Separation;
 
-use super::Found;
+use super::MinedRow;
 use crate::api::{ClipWindow, Mining, QueryError, SearchRequest};
-use crate::coordinator::plan::{Ranking, bad};
+use crate::coordinator::plan::{RankBy, bad};
 use crate::coordinator::query::Query;
 use crate::limits::{DEFAULT_HITS, MINED_HITS};
 
 type Result<T> = std::result::Result<T, QueryError>;
 
 /// A hit is held in a list that has room to grow, and once more while the next list is made of it.
-const BYTES_A_HIT: usize = 3 * size_of::<Found>();
+const BYTES_A_HIT: usize = 3 * size_of::<MinedRow>();
 
 pub struct MinePlan {
     /// Above zero.
@@ -24,7 +24,7 @@ pub struct MinePlan {
 pub struct WindowPlan {
     pub by: i32,
     pub order: i32,
-    pub reach: Reach,
+    pub reach: ValueReach,
 }
 
 /// The hits that a request wants, unless it asks for what only a search gives.
@@ -51,11 +51,11 @@ impl MinePlan {
         let refusal = match (min_separation, &query.plan.ranking) {
             (None, _) => None,
             (Some(..0.0), _) => Some("it is a distance, from 0 up"),
-            (_, Ranking::Nearest(vector)) if vector.column.metric == Metric::Dot => {
+            (_, RankBy::Nearest(vector)) if vector.column.metric == Metric::Dot => {
                 Some("the column's metric is `dot`, whose scores are no distances")
             }
-            (_, Ranking::Nearest(_)) => None,
-            (_, Ranking::Fusion(_)) => Some("fused scores are no distances: leave out `rank`"),
+            (_, RankBy::Nearest(_)) => None,
+            (_, RankBy::Fusion(_)) => Some("fused scores are no distances: leave out `rank`"),
             (_, _) => Some("it needs a `vector`"),
         };
         if let Some(cause) = refusal {
@@ -73,8 +73,10 @@ impl MinePlan {
 
 impl WindowPlan {
     fn new(ClipWindow { by, order, around }: &ClipWindow, query: &Query) -> Result<Self> {
-        let (schema, columns) =
-            (query.version.schema(query.as_written), query.version.columns(query.as_written));
+        let (schema, columns) = (
+            query.dispatch.version.schema(query.as_written),
+            query.dispatch.version.columns(query.as_written),
+        );
         let scalar = |part, name| {
             resolve_indexed(name, schema, &columns.filters)
                 .and_then(|field| check_single_valued(schema, field).map(|()| field))
@@ -83,7 +85,7 @@ impl WindowPlan {
         let (by, order) = (scalar("window.by", by)?, scalar("window.order", order)?);
         let kind =
             column_type(schema, order).ok_or_else(|| bad("window.order", "it has no type"))?;
-        let reach = Reach::parse(around, &kind).map_err(|cause| bad("window", cause))?;
+        let reach = ValueReach::parse(around, &kind).map_err(|cause| bad("window", cause))?;
         Ok(Self { by, order, reach })
     }
 }

@@ -8,38 +8,38 @@ use itertools::Itertools;
 use super::outlet::Outlet;
 use super::plan::MinePlan;
 use super::steps::Steps;
-use super::{Found, nearest};
+use super::{MinedRow, nearest};
 use crate::admission::Use;
 use crate::coordinator::aim::Aim;
-use crate::coordinator::cursor::Progress;
-use crate::coordinator::fusion::fused_score;
-use crate::coordinator::plan::{Ranking, VectorPlan};
-use crate::coordinator::query::Rest;
+use crate::coordinator::cursor::PagingProgress;
+use crate::coordinator::fusion::{fused_score, ranked_by_words};
+use crate::coordinator::page::Rest;
+use crate::coordinator::plan::{RankBy, VectorPlan};
 use crate::failure::Result;
-use crate::protocol::{Matching, Order, Ranked};
+use crate::protocol::{Matching, Order, RankedRow};
 
 /// Each node sends so many rows of an exact ranking at a time.
 const PAGE_ROWS: usize = 1 << 15;
 
 /// The query's hits, best first.
-pub async fn hits(steps: &Steps<'_>, plan: &MinePlan, outlet: &Outlet) -> Result<Vec<Found>> {
+pub async fn hits(steps: &Steps<'_>, plan: &MinePlan, outlet: &Outlet) -> Result<Vec<MinedRow>> {
     let (searched, note) = (&steps.query.plan, |hits| outlet.note_hits(hits));
     let (matching, limit) = (&searched.matching, searched.limit);
     match &searched.ranking {
-        Ranking::Nearest(vector) => {
+        RankBy::Nearest(vector) => {
             nearest::first(steps, &aim(steps, vector).await?, limit, plan.separation, note).await
         }
-        Ranking::Fusion(vector) => fused(steps, &aim(steps, vector).await?, limit, note).await,
-        Ranking::Bm25 => ordered(steps, matching, None, limit, note).await,
-        Ranking::Sorted(order) => ordered(steps, matching, Some(order), limit, note).await,
+        RankBy::Fusion(vector) => fused(steps, &aim(steps, vector).await?, limit, note).await,
+        RankBy::Bm25 => ordered(steps, matching, None, limit, note).await,
+        RankBy::Sorted(order) => ordered(steps, matching, Some(order), limit, note).await,
     }
 }
 
 /// It has the true vector, even of a lone example.
 async fn aim(steps: &Steps<'_>, plan: &VectorPlan) -> Result<Aim> {
     let look_up = || async {
-        let mut aim = steps.query.aim(plan).await?;
-        let example = steps.query.fetch(aim.reads(&[]), vec![aim.column.field]).await?;
+        let mut aim = steps.query.examples().aim(plan).await?;
+        let example = steps.query.fetcher().fetch(aim.reads(&[]), vec![aim.column.field]).await?;
         (aim.query.values, aim.query.error) = (aim.true_vector(&example)?, 0.0);
         Ok(Aim { lone_example: None, ..aim })
     };
@@ -53,14 +53,14 @@ async fn ordered(
     order: Option<&Order>,
     limit: usize,
     note: impl Fn(usize),
-) -> Result<Vec<Found>> {
+) -> Result<Vec<MinedRow>> {
     let (mut hits, mut files, mut rest) =
-        (Vec::new(), HashSet::default(), Rest::Next(Progress::default()));
+        (Vec::new(), HashSet::default(), Rest::Next(PagingProgress::default()));
     while let Rest::Next(progress) = rest
         && hits.len() < limit
     {
         let page = || {
-            steps.query.ordered_rows(
+            steps.query.exact().ordered_rows(
                 matching,
                 order,
                 &progress,
@@ -70,9 +70,9 @@ async fn ordered(
         };
         let ranked;
         (ranked, rest) = steps.run("rank", steps.patiently(page)).await?;
-        for Ranked { row, mut place, group, .. } in ranked {
+        for RankedRow { row, mut place, group, .. } in ranked {
             share_name(&mut files, &mut place.address.file);
-            hits.push(Found { row, score: place.key.score(), address: place.address, group });
+            hits.push(MinedRow { row, score: place.key.score(), address: place.address, group });
         }
         note(hits.len());
     }
@@ -92,17 +92,19 @@ async fn fused(
     aim: &Aim,
     limit: usize,
     note: impl Fn(usize),
-) -> Result<Vec<Found>> {
+) -> Result<Vec<MinedRow>> {
     type Ranks = [Option<usize>; 2];
     let query = steps.query;
     let (window, weights) =
         (query.fusion_window(), query.request.weights.unwrap_or_default().both());
     let depth = window.max(limit);
     let _memory =
-        query.node.admission.reserve(Use::Mined, 4 * depth * size_of::<(u64, Ranks)>())?;
+        query.dispatch.node.admission.reserve(Use::Mined, 4 * depth * size_of::<(u64, Ranks)>())?;
     let by_vector = nearest::first(steps, aim, depth, None, |hits| note(hits / 2)).await?;
-    let by_text =
-        ordered(steps, &query.worded(aim), None, depth, |hits| note((depth + hits) / 2)).await?;
+    let by_text = ordered(steps, &ranked_by_words(&query.plan, aim), None, depth, |hits| {
+        note((depth + hits) / 2)
+    })
+    .await?;
 
     let (rankings, mut ranks) = ([by_vector, by_text], HashMap::<u64, Ranks>::default());
     for (side, ranking) in rankings.iter().enumerate() {
@@ -116,5 +118,8 @@ async fn fused(
     });
     let best = scored
         .sorted_unstable_by(|a, b| b.0.total_cmp(&a.0).then_with(|| a.1.address.cmp(&b.1.address)));
-    Ok(best.take(limit).map(|(score, hit)| Found { score: Some(score), ..hit.clone() }).collect())
+    Ok(best
+        .take(limit)
+        .map(|(score, hit)| MinedRow { score: Some(score), ..hit.clone() })
+        .collect())
 }

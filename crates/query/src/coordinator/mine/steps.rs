@@ -6,17 +6,18 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::NO_DEADLINE;
-use crate::activity::Record;
+use crate::activity::QueryRecord;
 use crate::api::{ErrorCode, Explain, Stage};
+use crate::coordinator::dispatch::Dispatch;
 use crate::coordinator::query::Query;
-use crate::coordinator::trace::Trace;
+use crate::coordinator::trace::{Trace, ms};
 use crate::failure::{Failure, Result};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 
 pub struct Steps<'a> {
     pub query: &'a Query<'a>,
-    record: &'a Record,
+    record: &'a QueryRecord,
     /// How long a step may go without progress.
     patience: Duration,
     began: Instant,
@@ -25,14 +26,14 @@ pub struct Steps<'a> {
 }
 
 impl<'a> Steps<'a> {
-    pub fn new(query: &'a Query<'a>, record: &'a Record, patience: Duration) -> Self {
+    pub fn new(query: &'a Query<'a>, record: &'a QueryRecord, patience: Duration) -> Self {
         let began = Instant::now();
         Self { query, record, patience, began, progressed: began.into(), explain: Mutex::default() }
     }
 
     /// Runs `work` as one bulk query, once it has its turn.
     pub async fn run<T>(&self, name: &str, work: impl Future<Output = Result<T>>) -> Result<T> {
-        let Query { node, version, request, .. } = self.query;
+        let Query { dispatch: Dispatch { node, version, .. }, request, .. } = self.query;
         let ticket = node
             .admit(self.record, &version.name.table, request, Instant::now() + NO_DEADLINE)
             .await?;
@@ -92,13 +93,12 @@ impl<'a> Steps<'a> {
 
     /// Also lets go of what the query has noted of each call.
     fn account_for(&self, name: &str, began: Instant) {
-        let Query { plan, version, request, trace, readers, .. } = self.query;
-        readers.lock().clear();
-        let trace = std::mem::replace(&mut *trace.lock(), Trace::new(self.began, false));
+        let Query { plan, dispatch, request, .. } = self.query;
+        let trace = dispatch.take_trace(Trace::new(self.began, false));
         if !request.explain {
             return;
         }
-        let (step, all) = (trace.explain(plan, version), &mut *self.explain.lock());
+        let (step, all) = (trace.explain(plan, dispatch.version), &mut *self.explain.lock());
         all.stages.push(Stage {
             name: name.to_owned(),
             start_ms: ms(began - self.began),
@@ -137,8 +137,4 @@ fn may_pass(failure: &Failure) -> bool {
         | Failure::NoStore => true,
         Failure::Vanished(_) | Failure::IndexLost(_) | Failure::Corrupt(_) => false,
     }
-}
-
-fn ms(time: Duration) -> f64 {
-    time.as_micros() as f64 / 1e3
 }

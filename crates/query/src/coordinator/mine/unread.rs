@@ -9,10 +9,10 @@ use itertools::Itertools;
 use super::steps::Steps;
 use crate::coordinator::aim::Aim;
 use crate::failure::Result;
-use crate::mount::Kind;
-use crate::protocol::Task;
+use crate::mount::PartKind;
+use crate::protocol::SegmentTask;
 use crate::protocol::mining::{
-    Listed, Mark, MineTask, SHARES, Shortlist, Shortlisted, Stretch, by_mark,
+    MineTask, MiningWindow, RowWithFile, SHARES, ScoreMark, Shortlist, Shortlisted, by_mark,
 };
 
 /// What one sweep of the codes aims to list.
@@ -26,7 +26,7 @@ const SWEEPS_AT_ONCE: u32 = 4;
 #[derive(Default)]
 pub struct Unread {
     /// The first of them.
-    pub listed: VecDeque<Listed>,
+    pub listed: VecDeque<RowWithFile>,
     end: End,
 }
 
@@ -35,7 +35,7 @@ pub struct Unread {
 enum End {
     #[default]
     NotBegun,
-    At(Mark),
+    At(ScoreMark),
     AllListed,
 }
 
@@ -62,15 +62,16 @@ impl Unread {
     /// Lists about so many `rows` more, by one sweep of all codes.
     pub async fn sweep(&mut self, steps: &Steps<'_>, aim: &Aim, rows: usize) -> Result<()> {
         let (query, depth) = (steps.query, Self::most_held(rows) / 2);
-        let (matching, sweep) = (&query.vector_matching(Some(aim)), aim.sweep());
-        let segments = &query.segments_matching(matching).await;
+        let (matching, sweep) = (&query.plan.ranked_by_vector().for_aim(Some(aim)), aim.sweep());
+        let segments = &query.directory().segments_matching(matching).await;
         let after = if let End::At(mark) = self.end { Some(mark) } else { None };
         let ask = |shares, until, most| {
-            let (field, stretch) = (aim.column.field, Stretch { shares, after, until, most });
-            let task =
-                Task::Mine(MineTask::Nearest { field, sweep: sweep.clone(), stretch }.into());
+            let (field, stretch) = (aim.column.field, MiningWindow { shares, after, until, most });
+            let task = SegmentTask::Mine(
+                MineTask::Nearest { field, sweep: sweep.clone(), stretch }.into(),
+            );
             let ask = move || {
-                query.ask::<Shortlisted>(
+                query.dispatch.ask::<Shortlisted>(
                     fastrand::u64(..),
                     segments,
                     matching.clone(),
@@ -80,7 +81,7 @@ impl Unread {
             steps.patiently(ask).boxed()
         };
         let live_rows =
-            |segment: u32| u64::from(query.version.root.segments[segment as usize].live);
+            |segment: u32| u64::from(query.dispatch.version.root.segments[segment as usize].live);
         let live_rows: u64 = segments.iter().map(live_rows).sum();
         let rows_in = |shares: u32| (depth * shares as usize).div_ceil(SHARES as usize);
 
@@ -91,7 +92,12 @@ impl Unread {
             replies.into_iter().for_each(|(_, found)| list.add(found));
             list.keep(rows_in(sampled));
         }
-        let nodes = query.version.placement(Kind::Segment).width().min(segments.len() as usize);
+        let nodes = query
+            .dispatch
+            .version
+            .placement(PartKind::Segment)
+            .width()
+            .min(segments.len() as usize);
         let calls =
             (live_rows * sweep.queries.len() as u64).div_ceil(SWEPT_AT_ONCE * nodes.max(1) as u64);
         let shares = (SHARES - sampled).div_ceil((calls as u32).max(SWEEPS_AT_ONCE));

@@ -67,7 +67,7 @@ pub struct Observation {
 
 /// An observation for a peer. Its times are ages, in microseconds, at the moment that the peer's call arrived.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Report {
+pub struct SharedObservation {
     pub source: Described,
     facts: Facts,
     read_age_us: i64,
@@ -76,10 +76,10 @@ pub struct Report {
 
 impl Observation {
     /// Reports to a call that arrived at `asked_at`.
-    pub fn report(self, asked_at: Instant, source: Described) -> Report {
+    pub fn report(self, asked_at: Instant, source: Described) -> SharedObservation {
         let age =
             |at: Instant| (asked_at - at).as_micros() as i64 - (at - asked_at).as_micros() as i64;
-        Report {
+        SharedObservation {
             source,
             facts: self.facts,
             read_age_us: age(self.read_at),
@@ -106,7 +106,7 @@ impl Observation {
     }
 }
 
-impl Report {
+impl SharedObservation {
     /// Whether it is of another state of the table or the index than `known`.
     pub fn is_news_to(&self, known: &Observation) -> bool {
         (self.facts.metadata_file, self.facts.root) != (known.facts.metadata_file, known.facts.root)

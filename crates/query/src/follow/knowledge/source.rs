@@ -25,7 +25,7 @@ const KEPT_FILES: usize = 32;
 pub type Addresses = Arc<Mutex<HashSet<String>>>;
 
 /// Where a node's knowledge of one table comes from.
-pub struct Source {
+pub struct KnowledgeSource {
     address: String,
     joined: Addresses,
     own: Mutex<OwnReads>,
@@ -33,7 +33,7 @@ pub struct Source {
 
 struct OwnReads {
     /// The table's latest metadata files, oldest first.
-    files: VecDeque<File<Instant>>,
+    files: VecDeque<StateFileRead<Instant>>,
     /// When the last read began. It showed the last of those.
     read_at: Instant,
     /// The other addresses that have agreed with that read.
@@ -41,7 +41,7 @@ struct OwnReads {
 }
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-struct File<Time> {
+struct StateFileRead<Time> {
     id: ObjectId,
     /// Whether it appeared while the node was watching.
     is_commit: bool,
@@ -49,14 +49,14 @@ struct File<Time> {
     replaced: Option<Time>,
 }
 
-/// A [`Source`] for a peer. Its times are ages.
+/// A [`KnowledgeSource`] for a peer. Its times are ages.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct Described {
     address: String,
-    files: Vec<File<Duration>>,
+    files: Vec<StateFileRead<Duration>>,
 }
 
-impl Source {
+impl KnowledgeSource {
     /// That of a node which is about to read a table at `address`.
     pub fn new(joined: Addresses, address: &str) -> Self {
         let (files, agreeing) = Default::default();
@@ -77,16 +77,14 @@ impl Source {
             // A catalog may go back to an earlier file.
             let known = files.iter().position(|file| file.id == id).and_then(|at| files.remove(at));
             let is_commit = known.map_or(is_commit, |file| file.is_commit);
-            files.push_back(File { id, is_commit, replaced: None });
+            files.push_back(StateFileRead { id, is_commit, replaced: None });
         }
         files.drain(..files.len().saturating_sub(KEPT_FILES));
     }
 
     pub fn describe(&self) -> Described {
-        let aged = |&File { id, is_commit, replaced }: &File<Instant>| File {
-            id,
-            is_commit,
-            replaced: replaced.map(|at| at.elapsed()),
+        let aged = |&StateFileRead { id, is_commit, replaced }: &StateFileRead<Instant>| {
+            StateFileRead { id, is_commit, replaced: replaced.map(|at| at.elapsed()) }
         };
         let files = self.own.lock().files.iter().map(aged).collect();
         Described { address: self.address.clone(), files }
@@ -106,9 +104,11 @@ impl Source {
         if own.agreeing.contains(&peer.address) {
             return true;
         }
-        let theirs = |ours: &File<Instant>| peer.files.iter().find(|file| file.id == ours.id);
-        let appeared_at_both =
-            |ours: &File<Instant>| ours.is_commit && theirs(ours).is_some_and(|it| it.is_commit);
+        let theirs =
+            |ours: &StateFileRead<Instant>| peer.files.iter().find(|file| file.id == ours.id);
+        let appeared_at_both = |ours: &StateFileRead<Instant>| {
+            ours.is_commit && theirs(ours).is_some_and(|it| it.is_commit)
+        };
         if own.files.iter().any(appeared_at_both) {
             joined.insert(peer.address.clone());
         }
@@ -133,15 +133,15 @@ mod tests {
 
     /// Reads a table whose metadata files are these, oldest first.
     async fn read(
-        source: &Source,
+        source: &KnowledgeSource,
         files: impl IntoIterator<IntoIter: DoubleEndedIterator<Item = u8>>,
     ) {
         tokio::time::advance(Duration::from_secs(1)).await;
         source.note_own_read(files.into_iter().rev().map(ObjectId::derived), Instant::now());
     }
 
-    async fn source(address: &str, files: &[u8]) -> Source {
-        let source = Source::new(Addresses::default(), address);
+    async fn source(address: &str, files: &[u8]) -> KnowledgeSource {
+        let source = KnowledgeSource::new(Addresses::default(), address);
         for file in files {
             read(&source, [*file]).await;
         }

@@ -15,7 +15,7 @@ use crate::mount::Version;
 pub const CATALOG_SILENT_AFTER: Duration = Duration::from_secs(10);
 
 /// What a node knows of a table, and what it serves.
-pub struct State {
+pub struct TableState {
     pub(in crate::follow) observation: Observation,
     pub(in crate::follow) served: Option<Served>,
     /// Why the last catalog read failed.
@@ -40,7 +40,7 @@ pub(in crate::follow) struct Served {
 /// The version that answers a query, and how old it is.
 pub type Pinned = (Arc<Version>, Staleness);
 
-impl State {
+impl TableState {
     pub(in crate::follow) fn new(observation: Observation) -> Self {
         let (served, read_error, mount_error, cut_off_at) = Default::default();
         Self { observation, served, read_error, mount_error, cut_off_at, gone: false }

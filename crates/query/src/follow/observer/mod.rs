@@ -15,12 +15,12 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use self::reader::{Reader, failure_of};
+use self::reader::{CatalogReader, failure_of};
 use self::stand_in::{Heard, StandIn};
-use super::knowledge::observation::{Observation, Report};
+use super::knowledge::observation::{Observation, SharedObservation};
 use super::knowledge::sleep::slept_since;
-use super::knowledge::source::Source;
-use super::knowledge::state::{CATALOG_SILENT_AFTER, State};
+use super::knowledge::source::KnowledgeSource;
+use super::knowledge::state::{CATALOG_SILENT_AFTER, TableState};
 use super::knowledge::uses::Uses;
 use super::links::Links;
 use crate::failure::{Failure, Result};
@@ -46,25 +46,25 @@ const PROGRESS_AFTER: Duration = Duration::from_secs(3);
 pub struct Observer {
     pub name: Arc<str>,
     pub uses: Uses,
-    pub(super) state: watch::Sender<State>,
+    pub(super) state: watch::Sender<TableState>,
     links: Arc<Links>,
-    reader: tokio::sync::Mutex<Reader>,
+    reader: tokio::sync::Mutex<CatalogReader>,
     /// Held by the query that reads an outdated state again.
     catching_up: tokio::sync::Mutex<()>,
     stand_in: Mutex<StandIn>,
-    source: Arc<Source>,
+    source: Arc<KnowledgeSource>,
 }
 
 impl Observer {
     /// Reads the table for the first time.
     pub(super) async fn open(links: &Arc<Links>, name: &TableName) -> Result<Self> {
         slept_since(Instant::now());
-        let (reader, observation) = Reader::open(links, name).await?;
+        let (reader, observation) = CatalogReader::open(links, name).await?;
         let (uses, catching_up, stand_in) = Default::default();
         Ok(Self {
             name: reader.table.name.to_string().into(),
             uses,
-            state: watch::Sender::new(State::new(observation)),
+            state: watch::Sender::new(TableState::new(observation)),
             links: links.clone(),
             source: reader.source.clone(),
             reader: reader.into(),
@@ -163,6 +163,8 @@ impl Observer {
                 if !is_read && self.links.peers.cluster.is_alone() {
                     self.state.send_modify(|state| state.cut_off_at = Some(Instant::now()));
                 }
+            } else if has_read {
+                self.links.catalog.hang_up().await;
             }
         }
     }
@@ -280,7 +282,7 @@ impl Observer {
     }
 
     /// The observation for a peer, once the newest root is not the `known` one or some time has passed.
-    async fn report_observation(&self, known: Option<ObjectRef>) -> Report {
+    async fn report_observation(&self, known: Option<ObjectRef>) -> SharedObservation {
         let asked_at = Instant::now();
         let mut state = self.state.subscribe();
         _ = timeout(
@@ -291,13 +293,13 @@ impl Observer {
         self.report(asked_at)
     }
 
-    fn report(&self, asked_at: Instant) -> Report {
+    fn report(&self, asked_at: Instant) -> SharedObservation {
         self.state.borrow().observation.clone().report(asked_at, self.source.describe())
     }
 
     /// The observation in a peer's reply to a call that left at `sent_at`, if the peer is known to
     /// read this node's catalog.
-    fn believed(&self, report: Report, sent_at: Instant) -> Option<Observation> {
+    fn believed(&self, report: SharedObservation, sent_at: Instant) -> Option<Observation> {
         self.source.is_shared_with(&report.source).then(|| report.observation(sent_at))?
     }
 }

@@ -15,7 +15,7 @@ use crate::failure::{Failure, Result};
 use crate::follow::knowledge::heads::{Head, Heads, Indexed, Sighting};
 use crate::follow::knowledge::observation::{Facts, Observation};
 use crate::follow::knowledge::rollbacks::Rollbacks;
-use crate::follow::knowledge::source::Source;
+use crate::follow::knowledge::source::KnowledgeSource;
 use crate::follow::links::Links;
 
 /// Queries that need a new read share one, and reads begin at least this far apart.
@@ -36,11 +36,11 @@ const ASK_AGAIN_AFTER: Duration = Duration::from_secs(10);
 const LISTED_TAGS: usize = 100;
 const LISTED_SNAPSHOTS: usize = 20;
 
-pub struct Reader {
+pub struct CatalogReader {
     pub table: lakepin_lake::Table,
     pub store: IndexStore,
     pub follower: Follower,
-    pub source: Arc<Source>,
+    pub source: Arc<KnowledgeSource>,
     /// What the planner last reported, while the index is well behind.
     pub progress: Option<Progress>,
     has_quota: bool,
@@ -60,7 +60,7 @@ pub struct Reader {
     asked_for: Vec<(i64, Instant)>,
 }
 
-impl Reader {
+impl CatalogReader {
     pub async fn open(links: &Links, name: &TableName) -> Result<(Self, Observation)> {
         let (catalog, began) = (&links.catalog, Instant::now());
         let follower = follower_of(catalog, name).await?;
@@ -69,7 +69,7 @@ impl Reader {
             table,
             store,
             follower,
-            source: Source::new(links.addresses.clone(), catalog.fingerprint()).into(),
+            source: KnowledgeSource::new(links.addresses.clone(), catalog.fingerprint()).into(),
             progress: None,
             has_quota: catalog.has_quota(),
             table_read_at: began,

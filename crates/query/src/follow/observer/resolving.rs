@@ -8,13 +8,13 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::stream::{FuturesUnordered, StreamExt};
 use itertools::Itertools;
-use lakepin_version::{Index, Resolution, Wanted, request_version};
+use lakepin_version::{Index, Resolution, WantedSnapshot, request_version};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::Observer;
 use crate::api::ErrorCode;
 use crate::failure::{Failure, Result};
-use crate::follow::knowledge::observation::Report;
+use crate::follow::knowledge::observation::SharedObservation;
 use crate::protocol::Call;
 
 /// A node that is up may have lost the catalog. The next one is asked beside it after this time.
@@ -25,19 +25,19 @@ const OWN_CATALOG_WAIT: Duration = Duration::from_secs(1);
 
 impl Observer {
     /// What the catalog now says of a snapshot.
-    pub async fn resolve(&self, wanted: &Wanted) -> Result<Resolution> {
+    pub async fn resolve(&self, wanted: &WantedSnapshot) -> Result<Resolution> {
         let generation = self.state.borrow().observation.facts.generation;
         self.resolve_by(wanted, generation).await
     }
 
     /// The same by a new read of the state, since a file of the version that it named is gone.
-    pub async fn resolve_anew(&self, wanted: &Wanted) -> Result<Resolution> {
+    pub async fn resolve_anew(&self, wanted: &WantedSnapshot) -> Result<Resolution> {
         self.resolve_by(wanted, u64::MAX).await
     }
 
     /// The watchers are asked first, then this node's own catalog if it may read that, and then any
     /// other node that reads it.
-    async fn resolve_by(&self, wanted: &Wanted, generation: u64) -> Result<Resolution> {
+    async fn resolve_by(&self, wanted: &WantedSnapshot, generation: u64) -> Result<Resolution> {
         let (peers, me) = (&self.links.peers, self.links.peers.cluster.me());
         let others = self.other_readers().into_iter();
         let others = others.filter(|node| !peers.cluster.is_suspect(*node));
@@ -54,7 +54,7 @@ impl Observer {
                 Call::Resolve { table: self.name.clone(), wanted: wanted.clone(), generation };
             let sent_at = Instant::now();
             let (resolution, report) =
-                peers.call::<(_, Report)>(node, &call).await.or(Err(None))?;
+                peers.call::<(_, SharedObservation)>(node, &call).await.or(Err(None))?;
             if !self.source.has_address_of(&report.source)
                 && let Ok(Ok(resolution)) = timeout_at(own_until, own.clone()).await
             {
@@ -80,9 +80,9 @@ impl Observer {
     /// It reads the state first if its own is older than `generation`.
     pub async fn resolve_here(
         &self,
-        wanted: &Wanted,
+        wanted: &WantedSnapshot,
         generation: u64,
-    ) -> Result<(Resolution, Report)> {
+    ) -> Result<(Resolution, SharedObservation)> {
         let asked_at = Instant::now();
         self.read_since(asked_at).await?;
         let follower = self.reader.lock().await.follower.clone();
@@ -97,14 +97,15 @@ impl Observer {
         let resolve = async || {
             lakepin_version::resolve(&follower.latest(), wanted).await.map_err(Failure::from)
         };
-        let has_state = !matches!(wanted, Wanted::Ref(name) if !follower.has_state_for(name));
+        let has_state =
+            !matches!(wanted, WantedSnapshot::Ref(name) if !follower.has_state_for(name));
         // A known version has the right rows, and will do unless its snapshot is about to get one of another definition.
         let mut resolution = resolve().await;
         let is_settled = matches!(resolution, Ok(Resolution::Root(_)))
             && follower.latest().pending().is_none()
             && has_state;
-        let is_polled =
-            matches!(wanted, Wanted::AtLeast(_) | Wanted::Line { .. }) && resolution.is_ok();
+        let is_polled = matches!(wanted, WantedSnapshot::AtLeast(_) | WantedSnapshot::Line { .. })
+            && resolution.is_ok();
         if !is_settled && !is_polled {
             self.read_state().await?;
             resolution = resolve().await;

@@ -12,7 +12,7 @@ use lakepin_cluster::NodeId;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{OBSERVATION_HELD, Observer, WATCHER_BEHIND};
-use crate::follow::knowledge::observation::Report;
+use crate::follow::knowledge::observation::SharedObservation;
 use crate::protocol::{Call, Hint};
 
 /// A watcher whose own reads are older than this asks other nodes.
@@ -89,7 +89,7 @@ impl Observer {
             is_used: self.uses.are_own(),
         };
         let reply = timeout(OBSERVATION_HELD * 2, self.links.peers.call(peer, &call)).await;
-        let Ok(Ok::<(Report, Hint), _>((report, stand_in))) = reply else {
+        let Ok(Ok::<(SharedObservation, Hint), _>((report, stand_in))) = reply else {
             return Heard::Nothing;
         };
         let is_news = report.is_news_to(&self.state.borrow().observation);
@@ -104,7 +104,11 @@ impl Observer {
     }
 
     /// Answers [`Self::hear_from`].
-    pub async fn report_to_peer(&self, known: Option<ObjectRef>, hint: Hint) -> (Report, Hint) {
+    pub async fn report_to_peer(
+        &self,
+        known: Option<ObjectRef>,
+        hint: Hint,
+    ) -> (SharedObservation, Hint) {
         self.stand_in.lock().take(hint);
         self.stand_in.lock().asked_at = Some(Instant::now());
         let report = self.report_observation(known).await;

@@ -16,39 +16,39 @@ use iceberg::spec::MAIN_BRANCH;
 use lakepin_blocks::ObjectRef;
 use lakepin_cluster::NodeCache;
 use lakepin_lake::TableName;
-use lakepin_version::{Index, Wanted};
+use lakepin_version::{Index, WantedSnapshot};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 
-use self::mounted::Mounted;
+use self::mounted::MountedVersions;
 pub use self::pins::ASK_EVERY;
 use self::pins::Pins;
 use self::store::StoreProbe;
-use super::knowledge::state::{Served, State};
+use super::knowledge::state::{Served, TableState};
 use super::links::Links;
 use super::observer::Observer;
 use crate::failure::Result;
 use crate::mount::{Objects, Version};
-use crate::residency::{Residency, Share};
+use crate::residency::{NodeShare, Residency};
 
 /// An observation comes at least every second to a node that runs and has peers or the catalog.
 const AWAY_AFTER: Duration = Duration::from_secs(3);
 /// Time enough to hear of the snapshot that replaced a file.
 const NEWER_VERSION_WAIT: Duration = Duration::from_secs(3);
 
-pub struct Table {
+pub struct FollowedTable {
     pub name: Arc<str>,
     pub observer: Arc<Observer>,
-    pub mounted: Mounted,
+    pub mounted: MountedVersions,
     pub pins: Arc<Pins>,
     pub probe: StoreProbe,
-    pub share: Arc<Share>,
+    pub share: Arc<NodeShare>,
     /// The observer's, to which this adds what it serves.
-    state: watch::Sender<State>,
+    state: watch::Sender<TableState>,
     objects: Arc<Objects>,
 }
 
-impl Table {
+impl FollowedTable {
     pub(super) async fn open(
         links: &Arc<Links>,
         cache: &Arc<NodeCache>,
@@ -62,7 +62,7 @@ impl Table {
         let objects =
             Objects::new(name.clone(), store, table.storage, cache.clone(), links.peers.clone());
         Ok(Arc::new(Self {
-            mounted: Mounted::new(name.clone(), objects.clone()),
+            mounted: MountedVersions::new(name.clone(), objects.clone()),
             probe: StoreProbe::new(name.clone(), objects.clone(), state.subscribe()),
             share: residency.share_of(objects.clone()),
             name,
@@ -102,7 +102,7 @@ impl Table {
         &self.objects
     }
 
-    pub fn subscribe(&self) -> watch::Receiver<State> {
+    pub fn subscribe(&self) -> watch::Receiver<TableState> {
         self.state.subscribe()
     }
 
@@ -115,7 +115,7 @@ impl Table {
     /// Waits for this node to serve another version than `version`: a little, or for as long as the
     /// table is known to have moved on.
     pub async fn moves_on_from(&self, version: &Version, deadline: Instant) -> bool {
-        let is_other = |state: &State| {
+        let is_other = |state: &TableState| {
             state
                 .served
                 .as_ref()
@@ -123,7 +123,7 @@ impl Table {
         };
         // An idle table may not be read for longer than that.
         let read_table = async {
-            _ = self.observer.resolve(&Wanted::Ref(MAIN_BRANCH.to_owned())).await;
+            _ = self.observer.resolve(&WantedSnapshot::Ref(MAIN_BRANCH.to_owned())).await;
             pending::<Infallible>().await
         };
         let (mut state, mut read_table) = (self.subscribe(), Box::pin(read_table));

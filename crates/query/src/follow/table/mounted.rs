@@ -10,7 +10,7 @@ use tokio::sync::{OnceCell, watch};
 use tokio::time::Instant;
 
 use crate::failure::Result;
-use crate::follow::knowledge::state::State;
+use crate::follow::knowledge::state::TableState;
 use crate::mount::{Objects, Version};
 use crate::protocol::VersionName;
 
@@ -18,7 +18,7 @@ use crate::protocol::VersionName;
 const UNUSED_VERSION_KEPT: Duration = Duration::from_secs(20);
 const MOST_VERSIONS: usize = 32;
 
-pub struct Mounted {
+pub struct MountedVersions {
     table: Arc<str>,
     objects: Arc<Objects>,
     versions: Mutex<HashMap<ObjectRef, Mounting>>,
@@ -31,7 +31,7 @@ struct Mounting {
     version: Arc<OnceCell<Arc<Version>>>,
 }
 
-impl Mounted {
+impl MountedVersions {
     pub(super) fn new(table: Arc<str>, objects: Arc<Objects>) -> Self {
         Self { table, objects, versions: Mutex::default() }
     }
@@ -73,7 +73,7 @@ impl Mounted {
 
     /// Keeps closing the versions that nobody has used lately. Without the catalog, none would be
     /// found again.
-    pub(super) async fn retire(&self, mut state: watch::Receiver<State>) {
+    pub(super) async fn retire(&self, mut state: watch::Receiver<TableState>) {
         while state.changed().await.is_ok() {
             let served = state.borrow().served.as_ref().map(|served| served.version.name.root);
             let heard_at = state.borrow().observation.read_at;

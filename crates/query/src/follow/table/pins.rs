@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use lakepin_blocks::ObjectRef;
-use lakepin_version::{IndexStore, Protection, Resolution, Wanted, request_pin};
+use lakepin_version::{IndexStore, Protection, Resolution, WantedSnapshot, request_pin};
 use parking_lot::Mutex;
 use tokio::sync::SetOnce;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -95,7 +95,7 @@ impl Pins {
             let mut is_asked = false;
             loop {
                 let trusted = Outlook::Settled(Instant::now() + TRUSTED_FOR);
-                match self.observer.resolve(&Wanted::Protected(id)).await {
+                match self.observer.resolve(&WantedSnapshot::Protected(id)).await {
                     Ok(Resolution::Expired) => return Some(Outlook::Expired),
                     Ok(Resolution::Protected(Protection::Settled)) => return Some(trusted),
                     Ok(Resolution::Protected(Protection::Coming)) if is_asked => {}

@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::time::{sleep, timeout};
 
-use super::Table;
+use super::FollowedTable;
 use crate::calls::Peers;
 use crate::failure::Result;
 use crate::follow::knowledge::observation::Observation;
@@ -19,7 +19,7 @@ const WARM_UP_WAIT: Duration = Duration::from_secs(5);
 const LAST_OWNER_WAIT: Duration = Duration::from_secs(1);
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
-impl Table {
+impl FollowedTable {
     pub(super) async fn serve_newest(&self, peers: &Peers) {
         let mut state = self.subscribe();
         loop {

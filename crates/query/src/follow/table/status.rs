@@ -7,11 +7,11 @@ use itertools::Itertools;
 use lakepin_segment::Columns;
 use lakepin_segment::filter::{column_path, column_type};
 
-use super::Table;
+use super::FollowedTable;
 use crate::api::{ColumnStatus, ErrorCode, IndexStatus, QueryError, TableStatus};
 use crate::mount::Version;
 
-impl Table {
+impl FollowedTable {
     /// Whether the node holds its share, or there is none to hold.
     pub(in crate::follow) fn is_taken_up(&self) -> bool {
         self.has_nothing_to_serve()

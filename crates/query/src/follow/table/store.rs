@@ -12,7 +12,7 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use crate::follow::knowledge::state::State;
+use crate::follow::knowledge::state::TableState;
 use crate::mount::Objects;
 use crate::protocol::Call;
 
@@ -24,14 +24,14 @@ const PROBE_WAIT: Duration = Duration::from_secs(3);
 pub struct StoreProbe {
     table: Arc<str>,
     objects: Arc<Objects>,
-    state: watch::Receiver<State>,
+    state: watch::Receiver<TableState>,
 }
 
 impl StoreProbe {
     pub(super) fn new(
         table: Arc<str>,
         objects: Arc<Objects>,
-        state: watch::Receiver<State>,
+        state: watch::Receiver<TableState>,
     ) -> Self {
         Self { table, objects, state }
     }

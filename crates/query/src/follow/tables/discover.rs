@@ -9,11 +9,11 @@ use lakepin_lake::TableName;
 use lakepin_serving::residency::Settling;
 use tokio::time::{sleep, timeout};
 
-use super::Tables;
+use super::FollowedTables;
 use crate::api::{ErrorCode, QueryError};
 use crate::failure::{Failure, Result};
 use crate::follow::links::LISTING;
-use crate::follow::table::Table;
+use crate::follow::table::FollowedTable;
 use crate::mount::Version;
 use crate::protocol::{Call, VersionName};
 
@@ -28,27 +28,38 @@ const PEER_WAIT: Duration = Duration::from_millis(500);
 /// Nodes that start together wait this long for each other, so that only one reads the store.
 const USUAL_START: Duration = Duration::from_secs(2);
 
-struct Listing {
+struct CatalogListing {
     names: Vec<Arc<str>>,
     /// A peer lists only the tables that it has been able to open.
     is_from_peer: bool,
 }
 
-impl Tables {
+impl FollowedTables {
     pub(super) async fn discover_tables(self: Arc<Self>) {
         self.members_settled().await;
+        let mut has_listed = false;
         loop {
             match self.list_tables().await {
                 Ok(None) => {
                     sleep(FIRST_LIST_EVERY).await;
                     continue;
                 }
-                Ok(Some(Listing { names, is_from_peer })) => {
+                Ok(Some(CatalogListing { names, is_from_peer })) => {
+                    if std::mem::replace(&mut has_listed, !is_from_peer) && is_from_peer {
+                        self.links.catalog.hang_up().await;
+                    }
                     let open = join_all(names.iter().map(|name| self.table_named(name)));
                     let has_new = names.iter().any(|name| self.followed.get(name).is_none());
                     let found =
                         if has_new { self.links.in_turn(open).await } else { Ok(Vec::new()) };
-                    let mut is_behind_peer = found.is_err();
+                    let is_missing = |it: &std::result::Result<_, QueryError>| {
+                        it.as_ref().is_err_and(|error| error.code == ErrorCode::NotFound)
+                    };
+                    let has_other_catalog = is_from_peer
+                        && has_new
+                        && found.as_ref().is_ok_and(|it| it.iter().all(is_missing));
+                    self.note_other_catalog(has_other_catalog);
+                    let mut is_behind_peer = found.is_err() || has_other_catalog;
                     let errors = found.iter().flatten().filter_map(|table| table.as_ref().err());
                     // A copy, or a table whose index was dropped, only seems to have one.
                     for error in errors.filter(|error| error.code != ErrorCode::NotFound) {
@@ -76,14 +87,14 @@ impl Tables {
     }
 
     /// None while the watchers have no list, and this node may not ask the catalog.
-    async fn list_tables(&self) -> Result<Option<Listing>> {
+    async fn list_tables(&self) -> Result<Option<CatalogListing>> {
         for watcher in self.links.peers.watchers_to_ask(LISTING) {
             if let Ok(names) = self.links.peers.call(watcher, &Call::Tables).await {
-                return Ok(Some(Listing { names, is_from_peer: true }));
+                return Ok(Some(CatalogListing { names, is_from_peer: true }));
             }
         }
         if self.listed.load(Relaxed) && !self.links.peers.watchers(LISTING).is_empty() {
-            return Ok(Some(Listing { names: self.listed_tables()?, is_from_peer: false }));
+            return Ok(Some(CatalogListing { names: self.listed_tables()?, is_from_peer: false }));
         }
         if !self.links.may_try(LISTING) {
             return Ok(None);
@@ -92,8 +103,22 @@ impl Tables {
         if !self.links.peers.watchers(LISTING).is_empty() {
             self.links.catalog.hang_up().await;
         }
+        if names.is_empty()
+            && !self.listed.load(Relaxed)
+            && let Some(names) = self.tables_of_watchers().await
+        {
+            return Ok(Some(CatalogListing { names, is_from_peer: true }));
+        }
         let names = names.iter().map(|name| name.to_string().into()).collect();
-        Ok(Some(Listing { names, is_from_peer: false }))
+        Ok(Some(CatalogListing { names, is_from_peer: false }))
+    }
+
+    /// What another watcher lists, if anything. A mistyped setting can name a catalog that is merely empty.
+    async fn tables_of_watchers(&self) -> Option<Vec<Arc<str>>> {
+        let peers = &self.links.peers;
+        let ask = |watcher| timeout(LIST_EVERY, peers.call::<Vec<_>>(watcher, &Call::Tables));
+        let lists = join_all(peers.other_watchers(LISTING).into_iter().map(ask)).await;
+        lists.into_iter().flatten().flatten().find(|names| !names.is_empty())
     }
 
     pub fn listed_tables(&self) -> Result<Vec<Arc<str>>> {
@@ -110,7 +135,7 @@ impl Tables {
     pub async fn table_named(
         self: &Arc<Self>,
         name: &str,
-    ) -> std::result::Result<Arc<Table>, QueryError> {
+    ) -> std::result::Result<Arc<FollowedTable>, QueryError> {
         if let Some(table) = self.followed.get(name) {
             return Ok(table);
         }
@@ -129,7 +154,7 @@ impl Tables {
     }
 
     /// The same for a peer's call, which does not wait for a catalog that only this node may lack.
-    pub async fn table_for_peer(self: &Arc<Self>, name: &str) -> Result<Arc<Table>> {
+    pub async fn table_for_peer(self: &Arc<Self>, name: &str) -> Result<Arc<FollowedTable>> {
         let cause = match timeout(PEER_WAIT, self.table_named(name)).await {
             Ok(Err(error)) if error.code != ErrorCode::NotFound => error.message,
             Ok(found) => return Ok(found?),
@@ -147,8 +172,8 @@ impl Tables {
     async fn open_table(
         self: Arc<Self>,
         name: TableName,
-    ) -> std::result::Result<Arc<Table>, QueryError> {
-        let table = Table::open(&self.links, &self.cache, &self.residency, &name).await;
+    ) -> std::result::Result<Arc<FollowedTable>, QueryError> {
+        let table = FollowedTable::open(&self.links, &self.cache, &self.residency, &name).await;
         Ok(self.followed.add(name, table.map_err(|failure| failure.for_client(false))?))
     }
 
@@ -158,7 +183,7 @@ impl Tables {
         self: &Arc<Self>,
         name: &VersionName,
         may_decline: bool,
-    ) -> Result<(Arc<Table>, Arc<Version>)> {
+    ) -> Result<(Arc<FollowedTable>, Arc<Version>)> {
         if may_decline && !self.listed.load(Relaxed) && self.followed.get(&name.table).is_none() {
             // A node that is only cold may be made to answer, and this one could not.
             return Err(match self.is_stuck() || self.links.peers.cluster.members().is_serving() {

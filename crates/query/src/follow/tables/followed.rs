@@ -8,26 +8,26 @@ use lakepin_lake::TableName;
 use parking_lot::RwLock;
 
 use super::spellings::Spellings;
-use crate::follow::table::Table;
+use crate::follow::table::FollowedTable;
 
 #[derive(Default)]
 pub struct Followed {
-    by_name: RwLock<BTreeMap<Arc<str>, Arc<Table>>>,
+    by_name: RwLock<BTreeMap<Arc<str>, Arc<FollowedTable>>>,
     spellings: Spellings,
 }
 
 impl Followed {
-    pub fn get(&self, name: &str) -> Option<Arc<Table>> {
+    pub fn get(&self, name: &str) -> Option<Arc<FollowedTable>> {
         let table = self.by_name.read().get(name).cloned();
         table.filter(|table| !table.is_gone())
     }
 
     /// The table that has been reached by this other spelling of its name.
-    pub fn spelled(&self, spelling: &TableName) -> Option<Arc<Table>> {
+    pub fn spelled(&self, spelling: &TableName) -> Option<Arc<FollowedTable>> {
         self.get(&self.spellings.own_name(spelling)?)
     }
 
-    pub fn all(&self) -> Vec<Arc<Table>> {
+    pub fn all(&self) -> Vec<Arc<FollowedTable>> {
         self.by_name.read().values().filter(|table| !table.is_gone()).cloned().collect()
     }
 
@@ -37,7 +37,11 @@ impl Followed {
 
     /// Follows a `table` that was opened as `spelling`, unless one of its name is followed already.
     /// Returns the one that is.
-    pub fn add(self: &Arc<Self>, spelling: TableName, table: Arc<Table>) -> Arc<Table> {
+    pub fn add(
+        self: &Arc<Self>,
+        spelling: TableName,
+        table: Arc<FollowedTable>,
+    ) -> Arc<FollowedTable> {
         if *table.name != spelling.to_string() {
             self.spellings.note(spelling, table.name.clone());
         }
@@ -50,7 +54,7 @@ impl Followed {
         table
     }
 
-    async fn follow(self: Arc<Self>, table: Arc<Table>) {
+    async fn follow(self: Arc<Self>, table: Arc<FollowedTable>) {
         table.follow().await;
         self.by_name.write().retain(|_, other| !Arc::ptr_eq(other, &table));
         self.spellings.forget(&table.name);

@@ -18,12 +18,12 @@ use self::followed::Followed;
 use self::opening::Openings;
 use self::stages::Hindrance;
 use super::links::Links;
-use super::table::Table;
+use super::table::FollowedTable;
 use crate::calls::Peers;
 use crate::residency::Residency;
 
 /// Those tables, and what the node needs to follow them.
-pub struct Tables {
+pub struct FollowedTables {
     pub links: Arc<Links>,
     cache: Arc<NodeCache>,
     residency: Residency,
@@ -35,7 +35,7 @@ pub struct Tables {
     hindrance: Mutex<Hindrance>,
 }
 
-impl Tables {
+impl FollowedTables {
     pub fn start(
         catalog: Catalog,
         peers: Peers,
@@ -61,7 +61,7 @@ impl Tables {
         tables
     }
 
-    pub fn all(&self) -> Vec<Arc<Table>> {
+    pub fn all(&self) -> Vec<Arc<FollowedTable>> {
         self.followed.all()
     }
 }

@@ -14,16 +14,16 @@ use tokio::sync::oneshot;
 use tokio::time::sleep;
 
 use crate::api::{ErrorCode, QueryError, without_panic};
-use crate::follow::table::Table;
+use crate::follow::table::FollowedTable;
 
 /// A catalog's failure answers the queries of this long.
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
-type Outcome<T> = Result<T, QueryError>;
-type Opening<T> = Shared<BoxFuture<'static, Outcome<T>>>;
+type OpeningOutcome<T> = Result<T, QueryError>;
+type Opening<T> = Shared<BoxFuture<'static, OpeningOutcome<T>>>;
 
 /// The look-ups that are under way or have just failed, by the table's name.
-pub struct Openings<T = Arc<Table>>(Arc<Mutex<HashMap<String, Opening<T>>>>);
+pub struct Openings<T = Arc<FollowedTable>>(Arc<Mutex<HashMap<String, Opening<T>>>>);
 
 impl<T> Default for Openings<T> {
     fn default() -> Self {
@@ -33,9 +33,9 @@ impl<T> Default for Openings<T> {
 
 impl<T: Clone + Send + Sync + 'static> Openings<T> {
     /// The outcome of the present look-up of `name`, which `open` begins if there is none.
-    pub async fn share<F>(&self, name: &str, open: impl Fn() -> F) -> Outcome<T>
+    pub async fn share<F>(&self, name: &str, open: impl Fn() -> F) -> OpeningOutcome<T>
     where
-        F: Future<Output = Outcome<T>> + Send + 'static,
+        F: Future<Output = OpeningOutcome<T>> + Send + 'static,
     {
         let under_way = self.0.lock().get(name).cloned();
         if let Some(under_way) = under_way {
@@ -53,7 +53,7 @@ impl<T: Clone + Send + Sync + 'static> Openings<T> {
     fn begin(
         &self,
         name: String,
-        open: impl Future<Output = Outcome<T>> + Send + 'static,
+        open: impl Future<Output = OpeningOutcome<T>> + Send + 'static,
     ) -> Opening<T> {
         let (openings, (tell, told)) = (self.0.clone(), oneshot::channel());
         tokio::spawn(async move {

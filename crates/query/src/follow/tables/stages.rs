@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use lakepin_cluster::Stage;
+use lakepin_cluster::LifeStage;
 use tokio::time::sleep;
 
-use super::Tables;
+use super::FollowedTables;
 use crate::api::{ErrorCode, QueryError};
 
 const CHECK_EVERY: Duration = Duration::from_millis(50);
@@ -15,6 +15,8 @@ const PROBE_EVERY: Duration = Duration::from_secs(1);
 const STARTING: &str = "the node has yet to take up its share of the indexed tables";
 const SHUT_OUT: &str = "the nodes of --join have another cluster key or release, or cannot be \
     reached on UDP, and this node's --cache-disk is too small for it to serve alone";
+const OTHER_CATALOG: &str = "this node's catalog has none of the tables that its peers serve: give it \
+    their --catalog and --catalog-name";
 
 /// Why a starting node is not ready.
 pub(super) struct Hindrance(Option<&'static str>);
@@ -25,7 +27,7 @@ impl Default for Hindrance {
     }
 }
 
-impl Tables {
+impl FollowedTables {
     /// Why another node would serve better than this one, if it would. What all nodes meet together,
     /// such as a new index or a catalog that is down, is no such reason.
     pub fn handicap(&self) -> Option<QueryError> {
@@ -35,10 +37,18 @@ impl Tables {
         self.all().iter().find_map(|it| it.handicap().or_else(|| it.share.overtaxed()))
     }
 
+    /// Takes in whether the catalog of a node that has yet to list its tables lacks all those of its peers.
+    pub(super) fn note_other_catalog(&self, is_other: bool) {
+        if !self.listed.load(Relaxed) {
+            *self.hindrance.lock() =
+                Hindrance(Some(if is_other { OTHER_CATALOG } else { STARTING }));
+        }
+    }
+
     /// Makes the node ready once it holds its share. Where no others serve, it does not wait long.
     pub(super) async fn join(self: Arc<Self>) {
         let cluster = &self.links.peers.cluster;
-        while cluster.stage() == Stage::Joining {
+        while cluster.stage() == LifeStage::Joining {
             sleep(CHECK_EVERY).await;
             let (is_listed, tables) = (self.listed.load(Relaxed), self.all());
             if !is_listed || !tables.iter().all(|table| table.is_proved()) {
@@ -49,7 +59,7 @@ impl Tables {
             if is_shut_out && tables.iter().any(|table| table.share.lacks_disk()) {
                 self.hindrance.lock().0.iter_mut().for_each(|cause| *cause = SHUT_OUT);
             } else if cold.is_empty() {
-                cluster.reach(Stage::Serving);
+                cluster.reach(LifeStage::Serving);
                 *self.hindrance.lock() = Hindrance(None);
             } else if !is_shut_out
                 && !cluster.members().is_serving()
@@ -65,9 +75,10 @@ impl Tables {
 
     /// Gives up the node's share, and waits until queries do without it, or no node is left to take it.
     pub async fn hand_over(&self) {
-        self.links.peers.cluster.reach(Stage::Leaving);
-        let has_heirs =
-            || self.links.peers.cluster.members().iter().any(|(_, it)| it.stage != Stage::Leaving);
+        self.links.peers.cluster.reach(LifeStage::Leaving);
+        let has_heirs = || {
+            self.links.peers.cluster.members().iter().any(|(_, it)| it.stage != LifeStage::Leaving)
+        };
         while has_heirs() && self.all().iter().any(|table| table.share.is_relied_on()) {
             sleep(CHECK_EVERY).await;
         }

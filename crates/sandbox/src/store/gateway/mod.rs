@@ -22,7 +22,7 @@ use itertools::Itertools;
 use reqwest::Url;
 
 use self::stores::{Stores, pass_on};
-use super::call::{Call, Operation};
+use super::call::{Operation, StoreCall};
 use super::error::{S3Error, element};
 use super::operations::{Deletion, MAX_XML_BYTES, parse};
 use super::{control, listing};
@@ -65,7 +65,7 @@ async fn handle(State(stores): State<Arc<Stores>>, request: Request) -> Response
 
 async fn route(stores: Arc<Stores>, request: Request) -> Result<Response> {
     let (head, body) = request.into_parts();
-    let call = Call::parse(head.clone(), &Default::default());
+    let call = StoreCall::parse(head.clone(), &Default::default());
     match (call.label.operation, spread::applies_to(&call.key)) {
         (Operation::Copy, _) => Err(S3Error::new(501, "NotImplemented").into()),
         (Operation::List, _) => list(&stores, head, &call).await,
@@ -90,7 +90,7 @@ async fn broadcast(stores: &Stores, head: &Parts) -> Result<Response> {
 
 /// Each store names its first entries, and the first of all are among those. It is asked for a few
 /// times its share of a page, and for more if those may not be all that it has on the page.
-async fn list(stores: &Stores, mut head: Parts, call: &Call) -> Result<Response> {
+async fn list(stores: &Stores, mut head: Parts, call: &StoreCall) -> Result<Response> {
     let asked = stores.under(call.parameter("prefix"));
     let mut most = 3 * listing::PAGE_AND_ONE / asked.len() + 16;
     loop {
@@ -102,7 +102,7 @@ async fn list(stores: &Stores, mut head: Parts, call: &Call) -> Result<Response>
             if reply.status() != StatusCode::OK {
                 return Ok(pass_on(reply));
             }
-            let first = reply.json::<Vec<listing::Entry>>().await?;
+            let first = reply.json::<Vec<listing::KeyOrPrefix>>().await?;
             cuts.extend(first.get(most - 1).map(|last| last.name.clone()));
             entries.extend(first);
         }

@@ -17,7 +17,7 @@ use itertools::Itertools;
 use lakepin_lake::Storage;
 
 use super::stores::{Stores, pass_on};
-use crate::store::call::Call;
+use crate::store::call::StoreCall;
 use crate::store::download::parse_range;
 use crate::store::error::{S3Error, element};
 use crate::store::objects::size_in;
@@ -46,7 +46,7 @@ pub fn were_whole(reply: &reqwest::Response) -> bool {
     largest.is_some_and(|bytes: u64| bytes <= PART_BYTES)
 }
 
-pub async fn put(stores: &Stores, head: Parts, call: &Call, body: Body) -> Result<Response> {
+pub async fn put(stores: &Stores, head: Parts, call: &StoreCall, body: Body) -> Result<Response> {
     let length = call.header("content-length").and_then(|text| text.parse::<u64>().ok());
     if length.is_none_or(|length| length > PART_BYTES) {
         return Err(uneven_parts());
@@ -54,13 +54,23 @@ pub async fn put(stores: &Stores, head: Parts, call: &Call, body: Body) -> Resul
     Ok(pass_on(stores.send(stores.home(&call.key), &head, body).await?))
 }
 
-pub async fn put_part(stores: &Stores, head: Parts, call: &Call, body: Body) -> Result<Response> {
+pub async fn put_part(
+    stores: &Stores,
+    head: Parts,
+    call: &StoreCall,
+    body: Body,
+) -> Result<Response> {
     let part = call.parameter("partNumber").parse().unwrap_or(0u64).saturating_sub(1);
     Ok(pass_on(stores.send(stores.of_part(&call.key, part), &marked(head), body).await?))
 }
 
 /// The first part's store comes last, since the object exists once that has it.
-pub async fn complete(stores: &Stores, head: Parts, call: &Call, body: Body) -> Result<Response> {
+pub async fn complete(
+    stores: &Stores,
+    head: Parts,
+    call: &StoreCall,
+    body: Body,
+) -> Result<Response> {
     let Completion { part: parts } = parse(&axum::body::to_bytes(body, MAX_XML_BYTES).await?)?;
     let mut length = 0;
     for (index, part) in (0..).zip(&parts) {

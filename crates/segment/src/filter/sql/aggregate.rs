@@ -5,18 +5,18 @@ use sqlparser::ast::{self, DataType, Expr, FunctionArg, FunctionArgExpr, Functio
 
 use super::binder::{Binder, Purpose};
 use super::context::Context;
-use super::literal::Kind;
+use super::literal::ComparedType;
 use super::operand::{FilterColumn, Operand};
 use super::syntax::{bare, is_condition, plain_arguments};
 use super::{parsed, tokenize};
 use crate::filter::predicate::{Condition, Join, Predicate};
-use crate::filter::totals::{Aggregate, Fold, Form, Grouping, Measure};
+use crate::filter::totals::{Aggregate, AggregateForm, Fold, Grouping, Measure};
 use crate::filter::{FilterError, excerpt};
 
 const AGGREGATES: &str = "write count(*), or count, sum, avg, min or max of a filter column, \
     or sum or avg of a condition, as in avg(outcome = 'failure')";
 
-type Bound = Result<Aggregate, FilterError>;
+type BoundAggregate = Result<Aggregate, FilterError>;
 
 impl Grouping {
     /// Binds the aggregate `sql` of the `indexed` fields of `schema`, and adds the measures that it needs.
@@ -26,7 +26,7 @@ impl Grouping {
         schema: &Schema,
         indexed: &[i32],
         context: &Context,
-    ) -> Bound {
+    ) -> BoundAggregate {
         if sql.trim().is_empty() {
             return Err(FilterError(format!("it is empty; {AGGREGATES}")));
         }
@@ -39,7 +39,7 @@ impl Grouping {
         context.settled(|| parsed(tokens, bind))
     }
 
-    fn measure_call(&mut self, binder: &Binder, call: &ast::Function) -> Bound {
+    fn measure_call(&mut self, binder: &Binder, call: &ast::Function) -> BoundAggregate {
         let name = call.name.to_string().to_lowercase();
         let argument = match plain_arguments(call).as_deref() {
             Some(&[argument]) => without_cast(argument),
@@ -48,8 +48,10 @@ impl Grouping {
             }
             _ => return Err(refused(call, AGGREGATES)),
         };
+        let of_case = condition_of_case(argument, &name);
+        let argument = of_case.as_ref().unwrap_or(argument);
         let is_flag = is_condition(argument)
-            || binder.scalar(argument).is_ok_and(|it| it.kind() == Some(Kind::Boolean));
+            || binder.scalar(argument).is_ok_and(|it| it.kind() == Some(ComparedType::Boolean));
         let column = || match binder.scalar(argument)? {
             Operand::Column(column) => Ok(column),
             Operand::Literal(_) => Err(refused(call, AGGREGATES)),
@@ -72,8 +74,8 @@ impl Grouping {
                 let (measure, known) =
                     (self.place_of(measure), self.place_of(counting(is_known()?)?));
                 let form = match name.as_str() {
-                    "sum" => Form::Sum { known, decimal_scale },
-                    _ => Form::Mean { known, scale: decimal_scale.unwrap_or(0) },
+                    "sum" => AggregateForm::Sum { known, decimal_scale },
+                    _ => AggregateForm::Mean { known, scale: decimal_scale.unwrap_or(0) },
                 };
                 Ok(Aggregate { measure, form })
             }
@@ -81,18 +83,19 @@ impl Grouping {
         }
     }
 
-    fn count(&mut self, condition: Condition) -> Bound {
-        Ok(Aggregate { measure: self.place_of(counting(condition)?), form: Form::Count })
+    fn count(&mut self, condition: Condition) -> BoundAggregate {
+        Ok(Aggregate { measure: self.place_of(counting(condition)?), form: AggregateForm::Count })
     }
 
-    fn extreme(&mut self, column: FilterColumn, is_least: bool) -> Bound {
-        let is_bytes = matches!(column.kind, Kind::Text | Kind::Uuid | Kind::Binary);
+    fn extreme(&mut self, column: FilterColumn, is_least: bool) -> BoundAggregate {
+        let is_bytes =
+            matches!(column.kind, ComparedType::Text | ComparedType::Uuid | ComparedType::Binary);
         let (of, shown) = column.counted()?;
         let measure = match is_bytes {
             true => Measure::Bytes { is_least, of },
             false => Measure::Numbers(if is_least { Fold::Least } else { Fold::Greatest }, of),
         };
-        Ok(Aggregate { measure: self.place_of(measure), form: Form::Extreme(shown) })
+        Ok(Aggregate { measure: self.place_of(measure), form: AggregateForm::Extreme(shown) })
     }
 }
 
@@ -104,11 +107,13 @@ fn counting(condition: Condition) -> Result<Measure, FilterError> {
 fn summing(column: FilterColumn) -> Result<(Measure, Option<u32>), FilterError> {
     let FilterColumn { expression, name, scalar, kind, .. } = column;
     match kind {
-        Kind::Exact { scale } => {
+        ComparedType::Exact { scale } => {
             let is_decimal = matches!(scalar, PrimitiveType::Decimal { .. });
             Ok((Measure::Numbers(Fold::Sum, expression), is_decimal.then_some(scale)))
         }
-        Kind::Float | Kind::Double => Ok((Measure::Numbers(Fold::SumOfFloats, expression), None)),
+        ComparedType::Float | ComparedType::Double => {
+            Ok((Measure::Numbers(Fold::SumOfFloats, expression), None))
+        }
         _ => Err(FilterError(format!(
             "`{name}` is {kind}, and sum and avg take a number or a condition; use count, min or max"
         ))),
@@ -126,6 +131,21 @@ fn without_cast(expr: &Expr) -> &Expr {
         }
         expr => expr,
     }
+}
+
+/// `CASE WHEN a = b THEN 1 ELSE 0 END` as a condition, if the `function` makes the same of that.
+fn condition_of_case(expr: &Expr, function: &str) -> Option<Expr> {
+    let Expr::Case { operand: None, conditions, else_result: Some(otherwise), .. } = expr else {
+        return None;
+    };
+    let is = |result: &Expr, digit: &str| match (function, bare(result)) {
+        ("sum", Expr::Value(number)) => number.to_string() == digit,
+        ("avg", Expr::Value(number)) => number.to_string().trim_end_matches(".0") == digit,
+        _ => false,
+    };
+    let [when] = &conditions[..] else { return None };
+    (is(&when.result, "1") && is(otherwise, "0"))
+        .then(|| Expr::IsTrue(Box::new(when.condition.clone())))
 }
 
 /// Whether its argument is `*`, and it has nothing else.

@@ -8,7 +8,7 @@ use sqlparser::ast::{BinaryOperator, Expr, InTarget, UnaryOperator};
 
 use super::binder::{Binder, Bound, Purpose, join_for};
 use super::comparison::Comparison;
-use super::literal::{Kind, Literal};
+use super::literal::{ComparedType, Literal};
 use super::operand::{EqualRanges, Operand, Subject};
 use super::syntax::{ListTest, bare, is_condition};
 use super::{MAX_DEPTH, exact_key, select, too_deep, unsupported};
@@ -130,13 +130,13 @@ impl Binder<'_> {
     /// A boolean column or literal on its own.
     fn flag(&self, expr: &Expr, outcome: bool) -> Bound {
         let subject = self.scalar(expr)?;
-        if subject.kind().is_some_and(|kind| kind != Kind::Boolean) || subject.is_quoted() {
+        if subject.kind().is_some_and(|kind| kind != ComparedType::Boolean) || subject.is_quoted() {
             let name = excerpt(expr);
             return Err(FilterError(format!(
                 "`{name}` is not a condition; compare a column with a value, as in model = 'v7'"
             )));
         }
-        let value = Literal::Typed(Kind::Boolean, Key::Number(outcome.into()));
+        let value = Literal::Typed(ComparedType::Boolean, Key::Number(outcome.into()));
         let (subject, ranges) = self.equal_ranges(&subject, &[value])?;
         Ok(subject.within(KeyRanges::new(ranges.into_iter().flatten().map(closed))))
     }

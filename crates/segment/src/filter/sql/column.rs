@@ -5,8 +5,8 @@ use itertools::Itertools;
 use sqlparser::ast::{self, AccessExpr, Expr, FunctionArguments, Ident, Subscript};
 
 use super::binder::Binder;
-use super::literal::Kind;
-use super::operand::{FilterColumn, Operand, Shape};
+use super::literal::ComparedType;
+use super::operand::{FilterColumn, Operand, OperandShape};
 use super::syntax::path_of;
 use crate::filter::FilterError;
 use crate::filter::columns::{check_indexed, name_of, resolve_path, type_of};
@@ -39,7 +39,7 @@ impl Binder<'_> {
             return Ok(None);
         };
         let mut map = self.column_of(resolve_path(&path.concat(), self.schema)?)?;
-        let Shape::Map { key: key_kind } = map.shape else { return Ok(None) };
+        let OperandShape::Map { key: key_kind } = map.shape else { return Ok(None) };
         let key = match self.operand_at(index, depth + 1)? {
             Operand::Literal(literal) => literal.typed(key_kind).ok().flatten(),
             Operand::Column(_) => None,
@@ -48,9 +48,10 @@ impl Binder<'_> {
             let (name, example) = (map.name, key_kind.example());
             return Err(FilterError(format!("a key of `{name}` is {key_kind}, such as {example}")));
         };
-        let is_number = !matches!(map.kind, Kind::Text | Kind::Uuid | Kind::Binary);
+        let is_number =
+            !matches!(map.kind, ComparedType::Text | ComparedType::Uuid | ComparedType::Binary);
         map.expression.functions.push(Function::entry(&key, is_number));
-        Ok(Some(Operand::Column(FilterColumn { shape: Shape::Scalar, ..map })))
+        Ok(Some(Operand::Column(FilterColumn { shape: OperandShape::Scalar, ..map })))
     }
 
     pub fn column(&self, path: &[Ident]) -> Result<FilterColumn, FilterError> {
@@ -63,14 +64,14 @@ impl Binder<'_> {
         let primitive =
             |kind: &Type| kind.as_primitive_type().cloned().unwrap_or(PrimitiveType::Binary);
         let (scalar, shape) = match &type_of(self.schema, field)? {
-            Type::List(list) => (primitive(&list.element_field.field_type), Shape::List),
+            Type::List(list) => (primitive(&list.element_field.field_type), OperandShape::List),
             Type::Map(map) => {
-                let key = Kind::of_column(&primitive(&map.key_field.field_type));
-                (primitive(&map.value_field.field_type), Shape::Map { key })
+                let key = ComparedType::of_column(&primitive(&map.key_field.field_type));
+                (primitive(&map.value_field.field_type), OperandShape::Map { key })
             }
-            scalar => (primitive(scalar), Shape::Scalar),
+            scalar => (primitive(scalar), OperandShape::Scalar),
         };
-        let (name, kind) = (name_of(self.schema, field), Kind::of_column(&scalar));
+        let (name, kind) = (name_of(self.schema, field), ComparedType::of_column(&scalar));
         Ok(FilterColumn { expression: Expression::column(field), name, scalar, kind, shape })
     }
 }

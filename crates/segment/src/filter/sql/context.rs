@@ -11,7 +11,7 @@ use chrono::{DateTime, Utc};
 use foldhash::HashMap;
 use parking_lot::Mutex;
 
-use super::literal::{Kind, Literal};
+use super::literal::{ComparedType, Literal};
 use crate::filter::calendar::NANOS_PER_MICRO;
 use crate::filter::key_list::NamedList;
 use crate::filter::predicate::Predicate;
@@ -23,7 +23,7 @@ pub struct Context {
     /// What `now()` stands for.
     pub now: Now,
     /// Each with the type in which its values are compared.
-    pub(super) results: Mutex<HashMap<Subquery, (Kind, SubqueryResult)>>,
+    pub(super) results: Mutex<HashMap<Subquery, (ComparedType, SubqueryResult)>>,
     pub(super) open: Mutex<Vec<Subquery>>,
 }
 
@@ -64,7 +64,7 @@ pub struct Subquery {
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub(super) struct Compared {
     pub name: String,
-    pub kind: Kind,
+    pub kind: ComparedType,
     pub infinity: i128,
 }
 
@@ -75,7 +75,7 @@ pub struct BoundSubquery {
     /// Its rows.
     pub filter: Option<Predicate>,
     pub(super) subquery: Subquery,
-    pub(super) common: Kind,
+    pub(super) common: ComparedType,
 }
 
 /// What a subquery has found.
@@ -107,7 +107,7 @@ impl Now {
         self.is_used.load(Relaxed).then_some(self.time)
     }
 
-    pub(super) fn as_literal(&self, kind: Kind) -> Literal {
+    pub(super) fn as_literal(&self, kind: ComparedType) -> Literal {
         self.is_used.store(true, Relaxed);
         let instant = i128::from(self.time.timestamp_micros()) * NANOS_PER_MICRO;
         Literal::Typed(kind, Key::Number(instant))

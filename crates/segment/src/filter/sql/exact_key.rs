@@ -1,18 +1,18 @@
 //! Keys that name an example. A filter casts a literal as DuckDB does, which may round or cut it. A key
 //! that lost anything in that way would pick another row.
 
-use super::literal::{Kind, Literal};
+use super::literal::{ComparedType, Literal};
 use super::temporal;
 use crate::filter::key::float_of_rank;
 use crate::filter::{FilterError, Key, excerpt};
 
 /// Fails unless `literal` keeps its value when it is compared with a column of `kind`.
-pub(super) fn check(literal: &Literal, kind: Kind) -> Result<(), FilterError> {
+pub(super) fn check(literal: &Literal, kind: ComparedType) -> Result<(), FilterError> {
     let text = match (literal, kind) {
         (Literal::Quoted(text), _) => text.clone(),
         (
-            Literal::Typed(Kind::Exact { scale }, Key::Number(digits)),
-            Kind::Float | Kind::Double,
+            Literal::Typed(ComparedType::Exact { scale }, Key::Number(digits)),
+            ComparedType::Float | ComparedType::Double,
         ) => {
             if *scale == 0 {
                 digits.to_string()
@@ -21,8 +21,11 @@ pub(super) fn check(literal: &Literal, kind: Kind) -> Result<(), FilterError> {
             }
         }
         // The column is cast here, and several of its values may become this one.
-        (Literal::Typed(Kind::Double, key @ Key::Number(rank)), Kind::Exact { .. }) => {
-            let equal = kind.equal_range(Kind::Double, (Kind::Double, key.clone()));
+        (
+            Literal::Typed(ComparedType::Double, key @ Key::Number(rank)),
+            ComparedType::Exact { .. },
+        ) => {
+            let equal = kind.equal_range(ComparedType::Double, (ComparedType::Double, key.clone()));
             if equal.end <= equal.start.successor() {
                 return Ok(());
             }
@@ -33,12 +36,16 @@ pub(super) fn check(literal: &Literal, kind: Kind) -> Result<(), FilterError> {
     if is_exact(text.trim_ascii(), kind) { Ok(()) } else { Err(refusal(&text, kind)) }
 }
 
-fn refusal(text: &str, kind: Kind) -> FilterError {
+fn refusal(text: &str, kind: ComparedType) -> FilterError {
     let remedy = match kind {
-        Kind::Exact { .. } => "write all its digits and no more, with no separator or exponent",
-        Kind::Date => "the column holds dates, without a time or a zone",
-        Kind::Time => "the column holds times of day in microseconds, without a date or a zone",
-        Kind::Timestamp { zoned: false, .. } => {
+        ComparedType::Exact { .. } => {
+            "write all its digits and no more, with no separator or exponent"
+        }
+        ComparedType::Date => "the column holds dates, without a time or a zone",
+        ComparedType::Time => {
+            "the column holds times of day in microseconds, without a date or a zone"
+        }
+        ComparedType::Timestamp { zoned: false, .. } => {
             "it has a zone, which the column lacks, or more digits than the column holds"
         }
         _ => "it has more digits than the column holds",
@@ -46,17 +53,21 @@ fn refusal(text: &str, kind: Kind) -> FilterError {
     FilterError(format!("'{}' is not an exact id; {remedy}", excerpt(text)))
 }
 
-fn is_exact(text: &str, kind: Kind) -> bool {
+fn is_exact(text: &str, kind: ComparedType) -> bool {
     match kind {
-        Kind::Exact { scale } => is_exact_number(text, scale),
-        Kind::Float => {
+        ComparedType::Exact { scale } => is_exact_number(text, scale),
+        ComparedType::Float => {
             text.parse().is_ok_and(|it: f32| spells(text, it) || spells(text, f64::from(it)))
         }
-        Kind::Double => text.parse().is_ok_and(|it: f64| spells(text, it)),
-        Kind::Date => temporal::is_exact_date(text),
-        Kind::Timestamp { nanos, zoned } => temporal::is_exact_timestamp(text, nanos, zoned),
-        Kind::Time => temporal::is_exact_time(text),
-        Kind::Boolean | Kind::Text | Kind::Uuid | Kind::Binary => true,
+        ComparedType::Double => text.parse().is_ok_and(|it: f64| spells(text, it)),
+        ComparedType::Date => temporal::is_exact_date(text),
+        ComparedType::Timestamp { nanos, zoned } => {
+            temporal::is_exact_timestamp(text, nanos, zoned)
+        }
+        ComparedType::Time => temporal::is_exact_time(text),
+        ComparedType::Boolean | ComparedType::Text | ComparedType::Uuid | ComparedType::Binary => {
+            true
+        }
     }
 }
 

@@ -3,11 +3,11 @@
 use sqlparser::ast::{self, BinaryOperator, DataType, DateTimeField, Expr, Value};
 
 use super::binder::Binder;
-use super::literal::{Kind, Literal};
+use super::literal::{ComparedType, Literal};
 use super::operand::Operand;
 use super::syntax::{bare, plain_arguments};
 use super::{interval, unsupported};
-use crate::filter::calendar::{Interval, NANOS_PER_DAY, NANOS_PER_MICRO, Step, TimeUnit};
+use crate::filter::calendar::{CalendarStep, Interval, NANOS_PER_DAY, NANOS_PER_MICRO, TimeUnit};
 use crate::filter::expression::Function;
 use crate::filter::key::float_of_rank;
 use crate::filter::{FilterError, Key};
@@ -16,13 +16,13 @@ pub(super) const FUNCTIONS: &str = "the functions are lower, upper, floor, date_
     list_has_any and list_has_all";
 pub(super) const ARITHMETIC: &str =
     "an integer takes % n, and a date or timestamp takes + or - INTERVAL 7 DAY";
-const TIMESTAMP: Kind = Kind::Timestamp { nanos: false, zoned: false };
-const ZONED: Kind = Kind::Timestamp { nanos: false, zoned: true };
+const TIMESTAMP: ComparedType = ComparedType::Timestamp { nanos: false, zoned: false };
+const ZONED: ComparedType = ComparedType::Timestamp { nanos: false, zoned: true };
 
-type Bound = Result<Operand, FilterError>;
+type BoundOperand = Result<Operand, FilterError>;
 
 impl Binder<'_> {
-    pub fn call(&self, call: &ast::Function, depth: usize) -> Bound {
+    pub fn call(&self, call: &ast::Function, depth: usize) -> BoundOperand {
         let refused = |remedy| unsupported(call, remedy);
         let argument = |expr| self.scalar_at(expr, depth + 1);
         let arguments = plain_arguments(call).ok_or_else(|| refused(FUNCTIONS))?;
@@ -42,9 +42,9 @@ impl Binder<'_> {
             }
             ("date", [time]) => as_date(argument(time)?).ok_or_else(not_a_time),
             (name @ ("lower" | "upper"), [text]) => match argument(text)? {
-                text if text.kind().is_none_or(|kind| kind == Kind::Text) => {
+                text if text.kind().is_none_or(|kind| kind == ComparedType::Text) => {
                     let function = if name == "lower" { Function::Lower } else { Function::Upper };
-                    Ok(text.applying(function, Kind::Text))
+                    Ok(text.applying(function, ComparedType::Text))
                 }
                 _ => Err(refused("it takes a string")),
             },
@@ -72,17 +72,17 @@ impl Binder<'_> {
         let value = self.scalar_at(value, depth + 1)?;
         let divisor = match (divisor, value.kind()) {
             (Some(divisor @ Operand::Literal(_)), _) => divisor,
-            (None, Some(Kind::Float | Kind::Double)) => {
-                Operand::Literal(Literal::Typed(Kind::Exact { scale: 0 }, Key::Number(1)))
+            (None, Some(ComparedType::Float | ComparedType::Double)) => {
+                Operand::Literal(Literal::Typed(ComparedType::Exact { scale: 0 }, Key::Number(1)))
             }
             _ => return Ok(None),
         };
         let kind = match (value.kind(), divisor.kind()) {
-            (Some(Kind::Float), Some(Kind::Exact { .. })) => Kind::Float,
+            (Some(ComparedType::Float), Some(ComparedType::Exact { .. })) => ComparedType::Float,
             (
-                Some(Kind::Exact { .. } | Kind::Float | Kind::Double),
-                Some(Kind::Exact { .. } | Kind::Double),
-            ) => Kind::Double,
+                Some(ComparedType::Exact { .. } | ComparedType::Float | ComparedType::Double),
+                Some(ComparedType::Exact { .. } | ComparedType::Double),
+            ) => ComparedType::Double,
             _ => return Ok(None),
         };
         let cast = |operand: Operand| match operand.kind().and_then(|own| own.cast_to_float(kind)) {
@@ -93,7 +93,7 @@ impl Binder<'_> {
             Operand::Literal(Literal::Typed(_, Key::Number(divisor)))
                 if divisor != 0 && float_of_rank(divisor).is_finite() =>
             {
-                let bucket = Function::Bucket { divisor, is_single: kind == Kind::Float };
+                let bucket = Function::Bucket { divisor, is_single: kind == ComparedType::Float };
                 Some(cast(value).applying(bucket, kind))
             }
             _ => None,
@@ -114,22 +114,23 @@ impl Binder<'_> {
         };
         let subject = self.scalar_at(subject, depth + 1)?;
         let add = |interval: Interval| {
-            Step::Add(if *operator == Minus { interval.negated() } else { interval })
+            CalendarStep::Add(if *operator == Minus { interval.negated() } else { interval })
         };
         if let Some(text) = interval_text(amount) {
             let kind = match subject.kind() {
                 _ if *operator == Modulo => return Ok(None),
-                Some(Kind::Date) => TIMESTAMP,
-                Some(kind @ Kind::Timestamp { .. }) => kind,
+                Some(ComparedType::Date) => TIMESTAMP,
+                Some(kind @ ComparedType::Timestamp { .. }) => kind,
                 _ => return Ok(None),
             };
             let remedy = "write one such as INTERVAL 7 DAY or INTERVAL '1 hour 30 minutes'";
             let interval = interval::parse(&text).ok_or_else(|| unsupported(amount, remedy))?;
-            let is_zoned = matches!(kind, Kind::Timestamp { zoned: true, .. });
-            let steps = interval.to_add(*operator == Minus, is_zoned).into_iter().map(Step::Add);
+            let is_zoned = matches!(kind, ComparedType::Timestamp { zoned: true, .. });
+            let steps =
+                interval.to_add(*operator == Minus, is_zoned).into_iter().map(CalendarStep::Add);
             return Ok(Some(steps.fold(subject, |subject, step| subject.stepping(step, kind))));
         }
-        let Operand::Literal(Literal::Typed(Kind::Exact { scale: 0 }, Key::Number(number))) =
+        let Operand::Literal(Literal::Typed(ComparedType::Exact { scale: 0 }, Key::Number(number))) =
             self.operand_at(amount, depth + 1)?
         else {
             return Ok(None);
@@ -140,13 +141,13 @@ impl Binder<'_> {
                     "the filter takes the remainder of a division by zero".into(),
                 ));
             }
-            (Modulo, Some(kind @ Kind::Exact { scale })) => {
+            (Modulo, Some(kind @ ComparedType::Exact { scale })) => {
                 let divisor = number.saturating_mul(10i128.saturating_pow(scale));
                 Some(subject.applying(Function::Remainder(divisor), kind))
             }
-            (Plus | Minus, Some(Kind::Date)) if i32::try_from(number).is_ok() => {
+            (Plus | Minus, Some(ComparedType::Date)) if i32::try_from(number).is_ok() => {
                 let days = Interval { months: 0, nanos: number * NANOS_PER_DAY };
-                Some(subject.stepping(add(days), Kind::Date))
+                Some(subject.stepping(add(days), ComparedType::Date))
             }
             _ => None,
         })
@@ -155,21 +156,21 @@ impl Binder<'_> {
 
 /// The day of a date or a timestamp.
 pub(super) fn as_date(time: Operand) -> Option<Operand> {
-    Some(truncated(time, TimeUnit::Day)?.with_kind(Kind::Date))
+    Some(truncated(time, TimeUnit::Day)?.with_kind(ComparedType::Date))
 }
 
 fn truncated(time: Operand, unit: TimeUnit) -> Option<Operand> {
     let (time, kind) = match time.kind()? {
-        Kind::Timestamp { zoned: true, .. } => (time, ZONED),
+        ComparedType::Timestamp { zoned: true, .. } => (time, ZONED),
         // DuckDB first rounds these to the nearest microsecond.
-        Kind::Timestamp { nanos: true, .. } => {
+        ComparedType::Timestamp { nanos: true, .. } => {
             let half = Interval { months: 0, nanos: NANOS_PER_MICRO / 2 };
-            (time.stepping(Step::Add(half), TIMESTAMP), TIMESTAMP)
+            (time.stepping(CalendarStep::Add(half), TIMESTAMP), TIMESTAMP)
         }
-        Kind::Timestamp { .. } | Kind::Date => (time, TIMESTAMP),
+        ComparedType::Timestamp { .. } | ComparedType::Date => (time, TIMESTAMP),
         _ => return None,
     };
-    Some(time.stepping(Step::Truncate(unit), kind))
+    Some(time.stepping(CalendarStep::Truncate(unit), kind))
 }
 
 /// An interval's amounts and units, as in `7 DAY`, if `expr` is one.

@@ -11,13 +11,13 @@ const MICROS_PER_DAY: i128 = NANOS_PER_DAY / NANOS_PER_MICRO;
 
 /// An interval whose days are told from its hours, since DuckDB does not always take them together.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Parts {
+pub(super) struct DaysAndTime {
     months: i32,
     days: i128,
     nanos: i128,
 }
 
-impl Parts {
+impl DaysAndTime {
     /// What to add to a time, in order. DuckDB begins with the months, except that it moves a time with
     /// a zone by the hours first if any part of the interval moves it back.
     pub fn to_add(self, is_subtracted: bool, is_zoned: bool) -> Vec<Interval> {
@@ -36,7 +36,7 @@ impl Parts {
 
 /// Reads amounts and their units, as in `1 day 2.5 hours`. Arrow would round the fractions otherwise
 /// than DuckDB, so it gets only the whole parts.
-pub(super) fn parse(text: &str) -> Option<Parts> {
+pub(super) fn parse(text: &str) -> Option<DaysAndTime> {
     let is_digit = |mark: char| mark.is_ascii_digit();
     // Only Arrow knows whether the whole text is well formed.
     by_arrow(text)?;
@@ -56,7 +56,7 @@ pub(super) fn parse(text: &str) -> Option<Parts> {
         wholes.push_str(rest);
     }
     fractions.into_iter().try_fold(by_arrow(&wholes)?, |sum, part| {
-        Some(Parts {
+        Some(DaysAndTime {
             months: sum.months.checked_add(part.months)?,
             days: sum.days + part.days,
             nanos: sum.nanos + part.nanos,
@@ -69,26 +69,26 @@ pub fn length_in_nanos(text: &str) -> Option<i128> {
     parse(text).filter(|it| it.months == 0).map(|it| it.days * NANOS_PER_DAY + it.nanos)
 }
 
-fn by_arrow(text: &str) -> Option<Parts> {
+fn by_arrow(text: &str) -> Option<DaysAndTime> {
     let config = IntervalParseConfig::new(IntervalUnit::Second);
     let parsed = parse_interval_month_day_nano_config(text, config).ok()?;
     let (days, nanos) = (parsed.days.into(), parsed.nanoseconds.into());
-    (!text.trim().is_empty()).then_some(Parts { months: parsed.months, days, nanos })
+    (!text.trim().is_empty()).then_some(DaysAndTime { months: parsed.months, days, nanos })
 }
 
 /// A fraction of a year or more is rounded to months, and any other to microseconds, with 30 days to
 /// a month. That of a microsecond is dropped.
-fn part_of(unit: Parts, fraction: f64) -> Parts {
+fn part_of(unit: DaysAndTime, fraction: f64) -> DaysAndTime {
     let micros = match unit {
-        Parts { months: 2.., .. } => {
+        DaysAndTime { months: 2.., .. } => {
             let months = (fraction * f64::from(unit.months)).round() as i32;
-            return Parts { months, ..Parts::default() };
+            return DaysAndTime { months, ..DaysAndTime::default() };
         }
-        Parts { months: 1, .. } => 30 * MICROS_PER_DAY,
-        Parts { days: 1.., .. } => unit.days * MICROS_PER_DAY,
-        Parts { nanos: ..=NANOS_PER_MICRO, .. } => 0,
-        Parts { nanos, .. } => nanos / NANOS_PER_MICRO,
+        DaysAndTime { months: 1, .. } => 30 * MICROS_PER_DAY,
+        DaysAndTime { days: 1.., .. } => unit.days * MICROS_PER_DAY,
+        DaysAndTime { nanos: ..=NANOS_PER_MICRO, .. } => 0,
+        DaysAndTime { nanos, .. } => nanos / NANOS_PER_MICRO,
     };
     let nanos = (fraction * micros as f64).round() as i128 * NANOS_PER_MICRO;
-    Parts { months: 0, days: nanos / NANOS_PER_DAY, nanos: nanos % NANOS_PER_DAY }
+    DaysAndTime { months: 0, days: nanos / NANOS_PER_DAY, nanos: nanos % NANOS_PER_DAY }
 }

@@ -3,11 +3,11 @@
 use sqlparser::ast::Expr;
 
 use super::binder::{Binder, Bound};
-use super::literal::{Kind, Literal};
+use super::literal::{ComparedType, Literal};
 use super::operand::Subject;
 use super::unsupported;
 use crate::filter::expression::{Function, lower};
-use crate::filter::pattern::{Pattern, Piece};
+use crate::filter::pattern::{Pattern, PatternPiece};
 use crate::filter::predicate::{Condition, Join};
 use crate::filter::ranges::KeyRanges;
 use crate::filter::{FilterError, Key};
@@ -26,7 +26,7 @@ impl Binder<'_> {
         outcome: bool,
     ) -> Bound {
         let mut operand = self.scalar(expr)?;
-        if operand.kind().is_some_and(|kind| kind != Kind::Text) {
+        if operand.kind().is_some_and(|kind| kind != ComparedType::Text) {
             let part = format!("{expr} LIKE {pattern}");
             return Err(unsupported(part, "LIKE needs a string column: use = or BETWEEN"));
         }
@@ -41,7 +41,9 @@ impl Binder<'_> {
         let text = match self.literal(pattern)? {
             Literal::Null => return Ok(Condition::Constant(false)),
             Literal::Quoted(text) => text,
-            Literal::Typed(Kind::Text, Key::Bytes(text)) => String::from_utf8_lossy(&text).into(),
+            Literal::Typed(ComparedType::Text, Key::Bytes(text)) => {
+                String::from_utf8_lossy(&text).into()
+            }
             Literal::Typed(..) => return Err(refused("put the pattern in single quotes")),
         };
         // DuckDB ignores the case of the escape too.
@@ -49,14 +51,15 @@ impl Binder<'_> {
         let pieces = pieces(text.chars().map(fold), escape.map(fold))
             .ok_or_else(|| refused("the pattern must not end with its escape"))?;
         if ignores_case {
-            operand = operand.applying(Function::Lower, Kind::Text);
+            operand = operand.applying(Function::Lower, ComparedType::Text);
         }
         self.matching(&operand.equal_ranges(&[])?.0, &pieces, outcome)
     }
 
-    fn matching(&self, subject: &Subject, pieces: &[Piece], outcome: bool) -> Bound {
-        let letter =
-            |piece: &Piece| if let Piece::Char(letter) = piece { Some(*letter) } else { None };
+    fn matching(&self, subject: &Subject, pieces: &[PatternPiece], outcome: bool) -> Bound {
+        let letter = |piece: &PatternPiece| {
+            if let PatternPiece::Char(letter) = piece { Some(*letter) } else { None }
+        };
         let prefix: String = pieces.iter().map_while(letter).collect();
         let rest = &pieces[prefix.chars().count()..];
         let start = Key::Bytes(prefix.as_bytes().into());
@@ -65,7 +68,7 @@ impl Binder<'_> {
             _ => Key::after_prefix(prefix.as_bytes()),
         };
         let possible = KeyRanges::new([(start, end)]);
-        if rest.iter().all(|piece| *piece == Piece::AnyText) {
+        if rest.iter().all(|piece| *piece == PatternPiece::AnyText) {
             return Ok(subject.within(if outcome { possible } else { possible.complement() }));
         }
         let pattern = self.compiled(pieces)?;
@@ -82,7 +85,7 @@ impl Binder<'_> {
         })
     }
 
-    fn compiled(&self, pieces: &[Piece]) -> Result<Pattern, FilterError> {
+    fn compiled(&self, pieces: &[PatternPiece]) -> Result<Pattern, FilterError> {
         self.patterns.update(|count| count + 1);
         if self.patterns.get() > MAX_PATTERNS || pieces.len() > MAX_PATTERN_CHARS {
             return Err(FilterError(format!(
@@ -95,14 +98,17 @@ impl Binder<'_> {
 }
 
 /// `None` if the pattern ends with its escape.
-fn pieces(mut chars: impl Iterator<Item = char>, escape: Option<char>) -> Option<Vec<Piece>> {
+fn pieces(
+    mut chars: impl Iterator<Item = char>,
+    escape: Option<char>,
+) -> Option<Vec<PatternPiece>> {
     let mut pieces = Vec::new();
     while let Some(next) = chars.next() {
         pieces.push(match next {
-            _ if escape == Some(next) => Piece::Char(chars.next()?),
-            '%' => Piece::AnyText,
-            '_' => Piece::AnyChar,
-            _ => Piece::Char(next),
+            _ if escape == Some(next) => PatternPiece::Char(chars.next()?),
+            '%' => PatternPiece::AnyText,
+            '_' => PatternPiece::AnyChar,
+            _ => PatternPiece::Char(next),
         });
     }
     Some(pieces)

@@ -7,7 +7,7 @@ use sqlparser::ast::{Expr, Function};
 use super::binder::{Binder, Bound, join_for};
 use super::function::FUNCTIONS;
 use super::literal::Literal;
-use super::operand::{FilterColumn, Operand, Shape};
+use super::operand::{FilterColumn, Operand, OperandShape};
 use super::syntax::{ListTest, bare, path_of, plain_arguments};
 use super::unsupported;
 use crate::filter::FilterError;
@@ -33,7 +33,8 @@ impl Binder<'_> {
         }
         values.retain(|value| *value != Literal::Null);
         let column = self.operand(list)?;
-        let Operand::Column(FilterColumn { shape: Shape::List, expression, .. }) = &column else {
+        let Operand::Column(FilterColumn { shape: OperandShape::List, expression, .. }) = &column
+        else {
             return Err(refused("its first argument is not a list column: use = or IN"));
         };
         if test != ListTest::All {

@@ -15,7 +15,7 @@ use crate::filter::number::{self, Exact};
 
 /// A type, as far as comparisons tell types apart.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
-pub(super) enum Kind {
+pub(super) enum ComparedType {
     Boolean,
     /// An integer or a decimal.
     Exact {
@@ -39,27 +39,29 @@ pub(super) enum Literal {
     Null,
     /// It takes the type of what it is compared with.
     Quoted(String),
-    Typed(Kind, Key),
+    Typed(ComparedType, Key),
 }
 
 impl Literal {
     pub fn of(value: &Value) -> Option<Self> {
         Some(match value {
             Value::Null => Self::Null,
-            Value::Boolean(value) => Self::Typed(Kind::Boolean, Key::Number((*value).into())),
+            Value::Boolean(value) => {
+                Self::Typed(ComparedType::Boolean, Key::Number((*value).into()))
+            }
             Value::Number(digits, false) => {
                 let digits = digits.replace('_', "");
                 match Exact::of_literal(&digits) {
                     Some(Exact { digits, scale }) => {
-                        Self::Typed(Kind::Exact { scale }, Key::Number(digits))
+                        Self::Typed(ComparedType::Exact { scale }, Key::Number(digits))
                     }
-                    None => Self::Typed(Kind::Double, Kind::Double.parse(&digits)?),
+                    None => Self::Typed(ComparedType::Double, ComparedType::Double.parse(&digits)?),
                 }
             }
             Value::SingleQuotedString(text) => Self::Quoted(text.clone()),
             Value::HexStringLiteral(hex) => {
                 let bytes = hex.as_bytes().chunks(2).map(byte_of_hex).collect::<Option<_>>()?;
-                Self::Typed(Kind::Binary, Key::Bytes(bytes))
+                Self::Typed(ComparedType::Binary, Key::Bytes(bytes))
             }
             _ => return None,
         })
@@ -68,14 +70,15 @@ impl Literal {
     /// The literal after a sign, if it is a number.
     pub fn signed(self, negative: bool) -> Option<Self> {
         match self {
-            Self::Typed(kind @ (Kind::Exact { .. } | Kind::Double), Key::Number(number)) => {
-                Some(Self::Typed(kind, Key::Number(if negative { -number } else { number })))
-            }
+            Self::Typed(
+                kind @ (ComparedType::Exact { .. } | ComparedType::Double),
+                Key::Number(number),
+            ) => Some(Self::Typed(kind, Key::Number(if negative { -number } else { number }))),
             _ => None,
         }
     }
 
-    pub fn kind(&self) -> Option<Kind> {
+    pub fn kind(&self) -> Option<ComparedType> {
         match self {
             Self::Typed(kind, _) => Some(*kind),
             Self::Null | Self::Quoted(_) => None,
@@ -84,7 +87,7 @@ impl Literal {
 
     /// Its type and key, unless it is null. Quoted text is read as `context`, and is the error if
     /// it cannot be.
-    pub fn typed(&self, context: Kind) -> Result<Option<(Kind, Key)>, String> {
+    pub fn typed(&self, context: ComparedType) -> Result<Option<(ComparedType, Key)>, String> {
         Ok(match self {
             Self::Null => None,
             Self::Quoted(text) => Some((context, context.parse(text).ok_or_else(|| text.clone())?)),
@@ -93,7 +96,7 @@ impl Literal {
     }
 }
 
-impl Kind {
+impl ComparedType {
     pub fn of_column(column: &PrimitiveType) -> Self {
         match column {
             PrimitiveType::Boolean => Self::Boolean,
@@ -131,7 +134,7 @@ impl Kind {
 
     /// The type in which values of both types are compared, if they can be.
     pub fn common_with(self, other: Self) -> Option<Self> {
-        use Kind::{Binary, Boolean, Date, Double, Exact, Float, Timestamp, Uuid};
+        use ComparedType::{Binary, Boolean, Date, Double, Exact, Float, Timestamp, Uuid};
         let widened = |narrow, wide| match (narrow, wide) {
             (Boolean, Exact { .. }) | (Date, Timestamp { .. }) | (Binary, Uuid) => Some(wide),
             (Exact { .. }, Float) | (Exact { .. } | Float, Double) => Some(wide),
@@ -245,7 +248,7 @@ impl Kind {
     }
 }
 
-impl fmt::Display for Kind {
+impl fmt::Display for ComparedType {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(self.wording().0)
     }

@@ -4,8 +4,8 @@ use std::ops::Range;
 
 use iceberg::spec::{PrimitiveType, Type};
 
-use super::literal::{Kind, Literal};
-use crate::filter::calendar::{INFINITY, Step};
+use super::literal::{ComparedType, Literal};
+use crate::filter::calendar::{CalendarStep, INFINITY};
 use crate::filter::expression::{Expression, Function};
 use crate::filter::predicate::Condition;
 use crate::filter::ranges::KeyRanges;
@@ -23,27 +23,27 @@ pub(super) struct FilterColumn {
     /// The type of the column, of its list's elements or of its map's values.
     pub scalar: PrimitiveType,
     /// That of the expression's values.
-    pub kind: Kind,
-    pub shape: Shape,
+    pub kind: ComparedType,
+    pub shape: OperandShape,
 }
 
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum Shape {
+pub(super) enum OperandShape {
     Scalar,
     List,
-    Map { key: Kind },
+    Map { key: ComparedType },
 }
 
 impl FilterColumn {
     /// What a facet counts by, and the type that shows its values.
     pub fn counted(self) -> Result<(Expression, Type), FilterError> {
         let shown = match self.kind {
-            _ if matches!(self.shape, Shape::Map { .. }) => return Err(self.is_a_map()),
-            Kind::Float => PrimitiveType::Float,
-            Kind::Double => PrimitiveType::Double,
-            Kind::Date => PrimitiveType::Date,
-            Kind::Timestamp { nanos: false, zoned: false } => PrimitiveType::Timestamp,
-            Kind::Timestamp { nanos: false, zoned: true } => PrimitiveType::Timestamptz,
+            _ if matches!(self.shape, OperandShape::Map { .. }) => return Err(self.is_a_map()),
+            ComparedType::Float => PrimitiveType::Float,
+            ComparedType::Double => PrimitiveType::Double,
+            ComparedType::Date => PrimitiveType::Date,
+            ComparedType::Timestamp { nanos: false, zoned: false } => PrimitiveType::Timestamp,
+            ComparedType::Timestamp { nanos: false, zoned: true } => PrimitiveType::Timestamptz,
             _ => self.scalar,
         };
         Ok((self.expression, shown.into()))
@@ -79,7 +79,7 @@ pub(super) type EqualRanges = Vec<Option<Range<Key>>>;
 
 impl Operand {
     /// Its type. Null and quoted literals have none until they are compared.
-    pub fn kind(&self) -> Option<Kind> {
+    pub fn kind(&self) -> Option<ComparedType> {
         match self {
             Self::Column(column) => Some(column.kind),
             Self::Literal(literal) => literal.kind(),
@@ -87,7 +87,7 @@ impl Operand {
     }
 
     /// The value of `function` for it, which is of type `kind`. Quoted text counts as a string.
-    pub fn applying(mut self, function: Function, kind: Kind) -> Self {
+    pub fn applying(mut self, function: Function, kind: ComparedType) -> Self {
         match &mut self {
             Self::Column(column) => column.expression.functions.push(function),
             Self::Literal(Literal::Null) => {}
@@ -101,7 +101,7 @@ impl Operand {
     }
 
     /// The value of `step` for this date or timestamp, which is of type `kind`.
-    pub fn stepping(mut self, step: Step, kind: Kind) -> Self {
+    pub fn stepping(mut self, step: CalendarStep, kind: ComparedType) -> Self {
         if let Self::Literal(Literal::Typed(own, key)) = &mut self {
             *key = own.with_infinity(key.clone(), INFINITY);
         }
@@ -119,7 +119,7 @@ impl Operand {
         }
     }
 
-    pub fn with_kind(mut self, new: Kind) -> Self {
+    pub fn with_kind(mut self, new: ComparedType) -> Self {
         if let Self::Column(FilterColumn { kind, .. }) | Self::Literal(Literal::Typed(kind, _)) =
             &mut self
         {
@@ -138,7 +138,7 @@ impl Operand {
         literals: &[Literal],
     ) -> Result<(Subject, EqualRanges), FilterError> {
         let mut kinds = self.kind().into_iter().chain(literals.iter().filter_map(Literal::kind));
-        let first = kinds.next().unwrap_or(Kind::Text);
+        let first = kinds.next().unwrap_or(ComparedType::Text);
         let common = kinds.try_fold(first, |common, kind| {
             common.common_with(kind).ok_or_else(|| self.mismatch(first, &kind.to_string()))
         })?;
@@ -149,7 +149,7 @@ impl Operand {
             Ok(value.map(|(kind, key)| (kind, kind.with_infinity(key, self.infinity()))))
         };
         let (subject, kind) = match self {
-            Self::Column(column) if column.shape == Shape::List => {
+            Self::Column(column) if column.shape == OperandShape::List => {
                 (Subject::List(column.expression.field), column.kind)
             }
             Self::Column(column) => (Subject::Scalar(column.expression.clone()), column.kind),
@@ -162,7 +162,7 @@ impl Operand {
         Ok((subject, literals.iter().map(equal).collect::<Result<_, FilterError>>()?))
     }
 
-    fn mismatch(&self, kind: Kind, other: &str) -> FilterError {
+    fn mismatch(&self, kind: ComparedType, other: &str) -> FilterError {
         let subject = match self {
             Self::Column(column) => format!("`{}`, which is {}", column.name, column.kind),
             Self::Literal(_) => kind.to_string(),

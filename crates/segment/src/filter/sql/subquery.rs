@@ -5,7 +5,7 @@ use sqlparser::ast::Expr;
 
 use super::binder::{Binder, Bound, Purpose};
 use super::context::{BoundSubquery, Compared, Context, Subquery};
-use super::literal::Kind;
+use super::literal::ComparedType;
 use super::operand::{FilterColumn, Operand};
 use super::select::{self, FORM, Select};
 use super::{parsed, tokenize, unsupported};
@@ -74,7 +74,11 @@ impl Binder<'_> {
     }
 
     /// The values of `expr` as keys of what they are `compared` with, and the type of that comparison.
-    fn selected(&self, expr: &Expr, compared: &Compared) -> Result<(Selected, Kind), FilterError> {
+    fn selected(
+        &self,
+        expr: &Expr,
+        compared: &Compared,
+    ) -> Result<(Selected, ComparedType), FilterError> {
         let (FilterColumn { mut expression, name, kind, .. }, infinity) = self.compared(expr)?;
         let common = kind.common_with(compared.kind).ok_or_else(|| {
             FilterError(format!(

@@ -6,8 +6,8 @@ use sqlparser::ast::{
 
 use super::binder::Binder;
 use super::function::{ARITHMETIC, as_date};
-use super::literal::{Kind, Literal};
-use super::operand::{FilterColumn, Operand, Shape};
+use super::literal::{ComparedType, Literal};
+use super::operand::{FilterColumn, Operand, OperandShape};
 use super::syntax::{bare, is_condition, path_of};
 use super::unsupported;
 use crate::filter::columns::resolve_path;
@@ -76,13 +76,13 @@ impl Binder<'_> {
 
     pub fn scalar_at(&self, expr: &Expr, depth: usize) -> Result<Operand, FilterError> {
         match self.operand_at(expr, depth)? {
-            Operand::Column(FilterColumn { shape: Shape::List, name, .. }) => {
+            Operand::Column(FilterColumn { shape: OperandShape::List, name, .. }) => {
                 Err(FilterError(format!(
                     "`{name}` is a list; test it with list_contains({}, value), list_has_any, len or IS NULL",
                     excerpt(expr)
                 )))
             }
-            Operand::Column(map @ FilterColumn { shape: Shape::Map { .. }, .. }) => {
+            Operand::Column(map @ FilterColumn { shape: OperandShape::Map { .. }, .. }) => {
                 Err(map.is_a_map())
             }
             operand => Ok(operand),
@@ -135,7 +135,8 @@ fn literal_of(expr: &Expr) -> Result<Literal, FilterError> {
             ));
         }
     };
-    let (Some(kind), Value::SingleQuotedString(text)) = (Kind::of_sql(data_type), text) else {
+    let (Some(kind), Value::SingleQuotedString(text)) = (ComparedType::of_sql(data_type), text)
+    else {
         return Err(refused("write the value without a cast"));
     };
     let key = kind.parse(text).ok_or_else(|| {

@@ -8,7 +8,7 @@ use object_store::{ObjectStore, StaticCredentialProvider};
 use percent_encoding::percent_decode_str;
 
 use super::azure_deletes::SingleDeletes;
-use super::{Cloud, Provider, RETRIES, Target, bad_settings, plain_endpoint};
+use super::{BucketSettings, Cloud, Provider, RETRIES, bad_settings, plain_endpoint};
 use crate::renewing::{Lease, Renewing};
 use crate::settings::{first, overlay};
 use crate::storage::location::Bucket;
@@ -40,7 +40,7 @@ pub(super) struct Azure {
 impl Cloud for Azure {
     type Credential = AzureCredential;
 
-    fn new(target: &Target) -> Result<Self> {
+    fn new(target: &BucketSettings) -> Result<Self> {
         let settings = with_connection_string(target.settings);
         let variables = MicrosoftAzureBuilder::from_env();
         let ours = first(&settings, &ACCOUNT_NAMES).map(str::to_owned);
@@ -104,7 +104,7 @@ impl Cloud for Azure {
 
     fn client(
         self,
-        target: &Target,
+        target: &BucketSettings,
         vended: Option<Provider<AzureCredential>>,
     ) -> Result<Arc<dyn ObjectStore>> {
         let credentials = vended.map_or_else(|| self.own_credentials(), Ok)?;

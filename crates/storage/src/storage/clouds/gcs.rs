@@ -5,7 +5,7 @@ use std::sync::Arc;
 use object_store::gcp::{GcpCredential, GoogleCloudStorageBuilder, GoogleConfigKey};
 use object_store::{ObjectStore, StaticCredentialProvider};
 
-use super::{Cloud, Provider, RETRIES, Target, bad_settings, plain_endpoint};
+use super::{BucketSettings, Cloud, Provider, RETRIES, bad_settings, plain_endpoint};
 use crate::renewing::Lease;
 use crate::settings::{first, flag};
 use crate::storage::location::Bucket;
@@ -16,7 +16,7 @@ pub(super) struct Gcs(GoogleCloudStorageBuilder);
 impl Cloud for Gcs {
     type Credential = GcpCredential;
 
-    fn new(target: &Target) -> Result<Self> {
+    fn new(target: &BucketSettings) -> Result<Self> {
         let mut builder = GoogleCloudStorageBuilder::from_env()
             .with_bucket_name(&target.bucket.name)
             .with_retry(RETRIES)
@@ -43,7 +43,7 @@ impl Cloud for Gcs {
 
     fn client(
         self,
-        target: &Target,
+        target: &BucketSettings,
         vended: Option<Provider<GcpCredential>>,
     ) -> Result<Arc<dyn ObjectStore>> {
         let builder = match vended {

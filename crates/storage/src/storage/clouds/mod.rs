@@ -45,7 +45,7 @@ const ESCAPED_IN_KEYS: &AsciiSet =
 type Provider<C> = Arc<dyn CredentialProvider<Credential = C>>;
 
 /// All that goes into the client for one bucket.
-pub(super) struct Target<'a> {
+pub(super) struct BucketSettings<'a> {
     pub bucket: &'a Bucket,
     /// The start of all keys, if they hold `//`.
     pub stem: Option<&'a str>,
@@ -65,7 +65,7 @@ pub(super) struct Target<'a> {
 trait Cloud: Sized {
     type Credential: Send + Sync + 'static;
 
-    fn new(target: &Target) -> Result<Self>;
+    fn new(target: &BucketSettings) -> Result<Self>;
 
     /// The credentials for `bucket` in what a catalog vends.
     fn vended(grant: &Properties, bucket: &Bucket) -> Result<Option<Lease<Self::Credential>>>;
@@ -76,12 +76,12 @@ trait Cloud: Sized {
     /// A client with `credentials`, or else with its own.
     fn client(
         self,
-        target: &Target,
+        target: &BucketSettings,
         credentials: Option<Provider<Self::Credential>>,
     ) -> Result<Arc<dyn ObjectStore>>;
 }
 
-impl Target<'_> {
+impl BucketSettings<'_> {
     pub fn connect(&self) -> Result<Arc<dyn ObjectStore>> {
         match self.bucket.service {
             Service::S3 => self.connect_to::<s3::S3>(),

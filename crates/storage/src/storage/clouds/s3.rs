@@ -7,11 +7,11 @@ use object_store::ObjectStore;
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey as Key, AwsCredential};
 
 use super::s3_quirks::Quirks;
-use super::{Cloud, Provider, RETRIES, Target, bad_settings, escaped, plain_endpoint};
+use super::{BucketSettings, Cloud, Provider, RETRIES, bad_settings, escaped, plain_endpoint};
 use crate::aws::{self, Aws};
 use crate::renewing::Lease;
 use crate::settings::{first, flag};
-use crate::storage::direct::{Direct, Signer};
+use crate::storage::direct::{DirectS3, Signer};
 use crate::storage::location::Bucket;
 use crate::{Error, Properties, Result};
 
@@ -19,7 +19,7 @@ pub(super) struct S3(Aws);
 
 /// How the URL of a bucket is made.
 #[derive(Debug)]
-pub(super) struct Address {
+pub(super) struct BucketUrl {
     bucket: String,
     /// None for AWS itself.
     endpoint: Option<String>,
@@ -27,7 +27,7 @@ pub(super) struct Address {
     stem: Option<String>,
 }
 
-impl Address {
+impl BucketUrl {
     /// The URL to which a slash and an object's path are added.
     pub fn url(&self, region: &str) -> String {
         let at_aws = || format!("https://s3.{region}.{}", aws::domain(region));
@@ -54,7 +54,7 @@ impl Address {
 impl Cloud for S3 {
     type Credential = AwsCredential;
 
-    fn new(target: &Target) -> Result<Self> {
+    fn new(target: &BucketSettings) -> Result<Self> {
         target.aws.for_s3(target.settings).map(Self)
     }
 
@@ -68,7 +68,7 @@ impl Cloud for S3 {
 
     fn client(
         self,
-        target: &Target,
+        target: &BucketSettings,
         vended: Option<Provider<AwsCredential>>,
     ) -> Result<Arc<dyn ObjectStore>> {
         let (Self(aws), settings) = (self, target.settings);
@@ -81,7 +81,7 @@ impl Cloud for S3 {
             value.is_some_and(|value| !value.eq_ignore_ascii_case("false"))
         };
         let endpoint = settings.get("s3.endpoint").cloned().or_else(|| aws.endpoint("S3"));
-        let address = Address {
+        let address = BucketUrl {
             bucket: target.bucket.name.clone(),
             endpoint: endpoint
                 .or_else(|| builder.get_config_value(&Key::Endpoint))
@@ -117,7 +117,7 @@ impl Cloud for S3 {
             .map_err(bad_settings)?;
         Ok(match target.transport.direct(&uri).filter(|_| is_plain) {
             Some(connections) => {
-                Arc::new(Direct { client, signer: Signer::new(uri, region), connections })
+                Arc::new(DirectS3 { client, signer: Signer::new(uri, region), connections })
             }
             None => Arc::new(client),
         })
@@ -165,7 +165,7 @@ mod tests {
         ] {
             let (bucket, endpoint) = ("lake".to_owned(), endpoint.map(str::to_owned));
             assert_eq!(
-                Address { bucket, endpoint, is_virtual_hosted, stem: None }.url(region),
+                BucketUrl { bucket, endpoint, is_virtual_hosted, stem: None }.url(region),
                 url
             );
         }

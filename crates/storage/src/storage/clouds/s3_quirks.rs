@@ -17,8 +17,8 @@ use object_store::client::{
 };
 use serde::Deserialize;
 
-use super::s3::Address;
-use super::{PARALLEL_DELETES, Target, escaped, with_retries};
+use super::s3::BucketUrl;
+use super::{BucketSettings, PARALLEL_DELETES, escaped, with_retries};
 use crate::storage::http::Transport;
 
 /// Is told the region that a bucket turns out to be in, so that later clients start there.
@@ -28,7 +28,7 @@ pub type OnMove = Arc<dyn Fn(&str) + Send + Sync>;
 #[derive(Clone)]
 pub(super) struct Quirks {
     transport: Transport,
-    address: Arc<Address>,
+    address: Arc<BucketUrl>,
     region: Arc<str>,
     credentials: AwsCredentialProvider,
     on_move: OnMove,
@@ -51,8 +51,8 @@ fn head_of(write: &HttpRequest) -> HttpRequest {
 
 impl Quirks {
     pub fn new(
-        target: &Target,
-        address: Address,
+        target: &BucketSettings,
+        address: BucketUrl,
         region: &str,
         credentials: AwsCredentialProvider,
     ) -> Self {

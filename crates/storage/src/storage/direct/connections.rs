@@ -38,24 +38,24 @@ pub struct Connections {
 }
 
 /// A reply whose head has promised the range that was asked for.
-pub struct Reply<'a> {
+pub struct RangeReply<'a> {
     connections: &'a Arc<Connections>,
     socket: Socket,
-    head: Head,
+    head: ReplyHead,
     received: Vec<u8>,
 }
 
 /// What has arrived of a reply.
 enum Start {
     Partial,
-    Range(Head),
+    Range(ReplyHead),
     /// All of one that asks to slow down, or else enough to give the connection up.
     Throttle {
         keeps_alive: bool,
     },
 }
 
-struct Head {
+struct ReplyHead {
     length: usize,
     body_length: usize,
     object_size: u64,
@@ -75,7 +75,11 @@ impl Connections {
 
     /// Sends a `request` for `range`. Any reply but exactly that range is an error, whose kind is
     /// `ResourceBusy` if the store asks to slow down.
-    pub async fn ask(self: &Arc<Self>, request: &str, range: &Range<u64>) -> io::Result<Reply<'_>> {
+    pub async fn ask(
+        self: &Arc<Self>,
+        request: &str,
+        range: &Range<u64>,
+    ) -> io::Result<RangeReply<'_>> {
         let mut socket = match self.take_idle() {
             Some(socket) => socket,
             None => self.connect().await?,
@@ -89,7 +93,7 @@ impl Connections {
             match Start::parse(&received, range)? {
                 Start::Partial => {}
                 Start::Range(head) => {
-                    return Ok(Reply { connections: self, socket, head, received });
+                    return Ok(RangeReply { connections: self, socket, head, received });
                 }
                 Start::Throttle { keeps_alive } => {
                     // A new connection for each would add to the store's load, and flood the DNS.
@@ -135,7 +139,7 @@ async fn close_unused(connections: Weak<Connections>) {
     }
 }
 
-impl Reply<'_> {
+impl RangeReply<'_> {
     /// The range's bytes, and the size of the whole object.
     pub async fn body(mut self) -> io::Result<(Bytes, u64)> {
         let end = self.head.length + self.head.body_length;
@@ -175,7 +179,9 @@ impl Start {
             return Ok(Self::of_throttle(&reply, &received[length..]));
         }
         let unusual = || format!("status {} is not just the range", reply.code.unwrap_or_default());
-        Head::of(&reply, length, range).map(Self::Range).ok_or_else(|| io::Error::other(unusual()))
+        ReplyHead::of(&reply, length, range)
+            .map(Self::Range)
+            .ok_or_else(|| io::Error::other(unusual()))
     }
 
     fn of_throttle(reply: &httparse::Response, body: &[u8]) -> Self {
@@ -215,7 +221,7 @@ fn keeps_alive(reply: &httparse::Response) -> bool {
         && header(reply, "connection").is_none_or(|value| value.eq_ignore_ascii_case("keep-alive"))
 }
 
-impl Head {
+impl ReplyHead {
     fn of(reply: &httparse::Response, length: usize, range: &Range<u64>) -> Option<Self> {
         let header = |name| header(reply, name);
         let (span, size) = header("content-range")?.strip_prefix("bytes ")?.split_once('/')?;

@@ -24,13 +24,13 @@ use tokio::time::timeout;
 
 pub(super) use self::connections::Connections;
 pub(super) use self::signer::Signer;
-use super::http::{Pace, READ_SILENCE};
+use super::http::{READ_SILENCE, ReplyPace};
 
 /// A range has its memory set aside before the reply comes. A longer one gains nothing here.
 const MAX_BYTES: u64 = 16 << 20;
 
 /// An S3 client with that path in front of it.
-pub(super) struct Direct {
+pub(super) struct DirectS3 {
     pub client: AmazonS3,
     pub signer: Signer,
     pub connections: PacedConnections,
@@ -39,10 +39,10 @@ pub(super) struct Direct {
 /// The connections to a server, and the pace that they share with the S3 client.
 pub(super) struct PacedConnections {
     pub pool: Arc<Connections>,
-    pub pace: Arc<Pace>,
+    pub pace: Arc<ReplyPace>,
 }
 
-impl Direct {
+impl DirectS3 {
     async fn get_range(&self, path: &Path, range: Range<u64>) -> Result<GetResult> {
         let ordinary = || {
             let options = GetOptions::new().with_range(Some(range.clone()));
@@ -77,7 +77,7 @@ impl Direct {
 }
 
 #[async_trait]
-impl ObjectStore for Direct {
+impl ObjectStore for DirectS3 {
     /// The result for a range may tell nothing of the object but its size.
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
         match options {
@@ -129,13 +129,13 @@ impl ObjectStore for Direct {
     }
 }
 
-impl fmt::Display for Direct {
+impl fmt::Display for DirectS3 {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         fmt::Display::fmt(&self.client, f)
     }
 }
 
-impl fmt::Debug for Direct {
+impl fmt::Debug for DirectS3 {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         fmt::Display::fmt(self, f)
     }

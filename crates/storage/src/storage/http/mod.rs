@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use tokio::time::timeout;
 use tokio_rustls::rustls::ClientConfig;
 
-pub(super) use self::pace::Pace;
+pub(super) use self::pace::ReplyPace;
 use super::direct::{Connections, PacedConnections};
 use crate::retry_after::retry_after;
 
@@ -48,7 +48,7 @@ pub(super) struct Transport {
     writes: reqwest::Client,
     /// By server.
     direct: Arc<Mutex<HashMap<Uri, Arc<Connections>>>>,
-    pace: Arc<Pace>,
+    pace: Arc<ReplyPace>,
     tls: ClientConfig,
 }
 

@@ -41,7 +41,7 @@ pub fn store_throttles() -> u64 {
 }
 
 /// What a process has learned of its stores' replies.
-pub struct Pace(Mutex<Recent>);
+pub struct ReplyPace(Mutex<Recent>);
 
 struct Recent {
     usual: Duration,
@@ -54,14 +54,14 @@ struct Recent {
 #[error("the store keeps answering 503 or 429: it is down, or asks its clients to slow down")]
 pub struct Throttled;
 
-impl Default for Pace {
+impl Default for ReplyPace {
     fn default() -> Self {
         let usual = Duration::from_millis(130);
         Self(Mutex::new(Recent { usual, credits: MOST_CREDITS, throttled_share: 0.0 }))
     }
 }
 
-impl Pace {
+impl ReplyPace {
     /// Sends a read, and again each time that it has stalled. The first success wins, and otherwise
     /// the failure of the latest try.
     pub async fn hedged<T, E, F: Future<Output = Result<T, E>>>(
@@ -145,7 +145,7 @@ mod tests {
 
     /// Runs waves of twelve reads. Returns the 99th percentile of a wave's time, and the tries a read.
     async fn waves(reply_ms: impl Fn() -> u64) -> (Duration, f64) {
-        let (pace, tries, mut times) = (Pace::default(), Cell::new(0), Vec::new());
+        let (pace, tries, mut times) = (ReplyPace::default(), Cell::new(0), Vec::new());
         let send = || async {
             tries.set(tries.get() + 1);
             sleep(Duration::from_millis(reply_ms())).await;
@@ -172,7 +172,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_store_that_throttles_everything_gets_few_retries_until_it_serves_again() {
-        let (pace, began) = (Pace::default(), Instant::now());
+        let (pace, began) = (ReplyPace::default(), Instant::now());
         let mut retries = 0;
         while pace.back_off(None).await.is_ok() {
             retries += 1;
@@ -187,7 +187,7 @@ mod tests {
     async fn a_pause_that_the_store_asks_for_is_taken_within_a_limit() {
         for (asked_s, taken_s) in [(2, 2), (600, 10)] {
             let began = Instant::now();
-            Pace::default().back_off(Some(Duration::from_secs(asked_s))).await.unwrap();
+            ReplyPace::default().back_off(Some(Duration::from_secs(asked_s))).await.unwrap();
             assert_eq!(began.elapsed().as_secs(), taken_s);
         }
     }

@@ -10,7 +10,7 @@ use itertools::Itertools;
 use lakepin_segment::filter::{check_indexable, column_type, is_shape, shapes_of};
 use lakepin_segment::{Columns, TextColumn, VectorColumn};
 
-use crate::stored::definition::line::Line;
+use crate::stored::definition::line::DefinitionLine;
 use crate::stored::definition::{Definition, can_be_vector, is_text};
 
 impl Definition {
@@ -179,7 +179,12 @@ impl Definition {
         schemas.map(|schema| this.line(table, schema, field).name().to_owned()).collect()
     }
 
-    pub(super) fn line(&self, table: &TableMetadata, target: &Schema, field: i32) -> Line {
+    pub(super) fn line(
+        &self,
+        table: &TableMetadata,
+        target: &Schema,
+        field: i32,
+    ) -> DefinitionLine {
         let mut line = self.line_by_schemas(table, target, field);
         if target.field_by_id(line.column()).is_none() {
             line.extend(self.stand_in(table, target, field));
@@ -187,10 +192,15 @@ impl Definition {
         line
     }
 
-    fn line_by_schemas(&self, table: &TableMetadata, target: &Schema, field: i32) -> Line {
+    fn line_by_schemas(
+        &self,
+        table: &TableMetadata,
+        target: &Schema,
+        field: i32,
+    ) -> DefinitionLine {
         let name = self.names.get(&field).map_or("", String::as_str);
         let noted = self.followed.get(&field).map_or(&[][..], Vec::as_slice);
-        Line::up_to(target, table, (field, name), noted)
+        DefinitionLine::up_to(target, table, (field, name), noted)
     }
 }
 

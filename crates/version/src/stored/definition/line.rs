@@ -29,9 +29,9 @@ impl LineStep {
 }
 
 /// It begins with the field as it was declared.
-pub(super) struct Line(Vec<LineStep>);
+pub(super) struct DefinitionLine(Vec<LineStep>);
 
-impl Line {
+impl DefinitionLine {
     /// The line of `field` up to `target`: the `noted` steps, and those that later schemas show.
     pub fn up_to(
         target: &Schema,

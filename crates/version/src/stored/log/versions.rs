@@ -9,7 +9,7 @@ use lakepin_lake::Table;
 use crate::metadata::snapshots::oldest_first;
 use crate::stored::definition::Definition;
 use crate::stored::entry::VersionEntry;
-use crate::stored::history::{Link, Reign};
+use crate::stored::history::{Reign, SnapshotLink};
 use crate::stored::log::{LogChunk, LogHead, StoredChunk, keyed};
 use crate::stored::tag_notes::TagNote;
 use crate::times::{LAPSE_MS, wall_clock_ms};
@@ -148,26 +148,21 @@ impl Versions {
             .collect()
     }
 
-    pub(crate) fn link(&self, snapshot_id: i64) -> Option<Link> {
+    pub(crate) fn link(&self, snapshot_id: i64) -> Option<SnapshotLink> {
         self.chunks.iter().find_map(|chunk| chunk.link_of.get(&snapshot_id)).copied()
     }
 
-    pub(crate) fn side_link(&self, snapshot_id: i64) -> Option<Link> {
+    pub(crate) fn side_link(&self, snapshot_id: i64) -> Option<SnapshotLink> {
         self.chunks.iter().find_map(|chunk| chunk.side_link_of.get(&snapshot_id)).copied()
     }
 
-    pub(crate) fn any_link(&self, snapshot_id: i64) -> Option<Link> {
+    pub(crate) fn any_link(&self, snapshot_id: i64) -> Option<SnapshotLink> {
         self.link(snapshot_id).or_else(|| self.side_link(snapshot_id))
     }
 
     /// The last recorded first.
     pub(crate) fn reigns(&self) -> impl Iterator<Item = &Reign> {
         self.chunks.iter().rev().flat_map(|chunk| chunk.reigns.iter().rev())
-    }
-
-    /// The snapshot that is recorded as the head of `main` at that time.
-    pub(crate) fn head_at(&self, at_ms: i64) -> Option<i64> {
-        Some(self.reigns().find(|it| (it.from_ms..it.until_ms).contains(&at_ms))?.snapshot_id)
     }
 
     /// If its `head` has grown too much, a chunk that holds that and the last chunks, and how many

@@ -27,7 +27,7 @@ pub(super) struct Root {
     segments: Vec<SegmentEntry>,
     file_lists: Vec<ObjectRef>,
     index_bytes: u64,
-    coming: Vec<Coming>,
+    coming: Vec<Coming4>,
     ledger: Vec<ObjectRef>,
     key_runs: Vec<Vec<ObjectRef>>,
     runs: Vec<RunEntry>,
@@ -51,7 +51,7 @@ struct SegmentEntry {
 }
 
 #[derive(Deserialize)]
-struct Coming {
+struct Coming4 {
     merged: SegmentEntry,
     inputs: Vec<ObjectId>,
 }
@@ -71,11 +71,11 @@ struct CellDirectory {
     tree: ObjectRef,
     stripes: u32,
     _rows_until_training: u64,
-    levels: Vec<Level>,
+    levels: Vec<Level4>,
 }
 
 #[derive(Deserialize)]
-struct Level {
+struct Level4 {
     segments: Arc<[ObjectId]>,
     shards: Arc<[ObjectRef]>,
 }
@@ -129,8 +129,8 @@ impl From<SegmentEntry> for super::SegmentEntry {
     }
 }
 
-impl From<Coming> for super::Coming {
-    fn from(Coming { merged, inputs }: Coming) -> Self {
+impl From<Coming4> for super::Coming {
+    fn from(Coming4 { merged, inputs }: Coming4) -> Self {
         Self { merged: merged.into(), inputs }
     }
 }
@@ -159,8 +159,8 @@ impl From<CellDirectory> for crate::CellDirectory {
     }
 }
 
-impl From<Level> for crate::Level {
-    fn from(Level { segments, shards }: Level) -> Self {
+impl From<Level4> for crate::Level {
+    fn from(Level4 { segments, shards }: Level4) -> Self {
         Self::new(segments, shards)
     }
 }

@@ -395,6 +395,7 @@ async fn a_tag_keeps_its_definition_at_an_address_that_was_left_without_a_mark()
     let definition = |name: &str| old.entry(Ref(name.into())).map(|it| it.definition);
     let altered = moved.bind_and_alter(&["notes"]).await.id;
     moved.planner.step(false).await.unwrap();
+    moved.world.set_clock();
     moved.world.tag("paper", head);
     moved.world.tag("draft", first);
     assert_eq!(definition("paper"), Ok(altered));

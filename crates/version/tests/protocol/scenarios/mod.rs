@@ -23,7 +23,7 @@ use lakepin_lake::{Catalog, Table};
 use lakepin_version::Resolution::{
     Abandoned, Aside, BeforeIndex, CherryPicked, Expired, NotIndexedYet, Stranded, Unknown,
 };
-use lakepin_version::Wanted::{AsOf, AtLeast, Exact, Ref};
+use lakepin_version::WantedSnapshot::{AsOf, AtLeast, Exact, Ref};
 use lakepin_version::*;
 use object_store::ObjectStoreExt;
 use parking_lot::Mutex;
@@ -126,11 +126,11 @@ impl Scene {
     }
 
     /// The snapshot that is served, or why none is.
-    fn ask(&self, wanted: Wanted) -> std::result::Result<i64, Resolution> {
+    fn ask(&self, wanted: WantedSnapshot) -> std::result::Result<i64, Resolution> {
         self.entry(wanted).map(|entry| entry.snapshot_id.unwrap())
     }
 
-    fn entry(&self, wanted: Wanted) -> std::result::Result<VersionEntry, Resolution> {
+    fn entry(&self, wanted: WantedSnapshot) -> std::result::Result<VersionEntry, Resolution> {
         let index = now(Index::load(&self.planner.catalog, &name())).unwrap();
         match now(resolve(&index, &wanted)).unwrap() {
             Resolution::Root(entry) => Ok(entry),

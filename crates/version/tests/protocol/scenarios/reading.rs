@@ -19,7 +19,7 @@ impl Scene {
     }
 
     fn protection(&self, snapshot_id: i64) -> Protection {
-        match self.entry(Wanted::Protected(snapshot_id)) {
+        match self.entry(WantedSnapshot::Protected(snapshot_id)) {
             Err(Resolution::Protected(protection)) => protection,
             other => panic!("{other:?}"),
         }

@@ -44,7 +44,7 @@ async fn with_a_kept_snapshot() -> (Scene, VersionEntry) {
     (scene, version)
 }
 
-fn paper() -> Wanted {
+fn paper() -> WantedSnapshot {
     Ref("paper".into())
 }
 

@@ -51,6 +51,7 @@ async fn an_engines_new_tag_has_the_new_definition_at_any_address_and_after_any_
         if is_late {
             outlast_the_log(&mut scene, true).await;
         }
+        world.set_clock();
         world.tag("paper", head);
         for _ in 0..2 {
             assert_eq!(
@@ -99,6 +100,7 @@ async fn a_tag_that_may_be_either_is_refused_until_it_is_set_anew() {
         if is_restored {
             world.restore_backup(&backup)
         } else {
+            world.set_clock();
             world.tag("paper", head)
         }
         outlast_the_log(&mut scene, false).await;
@@ -112,6 +114,7 @@ async fn a_tag_that_may_be_either_is_refused_until_it_is_set_anew() {
         assert_eq!(paper_at(&world, "node"), Err(Resolution::UnknownDefinition));
         world.remove_refs(|name| name == "paper");
         scene.idle(1).await;
+        world.set_clock();
         world.tag("paper", head);
         assert_eq!(paper_at(&world, "node"), Ok(new));
     }

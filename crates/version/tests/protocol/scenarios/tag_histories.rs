@@ -21,8 +21,8 @@ struct Truth {
     before: String,
     /// By a planner.
     is_seen: bool,
-    /// Whether no planner saw it while metadata files could date it. Nothing is promised then.
-    is_blurred: bool,
+    /// Whether it lay unseen in a clone or a backup during an alter that no metadata file dates.
+    is_undated: bool,
 }
 
 struct History {
@@ -48,11 +48,7 @@ impl History {
     }
 
     fn is_traceable(&self, truth: &Truth) -> bool {
-        truth.is_kept || self.logs(&truth.before)
-    }
-
-    fn blur_if_unseen(&mut self) {
-        self.truth.iter_mut().for_each(|it| it.is_blurred |= !it.is_kept && !it.is_seen);
+        truth.is_kept || (!truth.is_undated && self.logs(&truth.before))
     }
 
     fn answer(&self, address: &str) -> std::result::Result<ObjectId, Resolution> {
@@ -61,7 +57,7 @@ impl History {
 
     /// Says whether the tag was served.
     fn check(&self, address: &str, may_wait: bool) -> std::result::Result<bool, String> {
-        let Some(truth) = self.truth.as_ref().filter(|it| !it.is_blurred) else { return Ok(false) };
+        let Some(truth) = &self.truth else { return Ok(false) };
         match self.answer(address) {
             Ok(definition) if definition == truth.definition => Ok(true),
             Err(NotIndexedYet(_)) if may_wait => Ok(false),
@@ -86,6 +82,8 @@ struct Run {
     histories: [History; 2],
     backups: Vec<(Lake, Option<Truth>)>,
     alters: usize,
+    /// Whether they bear the catalog's time. Others come a millisecond after the commit before.
+    dates_our_commits: bool,
 }
 
 impl Run {
@@ -96,7 +94,13 @@ impl Run {
         let (world, scene) = (history.world.clone(), Scene::at(&history.world, address));
         let (catalog, table) = (&scene.planner.catalog, scene.load().0);
         let (definition, before) = (scene.definition().id, history.location());
-        let new = Truth { definition, is_kept: false, before, is_seen: false, is_blurred: false };
+        let new = Truth { definition, is_kept: false, before, is_seen: false, is_undated: false };
+        world.set_clock();
+        let is_engines = matches!((event, &history.truth), (0..4, None) | (0 | 1 | 8 | 9, _));
+        if !is_engines && !self.dates_our_commits {
+            let mut lake = world.lake.lock();
+            lake.epoch_ms = Some(lake.metadata.last_updated_ms() - lake.commits as i64);
+        }
         match (event, history.truth.is_some(), at) {
             (0..4, false, _) => {
                 world.tag("paper", self.head);
@@ -144,23 +148,27 @@ impl Run {
         self.alters += 1;
         Scene::new(&real.world).alter(&[["id", "notes"][self.alters % 2]]).await;
         real.plan("").await;
-        // Without a commit, no metadata file dates the takeover.
-        if real.world.lake.lock().manner == Manner::ReadOnly {
-            clone.blur_if_unseen();
-        }
+        let hidden = self.backups.iter_mut().map(|it| &mut it.1).chain([&mut clone.truth]);
+        hidden.flatten().for_each(|it| it.is_undated |= !it.is_seen && !self.dates_our_commits);
     }
 }
 
 /// How many answers were checked.
 async fn run(seed: u64) -> usize {
     let (mut random, world) = (fastrand::Rng::with_seed(seed), World::new(LOGGED_FILES));
-    let epoch_ms = world.lake.lock().metadata.last_updated_ms();
-    world.lake.lock().epoch_ms = Some(epoch_ms);
+    world.set_clock();
     world.lake.lock().manner = [Manner::Willing, Manner::ReadOnly][usize::from(seed % 3 == 2)];
     let head = Scene::indexed(world.clone()).await.publish_append().await;
     let clone = History { world: world.with_cloned_catalog(), truth: None };
     let (histories, cloned_at) = ([History { world, truth: None }, clone], random.usize(..20));
-    let mut run = Run { random, head, histories, backups: Vec::new(), alters: 0 };
+    let mut run = Run {
+        random,
+        head,
+        histories,
+        backups: Vec::new(),
+        alters: 0,
+        dates_our_commits: seed.is_multiple_of(3),
+    };
     let (mut told, mut served) = (Vec::new(), 0);
     for step in 0..40 {
         let [real, clone] = &mut run.histories;
@@ -170,17 +178,10 @@ async fn run(seed: u64) -> usize {
             clone.truth.clone_from(&real.truth);
         }
         // Both catalogs go by one clock.
-        for history in &run.histories {
-            let mut lake = history.world.lake.lock();
-            lake.epoch_ms = Some(epoch_ms + 100 * (step as i64 + 1) - lake.commits as i64);
-        }
+        run.histories.iter().for_each(|history| history.world.set_clock());
         told.push(run.step().await);
         for (at, address) in [(0, ""), (0, "other"), (0, "node"), (1, "clone")] {
-            let history = &mut run.histories[at];
-            if history.truth.as_ref().is_some_and(|it| !history.is_traceable(it)) {
-                history.blur_if_unseen();
-            }
-            let verdict = history.check(address, true);
+            let verdict = run.histories[at].check(address, true);
             served +=
                 usize::from(verdict.unwrap_or_else(|it| panic!("seed {seed}: {it}: {told:?}")));
         }

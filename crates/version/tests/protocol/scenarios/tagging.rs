@@ -310,3 +310,29 @@ async fn a_planner_that_keeps_stepping_down_still_releases_its_pins() {
     }
     assert_eq!(scene.tagged(), [head]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn what_the_guard_has_left_is_pinned_if_an_expiry_that_began_before_takes_its_new_snapshot() {
+    for is_compaction_seen in [false, true] {
+        let mut scene = Scene::indexed(World::new(9)).await;
+        let read = scene.publish_append().await;
+        scene.idle(5).await;
+        let victim = scene.publish_append().await;
+        scene.world.rewrite();
+        if is_compaction_seen {
+            scene.planner.step(false).await.unwrap();
+        }
+        let removal = TableUpdate::RemoveSnapshots { snapshot_ids: vec![victim] };
+        scene.world.apply(&[], vec![removal]).unwrap();
+        scene.publish_append().await;
+        for (seconds, is_kept) in [(0, true), (100, true), (400, false)] {
+            scene.idle(seconds).await;
+            scene.world.expire();
+            assert_eq!(
+                scene.load().0.metadata.snapshot_by_id(read).is_some(),
+                is_kept,
+                "{seconds}"
+            );
+        }
+    }
+}

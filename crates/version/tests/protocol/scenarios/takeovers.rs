@@ -110,3 +110,35 @@ async fn a_takeover_that_was_cut_short_defines_no_later_snapshot() {
     }
     assert!(cut_short > 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_takeover_that_was_cut_short_changes_no_tag_that_a_clone_sets_meanwhile() {
+    for step in 0..30 {
+        let mut scene = Scene::indexed(timed_world()).await;
+        let head = scene.publish_append().await;
+        scene.alter(&["notes"]).await;
+        scene.world.lake.lock().manner = Manner::ReadOnly;
+        let clone = scene.world.with_cloned_catalog();
+        let definition =
+            |name: &str| Scene::at(&clone, "clone").entry(Ref(name.into())).map(|it| it.definition);
+        let tag = |name| {
+            clone.set_clock();
+            clone.tag(name, head);
+            clone.set_clock();
+            (name, definition(name).ok())
+        };
+        let is_unchanged = |(name, first)| {
+            definition(name).ok().zip(first).is_none_or(|(now, first)| now == first)
+        };
+        let before = tag("before");
+        assert!(before.1.is_some());
+        let process = scene.fallible(1);
+        let mut dying = process.planner().await;
+        process.strike(step, Fault::Loss);
+        dying.step(false).await.ok();
+        assert!(is_unchanged(before), "{step}");
+        let between = tag("between");
+        while scene.planner.step(false).await.unwrap() {}
+        assert!(is_unchanged(before) && is_unchanged(between), "{step}");
+    }
+}

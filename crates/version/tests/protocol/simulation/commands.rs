@@ -291,7 +291,7 @@ impl Operator {
             .filter(|it| Some(it.latest().id) == decided)
             .ok_or("a decision was undone")?;
         for (name, &definition) in &self.kept {
-            let found = now(resolve(&index, &Wanted::Ref(name.clone()))).unwrap();
+            let found = now(resolve(&index, &WantedSnapshot::Ref(name.clone()))).unwrap();
             let is_kept =
                 matches!(found, Resolution::Root(it) if Some(it.definition) == definition);
             require(is_kept, "a kept snapshot was lost")?;

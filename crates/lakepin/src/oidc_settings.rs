@@ -5,8 +5,8 @@ use std::sync::{Arc, OnceLock};
 
 use lakepin_lake::{Readers, TableName};
 
-use super::policy::PolicyFile;
-use crate::exit::{Failure, usage};
+use crate::exit::{CodedFailure, usage};
+use crate::policy::PolicyFile;
 
 /// It has no `Debug`, since it holds a secret.
 #[derive(clap::Args)]
@@ -37,7 +37,7 @@ pub struct OidcSettings {
 impl OidcSettings {
     /// The issuer and the policy's file, or none if OIDC is off. Half of the settings is an error,
     /// since a node would then be more open than its operator thinks.
-    pub fn checked(&self) -> Result<Option<(&str, &Path)>, Failure> {
+    pub fn checked(&self) -> Result<Option<(&str, &Path)>, CodedFailure> {
         let has_audience = self.audiences().next().is_some();
         match (&self.oidc_issuer, &self.access_policy) {
             (Some(issuer), Some(policy)) if has_audience => Ok(Some((issuer, policy))),
@@ -49,7 +49,7 @@ impl OidcSettings {
     }
 
     /// The policy in `file`, which one process follows once.
-    pub(super) fn policy(&self, file: &Path) -> anyhow::Result<Arc<PolicyFile>> {
+    pub fn policy(&self, file: &Path) -> anyhow::Result<Arc<PolicyFile>> {
         if let Some(followed) = self.followed.get() {
             return Ok(followed.clone());
         }

@@ -24,25 +24,36 @@ use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::pace::Pace;
 use crate::Result;
-use crate::machine::{Demand, Urgency};
+use crate::demand::{Demand, Urgency};
 
 /// A hash of all that a task's outcome depends on.
 pub type TaskName = ObjectId;
 
 /// What a worker must know to choose a task.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct Offer {
+pub struct TaskOffer {
     /// What it needs.
     pub demand: Demand,
     /// The sequence number of the snapshot that waits for it. Lower ones go first.
     pub order: u64,
 }
 
+impl TaskOffer {
+    /// That of a second try at the same task. It comes after all others, and only idle workers take it.
+    pub fn backup(self) -> Self {
+        Self { order: u64::MAX, ..self }
+    }
+
+    /// Whether it is such an offer.
+    pub fn is_backup(self) -> bool {
+        self == self.backup()
+    }
+}
+
 /// A file of the folder.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum File {
+pub enum WorkFile {
     /// The lease.
     Planner,
     /// The planner's sign of life between two renewals of the lease.
@@ -50,7 +61,7 @@ pub enum File {
     /// One of the workers that watch for tasks.
     Worker(ObjectId),
     /// A task that anyone may run.
-    Task(TaskName, Offer),
+    Task(TaskName, TaskOffer),
     /// A worker's sign of life.
     Claim(TaskName),
     /// A task's outcome.
@@ -61,12 +72,15 @@ pub enum File {
     Wanted(i64),
 }
 
-impl File {
+impl WorkFile {
     fn name(self) -> String {
         match self {
             Self::Planner => "planner".into(),
             Self::Pulse => "pulse".into(),
-            Self::Task(name, Offer { demand: Demand { urgency, rows, memory_bytes }, order }) => {
+            Self::Task(
+                name,
+                TaskOffer { demand: Demand { urgency, rows, memory_bytes }, order },
+            ) => {
                 format!("{name}.task.{}.{order}.{rows}.{memory_bytes}", urgency as u8)
             }
             Self::Worker(id) => format!("{id}.worker"),
@@ -85,7 +99,7 @@ impl File {
                 let urgency = *Urgency::ALL.get(urgency.parse::<usize>().ok()?)?;
                 let (rows, memory_bytes) = (rows.parse().ok()?, memory_bytes.parse().ok()?);
                 let demand = Demand { urgency, rows, memory_bytes };
-                Self::Task(name.parse().ok()?, Offer { demand, order: order.parse().ok()? })
+                Self::Task(name.parse().ok()?, TaskOffer { demand, order: order.parse().ok()? })
             }
             [id, "worker"] => Self::Worker(id.parse().ok()?),
             [name, "claim"] => Self::Claim(name.parse().ok()?),
@@ -118,7 +132,7 @@ impl Beat {
 #[derive(Debug, Clone, Copy, Default)]
 pub struct TaskState {
     /// Set while anyone may run it.
-    pub offer: Option<Offer>,
+    pub offer: Option<TaskOffer>,
     /// Set while someone says that they run it.
     pub claim: Option<Beat>,
     /// Whether it has an outcome.
@@ -127,14 +141,14 @@ pub struct TaskState {
 
 impl TaskState {
     /// The offer, if it still waits for a worker.
-    pub fn open_offer(&self) -> Option<Offer> {
+    pub fn open_offer(&self) -> Option<TaskOffer> {
         self.offer.filter(|_| self.claim.is_none() && !self.done)
     }
 }
 
 /// The folder at one moment.
 #[derive(Debug, Clone)]
-pub struct Listing {
+pub struct FolderContents {
     /// When it was asked for.
     pub at: Instant,
     /// The lease.
@@ -153,49 +167,49 @@ pub struct Listing {
 
 /// Reads and writes the files of one table.
 #[derive(Clone)]
-pub struct Folder {
+pub struct WorkFolder {
     storage: Storage,
     location: String,
 }
 
-impl Folder {
+impl WorkFolder {
+    /// Where it lies.
+    pub fn location(&self) -> &str {
+        &self.location
+    }
+
     /// The folder of an index.
     pub fn of(store: &IndexStore) -> Self {
         Self { storage: store.storage().clone(), location: store.work_location() }
     }
 
-    /// The pace of the signs of life of work that holds up new rows.
-    pub fn quick_pace(&self) -> Pace {
-        Pace::quickest_in(&self.location)
-    }
-
     /// Lists the folder, keeping the ages of what the `earlier` listing showed already.
-    pub async fn list(&self, earlier: Option<&Listing>) -> Result<Listing> {
+    pub async fn list(&self, earlier: Option<&FolderContents>) -> Result<FolderContents> {
         let (planner, pulse, workers, tasks, damaged, wanted) = Default::default();
         let mut listing =
-            Listing { at: Instant::now(), planner, pulse, workers, tasks, damaged, wanted };
+            FolderContents { at: Instant::now(), planner, pulse, workers, tasks, damaged, wanted };
         for meta in &self.storage.list(&self.location).await? {
-            let Some(file) = File::parse(&meta.name) else { continue };
+            let Some(file) = WorkFile::parse(&meta.name) else { continue };
             let name = match file {
-                File::Task(name, _) | File::Claim(name) | File::Done(name) => name,
-                File::Planner => {
+                WorkFile::Task(name, _) | WorkFile::Claim(name) | WorkFile::Done(name) => name,
+                WorkFile::Planner => {
                     listing.planner = Some(Beat::of(meta, earlier.and_then(|seen| seen.planner)));
                     continue;
                 }
-                File::Pulse => {
+                WorkFile::Pulse => {
                     listing.pulse = Some(Beat::of(meta, earlier.and_then(|seen| seen.pulse)));
                     continue;
                 }
-                File::Worker(id) => {
+                WorkFile::Worker(id) => {
                     let seen = earlier.and_then(|seen| seen.workers.get(&id).copied());
                     listing.workers.insert(id, Beat::of(meta, seen));
                     continue;
                 }
-                File::Wanted(snapshot_id) => {
+                WorkFile::Wanted(snapshot_id) => {
                     listing.wanted.push(snapshot_id);
                     continue;
                 }
-                File::Damage(object) => {
+                WorkFile::Damage(object) => {
                     listing.damaged.push(object);
                     continue;
                 }
@@ -204,8 +218,8 @@ impl Folder {
 
             let task = listing.tasks.entry(name).or_default();
             match file {
-                File::Task(_, offer) => task.offer = Some(offer),
-                File::Claim(_) => task.claim = Some(Beat::of(meta, seen.and_then(|s| s.claim))),
+                WorkFile::Task(_, offer) => task.offer = Some(offer),
+                WorkFile::Claim(_) => task.claim = Some(Beat::of(meta, seen.and_then(|s| s.claim))),
                 _ => task.done = true,
             }
         }
@@ -213,7 +227,7 @@ impl Folder {
     }
 
     /// A file's value. One that is garbled is removed and counts as absent.
-    pub async fn get<T: DeserializeOwned>(&self, file: File) -> Result<Option<T>> {
+    pub async fn get<T: DeserializeOwned>(&self, file: WorkFile) -> Result<Option<T>> {
         let stored = match self.storage.get(&self.path(file)).await {
             Err(lakepin_lake::Error::Missing(_)) => return Ok(None),
             stored => stored?,
@@ -227,22 +241,22 @@ impl Folder {
     }
 
     /// Writes a file, over any that is there.
-    pub async fn put(&self, file: File, value: &impl Serialize) -> Result<()> {
+    pub async fn put(&self, file: WorkFile, value: &impl Serialize) -> Result<()> {
         Ok(self.storage.put(&self.path(file), sealed(value)).await?)
     }
 
     /// Writes a file unless it exists, and says whether it did. A store that ignores the condition
     /// only makes two indexers do the same work.
-    pub async fn create(&self, file: File, value: &impl Serialize) -> Result<bool> {
+    pub async fn create(&self, file: WorkFile, value: &impl Serialize) -> Result<bool> {
         Ok(self.storage.put_if_absent(&self.path(file), sealed(value)).await?)
     }
 
     /// Removes a file, if it exists.
-    pub async fn delete(&self, file: File) -> Result<()> {
+    pub async fn delete(&self, file: WorkFile) -> Result<()> {
         Ok(self.storage.delete(&self.path(file)).await?)
     }
 
-    fn path(&self, file: File) -> String {
+    fn path(&self, file: WorkFile) -> String {
         format!("{}/{}", self.location, file.name())
     }
 }

@@ -1,6 +1,6 @@
 //! LEB128 integers, for the tight loops in which postcard's reader costs too much.
 
-use lakepin_blocks::{Error, Result};
+use crate::{Error, Result};
 
 /// Appends `value`, seven bits a byte.
 #[inline]

@@ -22,13 +22,13 @@ pub struct Policy {
     groups_claim: String,
     /// Whether the provider vouches for an `email` without saying that it has verified it.
     trust_emails: bool,
-    allow: Vec<Rule>,
+    allow: Vec<PolicyRule>,
 }
 
 /// Lets its subjects, and the members of its groups, do what it names.
 #[derive(Debug, Default, PartialEq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
-struct Rule {
+struct PolicyRule {
     subjects: Vec<Pattern>,
     groups: Vec<Pattern>,
     tables: Vec<Pattern>,
@@ -102,7 +102,7 @@ impl Policy {
     pub fn lets_readers_search(&self, table: &str, other: &str) -> bool {
         let rules = |table| self.allow.iter().filter(move |rule| any_matches(&rule.tables, table));
         // A pattern that matches the text of another matches all that the other does.
-        let are_covered = |names: fn(&Rule) -> &[Pattern]| {
+        let are_covered = |names: fn(&PolicyRule) -> &[Pattern]| {
             let mut readers = rules(table).flat_map(names);
             readers.all(|Pattern(reader)| rules(other).any(|rule| any_matches(names(rule), reader)))
         };
@@ -118,7 +118,7 @@ impl Policy {
         self.rules_for(who).any(|rule| rule.queries)
     }
 
-    fn rules_for(&self, who: &Identity) -> impl Iterator<Item = &Rule> {
+    fn rules_for(&self, who: &Identity) -> impl Iterator<Item = &PolicyRule> {
         self.allow.iter().filter(|rule| {
             any_matches(&rule.subjects, &who.subject)
                 || who.groups.iter().any(|group| any_matches(&rule.groups, group))
@@ -126,7 +126,7 @@ impl Policy {
     }
 }
 
-impl Rule {
+impl PolicyRule {
     fn check(&self) -> anyhow::Result<()> {
         ensure!(
             !self.subjects.is_empty() || !self.groups.is_empty(),

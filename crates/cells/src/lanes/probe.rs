@@ -9,13 +9,13 @@ use crate::lanes::LANES;
 
 /// A query that is ready to score codes. Under dot it has length 1, and its part along the table's centre
 /// is kept apart.
-pub struct Probe {
+pub struct CodeProbe {
     /// The query, and then what its rounding left, where that matters.
     pub passes: Vec<Pass>,
     pub squared_length: f32,
-    pub terms: Terms,
+    pub terms: ScoreFactors,
     #[cfg(target_arch = "x86_64")]
-    pub tables: std::cell::OnceCell<Option<Vec<crate::lanes::avx512::Tables>>>,
+    pub tables: std::cell::OnceCell<Option<Vec<crate::lanes::avx512::Avx512Tables>>>,
 }
 
 /// A vector that is rounded to seven bits, so that a sum of four values fits a byte.
@@ -27,7 +27,7 @@ pub struct Pass {
     /// What a sum of its bytes under a code's signs adds to a score, for each unit of the code's factor.
     weight: f32,
     #[cfg(target_arch = "x86_64")]
-    pub tables: std::cell::OnceCell<Option<crate::lanes::avx2::Tables>>,
+    pub tables: std::cell::OnceCell<Option<crate::lanes::avx2::Avx2Tables>>,
 }
 
 impl Pass {
@@ -67,12 +67,12 @@ pub fn running_sums(bytes: &[i8], term: impl Fn(i32) -> i32) -> Vec<i32> {
 
 /// What turns a code's sum into its score and its hope.
 #[derive(Clone, Copy)]
-pub struct Terms {
+pub struct ScoreFactors {
     pub is_dot: bool,
     pub of_bias: f32,
 }
 
-impl Terms {
+impl ScoreFactors {
     #[inline(always)]
     pub fn score(self, parent: f32, bias: f32, factor: f32, sum: f32) -> f32 {
         parent + self.of_bias * bias + factor * sum
@@ -100,13 +100,13 @@ impl Terms {
         if self.is_dot { hope } else { hope.abs().sqrt().copysign(hope) }
     }
 
-    /// The inverse of [`Terms::key`].
+    /// The inverse of [`ScoreFactors::key`].
     pub fn hope_at(self, key: f32) -> f32 {
         if self.is_dot { key } else { key * key.abs() }
     }
 }
 
-impl Probe {
+impl CodeProbe {
     /// A probe for `point`. Under dot, `axis` is the direction of the table's centre.
     pub fn new(point: &[f32], axis: Option<&[f32]>) -> Self {
         let along = axis.map(|axis| dot(axis, point) as f32);
@@ -118,7 +118,7 @@ impl Probe {
         Self {
             squared_length: pass.squared_length,
             passes: vec![pass],
-            terms: Terms { is_dot: axis.is_some(), of_bias: along.unwrap_or(1.0) },
+            terms: ScoreFactors { is_dot: axis.is_some(), of_bias: along.unwrap_or(1.0) },
             #[cfg(target_arch = "x86_64")]
             tables: Default::default(),
         }

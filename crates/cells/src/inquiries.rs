@@ -1,0 +1,58 @@
+//! A stripe's answers to what a search asks.
+
+use lakepin_blocks::{Reads, Result, all};
+use lakepin_nearest::{CellListing, OfMarks, StripeReport};
+
+use crate::matching::{CellSearch, Matches};
+use crate::meter::WorkMeter;
+use crate::scan::ShardScan;
+use crate::stripe::Stripe;
+
+impl Stripe<'_> {
+    /// Answers the inquiry of a `search`. Takes one wave at most.
+    pub fn answer(&self, reads: &Reads, search: &CellSearch) -> Result<StripeReport> {
+        let CellSearch { request, inquiry, .. } = search;
+        self.check(request)?;
+        let (matches, mut report) = (self.matches(reads, search)?, StripeReport::default());
+        if inquiry.cells > 0 {
+            report.listing = Some(ShardScan::new(self, search, &matches, &mut ()).list());
+        }
+        match &inquiry.marks {
+            Some(OfMarks::Bearings { background }) => {
+                report.bearings =
+                    self.bearings(&request.rotated(), background.as_deref(), &matches);
+            }
+            Some(OfMarks::Probes(probes)) => {
+                report.probed = self.probe(request, &matches, probes)?
+            }
+            None => {}
+        }
+        Ok(report)
+    }
+
+    /// Lists the best cells that may match. Takes one wave at most.
+    pub fn list(&self, reads: &Reads, search: &CellSearch) -> Result<CellListing> {
+        self.list_metered(reads, search, &mut ())
+    }
+
+    /// The same, of which a `meter` hears.
+    pub fn list_metered(
+        &self,
+        reads: &Reads,
+        search: &CellSearch,
+        meter: &mut dyn WorkMeter,
+    ) -> Result<CellListing> {
+        let matches = self.matches(reads, search)?;
+        self.check(&search.request)?;
+        Ok(ShardScan::new(self, search, &matches, meter).list())
+    }
+
+    /// Each member's entries that may match. Takes one wave at most.
+    fn matches(&self, reads: &Reads, search: &CellSearch) -> Result<Vec<Matches>> {
+        let cell_rows = self.tree.habits.cell_rows;
+        all(self
+            .members
+            .iter()
+            .map(|it| it.shard.matches(reads, search, (it.indexes, it.supplements), cell_rows)))
+    }
+}

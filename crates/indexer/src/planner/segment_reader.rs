@@ -1,0 +1,76 @@
+//! Reads the parts of segments that a planner needs itself, and keeps those that it will need again.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::sync::Arc;
+
+use lakepin_blocks::{ObjectId, ObjectRef, Reads};
+use lakepin_segment::{RowFinder, RowMap};
+use lakepin_version::{SegmentEntry, SegmentVectors};
+use parking_lot::Mutex;
+
+use crate::Result;
+use crate::jobs::{SegmentLayout, vectors_of};
+use crate::site::Site;
+
+/// The row finders that are kept name about this many files at most.
+const KEPT_FILE_NAMES: usize = 1 << 19;
+
+/// What one planner has read.
+pub struct SegmentReader {
+    site: Arc<Site>,
+    /// For the row maps that were used lately, the files that each names and the way to its rows.
+    row_finders: Mutex<HashMap<ObjectId, Arc<RowFinder>>>,
+    /// The vectors, by column, of the few segments whose headers had to be read.
+    vectors: Mutex<HashMap<ObjectId, BTreeMap<i32, SegmentVectors>>>,
+}
+
+impl SegmentReader {
+    /// One that has read nothing.
+    pub fn new(site: Arc<Site>) -> Self {
+        Self { site, row_finders: Mutex::default(), vectors: Mutex::default() }
+    }
+
+    /// The way from addresses to the rows of a `row_map`.
+    pub async fn row_finder(&self, row_map: ObjectRef) -> Result<Arc<RowFinder>> {
+        if let Some(finder) = self.row_finders.lock().get(&row_map.id) {
+            return Ok(finder.clone());
+        }
+        let opened = self.site.read(row_map, |reads| RowMap::open(reads, row_map)).await?;
+        let finder = Arc::new(RowFinder::from(opened));
+        let (mut finders, mut names) = (self.row_finders.lock(), 0);
+        finders.retain(|_, kept| {
+            names += kept.files().len();
+            names <= KEPT_FILE_NAMES
+        });
+        finders.insert(row_map.id, finder.clone());
+        Ok(finder)
+    }
+
+    /// Forgets the row maps of all but these `segments`.
+    pub fn keep_only(&self, segments: &[SegmentEntry]) {
+        let kept: HashSet<ObjectId> = segments.iter().map(|entry| entry.row_map.id).collect();
+        self.row_finders.lock().retain(|row_map, _| kept.contains(row_map));
+    }
+
+    /// The vectors of a segment by column, read from its header.
+    pub async fn vectors_of(&self, entry: &SegmentEntry) -> Result<BTreeMap<i32, SegmentVectors>> {
+        let id = entry.segment.id;
+        if let Some(known) = self.vectors.lock().get(&id) {
+            return Ok(known.clone());
+        }
+        let read = |reads: &_| vectors_of(reads, entry.segment);
+        let vectors = self.site.read(entry.segment, read).await?;
+        self.vectors.lock().insert(id, vectors.clone());
+        Ok(vectors)
+    }
+
+    /// Where a segment's live rows lie.
+    pub async fn layout_of(&self, entry: &SegmentEntry) -> Result<SegmentLayout> {
+        let (entry, mut objects) = (entry.clone(), Vec::new());
+        for object in SegmentLayout::objects(&entry) {
+            objects.push((object.id, self.site.get_verified(object).await?));
+        }
+        let read = move || SegmentLayout::read(&Reads::of_objects(objects), &entry);
+        Ok(tokio::task::spawn_blocking(read).await??)
+    }
+}

@@ -1,0 +1,125 @@
+//! How deep a query that belongs to no scene must probe the marks, before any witness asks for more.
+//!
+//! Such a query may be a thing itself, as a prompt is, or be made of residuals, as a difference of rows is. The
+//! further its hits lie from the ordinary cells, the clearer a mark must be to hold one, and the fewer lists will do.
+
+use lakepin_segment::vector::kernels::dot;
+use lakepin_segment::vector::{Metric, Request};
+
+use crate::marks::{TIERS, Tier};
+use crate::probes::Bearings;
+use crate::rule::Rule;
+
+/// The share of each tier that a probe reads.
+type Shares = [f32; TIERS];
+
+/// Works out such shares for one query.
+pub(crate) struct ProbeDepth<'a> {
+    pub bearings: &'a Bearings,
+    pub rule: &'a Rule,
+}
+
+impl ProbeDepth<'_> {
+    /// Some `shares`, made enough to find the residuals that a remote query is made of.
+    pub fn for_own_residuals(&self, shares: Shares) -> Shares {
+        match self.bearings.is_remote {
+            true => self.deepened(shares, self.rule.clearness, self.rule.remote_chance),
+            false => shares,
+        }
+    }
+
+    /// Some `shares`, made enough for all that could take a row from the key of an `ordinary` cell to the `cut`.
+    /// Cells have this `deviation` from that key.
+    pub fn for_hits(
+        &self,
+        mut shares: Shares,
+        request: &Request,
+        [ordinary, deviation]: [f64; 2],
+        cut: f64,
+    ) -> Shares {
+        let (Bearings { census, floors, reach, group_length, .. }, rule) =
+            (self.bearings, self.rule);
+        let (rotated, is_dot) = (request.rotated(), request.metric == Metric::Dot);
+        let length_from = |key: f64| {
+            let arm = if is_dot { dot(&rotated, &rotated).sqrt() } else { key.midpoint(cut) };
+            ((key - cut) * (arm / group_length)).max(0.0)
+        };
+        if length_from(ordinary - 2.0 * deviation) <= rule.remote_lift * f64::from(census.long) {
+            shares = self.for_own_residuals(shares);
+        }
+        let part_of_query = length_from(ordinary) / group_length;
+        // Rows that go further its way than the query does come no nearer to it.
+        if !is_dot && part_of_query > 1.0 {
+            return shares;
+        }
+        let thing = part_of_query as f32 * self.bearings.whitened_length;
+        let cosine = thing / thing.hypot(floors[Tier::Long as usize]).max(f32::MIN_POSITIVE);
+        match reach.chance(cosine, shares[Tier::Bulk as usize]) < rule.fair_chance {
+            true => self.deepened(shares, cosine, rule.faint_chance),
+            false => shares,
+        }
+    }
+
+    /// Some `shares`, made enough to have this `chance` at a stretch's mark that has this `cosine`.
+    fn deepened(&self, mut shares: Shares, cosine: f32, chance: f32) -> Shares {
+        let is_enough = |share| self.bearings.reach.chance(cosine, share) >= chance;
+        let least = least_share(shares[Tier::Bulk as usize], is_enough).unwrap_or(1.0);
+        shares[..=Tier::Bulk as usize].iter_mut().for_each(|share| *share = share.max(least));
+        shares
+    }
+}
+
+/// Doubles a `first` share until it is enough, unless even all marks are not.
+pub(crate) fn least_share(first: f32, is_enough: impl Fn(f32) -> bool) -> Option<f32> {
+    let double = |share: &f32| (*share < 1.0).then(|| (2.0 * share).min(1.0));
+    std::iter::successors(Some(first), double).find(|share| is_enough(*share))
+}
+
+#[cfg(test)]
+mod tests {
+    use lakepin_segment::vector::Approximate;
+
+    use super::*;
+    use crate::{Census, Direction, Seed, TierReach};
+
+    const FIRST: Shares = [0.0005; TIERS];
+
+    /// The share of the bulk for a prompt whose last hit lies a `gap` before ordinary cells, among residuals of 0.3.
+    fn share_at(gap: f64) -> f32 {
+        let seed = Seed { direction: Direction::of(vec![1.0]), full_agreement: 12.0 };
+        let request = Request {
+            query: Approximate { values: vec![1.0; 64], error: 0.0 },
+            from_examples: None,
+            metric: Metric::Dot,
+            limit: 10,
+            ceiling: f64::INFINITY,
+            exhaustive: false,
+        };
+        let length = dot(&request.rotated(), &request.rotated()).sqrt();
+        let bearings = Bearings {
+            census: Census { long: 0.3, ..Census::default() },
+            reach: TierReach::new([6; 3].into_iter(), 1.0),
+            floors: [0.3; TIERS],
+            matching_share: 1.0,
+            from_cell: seed.clone(),
+            residual_length: length,
+            from_group: seed.clone(),
+            group_length: length,
+            whitened_length: length as f32,
+            from_centre: length,
+            of_product: seed,
+            is_remote: true,
+            lacks_scene: true,
+        };
+        let depth = ProbeDepth { bearings: &bearings, rule: &Rule::USUAL };
+        depth.for_hits(FIRST, &request, [0.0, 0.05], -gap)[Tier::Bulk as usize]
+    }
+
+    #[test]
+    fn faint_hits_need_many_lists_and_far_ones_no_more() {
+        let shares = [0.05, 0.12, 0.3, 0.4, 1.0].map(share_at);
+        assert!(shares.is_sorted_by(|a, b| a >= b), "{shares:?}");
+        assert!(shares[1] > 0.2 && shares[2] > 0.04 && shares[3] < 0.02, "{shares:?}");
+        assert_eq!(shares[4], FIRST[0]);
+    }
+}
