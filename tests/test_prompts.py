@@ -2,6 +2,7 @@
 
 import base64
 import json
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pyarrow.parquet as pq
@@ -169,14 +170,55 @@ def test_a_hung_encoder_harms_no_other_query(service, stand_in):
         ((307, {}), 424, "307"),
         ((429, {}), 503, "429"),
         ((500, {}), 503, "500"),
-        ((400, {"error": "too many tokens"}), 400, "too many tokens"),
+        ((400, {"error": "Invalid model: chosen"}), 424, "Invalid model"),
+        ((400, {"error": "the budget of hush is used up"}), 424, "withheld"),
     ],
-    ids=range(9),
+    ids=range(10),
 )
 def test_a_bad_reply_gives_a_clear_error(service, stand_in, reply, status, words):
     stand_in.reply = lambda _: reply
     error = refusal(service, vector={"prompt": "a cup"})
     assert error.status == status and words in error.message and "hush" not in error.message
+
+
+@pytest.mark.parametrize(
+    ("said", "words"), [("too many tokens", "too many tokens"), ("too long for hush", "withheld")]
+)
+def test_a_refused_prompt_is_a_bad_request_that_never_shows_the_key(service, stand_in, said, words):
+    """S35."""
+    usual = stand_in.reply
+    stand_in.reply = lambda it: (400, {"error": said}) if it["input"] == ["a cup"] else usual(it)
+    error = refusal(service, vector={"prompt": "a cup"})
+    assert error.status == 400 and words in error.message and "hush" not in error.message
+
+
+def test_a_proxy_gets_neither_the_key_nor_the_prompt(lake, service, stand_in):
+    """S35. Only the store's address is exempt from the proxy."""
+    url = stand_in.url.replace("127.0.0.1", "localhost")
+    settings = {"LAKEPIN_ENCODER": f"{TABLE}:embedding={url}"}
+    settings |= dict.fromkeys(["no_proxy", "NO_PROXY"], "127.0.0.1")
+    with StandIn() as proxy:
+        settings |= dict.fromkeys(["http_proxy", "HTTP_PROXY"], proxy.url)
+        with Service(lake, nodes=1, indexers=0, **settings) as proxied:
+            eventually(lambda: proxied.search(TABLE, vector={"prompt": "a cup"}))
+        assert stand_in.calls and not proxy.calls
+
+
+def test_a_prompt_that_fails_fails_no_other_of_its_batch(service, stand_in):
+    """H92."""
+    usual, answered = stand_in.reply, threading.Event()
+
+    def reply(call):
+        if call["input"] == ["hasty"]:
+            answered.wait()
+        return (500, {}) if call["input"] == ["broken"] else usual(call)
+
+    stand_in.reply = reply
+    queries = [{"vector": {"prompt": "hasty"}, "deadline_ms": 50}] * 2
+    queries += [{"vector": {"prompt": it}} for it in ["broken"] * 2 + ["cup"] * 40]
+    lines = batch(service, queries)
+    answered.set()
+    assert ["hits" in line for line in lines] == [False] * 4 + [True] * 40
 
 
 def test_bad_input_never_reaches_the_encoder(service, stand_in):

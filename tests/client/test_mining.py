@@ -204,6 +204,24 @@ print(json.dumps(sorted(seen)))
     assert json.loads(seen) == sorted(map(list, clips.fetchall()))
 
 
+def test_the_dataset_refuses_what_a_tensor_would_make_up(tmp_path):
+    """W152."""
+    columns = {"_clip": [0, 1], "whole": [[1, 2], [3, 4]], "label": [1, None]}
+    columns |= {"vector": [[1.0], None], "element": [[1], [None]], "short": [[1.0], []]}
+    with pa.ipc.new_file(tmp_path / "set.arrow", pa.table(columns).schema) as file:
+        file.write(pa.table(columns))
+    script = f"""
+import contextlib, training_set
+for name in {list(columns)}:
+    with contextlib.suppress(ValueError):
+        training_set.Clips({str(tmp_path / "set.arrow")!r}, [name])
+        print(name)
+"""
+    environment = os.environ | {"PYTHONPATH": str(REPOSITORY / "clients" / "python" / "examples")}
+    taken = subprocess.check_output([torch_python(), "-c", script], env=environment, text=True)
+    assert taken.split() == ["_clip", "whole"]
+
+
 def test_the_docs_show_the_dataset_as_it_is():
     code = (REPOSITORY / "clients" / "python" / "examples" / "training_set.py").read_text()
     assert code[code.index("class Clips") :] in (REPOSITORY / "docs" / "mining.md").read_text()

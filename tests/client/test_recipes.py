@@ -11,6 +11,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 import recipes
+from changes import scan, writer
 from harness import LAKEPIN, Oracle, eventually, frames, vectors
 from harness.processes import REPOSITORY
 from pyiceberg.types import StringType
@@ -72,7 +73,7 @@ def small(lake, service, request):
     def make(values, *flags, **columns):
         embedding = vectors(np.asarray(values, np.float32))
         rows = pa.table({"frame_id": range(len(values)), "embedding": embedding} | columns)
-        name = f"robots.{request.node.name}".replace("[", "_").rstrip("]")
+        name = f"robots.{request.node.name}".replace("[", "_").replace("-", "_").rstrip("]")
         table = lake.create_table(name, rows)
         filters = ",".join(name for name in rows.column_names if name in ("frame_id", "model"))
         service.index(table, "--vector=embedding", f"--filter={filters}", *flags)
@@ -148,6 +149,51 @@ def test_duplicates_are_dropped_beside_a_writer_that_appends(lake, small, monkey
     monkeypatch.setattr(lake.catalog, "commit_table", after_a_writer)
     recipes.drop_duplicates(table, found)
     assert column(table.refresh()) == [0, 1, 3]
+
+
+@pytest.mark.parametrize("when", ["before", "meanwhile"])
+@pytest.mark.parametrize("kind", ["equality", "rows"])
+def test_deleted_rows_do_not_come_back(lake, small, monkeypatch, kind, when):
+    """L50. The deleted frame lies in the duplicate's file, but outside the recipe's filter."""
+    table, handle = small(np.eye(4)[[0, 1, 2, 3, 3]])
+
+    def delete():
+        own = lake.catalog.load_table(table.name())
+        deletes = by_value = writer.equality_deletes(own, frame_id=[0])
+        if kind == "rows":
+            deletes = writer.position_deletes(own, *writer.locations(own), [0])
+            deletes.lower_bounds.update(by_value.lower_bounds)
+            deletes.upper_bounds.update(by_value.upper_bounds)
+        return eventually(lambda: writer.commit(own, [deletes]))
+
+    def after_a_writer(*arguments):
+        monkeypatch.undo()
+        delete()
+        return lake.catalog.commit_table(*arguments)
+
+    if when == "before":
+        handle.search(at_least=delete())
+    else:
+        monkeypatch.setattr(lake.catalog, "commit_table", after_a_writer)
+    found = recipes.near_duplicates(handle, "frame_id >= 0", 0.01)
+    with pytest.raises(RuntimeError, match="may bring back"):
+        recipes.drop_duplicates(table, found)
+    assert sorted(scan.live_rows(table.refresh())["frame_id"].to_pylist()) == [1, 2, 3, 4]
+
+
+def test_duplicates_are_dropped_from_a_file_with_position_deletes(small):
+    table, handle = small(np.eye(4)[[0, 1, 2, 3, 3]])
+    deletes = writer.position_deletes(table, *writer.locations(table), [0])
+    handle.search(at_least=eventually(lambda: writer.commit(table, [deletes])))
+    recipes.drop_duplicates(table, recipes.near_duplicates(handle, "frame_id >= 0", 0.01))
+    assert column(table) == [1, 2, 3]
+
+
+def test_inner_products_are_not_taken_for_distances(small):
+    """L51."""
+    _, handle = small([[1, 0], [0.8, 0.6], [0.6, 0.8]], "--metric=dot")
+    with pytest.raises(ValueError, match="no distances"):
+        recipes.near_duplicates(handle, "frame_id >= 0", 1e-6)
 
 
 def test_only_the_counted_rows_are_dropped(small):

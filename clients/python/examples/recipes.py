@@ -13,6 +13,7 @@ import pyarrow as pa
 from pyiceberg.exceptions import ValidationException
 from pyiceberg.expressions import AlwaysTrue
 from pyiceberg.io.pyarrow import ArrowProjectionVisitor, ArrowScan
+from pyiceberg.manifest import DataFileContent, ManifestContent
 from pyiceberg.table import FileScanTask
 from pyiceberg.table import Table as IcebergTable
 from pyiceberg.types import DoubleType, FloatType, ListType, MapType, NestedField
@@ -49,6 +50,8 @@ class Duplicates(Counter[int]):
 def near_duplicates(frames: lakepin.Table, where: str, radius: float) -> Duplicates:
     """The rows to drop, so that no two that remain lie within `radius`."""
     index = frames.status()["index"]["vector"][0]
+    if index["metric"] not in ("cosine", "l2"):
+        raise ValueError(f"the scores of `{index['metric']}` are no distances: use cosine or l2")
     rows, vectors = Rows(), dict[Address, Any]()
     for page in frames.pages(filter=where, select=["frame_id", index["column"]], limit=10_000):
         for hit, vector in zip(page.to_list(), page.to_arrow()[1], strict=True):
@@ -157,8 +160,38 @@ def keeping_values(table: IcebergTable) -> Iterator[None]:
         if table.schema().find_type(field.source_id) in (FloatType(), DoubleType()):
             # It sorts rows into partitions with `==`, so it writes 0.0 and -0.0 into both.
             raise RuntimeError(f"PyIceberg may double rows of the float partition `{field.name}`")
-    with patch("pyiceberg.io.pyarrow.ArrowProjectionVisitor", FaithfulProjection):
+    check_deletes(table)
+    commit = table._do_commit
+
+    def checked_commit(*arguments: Any, **named: Any) -> None:
+        # After a conflict, PyIceberg commits on top of what a writer has added meanwhile.
+        check_deletes(table)
+        commit(*arguments, **named)
+
+    with (
+        patch("pyiceberg.io.pyarrow.ArrowProjectionVisitor", FaithfulProjection),
+        patch.object(table, "_do_commit", checked_commit),
+    ):
         yield
+
+
+def check_deletes(table: IcebergTable) -> None:
+    """Refuses delete files that hold the values of rows. PyIceberg overlooks those that its filter
+    does not match, and so writes their rows back into the table.
+    """
+    head = table.current_snapshot()
+    for manifest in head.manifests(table.io) if head else []:
+        if manifest.content == ManifestContent.DATA:
+            continue
+        for file in (entry.data_file for entry in manifest.fetch_manifest_entry(table.io)):
+            counts = file.value_counts, file.null_value_counts, file.lower_bounds, file.upper_bounds
+            fields = {field for it in counts for field in it or {}}
+            has_values = any(field <= table.metadata.last_column_id for field in fields)
+            if has_values or file.content == DataFileContent.EQUALITY_DELETES:
+                raise RuntimeError(
+                    f"PyIceberg may bring back the rows that {file.file_path} deletes: "
+                    "first compact the table with an engine that removes its delete files"
+                )
 
 
 class FaithfulProjection(ArrowProjectionVisitor):

@@ -6,6 +6,7 @@ from typing import Any
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 import torch
 
 
@@ -14,6 +15,9 @@ class Clips:
 
     def __init__(self, path: str, columns: Sequence[str]) -> None:
         self.path, self.columns = path, columns
+        for name in columns:
+            if not is_complete(self.rows[name]):
+                raise ValueError(f"a tensor cannot hold the nulls or uneven lists of `{name}`")
         clips = self.rows["_clip"].to_numpy()
         self.starts = np.append(np.flatnonzero(np.diff(clips, prepend=-1)), len(clips))
 
@@ -31,6 +35,15 @@ class Clips:
     def __getitem__(self, index: int) -> dict[str, torch.Tensor]:
         clip = self.rows[self.starts[index] : self.starts[index + 1]]
         return {name: torch.from_numpy(np.stack(clip[name].to_numpy())) for name in self.columns}
+
+
+def is_complete(column: pa.ChunkedArray) -> bool:
+    """Whether no value is missing, and all lists have one length."""
+    if column.null_count or not isinstance(
+        column.type, pa.ListType | pa.LargeListType | pa.FixedSizeListType
+    ):
+        return not column.null_count
+    return len(pc.list_value_length(column).unique()) <= 1 and is_complete(pc.list_flatten(column))
 
 
 def padded(clips: list[dict[str, torch.Tensor]]) -> dict[str, torch.Tensor]:

@@ -17,6 +17,8 @@ from collections.abc import Callable
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from typing import Any
 
+from .pictures import as_seen
+
 BODY_BYTES = 16 << 20
 
 Encode = Callable[[Any], list[float]]
@@ -28,7 +30,13 @@ def sentence_transformer(name: str) -> Encode:
     from sentence_transformers import SentenceTransformer
 
     model = SentenceTransformer(name)
-    return lambda item: list(model.encode_query([item], show_progress_bar=False)[0].tolist())
+
+    def encode(item: Any) -> list[float]:
+        # The library would fetch a bare string that looks like a picture's address or path.
+        typed = {"text": item} if isinstance(item, str) else item
+        return list(model.encode_query([typed], show_progress_bar=False)[0].tolist())
+
+    return encode
 
 
 def timm_features(name: str) -> Encode:
@@ -49,11 +57,14 @@ def timm_features(name: str) -> Encode:
 
 
 def picture_in(address: str) -> Any:
-    """The picture of a `data:` address, turned as its camera was."""
-    from PIL import Image, ImageOps
+    """The picture of a `data:` address."""
+    from PIL import Image
 
-    picture = Image.open(io.BytesIO(base64.b64decode(address.partition(";base64,")[2])))
-    return ImageOps.exif_transpose(picture).convert("RGB")
+    try:
+        return as_seen(Image.open(io.BytesIO(base64.b64decode(address.partition(";base64,")[2]))))
+    # Pillow's decoders have no common error.
+    except Exception as cause:
+        raise ValueError(cause) from cause
 
 
 class Server(ThreadingHTTPServer):

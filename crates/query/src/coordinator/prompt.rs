@@ -3,6 +3,7 @@
 //! This happens before the query is admitted, so one that waits for an encoder holds no other back.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use foldhash::HashMap;
 use futures::{StreamExt, stream};
@@ -102,10 +103,11 @@ impl Prompts<'_> {
     }
 }
 
-/// The encoders that have failed a batch, by the column that its query named. Its other prompts get
-/// the same error at once, where each would wait for a whole deadline.
+/// How long a batch has waited in vain for each encoder, by the column that its query named. Its
+/// other prompts get the same error at once, unless they may wait longer. Any other failure can be
+/// that of one input.
 #[derive(Default)]
-pub struct BatchPrompts(Mutex<HashMap<Option<String>, QueryError>>);
+pub struct BatchPrompts(Mutex<HashMap<Option<String>, (Duration, QueryError)>>);
 
 impl BatchPrompts {
     /// Gives each of `requests` its vector, or replaces it by its error.
@@ -126,15 +128,29 @@ impl BatchPrompts {
         let Ok(request) = slot else { return };
         let search = request.vector.as_ref().filter(|it| Input::of(it).is_some());
         let Some(column) = search.map(|it| it.column.clone()) else { return };
-        let earlier = self.0.lock().get(&column).cloned();
-        let outcome = match earlier.map_or_else(|| deadline_of(request, Instant::now()), Err) {
-            Ok(deadline) => Box::pin(prompts.add_vector(request, None, deadline)).await,
-            Err(error) => Err(error),
-        };
-        let Err(error) = outcome else { return };
-        if error.code == ErrorCode::EncoderUnavailable {
-            self.0.lock().insert(column, error.clone());
+        if let Err(error) = self.encode(prompts, request, column).await {
+            *slot = Err(error);
         }
-        *slot = Err(error);
+    }
+
+    async fn encode(
+        &self,
+        prompts: &Prompts<'_>,
+        request: &mut SearchRequest,
+        column: Option<String>,
+    ) -> Result<(), QueryError> {
+        let started = Instant::now();
+        let deadline = deadline_of(request, started)?;
+        let patience = deadline - started;
+        if let Some((_, error)) =
+            self.0.lock().get(&column).filter(|(waited, _)| *waited >= patience)
+        {
+            return Err(error.clone());
+        }
+        Box::pin(prompts.add_vector(request, None, deadline)).await.inspect_err(|error| {
+            if error.code == ErrorCode::EncoderUnavailable && Instant::now() >= deadline {
+                self.0.lock().insert(column, (patience, error.clone()));
+            }
+        })
     }
 }

@@ -21,6 +21,15 @@ pub enum Input<'a> {
 }
 
 impl<'a> Input<'a> {
+    /// A word and a black square, as an encoder takes them. Any model can encode one of the two.
+    pub const PLAIN: [Self; 2] = [
+        Self::Prompt("cup"),
+        Self::Image(
+            "data:image/png;base64,iVBORw0KGgoAAAANSUhEUgAAACAAAAAgCAIAAAD8GO2jAAAAGUlEQVR4\
+             2u3BMQEAAADCoPVP7WENoAAAAG4MIAABITLN7AAAAABJRU5ErkJggg==",
+        ),
+    ];
+
     pub fn of(search: &'a VectorSearch) -> Option<Self> {
         search.prompt.as_deref().map(Self::Prompt).or(search.image.as_deref().map(Self::Image))
     }

@@ -7,7 +7,7 @@ mod input;
 
 use iceberg::spec::Schema;
 use lakepin_segment::filter::{column_path, resolve_column};
-use reqwest::{Client, Response, StatusCode, Url};
+use reqwest::{Client, Response, Url};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};
@@ -20,6 +20,8 @@ const CALLS_AT_ONCE: usize = 16;
 const REPLY_BYTES: usize = 4 << 20;
 /// How much of an encoder's own words a client sees.
 const QUOTED_CHARS: usize = 300;
+/// So much of a key does not stand in a message by chance.
+const TELLING_BYTES: usize = 6;
 
 /// The encoder of one vector column, as the operator names it.
 pub struct EncoderSettings {
@@ -85,6 +87,12 @@ struct EmbeddingCall<'a> {
     modality: Option<&'a str>,
 }
 
+enum Reply {
+    Encoded(Vec<u8>),
+    /// With what a client may see of the encoder's words.
+    Refused(String),
+}
+
 #[derive(Deserialize)]
 struct EmbeddingReply {
     data: [Embedding; 1],
@@ -100,7 +108,9 @@ impl Encoder {
     fn new(mut settings: EncoderSettings) -> reqwest::Result<Self> {
         let base = settings.url.path().trim_end_matches('/').trim_end_matches("/embeddings");
         settings.url.set_path(&format!("{base}/embeddings"));
-        let http = Client::builder().redirect(reqwest::redirect::Policy::none()).build()?;
+        let http = Client::builder().redirect(reqwest::redirect::Policy::none());
+        // A proxy can only tunnel HTTPS, but it would read the key and the prompts of plain HTTP.
+        let http = if settings.url.scheme() == "https" { http } else { http.no_proxy() }.build()?;
         Ok(Self { settings, http, turns: Semaphore::new(CALLS_AT_ONCE) })
     }
 
@@ -124,8 +134,21 @@ impl Encoder {
     }
 
     async fn call(&self, input: Input<'_>, text: String) -> Result<(Vec<f32>, String), QueryError> {
-        let EncoderSettings { url, model, key, .. } = &self.settings;
         let _turn = self.turns.acquire().await;
+        let body = match self.post(input, text).await? {
+            Reply::Encoded(body) => body,
+            Reply::Refused(words) => return Err(self.blame(input, &words).await),
+        };
+        let EmbeddingReply { data: [Embedding { embedding }], model: named } =
+            serde_json::from_slice(&body)
+                .map_err(|_| self.misconfigured("did not answer with one embedding"))?;
+        let name =
+            named.as_ref().or(self.settings.model.as_ref()).map_or("unnamed", String::as_str);
+        Ok((embedding, name.chars().take(QUOTED_CHARS).collect()))
+    }
+
+    async fn post(&self, input: Input<'_>, text: String) -> Result<Reply, QueryError> {
+        let EncoderSettings { url, model, key, .. } = &self.settings;
         let modality = matches!(input, Input::Image(_)).then_some("image");
         let call = EmbeddingCall { input: [text], model: model.as_deref(), modality };
         let mut request = self.http.post(url.clone()).json(&call);
@@ -135,14 +158,14 @@ impl Encoder {
         }
         let response = request.send().await.map_err(|cause| self.unreachable(cause))?;
         let (status, body) = (response.status(), self.body_of(response).await?);
-        if !status.is_success() {
-            return Err(self.refusal(input, status, &body));
+        match status.as_u16() {
+            200..300 => Ok(Reply::Encoded(body)),
+            400 | 413 | 415 | 422 => Ok(Reply::Refused(self.quoted(&body))),
+            408 | 429 | 500.. => {
+                Err(self.fault(ErrorCode::EncoderUnavailable, format!("answered {status}")))
+            }
+            _ => Err(self.misconfigured(format!("answered {status}"))),
         }
-        let EmbeddingReply { data: [Embedding { embedding }], model: named } =
-            serde_json::from_slice(&body)
-                .map_err(|_| self.misconfigured("did not answer with one embedding"))?;
-        let name = named.as_ref().or(model.as_ref()).map_or("unnamed", String::as_str);
-        Ok((embedding, name.chars().take(QUOTED_CHARS).collect()))
     }
 
     async fn body_of(&self, mut response: Response) -> Result<Vec<u8>, QueryError> {
@@ -156,20 +179,33 @@ impl Encoder {
         Ok(body)
     }
 
-    /// Only what it says of the input is quoted, since a refusal of the key may hold the key.
-    fn refusal(&self, input: Input<'_>, status: StatusCode, body: &[u8]) -> QueryError {
-        match status.as_u16() {
-            400 | 413 | 415 | 422 => {
-                let words: String =
-                    String::from_utf8_lossy(body).chars().take(QUOTED_CHARS).collect();
-                let cause = format!("{}: the encoder refused it: {}", input.part(), words.trim());
-                ErrorCode::BadRequest.because(cause)
+    /// Servers refuse a wrong model with the same status as a bad input. So `input` is at fault only
+    /// if the encoder takes a plain one.
+    async fn blame(&self, input: Input<'_>, words: &str) -> QueryError {
+        for plain @ (Input::Prompt(text) | Input::Image(text)) in Input::PLAIN {
+            match self.post(plain, text.to_owned()).await {
+                Ok(Reply::Encoded(_)) => {
+                    let cause = format!("{}: the encoder refused it: {words}", input.part());
+                    return ErrorCode::BadRequest.because(cause);
+                }
+                Ok(Reply::Refused(_)) => {}
+                Err(error) => return error,
             }
-            408 | 429 | 500.. => {
-                self.fault(ErrorCode::EncoderUnavailable, format!("answered {status}"))
-            }
-            _ => self.misconfigured(format!("answered {status}")),
         }
+        self.misconfigured(format!("refuses every input ({words})"))
+    }
+
+    /// The start of a reply. One with any stretch of the key is withheld, since a server may have
+    /// escaped or shortened the key.
+    fn quoted(&self, body: &[u8]) -> String {
+        let words: String = String::from_utf8_lossy(body).chars().take(QUOTED_CHARS).collect();
+        let secrets = [self.settings.key.as_deref(), self.settings.url.password()];
+        let is_told = secrets.into_iter().flatten().any(|secret| {
+            let mut stretches = secret.as_bytes().windows(secret.len().clamp(1, TELLING_BYTES));
+            stretches.any(|it| words.as_bytes().windows(it.len()).any(|told| told == it))
+        });
+        if is_told { "its words are withheld, since they hold the key" } else { words.trim() }
+            .into()
     }
 
     /// The address may hold a secret.
