@@ -25,3 +25,11 @@ A node sees two readings that differ, and cannot tell rot from a restore. That w
 
 **Tests.** `test_a_picture_that_fails_its_writers_checksum_is_refused` and `test_a_node_recovers_from_a_damaged_first_read_of_pictures` in `tests/changes/test_index_life.py`, and `nothing_outlasts_a_damaged_read_of_a_column_that_the_indexer_left_alone` in `crates/pages`.
 The earlier test also wanted a refusal of the damage that no reader can detect. That half is now a limit in the README.
+
+## What is open at bfd5146d
+
+**How it shows.** Damage after a first read, which 0.4.0 refused, is served.
+
+**What must hold.** Two readings that differ are not both served.
+
+**Test.** No test is expected to fail for this yet.

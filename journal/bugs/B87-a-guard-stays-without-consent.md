@@ -10,3 +10,9 @@ A rename, which ends the consent, and the upgrade of such a table lead to the sa
 **The safest behaviour.** Only a commit removes a tag, and that very commit could delete another table's metadata file, as in L4. So `doctor` names the tags and both remedies, and the README states it as a limit.
 
 **Test.** `test_a_guard_that_lakepin_may_no_longer_move_goes_or_is_reported`.
+
+## What is open at bfd5146d
+
+**How it shows.** Where commits lack consent, lakepin's tags stay, and can hold expiry back for good.
+
+**Test.** No test is expected to fail for this yet.

@@ -25,3 +25,11 @@ and that has reached the same version id by then, would be overwritten. Glue off
 A command whose connection is cut during its swap can leave the writers waiting for the lock to lapse.
 
 **Tests.** `tests/catalogs/test_late_commits.py`, on both real metastores. The scripts that showed the bug wait for an indexer's swap on 2.3.9, which no longer comes. Copies of them were run in which that wait may end without one, with the verdicts unchanged.
+
+## What is open at bfd5146d
+
+**How it shows.** On Hive without HIVE-26882, a suspended `keep` erases a writer's confirmed append, and exits with 0.
+
+**What must hold.** By default, commands make no commit there either.
+
+**Test.** No test is expected to fail for this yet.

@@ -32,3 +32,11 @@ But a replace or a restore removes a mark too, so it discarded real, confirmed a
 It does not cover a running planner where nothing may commit. The random value could be an advisory lock in PostgreSQL or a property of the namespace, and neither writes a metadata file. That was not tried, and would not work on a read-only REST catalog.
 
 **Tests.** `tests/changes/test_clones.py`, and those that name a clone in `test_restores.py` and `test_copies.py`.
+
+## What is open at bfd5146d
+
+**How it shows.** A clone at the same address alters or purges the real index, even beside its indexer if a clock is a minute fast, nothing may commit, or the indexer uses another address.
+
+**What must hold.** Without a witness, nothing is done that cannot be undone.
+
+**Test.** No test is expected to fail for this yet.

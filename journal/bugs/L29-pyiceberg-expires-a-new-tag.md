@@ -29,3 +29,11 @@ The fix belongs in the engines, which could refuse to remove a snapshot that has
 But an expiry by id never chooses the bait, each successful one uses it up, and lakepin would add snapshots and fail the user's job. The proof stands.
 
 **Test.** `test_a_tag_that_an_earlier_expiry_takes_is_reported_as_lost`.
+
+## What is open at bfd5146d
+
+**How it shows.** An expiry that is running removes a confirmed `keep`.
+
+**What must hold.** The proof stands for the engine's part. The loss is always reported.
+
+**Test.** No test is expected to fail for this yet.

@@ -38,3 +38,11 @@ the bucket holds the same files, and the only thing that differs is a pointer in
 
 **Tests.** All that name a copy, a clone or the consent in `tests/catalogs/test_metadata_files.py`.
 `test_a_writer_that_has_not_seen_our_commits_deletes_no_file_for_them` shows what the failed attempt broke.
+
+## What is open at bfd5146d
+
+**How it shows.** A clone at the same address inherits `--allow-commits`. Two commands there, even refused ones, can make the original unreadable.
+
+**What must hold.** lakepin itself never causes that.
+
+**Test.** No test is expected to fail for this yet.

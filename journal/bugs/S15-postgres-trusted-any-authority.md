@@ -17,3 +17,11 @@ The mark is now told by the setting and not by the file's content, and a file wi
 **Cost.** Under `verify-ca`, one more copy of each statement and reply.
 
 **Test.** `test_the_systems_authorities_vouch_only_for_a_name` in `tests/catalogs/test_postgres_tls.py`.
+
+## What is open at bfd5146d
+
+**How it shows.** PostgreSQL's TLS modes check less than libpq's.
+
+**What must hold.** They check as much.
+
+**Test.** No test is expected to fail for this yet.

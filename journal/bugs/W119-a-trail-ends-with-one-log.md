@@ -9,3 +9,11 @@
 **Fix.** The trail goes on through the logs of earlier files, for up to 1,000. Where it breaks off, the tag is refused. That made the notes of absences needless.
 
 **Test.** `test_a_tag_that_was_set_anew_many_commits_ago_never_has_the_old_definition`.
+
+## What is open at bfd5146d
+
+**How it shows.** An engine's tag can get another tag's definition. An outage of the catalog or a writer's clock brings an old one back.
+
+**What must hold.** No definition is guessed.
+
+**Test.** No test is expected to fail for this yet.
