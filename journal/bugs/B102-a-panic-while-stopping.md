@@ -7,3 +7,5 @@
 **Likely cause,** by reading. The threads of `crates/query/src/admission/threads.rs` last as long as the process, but their tasks use the timers of the node's runtime. A task that is polled after that runtime has shut down panics.
 
 **Test.** No test brings it about. The short run in `tests/promises` counts as an expected failure if it meets this panic and nothing else, and the long run fails on it.
+
+**Since then.** A node no longer shuts its runtime down before it exits, and `tests/promises` no longer excuses the panic. The bug stays listed until a test brings it about without that change.

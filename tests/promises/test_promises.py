@@ -22,11 +22,8 @@ def parts(folder):
 
 
 @pytest.mark.engines
-def test_a_short_run_keeps_every_promise(folder, parts):
-    verdict, (events, _) = judge(folder, processes=3), parts
-    crashes = {"runtime/time/entry.rs" in it["cause"] for it in events if it["event"] == "crash"}
-    if crashes == {True} and len(verdict.breaches) == 1:
-        pytest.xfail("B102")
+def test_a_short_run_keeps_every_promise(folder):
+    verdict = judge(folder, processes=3)
     assert [(it.promise, it.detail) for it in verdict.breaches] == []
     assert all(
         verdict.tally.counts[f"answers of kind {kind}"] for kind in SHARES.keys() - {"altered"}

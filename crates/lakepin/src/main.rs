@@ -42,7 +42,12 @@ fn run() -> anyhow::Result<()> {
     let outcome = runtime.block_on(command.run(&settings, cli::definition));
     interruption::yield_to_signal();
     // Whatever still runs holds only caches and work that can be redone.
-    runtime.shutdown_background();
+    if is_query_node {
+        // Its threads of lower priority use the runtime's timers until the process ends.
+        std::mem::forget(runtime);
+    } else {
+        runtime.shutdown_background();
+    }
     outcome
 }
 

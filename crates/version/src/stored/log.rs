@@ -181,15 +181,33 @@ impl StoredChunk {
     pub fn of(entries: Vec<VersionEntry>) -> Self {
         Self(entries, Vec::new(), Vec::new(), Vec::new())
     }
+
+    /// The chunk in `header`, if all of that is one whose reigns lack the field `sequel`.
+    fn without_sequels(header: &[u8]) -> Option<Self> {
+        let parts: (_, _, Vec<(i64, i64, i64)>, _) = from_bytes(header).ok()?;
+        let is_whole = lakepin_blocks::to_bytes(&parts).len() == header.len();
+        let (entries, links, spans, side_links) = parts;
+        let reign = |(snapshot_id, from_ms, until_ms)| Reign {
+            snapshot_id,
+            from_ms,
+            until_ms,
+            sequel: None,
+        };
+        is_whole.then(|| Self(entries, links, spans.into_iter().map(reign).collect(), side_links))
+    }
 }
 
 impl ObjectKind for StoredChunk {
     const NAME: &str = "chunk of the log";
-    const FORMAT: u32 = 5;
+    const FORMAT: u32 = 6;
     const FIRST_FORMAT: u32 = 1;
 
     fn from_earlier(format: u32, header: &[u8]) -> lakepin_blocks::Result<Self> {
-        from_bytes(&migrate_log_chunk(format, header)?)
+        match format {
+            // Chunks of this format were written both without sequels and with them.
+            5 => Self::without_sequels(header).map_or_else(|| from_bytes(header), Ok),
+            _ => from_bytes(&migrate_log_chunk(format, header)?),
+        }
     }
 }
 
@@ -222,5 +240,35 @@ impl LogChunk {
 
     fn len(&self) -> usize {
         self.entries.len() + self.links.len().max(self.reigns.len()) + self.side_links.len()
+    }
+}
+
+#[cfg(test)]
+mod format_tests {
+    use lakepin_blocks::to_bytes;
+
+    use super::*;
+
+    /// H93.
+    #[test]
+    fn a_chunk_of_format_5_opens_with_or_without_sequels() {
+        let link = SnapshotLink { id: 7, parent: Some(6), sequence_number: 2 };
+        let reign = |sequel| Reign { snapshot_id: 7, from_ms: 100, until_ms: 200, sequel };
+        for (reigns, sides) in [(0, 0), (1, 0), (1, 1), (3, 2)] {
+            let chunk = |sequel| {
+                to_bytes(&StoredChunk(
+                    vec![],
+                    vec![link],
+                    vec![reign(sequel); reigns],
+                    vec![link; sides],
+                ))
+            };
+            let opened = |bytes: &[u8]| to_bytes(&StoredChunk::from_earlier(5, bytes).unwrap());
+            let spans = vec![(7_i64, 100_i64, 200_i64); reigns];
+            let without =
+                to_bytes(&(Vec::<VersionEntry>::new(), vec![link], spans, vec![link; sides]));
+            assert_eq!(opened(&without), chunk(None));
+            assert_eq!(opened(&chunk(Some(8))), chunk(Some(8)));
+        }
     }
 }
