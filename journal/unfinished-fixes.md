@@ -18,3 +18,6 @@ These proposals come from reading, and nothing was run.
 - **H85:** `Way::between` chooses a leap by the number of files alone, and only leaps cut equality deletes by bytes.
 - **H86:** `burial::bury` checks coverage before distrusted files have their weight back.
 - **A lead:** `exchange.rs` never resets `scratch_failures`.
+
+`identity.patch` fails 13 tests and `guards.patch` at least three. `recall.patch` holds an experiment that must not be merged.
+On the corpus at 3M rows, the closer look raised W142's recall from 0.737 to 0.999. A tail of 1.8 in `Gaps::fit` raised W143's from 0.916 to 0.982, and doubled the mix's cells.
