@@ -12,6 +12,7 @@ That search is exact, so it holds all the file's hits, and they write just those
 **Still open.** A fused export without `exact`. Its scores follow from the ranks in the approximate ranking, which depend on rows that the file does not name, so no search of other segments gives them again.
 Keeping the old segments would double the index of every kept snapshot, and making every fused export exact would scan the whole index, so that large exports would reach their deadline.
 A repeat could also take the scores from the file, but it would then vouch for an edited file. It would also need a way to read rows by their addresses, since the file has no distances to search within. Neither was built.
+`search --keep` refuses such an export without `--exact`, so that its user learns of this at once (`test_keep_refuses_what_its_name_would_not_give_again`).
 
 **Cost.** The command tries an approximate repeat once without its columns first, since it cannot take back what it has printed. A repeat after a merge costs an exact search.
 

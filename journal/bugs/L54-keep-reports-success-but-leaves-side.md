@@ -1,9 +1,13 @@
-# L54: open
+# L54: `--keep` left side snapshots to expire
 
-**Found by** a model tester, at bfd5146d.
+**Found by** a model tester.
 
-**How it shows.** `--keep` reports success but leaves side snapshots to expire.
+**How it showed.** The command said "kept", but set no tag for a subquery of the searched table at another snapshot, for a batch with one failed query, or when its reader closed the pipe. An expiry then removed those snapshots.
 
-**What must hold.** Every snapshot that was read is kept before any row is written.
+**Cause.** Sides were tagged last, only after full success, and never on the searched table.
 
-**Test.** No test is expected to fail for this yet.
+**Fix.** That of L53. A second snapshot of the searched table is kept as `NAME-side`. The queries of a kept batch must agree on `side_snapshots`, since a name stands for one snapshot.
+
+**Cost.** A kept batch whose queries all fail now gets the first one's error, and leaves no tag.
+
+**Tests.** `test_keep_tags_every_snapshot_before_it_writes` in `tests/test_snapshots_read.py`.

@@ -162,7 +162,7 @@ def test_a_repeat_stays_on_its_snapshot_if_its_name_leads_to_another(
     path, of_main, again = (tmp_path / f"{name}.parquet" for name in "abc")
     shell("--all", "--filter=frame_id < 50", "--keep=grasps", "-o", path)
     handle.export(of_main, filter="frame_id < 50", ref="main")
-    assert handle.repeat(path, again).query["ref"] == "grasps"
+    assert handle.repeat(path, again).ref == "grasps"
     table.refresh().delete("frame_id < 20")
     service.catch_up(table)
     repeats(of_main)

@@ -65,6 +65,7 @@ def near_duplicates(frames: lakepin.Table, where: str, radius: float) -> Duplica
     near: dict[str, Any] = {"max_distance": radius, "filter": where, "select": ["frame_id"]}
     near |= {"vector_column": index["column"], "exact": True, "now": page.now}
     near |= {"snapshot": page.snapshot, "reading": page.reading}
+    near |= {"side_snapshots": page.side_snapshots}
     standing = Rows()
     for start in range(0, len(order), 1000):
         asked = [row for row in order[start : start + 1000] if row in kept and row in vectors]

@@ -12,8 +12,10 @@ import pyarrow as pa
 from . import export, groups, mined, snapshots
 from .batch import Batch, Sender
 from .bearer import Token
+from .bounds import Bounds, Start, at_least
 from .errors import (
     BadRequest,
+    CatalogUnavailable,
     Error,
     IndexBehind,
     NotFound,
@@ -27,9 +29,9 @@ from .examples import Queries, queries_in
 from .export import Export, FilePath
 from .mined import Mined, Window
 from .nodes import END_OF_STREAM, ENDED_EARLY, Attempt, Node, Nodes
-from .query import NO_COUNTS, SNAPSHOT_NAMES, Query, request_for, within
+from .query import NO_COUNTS, SNAPSHOT_NAMES, Query, request_for, with_fixed_sides, within
 from .result import Result
-from .snapshots import Snapshot
+from .snapshots import Snapshot, SnapshotLike
 
 DEFAULT_URL = "http://127.0.0.1:7470"
 MAX_PAGE_ROWS = 10_000
@@ -65,10 +67,11 @@ class Client:
         bearer = Token(token or os.environ.get("LAKEPIN_TOKEN"))
         self._nodes = Nodes([Node(url, bearer, ca_file) for url in urls], timeout_s)
         self._tables: dict[str, Table] = {}
+        self._memory = snapshots.Memory()
 
     def table(self, name: str) -> "Table":
         """The table `namespace.table`. Nothing is sent until it is used."""
-        return self._tables.setdefault(name, Table(name, self._nodes))
+        return self._tables.setdefault(name, Table(name, self._nodes, self._memory))
 
     def tables(self) -> list[dict[str, Any]]:
         """The status of each indexed table."""
@@ -92,9 +95,9 @@ class Table:
     was, except after a rollback that abandoned that one.
     """
 
-    def __init__(self, name: str, nodes: Nodes) -> None:
+    def __init__(self, name: str, nodes: Nodes, memory: snapshots.Memory) -> None:
         self.name = name
-        self._nodes, self._seen = nodes, snapshots.Seen()
+        self._nodes, self._memory, self._seen = nodes, memory, memory.of(name)
         self._path = f"/v1/tables/{quote(name, safe='')}"
 
     def status(self) -> dict[str, Any]:
@@ -128,7 +131,7 @@ class Table:
         query and the snapshot.
         """
         pages = self._export_pages(query, page_rows)
-        return export.write(path, query, page_rows, next(pages), pages)
+        return export.write(path, self.name, query, page_rows, next(pages), pages)
 
     def repeat(self, source: FilePath, path: FilePath, *, page_rows: int = MAX_PAGE_ROWS) -> Export:
         """Writes the rows of the export `source` to `path` again, by the query that it records.
@@ -149,25 +152,29 @@ class Table:
             pages = self._export_pages(query, size)
             try:
                 scores = export.Scores(source)
-                return export.write(path, query, size, next(pages), pages, digest, scores)
+                return export.write(
+                    path, self.name, query, size, next(pages), pages, digest, scores
+                )
             except export.OtherHits:
                 if not export.is_approximate(query) or query.get("rank") or query.get("cursor"):
                     raise
             chosen, scores = export.Chosen(source), export.Scores(source)
             pages = self._export_pages(chosen.widened(query), page_rows)
-            return export.write(path, query, size, next(pages), pages, digest, scores, chosen)
+            return export.write(
+                path, self.name, query, size, next(pages), pages, digest, scores, chosen
+            )
 
-        ref = query.get("ref")
+        ref = recorded.ref
         if not (snapshot and ref):
             return write(query)
         # A branch moves on, and a name that was released may be given again, at any moment.
         if self._named_by(ref) == snapshots.id_of(snapshot):
             try:
-                return write(query)
+                return write(query | {"ref": ref, "snapshot": None})
             except (BadRequest, NotFound):
                 if self._named_by(ref) == snapshots.id_of(snapshot):
                     raise
-        return write(query | {"ref": None, "snapshot": snapshot})
+        return write(query)
 
     def batch(
         self,
@@ -189,24 +196,30 @@ class Table:
         default a terminal or a notebook shows the `progress`. With `all_pages`, each result holds
         all its query's hits, and `limit` is the size of the first page.
         """
-        choice, newest = self._choice_for(shared)
+        start, bounds = self._start_for(shared), self._bounds_for(shared)
         unnamed: Any = {name: part for name, part in shared.items() if name not in SNAPSHOT_NAMES}
         unnamed.pop("max_staleness_ms", None)
-        whole = [within(unnamed, query) for query in queries_in(queries)]
+        whole = [with_fixed_sides(within(unnamed, query)) for query in queries_in(queries)]
+        timed: Query = {"as_of": shared.get("as_of")}
 
         def complete(index: int, first: Result) -> Result:
+            start.check(first)
+            bounds.check(timed | whole[index], first)
             return self._completed(whole[index], first) if all_pages else first
 
-        of_all = {"snapshot": choice} | _staleness(request_for(shared))
-        sender = Sender(f"{self._path}/batch", of_all, skip_errors, complete)
-        batch = sender.run(whole, self._nodes, progress)
+        def run() -> Batch:
+            of_all = {"snapshot": start.choice} | _staleness(request_for(shared))
+            sender = Sender(f"{self._path}/batch", of_all, skip_errors, complete)
+            return sender.run([bounds.apply(query) for query in whole], self._nodes, progress)
+
+        batch = bounds.around(run)
         if not batch.results:
             named: Any = {it: shared.get(it) for it in [*SNAPSHOT_NAMES, *_COLUMN_ARGUMENTS]}
             # What is wrong with these has been listed for each query.
             with suppress(*[Error] * bool(batch.errors)):
                 batch._no_hits = self.search(**named, limit=0)
-        if newest is not None:
-            self._seen.add(batch.snapshot, newest.index_id, after=newest.snapshot)
+        if start.newest is not None:
+            self._seen.add(batch.snapshot, start.newest.index_id, after=start.newest.snapshot)
         return batch
 
     def mine(
@@ -223,32 +236,50 @@ class Table:
         hit that was kept. With a `window`, the result is every row around a hit. If a node fails,
         another starts again. By default a terminal or a notebook shows the `progress`.
         """
-        mining, (choice, newest) = mined.mining_for(min_separation, window), self._choice_for(query)
-        request = request_for(query) | mining | {"snapshot": choice}
-        rows, notes = self._nodes.retrying(
-            lambda attempt: mined.receive(attempt.node, f"{self._path}/mine", request, progress),
-            tries_all=True,
-        )
-        result = Mined(rows, self.name, query, mining)
-        result.explain = notes.get("explain")
-        if newest is not None:
-            self._seen.add(result.snapshot, result.index_id, after=newest.snapshot)
+        mining, query = mined.mining_for(min_separation, window), with_fixed_sides(query)
+        start, bounds = self._start_for(query), self._bounds_for(query)
+
+        def run() -> Mined:
+            request = request_for(bounds.apply(query)) | mining | {"snapshot": start.choice}
+            rows, notes = self._nodes.retrying(
+                lambda it: mined.receive(it.node, f"{self._path}/mine", request, progress),
+                tries_all=True,
+            )
+            result = Mined(rows, self.name, query, mining)
+            result.explain = notes.get("explain")
+            start.check(result)
+            bounds.check(query, result)
+            return result
+
+        result = bounds.around(run)
+        if start.newest is not None:
+            self._seen.add(result.snapshot, result.index_id, after=start.newest.snapshot)
         return result
 
-    def _choice_for(self, query: Query) -> tuple[dict[str, Any] | None, Result | None]:
-        """The `snapshot` of a long request that must not go back, and the answer that gave it."""
+    def _start_for(self, query: Query) -> Start:
         choice = request_for(query).get("snapshot")
         if choice and "at_least" not in choice:
-            return choice, None
-        at_least, bound = query.get("at_least"), query.get("max_staleness_ms")
-        newest = self.search(limit=0, select=[], at_least=at_least, max_staleness_ms=bound)
-        return _at_least(newest.snapshot).get("snapshot"), newest
+            return Start(choice)
+        newest = self._probe(query, query.get("at_least"))
+        is_stale_enough = query.get("max_staleness_ms") is not None and not choice
+        return Start(None if is_stale_enough else at_least(newest.snapshot).get("snapshot"), newest)
+
+    def _bounds_for(self, query: Query) -> Bounds:
+        def probe(table: str, bound: str | None) -> Snapshot | None:
+            return Table(table, self._nodes, self._memory)._probe(query, bound).snapshot
+
+        return Bounds(self.name, self._memory, probe)
+
+    def _probe(self, query: Query, bound: SnapshotLike | None) -> Result:
+        """Which snapshot answers now, after as long a wait as `query` allows."""
+        waits: Any = {name: query.get(name) for name in ("max_staleness_ms", "deadline_ms")}
+        return self.search(limit=0, select=[], at_least=bound, **waits)
 
     def _completed(self, query: Query, first: Result) -> Result:
         """No argument sets the size of the later pages, so they shrink until they fit."""
         pages, page_rows = [first], MAX_PAGE_ROWS
         while cursor := pages[-1].next_cursor:
-            rest: Query = {**NO_COUNTS, "cursor": cursor, "limit": None}
+            rest: Query = {**NO_COUNTS, "cursor": cursor, "limit": None, "side_snapshots": None}
             try:
                 for page in self._export_pages(query | rest, page_rows):
                     pages.append(page)
@@ -269,17 +300,24 @@ class Table:
             return None
 
     def _page(self, query: Query, first: Node | None) -> tuple[Result, Node]:
-        request = request_for(query)
-        return self._nodes.retrying(
-            lambda attempt: (self._search(attempt, request), attempt.node), first
-        )
+        query, bounds = with_fixed_sides(query), self._bounds_for(query)
+
+        def run() -> tuple[Result, Node]:
+            request = request_for(bounds.apply(query))
+            page, node = self._nodes.retrying(
+                lambda attempt: (self._search(attempt, request), attempt.node), first
+            )
+            bounds.check(query, page)
+            return page, node
+
+        return bounds.around(run)
 
     def _pages(self, query: Query, left: int | None) -> Iterator[Result]:
         """They end once they have held the hits that are `left`."""
         page, node = self._page(query, None)
         query = query | NO_COUNTS
-        # The cursor holds the snapshot, and a table that was given for one may move on.
-        query = query | {"at_least": None, "snapshot": None}
+        # The cursor holds the snapshots, and a table that was given for one may move on.
+        query = query | {"at_least": None, "snapshot": None, "side_snapshots": None}
         while page.next_cursor and query.get("limit") != 0:
             if left is not None:
                 if (left := left - len(page)) <= 0:
@@ -314,34 +352,58 @@ class Table:
                 later = self._post(attempt, probe | {"snapshot": choice})
                 if _may_be_older(later, seen):
                     raise IndexBehind(f"{attempt.node.url} may be behind an earlier answer")
-                result = self._post(attempt, request | _at_least(later.snapshot))
+                result = self._post(attempt, request | at_least(later.snapshot))
         self._seen.add(result.snapshot, result.index_id, after=seen)
         return result
 
     def _not_going_back(self, attempt: Attempt, request: dict[str, Any]) -> Result:
         """The caller asked for no bound, so one that can never be met is dropped."""
         while True:
-            seen = self._seen.newest()
+            seen, expects_outage = self._seen.newest(), "max_staleness_ms" in request
+            if expects_outage and (result := self._without_bound(attempt, request)) is not None:
+                return result
             try:
-                result = self._post(attempt, request | _at_least(seen))
+                result = self._post(attempt, request | at_least(seen))
             except (SnapshotAbandoned, SnapshotExpired):
                 if not seen or ("side_snapshots" in request and self._serves(attempt, seen)):
                     raise
                 self._seen.discard(seen)
-            except IndexBehind:
+            except (IndexBehind, CatalogUnavailable) as error:
                 # The wait for `seen` may have taken all the time, and would in every later call.
                 attempt = attempt.prolonged()
-                if not (seen and self._has_left(attempt, seen)):
+                may_be_ours = not (expects_outage or "side_snapshots" in request)
+                if may_be_ours and (result := self._without_bound(attempt, request)) is not None:
+                    return result
+                if not (seen and isinstance(error, IndexBehind) and self._has_left(attempt, seen)):
                     raise
                 self._seen.clear()
             else:
                 self._seen.add(result.snapshot, result.index_id, after=seen)
                 return result
 
+    def _without_bound(self, attempt: Attempt, request: dict[str, Any]) -> Result | None:
+        """The answer, if it shows by itself that it does not go back.
+
+        In an outage, a node may be unable to trace its snapshot to the one that was seen.
+        """
+        if not (seen := self._seen.newest()):
+            return None
+        try:
+            result = self._post(attempt, request)
+        except Unreachable:
+            raise
+        except Error:
+            return None
+        is_same_table = self._seen.index_id in (None, result.index_id)
+        if not (is_same_table and result.snapshot and result.snapshot.surely_follows(seen)):
+            return None
+        self._seen.add(result.snapshot, result.index_id, after=seen)
+        return result
+
     def _serves(self, attempt: Attempt, bound: Snapshot) -> bool:
         """Whether a refusal was about another table's snapshot than this `bound`."""
         try:
-            self._post(attempt, PROBE | _at_least(bound))
+            self._post(attempt, PROBE | at_least(bound))
         except (SnapshotAbandoned, SnapshotExpired):
             return False
         return True
@@ -362,6 +424,8 @@ class Table:
             self._post(attempt, PROBE | {"snapshot": {"exact": str(seen.snapshot_id)}})
         except NotFound:
             return True
+        except (SnapshotAbandoned, SnapshotExpired):
+            pass
         return False
 
     def _post(self, attempt: Attempt, request: dict[str, Any]) -> Result:
@@ -380,10 +444,6 @@ class Table:
 
 def _staleness(request: dict[str, Any]) -> dict[str, Any]:
     return {name: ms for name, ms in request.items() if name == "max_staleness_ms"}
-
-
-def _at_least(snapshot: Snapshot | None) -> dict[str, Any]:
-    return {"snapshot": {"at_least": str(snapshot.snapshot_id)}} if snapshot else {}
 
 
 def _may_be_older(result: Result, seen: Snapshot | None) -> bool:

@@ -50,6 +50,8 @@ class Export:
     """The arguments that give these rows again. They name the snapshot."""
     page_rows: int | None = None
     """The size of its pages, if the hits of its ranking depend on that."""
+    ref: str | None = None
+    """The tag or branch that named the snapshot, which may have moved since."""
 
     @classmethod
     def read(cls, path: FilePath) -> "Export":
@@ -61,7 +63,17 @@ class Export:
             raise BadRequest(f"{os.fspath(path)} records no query")
         snapshot, request = (json.loads(file.metadata[key]) for key in (b"snapshot", b"query"))
         page_rows = json.loads(file.metadata.get(b"page_rows", "null"))
-        return cls(file.num_rows, snapshots.parse(snapshot), query_for(request), page_rows)
+        return cls._of(file.num_rows, snapshots.parse(snapshot), request, page_rows)
+
+    @classmethod
+    def _of(
+        cls, rows: int, snapshot: Snapshot | None, request: dict[str, Any], page_rows: int | None
+    ) -> "Export":
+        """A ref may move, so the arguments name the snapshot itself."""
+        ref = request.get("snapshot", {}).get("ref")
+        if snapshot and ref:
+            request = request | {"snapshot": {"exact": str(snapshot.snapshot_id)}}
+        return cls(rows, snapshot, query_for(request), page_rows, ref)
 
 
 @dataclass
@@ -169,6 +181,7 @@ def _addresses(hits: pa.Table | pa.RecordBatch) -> Iterator[tuple[Any, ...]]:
 
 def write(
     path: FilePath,
+    table: str,
     query: Query,
     page_rows: int,
     first: Result,
@@ -184,7 +197,8 @@ def write(
     """
     import pyarrow.parquet
 
-    limit, request, schema = query.get("limit"), repeatable(query, first), first.to_arrow().schema
+    limit, schema = query.get("limit"), first.to_arrow().schema
+    request = repeatable(table, query, first)
     metadata = {"snapshot": schema.metadata[b"snapshot"], "query": encode(request)}
     size = None
     if is_approximate(query):
@@ -219,10 +233,10 @@ def write(
             )
         if scores:
             scores.check()
-    return Export(rows, first.snapshot, query_for(json.loads(metadata["query"])), size)
+    return Export._of(rows, first.snapshot, json.loads(metadata["query"]), size)
 
 
-def repeatable(query: Query, first: Result) -> dict[str, Any]:
+def repeatable(table: str, query: Query, first: Result) -> dict[str, Any]:
     """The request, with all that its first page fixed. A kept name also keeps its index."""
     request = {name: part for name, part in request_for(query).items() if name not in _UNRECORDED}
     if "cursor" in request:
@@ -230,6 +244,8 @@ def repeatable(query: Query, first: Result) -> dict[str, Any]:
         request.pop("snapshot", None)
     elif first.snapshot and "ref" not in request.get("snapshot", {}):
         request["snapshot"] = {"exact": str(first.snapshot.snapshot_id)}
-    sides = request_for({"side_snapshots": first.side_snapshots})
+    # A subquery of the searched table follows by itself, also if the request gets another snapshot.
+    request.pop("side_snapshots", None)
+    sides = request_for({"side_snapshots": first._other_sides(table)})
     fixed = {"now": first.now, "reading": first.reading} | sides
     return request | {name: part for name, part in fixed.items() if part}

@@ -38,7 +38,7 @@ class Mined(Result):
         super().__init__(rows)
         self.table = table
         # A ref may move, so the request names the snapshot itself.
-        self._request = export.repeatable(query | {"ref": None}, self) | mining
+        self._request = export.repeatable(table, query | {"ref": None}, self) | mining
 
     @property
     def query(self) -> dict[str, Any]:
@@ -88,7 +88,7 @@ def receive(
     notes: dict[str, Any] = {}
     hidden, rows = None if shows_progress is None else not shows_progress, 0
     with tempfile.TemporaryFile() as file, tqdm(unit="hit", disable=hidden) as bar:
-        for batch, metadata in node.mine(path, encode(request).encode(), file.write):
+        for batch, metadata in node.mine(path, request, file.write):
             rows += len(batch)
             notes |= {key.decode(): json.loads(text) for key, text in (metadata or {}).items()}
             if "error" in notes:

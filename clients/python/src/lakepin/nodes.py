@@ -10,7 +10,7 @@ import time
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from functools import partial
-from typing import Any, TypeVar
+from typing import Any, TypeVar, cast
 
 import pyarrow as pa
 import urllib3
@@ -113,11 +113,14 @@ class Node:
             raise Unreachable(f"{self.url}: {cause}") from cause
 
     def mine(
-        self, path: str, body: bytes, copy: Callable[[bytes], object]
+        self, path: str, request: dict[str, Any], copy: Callable[[bytes], object]
     ) -> Iterator[tuple[pa.RecordBatch, Any]]:
-        """Posts `body`, and gives each batch with its metadata. `copy` gets the bytes."""
+        """Posts `request`, and gives each batch with its metadata. `copy` gets the bytes."""
+        body, deadline_ms = encode(request).encode(), request.get("deadline_ms")
+        is_valid = isinstance(deadline_ms, int | float) and deadline_ms > 0
+        wait_s = cast(float, deadline_ms) / 1e3 if is_valid else LONGEST_DEADLINE_S
         try:
-            with self._open(path, body, LONGEST_DEADLINE_S, preload_content=False) as reply:
+            with self._open(path, body, wait_s, preload_content=False) as reply:
                 yield from pa.ipc.open_stream(
                     _Body(reply, copy)
                 ).iter_batches_with_custom_metadata()

@@ -4,13 +4,13 @@ import base64
 import json
 import re
 from collections.abc import Mapping, Sequence
-from datetime import UTC, datetime
+from datetime import datetime
 from typing import Any, Literal, Protocol, TypedDict, cast
 
 from .errors import BadRequest
 from .keys import Frame, examples_in, is_frame, plain
 from .pictures import Picture, in_base64
-from .snapshots import SnapshotLike, id_of, side_choice
+from .snapshots import SnapshotLike, as_text, id_of, side_choice
 
 
 class Array(Protocol):
@@ -126,8 +126,7 @@ def request_for(query: Query) -> dict[str, Any]:
                 raise BadRequest("snapshot: the table has none")
         if value is None:
             continue
-        if isinstance(value, datetime):
-            value = value.replace(tzinfo=value.tzinfo or UTC).isoformat()
+        value = as_text(value)
         if name == "side_snapshots":
             value = {table: side_choice(it) for table, it in cast(Any, value).items()}
         if name == "vector":
@@ -146,11 +145,24 @@ def request_for(query: Query) -> dict[str, Any]:
     return request
 
 
+def with_fixed_sides(query: Query) -> Query:
+    """A PyIceberg table in `side_snapshots` stands for its head, which may move during the call."""
+    if not (chosen := query.get("side_snapshots")):
+        return query
+    fixed: Query = {"side_snapshots": {table: side_choice(it) for table, it in chosen.items()}}
+    return query | fixed
+
+
 def within(shared: Query, own: Query) -> Query:
-    """A batch's query. Its `own` arguments go before the `shared` ones, but both filters hold."""
+    """A batch's query. Its `own` arguments go before the `shared` ones, table by table in
+    `side_snapshots`. Both filters hold, and a blank one is none."""
     query: Any = {**shared, **{name: value for name, value in own.items() if value is not None}}
-    if shared.get("filter") and own.get("filter"):
-        query["filter"] = f"{_enclosed(shared['filter'])} AND {_enclosed(own['filter'])}"
+    given = [it.get("filter") for it in (shared, own)]
+    filters = [it for it in given if it is not None and str(it).strip()]
+    if shared.get("side_snapshots") and own.get("side_snapshots"):
+        query["side_snapshots"] = {**cast(Any, shared["side_snapshots"]), **query["side_snapshots"]}
+    if filters:
+        query["filter"] = " AND ".join(map(_enclosed, filters)) if filters[1:] else filters[0]
     return cast(Query, query)
 
 

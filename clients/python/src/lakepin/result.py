@@ -49,6 +49,14 @@ class Result:
         self.truncated: bool = about.get("truncated", False)
         """Whether the ranking ends here, at its 10,000th hit, although more rows match."""
 
+    def _other_sides(self, searched: str) -> dict[str, Snapshot | None]:
+        """`side_snapshots` without the `searched` table, if that had this result's own snapshot."""
+        return {
+            table: read
+            for table, read in self.side_snapshots.items()
+            if (table.lower(), read) != (searched.lower(), self.snapshot)
+        }
+
     def to_arrow(self) -> pa.Table:
         return self._hits
 

@@ -3,7 +3,7 @@
 from collections import deque
 from collections.abc import Mapping
 from dataclasses import dataclass
-from datetime import datetime
+from datetime import UTC, datetime
 from typing import Any, Protocol, TypeAlias
 
 from .per_process import PerProcess, new_lock
@@ -59,9 +59,19 @@ def side_choice(snapshot: Any) -> Any:
         return {"id": str(snapshot.snapshot_id), "schema_id": snapshot.schema_id}
     if isinstance(snapshot, Mapping):
         return {
-            way: id_of(it) if way in ("at_least", "exact") else it for way, it in snapshot.items()
+            way: id_of(it) if way in ("at_least", "exact") else as_text(it)
+            for way, it in snapshot.items()
         }
+    if isinstance(snapshot, datetime):
+        return {"as_of": as_text(snapshot)}
     return id_of(snapshot)
+
+
+def as_text(value: Any) -> Any:
+    """A time as a request holds it, in UTC if it has no zone. Other values stay as they are."""
+    if isinstance(value, datetime):
+        return value.replace(tzinfo=value.tzinfo or UTC).isoformat()
+    return value
 
 
 def parse(named: dict[str, Any] | None) -> Snapshot | None:
@@ -106,3 +116,16 @@ class Seen:
     def clear(self) -> None:
         with self._lock.get():
             self._oldest_first.clear()
+
+
+class Memory:
+    """What a client has `Seen` of each table, in a search or in a subquery."""
+
+    def __init__(self) -> None:
+        self._tables: dict[str, Seen] = {}
+
+    def of(self, table: str) -> Seen:
+        return self._tables.get(table) or self._tables.setdefault(table, Seen())
+
+    def newest(self) -> dict[str, Snapshot | None]:
+        return {table: seen.newest() for table, seen in self._tables.copy().items()}

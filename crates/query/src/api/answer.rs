@@ -72,10 +72,16 @@ pub struct AnswerBody {
 impl AnswerBody {
     /// Its `side_snapshots`, as a request sends them back.
     pub fn sides_to_repeat(&self) -> SideSnapshots {
-        let answered =
-            |it: &SnapshotName| SideSnapshot::Answered { id: it.id, schema_id: Some(it.schema_id) };
         let sides = self.side_snapshots.iter();
-        sides.map(|(table, snapshot)| (table.clone(), snapshot.as_ref().map(answered))).collect()
+        sides.map(|(table, it)| (table.clone(), it.as_ref().map(SideSnapshot::from))).collect()
+    }
+
+    /// Leaves the `searched` table out of `side_snapshots` if its subqueries read the answer's own
+    /// snapshot. They do so unasked, and must follow if the request gets another.
+    pub fn omit_own_side(&mut self, searched: &str) {
+        let own = &self.snapshot;
+        self.side_snapshots
+            .retain(|table, it| !(table.eq_ignore_ascii_case(searched) && it == own));
     }
 }
 

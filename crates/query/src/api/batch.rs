@@ -17,14 +17,14 @@ pub struct BatchRequest {
     #[serde(deserialize_with = "fields::queries")]
     #[schema(value_type = Vec<SearchRequest>)]
     pub queries: Vec<Box<RawValue>>,
-    /// Which snapshot answers. Default: the newest indexed one.
+    /// Which snapshot answers. Default: the newest indexed one. The batch waits for it as long as the longest `deadline_ms` of its queries, and at least 5 s.
     #[serde(
         default,
         deserialize_with = "fields::snapshot",
         skip_serializing_if = "Option::is_none"
     )]
     pub snapshot: Option<SnapshotChoice>,
-    /// As in a search. All subqueries of one table read one snapshot of it.
+    /// As in a search. All subqueries of one table read one snapshot of it, unless their query has its own choice.
     #[serde(
         default,
         deserialize_with = "sides::snapshots",

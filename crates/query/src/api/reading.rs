@@ -73,6 +73,27 @@ impl Reading {
         Self { schema_id, ..Self::default() }
     }
 
+    /// Whether the query named a snapshot by a ref.
+    pub fn has_refs(&self) -> bool {
+        self.note(Note::Ref).is_some()
+    }
+
+    /// For a query that searches the same columns and tables, and names its snapshots by these `refs`.
+    /// What depends on its limit or its prompt comes from its `own` reading.
+    pub fn for_another_query(
+        &self,
+        own: Option<&Self>,
+        refs: impl IntoIterator<Item: Display>,
+    ) -> Self {
+        let copied = |reading: Self, (note, from): (Note, Option<&Self>)| {
+            reading.with_note(note, from.into_iter().flat_map(|it| it.notes(note)))
+        };
+        let shared = [Note::Columns, Note::NameMapping, Note::Side].map(|note| (note, Some(self)));
+        let notes = shared.into_iter().chain([(Note::Window, own), (Note::Encoded, own)]);
+        let columns = Self { text: self.text_columns().to_vec(), ..self.clone() };
+        notes.fold(columns, copied).with_note(Note::Ref, refs)
+    }
+
     /// The text columns that were searched.
     pub(crate) fn text_columns(&self) -> &[SearchedColumn] {
         &self.text[..self.text.iter().take_while(|it| it.field != NOTE_FIELD).count()]

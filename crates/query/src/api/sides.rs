@@ -58,6 +58,12 @@ impl SideSnapshot {
     }
 }
 
+impl From<&SnapshotName> for SideSnapshot {
+    fn from(answered: &SnapshotName) -> Self {
+        Self::Answered { id: answered.id, schema_id: Some(answered.schema_id) }
+    }
+}
+
 /// It also takes a bare id.
 impl<'de> Deserialize<'de> for SideSnapshot {
     fn deserialize<D: Deserializer<'de>>(field: D) -> Result<Self, D::Error> {

@@ -27,7 +27,7 @@ use tracing::Instrument;
 
 use super::cursor::PagingProgress;
 use super::lots::lots;
-use super::origin::Origin;
+use super::origin::{Origin, Searched};
 use super::plan::{Plan, RankBy, bad, context_of, is_short};
 use super::prompt::{BatchPrompts, Prompts};
 use super::query::Query;
@@ -124,7 +124,7 @@ impl Node {
     ) -> std::result::Result<(impl Stream<Item = Bytes> + use<>, String), QueryError> {
         let done = queries.len();
         record.describe(Asks::Batch(done));
-        let deadline = at + Duration::from_millis(DEFAULT_DEADLINE_MS);
+        let deadline = at + block_in_place(|| longest_wait(&queries));
         let freshness = freshness_of(max_staleness_ms, at)?;
         let resume = resume.as_deref().map(Resume::decode).transpose()?;
         let is_named = resume.is_some() || names_one_snapshot(&snapshot);
@@ -153,15 +153,11 @@ impl Node {
         }
         let snapshot = resume.as_ref().map_or(snapshot, |it| it.as_of.map(SnapshotChoice::AsOf));
         let mut sides = Sides::new(rights, &snapshot, freshness);
-        let earlier = resume.as_ref().map_or(Ok(&[][..]), |it| it.sides(self))?;
+        let [earlier, own] = resume.as_ref().map_or(Ok([&[][..]; 2]), |it| it.sides(self))?;
         sides.begin(self, earlier, &side_snapshots, deadline).await?;
-        named_sides::pin_all(
-            self,
-            named_sides::among(&queries),
-            (&version, as_written),
-            &mut sides,
-        )
-        .await?;
+        sides.resume_own(self, own, deadline).await;
+        let searched = Searched { version: &version, as_written, tag: None };
+        named_sides::pin_for_batch(self, &queries, searched, &mut sides, deadline).await?;
         let mut resume = resume.unwrap_or_else(|| {
             Resume::new(self, &version, snapshot, as_written, now.unwrap_or_else(Utc::now))
         });
@@ -393,7 +389,9 @@ impl QueryBatch {
         let mut answer = loop {
             let (version, origin) = self.latest.lock().clone();
             let (as_written, time) = (origin.as_written, start..deadline);
-            let (searched, mut sides) = ((&version, as_written), self.sides.lock().clone());
+            let searched = origin.searched(&version);
+            let mut all = self.sides.lock().clone();
+            let mut sides = all.of_query(node, request, deadline).await?;
             let mut query =
                 subqueries::planned(node, searched, request, &progress, time, &mut sides).await?;
             query.subqueried.sides.iter().for_each(|side| self.sides.lock().replace(side));
@@ -467,6 +465,16 @@ fn unattended<T: Send + 'static>(
             Err(Err(_)) => std::future::pending().await,
         }
     })
+}
+
+/// How long a batch waits for its snapshots: as long as its most patient query, and no less than a search.
+fn longest_wait(queries: &[Box<RawValue>]) -> Duration {
+    let wait = |json: &str| {
+        let query = json.contains("deadline_ms").then(|| parse_body(json.as_bytes()).ok());
+        query.flatten().and_then(|it: SearchRequest| it.deadline_ms).unwrap_or(QUERY_DEADLINE_MS)
+    };
+    let longest = queries.iter().map(|query| wait(query.get())).max().unwrap_or_default();
+    Duration::from_millis(longest.clamp(DEFAULT_DEADLINE_MS, limits::DEADLINE_MS))
 }
 
 fn groups(members: impl Iterator<Item = Member>) -> Vec<Vec<Member>> {

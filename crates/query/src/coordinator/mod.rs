@@ -68,7 +68,8 @@ use crate::mount::Version;
 use crate::node::Node;
 use cursor::{Cursor, PagingProgress};
 pub use held::HeldVersion;
-use origin::{Origin, tag_of};
+use kept::KeptNames;
+use origin::{Origin, Searched, tag_of};
 use prompt::Prompts;
 pub use sides::Rights;
 use sides::{Side, Sides};
@@ -137,14 +138,14 @@ impl Node {
         let cursor = request.cursor.as_deref().map(decode).transpose()?;
         let names_snapshot = cursor.is_some() || names_one_snapshot(&request.snapshot);
         let encoded = &cursor.as_ref().and_then(|it| it.encoded.clone());
-        let mut sides = Sides::new(rights.clone(), &request.snapshot, freshness)
-            .repeating(request.reading.as_ref());
+        let mut sides = Sides::new(rights.clone(), &request.snapshot, freshness);
+        sides.repeat(request.reading.as_ref());
         let earlier = cursor.as_ref().map_or(&[][..], |it| &it.sides);
         sides.begin(self, earlier, &request.side_snapshots, deadline).await?;
         let (mut origin, progress) = cursor.map(|it| (it.origin, it.progress)).unzip();
         let for_client = |failure: Failure| failure.for_client(names_snapshot);
         let (table, request, progress, sides) = (&table, &request, &progress, &sides);
-        let run = |version: Arc<Version>, staleness, origin: Option<Origin>, encode| async move {
+        let run = |version: Arc<Version>, staleness, origin: Option<Origin>, tag, encode| async move {
             version.check_confines()?;
             let as_written = origin.as_ref().map_or(names_snapshot, |it| it.as_written);
             let prompts = Prompts { node: self, table, version: &version, as_written };
@@ -156,7 +157,7 @@ impl Node {
                 staleness,
                 request: request.clone(),
                 as_written,
-                tag: origin.map_or_else(|| tag_of(&request.snapshot), |it| it.tag),
+                tag,
                 progress: progress.clone().unwrap_or_default(),
                 sides: sides.clone(),
                 time: arrived..deadline,
@@ -178,6 +179,7 @@ impl Node {
                         version.clone(),
                         Staleness::default(),
                         Some(last.clone()),
+                        last.tag.clone(),
                         encode.clone(),
                     )
                     .await;
@@ -193,12 +195,18 @@ impl Node {
             let successor = Box::pin(last.successor(self, table, &lost, deadline)).await;
             origin = Some(successor.map_err(for_client)?.1);
         }
-        let mut lost = None;
+        let (mut lost, mut kept) = (None, KeptNames::default());
         loop {
             let pinned =
-                self.pin_after(table, request.snapshot.as_ref(), freshness, lost, deadline).await;
-            let (version, staleness) = pinned.map_err(for_client)?;
-            match run(version.clone(), staleness, None, encode.clone()).await {
+                kept.pin_after(self, table, request.snapshot.clone(), freshness, lost, deadline);
+            let ((version, staleness), choice) = pinned.await.map_err(for_client)?;
+            match run(version.clone(), staleness, None, tag_of(&choice), encode.clone()).await {
+                // After an alter, a name may still have the definition that the query was read with.
+                Err(Failure::Query(QueryError { code: ErrorCode::BadRequest, .. }))
+                    if kept.0.is_empty() && KeptNames::may_stand_in(request) =>
+                {
+                    kept = KeptNames::of(request.reading.as_ref());
+                }
                 Err(Failure::Vanished(_) | Failure::IndexLost(_) | Failure::Corrupt(_))
                     if !names_snapshot && table.moves_on_from(&version, deadline).await => {}
                 Err(Failure::IndexLost(_)) if names_snapshot && lost != Some(version.name.root) => {
@@ -278,11 +286,11 @@ impl Attempt {
         let Self { node, version, staleness, request, as_written, tag, progress, mut sides, time } =
             self;
         let memory = node.admission.reserve_to_plan(&request).await;
-        let searched = (&version, as_written);
+        let searched = Searched { version: &version, as_written, tag: tag.as_deref() };
         let mut query =
             subqueries::planned(&node, searched, &request, &progress, time, &mut sides).await?;
-        query.tag = tag;
-        let sides = query.subqueried.sides.clone();
+        query.subqueried.held = sides.all().cloned().collect();
+        let sides = query.subqueried.for_next_page().cloned().collect();
         let _memory = memory.map(|memory| memory.keep_share(PLAN_SHARE));
         let mut answer = query.answer().await?;
         answer.body.staleness_ms = answer.body.staleness_ms.max(staleness.ms());

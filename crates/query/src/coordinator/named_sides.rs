@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use foldhash::HashSet;
+use foldhash::HashMap;
 use itertools::Itertools;
 use lakepin_segment::filter::tables_of_subqueries;
 use serde_json::value::RawValue;
@@ -11,44 +11,90 @@ use tokio::task::block_in_place;
 use tokio::time::Instant;
 
 use super::DEFAULT_DEADLINE_MS;
-use super::sides::{Searched, Sides};
+use super::origin::Searched;
+use super::sides::Sides;
 use crate::api::{QueryError, SearchRequest, parse_body};
 use crate::limits::SIDE_TABLES;
 use crate::node::Node;
 
-/// Adds what `requests` name to `sides`. A table that cannot be pinned fails only the queries that read it.
-pub async fn pin_all(
+/// Pins what the queries of a batch choose for themselves, and the batch's version of each other
+/// table that they name. A table that cannot be pinned fails only the queries that read it.
+pub async fn pin_for_batch(
     node: &Node,
-    requests: impl Iterator<Item = SearchRequest>,
+    queries: &[Box<RawValue>],
     searched: Searched<'_>,
     sides: &mut Sides,
+    deadline: Instant,
 ) -> Result<(), QueryError> {
-    let deadline = || Instant::now() + Duration::from_millis(DEFAULT_DEADLINE_MS);
-    let (mut tables, mut read) = (Vec::new(), HashSet::default());
-    for request in requests {
-        for (table, choice) in &request.side_snapshots {
-            sides.choose(node, table, choice, deadline()).await;
+    let mut named = Named::default();
+    for query in among(queries) {
+        _ = sides.of_query(node, &query, prolonged(deadline)).await;
+        named.add(node, &query).await;
+    }
+    named.pin(node, searched, sides, deadline).await
+}
+
+/// The same for one `request`, whose choices `sides` has begun with.
+pub async fn pin_for_one(
+    node: &Node,
+    request: &SearchRequest,
+    searched: Searched<'_>,
+    sides: &mut Sides,
+    deadline: Instant,
+) -> Result<(), QueryError> {
+    let mut named = Named::default();
+    named.add(node, request).await;
+    named.pin(node, searched, sides, deadline).await
+}
+
+/// The tables that some queries read without choosing a snapshot.
+#[derive(Default)]
+struct Named {
+    tables: Vec<String>,
+    /// Those that each condition so far reads.
+    read: HashMap<String, Vec<String>>,
+}
+
+impl Named {
+    async fn add(&mut self, node: &Node, request: &SearchRequest) {
+        for sql in request.conditions().filter(|sql| may_read_a_table(sql)).collect_vec() {
+            if !self.read.contains_key(sql) {
+                let _memory = node.admission.reserve_to_plan(request).await;
+                self.read.insert(sql.to_owned(), block_in_place(|| tables_of_subqueries(sql)));
+            }
+            for table in &self.read[sql] {
+                let is_new = !self.tables.contains(table) && self.tables.len() < 2 * SIDE_TABLES;
+                if is_new && !request.side_snapshots.contains_key(table) {
+                    self.tables.push(table.clone());
+                }
+            }
         }
-        let unread =
-            request.conditions().filter(|sql| may_read_a_table(sql) && !read.contains(*sql));
-        for sql in unread.collect_vec() {
-            let _memory = node.admission.reserve_to_plan(&request).await;
-            tables.extend(block_in_place(|| tables_of_subqueries(sql)));
-            tables = tables.into_iter().unique().take(2 * SIDE_TABLES).collect();
-            read.insert(sql.to_owned());
+    }
+
+    async fn pin(
+        self,
+        node: &Node,
+        searched: Searched<'_>,
+        sides: &mut Sides,
+        deadline: Instant,
+    ) -> Result<(), QueryError> {
+        for table in self.tables {
+            _ = sides.of(node, &table, searched, prolonged(deadline)).await;
         }
+        for side in sides.all().cloned().collect_vec() {
+            side.keep(prolonged(deadline)).await?;
+        }
+        Ok(())
     }
-    for table in tables {
-        _ = sides.of(node, &table, searched, deadline()).await;
-    }
-    for side in sides.all().cloned().collect_vec() {
-        side.keep(deadline()).await?;
-    }
-    Ok(())
+}
+
+/// One table whose snapshot never comes must leave time for the others.
+fn prolonged(deadline: Instant) -> Instant {
+    deadline.max(Instant::now() + Duration::from_millis(DEFAULT_DEADLINE_MS))
 }
 
 /// Those of a batch's `queries` that may name another table. The others are not parsed twice.
-pub fn among(queries: &[Box<RawValue>]) -> impl Iterator<Item = SearchRequest> + Send {
+fn among(queries: &[Box<RawValue>]) -> impl Iterator<Item = SearchRequest> + Send {
     let may_name_one = |json: &&str| {
         may_read_a_table(json) || json.contains("side_snapshots") || json.contains("\\u")
     };

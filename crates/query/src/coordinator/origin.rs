@@ -28,12 +28,27 @@ pub struct Origin {
     pub meaning: ObjectId,
 }
 
+/// What a query searches.
+#[derive(Clone, Copy)]
+pub struct Searched<'a> {
+    pub version: &'a Arc<Version>,
+    /// Whether it is read with its snapshot's own schema.
+    pub as_written: bool,
+    /// The ref that named it.
+    pub tag: Option<&'a str>,
+}
+
 impl Origin {
     pub fn new(version: &Version, as_written: bool, tag: Option<String>) -> Self {
         let columns = (version.reading(as_written), version.columns(as_written));
         let meaning = ObjectId::derived(to_bytes(&columns));
         let (root, snapshot_id) = (version.name.root, version.snapshot_id());
         Self { root, as_written, snapshot_id, tag, meaning }
+    }
+
+    /// What a query on this `version` of it searches.
+    pub fn searched<'a>(&'a self, version: &'a Arc<Version>) -> Searched<'a> {
+        Searched { version, as_written: self.as_written, tag: self.tag.as_deref() }
     }
 
     /// The version to go on with, now that a file of this one is `lost`.

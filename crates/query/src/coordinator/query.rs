@@ -20,7 +20,7 @@ use super::fusion::{FusedRanking, fusion_window};
 use super::kept::KeptNames;
 use super::nearest::NearestRanking;
 use super::ordered::ExactRanking;
-use super::origin::{Origin, tag_of};
+use super::origin::Origin;
 use super::page::{HitPage, Rest};
 use super::plan::{Plan, RankBy, context_of, is_short};
 use super::reading::{is_as_written, reading_of};
@@ -60,8 +60,17 @@ pub struct Query<'a> {
 pub struct Subqueried {
     /// One for each table.
     pub sides: Vec<Side>,
+    /// Those that a request has chosen, or an earlier page has read. A later page may read them.
+    pub held: Vec<Side>,
     /// Peers fetch them from here while the query runs.
     pub lists: Vec<Arc<HeldList>>,
+}
+
+impl Subqueried {
+    /// The sides that the next page must have.
+    pub fn for_next_page(&self) -> impl Iterator<Item = &Side> {
+        self.sides.iter().chain(&self.held).unique_by(|side| &side.origin.table)
+    }
 }
 
 impl<'a> Query<'a> {
@@ -139,12 +148,11 @@ impl<'a> Query<'a> {
         memory.extend(counted.memory);
         let about = self.about();
         let Self { dispatch: Dispatch { node, version, .. }, request, as_written, .. } = self;
-        let sides = &self.subqueried.sides;
         let cursor = |progress| {
             let snapshot = lakepin_blocks::to_bytes(&request.snapshot);
             let progress = PagingProgress { now: self.plan.now, ..progress };
             let origin = Origin::new(version, as_written, self.tag.clone());
-            let sides = sides.iter().map(|side| side.origin.clone()).collect();
+            let sides = self.subqueried.for_next_page().map(|side| side.origin.clone()).collect();
             let cursor =
                 Cursor { origin, sides, snapshot, progress, encoded: request.encoded().cloned() };
             cursor.encode(node.cluster.key(), &version.name.table, request)
@@ -174,7 +182,7 @@ impl<'a> Query<'a> {
         let Self { dispatch: Dispatch { version, .. }, request, as_written, .. } = *self;
         let window = matches!(self.plan.ranking, RankBy::Fusion(_)).then(|| self.fusion_window());
         let (reading, sides) = (self.reading.clone(), &self.subqueried.sides);
-        let refs = tag_of(&request.snapshot).into_iter().chain(sides.iter().filter_map(Side::tag));
+        let refs = self.tag.clone().into_iter().chain(sides.iter().filter_map(Side::tag));
         let reading = reading
             .with_note(Note::Ref, refs.chain(KeptNames::of(request.reading.as_ref()).0).unique())
             .with_note(Note::Window, window)

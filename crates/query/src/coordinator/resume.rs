@@ -43,8 +43,13 @@ pub struct Resume {
     pub now: DateTime<Utc>,
     /// The versions that its subqueries read, and what vouches for them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    sides: Option<(Vec<SideOrigin>, Signature)>,
+    sides: Option<SignedSides>,
+    /// The same for those that some queries chose for themselves.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    own_sides: Option<SignedSides>,
 }
+
+type SignedSides = (Vec<SideOrigin>, Signature);
 
 impl Resume {
     pub fn new(
@@ -68,23 +73,31 @@ impl Resume {
             searched: searched(version),
             now,
             sides: None,
+            own_sides: None,
         }
     }
 
-    /// The versions that the batch's subqueries have read so far.
-    pub fn sides(&self, node: &Node) -> std::result::Result<&[SideOrigin], QueryError> {
-        let Some((origins, signature)) = &self.sides else { return Ok(&[]) };
-        match node.cluster.key().has_tagged(&[SIDES_PURPOSE, &to_bytes(origins)], signature) {
-            true => Ok(origins),
+    /// The versions that the batch's subqueries have read so far, as [`Sides::origins`] gave them.
+    pub fn sides(&self, node: &Node) -> std::result::Result<[&[SideOrigin]; 2], QueryError> {
+        let both = [&self.sides, &self.own_sides];
+        let is_signed = |(origins, signature): &SignedSides| {
+            node.cluster.key().has_tagged(&[SIDES_PURPOSE, &to_bytes(origins)], signature)
+        };
+        match both.into_iter().flatten().all(is_signed) {
+            true => Ok(both.map(|sides| sides.as_ref().map_or(&[][..], |it| &it.0))),
             false => Err(bad("resume", "it is not this cluster's: run the batch again")),
         }
     }
 
+    /// A query's own version that could not be read this time stays, so that it gets no other later.
     pub fn set_sides(&mut self, node: &Node, sides: &Sides) {
-        let origins = sides.all().map(|side| side.origin.clone()).unique_by(|it| it.table.clone());
-        let origins = origins.collect_vec();
-        let signature = node.cluster.key().tag(&[SIDES_PURPOSE, &to_bytes(&origins)]).into();
-        self.sides = (!origins.is_empty()).then_some((origins, signature));
+        let [shared, own] = sides.origins();
+        let own = own.into_iter().chain(self.own_sides.take().into_iter().flat_map(|it| it.0));
+        let own = own.unique_by(|it| (it.table.clone(), it.chosen)).collect_vec();
+        [self.sides, self.own_sides] = [shared, own].map(|origins| {
+            let signature = node.cluster.key().tag(&[SIDES_PURPOSE, &to_bytes(&origins)]).into();
+            (!origins.is_empty()).then_some((origins, signature))
+        });
     }
 
     pub fn encode(&self) -> String {

@@ -3,13 +3,14 @@
 
 use std::sync::Arc;
 
+use itertools::Itertools;
 use lakepin_blocks::to_bytes;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::kept::KeptNames;
-use super::origin::{Origin, tag_of};
+use super::origin::{Origin, Searched, tag_of};
 use super::plan::bad;
 use super::reading::is_as_written;
 use crate::api::{
@@ -53,11 +54,13 @@ pub struct SideOrigin {
     /// Whether it is read as it was before its first snapshot.
     pub is_empty: bool,
     /// A digest of the choice that it was found for, if a request made one.
-    chosen: Option<u64>,
+    pub chosen: Option<u64>,
 }
 
 #[derive(Clone, Copy)]
 enum HowFound {
+    /// It is whatever version the query itself searches.
+    AsSearched,
     AsHead,
     ByName,
     ByOrigin,
@@ -72,22 +75,31 @@ pub struct Sides {
     freshness: Freshness,
     kept: KeptNames,
     /// By each name under which a table was asked for.
-    pinned: Vec<(String, SideOutcome<Side>)>,
+    pinned: Vec<PinnedSide>,
+    /// How many more it may pin.
+    room: usize,
 }
 
-/// The version that a query searches, and whether it is read with its snapshot's own schema.
-pub type Searched<'a> = (&'a Arc<Version>, bool);
+#[derive(Clone)]
+struct PinnedSide {
+    name: String,
+    /// In a batch, the digest of the choice that some of its queries make for themselves. No other
+    /// query reads it.
+    only_for: Option<u64>,
+    side: SideOutcome<Side>,
+}
 
 impl Sides {
     /// For a request that chooses this `snapshot` of the searched table.
     pub fn new(rights: Rights, snapshot: &Option<SnapshotChoice>, freshness: Freshness) -> Self {
         let usual = snapshot.clone().filter(|choice| matches!(choice, SnapshotChoice::AsOf(_)));
-        Self { rights, usual, freshness, kept: KeptNames::default(), pinned: Vec::new() }
+        let (kept, pinned) = Default::default();
+        Self { rights, usual, freshness, kept, pinned, room: SIDE_TABLES }
     }
 
-    /// For one that sends this `reading` back.
-    pub fn repeating(self, reading: Option<&Reading>) -> Self {
-        Self { kept: KeptNames::of(reading), ..self }
+    /// Goes on for a query that sends this `reading` back.
+    pub fn repeat(&mut self, reading: Option<&Reading>) {
+        self.kept = KeptNames::of(reading);
     }
 
     /// Pins the versions that earlier pages or requests have read, and then the `chosen` ones.
@@ -99,16 +111,33 @@ impl Sides {
         deadline: Instant,
     ) -> SideOutcome<()> {
         for origin in earlier {
-            let table = Box::pin(self.table(node, &origin.table, deadline)).await?;
-            let side = Box::pin(Side::resume(node, table, origin.clone(), deadline)).await;
-            let side = side.map_err(|failure| of_side(&origin.table, failure))?;
-            self.pinned.push((origin.table.to_string(), Ok(side)));
+            let side = Box::pin(self.resumed(node, origin, deadline)).await?;
+            self.add(&origin.table, None, Ok(side));
         }
         for (name, choice) in chosen {
             let side = Box::pin(self.pin(node, name, WantedSide::Chosen(choice), deadline)).await?;
             side.check(choice)?;
         }
         Ok(())
+    }
+
+    /// Pins what queries of a batch chose for themselves in its `earlier` requests. A failure is only theirs.
+    pub async fn resume_own(&mut self, node: &Node, earlier: &[SideOrigin], deadline: Instant) {
+        for origin in earlier {
+            let side = Box::pin(self.resumed(node, origin, deadline)).await;
+            self.add(&origin.table, origin.chosen, side);
+        }
+    }
+
+    async fn resumed(
+        &self,
+        node: &Node,
+        origin: &SideOrigin,
+        deadline: Instant,
+    ) -> SideOutcome<Side> {
+        let table = self.table(node, &origin.table, deadline).await?;
+        let side = Side::resume(node, table, origin.clone(), deadline).await;
+        side.map_err(|failure| of_side(&origin.table, failure))
     }
 
     /// The version of the table of this `name`. The table that is `searched` has that one, unless the
@@ -123,27 +152,55 @@ impl Sides {
         self.pin(node, name, WantedSide::Usual(searched), deadline).await
     }
 
-    /// Pins a `choice` that one query of a batch makes for all of them.
-    pub async fn choose(
+    /// The sides of one `query` of a batch: its own choices, and for other tables the batch's. All
+    /// queries that make the same choice get the same version.
+    pub async fn of_query(
         &mut self,
         node: &Node,
-        name: &str,
-        choice: &Option<SideSnapshot>,
+        query: &SearchRequest,
         deadline: Instant,
-    ) {
-        // The failure comes again for each query that names the table.
-        _ = self.pin(node, name, WantedSide::Chosen(choice), deadline).await;
+    ) -> SideOutcome<Self> {
+        self.repeat(query.reading.as_ref());
+        let mut own = Vec::new();
+        for (name, choice) in &query.side_snapshots {
+            own.push((
+                name,
+                Box::pin(self.pin(node, name, WantedSide::Own(choice), deadline)).await?,
+            ));
+        }
+        let is_chosen =
+            |side: &Side| own.iter().any(|(_, it)| it.origin.table == side.origin.table);
+        let mut pinned: Vec<_> = (own.iter())
+            .map(|(name, side)| PinnedSide {
+                name: name.to_string(),
+                only_for: None,
+                side: Ok(side.clone()),
+            })
+            .collect();
+        let shared = self.pinned.iter().filter(|it| it.only_for.is_none());
+        pinned.extend(shared.filter(|it| !it.side.as_ref().is_ok_and(is_chosen)).cloned());
+        Ok(Self { pinned, ..self.clone() })
     }
 
     /// Goes on with `side`, which has taken the place of another version of its snapshot.
     pub fn replace(&mut self, side: &Side) {
-        let all = self.pinned.iter_mut().flat_map(|(_, side)| side);
-        all.filter(|it| it.origin.table == side.origin.table).for_each(|it| *it = side.clone());
+        let all = self.pinned.iter_mut().flat_map(|it| &mut it.side);
+        all.filter(|it| it.origin.is_replaced_by(&side.origin)).for_each(|it| *it = side.clone());
     }
 
     /// Those that it has pinned.
     pub fn all(&self) -> impl Iterator<Item = &Side> {
-        self.pinned.iter().flat_map(|(_, side)| side)
+        self.pinned.iter().flat_map(|it| &it.side)
+    }
+
+    /// What a batch must remember: the versions for all its queries, and those that some chose for themselves.
+    pub fn origins(&self) -> [Vec<SideOrigin>; 2] {
+        [false, true].map(|is_own| {
+            let pinned = self.pinned.iter().filter(|it| it.only_for.is_some() == is_own);
+            let sides = pinned.flat_map(|it| &it.side).filter(|it| !it.is_searched());
+            let origins = sides.map(|side| side.origin.clone());
+            origins.unique_by(|it| (it.table.clone(), it.chosen)).collect()
+        })
     }
 
     async fn pin(
@@ -153,18 +210,31 @@ impl Sides {
         wanted: WantedSide<'_>,
         deadline: Instant,
     ) -> SideOutcome<Side> {
-        if let Some((_, side)) = self.pinned.iter().find(|(known, _)| known == name) {
+        let only_for = wanted.only_for();
+        let known = self.pinned.iter_mut().find(|it| it.name == name && it.only_for == only_for);
+        if let Some(PinnedSide { side, .. }) = known {
+            if let (Ok(side), WantedSide::Usual(searched)) = (&mut *side, wanted)
+                && side.is_searched()
+            {
+                *side = Side::searched(side.table.clone(), searched);
+            }
             return side.clone();
         }
-        if self.pinned.len() >= SIDE_TABLES {
-            return Err(bad("filter", format!("subqueries may name at most {SIDE_TABLES} tables")));
+        if self.room == 0 {
+            let cause = format!("subqueries may read at most {SIDE_TABLES} tables or snapshots");
+            return Err(bad("filter", cause));
         }
         let side = match self.table(node, name, deadline).await {
             Ok(table) => self.version_of(node, table, wanted, deadline).await,
             Err(error) => Err(error),
         };
-        self.pinned.push((name.to_owned(), side.clone()));
+        self.add(name, only_for, side.clone());
         side
+    }
+
+    fn add(&mut self, name: &str, only_for: Option<u64>, side: SideOutcome<Side>) {
+        self.pinned.push(PinnedSide { name: name.to_owned(), only_for, side });
+        self.room = self.room.saturating_sub(1);
     }
 
     /// The right comes first, so that a refusal does not tell whether the table exists.
@@ -188,17 +258,22 @@ impl Sides {
         wanted: WantedSide<'_>,
         deadline: Instant,
     ) -> SideOutcome<Side> {
-        if let Some(side) = self.all().find(|side| side.origin.table == table.name) {
+        let alike = self.pinned.iter().filter(|it| it.only_for == wanted.only_for());
+        let mut known = alike.flat_map(|it| &it.side).filter(|it| !it.is_searched());
+        if let Some(side) = known.find(|side| side.origin.table == table.name) {
             return Ok(side.clone());
         }
-        let (choice, schema_id) = match wanted {
-            WantedSide::Usual((version, as_written)) if version.name.table == table.name => {
-                let pinned = (version.clone(), Staleness::default());
-                return Ok(Side::new(table, pinned, as_written, None, HowFound::AsHead));
+        let chosen = match wanted {
+            WantedSide::Usual(searched) if searched.version.name.table == table.name => {
+                return Ok(Side::searched(table, searched));
             }
-            WantedSide::Usual(_) => (self.usual.clone(), None),
-            WantedSide::Chosen(None) => (None, None),
-            WantedSide::Chosen(Some(chosen)) => (Some(chosen.choice()), chosen.schema_id()),
+            WantedSide::Usual(_) => None,
+            WantedSide::Chosen(chosen) | WantedSide::Own(chosen) => Some(chosen),
+        };
+        let (choice, schema_id) = match chosen {
+            None => (self.usual.clone(), None),
+            Some(None) => (None, None),
+            Some(Some(chosen)) => (Some(chosen.choice()), chosen.schema_id()),
         };
         let failed = |failure| of_side(&table.name, failure);
         let pinned = self.kept.pin(node, &table, choice, self.freshness, deadline);
@@ -210,7 +285,7 @@ impl Sides {
             is_as_written(&reader, &pinned.0, is_named).map_err(|it| failed(it.into()))?;
         let found = if is_named { HowFound::ByName } else { HowFound::AsHead };
         let mut side = Side::new(table, pinned, as_written, tag_of(&choice), found);
-        if let WantedSide::Chosen(chosen) = wanted {
+        if let Some(chosen) = chosen {
             (side.origin.is_empty, side.origin.chosen) = (chosen.is_none(), Some(digest(chosen)));
         }
         Ok(side)
@@ -221,9 +296,63 @@ impl Sides {
 enum WantedSide<'a> {
     Usual(Searched<'a>),
     Chosen(&'a Option<SideSnapshot>),
+    /// Chosen by one query of a batch.
+    Own(&'a Option<SideSnapshot>),
+}
+
+impl WantedSide<'_> {
+    fn only_for(self) -> Option<u64> {
+        if let Self::Own(choice) = self { Some(digest(choice)) } else { None }
+    }
+}
+
+impl SideOrigin {
+    fn has_no_rows(&self) -> bool {
+        self.is_empty || self.version.snapshot_id.is_none()
+    }
+
+    fn is_replaced_by(&self, other: &Self) -> bool {
+        let snapshot = |it: &Self| it.version.snapshot_id.filter(|_| !it.has_no_rows());
+        (&self.table, self.chosen, snapshot(self)) == (&other.table, other.chosen, snapshot(other))
+    }
+
+    /// The version to go on with, now that a file of this one is `lost`. No pin keeps a table as it was
+    /// before its first snapshot, and any version can stand for that.
+    async fn successor(
+        &self,
+        node: &Node,
+        table: &Arc<FollowedTable>,
+        lost: &str,
+        deadline: Instant,
+    ) -> Result<(Arc<Version>, Self)> {
+        let (version, own) = match self.has_no_rows() {
+            true => {
+                let newest = node.pin(table, None, deadline).await?;
+                if newest.name.root == self.version.root {
+                    return Err(Failure::IndexLost(lost.to_owned()));
+                }
+                let own = Origin::new(&newest, false, None);
+                (newest, own)
+            }
+            false => self.version.successor(node, table, lost, deadline).await?,
+        };
+        Ok((version, Self { version: own, is_empty: self.has_no_rows(), ..self.clone() }))
+    }
 }
 
 impl Side {
+    fn searched(
+        table: Arc<FollowedTable>,
+        Searched { version, as_written, tag }: Searched,
+    ) -> Self {
+        let pinned = (version.clone(), Staleness::default());
+        Self::new(table, pinned, as_written, tag.map(str::to_owned), HowFound::AsSearched)
+    }
+
+    fn is_searched(&self) -> bool {
+        matches!(self.found, HowFound::AsSearched)
+    }
+
     fn new(
         table: Arc<FollowedTable>,
         (version, staleness): (Arc<Version>, Staleness),
@@ -247,8 +376,8 @@ impl Side {
         let mut version =
             timeout_at(deadline, table.version(origin.version.root)).await.map_err(late)?;
         if let Err(Failure::IndexLost(lost)) = version {
-            let successor = origin.version.successor(node, &table, &lost, deadline).await?;
-            (version, origin.version) = (Ok(successor.0), successor.1);
+            let successor = origin.successor(node, &table, &lost, deadline).await?;
+            (version, origin) = (Ok(successor.0), successor.1);
         }
         let (staleness, found) = (Staleness::default(), HowFound::ByOrigin);
         Ok(Self { table, version: version?, origin, staleness, found })
@@ -256,13 +385,8 @@ impl Side {
 
     /// The version of its snapshot to go on with, now that a file of this one is `lost`.
     pub async fn successor(&self, node: &Node, lost: &str, deadline: Instant) -> Result<Self> {
-        let (version, own) =
-            self.origin.version.successor(node, &self.table, lost, deadline).await?;
-        Ok(Self {
-            version,
-            origin: SideOrigin { version: own, ..self.origin.clone() },
-            ..self.clone()
-        })
+        let (version, origin) = self.origin.successor(node, &self.table, lost, deadline).await?;
+        Ok(Self { version, origin, ..self.clone() })
     }
 
     /// The ref that named it, if one did.
@@ -290,7 +414,7 @@ impl Side {
             (Some(SnapshotChoice::AtLeast(id)), Some(_)) => self.version.descends_from(id.0),
             _ => false,
         };
-        let cause = "all pages of a query, and all queries of a batch, read one snapshot of it";
+        let cause = "all pages of a query, and all requests of a batch, read one snapshot of it";
         is_met
             .then_some(())
             .ok_or_else(|| bad("side_snapshots", format!("{}: {cause}", self.origin.table)))
@@ -318,7 +442,7 @@ impl Side {
     /// Has its snapshot kept for a cursor's next page, or for a batch.
     pub async fn keep(&self, deadline: Instant) -> SideOutcome<()> {
         match self.found {
-            HowFound::AsHead => {}
+            HowFound::AsSearched | HowFound::AsHead => {}
             HowFound::ByOrigin => self.table.pins.note_page(&self.version),
             HowFound::ByName => {
                 let pinned = self.table.pins.await_pin(&self.version, deadline).await;

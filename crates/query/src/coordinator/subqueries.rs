@@ -16,10 +16,11 @@ use lakepin_segment::filter::{
 use tokio::time::{Instant, timeout_at};
 
 use super::cursor::PagingProgress;
+use super::origin::Searched;
 use super::plan::{bad, context_of, is_short};
 use super::query::{Query, Subqueried};
 use super::reading::is_as_written;
-use super::sides::{Searched, Side, Sides, late, of_side};
+use super::sides::{Side, Sides, late, of_side};
 use super::trace::Trace;
 use crate::admission::Use;
 use crate::api::{QueryError, SearchRequest};
@@ -34,19 +35,22 @@ const BRIEF_BYTES: usize = 32 << 10;
 /// The same as [`Query::new`], with the subqueries answered by `sides`.
 pub async fn planned<'a>(
     node: &'a Node,
-    (version, as_written): Searched<'a>,
+    searched @ Searched { version, as_written, tag }: Searched<'a>,
     request: &'a SearchRequest,
     progress: &'a PagingProgress,
     time: Range<Instant>,
     sides: &mut Sides,
 ) -> std::result::Result<Query<'a>, QueryError> {
     let context = &context_of(request, progress.now);
-    let searched = (version, is_as_written(request, version, as_written)?);
+    let searched =
+        Searched { as_written: is_as_written(request, version, as_written)?, ..searched };
     let (found, traces) = Default::default();
     let mut runner =
         Runner { node, searched, request, context, sides, time: time.clone(), found, traces };
     for (table, choice) in &request.side_snapshots {
-        Box::pin(runner.sides.of(node, table, searched, time.end)).await?.check(choice)?;
+        let side = Box::pin(runner.sides.of(node, table, searched, time.end)).await?;
+        side.check(choice)?;
+        runner.found.held.push(side);
     }
     loop {
         let plan =
@@ -54,7 +58,7 @@ pub async fn planned<'a>(
         let open = match (node.compute(is_short(request), plan).await, context.take_open()) {
             (Ok(mut query), _) => {
                 runner.traces.into_iter().for_each(|it| query.dispatch.absorb(it));
-                query.subqueried = runner.found;
+                (query.subqueried, query.tag) = (runner.found, tag.map(str::to_owned));
                 return Ok(query);
             }
             (Err(error), open) if open.is_empty() => return Err(error),

@@ -122,7 +122,8 @@ async fn require_consent(catalog: &Catalog, table: &Table, index: Option<&Index>
     is_allowed.then_some(()).ok_or_else(|| no_consent(table, remedy))
 }
 
-fn require_free(table: &Table, name: &str, snapshot_id: i64) -> Result<()> {
+/// Fails unless `table` can get a tag of this `name` on that snapshot, or has it.
+pub fn require_free(table: &Table, name: &str, snapshot_id: i64) -> Result<()> {
     if !may_tag(table) {
         return Err(Error::Invalid("in S3 Tables, a tag would stop all expiry".into()));
     }

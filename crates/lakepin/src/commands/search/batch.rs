@@ -43,14 +43,15 @@ pub fn snapshot_of(
 }
 
 /// Writes each query's hits as they come: its first page, or `all` its pages. If none is answered, the
-/// output gets the `columns` of that request.
+/// output gets the `columns` of that request. If it `is_kept`, its queries name all that they may read.
 pub async fn run(
     queries: BTreeMap<usize, SearchRequest>,
     all: bool,
+    is_kept: bool,
     columns: SearchRequest,
     mut client: ApiClient,
     output: Output,
-) -> anyhow::Result<SideNames> {
+) -> anyhow::Result<()> {
     let snapshot = snapshot_of(&queries, all)?;
     // All run on one snapshot, so the strictest bound holds.
     let bounds = queries.values().map(|query| query.max_staleness_ms);
@@ -86,6 +87,7 @@ pub async fn run(
         pending,
         request,
         all,
+        is_kept,
         output,
         progress,
         outcome: BatchOutcome::default(),
@@ -124,6 +126,7 @@ struct BatchReader {
     pending: BTreeMap<usize, Box<RawValue>>,
     request: BatchRequest,
     all: bool,
+    is_kept: bool,
     output: Output,
     progress: ProgressBar,
     outcome: BatchOutcome,
@@ -227,6 +230,14 @@ impl BatchReader {
         }
         self.outcome.notes.insert(line, summary::describe_in_batch(hits, &answer)?);
         let AnswerBody { snapshot, side_snapshots, skipped, .. } = answer;
+        let is_named = |(table, side): (&String, &Option<SnapshotName>)| {
+            *side == snapshot || self.queries[&line].side_snapshots.contains_key(table)
+        };
+        ensure!(
+            !self.is_kept || side_snapshots.iter().all(is_named),
+            "line {} read a table that could not be searched when the others were kept",
+            line + 1
+        );
         self.outcome.sides.extend(side_snapshots);
         let is_same = self.outcome.snapshot.is_none() || self.outcome.snapshot == snapshot;
         ensure!(is_same, "the batch's queries were read with different snapshots or schemas");
@@ -249,7 +260,7 @@ impl BatchReader {
         }
     }
 
-    fn finish(self) -> anyhow::Result<SideNames> {
+    fn finish(self) -> anyhow::Result<()> {
         let BatchOutcome { snapshot, sides, hits, notes, unfinished, faults } = self.outcome;
         self.output.finish()?;
         self.progress.finish_and_clear();
@@ -274,7 +285,7 @@ impl BatchReader {
             faults.is_empty(),
             exit::partial(format!("queries without a whole answer: {}", faults.len()))
         );
-        Ok(sides)
+        Ok(())
     }
 }
 

@@ -36,11 +36,13 @@ pub fn read(file: &Path, keys: Option<Vec<String>>, flags: &QueryArgs) -> anyhow
     queries.into_iter().map(|(place, query)| Ok((place, with_flags(query, flags)?))).collect()
 }
 
-/// A query's own filter holds beside the shared one. A line break ends any comment in either.
+/// A query's own filter holds beside the shared one. A line break ends any comment in either, and a
+/// blank one is none.
 fn with_flags(mut query: SearchRequest, flags: &QueryArgs) -> anyhow::Result<SearchRequest> {
-    let own = query.filter.take();
+    let given = |filter: Option<String>| filter.filter(|it| !it.trim().is_empty());
+    let own = given(query.filter.take());
     let mut query = flags.applied_to(query)?;
-    query.filter = match (query.filter.take(), own) {
+    query.filter = match (given(query.filter.take()), own) {
         (Some(shared), Some(own)) => {
             // Such a one as `a) OR (b` would undo the other. Alone, it gets the node's refusal.
             let broken = [&shared, &own].into_iter().find(|it| check_syntax(it).is_err());

@@ -7,6 +7,7 @@ mod csv;
 mod csv_rows;
 mod draft;
 mod groups;
+mod keeping;
 pub mod mine;
 mod output;
 mod query;
@@ -23,11 +24,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use bytes::Bytes;
 use indicatif::ProgressBar;
-use lakepin_lake::{Catalog, Table, TableName};
-use lakepin_query::api::{
-    AnswerBody, ErrorCode, Priority, QueryError, Reading, SearchRequest, SideNames, SnapshotChoice,
-    SnapshotId, SnapshotName,
-};
+use lakepin_lake::TableName;
+use lakepin_query::api::{AnswerBody, ErrorCode, Priority, QueryError, SearchRequest};
 use lakepin_query::limits::DEFAULT_HITS;
 use tokio::task::spawn_blocking;
 
@@ -40,7 +38,8 @@ use output::{Format, Output};
 
 const EXPORT_PAGE_HITS: u64 = 10_000;
 const EXPORT_DEADLINE_MS: u64 = 60_000;
-const KEEP_TRIES: usize = 3;
+const KEEP_NEEDS_EXACT: &str = "--keep needs --exact for a fused export, whose scores would \
+    otherwise change when the index merges";
 const ALL_NEEDS_HITS: &str = "--all needs a --limit above 0";
 const CUT_OFF: &str = "more rows match than the 10,000 at which this ranking ends. \
     Set --max-distance, narrow --filter, or ask for the best 10,000 with --limit and without --all";
@@ -76,7 +75,7 @@ pub struct Args {
     /// Write to this file, which appears only when it is whole
     #[arg(long, short, value_name = "FILE")]
     output: Option<PathBuf>,
-    /// Keep the snapshot that answers under this name, for --ref. It needs --catalog
+    /// Keep the snapshot that answers, and those that its subqueries read, under this name, for --ref. It needs --catalog
     #[arg(long, value_name = "NAME", conflicts_with = "cursor")]
     keep: Option<String>,
     #[command(flatten)]
@@ -84,33 +83,17 @@ pub struct Args {
 }
 
 pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
-    let (name, searched) = (args.keep.clone(), args.table.to_string());
-    let mut sides = search(args, settings).await?;
-    sides.remove(&searched);
-    // Only the answers show which tables the subqueries read. Until now, their pages had those pinned.
-    for (table, snapshot) in sides {
-        let (Some(name), Some(SnapshotName { id, .. })) = (&name, snapshot) else { continue };
-        let catalog = settings.connect().await?;
-        let loaded = catalog.load(&table.parse().map_err(anyhow::Error::msg)?).await?;
-        let kept = lakepin_version::keep(&catalog, &loaded, name, Some(id.0)).await;
-        kept.with_context(|| format!("cannot keep snapshot {id} of {table}"))?;
-        eprintln!("{table}: kept snapshot {id} as {name}, for --side-snapshot {table}={name}");
-    }
-    Ok(())
-}
-
-async fn search(args: Args, settings: &Settings) -> anyhow::Result<SideNames> {
     let mut client = ApiClient::new(&args.url, &args.table, args.retries, settings)?;
     if let Some(file) = &args.batch {
         let mut queries = batch_file::read(file, names(&args.batch_key), &args.query)?;
         let output = Output::create(args.format, args.output)?;
-        if let Some(name) = args.keep.filter(|_| !queries.is_empty()) {
-            let snapshot = batch::snapshot_of(&queries, args.all)?;
-            let trial = SearchRequest { snapshot, ..Default::default() };
-            let kept = keep_snapshot(&trial, &mut client, &args.table, name, settings).await?;
-            queries.values_mut().for_each(|query| kept.apply_to(query));
+        if let Some(name) = args.keep.as_ref().filter(|_| !queries.is_empty()) {
+            batch::snapshot_of(&queries, args.all)?;
+            let (queries, catalog) = (queries.values_mut().collect(), settings.connect().await?);
+            keeping::keep(queries, &args.table, name, &mut client, &catalog).await?;
         }
-        return batch::run(queries, args.all, args.query.columns(), client, output).await;
+        let (columns, is_kept) = (args.query.columns(), args.keep.is_some());
+        return batch::run(queries, args.all, is_kept, columns, client, output).await;
     }
     let (mut request, recorded) = match &args.repeat {
         Some(file) => repeat::repeated(file, &args.query, &mut client).await?,
@@ -131,9 +114,14 @@ async fn search(args: Args, settings: &Settings) -> anyhow::Result<SideNames> {
         output.expect_rows(*rows, repeat::Scores::of_file(file)?);
     }
     ensure!(!args.all || request.limit != Some(0), exit::usage(ALL_NEEDS_HITS));
-    if let Some(name) = args.keep {
-        let kept = keep_snapshot(&request, &mut client, &args.table, name, settings).await?;
-        kept.apply_to(&mut request);
+    if extent != OutputExtent::Page {
+        request.deadline_ms.get_or_insert(EXPORT_DEADLINE_MS);
+    }
+    if let Some(name) = &args.keep {
+        let may_not_repeat = request.rank.is_some() && record::is_approximate(&request);
+        ensure!(!(output.is_repeatable() && may_not_repeat), exit::usage(KEEP_NEEDS_EXACT));
+        let catalog = settings.connect().await?;
+        keeping::keep(vec![&mut request], &args.table, name, &mut client, &catalog).await?;
     }
     let wants_hits = request.limit.map_or(request.select.is_some(), |hits| hits > 0)
         || extent != OutputExtent::Page;
@@ -184,77 +172,9 @@ fn read_input(file: &Path) -> io::Result<Vec<u8>> {
     Ok(lakepin_query::api::without_byte_order_mark(&bytes).to_vec())
 }
 
-/// A snapshot that was just kept, and the schema that a query would have read it with before.
-struct JustKept {
-    name: String,
-    schema_id: i32,
-}
-
-impl JustKept {
-    fn apply_to(&self, request: &mut SearchRequest) {
-        request.snapshot = Some(SnapshotChoice::Ref(self.name.clone()));
-        request.reading.get_or_insert(Reading::of_schema(self.schema_id));
-    }
-}
-
-/// Tags the snapshot that would answer `request`, before an export can outlast it. A request that is
-/// refused leaves no tag.
-async fn keep_snapshot(
-    request: &SearchRequest,
-    client: &mut ApiClient,
-    table: &TableName,
-    name: String,
-    settings: &Settings,
-) -> anyhow::Result<JustKept> {
-    ensure!(request.cursor.is_none(), exit::usage("--keep cannot go with a cursor"));
-    let catalog = settings.connect().await?;
-    let trial = SearchRequest { limit: Some(0), ..request.clone().without_counts() };
-    let (table, snapshot) = tag_served(&trial, client, &catalog, table, &name).await?;
-    let (id, schema_id) = (snapshot.id.0, snapshot.schema_id);
-    eprintln!("{}", super::keep::confirmation(id, &name));
-    let own_schema = table.metadata.snapshot_by_id(id).and_then(|kept| kept.schema_id());
-    if own_schema.is_some_and(|own| own != schema_id) {
-        eprintln!(
-            "the table's columns have changed since that snapshot: --ref names them as they were \
-             then, and --repeat as they are now"
-        );
-    }
-    Ok(JustKept { name, schema_id })
-}
-
-/// Expiry can take the served snapshot while the next is being indexed. Unless `trial` names that very
-/// one, this then waits for the next.
-async fn tag_served(
-    trial: &SearchRequest,
-    client: &mut ApiClient,
-    catalog: &Catalog,
-    table: &TableName,
-    name: &str,
-) -> anyhow::Result<(Table, SnapshotName)> {
-    let takes_any = matches!(trial.snapshot, None | Some(SnapshotChoice::AtLeast(_)));
-    for _ in 0..KEEP_TRIES {
-        let served = client.answer(trial).await?.snapshot;
-        let served = served.context(exit::not_found("the table has no snapshot to keep"))?;
-        let before = catalog.load(table).await?;
-        let error = match lakepin_version::keep(catalog, &before, name, Some(served.id.0)).await {
-            Ok(_) => return Ok((before, served)),
-            Err(error) => error,
-        };
-        let now = catalog.load(table).await?.metadata;
-        let has_expired = now.snapshot_by_id(served.id.0).is_none();
-        let head = now.current_snapshot_id().filter(|_| takes_any && has_expired).ok_or(error)?;
-        let snapshot = Some(SnapshotChoice::AtLeast(SnapshotId(head)));
-        client.answer(&SearchRequest { snapshot, ..trial.clone() }).await?;
-    }
-    let cause = "each snapshot that was served had expired before it could be kept";
-    Err(ErrorCode::IndexBehind.because(cause).into())
-}
-
 /// Prints one page as a table.
 pub async fn print_table(request: SearchRequest, client: ApiClient) -> anyhow::Result<()> {
-    write_answer(request, client, Output::create(None, None)?, OutputExtent::Page, None)
-        .await
-        .map(drop)
+    write_answer(request, client, Output::create(None, None)?, OutputExtent::Page, None).await
 }
 
 /// No flag sets the size of a repeat's pages, so they shrink until they fit.
@@ -286,14 +206,14 @@ async fn write_groups(
     request: SearchRequest,
     mut client: ApiClient,
     mut output: Output,
-) -> anyhow::Result<SideNames> {
+) -> anyhow::Result<()> {
     let mut answer = client.answer(&request).await?;
     let aggregates = answer.aggregates.take().context("the answer has no groups")?;
     let groups = GroupRows::new(&request, &aggregates)?;
     output.write_groups(&groups, &answer)?;
     output.finish()?;
     eprint!("{}", summary::describe_groups(groups.count(), &answer)?);
-    Ok(answer.side_snapshots)
+    Ok(())
 }
 
 async fn write_answer(
@@ -302,7 +222,7 @@ async fn write_answer(
     mut output: Output,
     extent: OutputExtent,
     recorded: Option<repeat::Recorded>,
-) -> anyhow::Result<SideNames> {
+) -> anyhow::Result<()> {
     let is_repeat = recorded.is_some();
     let progress = if extent != OutputExtent::Page && !output.is_terminal() {
         super::spinner("{spinner} {human_pos} rows in {elapsed}")
@@ -349,5 +269,5 @@ async fn write_answer(
     progress.finish_and_clear();
     eprint!("{}", summary::describe(hit_count, &whole)?);
     ensure!(whole.skipped.is_empty(), exit::partial("the answer is partial"));
-    Ok(whole.side_snapshots)
+    Ok(())
 }

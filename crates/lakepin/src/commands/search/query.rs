@@ -218,6 +218,12 @@ impl QueryArgs {
             ensure!(are_finite, exit::usage("a weight must be a finite number"));
         }
         let mut side_snapshots = base.side_snapshots;
+        // A record names its own snapshot again if a subquery read that, and the subquery must follow.
+        if snapshot.is_some() && snapshot != base.snapshot {
+            side_snapshots.retain(|_, it| {
+                it.is_none() || it.as_ref().map(SideSnapshot::choice) != base.snapshot
+            });
+        }
         side_snapshots.extend(self.side_snapshot.into_iter().map(|(table, it)| (table, Some(it))));
         let aggregates = Some(named_aggregates(&self.aggregate)?).filter(|it| !it.is_empty());
         Ok(SearchRequest {

@@ -47,7 +47,10 @@ pub async fn repeated(
     let mut request = flags.applied_to(query.clone())?;
     if request.snapshot != query.snapshot {
         let named = named_by(request.snapshot.clone(), client).await?;
-        if named.is_none() || named != snapshot.as_ref().map(|it| it.id) {
+        // A time also chooses the snapshots that subqueries read.
+        let chooses_sides = matches!(request.snapshot, Some(SnapshotChoice::AsOf(_)))
+            && !query.side_snapshots.is_empty();
+        if chooses_sides || named.is_none() || named != snapshot.as_ref().map(|it| it.id) {
             let side_snapshots = Default::default();
             let unfixed = SearchRequest { reading: None, side_snapshots, ..query };
             return Ok((flags.applied_to(unfixed)?, None));

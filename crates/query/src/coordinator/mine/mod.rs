@@ -28,7 +28,7 @@ use tracing::Instrument;
 
 use super::cursor::PagingProgress;
 use super::kept::KeptNames;
-use super::origin::{Origin, tag_of};
+use super::origin::{Origin, Searched, tag_of};
 use super::prompt::Prompts;
 use super::sides::{Side, Sides, late};
 use super::{
@@ -72,7 +72,7 @@ struct MiningJob {
     limit: usize,
     staleness: Staleness,
     sides: Mutex<Sides>,
-    outlet: Outlet,
+    outlet: Arc<Outlet>,
 }
 
 impl Node {
@@ -82,55 +82,40 @@ impl Node {
     pub async fn mine(
         self: &Arc<Self>,
         table: &str,
-        MineRequest { search, mining }: MineRequest,
-        Arrival { record, at, rights }: Arrival,
+        request: MineRequest,
+        arrival: Arrival,
         shows_progress: bool,
     ) -> std::result::Result<
         impl Stream<Item = std::result::Result<Bytes, QueryError>> + use<>,
         QueryError,
     > {
-        let search = Arc::new(search);
-        record.describe(Asks::Mine(search.clone()));
-        let limit = plan::checked_limit(&search)?;
-        let (deadline, freshness) =
-            (deadline_of(&search, at)?, freshness_of(search.max_staleness_ms, at)?);
-        let is_named = names_one_snapshot(&search.snapshot);
-        let late = |_| ErrorCode::DeadlineExceeded.because("the table was not found in time");
-        let table = timeout_at(deadline, self.tables.table_named(table)).await.map_err(late)??;
-        let kept = KeptNames::of(search.reading.as_ref());
-        let pinned = kept.pin(self, &table, search.snapshot.clone(), freshness, deadline).await;
-        let ((version, staleness), choice) =
-            pinned.map_err(|failure| failure.for_client(is_named))?;
-        if is_named {
-            table.pins.await_pin(&version, deadline).await?;
-        }
-        version.check_confines().map_err(|failure| failure.for_client(is_named))?;
-        let prompts =
-            Prompts { node: self, table: &table, version: &version, as_written: is_named };
-        let search = Arc::unwrap_or_clone(prompts.encode(&search, None, deadline).await?);
-        let mut sides =
-            Sides::new(rights, &search.snapshot, freshness).repeating(search.reading.as_ref());
-        sides.begin(self, &[], &search.side_snapshots, deadline).await?;
-        let named = [search.clone()].into_iter();
-        named_sides::pin_all(self, named, (&version, is_named), &mut sides).await?;
-        let origin = Origin::new(&version, is_named, tag_of(&choice));
-        let (priority, now) = (Some(api::Priority::Bulk), search.now.or_else(|| Some(Utc::now())));
-        let search = SearchRequest { limit: None, allow_partial: false, priority, now, ..search };
-        let (outlet, mut pieces) = Outlet::new(limit, shows_progress);
-        let meter =
-            Meter::new(Priority { client: record.client(), lane: Lane::Bulk }, Patience::default());
-        let job = MiningJob {
-            node: self.clone(),
-            table,
-            record,
-            search,
-            mining,
-            limit,
-            staleness,
-            sides: sides.into(),
-            outlet,
+        arrival.record.describe(Asks::Mine(Arc::new(request.search.clone())));
+        let limit = plan::checked_limit(&request.search)?;
+        deadline_of(&request.search, arrival.at)?;
+        let (outlet, mut pieces) = Outlet::new(limit, shows_progress, patience_of(&request.search));
+        let (node, table, outlet) = (self.clone(), table.to_owned(), Arc::new(outlet));
+        let work = async move {
+            let record = arrival.record.clone();
+            let job = MiningJob::new(node, &table, request, limit, arrival, outlet.clone());
+            let job = tokio::select! {
+                biased;
+                error = record.cancelled() => Err(error),
+                job = without_panic(Box::pin(job)) => job,
+                never = outlet.keep_alive() => match never {},
+            };
+            let priority = Priority { client: record.client(), lane: Lane::Bulk };
+            let meter = Meter::new(priority, Patience::default());
+            let outcome = match job {
+                Ok((job, version, origin)) => {
+                    cores::run(meter, Box::pin(job.run(version, origin))).await
+                }
+                Err(error) => Err(error),
+            };
+            if let Err(error) = &outcome {
+                record.fail(error);
+            }
+            outlet.end(outcome).await;
         };
-        let work = cores::run(meter, Box::pin(job.run(version, origin)));
         let work = AbortOnDropHandle::new(tokio::spawn(work.in_current_span()));
 
         let stopped = || ErrorCode::NodeUnavailable.because("the node is stopping");
@@ -143,7 +128,49 @@ impl Node {
 }
 
 impl MiningJob {
-    async fn run(self, version: Arc<Version>, origin: Origin) {
+    /// Pins all that the request reads, and encodes its prompt.
+    async fn new(
+        node: Arc<Node>,
+        table: &str,
+        MineRequest { search, mining }: MineRequest,
+        limit: usize,
+        Arrival { record, at, rights }: Arrival,
+        outlet: Arc<Outlet>,
+    ) -> std::result::Result<(Self, Arc<Version>, Origin), QueryError> {
+        let (deadline, freshness) =
+            (at + patience_of(&search), freshness_of(search.max_staleness_ms, at)?);
+        let is_named = names_one_snapshot(&search.snapshot);
+        let late = |_| ErrorCode::DeadlineExceeded.because("the table was not found in time");
+        let table = timeout_at(deadline, node.tables.table_named(table)).await.map_err(late)??;
+        let kept = KeptNames::of(search.reading.as_ref());
+        let pinned = kept.pin(&node, &table, search.snapshot.clone(), freshness, deadline).await;
+        let ((version, staleness), choice) =
+            pinned.map_err(|failure| failure.for_client(is_named))?;
+        if is_named {
+            table.pins.await_pin(&version, deadline).await?;
+        }
+        version.check_confines().map_err(|failure| failure.for_client(is_named))?;
+        let prompts =
+            Prompts { node: &node, table: &table, version: &version, as_written: is_named };
+        let search = Arc::unwrap_or_clone(prompts.encode(&Arc::new(search), None, deadline).await?);
+        let origin = Origin::new(&version, is_named, tag_of(&choice));
+        let mut sides = Sides::new(rights, &search.snapshot, freshness);
+        sides.repeat(search.reading.as_ref());
+        sides.begin(&node, &[], &search.side_snapshots, deadline).await?;
+        let searched = origin.searched(&version);
+        named_sides::pin_for_one(&node, &search, searched, &mut sides, deadline).await?;
+        let (priority, now) = (Some(api::Priority::Bulk), search.now.or_else(|| Some(Utc::now())));
+        let search = SearchRequest { limit: None, allow_partial: false, priority, now, ..search };
+        let sides = sides.into();
+        let job = Self { node, table, record, search, mining, limit, staleness, sides, outlet };
+        Ok((job, version, origin))
+    }
+
+    async fn run(
+        self,
+        version: Arc<Version>,
+        origin: Origin,
+    ) -> std::result::Result<(), QueryError> {
         let work = async {
             let outcome = Box::pin(self.on_any_version(version, origin)).await;
             // No pin keeps the files of a stale snapshot.
@@ -158,10 +185,7 @@ impl MiningJob {
             never = self.outlet.keep_alive() => match never {},
         };
         super::count_outcome(&outcome);
-        if let Err(error) = &outcome {
-            self.record.fail(error);
-        }
-        self.outlet.end(outcome).await;
+        outcome
     }
 
     /// A merge gives the snapshot another version, which holds the same rows at the same addresses.
@@ -176,7 +200,7 @@ impl MiningJob {
                 }
             };
             let outcome = tokio::select! {
-                outcome = self.on_version(&version, origin.as_written, &mut harvest) => outcome,
+                outcome = self.on_version(origin.searched(&version), &mut harvest) => outcome,
                 never = keep_snapshot => never,
             };
             let Err(Failure::IndexLost(lost)) = outcome else { return outcome };
@@ -188,16 +212,15 @@ impl MiningJob {
     /// Goes on with the `harvest`, if an earlier version has left one.
     async fn on_version(
         &self,
-        version: &Arc<Version>,
-        as_written: bool,
+        searched: Searched<'_>,
         harvest: &mut Option<Harvest>,
     ) -> Result<()> {
-        version.check_confines()?;
+        searched.version.check_confines()?;
         let Self { node, search, .. } = self;
         let (progress, time) =
             (PagingProgress::default(), Instant::now()..Instant::now() + NO_DEADLINE);
         let planning = node.admission.reserve_to_plan(search).await;
-        let (searched, mut sides) = ((version, as_written), self.sides.lock().clone());
+        let mut sides = self.sides.lock().clone();
         let planned = subqueries::planned(node, searched, search, &progress, time, &mut sides);
         let mut query =
             timeout_at(Instant::now() + self.patience(), planned).await.map_err(late)??;
@@ -237,8 +260,12 @@ impl MiningJob {
         Ok(())
     }
 
-    /// How long it may go without progress.
     fn patience(&self) -> Duration {
-        Duration::from_millis(self.search.deadline_ms.unwrap_or(limits::DEADLINE_MS))
+        patience_of(&self.search)
     }
+}
+
+/// How long it may go without progress.
+fn patience_of(search: &SearchRequest) -> Duration {
+    Duration::from_millis(search.deadline_ms.unwrap_or(limits::DEADLINE_MS))
 }

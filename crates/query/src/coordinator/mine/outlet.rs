@@ -3,12 +3,16 @@
 //! Arrow's readers take an end of input between two messages for the end of a stream. So each piece ends
 //! with the first four bytes of the next message, and a stream that lacks its last piece is malformed.
 //! *Notes* are empty batches whose custom metadata holds JSON: `progress`, `explain` or `error`.
+//!
+//! The schema names the snapshots, so no note can come while those are awaited or subqueries run. The
+//! stream is then kept alive with its first four bytes, one at a time.
 
 use std::convert::Infallible;
 use std::sync::OnceLock;
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
+use arrow::datatypes::{DataType, Field, Schema};
 use arrow::error::ArrowError;
 use arrow::ipc::writer::{DictionaryTracker, EncodedData, IpcDataGenerator, write_message};
 use arrow::ipc::{self, KeyValueArgs, MessageArgs, RecordBatchArgs, root_as_message};
@@ -17,7 +21,7 @@ use flatbuffers::FlatBufferBuilder;
 use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::sync::mpsc;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::admission::{Charged, Reservation};
 use crate::api::{MineProgress, QueryError};
@@ -35,25 +39,35 @@ pub struct Outlet {
     pieces: mpsc::Sender<OutletPiece>,
     /// It has the stream's schema.
     no_rows: OnceLock<RecordBatch>,
-    has_begun: Mutex<bool>,
+    sent: Mutex<Sent>,
+    /// How long it may be silent before it has a schema.
+    first_silence: Duration,
     progress: Mutex<MineProgress>,
     shows_progress: bool,
 }
 
+/// How far the stream has got.
+#[derive(Clone, Copy)]
+struct Sent {
+    /// How many of its first bytes went ahead of the schema.
+    ahead: usize,
+    has_schema: bool,
+    at: Instant,
+}
+
 impl Outlet {
-    pub fn new(limit: usize, shows_progress: bool) -> (Self, mpsc::Receiver<OutletPiece>) {
+    /// A request that fails at the end of a short `patience` still gets its error as the response's status.
+    pub fn new(
+        limit: usize,
+        shows_progress: bool,
+        patience: Duration,
+    ) -> (Self, mpsc::Receiver<OutletPiece>) {
         let (pieces, reader) = mpsc::channel(1);
         let progress = Mutex::new(MineProgress { limit, ..MineProgress::default() });
-        (
-            Self {
-                pieces,
-                no_rows: OnceLock::new(),
-                has_begun: false.into(),
-                progress,
-                shows_progress,
-            },
-            reader,
-        )
+        let sent = Mutex::new(Sent { ahead: 0, has_schema: false, at: Instant::now() });
+        let first_silence = LONGEST_SILENCE.min(patience + Duration::from_secs(1));
+        let no_rows = OnceLock::new();
+        (Self { pieces, no_rows, sent, first_silence, progress, shows_progress }, reader)
     }
 
     /// Gives the stream its schema, unless it has one.
@@ -71,8 +85,24 @@ impl Outlet {
 
     pub async fn keep_alive(&self) -> Infallible {
         loop {
-            sleep(if self.shows_progress { PROGRESS_EVERY } else { LONGEST_SILENCE }).await;
-            self.send_progress().await;
+            sleep(PROGRESS_EVERY).await;
+            let silence = self.sent.lock().at.elapsed() + PROGRESS_EVERY;
+            match self.no_rows.get() {
+                Some(_) if self.shows_progress || silence >= LONGEST_SILENCE => {
+                    self.send_progress().await;
+                }
+                None if silence >= self.first_silence => self.send_byte_ahead().await,
+                _ => {}
+            }
+        }
+    }
+
+    async fn send_byte_ahead(&self) {
+        let Ok(room) = self.pieces.reserve().await else { return };
+        let mut sent = self.sent.lock();
+        if let Some(byte) = CONTINUATION.get(sent.ahead).filter(|_| !sent.has_schema) {
+            (sent.ahead, sent.at) = (sent.ahead + 1, Instant::now());
+            room.send(Ok(vec![*byte].into()));
         }
     }
 
@@ -92,8 +122,9 @@ impl Outlet {
     /// Waits for the reader. The first piece brings the schema.
     pub async fn send(&self, piece: Bytes) {
         let Ok(room) = self.pieces.reserve().await else { return };
-        let is_first = !std::mem::replace(&mut *self.has_begun.lock(), true);
-        let Some(no_rows) = self.no_rows.get().filter(|_| is_first) else {
+        let now = Sent { ahead: 0, has_schema: true, at: Instant::now() };
+        let before = std::mem::replace(&mut *self.sent.lock(), now);
+        let Some(no_rows) = self.no_rows.get().filter(|_| !before.has_schema) else {
             return room.send(Ok(piece));
         };
         let (dictionaries, options) = (&mut DictionaryTracker::new(false), &Default::default());
@@ -102,7 +133,7 @@ impl Outlet {
             dictionaries,
             options,
         );
-        room.send(Ok([&CONTINUATION[..], &self::piece(schema, Vec::new()), &piece]
+        room.send(Ok([&CONTINUATION[before.ahead..], &self::piece(schema, Vec::new()), &piece]
             .concat()
             .into()));
     }
@@ -114,11 +145,21 @@ impl Outlet {
             }
             return self.send(Bytes::from_static(&REST_OF_END)).await;
         };
-        if *self.has_begun.lock() {
+        let Sent { ahead, has_schema, .. } = *self.sent.lock();
+        if has_schema || ahead > 0 {
+            self.describe(&no_answer());
             self.send_note("error", &error).await;
         }
         _ = self.pieces.send(Err(error)).await;
     }
+}
+
+/// Has the schema of a stream that fails before it knows its own.
+fn no_answer() -> RecordBatch {
+    let about =
+        [("snapshot", "null"), ("skipped", "[]")].map(|(key, json)| (key.into(), json.into()));
+    let columns = [Field::new("_score", DataType::Float64, true)];
+    RecordBatch::new_empty(Schema::new_with_metadata(columns.to_vec(), about.into()).into())
 }
 
 /// The piece that holds some `rows`, and keeps their `memory` until it has been sent.
@@ -179,7 +220,8 @@ mod tests {
     async fn a_stream_that_lacks_its_last_pieces_fails_in_its_reader() {
         let texts: ArrayRef = Arc::new(StringArray::from(vec!["a", "b"]));
         let rows = RecordBatch::try_from_iter([("text", texts)]).unwrap();
-        let ((outlet, mut reader), mut pieces) = (Outlet::new(2, false), Vec::new());
+        let ((outlet, mut reader), mut pieces) =
+            (Outlet::new(2, false, LONGEST_SILENCE), Vec::new());
         let write = async move {
             outlet.describe(&rows.slice(0, 0));
             outlet.send_note("progress", &MineProgress::default()).await;

@@ -99,7 +99,7 @@ impl Expression {
         let binder = Binder::new(schema, indexed, context, &lists, Purpose::Matching);
         match super::resolve_column(sql, schema) {
             Ok(field) => binder.column_of(field)?.counted(),
-            Err(unknown) if !sql.contains(['(', '[', ':', '%', '/']) => Err(unknown),
+            Err(unknown) if !sql.contains(['(', '[', ':', '%', '/', '+', '-']) => Err(unknown),
             Err(_) => parsed(tokenize(sql)?.0, |expr| match binder.operand(expr)? {
                 operand::Operand::Column(column) => column.counted(),
                 operand::Operand::Literal(_) => Err(unsupported(expr, "name a filter column")),
