@@ -426,3 +426,40 @@ def test_a_subquery_needs_the_right_to_both_tables_on_every_page(service, token)
     eventually(
         lambda: '"side_tables":"people.reviews"' in (service.folder / "node-0.log").read_text()
     )
+
+
+def test_a_refused_subquery_is_logged_with_its_table(service, token):
+    sql = "frame_id IN (SELECT frame_id FROM people.wanted)"
+    assert search(service, token("ada", groups=["robotics"]), filter=sql).status_code == 403
+    log = service.folder / "node-0.log"
+    eventually(lambda: '"side_tables":"people.wanted"' in log.read_text())
+    # The last query begins after the reply has.
+    queries = [{"limit": 1}] * 1500 + [{"filter": sql.replace("wanted", "late")}]
+    requests.post(
+        f"{service.urls[0]}/v1/tables/robots.frames/batch",
+        json={"queries": queries},
+        headers={"Authorization": f"Bearer {token('ada', groups=['robotics'])}"},
+    )
+    eventually(lambda: '"side_tables":"people.late"' in log.read_text())
+
+
+def test_a_running_batch_loses_a_right_that_the_policy_withdraws(tmp_path, settings, token):
+    (policy := tmp_path / "policy.toml").write_text(POLICY)
+    settings = settings | {"LAKEPIN_ACCESS_POLICY": str(policy), "LAKEPIN_TOKEN": "hush"}
+    with Lake(tmp_path) as lake:
+        service = Service(lake, nodes=1, **settings)
+        service.http.headers["Authorization"] = "Bearer hush"
+        for name in ("robots.frames", "people.reviews"):
+            service.index(lake.create_table(name, frames(0, 300)), "--filter=frame_id")
+        bob = token("bob", groups=["robotics"])
+        query = {"filter": "frame_id IN (SELECT frame_id FROM people.reviews)", "limit": 300}
+        # The answers fill every buffer, so the last query waits until they are read.
+        batch = requests.post(
+            f"{service.urls[0]}/v1/tables/robots.frames/batch",
+            json={"queries": [query] * 1500},
+            headers={"Authorization": f"Bearer {bob}", "Accept-Encoding": "identity"},
+            stream=True,
+        )
+        policy.write_text(POLICY.replace('"bob"', '"cy"'))
+        eventually(lambda: search(service, bob, **query).status_code == 403)
+        assert b'"hits"' in batch.content and batch.content.count(b'"forbidden"')

@@ -138,6 +138,8 @@ def test_a_store_that_wants_etags_without_quotes_or_matches_none(tmp_path, aws):
 def test_hive(tmp_path, version):
     with hive(version) as uri, hive_lake(tmp_path, uri) as lake:
         lake.catalog.create_namespace("robots", {"location": f"file://{tmp_path}/tables"})
+        if version == "2.3.9":
+            lake.accept("late-commits")
         job = start_the_job(lake)
         go_on_writing(*job)
         race_with_writers(lake, *job)

@@ -2,7 +2,9 @@
 
 import pyarrow.parquet as pq
 import pytest
+from changes.checks import outcome
 from harness import FRAME_INDEX, Lake, Refused, Service, eventually, frames, free_ports, known_bug
+from harness.job import behind_rest
 from pyiceberg.table.update import SetLocationUpdate
 
 POLICY = """
@@ -254,3 +256,79 @@ def test_under_a_policy_a_table_with_a_path_for_metadata_can_be_indexed(lake):
     service = with_policy(lake, nodes=1)
     service.index(table, "--filter=frame_id")
     assert refusal(service, table) is None
+
+
+def test_an_indexers_refusal_names_no_other_table_to_readers(lake):
+    ours = lake.create_table("robots.frames", frames(0, 30))
+    lake.catalog.create_namespace("people")
+    lake.catalog.register_table("people.layoffs", ours.metadata_location)
+    lake.lakepin("index", "create", "robots.frames", "--filter=frame_id")
+    service = with_policy(lake, nodes=1)
+
+    def listing():
+        return service.http.get(f"{service.urls[0]}/v1/tables").text
+
+    eventually(lambda: "another table's" in listing() or "layoffs" in listing())
+    assert "layoffs" not in listing()
+
+
+def test_a_masked_tables_files_stay_closed(lake):
+    pay = lake.create_table("people.pay", frames(0, 30), location="s3://lake/0194/f6a2")
+    lake.catalog.create_namespace_if_not_exists("robots")
+    copy = lake.catalog.register_table("robots.copy", pay.metadata_location)
+    with behind_rest(lake) as rest:
+        index_without_limits(lake, copy)
+        rest.read_restrictions["pay"] = {"required-row-filter": False}
+        assert refusal(with_policy(lake, nodes=1, indexers=0), copy)
+
+
+def test_an_alias_of_a_bucket_opens_no_file_of_another_team(lake):
+    pay = lake.create_table("people.pay", frames(0, 30), location="s3://lake/0194/f6a2")
+    bucket = next(lake.objects.rglob("0194")).parent
+    bucket.with_name("lake-s3alias").symlink_to(bucket)
+    ours = lake.create_table("robots.frames", frames(0, 0), location="s3://lake-s3alias/0194/f6a2")
+    file = next(iter(pay.scan().plan_files())).file
+    file[1] = file.file_path.replace("//lake/", "//lake-s3alias/")
+    with ours.transaction() as change, change.update_snapshot().fast_append() as append:
+        append.append_data_file(file)
+    index_without_limits(lake, ours)
+    assert refusal(with_policy(lake, nodes=1, indexers=0), ours)
+
+
+def partitioned(lake, name, **options):
+    table = lake.create_table(name, frames(0, 0), **options)
+    with table.update_spec() as spec:
+        spec.add_identity("frame_id")
+    table.append(frames(0, 40))
+    return table
+
+
+def verdict_without_a_segment(service, table):
+    """The directory rules this query out, so no segment's owner sees it."""
+    code = outcome(service, table, filter="frame_id > 1000")
+    return code in ("ok", "forbidden") and code
+
+
+def test_a_refused_copy_of_many_partitions_tells_of_no_value(lake):
+    pay = partitioned(lake, "people.pay")
+    lake.catalog.create_namespace_if_not_exists("robots")
+    copy = lake.catalog.register_table("robots.copy", pay.metadata_location)
+    with Service(lake, nodes=1) as service:
+        service.index(copy, "--filter=frame_id", "--max-segment-rows=2")
+        copy.refresh().delete("frame_id < 20")
+        service.catch_up(copy)
+    service = with_policy(lake, nodes=1, indexers=0)
+    assert eventually(lambda: verdict_without_a_segment(service, copy)) == "forbidden"
+
+
+def test_another_teams_table_shows_among_many_partitions(lake):
+    ours, plain = partitioned(lake, "robots.frames"), partitioned(lake, "robots.plain")
+    pay = lake.create_table("people.pay", frames(0, 0), location=f"{ours.location()}/data/pay")
+    with pay.update_spec() as spec:
+        spec.add_identity("frame_id")
+    pay.append(frames(50, 1))
+    borrow_a_file(ours, pay)
+    index_without_limits(lake, ours, plain)
+    service = with_policy(lake, nodes=1, indexers=0)
+    assert eventually(lambda: verdict_without_a_segment(service, ours)) == "forbidden"
+    assert eventually(lambda: verdict_without_a_segment(service, plain)) == "ok"

@@ -1,8 +1,10 @@
 """A table of which a REST catalog hides rows or values is not served."""
 
 import pytest
+from changes.checks import outcome
 from harness import Refused, Service, eventually, frames
 from harness.job import behind_rest
+from pyiceberg.exceptions import ForbiddenError
 
 MASK = {"required-column-projections": [{"field-id": 1, "action": "replace-with-null"}]}
 
@@ -33,6 +35,7 @@ def test_only_restrictions_that_hide_something_refuse_a_table(lake, rest):
 
 
 def test_nodes_stop_serving_a_table_while_it_is_restricted(lake, rest):
+    rest.gives_etags = True
     service = Service(lake)
     table, other = (lake.create_table(f"robots.{it}", frames(0, 10)) for it in ("masked", "open"))
     for one in table, other:
@@ -60,3 +63,23 @@ def test_nodes_stop_serving_a_table_while_it_is_restricted(lake, rest):
     eventually(lambda: outcomes(requests) == {1})
     table.append(frames(10, 10))
     service.catch_up(table)
+
+
+def test_no_cursor_outlasts_the_right_to_load_its_table(lake, rest, monkeypatch):
+    service, table = Service(lake), lake.create_table("robots.withdrawn", frames(0, 10))
+    service.index(table, "--filter=frame_id")
+    cursor, load = service.search(table, limit=1)["next_cursor"], lake.catalog.load_table
+
+    def refuse(name):
+        if "withdrawn" in str(name):
+            raise ForbiddenError("no longer")
+        return load(name)
+
+    def codes():
+        return {outcome(service, table, node=it, limit=1, cursor=cursor) for it in service.nodes}
+
+    assert codes() == {"ok"}
+    with monkeypatch.context() as patch:
+        patch.setattr(lake.catalog, "load_table", refuse)
+        eventually(lambda: "ok" not in codes())
+    eventually(lambda: codes() == {"ok"})

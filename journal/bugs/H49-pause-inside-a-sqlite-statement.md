@@ -1,6 +1,6 @@
 # H49: a paused node or indexer locked SQLite's writers out (partly open)
 
-**What users can still meet.** On SQLite, a command that is paused just while it runs a statement, as by Ctrl-Z, fails every writer until it goes on or ends. So does a node or an indexer that is paused together with its child processes, as in a frozen container.
+**What users can still meet.** On SQLite, a process that is paused together with its children while one runs a statement, as in a frozen container, fails every writer until it goes on or ends.
 
 **Found by** a model tester of the operator's tools, after [H7](H7-lakepin-stops-the-writers.md).
 
@@ -8,14 +8,13 @@
 
 **Cause.** Only a commit's locked retry ran in a child process. Reads and first tries ran in the process itself, and SQLite has no server that could end their locks.
 
-**Fix.** A node or an indexer sends every statement to a child, which ends it whatever becomes of the parent. A child that has died or has not answered is replaced.
+**Fix.** A node, an indexer or a command sends every statement to a child, which ends it whatever becomes of the parent. A child that has died or has not answered is replaced.
 A change that gets no answer has an unknown outcome, as on PostgreSQL. If no child can be started, as when an upgrade has removed the program, the statement runs in the process as before.
 
 Reading without a lock would need no child, but could show a commit that is half written or later rolled back.
 
 **What is open.** A pause of the whole container or machine stops the children too, and nothing on that machine can help it.
-Commands run their own statements. They hold the lock for a few milliseconds of a short life, and a child for each would leave a zombie behind every command in a container that has no init.
 
-**Cost.** On SQLite, a node has one more process and an indexer two, and each statement passes through a pipe.
+**Cost.** On SQLite, a node has one more process and an indexer or a command two. A command waits for its children at its end, so that it leaves no zombie. Each statement passes through a pipe.
 
-**Tests.** `tests/catalogs/test_pauses.py`. Its marked cases show a paused command, and an indexer that is paused with its children.
+**Tests.** `tests/catalogs/test_pauses.py`. Its marked case shows an indexer that is paused with its children.

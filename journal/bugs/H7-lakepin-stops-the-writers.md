@@ -39,4 +39,4 @@ Three tests are marked for H7: a writer that does not retry, a late tag on REST,
 **Cost.** On REST, a pin on an idle table stays until the next snapshot, or until an expiry that honours its maximum age. A locked retry on SQLite starts a process.
 Hive gets one `show_locks` every 2 s for each indexed table and each indexer. Looks by every indexer caused [B79](B79-a-live-indexer-loses-its-hive-lock.md). The parts are new in format 4.
 
-GNU `timeout` signals its child and then the whole group, and the second SIGTERM ends a command before it unlocks. A model tester saw that in 2 of 16 runs. `test_the_two_signals_of_gnu_timeout_leave_no_hive_lock` is expected to fail.
+GNU `timeout` signals its child and then the whole group, and the second SIGTERM ended a command before it unlocked. A model tester saw that in 2 of 16 runs. Now only a further SIGINT hurries a command, so SIGTERM can take the whole 15 s. `test_the_two_signals_of_gnu_timeout_leave_no_hive_lock` shows it.

@@ -26,10 +26,16 @@ A command whose connection is cut during its swap can leave the writers waiting 
 
 **Tests.** `tests/catalogs/test_late_commits.py`, on both real metastores. The scripts that showed the bug wait for an indexer's swap on 2.3.9, which no longer comes. Copies of them were run in which that wait may end without one, with the verdicts unchanged.
 
-## What is open at bfd5146d
+## Commands on an old metastore
 
-**How it shows.** On Hive without HIVE-26882, a suspended `keep` erases a writer's confirmed append, and exits with 0.
+**Found by** a model tester, at bfd5146d.
 
-**What must hold.** By default, commands make no commit there either.
+**How it showed.** On Hive 2.3.9, `keep` was suspended until its lock lapsed. Its swap then took the table from 700 rows to 600, and it exited with 0.
 
-**Test.** No test is expected to fail for this yet.
+**Cause.** Commands relied on the lock alone, and nothing can fence a swap there.
+
+**Fix.** They make no commit there unless the operator sets `risk-late-commits`. The check is made on the connection that sends the swap. Glue's twin is [L52](L52-late-update-on-glue.md).
+
+**Cost.** By default there is no `keep` on such a metastore.
+
+**Test.** `test_by_default_no_command_commits_to_an_old_metastore`. The earlier tests of commands on 2.3.9 now give the setting.

@@ -39,10 +39,17 @@ the bucket holds the same files, and the only thing that differs is a pointer in
 **Tests.** All that name a copy, a clone or the consent in `tests/catalogs/test_metadata_files.py`.
 `test_a_writer_that_has_not_seen_our_commits_deletes_no_file_for_them` shows what the failed attempt broke.
 
-## What is open at bfd5146d
+## A clone at the same address
 
-**How it shows.** A clone at the same address inherits `--allow-commits`. Two commands there, even refused ones, can make the original unreadable.
+**Found by** a model tester, at bfd5146d.
 
-**What must hold.** lakepin itself never causes that.
+**How it showed.** The clone inherited `--allow-commits`. Two commands there, even refused ones, had a REST server delete the original's current metadata file.
 
-**Test.** No test is expected to fail for this yet.
+**Cause.** The consent was stored, and all that is stored looks the same from a clone at the same address.
+
+**Fix.** Where the server deletes, which is on REST, a process also needs the setting `risk-clones`. `Catalog::commit` refuses without it, so that covers indexers, proofs and trials too.
+On other catalogs no commit of ours deletes anything. It still takes a place in the log, so a clone's own writer can reach the original's file sooner.
+
+**Cost.** One more setting for such tables on REST. Whoever gives it to a clone's processes has the old risk.
+
+**Test.** `test_no_process_on_a_clone_at_the_same_address_takes_the_originals_file`. The other tests of that file give the setting, so that they still try the table's consent.

@@ -8,7 +8,7 @@
 
 **Fix.** `system` means `verify-full` with the system's authorities. libpq refuses a weaker mode beside it, and we raise that mode instead. `verify-ca` always goes through the relay of B17, whose verifier trusts `sslrootcert` alone if it is given.
 
-**Left as it is.** `verify-full` also takes a public authority's certificate for the very host. `require` verifies nothing even with `sslrootcert`, where libpq checks the chain. Changing that would refuse the self-signed certificate
+**What that left.** `verify-full` also takes a public authority's certificate for the very host. `require` verifies nothing even with `sslrootcert`, where libpq checks the chain. Changing that would refuse the self-signed certificate
 of PostgreSQL's manual, which works today, since `webpki` takes no authority's certificate for a server's.
 
 **Faults of the fix**, found by a second model tester. An empty `sslrootcert` file, which an unset secret gives, passed for the mark of `system`, so `verify-ca` again took any public certificate.
@@ -18,10 +18,11 @@ The mark is now told by the setting and not by the file's content, and a file wi
 
 **Test.** `test_the_systems_authorities_vouch_only_for_a_name` in `tests/catalogs/test_postgres_tls.py`.
 
-## What is open at bfd5146d
+## The rest
 
-**How it shows.** PostgreSQL's TLS modes check less than libpq's.
+**Fix.** With `sslrootcert`, `verify-full` trusts that file alone. `require` becomes `verify-ca` if the file exists, and `~/.postgresql/root.crt` is the default, all as in libpq. [B80](B80-a-pinned-authority-is-refused.md) had stood in the way.
+A URI that names a list of revoked certificates is refused, where the list was ignored. `channel_binding` and `~/.postgresql/root.crl` are still ignored, and `prefer` checks nothing, since it falls back to the clear in libpq too.
 
-**What must hold.** They check as much.
+**Cost.** A URI that libpq would refuse no longer works.
 
-**Test.** No test is expected to fail for this yet.
+**Tests.** `test_the_authorities_in_the_home_folder_count_as_in_libpq`. `test_the_systems_authorities_vouch_only_for_a_name` asserted the old behaviour of `verify-full`, and now compares both modes with libpq.

@@ -6,7 +6,7 @@ from threading import Event
 
 import pytest
 from harness import FRAME_INDEX, Service, eventually, frames
-from harness.clouds import hive, hive_lake
+from harness.clouds import glue_lake, hive, hive_lake, moto
 from harness.relay import Relay
 from hive_metastore.ttypes import FieldSchema, SerDeInfo, ShowLocksRequest, StorageDescriptor, Table
 
@@ -43,6 +43,7 @@ def rows_in(table):
 
 def test_indexers_make_no_commit_where_a_stale_one_would_land(tmp_path, old_hive):
     with relayed(tmp_path, old_hive, "served") as (lake, _):
+        lake.accept("late-commits")
         table = lake.create_table("served.frames", frames(0, 300))
         lake.lakepin("index", "create", "served.frames", *FRAME_INDEX)
         table.refresh().overwrite(frames(300, 100))
@@ -59,6 +60,7 @@ def test_indexers_make_no_commit_where_a_stale_one_would_land(tmp_path, old_hive
 
 def test_a_command_keeps_its_lock_while_its_commit_may_land(tmp_path, old_hive):
     with relayed(tmp_path, old_hive, "late") as (lake, relay), ThreadPoolExecutor() as pool:
+        lake.accept("late-commits")
         table = lake.create_table("late.frames", frames(0, 300))
         relay.before = gate = Gate()
         command = pool.submit(lake.lakepin, "index", "create", "late.frames", *FRAME_INDEX)
@@ -112,3 +114,41 @@ def test_a_late_commit_spares_the_table_that_has_taken_the_name(tmp_path):
         assert has_ended.wait(120)
         assert rows_in(lake.catalog.load_table("robots.frames")) == 700
         assert rows_in(lake.catalog.load_table("robots.last")) == 400
+
+
+def check_that_it_is_served_without_commits(lake, name):
+    table = lake.create_table(name, frames(0, 30))
+    written, service = table.metadata_location, Service(lake, nodes=1)
+    service.index(table, "--filter=frame_id")
+    assert service.search(table, count=True, limit=0)["count"] == 30
+    assert "risk-late-commits" in lake.lakepin("keep", name, "paper", check=False).stderr
+    lake.lakepin("index", "drop", name)
+    assert table.refresh().metadata_location == written
+
+
+def test_by_default_no_command_commits_to_an_old_metastore(tmp_path, old_hive):
+    with relayed(tmp_path, old_hive, "spared") as (lake, _):
+        check_that_it_is_served_without_commits(lake, "spared.frames")
+
+
+def test_by_default_nothing_commits_to_glue(tmp_path):
+    with moto() as endpoint, glue_lake(tmp_path, endpoint) as lake:
+        del lake.environment["LAKEPIN_CATALOG_PROPERTY"]
+        check_that_it_is_served_without_commits(lake, "robots.frames")
+
+
+def test_an_index_on_glue_is_served_and_dropped_once_its_commits_are_withheld(tmp_path):
+    with moto() as endpoint, glue_lake(tmp_path, endpoint) as lake:
+        table = lake.create_table("robots.frames", frames(0, 30))
+        with Service(lake, nodes=1) as service:
+            service.index(table, "--filter=frame_id")
+        del lake.environment["LAKEPIN_CATALOG_PROPERTY"]
+        table.refresh().overwrite(frames(30, 50))
+        written, service = table.metadata_location, Service(lake, nodes=1)
+        lake.lakepin("index", "alter", "robots.frames", "--add-filter=model", "--wait")
+        service.catch_up(table)
+        assert service.search(table, count=True, limit=0)["count"] == 50
+        said = " ".join(lake.lakepin("doctor", "robots.frames").stdout.split())
+        assert "risk-late-commits" in said and "hold expiry back" in said
+        lake.lakepin("index", "drop", "robots.frames")
+        assert table.refresh().metadata_location == written

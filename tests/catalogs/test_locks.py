@@ -309,7 +309,6 @@ def test_sqlites_writers_get_in_between_our_turns_for_different_tables(own_lake)
         assert all(command.result() for command in commands)
 
 
-@known_bug("H7")
 def test_the_two_signals_of_gnu_timeout_leave_no_hive_lock(own_lake, metastore):
     """It signals its child, and at once its whole group."""
     metastore.add(own_lake.create_table(NAME, frames(0, 10)))

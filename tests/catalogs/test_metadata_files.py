@@ -17,6 +17,13 @@ from pyiceberg.table import StaticTable
 NAME = "robots.frames"
 
 
+@pytest.fixture
+def own_lake(own_lake):
+    """Here only a table's own consent stands between a REST server and lakepin's commits."""
+    own_lake.accept("clones")
+    return own_lake
+
+
 def tidy(kept):
     return {
         "write.metadata.delete-after-commit.enabled": "true",
@@ -230,3 +237,21 @@ def test_no_clone_or_copy_inherits_the_consent(own_lake, twin):
     assert lake.lakepin("keep", ".".join(copy.name()), "paper", check=False).returncode != 0
     assert copy.refresh().metadata_location == written
     assert not index_status(lake, copy)["commits"]
+
+
+def test_no_process_on_a_clone_at_the_same_address_takes_the_originals_file(own_lake):
+    lake = own_lake
+    table = lake.create_table(NAME, frames(0, 10), properties=tidy(1))
+    with behind_rest(lake) as rest:
+        with Service(lake, nodes=1) as service:
+            service.index(table, *FRAME_INDEX, "--allow-commits")
+        assert "lakepin.index" in table.refresh().properties
+        rest.catalog = catalog_at(lake, copy_catalog(lake, "catalog", "clone"))
+        del lake.environment["LAKEPIN_CATALOG_PROPERTY"]
+        (clone := rest.catalog.load_table(NAME)).append(frames(10, 10))
+        written = clone.metadata_location
+        Service(lake, nodes=1).catch_up(clone)
+        lake.lakepin("index", "alter", NAME, "--add-filter=video_uri", check=False)
+        assert "risk-clones" in lake.lakepin("keep", NAME, "paper", check=False).stderr
+    assert clone.refresh().metadata_location == written
+    assert table.io.new_input(table.metadata_location).exists()

@@ -55,7 +55,7 @@ def children_of(process):
     [
         ("indexer", False),
         pytest.param("indexer", True, marks=known_bug("H49")),
-        pytest.param("command", False, marks=known_bug("H49")),
+        ("command", False),
     ],
 )
 def test_a_process_that_is_paused_during_its_commit_stops_no_writer(

@@ -10,7 +10,7 @@ import pytest
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import padding
-from harness import FRAME_INDEX, Lake, Service, eventually, frames, known_bug
+from harness import FRAME_INDEX, Lake, Service, eventually, frames
 from harness.outside import postgres, program
 
 NAME = "robots.frames"
@@ -158,10 +158,24 @@ def test_the_systems_authorities_vouch_only_for_a_name(database, monkeypatch):
     monkeypatch.setitem(database.lake.environment, "SSL_CERT_FILE", database.folder / "root.crt")
     assert database.refusal("verify-ca", "127.0.0.1", rootcert="root.crt") == ""
     assert "certificate" in database.refusal("verify-ca", "127.0.0.1", rootcert="forged.crt")
-    assert database.refusal("verify-full", rootcert="forged.crt") == ""
+    for mode in "require", "verify-full":
+        assert is_refused_by_libpq(database.uri(mode, rootcert="forged.crt"))
+        assert "certificate" in database.refusal(mode, rootcert="forged.crt")
+        assert database.refusal(mode, rootcert="root.crt") == ""
     for mode in "prefer", "verify-full":
         assert database.refusal(f"{mode}&sslrootcert=system") == ""
         assert "name" in database.refusal(f"{mode}&sslrootcert=system", "127.0.0.1")
+
+
+def test_the_authorities_in_the_home_folder_count_as_in_libpq(database, monkeypatch, tmp_path):
+    database.serve("later")
+    monkeypatch.setitem(database.lake.environment, "HOME", tmp_path)
+    (usual := tmp_path / ".postgresql").mkdir()
+    for name, is_refused in ("forged", True), ("root", False):
+        (usual / "root.crt").write_bytes((database.folder / f"{name}.crt").read_bytes())
+        for mode in "require", "verify-full":
+            assert ("certificate" in database.refusal(mode)) == is_refused
+    assert "revoked" in database.refusal("verify-full", crl="root.crl")
 
 
 def test_an_empty_file_of_authorities_trusts_nobody(database, monkeypatch):
@@ -197,14 +211,16 @@ def test_a_self_signed_leaf_vouches_only_for_itself(database):
             assert "certificate" in refusal if is_refused else refusal == ""
 
 
-@known_bug("B80")
-def test_a_servers_own_certificate_can_be_pinned_although_it_is_an_authority(database):
-    words = "-subj /CN=localhost -addext subjectAltName=DNS:localhost"
-    words += " -addext basicConstraints=CA:TRUE -keyout both-roles.key -out both-roles.crt"
-    openssl(database.folder, f"req -x509 -nodes {words}")
-    database.serve("both-roles")
-    assert not is_refused_by_libpq(database.uri("verify-full", rootcert="both-roles.crt"))
-    assert database.refusal("verify-full", rootcert="both-roles.crt") == ""
+@pytest.mark.parametrize("names", ["", " -addext subjectAltName=DNS:localhost"])
+def test_a_servers_own_certificate_can_be_pinned_although_it_is_an_authority(database, names):
+    own = f"both-roles-{len(names)}"
+    words = f"-subj /CN=localhost{names} -addext basicConstraints=CA:TRUE"
+    openssl(database.folder, f"req -x509 -nodes {words} -keyout {own}.key -out {own}.crt")
+    database.serve(own)
+    assert not is_refused_by_libpq(database.uri("verify-full", rootcert=f"{own}.crt"))
+    assert database.refusal("verify-full", rootcert=f"{own}.crt") == ""
+    assert database.refusal("require", "127.0.0.1", rootcert=f"{own}.crt") == ""
+    assert "name" in database.refusal("verify-full", "127.0.0.1", rootcert=f"{own}.crt")
 
 
 @pytest.mark.parametrize("half", [{"cert": "later.crt"}, {"key": "later.key"}])

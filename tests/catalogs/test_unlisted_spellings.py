@@ -2,7 +2,7 @@
 
 import pytest
 from changes.checks import index_status, outcome
-from harness import Service, eventually, frames, free_ports
+from harness import LAKEPIN, Service, eventually, frames, free_ports
 from harness.rest import RestCatalog
 from pyiceberg.exceptions import ForbiddenError
 from pyiceberg.table.update import SetLocationUpdate
@@ -48,7 +48,12 @@ def test_a_copy_in_a_namespace_of_like_name_takes_no_index(own_lake, exact_rest,
     assert done.returncode != 0, "the copy has altered its original's index"
 
 
-def test_a_listed_copy_of_like_name_does_not_hide_its_original(own_lake, exact_rest, monkeypatch):
+@pytest.mark.parametrize("guard", ["node", "indexer"])
+def test_a_listed_copy_of_like_name_does_not_hide_its_original(
+    own_lake, exact_rest, monkeypatch, guard
+):
+    if guard == "node":
+        own_lake.start("indexer-without-a-policy", [LAKEPIN, "indexer"])
     (own_lake.folder / "policy.toml").write_text(POLICY)
     own_lake.environment |= {
         "LAKEPIN_OIDC_ISSUER": f"http://127.0.0.1:{free_ports()}",
@@ -58,7 +63,7 @@ def test_a_listed_copy_of_like_name_does_not_hide_its_original(own_lake, exact_r
     }
     for namespace in "people", "People":
         own_lake.catalog.create_namespace(namespace)
-    service = Service(own_lake, nodes=1)
+    service = Service(own_lake, nodes=1, indexers=int(guard == "indexer"))
     service.http.headers["Authorization"] = "Bearer hush"
     service.index(own_lake.create_table("robots.frames", frames(0, 10)), "--filter=frame_id")
     fail_listing(monkeypatch, own_lake, "people", ConnectionResetError())
@@ -70,7 +75,8 @@ def test_a_listed_copy_of_like_name_does_not_hide_its_original(own_lake, exact_r
 
     def verdict():
         code = outcome(service, "People.pay", select=["notes"], deadline_ms=1000)
-        if "access policy" in (index_status(own_lake, "People.pay")["error"] or ""):
+        error = index_status(own_lake, "People.pay")["error"] or ""
+        if guard == "indexer" and "access policy" in error:
             return code
         return code in ("ok", "forbidden", "not_allowed") and code
 

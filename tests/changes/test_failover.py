@@ -4,7 +4,8 @@ import sqlite3
 from contextlib import closing
 
 from changes import writer
-from harness import FRAME_INDEX, eventually, frames
+from changes.catalogs import catalog_at, copy_catalog
+from harness import FRAME_INDEX, eventually, frames, known_bug
 from harness.lake import s3_settings
 from pyiceberg.catalog import load_catalog
 
@@ -64,3 +65,30 @@ def test_no_node_goes_on_following_the_catalog_that_a_failover_left_behind(own_s
 
     # No query has made the nodes read their catalog.
     eventually(lambda: all(has_tag(table, node) for table in tables for node in MOVED_NODES))
+
+
+@known_bug("W145")
+def test_no_node_believes_peers_whom_the_same_address_leads_to_an_old_catalog(
+    own_service, monkeypatch
+):
+    lake = (service := own_service(nodes=6)).lake
+    tables = [lake.create_table(f"robots.t{number}", frames(0, 100)) for number in range(12)]
+    for table in tables:
+        lake.lakepin("index", "create", ".".join(table.name()), "--filter=frame_id", "--wait")
+        head = writer.append(table, frames(100, 50))
+        table.refresh().manage_snapshots().create_tag(head, "paper").commit()
+    for table in tables:
+        service.catch_up(table)
+    (moved := lake.folder / "moved").mkdir()
+    catalog = catalog_at(lake, copy_catalog(lake, "catalog", "moved/catalog"))
+    for table in tables:
+        first = table.current_snapshot().parent_snapshot_id
+        catalog.load_table(table.name()).manage_snapshots().create_tag(first, "paper").commit()
+    # The address is spelled alike, and leads elsewhere from another folder.
+    for node in service.nodes:
+        monkeypatch.chdir(lake.folder if node else moved)
+        service.restart_node(node, LAKEPIN_CATALOG="sqlite:////proc/self/cwd/catalog.db")
+    for table in tables:
+        service.catch_up(table)
+    eventually(lambda: service.status(tables[0], 0)["nodes"] == 6)
+    assert {service.search(table, 0, **PAPER)["count"] for table in tables} == {100}

@@ -59,6 +59,12 @@ def test_the_shell_trusts_the_nodes_certificate_and_no_other(lake, handle, secur
     assert search(secured[1], "wrong", f"--batch={batch}").returncode == 4
 
 
+def test_a_listed_certificate_passes_for_no_other_host(lake, handle, secured):
+    url = secured[0].replace("127.0.0.1", "localhost")
+    flags = [f"--url={url}", f"--tls-cert={secured[1]}", "--token=secret"]
+    assert "not valid for name" in lake.lakepin("search", handle.name, *flags, check=False).stderr
+
+
 def test_python_renews_a_token_that_a_large_batch_was_refused_for(table, handle, secured):
     tokens = iter(["expired", "secret"])
     client = lakepin.Client(secured[0], token=lambda: next(tokens), ca_file=secured[1])

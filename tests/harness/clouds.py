@@ -71,7 +71,9 @@ def glue_lake(folder, endpoint):
         "glue.secret-access-key": SECRET_KEY,
     }
     variables = {"AWS_ENDPOINT_URL_GLUE": endpoint}
-    return Lake(folder, catalog_uri="glue://", settings=settings, variables=variables)
+    lake = Lake(folder, catalog_uri="glue://", settings=settings, variables=variables)
+    lake.accept("late-commits")
+    return lake
 
 
 def google_variables(endpoint):

@@ -87,6 +87,11 @@ class Lake(Processes):
             table.append(rows)
         return table
 
+    def accept(self, risk):
+        """Lets the processes that start from now on make commits that have this risk."""
+        given = self.environment.get(name := "LAKEPIN_CATALOG_PROPERTY")
+        self.environment[name] = ",".join(filter(None, [given, f"risk-{risk}=true"]))
+
     def lakepin(self, *arguments, check=True, **options):
         """Runs one command to its end."""
         command = [LAKEPIN, *map(str, arguments)]

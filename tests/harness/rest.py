@@ -42,6 +42,8 @@ class RestCatalog:
         self.catalog, self.credential, self.vended = catalog, credential, vended
         self.tokens, self.is_open = set(tokens), not tokens and not credential
         self.lock = threading.Lock()
+        self.gives_etags = False
+        """As on Polaris, they cover only the metadata file's location."""
         self.read_restrictions = {}
         """By the last part of a table's name."""
 
@@ -131,7 +133,12 @@ class Handler(BaseHTTPRequestHandler):
             status = STATUS_OF[type(error)]
             reply = {"error": {"message": str(error), "type": type(error).__name__, "code": status}}
         text = json.dumps(reply).encode()
+        etag = rest.gives_etags and status == 200 and (reply or {}).get("metadata-location")
+        if etag and etag == self.headers["If-None-Match"]:
+            status, text = 304, b""
         self.send_response(status)
+        if etag:
+            self.send_header("ETag", etag)
         self.send_header("Content-Type", "application/json")
         self.send_header("Content-Length", str(len(text)))
         self.end_headers()

@@ -42,6 +42,8 @@ passed_on!(Summary {
     added_files: "added-data-files" => &'a RawValue,
     deleted_files: "deleted-data-files" => &'a RawValue,
     total_files: "total-data-files" => &'a RawValue,
+    trino_query: "trino_query_id" => &'a RawValue,
+    library: "iceberg-version" => &'a RawValue,
 });
 
 /// The same metadata with only those properties of a summary that this project reads. `None` if it

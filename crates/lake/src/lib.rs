@@ -14,12 +14,13 @@ mod discovery;
 mod loader;
 mod metadata;
 mod parsed;
+mod risks;
 mod snapshot;
 mod table;
 
 pub use backend::{
     Backend, CatalogConfig, HOLD_LOCK, ListedTable, Namespaces, OwnLocks, RUN_STATEMENTS,
-    UNLOCK_PATIENCE, hold_lock, run_statements,
+    UNLOCK_PATIENCE, hold_lock, run_statements, verify_pinned_certificate,
 };
 pub use catalog::Catalog;
 pub use lakepin_storage::settings::is_ignored_in_tables;
@@ -27,6 +28,7 @@ pub use lakepin_storage::{
     Confines, Error, FileLook, Habits, LoadedTable, Properties, Readers, ReadingPolicy, Result,
     Revision, Storage, StoredFile, TableName, is_within, longest_store_wait, store_throttles,
 };
+pub use risks::Risk;
 pub use snapshot::{
     Bounds, Delete, DeleteFile, DeleteIndex, DeleteKind, Deletes, Diff, Differing, FileScope,
     FileSums, FilesOutline, Inventory, InventoryItem, KeyRanges, LiveFile, Manifest,

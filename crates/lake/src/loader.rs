@@ -8,7 +8,8 @@ use parking_lot::Mutex;
 
 use crate::backend::{Backend, limited};
 use crate::parsed::ParsedFiles;
-use crate::{Error, LoadedTable, Result, Storage, Table, TableName};
+use crate::risks::Risks;
+use crate::{Error, LoadedTable, Properties, Result, Storage, Table, TableName};
 
 /// Metadata of this size takes milliseconds to parse, so that leaves the async threads.
 const LARGE_METADATA_BYTES: usize = 128 << 10;
@@ -20,6 +21,7 @@ pub(crate) struct Loader {
     /// Reaches files with the operator's own settings.
     pub plain: Storage,
     index_location: Option<String>,
+    risks: Risks,
     known: Mutex<HashMap<TableName, (LoadedTable, Table)>>,
     parsed: Arc<ParsedFiles>,
 }
@@ -36,10 +38,12 @@ impl Loader {
         storages: TableStorages,
         plain: Storage,
         index_location: Option<&str>,
+        settings: &Properties,
     ) -> Self {
         let index_location = index_location.map(|folder| folder.trim_end_matches('/').into());
         let (known, parsed) = Default::default();
-        Self { backend, storages: storages.into(), plain, index_location, known, parsed }
+        let risks = Risks::new(backend.risk_of_commits(), settings);
+        Self { backend, storages: storages.into(), plain, index_location, risks, known, parsed }
     }
 
     pub fn has_quota(&self) -> bool {
@@ -82,8 +86,8 @@ impl Loader {
             return Ok(Remembered { table: table.clone(), is_new: false });
         }
         let (owned, source, parsed) = (name.clone(), loaded.clone(), self.parsed.clone());
-        let storages = self.storages.clone();
-        let parse = move || Table::parse(owned, source, parsed, &storages);
+        let (storages, risks) = (self.storages.clone(), self.risks.clone());
+        let parse = move || Table::parse(owned, source, parsed, &storages, &risks);
         let table = if loaded.json.len() < LARGE_METADATA_BYTES {
             parse()
         } else {

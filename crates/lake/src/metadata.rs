@@ -196,6 +196,11 @@ fn simplify_partition_field(field: &mut JsonObject) {
     }
 }
 
+/// Whether the table's property of this `name` has this `value`, in any case.
+pub(crate) fn property_is(table: &TableMetadata, name: &str, value: &str) -> bool {
+    table.properties().get(name).is_some_and(|found| found.eq_ignore_ascii_case(value))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -10,6 +10,7 @@ use lakepin_storage::{TableStorages, is_within};
 use crate::defaults::check_initial_defaults;
 use crate::metadata::parse;
 use crate::parsed::ParsedFiles;
+use crate::risks::{Risk, Risks, deletes_metadata_files};
 use crate::{Error, LoadedTable, Result, Storage, TableName};
 
 const NAME_MAPPING_PROPERTY: &str = "schema.name-mapping.default";
@@ -27,6 +28,8 @@ pub struct Table {
     pub metadata_location: Arc<str>,
     /// Reaches its files, with the settings that the latest load of the table showed.
     pub storage: Storage,
+    /// Why this process makes no commit to it, if one would run a risk that the operator has not accepted.
+    pub risk_of_commits: Option<Risk>,
     pub(crate) parsed: Arc<ParsedFiles>,
 }
 
@@ -36,17 +39,24 @@ impl Table {
         loaded: LoadedTable,
         parsed: Arc<ParsedFiles>,
         storages: &TableStorages,
+        risks: &Risks,
     ) -> Result<Self> {
         let (metadata, refs) = parse(&loaded.location, &loaded.json)?;
         check_initial_defaults(&metadata)?;
         Ok(Self {
             storage: storages.update(&name, &metadata, &loaded),
             name,
+            risk_of_commits: risks.of(&metadata),
             metadata: Arc::new(metadata),
             refs: Arc::new(refs),
             metadata_location: loaded.location.into(),
             parsed,
         })
+    }
+
+    /// Whether its writers, or the catalog's server, delete the files that commits push off its log.
+    pub fn deletes_metadata_files(&self) -> bool {
+        deletes_metadata_files(&self.metadata)
     }
 
     /// The field ids of the columns in imported files that carry none.

@@ -12,7 +12,7 @@ use tokio::signal::unix::{Signal, signal};
 static INTERRUPTED: Mutex<()> = Mutex::new(());
 
 /// From now on SIGINT, SIGTERM and SIGHUP end the process only once it has closed `locks`, or at a
-/// further SIGINT or SIGTERM. A thread of its own sees to that, since a command may block its threads.
+/// further SIGINT. A thread of its own sees to that, since a command may block its threads.
 pub fn give_up_first(locks: OwnLocks) -> io::Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let _entered = runtime.enter();
@@ -28,8 +28,9 @@ pub fn give_up_first(locks: OwnLocks) -> io::Result<()> {
     std::thread::Builder::new().spawn(move || {
         let number = runtime.block_on(next_of(&mut signals));
         let _interrupted = INTERRUPTED.lock();
-        // A terminal that closes sends two. The handler stays, so a further one does nothing.
-        signals.retain(|&(number, _)| number != libc::SIGHUP);
+        // A terminal that closes sends two SIGHUPs, and GNU `timeout` two SIGTERMs. Their handlers
+        // stay, so a further one does nothing.
+        signals.retain(|&(number, _)| number == libc::SIGINT);
         let can_be_hurried = !signals.is_empty();
         runtime.block_on(async {
             tokio::select! {

@@ -1,7 +1,7 @@
 //! The file that says who may search which tables. Whatever it does not allow is refused.
 
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -23,6 +23,9 @@ pub struct Policy {
     /// Whether the provider vouches for an `email` without saying that it has verified it.
     trust_emails: bool,
     allow: Vec<PolicyRule>,
+    /// The policy that has replaced this one.
+    #[serde(skip)]
+    next: OnceLock<Arc<Policy>>,
 }
 
 /// Lets its subjects, and the members of its groups, do what it names.
@@ -55,6 +58,7 @@ impl Default for Policy {
             groups_claim: "groups".into(),
             trust_emails: false,
             allow: Vec::new(),
+            next: OnceLock::new(),
         }
     }
 }
@@ -92,6 +96,11 @@ impl Policy {
             subject: subject.into(),
             groups: groups.into_iter().map(str::to_owned).collect(),
         })
+    }
+
+    /// This policy, and each that has been in force since.
+    pub fn and_later(&self) -> impl Iterator<Item = &Self> {
+        std::iter::successors(Some(self), |policy| policy.next.get().map(Arc::as_ref))
     }
 
     pub fn lets_search(&self, who: &Identity, table: &str) -> bool {
@@ -197,6 +206,7 @@ fn reload(followed: Weak<PolicyFile>, file: PathBuf) {
         match policy {
             Ok(policy) if policy != *followed.current() => {
                 let next = (Arc::new(policy), followed.edition() + 1);
+                followed.current().next.get_or_init(|| next.0.clone());
                 *followed.0.write() = next;
                 tracing::info!("the access policy has changed");
             }

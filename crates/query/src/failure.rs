@@ -116,6 +116,9 @@ impl From<lakepin_lake::Error> for Failure {
             lakepin_lake::Error::Missing(_) => Self::Vanished(error.to_string()),
             lakepin_lake::Error::NoSuchTable(_) => ErrorCode::NotFound.because(error).into(),
             lakepin_lake::Error::Restricted(_) => ErrorCode::Forbidden.because(error).into(),
+            lakepin_lake::Error::Unreadable(cause) => ErrorCode::StoreUnavailable
+                .because(lakepin_lake::Confines::for_readers(cause))
+                .into(),
             lakepin_lake::Error::Catalog(_) => ErrorCode::CatalogUnavailable.because(error).into(),
             _ => ErrorCode::StoreUnavailable.because(error).into(),
         }

@@ -42,6 +42,14 @@ pub fn is_credential(key: &str) -> bool {
     has_any(key, &["access-key", "-token", ".token", "account-key", "account.key"])
 }
 
+/// The keys in a `grant` that change only when someone rotates them. Those with a token are temporary,
+/// and differ in every reply.
+pub fn lasting_keys(grant: &Properties) -> Properties {
+    let mut keys = grant.clone();
+    keys.retain(|key, _| is_credential(key));
+    if keys.keys().any(|key| key.contains("token")) { Properties::default() } else { keys }
+}
+
 /// Whether a property asks for server-side encryption.
 pub fn is_encryption(key: &str) -> bool {
     key.starts_with("s3.sse") || key == "s3.server-side-encryption"

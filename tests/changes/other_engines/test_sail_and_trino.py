@@ -3,8 +3,8 @@
 import pytest
 from changes.checks import EVERY_ROW, check, check_exact, pins
 from changes.scan import entries
-from engines import Session, Trino
-from harness import FRAME_INDEX, frames
+from engines import Session, Trino, rest_lake
+from harness import FRAME_INDEX, Service, frames
 
 pytestmark = pytest.mark.engines
 
@@ -73,3 +73,12 @@ def test_trino_changes_optimizes_expires_and_removes_orphans(lake, service, spar
     check(service, table, rows=spark.scan(name))
     for snapshot in pins(table):
         check_exact(service, table, snapshot, rows=spark.scan(name, snapshot))
+
+
+def test_by_default_a_table_that_trino_434_writes_gets_no_commit(tmp_path):
+    with rest_lake(tmp_path) as lake:
+        table = lake.create_table("robots.frames", frames(0, 0))
+        Trino(lake).sql("INSERT INTO robots.frames (frame_id) VALUES (1)")
+        written = table.refresh().metadata_location
+        Service(lake, nodes=1).index(table, "--filter=frame_id")
+        assert table.refresh().metadata_location == written

@@ -83,8 +83,7 @@ pub struct CatalogConfig {
     /// an engine's commit takes.
     #[arg(skip)]
     pub is_command: bool,
-    /// Whether this process runs until it is stopped. It then leaves every statement on SQLite to the
-    /// `lock_holder`.
+    /// Whether this process runs until it is stopped.
     #[arg(skip)]
     pub is_service: bool,
     /// A program that runs [`hold_lock`](crate::hold_lock) when it is given [`HOLD_LOCK`](crate::HOLD_LOCK),
@@ -156,7 +155,7 @@ impl CatalogConfig {
         Storage::default().with_properties(&self.properties())
     }
 
-    pub(super) fn properties(&self) -> Properties {
+    pub(crate) fn properties(&self) -> Properties {
         self.properties.iter().cloned().collect()
     }
 }

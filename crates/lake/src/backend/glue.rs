@@ -8,16 +8,18 @@ use std::time::Duration;
 use async_trait::async_trait;
 use backon::{ExponentialBuilder, Retryable};
 use lakepin_storage::aws::{self, Aws, RequestSigner};
+use lakepin_storage::settings::flag;
 use lakepin_storage::with_causes;
+use reqwest::Url;
 use reqwest::header::CONTENT_TYPE;
-use reqwest::{Client, Url};
 use serde_json::{Value, json};
 
+use super::http::{Connections, same_method};
 use super::metastore::{self, database};
 use super::pointer::{Pointers, Swap};
-use super::rest_session::{REDIRECTED, http_client, same_method};
+use super::rest_session::REDIRECTED;
 use super::{CatalogConfig, ListedTable, Namespaces};
-use crate::{Error, Properties, Result, TableName};
+use crate::{Error, Properties, Result, Risk, TableName};
 
 const NOT_FOUND: &str = "EntityNotFoundException";
 const EXISTS: &str = "AlreadyExistsException";
@@ -47,7 +49,7 @@ const TABLE_INPUT: [&str; 13] = [
 ];
 
 pub(super) struct Glue {
-    http: Client,
+    http: Connections,
     url: Url,
     signer: RequestSigner,
     /// None for the catalog of the account that we sign in to.
@@ -100,14 +102,13 @@ impl Glue {
         let url = url.unwrap_or_else(|| format!("https://glue.{region}.{}", aws::domain(region)));
         let in_uri = config.uri.split_once("://").map(|(_, id)| id.trim_matches('/').to_owned());
         Ok(Self {
-            http: http_client(Default::default(), same_method())?,
+            http: Connections::new(Default::default(), same_method)?,
             url: url
                 .parse()
                 .map_err(|cause| Error::Config(format!("bad Glue endpoint: {cause}")))?,
             signer: aws.signer("glue", region),
             catalog_id: in_uri.filter(|id| !id.is_empty()).or(settings.get("glue.id").cloned()),
-            skips_archive: lakepin_storage::settings::flag(&settings, "glue.skip-archive")
-                .unwrap_or(true),
+            skips_archive: flag(&settings, "glue.skip-archive").unwrap_or(true),
         })
     }
 
@@ -122,14 +123,14 @@ impl Glue {
         if let Some(id) = &self.catalog_id {
             input["CatalogId"] = json!(id);
         }
-        let mut request = (self.http.post(self.url.clone()))
+        let mut request = (self.http.client().post(self.url.clone()))
             .header(CONTENT_TYPE, "application/x-amz-json-1.1")
             .header("x-amz-target", format!("AWSGlue.{action}"))
             .body(input.to_string())
             .build()
             .map_err(unanswered)?;
         self.signer.sign(&mut request).await.map_err(GlueFailure::Unsent)?;
-        let reply = self.http.execute(request).await.map_err(unanswered)?;
+        let reply = self.http.client().execute(request).await.map_err(unanswered)?;
         let status = reply.status();
         let body = reply.bytes().await.map_err(unanswered)?;
         let output: Value = serde_json::from_slice(&body).unwrap_or_default();
@@ -235,6 +236,11 @@ impl Pointers for Glue {
     }
 
     /// Writes the table's entry back as it is.
+    /// An update's only condition is the version id, which starts again with each table of a name.
+    fn risk_of_commits(&self) -> Option<Risk> {
+        Some(Risk::LateCommit)
+    }
+
     async fn rehearse(&self, name: &TableName) -> Result<()> {
         let table = self.table(name).await?;
         if table.is_null() {

@@ -12,8 +12,8 @@ use serde_json::value::{RawValue, to_raw_value};
 use serde_json::{Map, Value};
 
 use super::LoadedTable;
-use crate::metadata::{Refs, parse};
-use crate::{Error, Properties, Result, Storage, Table, TableName};
+use crate::metadata::{Refs, parse, property_is};
+use crate::{Error, Properties, Result, Storage, TableName};
 
 /// A metadata file that is stored, but that the catalog does not point at yet.
 pub(super) struct Staged {
@@ -109,17 +109,6 @@ async fn store(
         .put_or(&location, stored, Error::of_store_or_denied)
         .await?;
     Ok(LoadedTable { location, json, storage: storage.clone(), etag: None })
-}
-
-impl Table {
-    /// Whether its writers, or the catalog's server, delete the files that commits push off its log.
-    pub fn deletes_metadata_files(&self) -> bool {
-        property_is(&self.metadata, "write.metadata.delete-after-commit.enabled", "true")
-    }
-}
-
-fn property_is(table: &TableMetadata, name: &str, value: &str) -> bool {
-    table.properties().get(name).is_some_and(|found| found.eq_ignore_ascii_case(value))
 }
 
 /// Applies updates of properties and tags to the JSON itself, so that all that other engines wrote

@@ -3,6 +3,7 @@
 mod config;
 mod glue;
 mod hive;
+mod http;
 pub(crate) mod listing;
 mod metadata_file;
 mod metastore;
@@ -23,11 +24,15 @@ pub use self::hive::OwnLocks;
 use self::pointer::PointerCatalog;
 pub use self::pointer::UNLOCK_PATIENCE;
 use self::sql::Sql;
-pub use self::sql::{HOLD_LOCK, RUN_STATEMENTS, hold_lock, run_statements};
-use crate::{Error, LoadedTable, Result, Table, TableName};
+pub use self::sql::{
+    HOLD_LOCK, RUN_STATEMENTS, hold_lock, run_statements, verify_pinned_certificate,
+};
+use crate::{Error, LoadedTable, Result, Risk, Table, TableName};
 
 /// The longest that any call about one table takes. Its single steps have shorter limits.
 const CALL_LIMIT: Duration = Duration::from_secs(30);
+/// A connection is not used for longer, since the catalog's address may lead to another server by then.
+const CONNECTION_LIFE: Duration = Duration::from_secs(20);
 
 /// A table in a listing.
 #[derive(serde::Serialize, serde::Deserialize)]
@@ -44,6 +49,11 @@ pub trait Backend: Send + Sync {
     /// Whether a commit replaces the metadata that we read, rather than being applied by a server.
     fn has_races(&self) -> bool {
         false
+    }
+
+    /// What commits risk on every server of its kind.
+    fn risk_of_commits(&self) -> Option<Risk> {
+        None
     }
 
     /// See [`Catalog::stamps_commits`](crate::Catalog::stamps_commits).
@@ -75,6 +85,11 @@ pub trait Backend: Send + Sync {
 
     /// The table's present state. An earlier one, if `known`, only saves work.
     async fn load(&self, name: &TableName, known: Option<LoadedTable>) -> Result<LoadedTable>;
+
+    /// The state of a table that is [restricted](Error::Restricted), only to learn where its files lie.
+    async fn locate(&self, name: &TableName) -> Result<LoadedTable> {
+        self.load(name, None).await
+    }
 
     /// Applies `updates` to the table's present state if that meets `requirements`, atomically.
     async fn commit(

@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::metadata_file::{self, Staged};
 use super::{Backend, CatalogConfig, ListedTable, LoadedTable, Namespaces};
-use crate::{Error, Properties, Result, Storage, Table, TableName};
+use crate::{Error, Properties, Result, Risk, Storage, Table, TableName};
 
 /// How often a commit starts over because another got in between its read and its swap.
 const COMMIT_TRIES: usize = 8;
@@ -62,6 +62,11 @@ pub(super) trait Pointers: Send + Sync + 'static {
     /// Fails with [`Error::Denied`] if a swap would, and changes nothing. A swap that is denied
     /// leaves its file behind, so a table gets none until this has passed.
     async fn rehearse(&self, name: &TableName) -> Result<()>;
+
+    /// As [`Backend::risk_of_commits`].
+    fn risk_of_commits(&self) -> Option<Risk> {
+        None
+    }
 
     /// As [`Backend::checks_commits`].
     async fn checks_commits(&self, _: &TableName) -> Result<bool> {
@@ -279,6 +284,10 @@ impl<P: Pointers> PointerCatalog<P> {
 impl<P: Pointers> Backend for PointerCatalog<P> {
     fn folds_names(&self) -> bool {
         self.pointers.folds_names()
+    }
+
+    fn risk_of_commits(&self) -> Option<Risk> {
+        self.pointers.risk_of_commits()
     }
 
     fn has_races(&self) -> bool {

@@ -2,13 +2,14 @@
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::FutureExt;
 use iceberg::{TableCreation, TableRequirement, TableUpdate};
-use lakepin_storage::settings::overlay;
-use lakepin_storage::{Grants, Renew, settings::is_credential};
+use lakepin_storage::settings::{is_credential, lasting_keys, overlay};
+use lakepin_storage::{Grants, Renew};
 use parking_lot::Mutex;
 use reqwest::header::IF_NONE_MATCH;
 use reqwest::{Method, RequestBuilder, StatusCode};
@@ -18,25 +19,29 @@ use serde_json::{Value, json};
 
 use super::rest_session::{RestReply, Session};
 use super::{Backend, CatalogConfig, ListedTable, LoadedTable, Namespaces, listing};
-use crate::{Error, Properties, Result, Storage, TableName};
+use crate::{Error, Properties, Result, Risk, Storage, TableName};
 
 const DEFAULT_NAMESPACE_SEPARATOR: &str = "\u{1f}";
 /// How catalogs answer a commit that they do not support, or not from us.
 const DENIALS: [u16; 6] = [400, 403, 405, 406, 422, 501];
 const PLANNING_MODE: &str = "scan-planning-mode";
+/// An ETag may cover only the metadata, and not the restrictions or the keys that come with it.
+const ETAG_LIFE: Duration = Duration::from_secs(5);
 
 pub(super) struct Rest {
     session: Arc<Session>,
     plain: Storage,
     /// Each table's storage outlives its states, with its clients and its renewed credentials. It
-    /// is kept with all of the catalog's answer that is not a key.
+    /// is kept with all of the catalog's answer that is not a temporary key.
     storages: Mutex<HashMap<TableName, (StorageGrant, Storage)>>,
     /// The tables that came with a token of their own, which their commits must bear.
     have_tokens: Mutex<HashSet<TableName>>,
+    /// When each table's restrictions and keys were last accepted.
+    accepted_at: Mutex<HashMap<TableName, Instant>>,
 }
 
-/// A table's storage settings, and the prefixes that it has credentials for.
-type StorageGrant = (Properties, Vec<String>);
+/// A table's storage settings, and the prefixes that it has credentials for, with their lasting keys.
+type StorageGrant = (Properties, Vec<(String, Properties)>);
 
 #[derive(Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -131,8 +136,8 @@ impl ErrorMeaning {
 impl Rest {
     pub fn new(config: &CatalogConfig) -> Result<Self> {
         let session = Arc::new(Session::new(config)?);
-        let (storages, have_tokens) = Default::default();
-        Ok(Self { session, plain: Storage::default(), storages, have_tokens })
+        let (storages, have_tokens, accepted_at) = Default::default();
+        Ok(Self { session, plain: Storage::default(), storages, have_tokens, accepted_at })
     }
 
     /// Restrictions, and a server that plans scans, may hide what a reader of the files would show.
@@ -149,6 +154,28 @@ impl Rest {
         )))
     }
 
+    /// The storage of a table that `reply` lets us read.
+    async fn accept(&self, name: &TableName, reply: &TableReply) -> Result<Storage> {
+        self.check_nothing_is_hidden(name, reply).await?;
+        if reply.setting("token").is_some() {
+            self.have_tokens.lock().insert(name.clone());
+        }
+        let storage = self.storage(name, reply).await?;
+        self.accepted_at.lock().insert(name.clone(), Instant::now());
+        Ok(storage)
+    }
+
+    async fn load_briefly(&self, name: &TableName) -> Result<TableReply> {
+        self.table_in(name, send_brief_load(&self.session, name).await?).await
+    }
+
+    async fn table_in(&self, name: &TableName, reply: RestReply) -> Result<TableReply> {
+        match reply.status.is_success() {
+            true => reply.parse(),
+            false => Err(self.failure_of(name, reply).await),
+        }
+    }
+
     /// The table's own token, if it has one. It is asked for anew, since nothing says when one expires.
     async fn token_of(&self, name: &TableName) -> Result<Option<String>> {
         if !self.have_tokens.lock().contains(name) {
@@ -163,7 +190,8 @@ impl Rest {
         let given = grants.iter().flat_map(|(_, grant)| grant.clone());
         let given = given.filter(|(key, _)| !is_credential(key) && key != "expiration-time");
         overlay(&mut settings, given.collect());
-        let access = (settings, grants.iter().map(|(prefix, _)| prefix.clone()).collect());
+        let keys = grants.iter().map(|(prefix, grant)| (prefix.clone(), lasting_keys(grant)));
+        let access = (settings, keys.collect());
         let mut storages = self.storages.lock();
         if let Some((_, storage)) = storages.get(name).filter(|(known, _)| *known == access) {
             return Ok(storage.clone());
@@ -238,12 +266,17 @@ impl Namespaces for Rest {
         let names = self.pages(&["namespaces", &joined, "tables"], None).await?.identifiers;
         let listed: HashSet<_> = names.iter().collect();
         self.storages.lock().retain(|name, _| name.namespace != namespace || listed.contains(name));
+        self.accepted_at.lock().retain(|_, at| at.elapsed() < ETAG_LIFE);
         Ok(names.into_iter().map(|name| ListedTable { name, location: None }).collect())
     }
 }
 
 #[async_trait]
 impl Backend for Rest {
+    fn risk_of_commits(&self) -> Option<Risk> {
+        Some(Risk::Clone)
+    }
+
     fn stamps_commits(&self) -> bool {
         true
     }
@@ -254,24 +287,34 @@ impl Backend for Rest {
 
     async fn load(&self, name: &TableName, known: Option<LoadedTable>) -> Result<LoadedTable> {
         let mut request = about(&self.session, Method::GET, name).await?;
-        if let Some(etag) = known.as_ref().and_then(|known| known.etag.as_ref()) {
-            request = request.header(IF_NONE_MATCH, etag);
+        let is_recent =
+            self.accepted_at.lock().get(name).is_some_and(|at| at.elapsed() < ETAG_LIFE);
+        match known.as_ref().and_then(|known| Some((known, known.etag.as_ref()?))) {
+            Some((_, etag)) if is_recent => request = request.header(IF_NONE_MATCH, etag),
+            Some((known, _)) => {
+                let brief = self.load_briefly(name).await?;
+                if brief.metadata_location.as_ref() == Some(&known.location) {
+                    let storage = self.accept(name, &brief).await?;
+                    return Ok(LoadedTable { storage, ..known.clone() });
+                }
+            }
+            None => {}
         }
         let reply = self.session.send(request).await?;
         match (reply.status, known) {
             (StatusCode::NOT_MODIFIED, Some(known)) => Ok(known),
-            (status, _) if !status.is_success() => Err(self.failure_of(name, reply).await),
             _ => {
                 let etag = reply.etag.clone();
-                let table: TableReply = reply.parse()?;
-                self.check_nothing_is_hidden(name, &table).await?;
-                if table.setting("token").is_some() {
-                    self.have_tokens.lock().insert(name.clone());
-                }
-                let storage = self.storage(name, &table).await?;
+                let table = self.table_in(name, reply).await?;
+                let storage = self.accept(name, &table).await?;
                 Ok(table.into_loaded(storage, etag))
             }
         }
+    }
+
+    async fn locate(&self, name: &TableName) -> Result<LoadedTable> {
+        let reply = self.session.send(about(&self.session, Method::GET, name).await?).await?;
+        Ok(self.table_in(name, reply).await?.into_loaded(self.plain.clone(), None))
     }
 
     async fn commit(
@@ -365,6 +408,10 @@ async fn about(session: &Session, method: Method, table: &TableName) -> Result<R
 
 /// Loads the table again for its credentials, which every catalog that vends them supports.
 async fn load_access(session: &Session, table: &TableName) -> Result<TableReply> {
-    let request = about(session, Method::GET, table).await?.query(&[("snapshots", "refs")]);
-    session.send(request).await?.parse()
+    send_brief_load(session, table).await?.parse()
+}
+
+/// Asks for all of a table but its history.
+async fn send_brief_load(session: &Session, table: &TableName) -> Result<RestReply> {
+    session.send(about(session, Method::GET, table).await?.query(&[("snapshots", "refs")])).await
 }

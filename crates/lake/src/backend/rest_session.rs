@@ -10,22 +10,20 @@ use lakepin_storage::with_causes;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use reqwest::header::{ETAG, HeaderMap, HeaderName, HeaderValue};
 use reqwest::redirect::Policy;
-use reqwest::{Client, Method, RequestBuilder, StatusCode, Url};
+use reqwest::{Method, RequestBuilder, StatusCode, Url};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::{Mutex, OnceCell};
 use tokio::time::Instant;
 
 use super::CatalogConfig;
+use super::http::{Connections, REQUEST_LIMIT, same_method};
 use crate::{Error, Properties, Result};
 
-const CONNECT_LIMIT: Duration = Duration::from_secs(3);
-const REQUEST_LIMIT: Duration = Duration::from_secs(10);
 const DEFAULT_SCOPE: &str = "catalog";
 /// Polaris refuses the specification's scope. This one gives all the roles of our principal.
 const POLARIS_SCOPE: &str = "PRINCIPAL_ROLE:ALL";
 const DELEGATION: &str = "x-iceberg-access-delegation";
-const MAX_REDIRECTS: usize = 10;
 pub(super) const REDIRECTED: &str =
     "this redirect would turn a change into a read: give lakepin the address that it leads to";
 const MAX_MESSAGE_CHARS: usize = 500;
@@ -37,9 +35,9 @@ const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'
 pub(super) struct Session {
     config: CatalogConfig,
     uri: Url,
-    http: Client,
+    http: Connections,
     /// It follows every redirect, and so sends only reads.
-    reader: Client,
+    reader: Connections,
     signer: Option<RequestSigner>,
     token: Mutex<Option<Token>>,
     server: OnceCell<RestServer>,
@@ -94,8 +92,8 @@ impl Session {
         Ok(Self {
             config: config.clone(),
             uri: parse_url(&config.uri)?,
-            http: http_client(headers.clone(), same_method())?,
-            reader: http_client(headers, Policy::default())?,
+            http: Connections::new(headers.clone(), same_method)?,
+            reader: Connections::new(headers, Policy::default)?,
             signer: signer(&config.properties())?,
             token: Mutex::new(token),
             server: OnceCell::new(),
@@ -114,7 +112,8 @@ impl Session {
         let ask = async || {
             let warehouse: Vec<_> =
                 self.config.warehouse.iter().map(|w| ("warehouse", w)).collect();
-            let request = self.http.get(below(&self.uri, ["v1", "config"])).query(&warehouse);
+            let request =
+                self.http.client().get(below(&self.uri, ["v1", "config"])).query(&warehouse);
             let Config { defaults: mut properties, overrides } =
                 self.send(request).await?.parse()?;
             let ours = self.config.properties();
@@ -135,6 +134,7 @@ impl Session {
         let RestServer { base, headers, .. } = self.server().await?;
         Ok(self
             .http
+            .client()
             .request(method, below(base, segments.iter().copied()))
             .headers(headers.clone()))
     }
@@ -217,7 +217,7 @@ impl Session {
             ];
             let form: Vec<_> =
                 form.iter().filter_map(|(name, value)| Some((name, (*value)?))).collect();
-            self.exchange(self.http.post(url.clone()).form(&form), None)
+            self.exchange(self.http.client().post(url.clone()).form(&form), None)
         };
         let asked_at = Instant::now();
         let mut reply = ask(property("scope").unwrap_or(DEFAULT_SCOPE)).await?;
@@ -250,7 +250,7 @@ impl Session {
             signer.sign(&mut request).await?;
         }
         let http = if request.method() == Method::GET { &self.reader } else { &self.http };
-        let response = http.execute(request).await.map_err(failed)?;
+        let response = http.client().execute(request).await.map_err(failed)?;
         let status = response.status();
         if let Some(pause) = retry_after(response.headers()).filter(|_| !status.is_success()) {
             let mut resume_at = self.resume_at.lock();
@@ -289,33 +289,6 @@ impl Session {
             tokio::time::sleep(pause).await;
         }
     }
-}
-
-/// Follows only the redirects that keep a request's method. After another, a commit would become a
-/// read, whose success would pass for its own.
-pub(super) fn same_method() -> Policy {
-    Policy::custom(|attempt| {
-        let keeps_method = matches!(attempt.status().as_u16(), 307 | 308);
-        match keeps_method && attempt.previous().len() <= MAX_REDIRECTS {
-            true => attempt.follow(),
-            false => attempt.stop(),
-        }
-    })
-}
-
-/// A client for a catalog's server, which sends `headers` with every request.
-pub(super) fn http_client(headers: HeaderMap, redirects: Policy) -> Result<Client> {
-    let tls =
-        lakepin_storage::tls::client_config().map_err(|cause| Error::Config(cause.to_string()))?;
-    Client::builder()
-        .use_preconfigured_tls(tls)
-        .user_agent(concat!("lakepin/", env!("CARGO_PKG_VERSION")))
-        .default_headers(headers)
-        .redirect(redirects)
-        .connect_timeout(CONNECT_LIMIT)
-        .timeout(REQUEST_LIMIT)
-        .build()
-        .map_err(|cause| Error::Config(with_causes(&cause)))
 }
 
 /// What signs the requests, if the settings ask for SigV4 by PyIceberg's name or Java's.

@@ -12,7 +12,7 @@ use tokio::time::Instant;
 use crate::backend::{self, Backend, CatalogConfig, limited, listing};
 use crate::discovery::{Discovery, Homes, TableSearch};
 use crate::loader::Loader;
-use crate::{Error, Result, Storage, Table, TableName};
+use crate::{Error, Result, Table, TableName};
 
 /// A connection to a catalog. It is cheap to clone, and every request has a time limit.
 #[derive(Clone)]
@@ -34,14 +34,16 @@ impl Catalog {
 
     /// A catalog of another kind.
     pub fn over(backend: impl Backend + 'static) -> Self {
-        Self::of(Loader::new(Arc::new(backend), TableStorages::default(), Storage::default(), None))
+        let (storages, plain, settings) = Default::default();
+        Self::of(Loader::new(Arc::new(backend), storages, plain, None, &settings))
     }
 
     fn with_locations(backend: Arc<dyn Backend>, config: &CatalogConfig) -> Result<Self> {
         let index_location = config.index_location.as_deref();
         let allowed = Allowed::new(&config.allowed_locations, index_location)?;
         let storages = TableStorages::new(allowed, config.readers.clone());
-        Ok(Self::of(Loader::new(backend, storages, config.storage(), index_location)))
+        let settings = config.properties();
+        Ok(Self::of(Loader::new(backend, storages, config.storage(), index_location, &settings)))
     }
 
     fn of(loader: Loader) -> Self {
@@ -101,7 +103,7 @@ impl Catalog {
     }
 
     /// Whether the catalog itself refuses a commit that would undo another, however late it arrives.
-    /// If not, only [commands](CatalogConfig::is_command) commit.
+    /// If not, only [commands](CatalogConfig::is_command) commit, and only if they accept that risk.
     pub async fn checks_commits(&self, name: &TableName) -> Result<bool> {
         limited(self.loader.backend.checks_commits(name), Error::Catalog).await
     }
@@ -209,13 +211,17 @@ impl Catalog {
 
     /// Applies `updates` to the table as it is now, provided that it is still the same table and
     /// meets `requirements`. Fails with [`Error::Conflict`] if not, with [`Error::Denied`] if the
-    /// catalog takes no such commit from us, and with [`Error::CommitUnknown`] if there is no telling.
+    /// catalog takes no such commit from us or it has a [risk](Table::risk_of_commits), and
+    /// with [`Error::CommitUnknown`] if there is no telling.
     pub async fn commit(
         &self,
         table: &Table,
         mut requirements: Vec<TableRequirement>,
         updates: Vec<TableUpdate>,
     ) -> Result<Table> {
+        if let Some(risk) = table.risk_of_commits {
+            return Err(Error::Denied(risk.to_string()));
+        }
         requirements.push(TableRequirement::UuidMatch { uuid: table.metadata.uuid() });
         let name = &table.name;
         let commit =

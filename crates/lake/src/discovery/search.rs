@@ -200,6 +200,12 @@ impl TableSearch {
     async fn load(&self, name: &TableName) -> Result<LoadedTable> {
         let (discovery, loader) = (&self.discovery, &self.discovery.loader);
         let loaded = loader.fetch(name).await;
+        // Its files are the last that another table may show.
+        if matches!(loaded, Err(Error::Restricted(_))) && loader.storages.needs_homes() {
+            let located = limited(loader.backend.locate(name), Error::Catalog).await?;
+            let home = home::of(name, &located)?;
+            discovery.update(name, |seen| seen.home = Some(home));
+        }
         if let Err(Error::Store(_)) = loaded
             && let Some(file) = discovery.update(name, |seen| seen.listed.clone()).flatten()
             && let Err(denial @ Error::Denied(_)) = loader.plain.get_if_changed(&file, None).await

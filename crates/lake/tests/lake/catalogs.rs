@@ -112,7 +112,9 @@ async fn outside_catalogs_conform() {
         let Ok(uri) = std::env::var(format!("LAKEPIN_TEST_{kind}")) else { continue };
         // That metastore lacks HIVE-26882, so only a command commits to it.
         let is_command = kind == "HIVE";
-        let config = CatalogConfig { create: true, is_command, ..CatalogConfig::new(uri) };
+        let properties = vec![("risk-late-commits".into(), "true".into())];
+        let config =
+            CatalogConfig { create: true, is_command, properties, ..CatalogConfig::new(uri) };
         conforms(&Catalog::connect(&config).await.unwrap(), inner).await;
     }
 }

@@ -140,6 +140,20 @@ async fn only_the_stores_own_404_makes_a_file_absent() {
 }
 
 #[tokio::test]
+async fn a_missing_bucket_makes_no_file_absent() {
+    const REPLY: (StatusCode, &str) =
+        (StatusCode::NOT_FOUND, "<Error><Code>NoSuchBucket</Code></Error>");
+    let (store, file) = (s3(|_, _, _| async { REPLY.into_response() }).await, "s3://lake/a");
+    for error in [
+        store.get(file).await.unwrap_err(),
+        store.get_range(file, 0..1).await.unwrap_err(),
+        store.get_if_changed(file, None).await.unwrap_err(),
+    ] {
+        assert!(error.is_transient() && error.to_string().contains("NoSuchBucket"), "{error}");
+    }
+}
+
+#[tokio::test]
 async fn a_refusal_names_its_cause_and_no_secret() {
     let echo = |_, _, headers: HeaderMap| async move {
         let xml = format!(

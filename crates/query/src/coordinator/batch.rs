@@ -142,7 +142,7 @@ impl Node {
                     (pinned.await?, is_named)
                 }
             };
-            version.check_confines().map(|()| (version, staleness, as_written))
+            version.check_confines(deadline).await.map(|()| (version, staleness, as_written))
         };
         let (version, staleness, as_written) =
             pinned.await.map_err(|failure| failure.for_client(is_named))?;

@@ -33,8 +33,8 @@ impl Node {
         let late = |_| ErrorCode::DeadlineExceeded.because("the table was not found in time");
         let table = timeout_at(deadline, self.tables.table_named(name)).await.map_err(late)??;
         let pinned = self.pin(&table, Some(&SnapshotChoice::Ref(tag)), deadline).await;
-        let version = pinned.and_then(|it| it.check_confines().map(|()| it));
-        let version = version.map_err(|failure| failure.for_client(true))?;
+        let version = pinned.map_err(|failure| failure.for_client(true))?;
+        version.check_confines(deadline).await.map_err(|failure| failure.for_client(true))?;
         let mut status = table.status_at(&version);
         if let Ok(current) = table.served_version() {
             let schemas = [current.schema(false), version.schema(true)];

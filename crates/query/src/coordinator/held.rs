@@ -44,7 +44,7 @@ impl HeldVersion {
         arrival: Arrival,
     ) -> Result<Answer, QueryError> {
         let deadline = deadline_of(&request, arrival.at)?;
-        self.version.check_confines().map_err(|failure| failure.for_client(true))?;
+        self.version.check_confines(deadline).await.map_err(|failure| failure.for_client(true))?;
         let mut sides = Sides::new(arrival.rights, &None, Freshness::default());
         sides.begin(&self.node, &[], &request.side_snapshots, deadline).await?;
         let ticket = self.node.admit(&arrival.record, &self.table, &request, deadline).await?;

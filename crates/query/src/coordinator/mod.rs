@@ -146,7 +146,7 @@ impl Node {
         let for_client = |failure: Failure| failure.for_client(names_snapshot);
         let (table, request, progress, sides) = (&table, &request, &progress, &sides);
         let run = |version: Arc<Version>, staleness, origin: Option<Origin>, tag, encode| async move {
-            version.check_confines()?;
+            version.check_confines(deadline).await?;
             let as_written = origin.as_ref().map_or(names_snapshot, |it| it.as_written);
             let prompts = Prompts { node: self, table, version: &version, as_written };
             let request = &prompts.encode(request, encoded.as_ref(), deadline).await?;

@@ -188,6 +188,14 @@ impl Sides {
         all.filter(|it| it.origin.is_replaced_by(&side.origin)).for_each(|it| *it = side.clone());
     }
 
+    /// Refuses a table that the sender may not search, or no longer.
+    pub fn check_right(&self, name: &str) -> SideOutcome<()> {
+        match &self.rights {
+            Rights::All => Ok(()),
+            Rights::Checked(check) => check(name),
+        }
+    }
+
     /// Those that it has pinned.
     pub fn all(&self) -> impl Iterator<Item = &Side> {
         self.pinned.iter().flat_map(|it| &it.side)
@@ -244,9 +252,7 @@ impl Sides {
         name: &str,
         deadline: Instant,
     ) -> SideOutcome<Arc<FollowedTable>> {
-        if let Rights::Checked(check) = &self.rights {
-            check(name)?;
-        }
+        self.check_right(name)?;
         let table = timeout_at(deadline, node.tables.table_named(name)).await.map_err(late);
         table.flatten().map_err(|error| of_side(name, error.into()))
     }

@@ -130,6 +130,8 @@ impl Runner<'_> {
                 result => break result.map_err(failed)?,
             }
         };
+        // Its files may have been judged by a later policy than the one that let it be pinned.
+        self.sides.check_right(&table)?;
         let list = NamedList::new(list, held.keys.clone());
         context.answer(bound, SubqueryResult { has_rows, has_null, list });
         self.found.lists.push(held);
@@ -144,7 +146,7 @@ impl Runner<'_> {
         bound: &BoundSubquery,
     ) -> Result<(CachedSubquery, Arc<HeldList>)> {
         let (Node { cache, key_lists, .. }, name) = (self.node, &side.version.name);
-        side.version.check_confines()?;
+        side.version.check_confines(self.time.end).await?;
         let rows = side.version.root.segments.iter().map(|it| it.live_rows_id()).collect_vec();
         let question = (&name.table, rows, side.origin.is_empty, &bound.selected, &bound.filter);
         let key = (ObjectId::derived(("subquery", question)), 0);

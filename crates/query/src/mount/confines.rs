@@ -3,15 +3,53 @@
 
 use std::sync::Arc;
 
+use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
+use lakepin_lake::Confines;
 use lakepin_segment::RowMap;
+use lakepin_version::FileList;
+use tokio::time::{Instant, timeout_at};
 
+use super::cleared::{all_lists_of, lists_of};
 use super::{Files, Version};
+use crate::api::ErrorCode;
 use crate::failure::Result;
 
+const PARALLEL_LISTS: usize = 32;
+
 impl Version {
-    /// Judges the folders that the root names.
-    pub fn check_confines(&self) -> Result<()> {
+    /// Judges every folder that holds one of its files. It comes before any cache is read.
+    pub async fn check_confines(&self, deadline: Instant) -> Result<()> {
+        self.check_named_folders()?;
+        let Some(confines) = self.objects.data_files().confines()? else { return Ok(()) };
+        let (cleared, whole) = (&self.objects.cleared, all_lists_of(self.name.root.id));
+        if self.root.folders.summarized().all(|folder| confines.allow_all_in(folder))
+            || cleared.others(&confines, [(whole, ())]).is_empty()
+        {
+            return Ok(());
+        }
+        let late =
+            |_| ErrorCode::DeadlineExceeded.because("the table's files are still being checked");
+        timeout_at(deadline, self.check_lists(&confines)).await.map_err(late)??;
+        cleared.judge(&confines, whole, std::iter::empty())
+    }
+
+    /// Those that pass are remembered, so a later call goes on where this one was given up.
+    async fn check_lists(&self, confines: &Confines) -> Result<()> {
+        let cleared = &self.objects.cleared;
+        let _turn = cleared.reading.lock().await;
+        let judge = async |(id, list)| {
+            let entries = self.objects.parse(list, FileList::open).await?;
+            let files = entries.iter().map(|it| &*it.file.location);
+            cleared.judge(confines, id, files.unique_by(|it| Some(it.rsplit_once('/')?.0)))
+        };
+        let lists = cleared.others(confines, lists_of(&self.root).map(|list| (list.id, list)));
+        let judgements = lists.into_iter().map(judge).collect_vec();
+        stream::iter(judgements).buffer_unordered(PARALLEL_LISTS).try_collect().await
+    }
+
+    /// Judges the folders that the root names, which takes no read.
+    pub fn check_named_folders(&self) -> Result<()> {
         let Some(confines) = self.objects.data_files().confines()? else { return Ok(()) };
         let lists = self.root.shared_lists.iter().map(|list| list.id);
         let lists = lists.zip(self.shared_lists.iter().map(Some));

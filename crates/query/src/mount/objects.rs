@@ -283,7 +283,7 @@ impl Objects {
         self.mounts.sweep();
         self.relayed.lock().retain(|_, (since, _)| since.elapsed() < RELAYED_KEPT);
         let mut opened = self.opened.lock();
-        self.cleared.retain(|object| opened.contains_key(object));
+        self.cleared.keep_for(&opened);
         opened.extract_if(|_, opened| opened.strong_count() == 0).map(|(id, _)| id).collect()
     }
 

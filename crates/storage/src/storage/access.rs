@@ -97,10 +97,11 @@ impl StoreAccess {
         self.grants.iter().map(|grant| &*grant.prefix)
     }
 
-    /// Vended credentials do not count, since they renew themselves.
+    /// Temporary vended credentials do not count, since they renew themselves.
     pub fn has_the_settings_of(&self, other: &Self) -> bool {
         (&self.settings, &self.scope) == (&other.settings, &other.scope)
-            && self.prefixes().eq(other.prefixes())
+            && self.grants.len() == other.grants.len()
+            && self.grants.iter().zip(&*other.grants).all(|(ours, theirs)| ours.is_like(theirs))
     }
 
     /// Where `spelled` points, if that may be reached.

@@ -8,6 +8,7 @@ use tokio::time::Instant;
 use super::Properties;
 use super::location::Service;
 use crate::renewing::{LONGEST_LIFE, Lease, Renewing};
+use crate::settings::lasting_keys;
 use crate::{Error, Result};
 
 /// Sets of credentials, each with the prefix of the locations that it is for. The empty prefix fits
@@ -30,6 +31,11 @@ impl Grant {
     pub fn new(prefix: &str, settings: &Properties, renew: &Renew) -> Self {
         let (prefix, settings, renew) = (prefix.to_owned(), settings.clone(), renew.clone());
         Self { prefix, settings, received_at: Instant::now(), renew }
+    }
+
+    /// Whether it stands for `other`, if it goes on renewing its temporary credentials.
+    pub fn is_like(&self, other: &Self) -> bool {
+        self.prefix == other.prefix && lasting_keys(&self.settings) == lasting_keys(&other.settings)
     }
 
     /// Whether the catalog said which locations these credentials are for.

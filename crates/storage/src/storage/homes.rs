@@ -61,7 +61,7 @@ pub struct Home {
 
 /// How a table's files lie in one of its folders.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum FolderLayout {
+pub(super) enum FolderLayout {
     /// In its standard folders.
     Table,
     /// Anywhere, as in a `write.data.path`.
@@ -160,7 +160,11 @@ impl Neighbourhood {
         let around: Vec<_> = folder.folders().collect();
         for other in homes.iter().filter(|other| other.table != *table) {
             let mut folders: BTreeSet<_> = other.namesakes(&around).collect();
-            folders.extend(other.folders.iter().filter(|(theirs, _)| overlaps(theirs)).cloned());
+            for (theirs, layout) in &other.folders {
+                let aliases = reach.iter().filter_map(|ours| theirs.through_bucket_of(ours));
+                let spellings = overlaps(theirs).then(|| theirs.clone()).into_iter();
+                folders.extend(spellings.chain(aliases.filter(overlaps)).map(|it| (it, *layout)));
+            }
             for (theirs, doubt) in other.doubts(table, &around) {
                 if vacant.contains(&doubt) {
                     folders.remove(&theirs);
@@ -189,6 +193,11 @@ impl Neighbourhood {
     /// Whether it is known where all tables lie that some of this one's readers may not see.
     pub fn knows_all_rivals(&self) -> bool {
         self.rivals().are_all_known
+    }
+
+    /// The folders of other tables that overlap with those that this one reaches.
+    pub fn near(&self) -> &Tenants {
+        &self.near
     }
 
     /// That of the policy.

@@ -2,6 +2,9 @@
 
 use super::location::Location;
 
+/// How the names end that S3 gives to access points, each of which leads to some bucket.
+const ALIAS_ENDINGS: [&str; 4] = ["-s3alias", "--ol-s3", "--xa-s3", ".mrap"];
+
 /// A file or a folder, equal for all spellings that may lead to it: a store, and then parts that
 /// each end with a slash.
 ///
@@ -27,6 +30,15 @@ impl CanonicalPath {
             text.extend([part, "/"]);
         }
         Self(text)
+    }
+
+    /// This place as it is spelled in the bucket of `other`, if either may be an alias of the other.
+    pub fn through_bucket_of(&self, other: &Self) -> Option<Self> {
+        let ((ours, key), (theirs, _)) = (self.0.split_once('/')?, other.0.split_once('/')?);
+        let is_alias = |store: &str| ALIAS_ENDINGS.iter().any(|end| store.ends_with(end));
+        let are_of_one_service = ours.split(':').next() == theirs.split(':').next();
+        (are_of_one_service && (is_alias(ours) || is_alias(theirs)))
+            .then(|| Self(format!("{theirs}/{key}")))
     }
 
     /// Whether `other` is this folder or lies under it.

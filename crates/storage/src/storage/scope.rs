@@ -80,15 +80,29 @@ pub(super) struct Folders {
 }
 
 /// Where a table's files may lie, as of one moment. Equal ones judge alike.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone)]
 pub struct Confines {
     scope: Arc<AllowedFolders>,
+    /// None if no policy could change a verdict.
     policy_edition: Option<u64>,
+}
+
+impl PartialEq for Confines {
+    fn eq(&self, other: &Self) -> bool {
+        let are_alike = |ours: &AllowedFolders, theirs: &AllowedFolders| {
+            let [near, their_near] = [ours, theirs].map(|it| it.neighbourhood.as_ref());
+            ours.folders == theirs.folders
+                && near.map(Neighbourhood::near) == their_near.map(Neighbourhood::near)
+        };
+        self.policy_edition == other.policy_edition
+            && (Arc::ptr_eq(&self.scope, &other.scope) || are_alike(&self.scope, &other.scope))
+    }
 }
 
 impl Confines {
     pub(super) fn new(scope: Arc<AllowedFolders>) -> Self {
-        Self { policy_edition: scope.neighbourhood.as_ref().map(Neighbourhood::edition), scope }
+        let crowded = scope.neighbourhood.as_ref().filter(|it| !it.near().is_empty());
+        Self { policy_edition: crowded.map(Neighbourhood::edition), scope }
     }
 
     /// Why the table's readers may not see the rows of this file, in words that name no other table.
@@ -99,11 +113,19 @@ impl Confines {
         };
         Some(match objection {
             Objection::Outside => format!("{location} {OUTSIDE}. {REMEDY}"),
-            Objection::Rival(_) | Objection::Nested => {
-                "the snapshot has files that may be another table's: `lakepin doctor` names them"
-                    .into()
-            }
+            Objection::Rival(_) | Objection::Nested => FOREIGN.into(),
         })
+    }
+
+    /// Whether every file in `folder`, whose name ends with a slash, or further down is sure to pass.
+    pub fn allow_all_in(&self, folder: &str) -> bool {
+        // Under a policy, another table may lie in any subfolder.
+        self.scope.neighbourhood.is_none() && self.objection_to(&format!("{folder}*")).is_none()
+    }
+
+    /// The `complaint` of another process about a table, in words that name no other table.
+    pub fn for_readers(complaint: String) -> String {
+        if complaint.contains(CLOSED) { FOREIGN.into() } else { complaint }
     }
 }
 
@@ -113,6 +135,9 @@ enum Objection {
     Nested,
 }
 
+const FOREIGN: &str =
+    "the snapshot has files that may be another table's: `lakepin doctor` names them";
+const CLOSED: &str = "which the access policy closes to readers of this table";
 const OUTSIDE: &str = "lies outside the locations that this table may use";
 const REMEDY: &str = "If it belongs there, as after a move or a replace of the table, name its folder in \
      --allow-location for every lakepin process";
@@ -209,8 +234,8 @@ impl AllowedFolders {
         let objection = match objection {
             Objection::Outside => format!("{OUTSIDE}. {REMEDY}"),
             Objection::Rival(table) => format!(
-                "lies in the folder of {table}, which the access policy closes to readers of this \
-                 table. If they may see its rows, as those of a copy, let them search it. To open \
+                "lies in the folder of {table}, {CLOSED}. \
+                 If they may see its rows, as those of a copy, let them search it. To open \
                  the folder to every table, name it in --allow-location"
             ),
             Objection::Nested => format!("lies in the folder of another table. {REMEDY}"),
@@ -315,6 +340,21 @@ mod tests {
         for ours in ["abfss://lake/p", "wasbs://lake@b.blob.core.windows.net/p"] {
             let file = format!("{ours}/data/f");
             assert!(!may_show(("arms.t", ours), &other, &Allowed::default(), &file));
+        }
+    }
+
+    #[test]
+    fn no_alias_of_a_bucket_hides_a_neighbour() {
+        for (ours, theirs, is_shown) in [
+            ("lake-ab12-s3alias/p", "lake/p", false),
+            ("lake/p", "lake-ab12-s3alias/p", false),
+            ("a-s3alias/p", "b.mrap/p", false),
+            ("lake-ab12-s3alias/q", "lake/p", true),
+            ("pond/p", "lake/p", true),
+        ] {
+            let (other, ours) = (home("hr.pay", &format!("s3://{theirs}")), format!("s3://{ours}"));
+            let file = format!("{ours}/data/f");
+            assert_eq!(may_show(("arms.t", &ours), &other, &Allowed::default(), &file), is_shown);
         }
     }
 

@@ -33,12 +33,16 @@ pub(crate) fn has_consent<'a>(
     table: &Table,
     indexes: impl IntoIterator<Item = &'a Registration>,
 ) -> bool {
-    !table.deletes_metadata_files()
-        || indexes.into_iter().any(|it| it.binding.has_consent(&table.name, catalog.fingerprint()))
+    let consents = |it: &Registration| it.binding.has_consent(&table.name, catalog.fingerprint());
+    table.risk_of_commits.is_none()
+        && (!table.deletes_metadata_files() || indexes.into_iter().any(consents))
 }
 
 /// The refusal of a commit that lacks the consent.
 pub(crate) fn no_consent(table: &Table, remedy: impl std::fmt::Display) -> Error {
+    if let Some(risk) = table.risk_of_commits {
+        return Error::Invalid(format!("lakepin makes no commits to {}, since {risk}", table.name));
+    }
     Error::Invalid(format!(
         "{} has write.metadata.delete-after-commit.enabled, so a commit could cost a table that \
          shares its metadata files one of them: {remedy}",

@@ -129,6 +129,7 @@ impl Index {
     pub fn may_commit(&self) -> bool {
         let (binding, table) = (&self.registration.binding, &self.table);
         binding.is_stamped
+            && table.risk_of_commits.is_none()
             && !is_borrowing(&self.address)
             && (!table.deletes_metadata_files() || binding.has_consent(&table.name, &self.address))
     }

@@ -79,7 +79,10 @@ impl Books {
     fn need(&mut self, index: &Index) -> Option<CommitNeed> {
         let table = &index.table;
         self.observe(table);
-        if !index.may_commit()
+        if let Some(risk) = table.risk_of_commits.filter(|_| index.registration.binding.is_stamped)
+        {
+            self.complain(risk.to_string());
+        } else if !index.may_commit()
             && index.registration.binding.is_stamped
             && table.deletes_metadata_files()
         {

@@ -29,6 +29,12 @@ impl Folders {
         self.by_name.values().filter_map(|folder| folder.example.as_deref())
     }
 
+    /// The folders that also stand for their subfolders, of which the examples tell nothing.
+    pub fn summarized(&self) -> impl Iterator<Item = &str> {
+        let names = self.by_name.keys().map(String::as_str);
+        names.filter(|name| self.depth == Some(name.matches('/').count()))
+    }
+
     /// Counts a new file.
     pub fn add(&mut self, location: &str) {
         let folder = self.by_name.entry(folder_of(location, self.depth).into()).or_default();

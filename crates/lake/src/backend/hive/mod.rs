@@ -2,7 +2,8 @@
 //!
 //! A metastore without HIVE-26882 applies a swap however stale it is. The table's lock cannot make up
 //! for that, since it lapses during a pause, and renames and drops take none. So only a command
-//! commits there, as an engine would, and it keeps the lock until it knows the outcome.
+//! commits there, and only if the operator accepts that risk. It keeps the lock until it knows the
+//! outcome.
 
 mod abandoned;
 mod calls;
@@ -25,7 +26,7 @@ use self::thrift::Connection;
 use super::metastore::{self, database};
 use super::pointer::{Pointers, Swap};
 use super::{CatalogConfig, ListedTable, Namespaces};
-use crate::{Error, Properties, Result, Table, TableName};
+use crate::{Error, Properties, Result, Risk, Table, TableName};
 
 const DEFAULT_PORT: u16 = 9083;
 /// A setting of the catalog, and a property of a table that goes before it.
@@ -43,6 +44,8 @@ pub(super) struct Hive {
     pool: Arc<Pool>,
     takes_locks: bool,
     is_command: bool,
+    /// Whether it swaps where only the table's lock protects the writers.
+    relies_on_lock: bool,
     looks: Arc<Looks>,
     own_locks: OwnLocks,
 }
@@ -63,6 +66,7 @@ impl Hive {
         Ok(Self {
             pool: Arc::new(Pool::new(servers)),
             is_command: config.is_command,
+            relies_on_lock: config.is_command && Risk::LateCommit.is_accepted_by(&settings),
             looks: Arc::default(),
             own_locks: config.own_locks.clone(),
             takes_locks: flag(&settings, TAKES_LOCKS).unwrap_or(true),
@@ -88,6 +92,12 @@ impl Hive {
             }
             tracing::warn!(table = %swap.name, "waiting for the metastore, and holding the table's lock");
         }
+    }
+
+    /// Why it makes no swap that the metastore would not check.
+    fn refusal(&self) -> Error {
+        let can_accept = self.is_command && !self.relies_on_lock;
+        Error::Denied(if can_accept { Risk::LateCommit.to_string() } else { UNCHECKED.into() })
     }
 
     async fn databases(&self) -> Result<Vec<String>> {
@@ -116,8 +126,8 @@ impl Pointers for Hive {
     }
 
     async fn rehearse(&self, name: &TableName) -> Result<()> {
-        let is_safe = self.is_command || self.checks_commits(name).await?;
-        is_safe.then_some(()).ok_or_else(|| Error::Denied(UNCHECKED.into()))
+        let is_allowed = self.relies_on_lock || self.checks_commits(name).await?;
+        is_allowed.then_some(()).ok_or_else(|| self.refusal())
     }
 
     async fn checks_commits(&self, name: &TableName) -> Result<bool> {
@@ -193,8 +203,8 @@ impl Pointers for Hive {
         let ((checks, table), mut borrowed) = self.blocking(move |pool| pool.prepare(read)).await?;
         let only_protection = match held {
             _ if checks => None,
-            Some(lock) if self.is_command => Some(lock),
-            _ => return Err(Error::Denied(UNCHECKED.into())),
+            Some(lock) if self.relies_on_lock => Some(lock),
+            _ => return Err(self.refusal()),
         };
         let changed = |table| {
             metastore::swapped(calls::parameters(&table), swap).map(|changed| (table, changed))

@@ -6,6 +6,7 @@ use parking_lot::Mutex;
 
 use super::calls::unanswered;
 use super::thrift::Connection;
+use crate::backend::CONNECTION_LIFE;
 use crate::{Error, Result};
 
 /// These start the names of our requests for a lock.
@@ -43,6 +44,7 @@ impl Pool {
         loop {
             let (server, idle) = {
                 let mut current = self.current.lock();
+                current.idle.retain(|it| it.opened_at.elapsed() < CONNECTION_LIFE);
                 (current.server, current.idle.pop())
             };
             servers_left -= usize::from(idle.is_none());

@@ -180,6 +180,7 @@ pub struct Connection {
     socket: TcpStream,
     /// Whether the metastore at its other end refuses a stale swap, once that has been tried.
     pub checks_swaps: Option<bool>,
+    pub opened_at: std::time::Instant,
 }
 
 impl Connection {
@@ -198,6 +199,7 @@ impl Connection {
             output: TBinaryOutputProtocol::new(BufWriter::new(socket.try_clone()?), true),
             socket,
             checks_swaps: None,
+            opened_at: std::time::Instant::now(),
         })
     }
 

@@ -13,6 +13,8 @@ const COMMON_NAME: &[u8] = &[6, 3, 0x55, 4, 3];
 const EXTENSIONS_TAG: u8 = 0xa3;
 /// The identifier 2.5.29.19.
 const BASIC_CONSTRAINTS: &[u8] = &[6, 3, 0x55, 0x1d, 0x13];
+/// The identifier 2.5.29.17.
+const OTHER_NAMES: &[u8] = &[6, 3, 0x55, 0x1d, 0x11];
 const TRUE: &[u8] = &[1, 1, 0xff];
 
 /// Its names and its key are in DER.
@@ -44,13 +46,27 @@ impl<'a> Certificate<'a> {
 
     /// Whether it may sign others. One without basic constraints may if it is a root.
     pub fn is_authority(&self) -> der::Result<bool> {
+        Ok(match self.extension(BASIC_CONSTRAINTS)? {
+            Some(value) => parts_of(AnyRef::from_der(value)?.value())?.first() == Some(&TRUE),
+            None => self.subject == self.issuer,
+        })
+    }
+
+    /// Whether it lists its hosts, so that its common name does not count.
+    pub fn lists_names(&self) -> der::Result<bool> {
+        Ok(self.extension(OTHER_NAMES)?.is_some())
+    }
+
+    fn extension(&self, identifier: &[u8]) -> der::Result<Option<&'a [u8]>> {
         let list = self.extensions.map(|field| parts_of(AnyRef::from_der(field)?.value()));
         for extension in list.transpose()?.unwrap_or_default() {
-            if let [BASIC_CONSTRAINTS, .., value] = parts_of(extension)?[..] {
-                return Ok(parts_of(AnyRef::from_der(value)?.value())?.first() == Some(&TRUE));
+            if let [found, .., value] = parts_of(extension)?[..]
+                && found == identifier
+            {
+                return Ok(Some(value));
             }
         }
-        Ok(self.subject == self.issuer)
+        Ok(None)
     }
 
     /// The first one in its subject.

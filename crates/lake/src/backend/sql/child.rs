@@ -2,11 +2,14 @@
 
 use std::path::Path;
 use std::process::Stdio;
+use std::time::{Duration, Instant};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::process::{self, ChildStdin, ChildStdout, Command};
+
+const LONGEST_EXIT: Duration = Duration::from_secs(1);
 
 pub(super) type ChildReply<T> = Result<T, String>;
 
@@ -31,6 +34,16 @@ impl Child {
 
     pub fn is_running(&mut self) -> bool {
         matches!(self.process.try_wait(), Ok(None))
+    }
+
+    /// Ends an idle child and waits for that. In a container without an init, it would stay a zombie
+    /// if its parent ended first.
+    pub fn see_off(self) {
+        let (Self { mut process, requests, .. }, began) = (self, Instant::now());
+        drop(requests);
+        while matches!(process.try_wait(), Ok(None)) && began.elapsed() < LONGEST_EXIT {
+            std::thread::sleep(Duration::from_millis(1));
+        }
     }
 
     pub async fn ask<T: DeserializeOwned>(&mut self, request: &impl Serialize) -> ChildReply<T> {

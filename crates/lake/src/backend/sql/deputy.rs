@@ -1,4 +1,4 @@
-//! Runs a service's SQLite statements in a process of their own.
+//! Runs SQLite's statements in a process of their own.
 //!
 //! Even a read holds a lock that fails every writer, for as long as its process is paused. A child
 //! ends each statement whatever becomes of its parent, as a server would. It is told the catalog's
@@ -72,6 +72,12 @@ impl Deputy {
     async fn start(&self) -> ChildReply<Child> {
         let mut child = Child::start(&self.program, RUN_STATEMENTS)?;
         child.ask(&self.uri).await.map(|()| child)
+    }
+}
+
+impl Drop for Deputy {
+    fn drop(&mut self) {
+        self.idle.get_mut().take().into_iter().for_each(Child::see_off);
     }
 }
 

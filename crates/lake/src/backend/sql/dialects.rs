@@ -5,7 +5,6 @@
 //! values to another client's statement, which may be a `DELETE`.
 
 use std::str::FromStr;
-use std::time::Duration;
 
 use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
@@ -19,9 +18,6 @@ use super::{STATEMENT_LIMIT, Uri, relay};
 use crate::backend::pointer::LONGEST_TURN;
 use crate::backend::{CatalogConfig, ListedTable};
 use crate::{Error, Result, TableName};
-
-/// A connection is replaced this often, since its address may lead to another server by then.
-const CONNECTION_LIFE: Duration = Duration::from_secs(20);
 
 /// A row that a statement returns, by the columns that we read.
 #[derive(Serialize, Deserialize)]
@@ -70,11 +66,11 @@ impl Dialect for Postgres {
         // The parser logs each parameter that it ignores with its value, such as `sslpassword`.
         let options = with_default(NoSubscriber::default(), parse).map_err(bad_uri)?;
         // PgBouncer refuses a client that sets this.
-        Ok(relay::with_system_authorities(options).extra_float_digits(None))
+        Ok(relay::with_libpqs_authorities(options).extra_float_digits(None))
     }
 
     fn pool() -> PoolOptions<Self> {
-        PoolOptions::new().max_lifetime(CONNECTION_LIFE)
+        PoolOptions::new().max_lifetime(crate::backend::CONNECTION_LIFE)
     }
 
     async fn acquire(pool: &Pool<Self>) -> sqlx::Result<PoolConnection<Self>> {

@@ -26,6 +26,7 @@ use self::holder::HeldRow;
 pub use self::holder::{HOLD_LOCK, hold_lock};
 use self::rounds::Rounds;
 pub(super) use self::uri::Uri;
+pub use self::verifier::verify_pinned_certificate;
 use super::pointer::{PointerLock, Pointers, Swap};
 use super::{CatalogConfig, ListedTable};
 use crate::{Error, Result, TableName};
@@ -273,7 +274,7 @@ impl<D: Dialect> Connections<D> {
     fn new(config: &CatalogConfig, most: u32) -> Result<Self> {
         let limited = D::pool().max_connections(most).idle_timeout(IDLE_LIMIT);
         let pool = limited.acquire_timeout(STATEMENT_LIMIT).connect_lazy_with(D::options(config)?);
-        let holder = lock_holder::<D>(config).filter(|_| config.is_service);
+        let holder = lock_holder::<D>(config).filter(|_| !config.create);
         Ok(Self { pool, deputy: holder.map(|(program, uri)| Deputy::new(program, uri)) })
     }
 

@@ -6,6 +6,7 @@
 
 use std::collections::HashMap;
 use std::io::{self, ErrorKind};
+use std::path::Path;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -66,14 +67,29 @@ pub fn forget_certificates(pool: &PgPool) {
     pool.set_connect_options((*options).clone().ssl_mode(options.get_ssl_mode()));
 }
 
-/// Gives `sslrootcert=system` the meaning that it has in libpq, where it names no file.
-pub fn with_system_authorities(options: PgConnectOptions) -> PgConnectOptions {
-    let is_system = settings_of(&options).get("sslrootcert").is_some_and(|it| it == "file: system");
-    if !is_system || matches!(options.get_ssl_mode(), PgSslMode::Disable) {
-        return options;
+/// Gives `sslrootcert` the meaning that it has in libpq. There `system` names no file, the home folder
+/// holds a default, and `require` checks the server against a file that exists.
+pub fn with_libpqs_authorities(options: PgConnectOptions) -> PgConnectOptions {
+    let (given, mode) = (settings_of(&options).remove("sslrootcert"), options.get_ssl_mode());
+    let usual = std::env::home_dir().map(|home| home.join(".postgresql/root.crt"));
+    let (options, has_authorities) = match given.as_deref() {
+        _ if matches!(mode, PgSslMode::Disable) => return options,
+        // Anyone can get their certificate for some name.
+        Some("file: system") => {
+            return options.ssl_root_cert_from_pem(Vec::new()).ssl_mode(PgSslMode::VerifyFull);
+        }
+        Some(shown) => {
+            (options, shown.strip_prefix("file: ").is_none_or(|file| Path::new(file).exists()))
+        }
+        None => match usual.filter(|file| file.exists()) {
+            Some(file) => (options.ssl_root_cert(file), true),
+            None => (options, false),
+        },
+    };
+    match mode {
+        PgSslMode::Require if has_authorities => options.ssl_mode(PgSslMode::VerifyCa),
+        _ => options,
     }
-    // Anyone can get their certificate for some name.
-    options.ssl_root_cert_from_pem(Vec::new()).ssl_mode(PgSslMode::VerifyFull)
 }
 
 /// Only their URL shows some of the `options`. It would not escape an odd login or host.
@@ -131,7 +147,7 @@ impl Upstream {
         #[allow(deprecated, reason = "`sqlx` uses ring too")]
         let provider = Arc::new(ring::default_provider());
         let authorities = match mode {
-            // That is the mark of `with_system_authorities`. An empty file is shown by its name.
+            // That is the mark of `with_libpqs_authorities`. An empty file is shown by its name.
             _ if given.get("sslrootcert").is_some_and(String::is_empty) => None,
             PgSslMode::VerifyCa | PgSslMode::VerifyFull => pem("sslrootcert")?,
             _ => None,

@@ -38,6 +38,10 @@ impl<'a> Uri<'a> {
         if values("host=").count() > 1 {
             return Err("it has several hosts: give one that leads to the primary");
         }
+        // `sqlx` would ignore the list, and take a revoked certificate.
+        if values("sslcrl=").chain(values("sslcrldir=")).any(|value| !value.is_empty()) {
+            return Err("lists of revoked certificates are not supported");
+        }
         let (host, port) = host_and_port(self.server).ok_or("its port is not a number")?;
         let (user, password) = self.login.split_once(':').unwrap_or((self.login, ""));
         let given = [("user", user), ("password", password), ("port", port)].into_iter();

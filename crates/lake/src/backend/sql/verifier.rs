@@ -7,10 +7,10 @@ use std::io;
 use std::sync::Arc;
 
 use sqlx::postgres::PgSslMode;
-use tokio_rustls::rustls::client::WebPkiServerVerifier;
 use tokio_rustls::rustls::client::danger::{
     HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier,
 };
+use tokio_rustls::rustls::client::{WebPkiServerVerifier, verify_server_name};
 use tokio_rustls::rustls::crypto::{
     CryptoProvider, WebPkiSupportedAlgorithms, verify_tls13_signature_with_raw_key,
 };
@@ -67,11 +67,8 @@ impl Verifier {
                 return Ok(Self { trust: None, algorithms });
             }
         };
-        let mut trusted = authorities.clone().unwrap_or_default();
-        // Anyone can get their certificate for some name.
-        if checks_name || authorities.is_none() {
-            trusted.extend(rustls_native_certs::load_native_certs().certs);
-        }
+        let trusted =
+            authorities.clone().unwrap_or_else(|| rustls_native_certs::load_native_certs().certs);
         if trusted.is_empty() {
             return Err(io::Error::other("no authority is trusted: `sslrootcert` must hold one"));
         }
@@ -125,8 +122,14 @@ impl ServerCertVerifier for Verifier {
             self.check_version_1(trust, &certificate, host, now)?;
             return Ok(ServerCertVerified::assertion());
         }
+        let is_pinned =
+            certificate.subject == certificate.issuer && trust.authorities.contains(der);
+        let outcome = match is_pinned {
+            true => verify_pinned_certificate(der, host, now),
+            false => trust.verifier_of(der)?.verify_server_cert(der, chain, host, ocsp, now),
+        };
         // The name is checked last.
-        match trust.verifier_of(der)?.verify_server_cert(der, chain, host, ocsp, now) {
+        match outcome {
             Err(Error::InvalidCertificate(NotValidForName | NotValidForNameContext { .. }))
                 if !trust.checks_name =>
             {
@@ -163,6 +166,26 @@ impl ServerCertVerifier for Verifier {
     fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
         self.algorithms.supported_schemes()
     }
+}
+
+/// Checks the dates and then the name of a server's certificate that is trusted as it stands.
+pub fn verify_pinned_certificate(
+    der: &CertificateDer,
+    host: &ServerName,
+    now: UnixTime,
+) -> Result<ServerCertVerified, Error> {
+    let certificate = parse(der)?;
+    let validity = &certificate.validity;
+    if now.as_secs() < *validity.start() {
+        return Err(CertificateError::NotValidYet.into());
+    }
+    if now.as_secs() > *validity.end() {
+        return Err(CertificateError::Expired.into());
+    }
+    if certificate.lists_names() == Ok(false) && is_named(&certificate, &host.to_str()) {
+        return Ok(ServerCertVerified::assertion());
+    }
+    verify_server_name(&der.try_into()?, host).map(|()| ServerCertVerified::assertion())
 }
 
 fn parse(der: &[u8]) -> Result<Certificate<'_>, Error> {

@@ -58,6 +58,10 @@ pub fn bind_command(index: &Index) -> String {
 /// Why lakepin makes no commits to the table, and how to change that.
 pub fn obstacle_to_commits(index: &Index) -> Option<(&'static str, String)> {
     let bind = bind_command(index);
+    if let Some(risk) = index.table.risk_of_commits {
+        let consent = if index.table.deletes_metadata_files() { " --allow-commits" } else { "" };
+        return Some((risk.cause(), format!("{}, and run `{bind}{consent}`", risk.remedy())));
+    }
     let was_denied =
         !index.registration.binding.is_stamped && index.registration.binding.allows_commits;
     match index.table.deletes_metadata_files() && !was_denied {
@@ -68,7 +72,10 @@ pub fn obstacle_to_commits(index: &Index) -> Option<(&'static str, String)> {
         )),
         false => Some((
             "none was allowed when the index was bound",
-            format!("once they are, run `{bind}`"),
+            format!(
+                "once they are, run `{bind}`. On a Hive without HIVE-26882, a late commit could \
+                 undo a writer's, so commands need --catalog-property risk-late-commits=true"
+            ),
         )),
     }
 }

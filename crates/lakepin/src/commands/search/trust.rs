@@ -15,7 +15,7 @@ use tokio_rustls::rustls::{
 };
 
 /// A server passes if it holds the key of a certificate in `file`, or if one of those or of the
-/// system's authorities vouches for it.
+/// system's authorities vouches for it. Either way, the certificate's dates and name must fit.
 pub fn trusting(file: &Path) -> anyhow::Result<ClientConfig> {
     let given: Vec<_> =
         CertificateDer::pem_slice_iter(&super::read_input(file)?).collect::<Result<_, _>>()?;
@@ -49,7 +49,7 @@ impl ServerCertVerifier for GivenOrUsual {
         now: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
         if self.given.contains(own) {
-            return Ok(ServerCertVerified::assertion());
+            return lakepin_lake::verify_pinned_certificate(own, name, now);
         }
         self.usual.verify_server_cert(own, chain, name, ocsp, now)
     }

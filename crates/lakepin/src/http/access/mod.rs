@@ -1,11 +1,11 @@
 //! Who may read which tables, and the metrics.
 
+mod line;
 mod local;
 mod provider;
 mod sign_in;
 mod token;
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use axum::extract::{MatchedPath, RawPathParams, Request, State};
@@ -13,13 +13,12 @@ use axum::http::{HeaderMap, header};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::{RequestExt, Router};
-use itertools::Itertools;
 use lakepin_query::Rights;
 use lakepin_query::api::{ErrorCode, QueryError};
-use parking_lot::Mutex;
 use subtle::ConstantTimeEq;
 use tracing::{Instrument, Level};
 
+use self::line::{AccessLine, SideTables};
 use self::provider::Provider;
 use super::ErrorBody;
 use crate::policy::{Identity, Policy, PolicyFile};
@@ -42,9 +41,6 @@ pub enum Caller {
     Subject(Identity, Arc<Policy>, SideTables),
 }
 
-/// The tables that a request's subqueries were allowed to read.
-type SideTables = Arc<Mutex<BTreeSet<String>>>;
-
 impl Caller {
     pub fn subject(&self) -> Option<&str> {
         match self {
@@ -53,10 +49,13 @@ impl Caller {
         }
     }
 
+    /// Every policy since the request came must allow it, since any of them may judge the table's files.
     pub fn may_search(&self, table: &str) -> bool {
         match self {
             Self::Operator => true,
-            Self::Subject(identity, policy, _) => policy.lets_search(identity, table),
+            Self::Subject(identity, policy, _) => {
+                policy.and_later().all(|it| it.lets_search(identity, table))
+            }
         }
     }
 
@@ -65,7 +64,9 @@ impl Caller {
         let Self::Subject(.., sides) = &self else { return Rights::All };
         let sides = sides.clone();
         Rights::Checked(Arc::new(move |table| {
-            self.check("", Some(table)).map(|()| _ = sides.lock().insert(table.to_owned()))
+            let verdict = self.check("", Some(table));
+            sides.note(table, verdict.is_ok());
+            verdict
         }))
     }
 
@@ -109,15 +110,6 @@ impl Access {
     /// The routes with which the web page gets a token. They need none.
     pub(super) fn sign_in_routes<S: Clone + Send + Sync + 'static>(&self) -> Router<S> {
         sign_in::routes(self.oidc.as_ref().map(|(provider, _)| provider.clone()))
-    }
-
-    fn under_current_policy(&self, caller: &Caller) -> Caller {
-        match (caller, &self.oidc) {
-            (Caller::Subject(identity, _, sides), Some((_, policy))) => {
-                Caller::Subject(identity.clone(), policy.current(), sides.clone())
-            }
-            _ => caller.clone(),
-        }
     }
 
     async fn identify(&self, headers: &HeaderMap) -> Result<Caller, QueryError> {
@@ -169,16 +161,16 @@ async fn admit(State(access): State<Access>, mut request: Request, next: Next) -
             let span = tracing::span!(Level::WARN, "caller", subject);
             let response = next.run(request).instrument(span).await;
             // A table's files are judged by the policy of a later moment, which must allow the caller too.
-            let (now, sides) = (access.under_current_policy(&caller), sides.lock().clone());
+            let sides = sides.allowed();
             let mut tables = [table].into_iter().chain(sides.iter().map(|it| Some(it.as_str())));
-            let still_allowed = tables.try_for_each(|table| now.check(route, table));
+            let still_allowed = tables.try_for_each(|table| caller.check(route, table));
             still_allowed.map_or_else(|error| ErrorBody::from(error).into_response(), |()| response)
         }
         Err(error) => refuse(request, error).await,
     };
     if let Some(line) = &mut line {
         let id = response.headers().get("x-request-id").and_then(|id| id.to_str().ok());
-        (line.status, line.id) = (response.status().as_u16(), id.map(str::to_owned));
+        line.note_reply(response.status().as_u16(), id);
     }
     response
 }
@@ -186,38 +178,6 @@ async fn admit(State(access): State<Access>, mut request: Request, next: Next) -
 async fn refuse(request: Request, error: QueryError) -> Response {
     super::request::discard(request.into_body()).await;
     ErrorBody::from(error).into_response()
-}
-
-/// Is logged when it is dropped, so also if the client hangs up before its answer.
-struct AccessLine<'a> {
-    subject: &'a str,
-    route: &'a str,
-    table: Option<&'a str>,
-    sides: &'a SideTables,
-    status: u16,
-    id: Option<String>,
-}
-
-impl<'a> AccessLine<'a> {
-    /// The status that proxies log for a request whose client has left.
-    const HUNG_UP: u16 = 499;
-
-    fn new(
-        subject: &'a str,
-        route: &'a str,
-        table: Option<&'a str>,
-        sides: &'a SideTables,
-    ) -> Self {
-        Self { subject, route, table, sides, status: Self::HUNG_UP, id: None }
-    }
-}
-
-impl Drop for AccessLine<'_> {
-    fn drop(&mut self) {
-        let Self { subject, route, table, sides, status, id } = &*self;
-        let side_tables = Some(sides.lock().iter().join(",")).filter(|it| !it.is_empty());
-        tracing::info!(target: "lakepin::access", subject, route, table, side_tables, status, id, "request");
-    }
 }
 
 #[cfg(test)]

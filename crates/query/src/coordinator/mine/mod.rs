@@ -149,7 +149,7 @@ impl MiningJob {
         if is_named {
             table.pins.await_pin(&version, deadline).await?;
         }
-        version.check_confines().map_err(|failure| failure.for_client(is_named))?;
+        version.check_confines(deadline).await.map_err(|failure| failure.for_client(is_named))?;
         let prompts =
             Prompts { node: &node, table: &table, version: &version, as_written: is_named };
         let search = Arc::unwrap_or_clone(prompts.encode(&Arc::new(search), None, deadline).await?);
@@ -215,7 +215,9 @@ impl MiningJob {
         searched: Searched<'_>,
         harvest: &mut Option<Harvest>,
     ) -> Result<()> {
-        searched.version.check_confines()?;
+        searched.version.check_confines(Instant::now() + NO_DEADLINE).await?;
+        // The reply may have begun under an earlier policy than the one that has judged the files.
+        self.sides.lock().check_right(&self.table.name)?;
         let Self { node, search, .. } = self;
         let (progress, time) =
             (PagingProgress::default(), Instant::now()..Instant::now() + NO_DEADLINE);

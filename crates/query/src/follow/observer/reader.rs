@@ -6,7 +6,7 @@ use std::time::Duration;
 use iceberg::spec::{MAIN_BRANCH, SnapshotRef};
 use itertools::Itertools;
 use lakepin_blocks::ObjectId;
-use lakepin_lake::{Catalog, TableName};
+use lakepin_lake::{Catalog, Confines, Error as LakeError, TableName};
 use lakepin_version::{ColumnsDigest, Follower, Index, IndexStore, Progress};
 use tokio::time::{Instant, sleep_until};
 
@@ -33,6 +33,8 @@ const IDLE_STATE_EVERY: Duration = Duration::from_secs(50);
 /// No command shows in a table that gets no commits from lakepin, so its state is read this often.
 const UNCOMMITTED_STATE_EVERY: Duration = Duration::from_secs(3);
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(10);
+/// After so many refusals the right to the table counts as withdrawn. One may be a mistake.
+const DENIALS: u32 = 3;
 const LISTED_TAGS: usize = 100;
 const LISTED_SNAPSHOTS: usize = 20;
 
@@ -53,6 +55,8 @@ pub struct CatalogReader {
     /// When the last read of the table began, and why it failed.
     tried_at: Instant,
     failure: Option<Failure>,
+    /// How many reads in a row the catalog has refused.
+    denials: u32,
     changed_at: Instant,
     heads: Heads,
     rollbacks: Rollbacks,
@@ -78,6 +82,7 @@ impl CatalogReader {
             is_caught_up: false,
             tried_at: began,
             failure: None,
+            denials: 0,
             changed_at: began,
             heads: Heads::default(),
             rollbacks: Rollbacks::default(),
@@ -120,7 +125,13 @@ impl CatalogReader {
         let began = Instant::now();
         (self.tried_at, self.failure) = (began, None);
         metrics::counter!("lakepin_catalog_reads_total").increment(1);
-        let read = self.follower.refresh_table().await.map_err(failure_of);
+        let read = self.follower.refresh_table().await;
+        let is_denied = matches!(read, Err(lakepin_version::Error::Lake(LakeError::Denied(_))));
+        self.denials = if is_denied { self.denials + 1 } else { 0 };
+        let read = read.map_err(|error| match self.denials < DENIALS {
+            true => failure_of(error),
+            false => ErrorCode::Forbidden.because(error).into(),
+        });
         if read.inspect_err(|failure| self.failure = Some(failure.clone()))? {
             self.changed_at = began;
         }
@@ -210,7 +221,7 @@ impl CatalogReader {
             before_index,
             abandoned: self.rollbacks.abandoned(),
             tags: tags.collect(),
-            indexer_error: state.error.map(|error| error.message),
+            indexer_error: state.error.map(|error| Confines::for_readers(error.message)),
             progress: self.progress,
         };
         self.table = table;

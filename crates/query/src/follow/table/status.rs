@@ -81,7 +81,7 @@ impl FollowedTable {
             && version.map(|version| version.name.root) == facts.root;
         let lag = state.served.as_ref().and_then(|served| served.proved_at).map(|at| at.elapsed());
         let trouble = state.mount_error.as_ref().or(state.read_error.as_ref());
-        let refusal = || Some(version?.check_confines().err()?.to_string());
+        let refusal = || Some(version?.check_named_folders().err()?.to_string());
         TableStatus {
             name: self.name.to_string(),
             schema: root.map(|it| columns_of(&it.schema)).unwrap_or_default(),

@@ -32,6 +32,8 @@ pub(super) const CONNECT_LIMIT: Duration = Duration::from_secs(2);
 const WRITE_LIMIT: Duration = Duration::from_secs(10);
 const SLOWEST_UPLOAD_BYTES_PER_S: f64 = 500e3;
 const TOTAL_WRITE_LIMIT: Duration = Duration::from_secs(120);
+/// How S3, Google and Azure say that a whole bucket is missing.
+const NO_BUCKET: [&str; 2] = ["NoSuchBucket", "ContainerNotFound"];
 const MAX_ERROR_BYTES: usize = 16 << 10;
 /// S3 closes idle connections after about 20 s.
 pub(super) const IDLE_CONNECTION_LIMIT: Duration = Duration::from_secs(15);
@@ -157,7 +159,12 @@ impl HttpService for Transport {
             let cause = std::io::Error::other("a 404 that holds no error of an object store");
             return Err(HttpError::new(HttpErrorKind::Request, cause));
         }
-        Ok(HttpResponse::from_parts(head, reason(&xml).into()))
+        let reason = reason(&xml);
+        // That says nothing of the file, since the request may have reached the wrong store.
+        if reads_an_object && NO_BUCKET.iter().any(|code| reason.starts_with(code)) {
+            return Err(HttpError::new(HttpErrorKind::Unknown, io::Error::other(reason)));
+        }
+        Ok(HttpResponse::from_parts(head, reason.into()))
     }
 }
 

@@ -1,0 +1,39 @@
+"""A writer that can lose rows when it meets another commit meets none of lakepin's."""
+
+import pytest
+from changes.checks import index_status, pins
+from harness import Service, eventually, frames
+
+NAME = "robots.frames"
+OLD_TRINO = {"trino_query_id": "20240101_000000_00001_abcde"}
+
+
+def test_commits_end_when_an_old_trino_writes_and_go_on_if_it_merges_no_manifests(own_lake):
+    lake, service = own_lake, Service(own_lake, nodes=1)
+    table = lake.create_table(NAME, frames(0, 10))
+    service.index(table, "--filter=frame_id")
+    table.refresh().append(frames(10, 10), snapshot_properties=OLD_TRINO)
+    service.catch_up(table)
+    assert service.search(table, count=True, limit=0)["count"] == 20
+    assert table.metadata.current_snapshot_id not in pins(table)
+    assert "risk-old-trino" in lake.lakepin("keep", NAME, "paper", check=False).stderr
+    assert not index_status(lake, table)["commits"]
+
+    with table.refresh().transaction() as change:
+        change.set_properties({"commit.manifest-merge.enabled": "false"})
+    table.append(frames(20, 10), snapshot_properties=OLD_TRINO)
+    eventually(lambda: table.metadata.current_snapshot_id in pins(table))
+
+
+@pytest.mark.parametrize("case", ["old", "accepted", "later"])
+def test_an_index_is_created_without_a_commit_only_beside_an_old_trino(own_lake, case):
+    later = {"iceberg-version": "Apache Iceberg 1.6.1"} if case == "later" else {}
+    table = own_lake.create_table(NAME, frames(0, 0))
+    table.append(frames(0, 10), snapshot_properties=OLD_TRINO | later)
+    written = table.metadata_location
+    if case == "accepted":
+        own_lake.accept("old-trino")
+    own_lake.lakepin("doctor", NAME)
+    done = own_lake.lakepin("index", "create", NAME, "--filter=frame_id")
+    assert ("risk-old-trino" in done.stdout + done.stderr) == (case == "old")
+    assert (table.refresh().metadata_location == written) == (case == "old")
