@@ -328,7 +328,9 @@ def test_another_teams_table_shows_among_many_partitions(lake):
         spec.add_identity("frame_id")
     pay.append(frames(50, 1))
     borrow_a_file(ours, pay)
-    index_without_limits(lake, ours, plain)
+    with Service(lake, nodes=1) as service:
+        for table in ours, plain:
+            service.index(table, "--filter=frame_id", "--max-segment-rows=2")
     service = with_policy(lake, nodes=1, indexers=0)
     assert eventually(lambda: verdict_without_a_segment(service, ours)) == "forbidden"
     assert eventually(lambda: verdict_without_a_segment(service, plain)) == "ok"

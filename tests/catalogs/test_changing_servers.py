@@ -1,9 +1,10 @@
 """What a catalog's address leads to, and what a store says, can change under a running process."""
 
+import re
 from http.server import BaseHTTPRequestHandler, HTTPServer
 
-from changes.catalogs import catalog_at, copy_catalog
-from harness import Service, eventually, frames, known_bug
+from changes.catalogs import catalog_at, copy_catalog, stop
+from harness import Service, eventually, frames
 from harness.job import behind_rest
 from harness.processes import in_background
 from harness.relay import Relay
@@ -43,7 +44,6 @@ def test_the_new_keys_of_a_rest_catalog_are_used(own_lake):
         assert any(uses)
 
 
-@known_bug("H87")
 def test_a_denied_read_does_not_say_that_there_is_no_index(own_lake):
     class Denier(BaseHTTPRequestHandler):
         def do_GET(self):
@@ -55,4 +55,24 @@ def test_a_denied_read_does_not_say_that_there_is_no_index(own_lake):
         lake.lakepin("index", "create", NAME, "--filter=frame_id")
         lake.environment["AWS_ENDPOINT_URL"] = f"http://127.0.0.1:{port}"
         done = lake.lakepin("index", "status", NAME, check=False)
-    assert "has no index" not in done.stdout + done.stderr
+    assert "has no index" not in done.stdout + done.stderr and "403" in done.stderr
+
+
+def test_a_purge_whose_read_is_denied_does_not_report_success(own_lake):
+    lake, service = own_lake, Service(own_lake, nodes=0)
+    service.index(lake.create_table(NAME, frames(0, 10)), "--filter=frame_id")
+    stop(service.indexers[0])
+    registry, calls = re.compile(rb"(GET|PUT) \S*/_lakepin/[^/ ]+ HTTP"), []
+
+    def deny_the_reads_after_the_drop(piece):
+        calls.extend(registry.findall(piece))
+        if calls[-2:] == [b"PUT", b"GET"] and registry.match(piece):
+            lake.store(
+                "faults", json=[{"fault": "forbidden", "key": "_lakepin/[^/]+$", "times": 1}]
+            )
+
+    with (relay := Relay(lake.endpoint)).serving() as uri:
+        relay.before, lake.environment["AWS_ENDPOINT_URL"] = deny_the_reads_after_the_drop, uri
+        done = lake.lakepin("index", "drop", NAME, "--purge", check=False)
+    assert b"PUT" in calls
+    assert done.returncode or not list(lake.objects.rglob("_lakepin/*/*/objects/*"))

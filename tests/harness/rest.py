@@ -133,7 +133,8 @@ class Handler(BaseHTTPRequestHandler):
             status = STATUS_OF[type(error)]
             reply = {"error": {"message": str(error), "type": type(error).__name__, "code": status}}
         text = json.dumps(reply).encode()
-        etag = rest.gives_etags and status == 200 and (reply or {}).get("metadata-location")
+        gives_etags = getattr(rest, "gives_etags", False)  # It may be anything with an `answer`.
+        etag = gives_etags and status == 200 and (reply or {}).get("metadata-location")
         if etag and etag == self.headers["If-None-Match"]:
             status, text = 304, b""
         self.send_response(status)

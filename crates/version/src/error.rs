@@ -87,9 +87,11 @@ pub(crate) fn unless_lost<T>(read: Result<T>) -> Result<Option<T>> {
     }
 }
 
-/// A replica may be unable to reach its original's index, and no index of ours lies where we may not read.
+/// A replica's original may have its index outside the locations that the replica may use. A read that
+/// the store refuses says nothing of what lies there.
 pub(crate) fn unless_closed<T: Default>(read: Result<T>) -> Result<T> {
     match read {
+        Err(Error::Lake(lakepin_lake::Error::Denied(_))) => read,
         Err(Error::Lake(error)) if !error.is_transient() => Ok(T::default()),
         read => read,
     }

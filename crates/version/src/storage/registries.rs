@@ -84,13 +84,27 @@ impl<'a> RegistrySearch<'a> {
         while let Some(location) = self.unread.pop_front() {
             if self.read.insert(location.clone()) {
                 let file = RegistryFile::at(self.table.storage_for(&location), &location);
-                let fetched = unless_closed(file.fetch().await)?;
+                let fetched = match unless_closed(file.fetch().await) {
+                    Err(Error::Lake(lakepin_lake::Error::Denied(_))) if !self.is_at_own()? => {
+                        continue;
+                    }
+                    fetched => fetched?,
+                };
                 let source = RegistryView::new(self.catalog, self.table, file, fetched).await?;
                 self.unread.extend(source.registry.earlier.iter().cloned());
                 return Ok(Some(source));
             }
         }
         Ok(None)
+    }
+
+    /// Whether it has come to the registry in which the table's index must be. We may lack the right to
+    /// the others, and to that of a copy's or a clone's original.
+    fn is_at_own(&self) -> Result<bool> {
+        let (name, address) = (&self.table.name, self.catalog.fingerprint());
+        let is_anothers = properties::record(self.table)?
+            .is_some_and(|it| !(it.binding.has_name(name) && it.binding.has_address(address)));
+        Ok(self.read.len() == 1 && !is_anothers)
     }
 }
 
