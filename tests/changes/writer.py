@@ -93,24 +93,29 @@ def _statistics(schema: Schema, rows: pa.Table) -> dict[str, dict[int, object]]:
     return {"lower_bounds": lower, "upper_bounds": upper, "null_value_counts": nulls}
 
 
-def commit(table, add=(), remove=(), operation=Operation.OVERWRITE):
-    """One snapshot that adds files and removes the files at some locations. Returns its id."""
+def commit(table, add=(), remove=(), operation=Operation.OVERWRITE, is_fast=False):
+    """One snapshot that adds files and removes the files at some locations. Returns its id.
+
+    One that `is_fast` only adds, and keeps its parent's manifests.
+    """
     requirement = AssertRefSnapshotId(
         ref="main", snapshot_id=table.refresh().metadata.current_snapshot_id
     )
-    updates = new_head(table, add, remove, operation)
+    updates = new_head(table, add, remove, operation, is_fast)
     table.catalog.commit_table(table, (requirement,), updates)
     table.refresh()
     return updates[0].snapshot.snapshot_id
 
 
-def new_head(table, add, remove, operation=Operation.OVERWRITE):
+def new_head(table, add, remove, operation=Operation.OVERWRITE, is_fast=False):
     """The updates of such a commit."""
     parent = table.metadata.current_snapshot_id
     snapshot_id, number = table.metadata.new_snapshot_id(), table.metadata.next_sequence_number()
     manifest_list = f"{table.location()}/metadata/snap-{snapshot_id}.avro"
     kept = [entry for entry in entries(table) if entry.data_file.file_path not in remove]
-    manifests = _write_manifests(table, snapshot_id, kept, add)
+    manifests = _write_manifests(table, snapshot_id, [] if is_fast else kept, add)
+    if is_fast and parent:
+        manifests += table.current_snapshot().manifests(table.io)
     output = table.io.new_output(manifest_list)
     with write_manifest_list(2, output, snapshot_id, parent, number, "deflate") as writer:
         writer.add_manifests(manifests)

@@ -67,7 +67,7 @@ impl Reads {
         go_on(ITEM_STEPS)?;
         let verified = |stored: Bytes| block.check(object, &stored).map(|()| stored);
         if let Some(stored) = self.fetched(object, block.range()) {
-            return verified(stored).inspect_err(|_| _ = self.damaged.set(object));
+            return verified(stored).inspect_err(|_| self.blame(object));
         }
         if let Some(stored) = self.cache.stored(object, block.range()) {
             match verified(stored) {
@@ -133,6 +133,11 @@ impl Reads {
     /// The cache, for values that change their weight while they are kept.
     pub fn cache(&self) -> &dyn Cache {
         &*self.cache
+    }
+
+    /// Notes that what the store has of an `object` is damaged.
+    pub fn blame(&self, object: ObjectId) {
+        _ = self.damaged.set(object);
     }
 
     /// An object's header.

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use itertools::Itertools;
 use lakepin_blocks::{ObjectId, ObjectRef};
 use lakepin_lake::{Diff, FileSums, Inventory, InventoryItem, Slot, Weight, key_of};
 use lakepin_segment::Columns;
@@ -76,7 +77,17 @@ pub type Holder<'a> = (SegmentEntry, Vec<&'a FileRecord>);
 impl Contents {
     /// The files of `root`, whose `ledger` this is, as yet without segments. They share what `self`
     /// has read.
-    pub fn switched_to(&self, site: &Arc<Site>, root: &Root, ledger: Ledger) -> Self {
+    pub fn switched_to(&self, site: &Arc<Site>, root: &Root, mut ledger: Ledger) -> Self {
+        let mut items = ledger.items().collect_vec();
+        // Without its manifests, the next transition reads all deletes again.
+        if ledger.may_have_missed_deletes() {
+            let manifests = items.extract_if(.., |it| matches!(it, InventoryItem::Manifest(..)));
+            manifests.for_each(|item| ledger.withdraw(item.key()));
+        }
+        if !ledger.is_proven() {
+            let notes = ledger.records().filter(|it| it.vouches_for_keys()).map(LedgerRecord::key);
+            notes.collect_vec().into_iter().for_each(|key| ledger.withdraw(key));
+        }
         let (mut recent, mut lots) = (imbl::HashMap::new(), imbl::HashMap::new());
         let mut key_notes = Notes::default();
         for record in ledger.records() {
@@ -84,13 +95,13 @@ impl Contents {
                 LedgerRecord::File(key, filed) => _ = recent.insert(*key, filed.clone()),
                 LedgerRecord::Lots(segment, held) => _ = lots.insert(*segment, held.clone()),
                 LedgerRecord::Keys(key, note) => _ = key_notes.0.insert(*key, note.clone()),
-                LedgerRecord::Listed(_) | LedgerRecord::Deaths(..) => {}
+                LedgerRecord::Listed(_) | LedgerRecord::Deaths(..) | LedgerRecord::Proven => {}
             }
         }
         let files = self.files.switched_to(site, recent, root.ledger_runs.clone());
         let last_lot = lots.values().filter_map(|held| RoaringTreemap::max(held)).max();
         Self {
-            inventory: Inventory::new(Arc::new(files.clone()), root.sums, ledger.items()),
+            inventory: Inventory::new(Arc::new(files.clone()), root.sums, items),
             totals: Totals {
                 sums: root.sums,
                 dead_weight: root.dead_weight,
@@ -203,6 +214,17 @@ impl Contents {
         self.segments.iter().map(|entry| u64::from(entry.live)).sum()
     }
 
+    /// Its segments, those that its directories still cover, and the objects of those and of the ledger's runs.
+    pub fn parts(&self) -> impl Iterator<Item = ObjectId> {
+        let runs = self.runs.iter().flat_map(RunEntry::objects);
+        let cells = self.cells.iter().flat_map(CellDirectory::objects);
+        let shards = self.files.runs().iter().flat_map(|run| run.shards.iter().copied());
+        let own = self.segments.iter().flat_map(SegmentEntry::objects);
+        let in_runs = self.runs.iter().flat_map(|run| run.segments.iter().copied());
+        let covered = in_runs.chain(self.cells.iter().flat_map(CellDirectory::segments));
+        own.chain(runs).chain(cells).chain(shards).map(|object| object.id).chain(covered)
+    }
+
     /// The lots that any of `segments` holds.
     pub fn lots_of(&self, segments: &[ObjectId]) -> RoaringTreemap {
         let held = segments.iter().filter_map(|segment| self.lots.get(segment));
@@ -303,9 +325,12 @@ impl Contents {
         self.segments.retain(|entry| entry.live > 0);
     }
 
-    /// Checks that it has records for exactly the files that the manifests list, and that each file's
-    /// rows in the segments and its dead rows add up to all its rows.
+    /// Checks that it has records for exactly the files that the manifests list, that it has no segment
+    /// twice, and that each file's rows in the segments and its dead rows add up to all its rows.
     pub fn check_coverage(&self) -> Result<()> {
+        if !self.segments.iter().map(|entry| entry.segment.id).all_unique() {
+            return Err(Error::Bug("a version has one segment twice".into()));
+        }
         let listed = self.inventory.sums();
         if self.totals.sums != listed {
             return Err(Error::Bug("a version's files differ from its snapshot's".into()));
@@ -339,8 +364,12 @@ mod tests {
         }
     }
 
-    /// Whether `segments` cover the files a, b and c, each of which has 8 live rows and 2 dead ones.
     fn covers(segments: &[&[(char, u64)]]) -> bool {
+        contents_of(segments).check_coverage().is_ok()
+    }
+
+    /// `segments` for the files a, b and c, each of which has 8 live rows and 2 dead ones.
+    fn contents_of(segments: &[&[(char, u64)]]) -> Contents {
         let records =
             "abc".chars().map(file).map(|it| (it.location.clone(), FileRecord::new(&it, 8)));
         let mut contents = Contents::default();
@@ -354,7 +383,7 @@ mod tests {
             entry.list_files(held.collect());
             contents.segments.push(entry);
         }
-        contents.check_coverage().is_ok()
+        contents
     }
 
     #[test]
@@ -364,5 +393,13 @@ mod tests {
         assert!(!covers(&[&[('a', 8), ('b', 8)], &[('b', 8), ('c', 8)]]), "a doubled file");
         assert!(!covers(&[&[('a', 8), ('b', 8)], &[('b', 8)]]), "one of each");
         assert!(!covers(&[&[('a', 7), ('b', 9), ('c', 8)]]), "a lost row and a dead one");
+    }
+
+    #[test]
+    fn the_proof_of_coverage_catches_one_segment_at_two_places() {
+        let mut contents = contents_of(&[&[('a', 8)], &[('b', 8)], &[('c', 8)]]);
+        assert!(contents.check_coverage().is_ok());
+        contents.segments[2].segment = contents.segments[0].segment;
+        assert!(contents.check_coverage().is_err());
     }
 }

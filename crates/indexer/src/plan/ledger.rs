@@ -30,17 +30,29 @@ pub enum LedgerRecord {
     Lots(ObjectId, Arc<RoaringTreemap>),
     /// The key index has this note, under this key.
     Keys(u128, Note),
+    /// Its equality deletes were applied, and its notes made, by a planner that holds no run of keys twice.
+    Proven,
 }
 
 impl LedgerRecord {
     /// Equal for two records of which the later replaces the earlier.
-    fn key(&self) -> u128 {
+    pub fn key(&self) -> u128 {
         match self {
             Self::Listed(item) => item.key(),
             Self::Deaths(location, _) => key_of(location),
             Self::File(key, _) | Self::Keys(key, _) => *key,
             Self::Lots(segment, _) => u128::from_le_bytes(segment.0),
+            Self::Proven => u128::MAX,
         }
+    }
+
+    /// Whether it says that the runs hold the keys of some files.
+    pub fn vouches_for_keys(&self) -> bool {
+        matches!(self, Self::Keys(_, Note::Unkeyed(_)))
+    }
+
+    fn lists_equalities(&self) -> bool {
+        matches!(self, Self::Listed(InventoryItem::Manifest(_, it)) if it.equalities.is_some())
     }
 }
 
@@ -109,8 +121,23 @@ impl Ledger {
         })
     }
 
+    /// Whether its snapshot has equality deletes, and it is from a planner of format 5. Those could lose
+    /// the keys of a file, and later versions keep no trace of that but the rows which did not die.
+    pub fn may_have_missed_deletes(&self) -> bool {
+        !self.is_proven() && self.records().any(LedgerRecord::lists_equalities)
+    }
+
+    /// Whether it has [`LedgerRecord::Proven`].
+    pub fn is_proven(&self) -> bool {
+        let mut changes = self.chunks.iter().map(|it| &it.changes).chain([&self.unwritten]);
+        changes.any(|changes| changes.contains_key(&LedgerRecord::Proven.key()))
+    }
+
     /// Adds a record, in place of any earlier one about the same thing.
     pub fn add(&mut self, record: LedgerRecord) {
+        if (record.lists_equalities() || record.vouches_for_keys()) && !self.is_proven() {
+            self.add(LedgerRecord::Proven);
+        }
         self.unwritten.insert(record.key(), Some(record));
     }
 

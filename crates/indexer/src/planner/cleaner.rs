@@ -74,7 +74,7 @@ impl Cleaner<'_> {
             };
             deletions.push(async move {
                 let batch = self.exchange.batch(Urgency::Prompt, 0);
-                batch.run::<()>(task, &Cohort::of(1)).await?;
+                batch.run::<()>(task, &Cohort::of(1), |_| false).await?;
                 batch.close().await;
                 self.deletions.lock()[0] += some.len() as u64;
                 Ok(())

@@ -4,17 +4,17 @@ use std::collections::{HashMap, HashSet};
 use std::convert::Infallible;
 
 use lakepin_blocks::{ObjectId, ObjectRef};
-use lakepin_version::{FileList, Index, Publisher, Root, Versions};
+use lakepin_version::{FileList, Index, Publisher, Versions};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
-use super::load::sound_header;
+use super::load::{sound_header, sound_root};
 use super::{CHORE_PAUSE, complain};
 use crate::Result;
 use crate::site::Site;
 use crate::work_folder::WorkFile;
 
-/// The roots of older versions that name a damaged object or lack a column.
+/// The roots of older versions that name a damaged object, lack a column or may have missed deletes.
 pub type SpoiledRoots = Mutex<HashSet<ObjectId>>;
 
 /// Follows up reports of damage.
@@ -77,7 +77,7 @@ struct SuspectSearch<'a> {
 
 impl SuspectSearch<'_> {
     async fn is_version_damaged(&mut self, root: ObjectRef) -> Result<bool> {
-        let Some(root) = sound_header::<Root>(self.site, root).await? else { return Ok(true) };
+        let Some(root) = sound_root(self.site, root).await? else { return Ok(true) };
         let mut is_damaged = false;
         for object in root.objects().collect::<Vec<_>>() {
             is_damaged |= self.is_damaged(object).await?;

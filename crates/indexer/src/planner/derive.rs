@@ -26,7 +26,7 @@ impl Base {
             Some(definition.columns_served(&table.metadata, &root.snapshot_schema, &shape.schema));
         root.defaults =
             Some(definition.defaults_served(&table.metadata, &root.snapshot_schema, &shape.schema));
-        let tasks = dispatcher.tasks(&shape, urgency, &root, &version.contents);
+        let tasks = dispatcher.tasks(&shape, urgency, &root, (&version.contents, &version.keys));
         let contents = way.follow(&version.contents, &version.keys, tasks.clone()).await?;
         version.advance(root, &shape, contents);
         batches.push(tasks.batch);

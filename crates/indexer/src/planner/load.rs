@@ -33,6 +33,13 @@ pub async fn sound_header<T: ObjectKind>(site: &Site, object: ObjectRef) -> Resu
     }
 }
 
+/// A root, unless it is damaged. Whatever it has twice is taken for damaged, and so is built again.
+pub async fn sound_root(site: &Site, object: ObjectRef) -> Result<Option<Root>> {
+    let root = sound_header::<Root>(site, object).await?;
+    site.note_damage(root.iter().flat_map(Root::repeated));
+    Ok(root)
+}
+
 /// Reads versions.
 pub struct VersionLoader {
     /// A version that has lost its ledger takes tasks to read.
@@ -59,11 +66,9 @@ impl VersionLoader {
 
     /// A published version, unless its root is damaged. It reads what the nearby version lacks.
     pub async fn load(&self, root: ObjectRef) -> Result<Option<Base>> {
-        let Some(root) = sound_header::<Root>(self.site(), root).await? else { return Ok(None) };
+        let Some(root) = sound_root(self.site(), root).await? else { return Ok(None) };
         let nearby = self.nearby.lock().clone();
-        let chunks = root.ledger.iter().map(|object| self.chunk(*object, nearby.ledger()));
-        let chunks: Option<Vec<_>> =
-            try_join_all(chunks.collect_vec()).await?.into_iter().collect();
+        let ledger = self.ledger(&root, nearby.ledger()).await?;
         let damaged = self.site().damaged.borrow().clone();
         let is_sound = |object: ObjectRef| !damaged.contains(&object.id);
         let has_runs = root.ledger_runs.iter().all(|run| run.shards.iter().copied().all(is_sound));
@@ -71,7 +76,7 @@ impl VersionLoader {
             root.segments.iter().cloned().partition(|entry| entry.objects().all(is_sound));
 
         let mut batches = Vec::new();
-        let mut contents = match chunks.filter(|_| has_runs).map(Ledger::of) {
+        let mut contents = match ledger.filter(|_| has_runs) {
             Some(ledger) if root.shared_lists.is_empty() => {
                 let (site, root) = (self.site().clone(), root.clone());
                 let switch = move || nearby.switched_to(&site, &root, ledger);
@@ -110,6 +115,13 @@ impl VersionLoader {
         let keys = Arc::new(KeyIndex::of(key_runs, notes));
         let version = PlannedVersion { root, contents: Arc::new(contents), keys };
         Ok(Some(Base { version, batches }))
+    }
+
+    /// The ledger of a `root`, unless it is damaged. It reads what the one `at_hand` lacks.
+    pub async fn ledger(&self, root: &Root, at_hand: &Ledger) -> Result<Option<Ledger>> {
+        let chunks = root.ledger.iter().map(|object| self.chunk(*object, at_hand));
+        let chunks = try_join_all(chunks.collect_vec()).await?;
+        Ok(chunks.into_iter().collect::<Option<_>>().map(Ledger::of))
     }
 
     /// A chunk of a ledger, unless it is damaged.

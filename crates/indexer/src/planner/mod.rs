@@ -5,10 +5,11 @@
 //! over.
 //!
 //! Its stages run side by side, and each holds only what it uses: `serve` follows the head, `alter` builds
-//! a new definition, `backfill` builds older versions, `damage` finds those that need repair, `cleaner`
-//! deletes what none needs, and `upkeep` keeps the records.
+//! a new definition, `backfill` builds older versions, `damage` and `audit` find those that need repair,
+//! `cleaner` deletes what none needs, and `upkeep` keeps the records.
 
 mod alter;
+mod audit;
 mod backfill;
 mod base;
 mod burial;
@@ -102,6 +103,7 @@ impl Planner {
             never = Box::pin(Alterer { loader, publisher, handovers: altered }.run()) => match never {},
             never = Box::pin(Backfiller::new(loader, spoiled, backfilled).run()) => match never {},
             never = Box::pin(Investigator::new(site, publisher, spoiled).run()) => match never {},
+            never = Box::pin(audit::run(loader, spoiled)) => match never {},
             never = Box::pin(cleaner.run(publisher.clone())) => match never {},
             never = Box::pin(upkeep::run(site, publisher)) => match never {},
             never = exchange.keep_tidy() => match never {},

@@ -151,8 +151,12 @@ impl Pipeline {
                 let snapshot_id = snapshot.map(|snapshot| snapshot.snapshot_id());
                 let root = Root::new(&table, &self.definition, snapshot_id)?;
                 let recent = latest.borrow().clone();
-                let tasks =
-                    self.loader.dispatcher.tasks(&self.shape, Urgency::Fresh, &root, &recent);
+                let tasks = self.loader.dispatcher.tasks(
+                    &self.shape,
+                    Urgency::Fresh,
+                    &root,
+                    (&recent, &keys),
+                );
                 let tasks = Tasks { finished: self.herald.next_list(), ..tasks };
                 let (sender, target) = oneshot::channel();
                 let (tasks, ready) = begin(way, &keys, recent, tasks, sender).await?;
@@ -190,7 +194,12 @@ impl Pipeline {
         let (mut tidier, mut key_reader) = (Tidier::default(), KeyReader::default());
         let (mut next_round, mut was_head) = (None, false);
         let tasks = |version: &PlannedVersion, urgency| {
-            self.loader.dispatcher.tasks(&self.shape, urgency, &version.root, &version.contents)
+            self.loader.dispatcher.tasks(
+                &self.shape,
+                urgency,
+                &version.root,
+                (&version.contents, &version.keys),
+            )
         };
         loop {
             tokio::select! {

@@ -155,6 +155,7 @@ impl Releaser<'_> {
     ) -> Result<IndexState> {
         let (mut older, started) = (Vec::<(Root, _)>::new(), Instant::now());
         for version in versions {
+            version.root.check_distinct().map_err(|error| Error::Bug(error.to_string()))?;
             version.stored.await??;
             older.retain(|(earlier, _)| !is_alike(earlier, &version.root));
             older.push((version.root, version.repairs));

@@ -30,7 +30,7 @@ pub async fn from_lists(
 ) -> Result<(Contents, Arc<TaskBatch>)> {
     let shape = AppliedDefinition::without_columns(root.schema.clone());
     let (mut contents, site) = (Contents::default(), &dispatcher.site);
-    let tasks = dispatcher.tasks(&shape, Urgency::Fresh, root, &contents);
+    let tasks = dispatcher.tasks(&shape, Urgency::Fresh, root, (&Arc::default(), &Arc::default()));
     let most_files = site.machine.files_at_once().min(SHARD_RECORDS);
 
     let files = |list: &ObjectRef| list.size().div_ceil(SHARED_BYTES_A_FILE);

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt, stream};
 use iceberg::spec::SnapshotRef;
 use itertools::Itertools;
+use lakepin_blocks::ObjectId;
 use lakepin_lake::LiveFile;
 use lakepin_version::{SegmentEntry, VersionEntry, Versions};
 
@@ -64,15 +65,15 @@ impl Lender {
         Self { loader, picks: snapshots.iter().filter_map(Pick::of).collect() }
     }
 
-    /// What those versions have built of `files`, which have no deletes. The
-    /// segments that `main` already `has` are of no use.
+    /// What those versions have built of `files`, which have no deletes. The segments that `main`
+    /// already `has`, or that its directories still cover, are of no use. Nor is one twice.
     pub async fn lend(
         &self,
         files: &[&LiveFile],
         has: &Contents,
         tasks: &Tasks,
     ) -> Result<Vec<Built>> {
-        let mut borrowed = Vec::new();
+        let (mut borrowed, mut in_main) = (Vec::<Built>::new(), HashSet::new());
         for &Pick { source, copy } in &self.picks {
             let picked = files.iter().filter(|file| file.added_by == Some(copy));
             let wanted: HashMap<_, _> = picked.map(|file| (&*file.location, *file)).collect();
@@ -82,7 +83,11 @@ impl Lender {
                 && can_reuse(&tasks.site, &tasks.shape, &staged.version).await?
             {
                 let staged = (source, &*staged.version.contents);
-                borrowed.push(borrow_from(staged, &wanted, has, tasks).await?);
+                match borrowed.last() {
+                    None => in_main.extend(has.parts()),
+                    Some(last) => in_main.extend(last.segments.iter().map(|it| it.segment.id)),
+                }
+                borrowed.push(borrow_from(staged, &wanted, &in_main, tasks).await?);
             }
         }
         borrowed.retain(|built| !built.pieces.is_empty());
@@ -94,7 +99,7 @@ impl Lender {
 async fn borrow_from(
     (source, staged): (i64, &Contents),
     wanted: &HashMap<&str, &LiveFile>,
-    has: &Contents,
+    in_main: &HashSet<ObjectId>,
     tasks: &Tasks,
 ) -> Result<Built> {
     let locations = wanted.values().map(|file| file.location.clone()).collect();
@@ -111,7 +116,6 @@ async fn borrow_from(
     if files.is_empty() {
         return Ok(Built::default());
     }
-    let in_main: HashSet<_> = has.segments.iter().map(|entry| entry.segment.id).collect();
     let candidates =
         staged.holders(records.values()).into_iter().map(|(entry, _)| entry).collect_vec();
     let lists = candidates.iter().map(|entry| tasks.site.files_of(entry)).collect_vec();

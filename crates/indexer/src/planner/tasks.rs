@@ -1,7 +1,7 @@
 //! Cuts the work for one version into tasks, and gathers their values.
 
-use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::collections::{BTreeSet, HashSet};
+use std::sync::{Arc, LazyLock};
 
 use arrow::array::AsArray;
 use futures::future::try_join_all;
@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use roaring::RoaringTreemap;
 use serde::de::DeserializeOwned;
 
-use super::keys::Positions;
+use super::keys::{KeyIndex, Positions};
 use super::segment_reader::SegmentReader;
 use super::transition::Transition;
 use crate::Result;
@@ -56,6 +56,9 @@ const LEAST_LOGGED_TASKS: usize = 100;
 /// Segments that are stored. One that has only the start of some file may lack its list of files.
 pub type Finished = Mutex<Vec<SegmentEntry>>;
 
+/// Some objects, which are gathered only if a task writes any.
+type LazyObjects = LazyLock<HashSet<ObjectId>, Box<dyn FnOnce() -> HashSet<ObjectId> + Send>>;
+
 /// What the [`Tasks`] of all a planner's versions have in common.
 #[derive(Clone)]
 pub struct Dispatcher {
@@ -70,22 +73,29 @@ impl Dispatcher {
         Self { segments: Arc::new(SegmentReader::new(site.clone())), site, exchange }
     }
 
-    /// Starts the work for the version with this `root`, in a table that is about like `contents`.
+    /// Starts the work for the version with this `root`, which follows from `base` or a later version.
     pub fn tasks(
         &self,
         shape: &Arc<AppliedDefinition>,
         urgency: Urgency,
         root: &Root,
-        contents: &Contents,
+        base: (&Arc<Contents>, &Arc<KeyIndex>),
     ) -> Tasks {
+        let (contents, keys) = (base.0.clone(), base.1.clone());
+        let (dimensions, table_rows) = (contents.dimensions.clone(), contents.live_rows());
+        let in_base = move || {
+            let key_runs = keys.stored().0.into_iter().flatten().map(|object| object.id);
+            contents.parts().chain(key_runs).collect()
+        };
         let order = root.snapshot.map_or(0, |snapshot| snapshot.sequence_number.unsigned_abs());
         Tasks {
             site: self.site.clone(),
             segments: self.segments.clone(),
             batch: self.exchange.batch(urgency, order),
             shape: shape.clone(),
-            dimensions: contents.dimensions.clone(),
-            table_rows: contents.live_rows(),
+            in_base: Arc::new(LazyLock::new(Box::new(in_base))),
+            dimensions,
+            table_rows,
             first_task_rows: None,
             prefers_large: urgency == Urgency::Background,
             finished: Arc::default(),
@@ -104,6 +114,8 @@ pub struct Tasks {
     pub batch: Arc<TaskBatch>,
     /// How rows are read and indexed.
     pub shape: Arc<AppliedDefinition>,
+    /// What the version is made of already. No outcome may bring any of it a second time.
+    pub in_base: Arc<LazyObjects>,
     /// The lengths of the vectors, as far as they are known.
     pub dimensions: Dimensions,
     /// The rows of the table.
@@ -180,7 +192,8 @@ impl Tasks {
 
     async fn run_among<T: DeserializeOwned>(&self, job: Job, cohort: &Cohort) -> Result<T> {
         let widths = self.dimensions.estimate(&self.shape.columns);
-        self.batch.run(Task { shape: self.shape.clone(), job, widths }, cohort).await
+        let task = Task { shape: self.shape.clone(), job, widths };
+        self.batch.run(task, cohort, |object| self.in_base.contains(&object)).await
     }
 
     /// Indexes `pieces`.

@@ -36,6 +36,11 @@ pub async fn empty_index(folder: &TempDir) -> (PlannedVersion, Tasks) {
         AppliedDefinition::new(&table, &definition, table.metadata.current_schema()).unwrap();
     let version = PlannedVersion::empty(&table, &definition).unwrap();
     let dispatcher = Dispatcher::new(site.clone(), Exchange::new(site));
-    let tasks = dispatcher.tasks(&shape, Urgency::Background, &version.root, &version.contents);
+    let tasks = dispatcher.tasks(
+        &shape,
+        Urgency::Background,
+        &version.root,
+        (&version.contents, &version.keys),
+    );
     (version, tasks)
 }

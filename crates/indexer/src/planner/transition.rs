@@ -127,7 +127,11 @@ impl Transition {
 
 impl Prepared {
     /// The version that follows `base`, checked for coverage.
-    pub async fn apply(self, base: &Contents, tasks: &Tasks) -> Result<Contents> {
+    pub async fn apply(mut self, base: &Contents, tasks: &Tasks) -> Result<Contents> {
+        if self.transition.lender.is_some() && self.has_segments_of(base) {
+            // A transition that was prepared beside this one has borrowed the same segment.
+            self = Box::pin(self.transition.prepare(&self.keys, base, tasks)).await?;
+        }
         let Self {
             transition: Transition { diff, target, .. },
             keys,
@@ -174,6 +178,12 @@ impl Prepared {
         contents.check_coverage()?;
         tasks.page_out(&mut contents).await?;
         Ok(contents)
+    }
+
+    fn has_segments_of(&self, base: &Contents) -> bool {
+        let segments = self.built.iter().flat_map(|built| &built.segments);
+        let own: HashSet<_> = segments.map(|entry| entry.segment.id).collect();
+        base.parts().any(|part| own.contains(&part))
     }
 }
 

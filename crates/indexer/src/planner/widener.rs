@@ -61,12 +61,12 @@ impl<'a> Widener<'a> {
             let target = VersionTarget::new(table, self.definition, narrow, head).await?;
             base = base.derive(&loader.dispatcher, &target, self.urgency).await?;
         }
-        let PlannedVersion { root, contents, .. } = &base.version;
+        let PlannedVersion { root, contents, keys } = &base.version;
         let (columns, indexed) = (shape.lacking_in(root), root.columns_in(&shape.schema).fields());
         let new_fields = columns.only(|field| !indexed.contains(&field)).fields();
         let gain = Gain { columns, new_fields };
         self.supplementer.take_if(|it| !it.is_for(&gain, shape));
-        let tasks = || loader.dispatcher.tasks(shape, self.urgency, root, contents);
+        let tasks = || loader.dispatcher.tasks(shape, self.urgency, root, (contents, keys));
         let supplementer =
             self.supplementer.get_or_insert_with(|| Supplementer::new(gain, tasks()));
         supplementer.supplement(base).await

@@ -45,7 +45,11 @@ pub async fn verify_part(
         loaded => drop(loaded?),
     }
     if let Some(reads) = reader.read([version.root]).await? {
-        check(&reader, &Root::open(&reads, version.root)?, part, progress).await?;
+        let root: Root = reads.header(version.root)?;
+        match root.check_distinct() {
+            Ok(()) => check(&reader, &root, part, progress).await?,
+            Err(fault) => reader.report_damage(version.root.id, fault.to_string()).await,
+        }
     }
     Ok(reader.report.into_inner())
 }

@@ -73,17 +73,21 @@ impl<'a> VersionReader<'a> {
         } else if self.report.lock().lost.contains(&object.id) {
             return Ok(None);
         }
-        let Index { store, state, .. } = self.index;
-        match store.get_verified(object).await {
+        match self.index.store.get_verified(object).await {
             Err(error) if error.is_loss() => {
-                self.problem(error.to_string());
-                self.report.lock().lost.push(object.id);
-                if let Err(error) = report_damage(store, state, object.id).await {
-                    tracing::warn!(%error, "cannot tell the indexers of the damage");
-                }
+                self.report_damage(object.id, error.to_string()).await;
                 Ok(None)
             }
             stored => Ok(Some(stored?)),
+        }
+    }
+
+    /// Notes a `fault` of an `object`, and tells the indexers.
+    pub async fn report_damage(&self, object: ObjectId, fault: String) {
+        self.problem(fault);
+        self.report.lock().lost.push(object);
+        if let Err(error) = report_damage(&self.index.store, &self.index.state, object).await {
+            tracing::warn!(%error, "cannot tell the indexers of the damage");
         }
     }
 

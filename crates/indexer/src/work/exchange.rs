@@ -62,6 +62,8 @@ pub struct TaskBatch {
 struct BatchContents {
     /// The tasks that may have files.
     tasks: HashSet<TaskName>,
+    /// Every task that it has asked for. Their outcomes are its own.
+    asked: HashSet<TaskName>,
     objects: Vec<ObjectRef>,
     /// For each task that has not ended, a time before it began.
     running: Vec<Instant>,
@@ -172,6 +174,16 @@ impl Exchange {
         }
     }
 
+    /// The name under which a `batch` gets a `task` done. It is the task's own unless a batch that lives has
+    /// asked for that, since one version may follow from the other, and would then hold the outcome twice.
+    fn name_for(&self, batch: &TaskBatch, task: &Task) -> TaskName {
+        let (own, batches) = (task.name(), self.batches.lock());
+        let mut live = batches.iter().filter_map(Weak::upgrade);
+        let is_taken = live.any(|other| other.ledger.lock().asked.contains(&own));
+        batch.ledger.lock().asked.insert(own);
+        if is_taken { ObjectId::random() } else { own }
+    }
+
     fn live_batches(&self) -> Vec<Arc<TaskBatch>> {
         self.batches.lock().iter().filter_map(Weak::upgrade).collect()
     }
@@ -220,9 +232,15 @@ impl TaskBatch {
         Ok(puts.buffer_unordered(PARALLEL_REQUESTS).try_collect::<Vec<_>>().await.map(drop)?)
     }
 
-    /// Gets a `task` of a `cohort` done, and returns the value of its job.
-    pub async fn run<T: DeserializeOwned>(&self, task: Task, cohort: &Cohort) -> Result<T> {
-        let name = task.name();
+    /// Gets a `task` of a `cohort` done, and returns the value of its job. An outcome can outlast the version
+    /// that was made of it, so the task is done anew if the caller already `has` any of its objects.
+    pub async fn run<T: DeserializeOwned>(
+        &self,
+        task: Task,
+        cohort: &Cohort,
+        has: impl Fn(ObjectId) -> bool,
+    ) -> Result<T> {
+        let mut name = self.exchange.name_for(self, &task);
         let offer = TaskOffer { demand: task.demand(self.urgency), order: self.order };
         let progress = if task.job.is_about_files() { 0 } else { offer.demand.rows };
         self.ledger.lock().rows_asked += progress;
@@ -237,8 +255,12 @@ impl TaskBatch {
             running.iter().position(|other| *other == since).map(|at| running.swap_remove(at));
         });
         let outcome = loop {
-            if let Some(outcome) = self.outcome(&task, name, offer, &listing, cohort).await? {
-                break outcome;
+            match self.outcome(&task, name, offer, &listing, cohort).await? {
+                Some(spent) if spent.objects.iter().any(|it| has(it.id)) => {
+                    name = ObjectId::random();
+                }
+                Some(outcome) => break outcome,
+                None => {}
             }
         };
         cohort.count_done(self.exchange.site.listing.borrow().as_deref().and_then(crowd_in));

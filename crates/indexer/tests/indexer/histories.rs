@@ -4,12 +4,17 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use futures::future::join_all;
+use iceberg::TableUpdate;
+use iceberg::spec::{SnapshotReference, SnapshotRetention};
 use lakepin_segment::Address;
+use lakepin_version::IndexSpec;
 
-use crate::harness::{Index, Lake};
-use crate::writer::{Content, File, LABELS, Row, Writer};
+use crate::harness::{Index, Lake, spec};
+use crate::writer::{Content, EMBEDDING, File, LABELS, Row, Writer, update};
 
 const CHANGES: usize = 40;
+/// A task of so many rows leaves its outcome in the store.
+const STORED_TASK_ROWS: usize = 20_000;
 
 pub struct History {
     pub writer: Writer,
@@ -124,6 +129,39 @@ impl History {
     async fn roll_back(&mut self) {
         if let Some(snapshot) = self.other_snapshot() {
             self.writer.roll_back(snapshot).await;
+        }
+    }
+
+    async fn tag(&mut self, snapshot_id: i64) {
+        let retention = SnapshotRetention::Tag { max_ref_age_ms: None };
+        let (ref_name, reference) =
+            (format!("tag_{snapshot_id}"), SnapshotReference::new(snapshot_id, retention));
+        let tag = TableUpdate::SetSnapshotRef { ref_name, reference };
+        update(&self.writer.catalog, &self.writer.name, vec![tag]).await;
+    }
+
+    /// A change among few and equal rows, so that versions built in any order can share segments.
+    async fn change_equal_rows(&mut self) {
+        match self.random.u8(..10) {
+            0..3 => {
+                let rows = vec![Row::new(self.random.i64(0..2)); STORED_TASK_ROWS];
+                self.writer.commit(|_| true, vec![Content::Data(rows)]).await;
+            }
+            3..5 => self.drop_files(|content| matches!(content, Content::Data(_))).await,
+            5..7 => {
+                let id = self.random.i64(0..3);
+                let upsert = vec![Content::Ids(vec![id]), Content::Data(vec![Row::new(id)])];
+                self.writer.commit(|_| true, upsert).await;
+            }
+            7 => {
+                let rows = self.writer.state().live().into_values().collect();
+                self.writer.commit(|_| false, vec![Content::Data(rows)]).await;
+            }
+            8 => self.roll_back().await,
+            _ => self.append().await,
+        }
+        if let Some(head) = self.writer.head.filter(|_| self.random.u8(..3) == 0) {
+            self.tag(head).await;
         }
     }
 
@@ -249,6 +287,38 @@ async fn leaps_over_many_changes_lead_to_their_snapshots() {
         }
         let _indexer = lake.indexer().await;
         history.writer.check_history().await;
+    };
+    for seeds in seeds().collect::<Vec<_>>().chunks(8) {
+        join_all(seeds.iter().copied().map(run)).await;
+    }
+}
+
+/// Skipped snapshots are built out of order, the tagged ones first, so their files go and come back.
+#[tokio::test(flavor = "multi_thread")]
+async fn long_absences_with_tags_rollbacks_and_equal_rows_leave_every_version_right() {
+    let run = async |seed: u64| {
+        let lake = Lake::new().await;
+        let mut writer = lake.unindexed_table(&format!("seed_{seed}")).await;
+        writer.change_field(EMBEDDING, None).await;
+        let spec = IndexSpec { vectors: Vec::new(), ..spec() };
+        lakepin_version::create(&lake.catalog, &writer.name, &spec, false).await.unwrap();
+        writer.append(0..10).await;
+        let (mut history, indexer) = (History::new(writer, seed), lake.indexer().await);
+        history.writer.checked_head().await;
+        indexer.stop().await;
+        for _ in 0..CHANGES / 2 {
+            history.change_equal_rows().await;
+        }
+        let _indexer = lake.indexer().await;
+        history.writer.check_history().await;
+        for id in 0..3 {
+            history.roll_back().await;
+            history.writer.checked_head().await;
+            for deleted in [2, id] {
+                history.writer.commit(|_| true, vec![Content::Ids(vec![deleted])]).await;
+                history.writer.checked_head().await;
+            }
+        }
     };
     for seeds in seeds().collect::<Vec<_>>().chunks(8) {
         join_all(seeds.iter().copied().map(run)).await;

@@ -250,7 +250,7 @@ pub(crate) fn is_own_file(name: &str) -> bool {
     match (folder, &file.split('.').collect::<Vec<_>>()[..]) {
         ("", ["record" | "definitions", "json"]) => true,
         ("objects", [id]) => is_id(id),
-        ("work", ["planner" | "pulse" | "progress"]) => true,
+        ("work", ["planner" | "pulse" | "progress" | "audited"]) => true,
         ("work", [id, "task", ..] | [id, "worker" | "claim" | "done" | "damaged"]) => is_id(id),
         ("work", [id, "question" | "answer" | "objection"]) => is_id(id),
         ("work", ["bell", "wanted"]) => true,

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use iceberg::spec::{NameMapping, Schema, SchemaRef, Snapshot};
+use itertools::Itertools;
 use lakepin_blocks::{ObjectId, ObjectKind, ObjectRef, ObjectWriter, Reads, all, from_bytes};
 use lakepin_lake::{FileSums, Table, Weight};
 use lakepin_pages::Signature;
@@ -280,9 +281,26 @@ impl Root {
         ObjectWriter::default().finish(self)
     }
 
-    /// Reads a root, in one wave.
+    /// Reads a root, in one wave. One that has a segment or a run of keys twice counts as damaged.
     pub fn open(reads: &Reads, object: ObjectRef) -> lakepin_blocks::Result<Self> {
-        reads.header(object)
+        let root: Self = reads.header(object)?;
+        root.check_distinct().inspect_err(|_| reads.blame(object.id))?;
+        Ok(root)
+    }
+
+    /// The segments and runs of keys that it has more than once. What is known of each goes by its id,
+    /// so such a version would answer wrongly.
+    pub fn repeated(&self) -> impl Iterator<Item = ObjectId> {
+        let segments = self.segments.iter().map(|entry| &entry.segment);
+        let key_runs = self.key_runs.iter().filter_map(|run| run.first());
+        segments.chain(key_runs).map(|object| object.id).duplicates()
+    }
+
+    /// Fails if it has any such.
+    pub fn check_distinct(&self) -> lakepin_blocks::Result<()> {
+        let Some(id) = self.repeated().next() else { return Ok(()) };
+        let fault = format!("the version has the segment or run of keys {id} twice");
+        Err(lakepin_blocks::Error::Corrupt(fault))
     }
 
     /// The id of the snapshot that it covers.
