@@ -65,7 +65,7 @@ The indexer does not download a binary column that stores over 64 bytes a row an
 from the file's offset index. Such a page is checked by the CRC in its header, which Spark writes. Without one, no reader can tell a damaged value, so a node caches only the hot rows of such a column, and for one minute. PyIceberg writes no offset index: there, the first query that selects the
 column streams that row group's chunk once, and the owner keeps its map.
 
-A fetch that finds damage starts again once, and makes such maps anew. If it finds damage again, the query gets `corrupt_file`.
+A fetch that finds damage starts again once, with the same maps. If it finds damage again, the query gets `corrupt_file`.
 
 PyIceberg puts up to 20,000 pictures in one page. A page of strings or binary values, or of lists of them, is decompressed a little at a time if it then takes over 32 MiB.
 Only the wanted rows are kept, and each pass over the page serves all the fetches that wait for it. A narrow column's page is still cached if it has no dictionary, is stored in up to 64 MiB and takes up to 128 MiB.

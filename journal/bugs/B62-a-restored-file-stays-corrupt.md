@@ -26,10 +26,17 @@ A node sees two readings that differ, and cannot tell rot from a restore. That w
 **Tests.** `test_a_picture_that_fails_its_writers_checksum_is_refused` and `test_a_node_recovers_from_a_damaged_first_read_of_pictures` in `tests/changes/test_index_life.py`, and `nothing_outlasts_a_damaged_read_of_a_column_that_the_indexer_left_alone` in `crates/pages`.
 The earlier test also wanted a refusal of the damage that no reader can detect. That half is now a limit in the README.
 
-## What is open at bfd5146d
+## Rot after a first read
 
-**How it shows.** Damage after a first read, which 0.4.0 refused, is served.
+**Found by** a model tester, at bfd5146d. A picture that rotted after a node's first read was served, where 0.4.0 refused it.
 
-**What must hold.** Two readings that differ are not both served.
+**Cause.** The first point above: a fetch that found damage made new maps, and so blessed whatever it read next.
 
-**Test.** No test is expected to fail for this yet.
+**Fix.** A node keeps the checksums of its first reading, as 0.4.0 did. A fetch still starts again once, since the reply may have been damaged. After that, pages that differ are refused.
+Nothing tells which reading is sound, and a right answer comes before a served one. A file's time or ETag would tell a restore from rot, but not from an overwrite with damage.
+
+**Cost.** A node whose first reading was damaged refuses those pages of the restored file, until it is restarted with an empty cache folder. The error says so.
+Pages that are found by an offset index, and have no CRC, have no first reading to compare with, as in 0.4.0.
+
+**Tests.** `test_a_node_serves_no_picture_that_differs_from_its_first_reading` takes the place of `test_a_node_recovers_from_a_damaged_first_read_of_pictures`, which wanted both readings served.
+The test in `crates/pages` is now `no_damaged_value_stays_cached_of_a_column_that_the_indexer_left_alone`, and wants the refusal where the node has a map.

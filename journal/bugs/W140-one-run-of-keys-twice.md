@@ -11,7 +11,7 @@ The run was later dropped as spent, while a manifest's note said that the file h
 
 A dropped or merged run leaves no trace but rows that failed to die, so no look at a root finds those versions. A ledger therefore gets the record `Proven` with its
 first equality delete or note of keys. One without it is loaded without its notes, and without its manifests if it has equality deletes. The next transition then reads all deletes again.
-`planner/audit.rs` hands the older versions of that kind to the backfill, and leaves the file `audited` in the work folder when none is left.
+`planner/audit.rs` hands the older versions of that kind to the backfill, and sets `is_audited` in the state when none is left. A new index has that from the start.
 
 **Cost.** After the upgrade, the first version of a table with equality deletes compares all files and reads those deletes again. So does each retained snapshot that has any, in the background.
 No rows are indexed again unless they were wrong. A wrong version without a repeated run is served until its turn comes, since nothing tells a node of it.

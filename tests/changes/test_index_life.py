@@ -316,25 +316,33 @@ def test_a_picture_that_fails_its_writers_checksum_is_refused(own_service, size,
     assert base64.b64decode(hit["row"]["jpeg"]) == pictures[150]
 
 
-def test_a_node_recovers_from_a_damaged_first_read_of_pictures(own_service):
+@pytest.mark.parametrize("is_first_sound", [True, False])
+def test_a_node_serves_no_picture_that_differs_from_its_first_reading(own_service, is_first_sound):
     service = own_service(nodes=1)
-    pictures = [random.Random(row).randbytes(2000) for row in range(300)]
+    pictures = [random.Random(row).randbytes(20_000) for row in range(300)]
     rows = pa.table({"id": range(300), "jpeg": pictures})
     table = service.lake.create_table("robots.frames", rows)
     service.index(table, "--filter=id")
     (file,) = writer.locations(table)
     path = path_of(service.lake, file)
     sound = path.read_bytes()
-    path.write_bytes(sound.replace(pictures[150][:16], bytes(16)))
+    # No reader could tell this damage by itself, since PyIceberg writes no checksums.
+    damaged = sound.replace(pictures[150][5000:5016], bytes(16))
+    first, second = (sound, damaged) if is_first_sound else (damaged, sound)
     named = {"select": ["jpeg"], "snapshot": {"exact": str(table.metadata.current_snapshot_id)}}
-    # No reader could tell this damage, since PyIceberg writes no checksums.
-    outcome(service, table, filter="id = 150", **named)
+
+    def is_served(row):
+        (hit,) = service.search(table, filter=f"id = {row}", **named)["hits"]
+        return base64.b64decode(hit["row"]["jpeg"]) == pictures[row]
+
+    path.write_bytes(first)
+    assert is_served(1)
+    path.write_bytes(second)
+    assert outcome(service, table, filter="id = 150", **named) == "corrupt_file"
     path.write_bytes(sound)
-    for _ in range(2):
-        for row in 1, 150:
-            (hit,) = service.search(table, filter=f"id = {row}", **named)["hits"]
-            assert base64.b64decode(hit["row"]["jpeg"]) == pictures[row]
-        service.restart_node(0)
+    if not is_first_sound:
+        service.restart_node(0, LAKEPIN_CACHE_DISK="0")
+    assert is_served(1) and is_served(150)
 
 
 def test_a_vector_of_the_wrong_length_is_named(lake, service, name):

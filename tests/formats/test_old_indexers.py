@@ -1,13 +1,18 @@
 """Indexers of an earlier release that are left running have no part in the new ones' work."""
 
+import json
+import signal
 import threading
 from contextlib import contextmanager
+from pathlib import Path
 
 import pytest
 from changes.checks import index_folder, index_status
 from formats.histories import resume
 from harness import FRAME_INDEX, Lake, Service, eventually, frames
-from harness.archives import TABLE
+from harness.archives import TABLE, restore
+
+ARCHIVES = Path(__file__).parent
 
 
 @contextmanager
@@ -34,7 +39,7 @@ def old_indexer(work):
         thread.join()
 
 
-@pytest.mark.parametrize("work", ["work", "work/4"], ids=["0.3.0", "0.4.0"])
+@pytest.mark.parametrize("work", ["work", "work/4", "work/5"])
 def test_an_old_indexer_gets_neither_the_lease_nor_a_task(tmp_path, work):
     with Lake(tmp_path) as lake:
         table = lake.create_table(TABLE, frames(0, 300))
@@ -57,10 +62,57 @@ def test_damage_is_reported_to_the_indexers_that_can_read_the_state(tmp_path):
             file.unlink()
         work = objects.parent / "work"
         assert lake.lakepin("verify", TABLE, check=False).returncode
-        assert {report.parent for report in work.rglob("*.damaged")} == {work / "4"}
+        assert {report.parent for report in work.rglob("*.damaged")} == {work / "4", work / "6"}
 
         for file in list(work.rglob("*.damaged")):
             file.unlink()
         lake.lakepin("index", "alter", TABLE, "--add-filter=id")
         assert lake.lakepin("verify", TABLE, check=False).returncode
-        assert {report.parent for report in work.rglob("*.damaged")} == {work / "5"}
+        assert {report.parent for report in work.rglob("*.damaged")} == {work / "6"}
+
+
+def old_index(lake, format):
+    """The table, its state file, and the folder of that format's indexers, which has no lease."""
+    table = restore(lake, ARCHIVES / f"format-{format}.tar.gz")
+    (state,) = lake.objects.rglob("state.json")
+    (work := state.parent / f"work/{format}").mkdir(parents=True, exist_ok=True)
+    (work / "planner").unlink(missing_ok=True)
+    return table, state, work
+
+
+def format_of(state):
+    return json.loads(state.read_text())["format"]
+
+
+@pytest.mark.parametrize("format", [4, 5])
+def test_new_indexers_wait_for_an_old_one_that_takes_a_free_lease(tmp_path, format):
+    with Lake(tmp_path) as lake:
+        table, state, work = old_index(lake, format)
+        service = Service(lake, nodes=1, indexers=0)
+        # The lease appears only after the new indexer's first look, however slowly that comes.
+        service.start_indexer(0, LAKEPIN_LOG="info")
+        log = service.folder / "indexer-0.log"
+        eventually(lambda: "no earlier indexer" in log.read_text() or format_of(state) != format)
+        service.indexers[0].send_signal(signal.SIGSTOP)
+        with old_indexer(work):
+            service.indexers[0].send_signal(signal.SIGCONT)
+            eventually(lambda: "earlier release" in log.read_text() or format_of(state) != format)
+            assert format_of(state) == format and not list(work.parent.glob("6/*"))
+        (work / "planner").unlink()
+        table.append(frames(5000, 10))
+        service.catch_up(table)
+        assert format_of(state) == 6
+
+
+@pytest.mark.parametrize("format", [4, 5])
+def test_new_nodes_ask_the_old_indexers_for_pins(tmp_path, format):
+    with Lake(tmp_path) as lake:
+        table, _, work = old_index(lake, format)
+        older = table.history()[0].snapshot_id
+        for name, ref in table.refs().items():
+            if ref.snapshot_id == older:
+                table.manage_snapshots().remove_tag(name).commit()
+        service = Service(lake, nodes=1, indexers=0)
+        service.search(table, limit=1, snapshot={"exact": str(older)})
+        eventually((work / "bell.wanted").exists)
+        assert (work / f"{older}.read.wanted").exists()

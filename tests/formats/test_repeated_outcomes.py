@@ -6,6 +6,7 @@ came of it, and are written with such a binary as `TEST_BINARY`:
     PYTHONPATH=tests python tests/formats/test_repeated_outcomes.py
 """
 
+import json
 import tempfile
 from pathlib import Path
 
@@ -140,7 +141,8 @@ def test_versions_that_are_already_wrong_are_repaired_unasked(lake, history):
     for report in lake.objects.rglob("*.damaged"):
         report.unlink()
     Service(lake, nodes=0)
-    eventually(lambda: list(lake.objects.rglob("audited")))
+    (state,) = lake.objects.rglob("state.json")
+    eventually(lambda: json.loads(state.read_text())["state"].get("is_audited"))
     service = Service(lake, nodes=1, indexers=0)
     for name in ("wrong", "main"):
         assert is_right(service, table, table.snapshot_by_name(name).snapshot_id)

@@ -168,6 +168,11 @@ impl Machine {
         fitting.max(self.removals_at_once())
     }
 
+    /// How many keys of equality deletes it may hold. The others wait in the temporary folder.
+    pub fn deleted_keys_at_once(&self) -> usize {
+        8 * self.files_at_once() as usize
+    }
+
     /// How many files it may lose. Tasks remove more in less time.
     pub fn removals_at_once(&self) -> u64 {
         4 * self.recent_files()

@@ -5,7 +5,6 @@
 //! | `planner` | the planner, again and again | the lease |
 //! | `progress` | the planner, as work goes on | how far it has come |
 //! | `pulse` | the planner, more often, while there is work | it is alive |
-//! | `audited` | the planner, once | no version that an earlier release may have made wrong is left |
 //! | `ID.worker` | a worker, now and then | it is watching for tasks |
 //! | `NAME.task.URGENCY.ORDER.ROWS.MEMORY` | the planner | anyone may run this task |
 //! | `NAME.claim` | a worker, again and again | it is running the task |
@@ -59,8 +58,6 @@ pub enum WorkFile {
     Planner,
     /// The planner's sign of life between two renewals of the lease.
     Pulse,
-    /// Says that the versions of earlier releases have been checked.
-    Audited,
     /// One of the workers that watch for tasks.
     Worker(ObjectId),
     /// A task that anyone may run.
@@ -80,7 +77,6 @@ impl WorkFile {
         match self {
             Self::Planner => "planner".into(),
             Self::Pulse => "pulse".into(),
-            Self::Audited => "audited".into(),
             Self::Task(
                 name,
                 TaskOffer { demand: Demand { urgency, rows, memory_bytes }, order },
@@ -99,7 +95,6 @@ impl WorkFile {
         Some(match name.split('.').collect::<Vec<_>>()[..] {
             ["planner"] => Self::Planner,
             ["pulse"] => Self::Pulse,
-            ["audited"] => Self::Audited,
             [name, "task", urgency, order, rows, memory_bytes] => {
                 let urgency = *Urgency::ALL.get(urgency.parse::<usize>().ok()?)?;
                 let (rows, memory_bytes) = (rows.parse().ok()?, memory_bytes.parse().ok()?);
@@ -160,8 +155,6 @@ pub struct FolderContents {
     pub planner: Option<Beat>,
     /// Its holder's pulse.
     pub pulse: Option<Beat>,
-    /// Whether it has [`WorkFile::Audited`].
-    pub is_audited: bool,
     /// The workers that have lately watched for tasks.
     pub workers: BTreeMap<ObjectId, Beat>,
     /// Every task that has any file.
@@ -192,17 +185,9 @@ impl WorkFolder {
 
     /// Lists the folder, keeping the ages of what the `earlier` listing showed already.
     pub async fn list(&self, earlier: Option<&FolderContents>) -> Result<FolderContents> {
-        let (planner, pulse, is_audited, workers, tasks, damaged, wanted) = Default::default();
-        let mut listing = FolderContents {
-            at: Instant::now(),
-            planner,
-            pulse,
-            is_audited,
-            workers,
-            tasks,
-            damaged,
-            wanted,
-        };
+        let (planner, pulse, workers, tasks, damaged, wanted) = Default::default();
+        let mut listing =
+            FolderContents { at: Instant::now(), planner, pulse, workers, tasks, damaged, wanted };
         for meta in &self.storage.list(&self.location).await? {
             let Some(file) = WorkFile::parse(&meta.name) else { continue };
             let name = match file {
@@ -213,10 +198,6 @@ impl WorkFolder {
                 }
                 WorkFile::Pulse => {
                     listing.pulse = Some(Beat::of(meta, earlier.and_then(|seen| seen.pulse)));
-                    continue;
-                }
-                WorkFile::Audited => {
-                    listing.is_audited = true;
                     continue;
                 }
                 WorkFile::Worker(id) => {

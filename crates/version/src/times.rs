@@ -11,6 +11,8 @@ pub(crate) const LAPSE_MS: i64 = 30 * 24 * 3_600_000;
 pub(crate) const GRACE_MS: i64 = 7 * 24 * 3_600_000;
 /// A planner renews its lease at least every 20 s, in every release.
 pub(crate) const LEASE_LIFE: Duration = Duration::from_secs(45);
+/// Another indexer takes a free lease within this time, in every release. It is quicker if work waits.
+pub(crate) const IDLE_TAKEOVER: Duration = Duration::from_secs(12);
 /// Readers keep one snapshot for at most this many holds in all, so that they cannot stop expiry.
 pub(crate) const LONGEST_READING_HOLDS: u32 = 166;
 

@@ -328,16 +328,29 @@ impl Contents {
     /// Checks that it has records for exactly the files that the manifests list, that it has no segment
     /// twice, and that each file's rows in the segments and its dead rows add up to all its rows.
     pub fn check_coverage(&self) -> Result<()> {
+        self.check_files()?;
+        let mapped: Weight = self.segments.iter().map(|entry| entry.weight).sum();
+        if mapped + self.totals.dead_weight != self.inventory.sums().weight {
+            return Err(Error::Bug("a version's segments lack or repeat rows of its files".into()));
+        }
+        Ok(())
+    }
+
+    /// The same within a leap. The rows of a lost segment are missing until steps have read all
+    /// distrusted files again, so the weights are left to the leap's last check.
+    pub fn check_coverage_so_far(&self) -> Result<()> {
+        match self.inventory.distrusted().next() {
+            Some(_) => self.check_files(),
+            None => self.check_coverage(),
+        }
+    }
+
+    fn check_files(&self) -> Result<()> {
         if !self.segments.iter().map(|entry| entry.segment.id).all_unique() {
             return Err(Error::Bug("a version has one segment twice".into()));
         }
-        let listed = self.inventory.sums();
-        if self.totals.sums != listed {
+        if self.totals.sums != self.inventory.sums() {
             return Err(Error::Bug("a version's files differ from its snapshot's".into()));
-        }
-        let mapped: Weight = self.segments.iter().map(|entry| entry.weight).sum();
-        if mapped + self.totals.dead_weight != listed.weight {
-            return Err(Error::Bug("a version's segments lack or repeat rows of its files".into()));
         }
         Ok(())
     }

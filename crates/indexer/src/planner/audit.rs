@@ -5,11 +5,10 @@
 
 use std::collections::HashSet;
 use std::convert::Infallible;
-use std::future::pending;
 use std::time::Duration;
 
 use lakepin_blocks::ObjectId;
-use lakepin_version::{Index, Versions};
+use lakepin_version::{Index, Publisher, Versions};
 use tokio::time::sleep;
 
 use super::complain;
@@ -17,34 +16,38 @@ use super::damage::SpoiledRoots;
 use super::load::{VersionLoader, sound_root};
 use crate::Result;
 use crate::plan::ledger::Ledger;
-use crate::work_folder::WorkFile;
 
 /// The pause between looks at whether all have been replaced.
 const PAUSE: Duration = Duration::from_secs(5);
 
 /// Adds the suspect versions to `spoiled_roots`, unless an earlier planner saw the last of them go.
-pub async fn run(loader: &VersionLoader, spoiled_roots: &SpoiledRoots) -> Infallible {
-    let mut audit = Audit { loader, spoiled_roots, seen: HashSet::new(), is_done: false };
-    audit.is_done = loader.site().first_listing().await.is_audited;
-    while !audit.is_done {
+pub async fn run(
+    loader: &VersionLoader,
+    publisher: &Publisher,
+    spoiled_roots: &SpoiledRoots,
+) -> Infallible {
+    let mut audit = Audit { loader, publisher, spoiled_roots, seen: HashSet::new() };
+    loop {
         complain("check the versions of an earlier release", audit.round().await);
         sleep(PAUSE).await;
     }
-    pending().await
 }
 
 struct Audit<'a> {
     loader: &'a VersionLoader,
+    publisher: &'a Publisher,
     spoiled_roots: &'a SpoiledRoots,
     /// The roots that it has read.
     seen: HashSet<ObjectId>,
-    is_done: bool,
 }
 
 impl Audit<'_> {
     async fn round(&mut self) -> Result<()> {
         let site = self.loader.site();
         let Index { table, mut state, .. } = site.index();
+        if state.is_audited || state.current.is_none() {
+            return Ok(());
+        }
         let versions = Versions::load_what_is_left(&mut state, &site.store).await?;
         let (mut last, mut is_clean) = (Ledger::default(), true);
         for entry in state.current.into_iter().chain(versions.retained(&table).into_iter().rev()) {
@@ -60,9 +63,8 @@ impl Audit<'_> {
             is_clean &= !self.spoiled_roots.lock().contains(&entry.root.id);
         }
         if is_clean {
-            site.folder.put(WorkFile::Audited, &()).await?;
+            self.publisher.note_audited().await?;
         }
-        self.is_done = is_clean;
         Ok(())
     }
 }

@@ -58,7 +58,7 @@ pub async fn bury(
     }
     contents.repage(site, contents.files().clone(), [contents.files().runs(), &runs].concat());
     tasks.settle_dimensions(contents, Default::default()).await?;
-    contents.check_coverage()
+    contents.check_coverage_so_far()
 }
 
 /// The segments that had any of the `buried` files, as they are without those.

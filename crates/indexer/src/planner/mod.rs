@@ -39,7 +39,7 @@ mod staged;
 mod supplementer;
 mod tasks;
 #[cfg(test)]
-mod testing;
+pub mod testing;
 mod tidier;
 mod training;
 mod transition;
@@ -103,7 +103,7 @@ impl Planner {
             never = Box::pin(Alterer { loader, publisher, handovers: altered }.run()) => match never {},
             never = Box::pin(Backfiller::new(loader, spoiled, backfilled).run()) => match never {},
             never = Box::pin(Investigator::new(site, publisher, spoiled).run()) => match never {},
-            never = Box::pin(audit::run(loader, spoiled)) => match never {},
+            never = Box::pin(audit::run(loader, publisher, spoiled)) => match never {},
             never = Box::pin(cleaner.run(publisher.clone())) => match never {},
             never = Box::pin(upkeep::run(site, publisher)) => match never {},
             never = exchange.keep_tidy() => match never {},

@@ -68,7 +68,7 @@ impl HeadFollower<'_> {
                 (backoff, failing_since) = (Backoff::default(), None);
             }
             let Err(error) = result else { continue };
-            let steps_down = matches!(error, Error::Unavailable(_))
+            let steps_down = matches!(error, Error::Unavailable(_) | Error::Scratch(_))
                 && (failing_since.get_or_insert_with(Instant::now).elapsed() >= LONGEST_FAILING
                     || backoff.failures >= MOST_FAILURES);
             if let Error::Outdated(reason) = &error {

@@ -34,6 +34,8 @@ pub struct Transition {
     pub target: Inventory,
     /// Whether it starts from nothing.
     pub is_first: bool,
+    /// Whether it is one of a leap's, which checks the coverage at its end.
+    pub is_step: bool,
     /// Has the rows that any cherry-picks which it spans have added.
     pub lender: Option<Lender>,
 }
@@ -133,7 +135,7 @@ impl Prepared {
             self = Box::pin(self.transition.prepare(&self.keys, base, tasks)).await?;
         }
         let Self {
-            transition: Transition { diff, target, .. },
+            transition: Transition { diff, target, is_step, .. },
             keys,
             mut built,
             mut surveyed,
@@ -175,7 +177,7 @@ impl Prepared {
 
         let VersionDraft { mut contents, records, .. } = draft;
         contents.refile(before, records, &diff.slots);
-        contents.check_coverage()?;
+        if is_step { contents.check_coverage_so_far() } else { contents.check_coverage() }?;
         tasks.page_out(&mut contents).await?;
         Ok(contents)
     }

@@ -62,7 +62,8 @@ impl Way {
             && let Some((diff, target)) = base.diff(table, manifests, most_files).await?
         {
             let is_first = base.sums().rows == 0;
-            return Ok(Self::Direct(Box::new(Transition { diff, target, is_first, lender: None })));
+            let transition = Transition { diff, target, is_first, is_step: false, lender: None };
+            return Ok(Self::Direct(Box::new(transition)));
         }
         let files = Manifest::files_in(base.lacking(manifests));
         let rows_a_file = base.sums().rows.div_ceil(base.sums().files.max(1)).max(1);
@@ -146,7 +147,7 @@ impl Leap {
                     None => self.take_steps(contents, keys, tasks.clone()).await?,
                 };
             if later.is_empty() {
-                return Ok(contents);
+                return contents.check_coverage().map(|()| contents);
             }
         }
     }
@@ -208,6 +209,6 @@ impl Leap {
     }
 
     fn step(&self, (diff, target): (Diff, Inventory)) -> Transition {
-        Transition { diff, target, is_first: false, lender: self.lender.clone() }
+        Transition { diff, target, is_first: false, is_step: true, lender: self.lender.clone() }
     }
 }

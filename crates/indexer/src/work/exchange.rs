@@ -45,9 +45,13 @@ pub struct Exchange {
     batches: Mutex<Vec<Weak<TaskBatch>>>,
     requests: Semaphore,
     started_at: Instant,
-    /// The failures of the temporary folder in the tasks that the planner has run itself.
-    scratch_failures: watch::Sender<Vec<Error>>,
+    /// The failures of the temporary folder in the tasks that the planner has run itself, each until a
+    /// task of that kind and at least that size is done.
+    scratch_failures: watch::Sender<Vec<(TaskSize, Error)>>,
 }
+
+/// The kind of a task's job, and its rows.
+type TaskSize = (&'static str, u64);
 
 /// The tasks and objects that one unpublished version is made of. Clean-up spares them for as long
 /// as this lives, and a planner that restarts finds the outcomes.
@@ -85,7 +89,16 @@ impl Exchange {
     pub async fn scratch_fails(&self, most: usize) -> Error {
         let mut failures = self.scratch_failures.subscribe();
         let failures = failures.wait_for(|all| all.len() > most).await;
-        failures.expect("we hold the sender")[most].clone()
+        failures.expect("we hold the sender")[most].1.clone()
+    }
+
+    fn note_scratch_failure(&self, task: TaskSize, error: &Error) {
+        self.scratch_failures.send_modify(|all| all.push((task, error.clone())));
+    }
+
+    fn note_done(&self, (job, rows): TaskSize) {
+        let is_past = |((kind, size), _): &mut (TaskSize, _)| *kind == job && *size <= rows;
+        self.scratch_failures.send_if_modified(|all| all.extract_if(.., is_past).count() > 0);
     }
 
     /// Starts a batch. Among those of one urgency, workers prefer the lowest `order`.
@@ -265,6 +278,7 @@ impl TaskBatch {
         };
         cohort.count_done(self.exchange.site.listing.borrow().as_deref().and_then(crowd_in));
         let (rows, took) = (offer.demand.rows, asked_at.elapsed());
+        self.exchange.note_done((job, rows));
         tracing::debug!(job, rows, ?took, urgency = ?self.urgency, order = self.order, "task done");
         let mut ledger = self.ledger.lock();
         ledger.rows_done += progress;
@@ -381,7 +395,7 @@ impl TaskBatch {
         let site = &self.exchange.site;
         let outcome = task.clone().run(site, permit).await;
         if let Err(error @ Error::Scratch(_)) = &outcome {
-            self.exchange.scratch_failures.send_modify(|all| all.push(error.clone()));
+            self.exchange.note_scratch_failure((task.job.kind(), offer.demand.rows), error);
         }
         let Some(outcome) = outcome? else { return Ok(None) };
         if offer.demand.is_busy() {
@@ -432,4 +446,29 @@ fn is_queued(listing: &FolderContents, new: TaskOffer) -> bool {
     let mut open = listing.tasks.values().filter_map(TaskState::open_offer);
     new.demand.is_busy()
         && open.any(|old| old.demand.urgency == new.demand.urgency && old.order < new.order)
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use tempfile::TempDir;
+
+    use super::*;
+    use crate::jobs::Job;
+    use crate::planner::testing::empty_index;
+
+    #[tokio::test]
+    async fn failures_of_the_temporary_folder_count_only_until_such_work_is_done() {
+        let folder = TempDir::new().unwrap();
+        let (_, tasks) = empty_index(&folder).await;
+        let (exchange, job) = (tasks.batch.exchange(), Job::Deletes(Vec::new()));
+        let site = &exchange.site;
+        site.listing.send_replace(Some(Arc::new(site.folder.list(None).await.unwrap())));
+        for task in [(job.kind(), 0), (job.kind(), 1), ("merge", 0)] {
+            exchange.note_scratch_failure(task, &Error::Scratch("the disk is full".into()));
+        }
+        tasks.run::<Vec<()>>(job).await.unwrap();
+        assert!(exchange.scratch_fails(1).now_or_never().is_some());
+        assert!(exchange.scratch_fails(2).now_or_never().is_none());
+    }
 }

@@ -156,6 +156,33 @@ async fn corrupt_each_kind(is_paged: bool) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_segment_that_is_lost_during_a_leap_is_built_again() {
+    // The files go in a burial, or else the lost segment has more of them than one step takes.
+    let case = async |kept_files: usize| {
+        let mut lake = Lake::new().await;
+        lake.config.files_in_memory = Some(1);
+        let mut writer = lake.table("t").await;
+        writer
+            .commit(|_| true, (0..30).map(|id| Content::Data(vec![Row::new(id)])).collect())
+            .await;
+        let indexer = lake.indexer().await;
+        let lost = writer.checked_head().await.segments.pop().unwrap();
+        indexer.stop().await;
+        let Index { store, state, .. } = Index::of(&lake.catalog, &writer.name).await;
+        for object in lost.objects() {
+            store.storage().delete(&store.location_of(object.id)).await.unwrap();
+        }
+        report_damage(&store, &state, lost.segment.id).await.unwrap();
+        let mut numbers = 0..;
+        writer.commit(|_| numbers.next().unwrap() >= 30 - kept_files, Vec::new()).await;
+        let _indexer = lake.indexer().await;
+        eventually("the repair", async || is_repaired(&writer, lost.segment).await).await;
+        writer.checked_head().await;
+    };
+    tokio::join!(case(1), case(30));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn clean_up_notices_a_lost_object_and_removes_what_no_version_needs() {
     let mut lake = Lake::new().await;
     lake.config.timing.hold = Duration::from_secs(2);

@@ -35,6 +35,26 @@ impl KeyRanges {
         Self(fields.iter().enumerate().filter_map(of_field).collect())
     }
 
+    /// Those of its keys and of some `others`.
+    pub fn and(self, mut others: Self) -> Self {
+        let of_field = |(field, mut ranges): (i32, Vec<[BoundValue; 2]>)| {
+            ranges.append(&mut others.0.iter_mut().find(|it| it.0 == field)?.1);
+            ranges.sort_unstable();
+            ranges.dedup_by(|[first, last], [_, end]| {
+                let overlaps = *first <= *end;
+                if overlaps && *last > *end {
+                    std::mem::swap(last, end);
+                }
+                overlaps
+            });
+            let neighbours = ranges.chunks(ranges.len().div_ceil(MOST_RANGES).max(1));
+            let ends =
+                |some: &[[BoundValue; 2]]| [some[0][0].clone(), some[some.len() - 1][1].clone()];
+            Some((field, neighbours.map(ends).collect()))
+        };
+        Self(self.0.into_iter().filter_map(of_field).collect())
+    }
+
     /// False only if none of the keys lies within `bounds`.
     pub fn may_lie_within(&self, bounds: &Bounds) -> bool {
         self.0.iter().all(|(field, ranges)| {
@@ -82,8 +102,9 @@ mod tests {
         for seed in 0..40 {
             let mut random = fastrand::Rng::with_seed(seed);
             let keys = Vec::from_iter((0..1 << (seed % 15)).map(|_| random.i64(-50_000..50_000)));
-            let ranges = ranges_of(Arc::new(Int64Array::from(keys.clone())));
-            for _ in 0..200 {
+            let of_some = |keys: &[i64]| ranges_of(Arc::new(Int64Array::from(keys.to_vec())));
+            let joined = keys.chunks(keys.len().div_ceil(3)).map(of_some).reduce(KeyRanges::and);
+            for ranges in [of_some(&keys), joined.unwrap()].iter().cycle().take(400) {
                 let lower = keys[random.usize(..keys.len())] + random.i64(-6..6);
                 let upper = lower + random.i64(0..6);
                 let holds_any = keys.iter().any(|key| (lower..=upper).contains(key));

@@ -44,13 +44,13 @@ pub struct FetchCall<'a> {
     fetcher: &'a Fetcher,
     file: MappedFile<'a>,
     cost: FetchCost,
-    /// Whether it passes over the maps of chunks that this node has made.
-    maps_again: bool,
+    /// Whether it relies on checksums that this node took earlier, and not the indexer.
+    uses_own_map: bool,
 }
 
 impl<'a> FetchCall<'a> {
     pub fn new(fetcher: &'a Fetcher, file: MappedFile<'a>) -> Self {
-        Self { fetcher, file, cost: FetchCost::default(), maps_again: false }
+        Self { fetcher, file, cost: FetchCost::default(), uses_own_map: false }
     }
 
     pub async fn fetch(
@@ -59,13 +59,18 @@ impl<'a> FetchCall<'a> {
         positions: &[u64],
         mut tab: Tab<'_>,
     ) -> Parsed<Fetched> {
-        match self.fetch_rows(projection, positions, &mut tab).await {
-            // The damage may have been in a reply, or in the read from which this node made a map.
-            Err(Fault::Malformed(_)) => {
-                self.maps_again = true;
-                tab.start_again();
-                self.fetch_rows(projection, positions, &mut tab).await
-            }
+        let mut outcome = self.fetch_rows(projection, positions, &mut tab).await;
+        if let Err(Fault::Malformed(_)) = outcome {
+            // The damage may have been in a reply.
+            tab.start_again();
+            outcome = self.fetch_rows(projection, positions, &mut tab).await;
+        }
+        match outcome {
+            // Nothing tells which of two readings is the sound one, so a new map could bless rot.
+            Err(Fault::Malformed(cause)) if self.uses_own_map => Err(Fault::malformed(format!(
+                "{cause} (if the file is sound, a node's first read of it was not: restart the \
+                nodes with empty cache folders)"
+            ))),
             outcome => outcome,
         }
     }
@@ -219,9 +224,8 @@ impl<'a> FetchCall<'a> {
     /// The pages of a chunk that the indexer did not read. The first fetch from it streams it once.
     async fn unmapped_pages(&mut self, group: &Group, leaf: usize) -> Parsed<Arc<ChunkPages>> {
         let id = self.chunk_id(group, leaf);
-        if !self.maps_again
-            && let Some(pages) = self.fetcher.shelf.chunk_map(id).await
-        {
+        if let Some(pages) = self.fetcher.shelf.chunk_map(id).await {
+            self.uses_own_map = true;
             return Ok(pages);
         }
         self.check_reads_store()?;

@@ -177,7 +177,7 @@ impl Follower {
     /// Likewise in one request, since it reads the registry only if the state depends on that.
     pub async fn refresh_versions(&self) -> Result<bool> {
         match self.latest() {
-            known if known.awaits_upgrade() => self.refresh_state().await,
+            known if known.awaits_migration() => self.refresh_state().await,
             known => self.refresh_after(&known, async { Ok(self.source()) }).await,
         }
     }
@@ -190,7 +190,7 @@ impl Follower {
         let (mut news, mut source) = futures::try_join!(read_state(known), source)?;
         let state = news.as_ref().and_then(|(state, _)| state.as_ref());
         // The registry knows of a takeover, an upgrade or a tag's own version before the state does.
-        if state.is_some_and(|it| !it.is_read_like(&known.state) || known.awaits_upgrade()) {
+        if state.is_some_and(|it| !it.is_read_like(&known.state) || known.awaits_migration()) {
             source = self.read_registry().await?;
         }
         if let Some(old) = source.old_states.get(&known.registration.id) {

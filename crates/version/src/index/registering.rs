@@ -91,13 +91,21 @@ impl Index {
 
     /// Whether it is still stored in an earlier format.
     pub(super) fn awaits_upgrade(&self) -> bool {
+        self.awaits_migration() || self.state.earlier_format.is_some()
+    }
+
+    /// Whether that format has no registry.
+    pub(super) fn awaits_migration(&self) -> bool {
         self.source.old_states.contains_key(&self.registration.id)
     }
 
     pub(crate) async fn store_upgrade(&self, catalog: &Catalog) -> Result<()> {
-        if self.awaits_upgrade() {
+        if self.awaits_migration() {
             let occasion = Occasion::Change(self.registration.id);
             upgrade::store(catalog, &self.table, &self.source.file, occasion).await?;
+        } else if self.awaits_upgrade() {
+            let stored = (&self.state, self.file.revision.as_ref());
+            upgrade::store_state(&self.store, &self.table, stored).await?;
         }
         Ok(())
     }

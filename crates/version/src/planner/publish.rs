@@ -239,6 +239,12 @@ impl Publisher {
         Ok(())
     }
 
+    /// Records that the versions of earlier releases have all been checked or replaced.
+    pub async fn note_audited(&self) -> Result<()> {
+        let _turn = self.fence.lock().await;
+        self.follower.update(|state, _| state.is_audited = true).await
+    }
+
     /// Records why the indexer cannot go on, for status and queries to name, or clears the record.
     /// It writes only if that changes it. Publishing a current version of the definition clears it.
     pub async fn report_error(&self, mut error: Option<IndexerError>) -> Result<()> {

@@ -4,8 +4,8 @@ use bytes::Bytes;
 use lakepin_blocks::{ObjectId, ObjectRef};
 
 use crate::error::Result;
-use crate::storage::store::IndexStore;
-use crate::stored::encoding::{STATE_FORMAT, json};
+use crate::storage::store::{BELL, IndexStore};
+use crate::stored::encoding::{WORK_FORMAT, json};
 use crate::stored::state::IndexState;
 
 /// A report is an empty file in the indexers' folder, named for the object and with this extension.
@@ -23,25 +23,33 @@ pub async fn request_version(
     state: &IndexState,
     snapshot_id: i64,
 ) -> Result<()> {
-    report(store, state, format!("{snapshot_id}.{WANTED_EXTENSION}")).await
+    report(store, state, &format!("{snapshot_id}.{WANTED_EXTENSION}"), Bytes::new()).await
 }
 
 /// Asks them to check `object`, and to build what it held again if it is indeed damaged.
 pub async fn report_damage(store: &IndexStore, state: &IndexState, object: ObjectId) -> Result<()> {
-    report(store, state, format!("{object}.{DAMAGE_EXTENSION}")).await
+    report(store, state, &format!("{object}.{DAMAGE_EXTENSION}"), Bytes::new()).await
 }
 
-/// Query nodes are upgraded first, so a report goes to the folder of the format that `state` has.
-async fn report(store: &IndexStore, state: &IndexState, name: String) -> Result<()> {
-    let folder = store.work_location_of(state.earlier_format.unwrap_or(STATE_FORMAT));
-    Ok(store.storage().put(&format!("{folder}/{name}"), Bytes::new()).await?)
+/// Query nodes are upgraded first, so a report goes to the folder of the format that `state` has. It goes to
+/// today's in any case, since a node that hears of versions from its peers may have an old `state`.
+async fn report(store: &IndexStore, state: &IndexState, name: &str, body: Bytes) -> Result<()> {
+    for format in state.earlier_format.into_iter().chain([WORK_FORMAT]) {
+        let location = format!("{}/{name}", store.work_location_of(format));
+        store.storage().put(&location, body.clone()).await?;
+    }
+    Ok(())
 }
 
 /// Asks the planner to keep a snapshot's files, and its version `root`, for at least a hold.
-pub async fn request_pin(store: &IndexStore, snapshot_id: i64, root: ObjectRef) -> Result<()> {
-    let (storage, folder) = (store.storage(), store.work_location());
-    storage.put(&format!("{folder}/{snapshot_id}{REQUEST_SUFFIX}"), json(&root).into()).await?;
-    store.ring().await
+pub async fn request_pin(
+    store: &IndexStore,
+    state: &IndexState,
+    snapshot_id: i64,
+    root: ObjectRef,
+) -> Result<()> {
+    report(store, state, &format!("{snapshot_id}{REQUEST_SUFFIX}"), json(&root).into()).await?;
+    report(store, state, BELL, Bytes::new()).await
 }
 
 /// The snapshot that a file of the indexers' folder asks a pin for, if it does.

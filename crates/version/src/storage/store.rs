@@ -17,11 +17,13 @@ use crate::error::{Result, unless_lost};
 use crate::storage::state_file::{StateContents, file_in};
 use crate::stored::cleanup::ObjectList;
 use crate::stored::definition::Definition;
-use crate::stored::encoding::STATE_FORMAT;
+use crate::stored::encoding::WORK_FORMAT;
 use crate::stored::log::LogChunk;
 use crate::stored::state::IndexState;
 use crate::times::{LEASE_LIFE, wall_clock_ms};
 
+/// The file by which a planner learns of new requests.
+pub(crate) const BELL: &str = "bell.wanted";
 const PARALLEL_READS: usize = 256;
 /// A write that took longer does not count, since it might have been repeated after clean-up had
 /// deleted its first copy. That takes twice the hold. Uploads in parts are never repeated whole.
@@ -60,7 +62,7 @@ impl IndexStore {
     /// The folder through which the indexers share work. Each format has its own, since an indexer that
     /// cannot read the state must get neither the lease nor a task, nor remove a report.
     pub fn work_location(&self) -> String {
-        self.work_location_of(STATE_FORMAT)
+        self.work_location_of(WORK_FORMAT)
     }
 
     pub(crate) fn work_location_of(&self, format: u32) -> String {
@@ -186,7 +188,7 @@ impl IndexStore {
     }
 
     fn bell(&self) -> String {
-        format!("{}/bell.wanted", self.work_location())
+        format!("{}/{BELL}", self.work_location())
     }
 
     /// Whether a planner of any release has renewed its lease lately, or an indexer its objection to a purge.
@@ -202,17 +204,22 @@ impl IndexStore {
         self.has_live_lease(|name| without_format(name) == "planner").await
     }
 
-    /// Whether one has that cannot read today's format.
-    pub(crate) async fn has_old_planner(&self) -> Result<bool> {
-        let ours = format!("{STATE_FORMAT}/planner");
-        self.has_live_lease(|name| without_format(name) == "planner" && name != ours).await
+    /// How long ago one did that cannot read today's format, if it has left a lease.
+    pub(crate) async fn old_lease_age(&self) -> Result<Option<Duration>> {
+        let ours = format!("{WORK_FORMAT}/planner");
+        self.lease_age(|name| without_format(name) == "planner" && name != ours).await
+    }
+
+    async fn has_live_lease(&self, is_lease: impl Fn(&str) -> bool) -> Result<bool> {
+        Ok(self.lease_age(is_lease).await?.is_some_and(|age| age < LEASE_LIFE))
     }
 
     /// If our clock is not the store's, we wait for longer, or go by the other safeguards alone.
-    async fn has_live_lease(&self, is_lease: impl Fn(&str) -> bool) -> Result<bool> {
+    async fn lease_age(&self, is_lease: impl Fn(&str) -> bool) -> Result<Option<Duration>> {
         let files = self.storage.list(&self.all_work_location()).await?;
-        let mut leases = files.iter().filter(|file| is_lease(&file.name));
-        Ok(leases.any(|lease| wall_clock_ms() - lease.modified_ms < LEASE_LIFE.as_millis() as i64))
+        let renewed_ms =
+            files.iter().filter(|it| is_lease(&it.name)).map(|it| it.modified_ms).max();
+        Ok(renewed_ms.map(|ms| Duration::from_millis((wall_clock_ms() - ms).max(0).unsigned_abs())))
     }
 
     /// Whether the folder has the index's tombstone.
@@ -250,7 +257,7 @@ pub(crate) fn is_own_file(name: &str) -> bool {
     match (folder, &file.split('.').collect::<Vec<_>>()[..]) {
         ("", ["record" | "definitions", "json"]) => true,
         ("objects", [id]) => is_id(id),
-        ("work", ["planner" | "pulse" | "progress" | "audited"]) => true,
+        ("work", ["planner" | "pulse" | "progress"]) => true,
         ("work", [id, "task", ..] | [id, "worker" | "claim" | "done" | "damaged"]) => is_id(id),
         ("work", [id, "question" | "answer" | "objection"]) => is_id(id),
         ("work", ["bell", "wanted"]) => true,

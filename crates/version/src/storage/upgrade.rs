@@ -16,11 +16,12 @@ use crate::error::{Error, Result, contended};
 use crate::storage::registry_file::RegistryFile;
 use crate::storage::state_file::{StateContents, file_in};
 use crate::storage::store::IndexStore;
-use crate::stored::encoding::encode;
+use crate::stored::encoding::{WORK_FORMAT, encode_as};
 use crate::stored::entry::VersionEntry;
 use crate::stored::log::StoredChunk;
 use crate::stored::registry::{Registration, Registry};
 use crate::stored::state::{IndexState, IndexerError};
+use crate::times::{IDLE_TAKEOVER, LEASE_LIFE};
 
 const MAX_TRIES: usize = 6;
 
@@ -107,11 +108,11 @@ async fn try_to_store(
         let mut new = Migration::of(file, old, &migrated).await?;
         if new.state.earlier_format.is_some() {
             let store = IndexStore::at(table.storage_for(&old.folder), &old.folder);
-            if store.has_old_planner().await? {
-                return Err(Error::InUse(table.name.clone()));
-            } else if migrated.is_in_doubt && !is_bound {
+            require_no_old_planner(&store, table).await?;
+            if migrated.is_in_doubt && !is_bound {
                 return Err(Error::Invalid(doubt(table)));
             }
+            outwait_old_indexers(&store, table, &new.state).await?;
             let aside: Vec<VersionEntry> = parse(&migrated.aside)?;
             if !aside.is_empty() {
                 new.state.log.set_aside(store.keep_header(&StoredChunk::of(aside)).await?);
@@ -121,7 +122,7 @@ async fn try_to_store(
             // Where the marker holds the state, it is the write of the registry that counts.
             let bytes = match old.is_in_marker {
                 true => StateContents::of(new.state.clone()).encode(),
-                false => encode(&new),
+                false => encode_as(WORK_FORMAT, &new),
             };
             let location = file_in(&old.folder);
             if store.storage().replace(&location, bytes, old.revision.as_ref()).await?.is_none() {
@@ -133,6 +134,48 @@ async fn try_to_store(
     let found = registry_in(&marker);
     Ok(upgraded.registry == found
         || file.replace(&found, &upgraded.registry, marker.revision.as_ref()).await?)
+}
+
+/// Stores a `state` of format 5, whose file has this `revision`, in today's. That stops the earlier indexers.
+pub(crate) async fn store_state(
+    store: &IndexStore,
+    table: &Table,
+    (state, revision): (&IndexState, Option<&Revision>),
+) -> Result<()> {
+    let location = file_in(store.location());
+    let is_stored = async || {
+        let (contents, _) = StateContents::read(store.storage(), &location).await?;
+        Result::Ok(contents.state.is_some_and(|it| it.earlier_format.is_none()))
+    };
+    if is_stored().await? {
+        return Ok(());
+    }
+    require_no_old_planner(store, table).await?;
+    outwait_old_indexers(store, table, state).await?;
+    let (replaced, generation) = (state.generation, state.generation + 1);
+    let bytes = StateContents::of(IndexState { replaced, generation, ..state.clone() }).encode();
+    if store.storage().replace(&location, bytes, revision).await?.is_some() || is_stored().await? {
+        return Ok(());
+    }
+    Err(Error::InUse(table.name.clone()))
+}
+
+async fn require_no_old_planner(store: &IndexStore, table: &Table) -> Result<()> {
+    match store.old_lease_age().await? {
+        Some(age) if age < LEASE_LIFE => Err(Error::InUse(table.name.clone())),
+        _ => Ok(()),
+    }
+}
+
+/// An indexer that does not plan leaves no trace, so only a lease that stays free shows that none is left.
+async fn outwait_old_indexers(store: &IndexStore, table: &Table, state: &IndexState) -> Result<()> {
+    let takeover = if state.is_caught_up(table) { IDLE_TAKEOVER } else { IDLE_TAKEOVER / 2 };
+    let free_for = store.old_lease_age().await?.unwrap_or_default().saturating_sub(LEASE_LIFE);
+    if let Some(left) = takeover.checked_sub(free_for) {
+        tracing::info!(?left, "making sure that no earlier indexer is left");
+        tokio::time::sleep(left).await;
+    }
+    require_no_old_planner(store, table).await
 }
 
 impl Upgraded {
@@ -163,6 +206,7 @@ impl Migration {
             .as_ref()
             .map(|json| StateContents::parse(&old.folder, json.to_string().as_bytes()));
         let stored = stored.transpose()?.and_then(|contents| contents.state);
+        let stored = stored.map(|state| IndexState { earlier_format: None, ..state });
         let Some(state) = stored.filter(|it| it.generation > new.state.generation) else {
             new.state.earlier_format = Some(old.format);
             return Ok(new);

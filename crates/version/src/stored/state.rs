@@ -35,6 +35,9 @@ pub struct IndexState {
     /// The format in which it is stored, if that is an earlier one.
     #[serde(skip)]
     pub(crate) earlier_format: Option<u32>,
+    /// Whether it has no version left that an earlier release may have made wrong.
+    #[serde(default)]
+    pub is_audited: bool,
     /// The catalog address from which it was written.
     pub planner: Option<String>,
     /// The table's last sequence number when this state was written.

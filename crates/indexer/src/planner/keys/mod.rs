@@ -10,6 +10,7 @@ mod keying;
 mod merger;
 mod run;
 mod search;
+mod sorter;
 
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
@@ -43,6 +44,7 @@ pub struct KeyIndex {
     state: Mutex<KeyIndexState>,
     /// Held while files are added or taken for gone, so that none is read twice and no note is wrong.
     turn: tokio::sync::Mutex<()>,
+    lookups: search::LookupRoom,
 }
 
 #[derive(Default)]

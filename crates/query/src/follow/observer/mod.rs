@@ -49,6 +49,8 @@ pub struct Observer {
     pub(super) state: watch::Sender<TableState>,
     links: Arc<Links>,
     reader: tokio::sync::Mutex<CatalogReader>,
+    /// The reader's, for those who must not wait for the catalog.
+    follower: lakepin_version::Follower,
     /// Held by the query that reads an outdated state again.
     catching_up: tokio::sync::Mutex<()>,
     stand_in: Mutex<StandIn>,
@@ -67,6 +69,7 @@ impl Observer {
             state: watch::Sender::new(TableState::new(observation)),
             links: links.clone(),
             source: reader.source.clone(),
+            follower: reader.follower.clone(),
             reader: reader.into(),
             catching_up,
             stand_in,
@@ -74,8 +77,8 @@ impl Observer {
     }
 
     /// The index as this node itself last read it.
-    pub(super) async fn index(&self) -> Index {
-        self.reader.lock().await.follower.latest()
+    pub(super) fn index(&self) -> Index {
+        self.follower.latest()
     }
 
     /// Returns once this node has heard nothing from the catalog for a while.

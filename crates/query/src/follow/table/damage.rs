@@ -17,7 +17,7 @@ pub(super) async fn report(observer: &Observer, objects: &Objects) {
         _ = damaged.subscribe().wait_for(|damaged| !damaged.is_empty()).await;
         let (objects, found_at) = (damaged.send_replace(Default::default()), Instant::now());
         _ = observer.state.subscribe().wait_for(|state| state.observation.read_at > found_at).await;
-        let state = observer.index().await.state;
+        let state = observer.index().state;
         let report = async |object| {
             if let Err(error) = report_damage(store, &state, object).await {
                 tracing::warn!(%object, %error, "cannot report a damaged index file");

@@ -57,7 +57,7 @@ impl FollowedTable {
     ) -> Result<Arc<Self>> {
         let observer = Arc::new(Observer::open(links, name).await?);
         let (name, state) = (observer.name.clone(), observer.state.clone());
-        let Index { table, store, .. } = observer.index().await;
+        let Index { table, store, .. } = observer.index();
         let pins = Arc::new(Pins::new(observer.clone(), store.clone()));
         let objects =
             Objects::new(name.clone(), store, table.storage, cache.clone(), links.peers.clone());

@@ -150,7 +150,8 @@ impl Pins {
             return None;
         }
         self.asked_at.lock().entry(snapshot_id).or_insert_with(Instant::now);
-        let asked = request_pin(&self.store, snapshot_id, root).await;
+        let state = self.observer.index().state;
+        let asked = request_pin(&self.store, &state, snapshot_id, root).await;
         asked.map_err(|error| tracing::warn!(snapshot_id, %error, "cannot ask for a pin")).ok()
     }
 

@@ -112,6 +112,7 @@ impl Follower {
         if base.changes_catalog() {
             next.log.displace(state.planner.clone().zip(state.current), base.address());
         }
+        next.is_audited |= state.current.is_none();
         next.rest_on(table);
         (next.planner, next.replaced) = (Some(base.address().to_owned()), state.generation);
         // If our clock is behind, that of the table's writers may not be.

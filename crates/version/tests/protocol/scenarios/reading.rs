@@ -7,7 +7,8 @@ const HOLD_SECONDS: u64 = 130;
 impl Scene {
     /// What a node and the planner do for a running batch.
     async fn ask_for_pin(&self, snapshot_id: i64, version: VersionEntry) {
-        request_pin(&self.load().2, snapshot_id, version.root).await.unwrap();
+        let (_, state, store) = self.load();
+        request_pin(&store, &state, snapshot_id, version.root).await.unwrap();
         self.planner.publisher.hear_readers().await.unwrap();
     }
 
