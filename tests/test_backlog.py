@@ -1,4 +1,4 @@
-"""A backlog takes bounded memory, and query nodes copy its segments while the rest is being built."""
+"""A backlog takes bounded memory, and nodes copy its segments while the rest is being built."""
 
 import re
 from pathlib import Path

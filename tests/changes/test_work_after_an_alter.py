@@ -1,0 +1,55 @@
+"""Rows that have an index are not indexed again because of an alter."""
+
+import re
+
+import numpy as np
+import pyarrow as pa
+import pytest
+from changes import writer
+from changes.checks import outcome
+from harness import eventually
+from harness.known_bugs import known_bug
+
+# A commit of more rows than this goes on from a branch's version.
+LARGE = 260_000
+
+
+def rows(count):
+    ids = np.arange(count)
+    return pa.table({"id": ids, "site": ids % 5, "model": ids % 3})
+
+
+@pytest.fixture
+def service(own_service):
+    return own_service(nodes=1, LAKEPIN_LOG="lakepin_indexer::work::exchange=debug")
+
+
+def rows_built(service):
+    log = (service.folder / "indexer-0.log").read_text()
+    return sum(map(int, re.findall(r'task done job="build" rows=(\d+)', log)))
+
+
+@known_bug("B126")
+def test_a_branch_is_not_built_again_after_a_column_was_added(own_lake, service, name):
+    table = own_lake.create_table(name, rows(10))
+    service.index(table, "--filter=id")
+    head = table.refresh().current_snapshot().snapshot_id
+    table.manage_snapshots().create_branch(head, "backfill").commit()
+    table.append(rows(LARGE), branch="backfill")
+    eventually(lambda: outcome(service, table, snapshot={"ref": "backfill"}, limit=0) == "ok")
+    own_lake.lakepin("index", "alter", name, "--add-filter=site", "--wait")
+    before = rows_built(service)
+    table.refresh().manage_snapshots().set_current_snapshot(ref_name="backfill").commit()
+    service.catch_up(table)
+    assert rows_built(service) == before
+
+
+@known_bug("B126")
+def test_a_compaction_builds_nothing_after_a_column_was_removed(own_lake, service, name):
+    table = own_lake.create_table(name, rows(1000))
+    service.index(table, "--filter=id,model")
+    own_lake.lakepin("index", "alter", name, "--remove=model", "--wait")
+    before = rows_built(service)
+    writer.compact(table)
+    service.catch_up(table)
+    assert rows_built(service) == before
