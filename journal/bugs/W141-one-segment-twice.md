@@ -18,6 +18,6 @@ The weights added up, but nodes keep segments by id.
 The proof of coverage and the publisher refuse a version with a segment twice. So does `Root::open`, and with it nodes and `verify`, which report the root as damaged.
 The planner takes a repeated object for lost, so its files are indexed again. `planner/audit.rs` reads each retained root once to find them unasked.
 
-**Cost.** Two versions that are under way at once no longer share a task. Each batch that writes objects makes a set of its base's objects.
+**Cost.** Two versions that are under way at once no longer share a task, but for those that read a version of format 4 or without its ledger. Each batch that writes objects makes a set of its base's objects.
 
 **Tests.** `tests/formats/test_repeated_outcomes.py`, with the history `segment`. `long_absences_with_tags_rollbacks_and_equal_rows_leave_every_version_right` adds such histories at random.

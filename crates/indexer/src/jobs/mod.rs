@@ -172,6 +172,11 @@ impl Job {
         }
     }
 
+    /// Whether it only helps to read a published version, so that all who read that may share its outcome.
+    pub fn reads_a_version(&self) -> bool {
+        matches!(self, Self::RecordShared(_) | Self::Unshare(_) | Self::Restore(_))
+    }
+
     /// Whether it goes through records of files, and no rows of the table.
     pub fn is_about_files(&self) -> bool {
         matches!(

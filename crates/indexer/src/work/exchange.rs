@@ -194,7 +194,7 @@ impl Exchange {
         let mut live = batches.iter().filter_map(Weak::upgrade);
         let is_taken = live.any(|other| other.ledger.lock().asked.contains(&own));
         batch.ledger.lock().asked.insert(own);
-        if is_taken { ObjectId::random() } else { own }
+        if is_taken && !task.job.reads_a_version() { ObjectId::random() } else { own }
     }
 
     fn live_batches(&self) -> Vec<Arc<TaskBatch>> {
