@@ -3,6 +3,7 @@
 import inspect
 import json
 import os
+from contextlib import nullcontext, suppress
 from datetime import UTC, datetime
 from decimal import Decimal
 
@@ -14,6 +15,7 @@ import recipes
 from changes import scan, writer
 from harness import LAKEPIN, Oracle, eventually, frames, vectors
 from harness.processes import REPOSITORY
+from pyiceberg.exceptions import CommitFailedException
 from pyiceberg.types import StringType
 
 import lakepin
@@ -331,6 +333,97 @@ def test_a_table_that_pyiceberg_would_double_rows_of_is_not_rewritten(small, she
     with pytest.raises(RuntimeError, match="float partition `speed`"):
         rewrite(recipe, table, handle)
     assert column(table) == [0, 1, 2, 3] and "embedding_v2" not in table.schema().column_names
+
+
+@pytest.mark.parametrize("lands", ["at once", "late"])
+def test_a_commit_that_lands_but_is_reported_as_failed_keeps_its_files(
+    lake, small, monkeypatch, lands
+):
+    """L62. A late commit lands after the recipe has looked for it."""
+    table, handle = small(np.eye(3)[[0, 0, 1, 2]])
+    found = recipes.near_duplicates(handle, "frame_id >= 0", 0.01)
+
+    def fail(*arguments):
+        monkeypatch.undo()
+
+        def land_after_a_look(name):
+            monkeypatch.undo()
+            before = lake.catalog.load_table(name)
+            eventually(lambda: lake.catalog.commit_table(*arguments))
+            return before
+
+        if lands == "late":
+            monkeypatch.setattr(lake.catalog, "load_table", land_after_a_look)
+        else:
+            land_after_a_look(table.name())
+        raise CommitFailedException("the table has been changed")
+
+    monkeypatch.setattr(lake.catalog, "commit_table", fail)
+    with suppress(RuntimeError) if lands == "late" else nullcontext():
+        recipes.drop_duplicates(table, found)
+    assert column(table) == [0, 2, 3]
+
+
+@pytest.mark.parametrize("recipe", ["duplicates", "model"])
+def test_a_rewrite_keeps_the_far_times_of_imported_files(lake, service, shell, recipe):
+    """L63."""
+    times = [datetime(year, 12, 31, 0, 0, 0, 1, UTC) for year in (1, 2027, 1600, 9999)]
+    embedding = vectors(np.eye(3, dtype="f4")[[0, 0, 1, 2]])
+    rows = pa.table({"frame_id": range(4), "embedding": embedding, "until": times})
+    table = lake.catalog.create_table(f"robots.far_{recipe}", rows.schema)
+    file = writer.data_file(table, rows, use_deprecated_int96_timestamps=True, store_schema=False)
+    writer.commit(table, [file])
+    service.index(table, "--vector=embedding", "--filter=frame_id")
+    rewrite(recipe, table, lakepin.Client(service.urls).table(f"robots.far_{recipe}"))
+    if recipe == "duplicates":
+        del times[1]
+    assert column(table, "until") == sorted(times)
+
+
+@pytest.mark.parametrize("change", ["rename", "drop", "add"])
+def test_a_new_model_keeps_the_columns_that_change_while_it_embeds(lake, small, shell, change):
+    """L71."""
+    table, _ = small(np.eye(2), notes=["cup", "lid"])
+
+    def alter():
+        with lake.catalog.load_table(table.name()).update_schema() as schema:
+            if change == "rename":
+                schema.rename_column("notes", "old")
+            elif change == "drop":
+                schema.delete_column("notes")
+        with lake.catalog.load_table(table.name()).update_schema() as schema:
+            schema.add_column("site" if change == "add" else "notes", StringType())
+
+    def embed(rows):
+        alter()
+        return rows["embedding"]
+
+    with nullcontext() if change == "add" else pytest.raises(RuntimeError, match="have changed"):
+        recipes.try_new_model(table, embed)
+        recipes.adopt_new_model(table)
+    assert column(table, "embedding") == [[0, 1], [1, 0]]
+    notes = table.scan().to_arrow().sort_by("frame_id")["notes"].to_pylist()
+    assert notes == (["cup", "lid"] if change == "add" else [None, None])
+
+
+def test_rows_are_not_filed_under_a_partitioning_that_came_meanwhile(lake, small, monkeypatch):
+    """L72."""
+    table, handle = small(np.eye(3)[[0, 0, 1, 2]], model=["v5"] * 4, site=["berlin"] * 4)
+    table.refresh().update_spec().add_identity("site").commit()
+    new = table.scan("frame_id = 3").to_arrow().set_column(0, "frame_id", pa.array([4]))
+    found = recipes.near_duplicates(handle, "frame_id >= 0", 0.01)
+
+    def after_a_writer(*arguments):
+        monkeypatch.undo()
+        own = lake.catalog.load_table(table.name())
+        own.update_spec().remove_field("site").add_identity("model").commit()
+        own.append(new)
+        return lake.catalog.commit_table(*arguments)
+
+    monkeypatch.setattr(lake.catalog, "commit_table", after_a_writer)
+    with pytest.raises(RuntimeError, match="partitions have changed"):
+        recipes.drop_duplicates(table, found)
+    assert len(table.refresh().scan("model = 'v5'").to_arrow()) == 5
 
 
 def test_new_model(lake, service, table, handle, shell):

@@ -10,12 +10,14 @@ from typing import Any
 from unittest.mock import patch
 
 import pyarrow as pa
-from pyiceberg.exceptions import ValidationException
+from pyiceberg.exceptions import CommitFailedException, ValidationException
 from pyiceberg.expressions import AlwaysTrue
-from pyiceberg.io.pyarrow import ArrowProjectionVisitor, ArrowScan
-from pyiceberg.manifest import DataFileContent, ManifestContent
+from pyiceberg.io.pyarrow import ArrowProjectionVisitor, ArrowScan, _get_file_format
+from pyiceberg.manifest import DataFileContent, FileFormat, ManifestContent
 from pyiceberg.table import FileScanTask
 from pyiceberg.table import Table as IcebergTable
+from pyiceberg.table.update import AddSnapshotUpdate, TableUpdate
+from pyiceberg.table.update.snapshot import _SnapshotProducer
 from pyiceberg.types import DoubleType, FloatType, ListType, MapType, NestedField
 
 import lakepin
@@ -126,15 +128,16 @@ def try_new_model(
     table: IcebergTable, embed: Callable[[pa.Table], pa.Array], metric: str | None = None
 ) -> None:
     """Writes a new model's vectors to the branch `new-model`, and indexes them beside the old."""
+    check_rewritable(table.refresh())
+    if "embedding_v2" not in table.schema().column_names:
+        vectors = ListType(element_id=0, element_type=FloatType(), element_required=False)
+        table.update_schema().add_column("embedding_v2", vectors).commit()
+    metrics = vector_columns(table)
+    metric = metric or metrics.get("embedding_v2") or metrics["embedding"]
+    if metric != metrics.get("embedding_v2"):
+        alter(table, "--add-vector=embedding_v2", f"--metric={metric}")
     with keeping_values(table.refresh()):
-        if "embedding_v2" not in table.schema().column_names:
-            vectors = ListType(element_id=0, element_type=FloatType(), element_required=False)
-            table.update_schema().add_column("embedding_v2", vectors).commit()
-        metrics = vector_columns(table)
-        metric = metric or metrics.get("embedding_v2") or metrics["embedding"]
-        if metric != metrics.get("embedding_v2"):
-            alter(table, "--add-vector=embedding_v2", f"--metric={metric}")
-        head = table.refresh().metadata.current_snapshot_id
+        head = table.metadata.current_snapshot_id
         assert head is not None
         rows = table.scan().to_arrow().drop_columns("embedding_v2")
         rows = rows.append_column("embedding_v2", embed(rows))
@@ -157,23 +160,44 @@ def adopt_new_model(table: IcebergTable) -> None:
 @contextmanager
 def keeping_values(table: IcebergTable) -> Iterator[None]:
     """Makes PyIceberg rewrite the table's rows as they are, or refuses where it cannot."""
+    check_rewritable(table)
+    schema, spec, commit = table.schema(), table.spec(), table._do_commit
+
+    def check_unchanged() -> None:
+        # PyIceberg writes rows by their names, and lists files under whichever spec it saw last.
+        if table.spec() != spec or any(it not in table.schema().fields for it in schema.fields):
+            raise RuntimeError("the table's columns or partitions have changed: run this again")
+        check_deletes(table)
+
+    def checked_commit(updates: tuple[TableUpdate, ...], requirements: Any) -> None:
+        # After a conflict, PyIceberg commits on top of what a writer has added meanwhile.
+        check_unchanged()
+        try:
+            commit(updates, requirements)
+        except CommitFailedException:
+            # A commit that was sent again, since its reply was lost, conflicts with itself.
+            own = [it.snapshot.snapshot_id for it in updates if isinstance(it, AddSnapshotUpdate)]
+            if not any(map(table.refresh().snapshot_by_id, own)):
+                check_unchanged()
+                raise
+
+    with (
+        patch("pyiceberg.io.pyarrow.ArrowProjectionVisitor", FaithfulProjection),
+        patch("pyiceberg.io.pyarrow._get_file_format", format_with_far_times),
+        # A commit that seems to have failed may have landed, so its manifests must stay.
+        patch.object(_SnapshotProducer, "_clean_all_uncommitted"),
+        patch.object(_SnapshotProducer, "_cleanup_uncommitted"),
+        patch.object(table, "_do_commit", checked_commit),
+    ):
+        yield
+
+
+def check_rewritable(table: IcebergTable) -> None:
     for field in table.spec().fields:
         if table.schema().find_type(field.source_id) in (FloatType(), DoubleType()):
             # It sorts rows into partitions with `==`, so it writes 0.0 and -0.0 into both.
             raise RuntimeError(f"PyIceberg may double rows of the float partition `{field.name}`")
     check_deletes(table)
-    commit = table._do_commit
-
-    def checked_commit(*arguments: Any, **named: Any) -> None:
-        # After a conflict, PyIceberg commits on top of what a writer has added meanwhile.
-        check_deletes(table)
-        commit(*arguments, **named)
-
-    with (
-        patch("pyiceberg.io.pyarrow.ArrowProjectionVisitor", FaithfulProjection),
-        patch.object(table, "_do_commit", checked_commit),
-    ):
-        yield
 
 
 def check_deletes(table: IcebergTable) -> None:
@@ -193,6 +217,13 @@ def check_deletes(table: IcebergTable) -> None:
                     f"PyIceberg may bring back the rows that {file.file_path} deletes: "
                     "first compact the table with an engine that removes its delete files"
                 )
+
+
+def format_with_far_times(kind: FileFormat, **options: Any) -> Any:
+    """PyIceberg reads Spark's INT96 times as nanoseconds, which wrap outside 1677 to 2262."""
+    if kind == FileFormat.PARQUET:
+        options["coerce_int96_timestamp_unit"] = "us"
+    return _get_file_format(kind, **options)
 
 
 class FaithfulProjection(ArrowProjectionVisitor):

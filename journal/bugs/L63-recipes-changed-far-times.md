@@ -1,0 +1,13 @@
+# L63: the recipes changed the far times of imported files
+
+**Found by** a model tester, after the first fixes to bfd5146d.
+
+**How it showed.** Both recipes turned 9999-12-31 into 1816-03-29 in files that Spark had written and `add_files` had imported.
+
+**Cause.** PyIceberg reads INT96 as nanoseconds, which wrap outside 1677 to 2262, and the recipes wrote that back.
+
+**Fix.** `keeping_values` reads INT96 as microseconds.
+
+**Cost.** None.
+
+**Test.** `test_a_rewrite_keeps_the_far_times_of_imported_files` in `tests/client/test_recipes.py`.
