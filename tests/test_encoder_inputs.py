@@ -10,9 +10,9 @@ import requests
 from harness.encoders import real_encoder, torch_python
 from harness.processes import REPOSITORY
 
-# Saves a small CLIP with random weights, and prints pictures as the client sends them.
+# Saves a small CLIP and a static model with random weights, and pictures as the client sends them.
 PREPARE = """
-import json, random, string, torch, transformers as t
+import json, random, string, tokenizers, torch, transformers as t
 from lakepin.pictures import in_base64
 from PIL import Image
 from sentence_transformers import SentenceTransformer, models
@@ -41,13 +41,42 @@ sent = {"damaged": in_base64(whole[:100_000].ljust(len(whole), bytes(1)))}
 for name in "plain.png", "turned.png", "deep.png", "clear.png", "large.jpg":
     sent |= {name: in_base64(name), f"opened {name}": in_base64(Image.open(name))}
 json.dump(sent, open("sent.json", "w"))
+
+tokens = tokenizers.Tokenizer(tokenizers.models.WordLevel({"?": 0, "cup": 1, "lid": 2}, "?"))
+SentenceTransformer(modules=[models.StaticEmbedding(tokens, embedding_dim=16)]).save("static")
 """
+
+
+# Prints what the client makes of changed photos. Cameras record the size, and editors may not.
+CHANGE = """
+import lakepin
+from lakepin.pictures import in_base64
+from PIL import Image, ImageOps
+
+plain, exif = Image.linear_gradient("L").resize((30, 40)), Image.Exif()
+exif[0x112] = 6
+plain.rotate(90, expand=True).save("unsized.png", exif=exif)
+exif[0x8769] = {0xA002: 40, 0xA003: 30}
+plain.rotate(90, expand=True).save("sized.png", exif=exif)
+for photo in map(Image.open, ["sized.png", "unsized.png"]):
+    fixed = ImageOps.exif_transpose(photo)
+    for changed in photo.rotate(-90, expand=True), photo.convert("RGB"), fixed.convert("RGB"):
+        try:
+            print("upright" if in_base64(changed) == in_base64(plain) else "wrong")
+        except lakepin.BadRequest:
+            print("refused")
+"""
+
+
+def run(code, folder):
+    environment = os.environ | {"PYTHONPATH": str(REPOSITORY / "clients" / "python" / "src")}
+    command = [torch_python(), "-c", code]
+    return subprocess.check_output(command, cwd=folder, env=environment, text=True)
 
 
 @pytest.fixture(scope="module")
 def sent(module_folder):
-    environment = os.environ | {"PYTHONPATH": str(REPOSITORY / "clients" / "python" / "src")}
-    subprocess.run([torch_python(), "-c", PREPARE], cwd=module_folder, env=environment, check=True)
+    run(PREPARE, module_folder)
     pictures = json.loads((module_folder / "sent.json").read_text())
     return {name: f"data:image/png;base64,{text}" for name, text in pictures.items()}
 
@@ -82,6 +111,18 @@ def test_pictures_that_look_the_same_have_one_vector(url, sent, name, form):
     """W152."""
     found, plain = (vector(url, sent[it], modality="image") for it in (form + name, "plain.png"))
     assert np.allclose(found, plain, atol=1e-4)
+
+
+def test_a_photo_that_was_turned_upright_is_not_turned_again(tmp_path):
+    """W152b."""
+    assert run(CHANGE, tmp_path).split() == [*["upright"] * 3, "refused", "refused", "upright"]
+
+
+def test_a_static_model_takes_prompts(sent, module_folder, tmp_path):
+    """B155."""
+    with real_encoder(tmp_path, module_folder / "static") as url:
+        assert vector(url, "cup") != vector(url, "lid")
+        assert vector(url, str(module_folder / "plain.png")) == vector(url, "?")
 
 
 def test_an_opened_photo_fits_a_request_as_its_file_does(sent):

@@ -4,11 +4,13 @@ import base64
 import json
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from http.client import HTTPConnection
 
 import pyarrow.parquet as pq
 import pytest
 from harness import FRAME_INDEX, Refused, Service, eventually, frames, free_ports
 from harness.encoders import StandIn, embedding, vector_of
+from harness.known_bugs import known_bug
 from web.steps import PIXEL
 
 import lakepin
@@ -141,6 +143,27 @@ def test_a_batch_encodes_each_prompt_and_waits_only_once_for_a_hung_encoder(serv
     *failed, other = batch(service, [*queries, {"filter": "frame_id = 7"}])
     assert {line["error"]["code"] for line in failed} == {"encoder_unavailable"}
     assert len(other["hits"]) == 1 and len(stand_in.calls) <= 8
+
+
+@known_bug("H107")
+def test_a_batch_is_not_silent_while_its_later_prompts_are_encoded(service, stand_in):
+    heard = threading.Event()
+
+    def reply(call):
+        if call["input"] != ["cup 0"]:
+            heard.wait()
+        return embedding(vector_of(call["input"][0]))
+
+    stand_in.reply = reply
+    queries = [{"vector": {"prompt": f"cup {it}"}, "deadline_ms": 60_000} for it in range(4)]
+    connection = HTTPConnection(service.urls[0].removeprefix("http://"), timeout=30)
+    try:
+        connection.request("POST", f"/v1/tables/{TABLE}/batch", json.dumps({"queries": queries}))
+        answer = connection.getresponse()
+        assert answer.status == 200 and any(b'"hits"' in line for line in answer)
+    finally:
+        heard.set()
+        connection.close()
 
 
 def test_a_hung_encoder_harms_no_other_query(service, stand_in):

@@ -6,7 +6,7 @@
 
 **Cause.** PyIceberg drops each delete file whose bounds do not match its filter, and then rewrites whole data files without it. It has two twins: position deletes that hold their rows, and a delete that a writer commits meanwhile, since the check for conflicts uses the same filter.
 
-**Fix.** `keeping_values` refuses a table with any delete file that holds values of rows. It checks at the start and before each try to commit.
+**Fix.** `keeping_values` refuses a table with any delete file that holds values of rows. It checks at the start and before each try to commit. L50b narrowed this to those that still apply.
 
 **Cost.** Such a table must be compacted first. Each check reads the head's delete manifests.
 

@@ -13,10 +13,12 @@ import polars
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from changes import writer
 from harness import Oracle, Service, eventually, frames, mining
 from harness.encoders import torch_python
 from harness.processes import REPOSITORY
 from pyiceberg.exceptions import TableAlreadyExistsError
+from pyiceberg.expressions import EqualTo
 
 import lakepin
 
@@ -98,6 +100,29 @@ def test_a_table_that_takes_the_name_meanwhile_is_left_alone(lake, handle, monke
     with pytest.raises(Exception, match="already exists|Table already|exists"):
         mined.to_iceberg("sets.raced", lake.catalog)
     assert rival.refresh().scan().to_arrow().to_pylist() == [{"own": 1}]
+
+
+def test_a_saved_set_has_no_bounds_that_leave_out_rows(lake, service, monkeypatch):
+    """W173. Parquet records no bounds for the row group of the long text."""
+    rows = pa.table({"id": range(4), "notes": ["cup", None, "slow", "x" * 5000]})
+    service.index(lake.create_table("db.long", rows), "--filter=id")
+    mined = lakepin.Client(service.urls).table("db.long").mine(select=["*"])
+    monkeypatch.setattr("lakepin.iceberg.ROW_GROUP_BYTES", 1)
+    saved = mined.to_iceberg("sets.long", lake.catalog)
+    assert saved.scan(EqualTo("notes", "x" * 5000)).to_arrow()["id"].to_pylist() == [3]
+    assert not saved.scan("id > 3").plan_files()
+
+
+def test_a_saved_set_keeps_infinite_times(lake, service):
+    """B130."""
+    times = [1 - 2**63, 0, 2**63 - 1]
+    rows = pa.table({"id": range(3), "until": pa.array(times, pa.timestamp("us"))})
+    table = lake.create_table("db.endless", rows.slice(0, 0))
+    writer.commit(table, [writer.data_file(table, rows)])
+    service.index(table, "--filter=id")
+    mined = lakepin.Client(service.urls).table("db.endless").mine(select=["*"])
+    saved = mined.to_iceberg("sets.endless", lake.catalog).scan().to_arrow()
+    assert sorted(saved["until"].cast(pa.int64()).to_pylist()) == times
 
 
 def test_a_saved_set_keeps_values_of_every_kind(lake, service, tmp_path):

@@ -183,6 +183,35 @@ def test_deleted_rows_do_not_come_back(lake, small, monkeypatch, kind, when):
     assert sorted(scan.live_rows(table.refresh())["frame_id"].to_pylist()) == [1, 2, 3, 4]
 
 
+@pytest.mark.parametrize("recipe", ["duplicates", "model"])
+@pytest.mark.parametrize("kind", ["equality", "rows"])
+def test_a_delete_file_that_outlives_a_compaction_is_no_obstacle(small, shell, kind, recipe):
+    """L50b. As after Spark's compaction, the rewritten file has the deletes' sequence number."""
+    table, handle = small(np.eye(4)[[0, 0, 1, 2, 3]])
+    old, rows = writer.locations(table), table.scan("frame_id != 4").to_arrow()
+    deletes = by_value = writer.equality_deletes(table, frame_id=[1, 2, 4])
+    if kind == "rows":
+        deletes = writer.position_deletes(table, *old, [1, 2, 4])
+        deletes.lower_bounds.update(by_value.lower_bounds)
+        deletes.upper_bounds.update(by_value.upper_bounds)
+    files = [deletes, *writer.files_of(table, rows)]
+    handle.search(at_least=eventually(lambda: writer.commit(table, files, old)))
+    rewrite(recipe, table, handle)
+    left = sorted(scan.live_rows(table.refresh())["frame_id"].to_pylist())
+    assert left == ([0, 2, 3] if recipe == "duplicates" else [0, 1, 2, 3])
+
+
+@pytest.mark.parametrize("recipe", ["duplicates", "model"])
+def test_a_rewrite_records_no_bounds_that_leave_out_rows(small, shell, recipe):
+    """W173."""
+    notes = ["cup", "cup", "cup", "cup", "slow", "x" * 5000, "slow"]
+    table, handle = small(np.eye(6)[[0, *range(6)]], notes=notes)
+    groups = {"write.parquet.row-group-limit": "3" if recipe == "duplicates" else "4"}
+    table.refresh().transaction().set_properties(groups).commit_transaction()
+    rewrite(recipe, table, handle)
+    assert len(table.refresh().scan("notes = 'slow'").to_arrow()) == 2
+
+
 def test_duplicates_are_dropped_from_a_file_with_position_deletes(small):
     table, handle = small(np.eye(4)[[0, 1, 2, 3, 3]])
     deletes = writer.position_deletes(table, *writer.locations(table), [0])

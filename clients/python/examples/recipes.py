@@ -6,21 +6,23 @@ import subprocess
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
+from functools import cache
 from typing import Any
 from unittest.mock import patch
 
 import pyarrow as pa
 from pyiceberg.exceptions import CommitFailedException, ValidationException
 from pyiceberg.expressions import AlwaysTrue
-from pyiceberg.io.pyarrow import ArrowProjectionVisitor, ArrowScan, _get_file_format
-from pyiceberg.manifest import DataFileContent, FileFormat, ManifestContent
-from pyiceberg.table import FileScanTask
+from pyiceberg.io.pyarrow import ArrowProjectionVisitor, ArrowScan, _get_file_format, _read_deletes
+from pyiceberg.manifest import DataFileContent, FileFormat, ManifestContent, ManifestEntry
+from pyiceberg.table import FileScanTask, _open_manifest
 from pyiceberg.table import Table as IcebergTable
 from pyiceberg.table.update import AddSnapshotUpdate, TableUpdate
 from pyiceberg.table.update.snapshot import _SnapshotProducer
 from pyiceberg.types import DoubleType, FloatType, ListType, MapType, NestedField
 
 import lakepin
+from lakepin.file_statistics import true_statistics
 
 # A row's file and position, and rows with their frames.
 Address = tuple[str, int]
@@ -112,9 +114,9 @@ def drop_duplicates(table: IcebergTable, found: Duplicates) -> None:
         if (file, position) not in found.dropped:
             spared[file].append(position)
     reader = ArrowScan(table.metadata, table.io, table.schema(), AlwaysTrue())
-    files = {task.file.file_path: task.file for task in table.scan(any_of(ids)).plan_files()}
     try:
         with keeping_values(table):
+            files = {it.file.file_path: it.file for it in table.scan(any_of(ids)).plan_files()}
             rows = [reader.to_table([FileScanTask(files[it])]).take(spared[it]) for it in spared]
             # A commit is checked only against the rows it replaces, so those that stay are too.
             table.overwrite(pa.concat_tables(rows, promote_options="permissive"), any_of(ids))
@@ -184,6 +186,8 @@ def keeping_values(table: IcebergTable) -> Iterator[None]:
     with (
         patch("pyiceberg.io.pyarrow.ArrowProjectionVisitor", FaithfulProjection),
         patch("pyiceberg.io.pyarrow._get_file_format", format_with_far_times),
+        patch("pyiceberg.io.pyarrow.data_file_statistics_from_parquet_metadata", true_statistics),
+        patch("pyiceberg.table._open_manifest", without_equality_deletes),
         # A commit that seems to have failed may have landed, so its manifests must stay.
         patch.object(_SnapshotProducer, "_clean_all_uncommitted"),
         patch.object(_SnapshotProducer, "_cleanup_uncommitted"),
@@ -204,19 +208,39 @@ def check_deletes(table: IcebergTable) -> None:
     """Refuses delete files that hold the values of rows. PyIceberg overlooks those that its filter
     does not match, and so writes their rows back into the table.
     """
+    data_files = cache(lambda: entries(table, ManifestContent.DATA))
+    for entry in entries(table, ManifestContent.DELETES):
+        file = entry.data_file
+        counts = file.value_counts, file.null_value_counts, file.lower_bounds, file.upper_bounds
+        fields = {field for it in counts for field in it or {}}
+        has_values = any(field <= table.metadata.last_column_id for field in fields)
+        holds_rows = has_values or file.content == DataFileContent.EQUALITY_DELETES
+        if holds_rows and still_applies(table, entry, data_files()):
+            raise RuntimeError(
+                f"PyIceberg may bring back the rows that {file.file_path} deletes: "
+                "first rewrite all the table's data files, with Spark or Trino"
+            )
+
+
+def entries(table: IcebergTable, content: ManifestContent) -> list[ManifestEntry]:
     head = table.current_snapshot()
-    for manifest in head.manifests(table.io) if head else []:
-        if manifest.content == ManifestContent.DATA:
-            continue
-        for file in (entry.data_file for entry in manifest.fetch_manifest_entry(table.io)):
-            counts = file.value_counts, file.null_value_counts, file.lower_bounds, file.upper_bounds
-            fields = {field for it in counts for field in it or {}}
-            has_values = any(field <= table.metadata.last_column_id for field in fields)
-            if has_values or file.content == DataFileContent.EQUALITY_DELETES:
-                raise RuntimeError(
-                    f"PyIceberg may bring back the rows that {file.file_path} deletes: "
-                    "first compact the table with an engine that removes its delete files"
-                )
+    manifests = [it for it in head.manifests(table.io) if it.content == content] if head else []
+    return [entry for it in manifests for entry in it.fetch_manifest_entry(table.io)]
+
+
+def still_applies(table: IcebergTable, deletes: ManifestEntry, data: list[ManifestEntry]) -> bool:
+    """A compaction can leave a delete file listed, although all the files that it hit are gone."""
+    file = deletes.data_file
+    if file.content == DataFileContent.POSITION_DELETES:
+        targets = _read_deletes(table.io, file)
+        return any(it.data_file.file_path in targets for it in data)
+    return any((it.sequence_number or 0) < (deletes.sequence_number or 0) for it in data)
+
+
+def without_equality_deletes(*arguments: Any) -> list[ManifestEntry]:
+    """PyIceberg refuses to read past any, even those that `check_deletes` has found to be spent."""
+    found = _open_manifest(*arguments)
+    return [it for it in found if it.data_file.content != DataFileContent.EQUALITY_DELETES]
 
 
 def format_with_far_times(kind: FileFormat, **options: Any) -> Any:

@@ -32,8 +32,9 @@ def sentence_transformer(name: str) -> Encode:
     model = SentenceTransformer(name)
 
     def encode(item: Any) -> list[float]:
-        # The library would fetch a bare string that looks like a picture's address or path.
-        typed = {"text": item} if isinstance(item, str) else item
+        # For a model of more than text, the library would fetch a bare string that looks like an
+        # address or a path. Some models of text alone, such as static ones, take only bare strings.
+        typed = {"text": item} if isinstance(item, str) and model.modalities != ["text"] else item
         return list(model.encode_query([typed], show_progress_bar=False)[0].tolist())
 
     return encode

@@ -7,6 +7,7 @@ import pyarrow as pa
 
 if TYPE_CHECKING:
     from pyiceberg.catalog import Catalog
+    from pyiceberg.manifest import DataFile
     from pyiceberg.table import Table
 
 # Both are sizes in memory.
@@ -42,6 +43,30 @@ def create(
         ):
             for start in range(0, len(part), group_rows):
                 writer.write_table(part.slice(start, group_rows).cast(schema))
-    creation.add_files(locations, snapshot_properties=properties, check_duplicate_files=False)
+    with creation.update_snapshot(properties).fast_append() as snapshot:
+        for location in locations:
+            snapshot.append_data_file(_data_file(table, location))
     creation.commit_transaction()
     return catalog.load_table(name)
+
+
+def _data_file(table: "Table", location: str) -> "DataFile":
+    import pyarrow.parquet
+    from pyiceberg.io.pyarrow import compute_statistics_plan, parquet_path_to_id_mapping
+    from pyiceberg.manifest import DataFile, DataFileContent, FileFormat
+    from pyiceberg.typedef import Record
+
+    from .file_statistics import true_statistics
+
+    file, schema = table.io.new_input(location), table.schema()
+    with file.open() as stream:
+        footer = pyarrow.parquet.read_metadata(stream)
+    plan = compute_statistics_plan(schema, table.properties)
+    return DataFile.from_args(
+        content=DataFileContent.DATA,
+        file_path=location,
+        file_format=FileFormat.PARQUET,
+        partition=Record(),
+        file_size_in_bytes=len(file),
+        **true_statistics(footer, plan, parquet_path_to_id_mapping(schema)).to_serialized_dict(),
+    )

@@ -38,18 +38,39 @@ def in_base64(picture: Any) -> str:
 def as_seen(picture: Any) -> Any:
     """A Pillow image as a viewer shows it: upright, on white, and in RGB of eight bits."""
     from PIL import Image as Images
-    from PIL import ImageOps
 
     if picture.mode in ("I", "F"):
         raise BadRequest(
             "vector.image: pixels of 32 bits have no known range: scale them to 8 bits"
         )
-    picture = ImageOps.exif_transpose(picture)
+    picture = upright(picture)
     if picture.mode.startswith("I;16"):
         # Pillow's own conversion cuts every value at 255.
         picture = picture.convert("I").point(lambda value: value / 256).convert("L")
     white = Images.new("RGBA", picture.size, "white")
     return Images.alpha_composite(white, picture.convert("RGBA")).convert("RGB")
+
+
+def upright(picture: Any) -> Any:
+    """Pillow passes a file's orientation on to every image made from it, even to a turned one."""
+    from PIL import ExifTags, ImageOps
+
+    exif, tags = picture.getexif(), ExifTags.Base
+    orientation = exif.get(tags.Orientation)
+    # Only an image that was opened from a file has a format.
+    if picture.format is None and orientation in range(2, 9):
+        camera = exif.get_ifd(ExifTags.IFD.Exif)
+        stored = camera.get(tags.ExifImageWidth), camera.get(tags.ExifImageHeight)
+        # Beside a quarter turn, the size shows whether it has been made. It shows no mirroring.
+        is_same, is_turned = picture.size == stored, picture.size == stored[::-1]
+        if orientation not in (6, 8) or is_same == is_turned:
+            raise BadRequest(
+                "vector.image: this image was made from a photo with an EXIF orientation, and may "
+                "have been turned already: call ImageOps.exif_transpose right after Image.open"
+            )
+        if is_turned:
+            return picture
+    return ImageOps.exif_transpose(picture)
 
 
 def file_of(picture: Any) -> bytes:
