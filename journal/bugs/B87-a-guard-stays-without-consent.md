@@ -11,8 +11,9 @@ A rename, which ends the consent, and the upgrade of such a table lead to the sa
 
 **Test.** `test_a_guard_that_lakepin_may_no_longer_move_goes_or_is_reported`.
 
-## What is open at bfd5146d
+## What is open
 
-**How it shows.** Where commits lack consent, lakepin's tags stay, and can hold expiry back for good.
+The same follows wherever lakepin begins to withhold its commits: on Glue after the upgrade, when an old Trino first writes, and on REST without `risk-clones`. A last commit that removes the tags would run the very risk that is to be avoided, so none is made.
+Spark's and Trino's expiry honours the tags' maximum age, so only tables that PyIceberg expires keep them for good.
 
-**Test.** No test is expected to fail for this yet.
+**Test.** `test_no_tag_of_ours_holds_expiry_back_once_our_commits_are_withheld` is expected to fail.

@@ -15,3 +15,4 @@ The footers' `created_by` would name the release, but reading one before each co
 Only making no commit to any table would cover those. They lose rows in the same way at any other writer's commit.
 
 **Tests.** `tests/catalogs/test_fragile_writers.py`, and `test_by_default_a_table_that_trino_434_writes_gets_no_commit` on the real Trino. The other test with Trino gives the setting.
+`test_an_old_trino_whose_snapshots_have_expired_meets_no_commit` is expected to fail.

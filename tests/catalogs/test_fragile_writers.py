@@ -2,7 +2,7 @@
 
 import pytest
 from changes.checks import index_status, pins
-from harness import Service, eventually, frames
+from harness import Service, eventually, frames, known_bug
 
 NAME = "robots.frames"
 OLD_TRINO = {"trino_query_id": "20240101_000000_00001_abcde"}
@@ -37,3 +37,24 @@ def test_an_index_is_created_without_a_commit_only_beside_an_old_trino(own_lake,
     done = own_lake.lakepin("index", "create", NAME, "--filter=frame_id")
     assert ("risk-old-trino" in done.stdout + done.stderr) == (case == "old")
     assert (table.refresh().metadata_location == written) == (case == "old")
+
+
+@known_bug("L60")
+def test_an_old_trino_whose_snapshots_have_expired_meets_no_commit(own_lake):
+    table = own_lake.create_table(NAME, frames(0, 0))
+    table.append(frames(0, 10), snapshot_properties=OLD_TRINO)
+    trinos = table.metadata.current_snapshot_id
+    table.append(frames(10, 10))
+    table.maintenance.expire_snapshots().by_id(trinos).commit()
+    written = table.refresh().metadata_location
+    own_lake.lakepin("index", "create", NAME, "--filter=frame_id")
+    assert table.refresh().metadata_location == written
+
+
+@known_bug("B87")
+def test_no_tag_of_ours_holds_expiry_back_once_our_commits_are_withheld(own_lake):
+    table, service = own_lake.create_table(NAME, frames(0, 10)), Service(own_lake, nodes=1)
+    service.index(table, "--filter=frame_id")
+    table.refresh().overwrite(frames(10, 10), snapshot_properties=OLD_TRINO)
+    own_lake.lakepin("index", "drop", NAME)
+    assert set(table.refresh().refs()) == {"main"}

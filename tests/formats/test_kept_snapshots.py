@@ -83,6 +83,7 @@ def test_no_kept_tag_takes_on_a_later_maximum_age_of_the_table(tmp_path, archive
 @pytest.mark.parametrize("turns", [5, 8], ids=["with room in its log", "with none"])
 def test_kept_tags_of_an_idle_rest_table_get_their_age_with_the_consent(tmp_path, turns):
     with Lake(tmp_path) as lake:
+        lake.accept("clones")
         table = restore(lake, Path(__file__).parent / "kept/format-3.tar.gz")
         table.append(frames(500, 5))
         written = table.metadata_location
