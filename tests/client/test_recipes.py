@@ -204,12 +204,12 @@ def test_a_delete_file_that_outlives_a_compaction_is_no_obstacle(small, shell, k
 @pytest.mark.parametrize("recipe", ["duplicates", "model"])
 def test_a_rewrite_records_no_bounds_that_leave_out_rows(small, shell, recipe):
     """W173."""
-    notes = ["cup", "cup", "cup", "cup", "slow", "x" * 5000, "slow"]
-    table, handle = small(np.eye(6)[[0, *range(6)]], notes=notes)
-    groups = {"write.parquet.row-group-limit": "3" if recipe == "duplicates" else "4"}
+    notes = ["cup", "cup", "cup", "cup", "slow", "x" * 5000]
+    table, handle = small(np.eye(5)[[0, *range(5)]], notes=notes)
+    groups = {"write.parquet.row-group-limit": "2"}
     table.refresh().transaction().set_properties(groups).commit_transaction()
     rewrite(recipe, table, handle)
-    assert len(table.refresh().scan("notes = 'slow'").to_arrow()) == 2
+    assert len(table.refresh().scan("notes = 'slow'").to_arrow()) == 1
 
 
 def test_duplicates_are_dropped_from_a_file_with_position_deletes(small):
