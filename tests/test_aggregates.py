@@ -291,3 +291,31 @@ def test_what_has_no_meaning_is_refused(service, table):
         with pytest.raises(Refused) as refusal:
             service.search(table, **request)
         assert refusal.value.status == 400 and cause in refusal.value.message, refusal.value
+
+
+def test_a_key_may_be_a_time_plus_an_interval(service, table):
+    for key in ["naive + INTERVAL 9 HOUR", "day - 1"]:
+        request = {"aggregates": {"n": "count(*)"}, "filter": "id < 50"}
+        bare, enclosed = (
+            service.search(table, group_by=[it], **request) for it in (key, f"({key})")
+        )
+        assert bare["aggregates"] == enclosed["aggregates"]
+
+
+def test_groups_keep_their_types_whatever_their_values(lake, service, tmp_path):
+    columns = {"blob": [b"\x00\xfb"], "word": ["NaN"], "formula": ["-1e5"], "x": [math.nan]}
+    service.index(lake.create_table("odd.kinds", pa.table(columns)), "--filter=blob,word,formula,x")
+    named = {"mean": "avg(x)", "least": "min(word)", "top": "max(formula)"}
+    flags = [f"--aggregate={name}={sql}" for name, sql in named.items()]
+    shell = ["search", "odd.kinds", f"--url={service.urls[0]}", "--group-by=blob", *flags]
+    lake.lakepin(*shell, "-o", tmp_path / "groups.parquet")
+    handle = lakepin.Client(service.urls).table("odd.kinds")
+    for found in [
+        pq.read_table(tmp_path / "groups.parquet"),
+        handle.aggregate(group_by="blob", aggregates=named).to_arrow(),
+    ]:
+        [row] = found.to_pylist()
+        assert math.isnan(row.pop("mean"))
+        assert row == {"blob": b"\x00\xfb", "least": "NaN", "top": "-1e5"}
+    line = lake.lakepin(*shell, "--format=csv").stdout.splitlines()[1]
+    assert line == r'''"\x00\xFB","NaN",NaN,"'-1e5"'''

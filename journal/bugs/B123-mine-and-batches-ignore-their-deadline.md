@@ -1,7 +1,13 @@
-# B123: open
+# B123: `mine` and batches ignored their deadline in several waits
 
-**Found by** a model tester, at bfd5146d.
+**Found by** a model tester.
 
-**How it shows.** `mine` and batches ignore their deadline in several waits, and `mine` stays silent while it plans.
+**How it showed.** `mine` gave its snapshot and its encoder 5 s in place of 60, and a batch always waited 5 s. Python's probe dropped `deadline_ms`, and its `mine` waited 62 s for a paused node. `mine` sent nothing while it waited or ran a subquery.
 
-**Test.** No test is expected to fail for this yet.
+**Cause.** Those waits took a search's default. The stream's schema names the snapshots, so no note could be sent before planning.
+
+**Fix.** `mine` waits by its own deadline, and a batch by the longest of its queries'. Python passes `deadline_ms` on, and waits that long for progress. Before it has a schema, `mine` sends the stream's first four bytes one at a time. An error after the first of them comes as a note.
+
+**Cost.** A batch has no progress to show, so Python still gives a silent one 62 s.
+
+**Tests.** The first three tests in `tests/test_long_waits.py`.

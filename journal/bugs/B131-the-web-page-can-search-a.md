@@ -1,7 +1,13 @@
-# B131: open
+# B131: seven faults of the web page
 
-**Found by** a model tester, at bfd5146d.
+**Found by** a model tester.
 
-**How it shows.** The web page can search a transparent picture on black, call the encoder again for a facet, and move to a newer snapshot while it loads.
+**How it showed.** A click on a facet called the encoder again. A second tick in Columns moved to the newest snapshot. A large transparent picture was searched on black. Copy as curl could not run with a large picture. A picture failed while Order named a column. The download promised the same order for an approximate ranking. Two sources of a vector got an error that named no box.
 
-**Test.** No test is expected to fail for this yet.
+**Cause.** A click kept only the schema of the reading. A tick during a search started from the form. JPEG has no transparency. Linux limits an argument to 128 KiB. The order was not dropped.
+
+**Fix.** A click keeps the encoded vector, and a tick the running search's snapshot. A picture is scaled on white. A large request is piped to curl. A picture drops an order by a column. The texts are corrected, and without an encoder the tooltip of Similar to says why Looks like is missing.
+
+**Cost.** After a click, the page's address holds the vector. Scaled pictures were not tried with a real model, and the download's text and the tooltip have no test.
+
+**Tests.** Four tests in `tests/web/test_prompts_and_clicks.py`, from `test_a_click_on_a_facet_keeps_the_sentences_vector` on.

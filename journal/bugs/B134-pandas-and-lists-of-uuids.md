@@ -1,9 +1,13 @@
-# B134: pandas and lists of uuids (open)
+# B134: `to_pandas()` failed for a list of UUIDs
 
-**Found by** a model tester, at 188989c8. It repeated, and passed without its trigger.
+**Found by** a model tester.
 
-**How it shows.** `to_pandas()` fails for a list of UUIDs.
+**How it showed.** It raised PyArrow's error.
 
-**Cause.** It hands PyArrow a nested extension type.
+**Cause.** PyArrow cannot convert an extension type within a list, a map or a struct.
 
-**Test.** It has none yet.
+**Fix.** Such a column is converted to Python's objects.
+
+**Cost.** That is slower, for those columns only.
+
+**Tests.** `test_pandas_gets_uuids_within_lists_and_structs` in `tests/client/test_mining.py`.

@@ -1,7 +1,13 @@
-# H91: open
+# H91: Python's own `at_least` failed queries in outages
 
-**Found by** a model tester, at bfd5146d.
+**Found by** a model tester.
 
-**How it shows.** Python's own `at_least` fails queries in outages that they should outlast.
+**How it showed.** A client that had searched before was refused in an outage of the catalog or the indexers, while a new one was answered. During an indexer's restart it raised `SnapshotExpired` for a snapshot that its caller had not asked for.
 
-**Test.** No test is expected to fail for this yet.
+**Cause.** The client sends its last snapshot as a bound, and in an outage a node may be unable to trace that. `_has_left` let its probe's 410 out.
+
+**Fix.** If the bound cannot be proved, the client asks without it, and takes an answer whose sequence number shows that it does not go back. With `max_staleness_ms` it tries that first, also for a batch and `mine`. The probe's refusal no longer escapes.
+
+**Cost.** A query on a lagging node may run twice. Format 1 has no sequence numbers, so there only the very same snapshot passes without the node's proof.
+
+**Tests.** `test_a_clients_own_bound_fails_nothing_while_the_indexers_are_down` and `test_a_clients_own_bound_needs_neither_the_catalog_nor_its_snapshot` in `tests/test_long_waits.py`.

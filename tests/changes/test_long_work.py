@@ -1,5 +1,6 @@
 """Cursors and batches outlast what happens to their version and their snapshot meanwhile."""
 
+import base64
 import json
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
@@ -187,6 +188,41 @@ def test_a_cursor_goes_on_with_the_next_version_of_a_subquerys_table(own_service
     rest = service.search(searched, filter=OF_THE_SIDE, cursor=first["next_cursor"], limit=1000)
     assert rest["side_snapshots"] == first["side_snapshots"]
     assert ids(first) + ids(rest) == list(range(700))
+
+
+def test_a_cursor_outlasts_the_version_of_labels_that_were_empty(own_service):
+    service = own_service(**SHORT_LIVED)
+    searched = searched_table(service)
+    side = service.lake.create_table("robots.frames", frames(0, 1)[:0])
+    service.index(side, *FRAME_INDEX)
+    request = {"filter": f"NOT {OF_THE_SIDE}", "limit": 500}
+    first = service.search(searched, **request)
+    writer.append(side.refresh(), frames(0, 700))
+    service.catch_up(side)
+    # Clean-up would take minutes to delete the first root, which the cursor names.
+    named = base64.urlsafe_b64decode(first["next_cursor"][2:] + "===").hex()
+    for root in (index_folder(service.lake, side) / "objects").iterdir():
+        if root.name in named:
+            root.unlink()
+    service.restart_node(0)
+    service.catch_up(side)
+    rest = service.search(searched, **request, cursor=first["next_cursor"])
+    assert rest["side_snapshots"] == first["side_snapshots"] == {name_of(side): None}
+    assert ids(first) + ids(rest) == list(range(1000))
+
+
+def test_a_subquery_of_the_searched_table_keeps_its_cursors_kept_name(own_service):
+    service = own_service(**SHORT_LIVED)
+    table = kept_frames(service)
+    service.lake.lakepin("keep", name_of(table), "paper")
+    request = {"filter": OF_THE_SIDE, "snapshot": {"ref": "paper"}, "limit": 500}
+    first = service.search(table, **request)
+    service.lake.lakepin("index", "alter", name_of(table), "--metric=l2", "--wait")
+    lose_segments(service, table)
+    request["cursor"] = first["next_cursor"]
+    # The name's version is repaired after the head's.
+    eventually(lambda: outcome(service, table, **request) in ("ok", "snapshot_expired"))
+    assert ids(first) + ids(service.search(table, **request)) == list(range(700))
 
 
 def test_a_batch_keeps_the_snapshot_of_a_subquerys_table(own_service):

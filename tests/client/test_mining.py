@@ -250,3 +250,23 @@ for name in {list(columns)}:
 def test_the_docs_show_the_dataset_as_it_is():
     code = (REPOSITORY / "clients" / "python" / "examples" / "training_set.py").read_text()
     assert code[code.index("class Clips") :] in (REPOSITORY / "docs" / "mining.md").read_text()
+
+
+def test_a_lost_reply_of_the_store_does_not_end_the_command(lake, service, table):
+    command = ["mine", ".".join(table.name()), f"--url={service.urls[0]}", *FLAGS]
+    cut = {"fault": "cut_short", "methods": ["POST"], "key": "cut.parquet", "times": 1}
+    lake.store("faults", [cut])
+    lake.lakepin(*command, "--output=s3://lake/sets/cut.parquet")
+    lake.store("faults", [])
+    written = pq.read_table(lake.objects / "sets" / "cut.parquet")
+    assert written["frame_id"].to_pylist() == expected_ids(table)
+
+
+def test_pandas_gets_uuids_within_lists_and_structs(lake, service):
+    key = uuid.UUID(int=8)
+    keys = pa.array([key.bytes], pa.uuid())
+    lists = pa.ListArray.from_arrays([0, 1], keys)
+    rows = pa.table({"id": [1], "keys": lists, "of": pa.StructArray.from_arrays([keys], ["key"])})
+    service.index(lake.create_table("db.keyed", rows), "--filter=id")
+    frame = lakepin.Client(service.urls).table("db.keyed").search().to_pandas()
+    assert (frame["id"][0], frame["keys"][0], frame["of"][0]) == (1, [key], {"key": key})

@@ -1,11 +1,13 @@
 """Sentences and pictures on the page, and clicks that must land where they were aimed."""
 
 import base64
+import json
+import subprocess
 
 import pytest
 import requests
 from harness import FRAME_INDEX, LAKEPIN, Service, eventually, frames, free_ports
-from harness.encoders import StandIn
+from harness.encoders import StandIn, vector_of
 from harness.processes import Processes
 from playwright.sync_api import expect
 from web.steps import PIXEL, button, copied, expect_hits, values, visit
@@ -17,6 +19,22 @@ PASTE_LARGE_PICTURE = """async (box) => {
     const clipboardData = new DataTransfer();
     clipboardData.items.add(new File([await canvas.convertToBlob()], "noise.png"));
     box.dispatchEvent(new ClipboardEvent("paste", { clipboardData }));
+}"""
+PASTE_CLEAR_PICTURE = """async (box) => {
+    const canvas = new OffscreenCanvas(700, 700), noise = new ImageData(700, 700);
+    noise.data.forEach((_, at) => (noise.data[at] = at % 4 < 3 ? Math.random() * 256 : 255));
+    canvas.getContext("2d").putImageData(noise, 0, 0);
+    canvas.getContext("2d").clearRect(0, 0, 100, 100);
+    const clipboardData = new DataTransfer();
+    clipboardData.items.add(new File([await canvas.convertToBlob()], "clear.png"));
+    box.dispatchEvent(new ClipboardEvent("paste", { clipboardData }));
+}"""
+CORNER = """async (src) => {
+    const picture = Object.assign(new Image(), { src });
+    const context = new OffscreenCanvas(1, 1).getContext("2d");
+    await picture.decode();
+    context.drawImage(picture, 0, 0);
+    return [...context.getImageData(0, 0, 1, 1).data];
 }"""
 
 
@@ -62,6 +80,55 @@ def test_one_box_takes_a_sentence_or_a_picture(page, service, table, stand_in):
     expect_hits(page, service, table, vector={"like": f"frame_id = {first}"})
     page.locator("#picture").set_input_files(file | {"buffer": b"no picture"})
     expect(page.locator("#problem")).to_contain_text("cannot read pixel.gif as a picture")
+
+
+def test_a_click_on_a_facet_keeps_the_sentences_vector(page, service, table, stand_in):
+    visit(page, service, prompt="a mug")
+    expect_hits(page, service, table, vector={"prompt": "a mug"})
+    stand_in.reply = lambda _: (500, {})
+    try:
+        page.locator("#facets .value", has_text="v7").click()
+        expect_hits(
+            page, service, table, vector={"values": vector_of("a mug")}, filter="model = 'v7'"
+        )
+    finally:
+        stand_in.reset()
+
+
+def test_a_large_transparent_picture_is_searched_on_white_and_copied(
+    page, service, table, stand_in
+):
+    visit(page, service, order="frame_id DESC")
+    expect_hits(page, service, table, order_by="frame_id DESC")
+    stand_in.reset()
+    page.get_by_label("Looks like").evaluate(PASTE_CLEAR_PICTURE)
+    [sent] = eventually(lambda: stand_in.calls)[0]["input"]
+    expect_hits(page, service, table, vector={"image": sent})
+    assert min(page.evaluate(CORNER, sent)) > 250 and len(sent) > 128 << 10
+    ran = subprocess.run(["sh"], input=copied(page, "Copy as curl").encode(), capture_output=True)
+    hits = [str(hit["row"]["frame_id"]) for hit in json.loads(ran.stdout)["hits"]]
+    assert hits == values(page, "frame_id").all_inner_texts()
+
+
+def test_two_sources_of_a_vector_get_an_error_that_names_both(page, service, table):
+    visit(page, service, prompt="a mug", vector="frame_id = 7")
+    expect(page.locator("#problem")).to_contain_text("Similar to:fill either this or Looks like")
+
+
+def test_a_second_tick_in_columns_stays_on_the_snapshot(page, lake, service):
+    table = lake.create_table("robots.ticked", frames(0, 50))
+    service.index(table, *FRAME_INDEX)
+    visit(page, service, "robots.ticked")
+    expect(page.locator("#summary")).to_contain_text("50 matching rows")
+    table.refresh().append(frames(50, 10))
+    service.catch_up(table)
+    page.locator("details:has(#columns) summary").click()
+    held = []
+    page.route("**/search", lambda route: held.append(route), times=1)
+    for column in ("force", "model"):
+        page.locator(f"#columns input[value={column}]").click()
+    expect(values(page, "model")).to_have_count(0)
+    expect(page.locator("#summary")).to_contain_text("50 matching rows")
 
 
 def test_the_first_click_after_typing_is_not_lost(page, service, table):

@@ -141,13 +141,21 @@ for (const part of [find("main"), find("#chosen")])
   part.addEventListener("click", ignoreRepeats, { capture: true });
 onPicture((image) => {
   find("[name=prompt]").value = "";
-  change({ ...NO_VECTOR, image });
+  // A vector leaves no room for an order by a column.
+  change({ ...NO_VECTOR, image, ...(fromForm().query.order !== "fusion" && { order: "" }) });
 }, showProblem);
 find("[name=table]").onchange = ({ target }) =>
   (location.hash = new URLSearchParams({ table: target.value }));
 find("#query").onsubmit = (event) => (event.preventDefault(), change());
 find("#query .options").onchange = ({ target }) => {
-  if (target.name === "select" && showColumns(fromForm().query.select)) return;
+  if (target.name === "select") {
+    const { table, query } = fromForm();
+    if (showColumns(query.select)) return;
+    // A search that is still running may hold a snapshot, which other columns must not change.
+    const held = fromAddress(table);
+    if (document.body.ariaBusy === "true" && held.on)
+      return go(table, { ...held, select: query.select });
+  }
   if (target.type !== "text") change();
 };
 followTables(() => {

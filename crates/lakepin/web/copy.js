@@ -13,6 +13,9 @@ const PYTHON_NAMES = {
   snapshot: { exact: "snapshot" },
 };
 
+/** Linux starts no program with an argument of 128 KiB. The shell's own `printf` takes any. */
+const LONGEST_ARGUMENT = 30_000;
+
 const tagsAt = (tableName, snapshot) =>
   (tableNamed(tableName)?.tags ?? []).filter((tag) => tag.snapshot.id === snapshot?.id);
 
@@ -44,7 +47,9 @@ export function asCurl(result) {
   const token = hasToken() ? ' -H "Authorization: Bearer $LAKEPIN_TOKEN"' : "";
   const command = (request) => {
     const body = JSON.stringify({ ...request, deadline_ms: DEADLINE_MS }, null, 2);
-    return `curl ${shellWord(searchUrl(result.table.name))}${token} -d ${shellWord(body)}`;
+    const curl = `curl ${shellWord(searchUrl(result.table.name))}${token}`;
+    if (body.length < LONGEST_ARGUMENT) return `${curl} -d ${shellWord(body)}`;
+    return `printf %s ${shellWord(body)} | ${curl} -d @-`;
   };
   const first = pinned(result);
   const later = cursorsOf(result).map((cursor) => ({ ...first, snapshot: undefined, cursor }));

@@ -27,6 +27,9 @@ export function offerDownload(result) {
   dialog.querySelector("p").textContent =
     `The file starts with the ${counted(result.hits.length, "hit")} on show, and goes on in the ` +
     `same ranking and snapshot, up to ${number(+hits.max)}.` +
+    (result.request.vector && !result.request.exact
+      ? " The search is approximate, so later hits may come in another order than on this page."
+      : "") +
     (examples > 0 ? ` It leaves out the ${counted(examples, "example")} that you search by.` : "") +
     (reachable > MAX_HITS ? " For more, use Copy as Python." : "");
   status.value = "";

@@ -73,6 +73,7 @@ export function toForm(table, query) {
   const groups = singleValued(table).map((column) => option(column));
   fields.distinct_by.replaceChildren(option("", "row"), ...groups);
   fields.filter.title = `Filter columns: ${filter.join(", ")}`;
+  fields.vector.title = encoder ? "" : "To search by a sentence or a picture, the nodes need an encoder.";
   for (const name of FIELDS) fields[name].value = query[name];
   for (const name of FLAGS) fields[name].checked = query[name];
   offerOrders();

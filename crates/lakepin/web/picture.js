@@ -40,6 +40,9 @@ function scaled(picture) {
   const size = [picture.width, picture.height].map((pixels) => Math.ceil(pixels * scale));
   const canvas = new OffscreenCanvas(...size);
   const context = Object.assign(canvas.getContext("2d"), { imageSmoothingQuality: "high" });
+  // JPEG has no transparency, and would show it as black.
+  context.fillStyle = "white";
+  context.fillRect(0, 0, ...size);
   context.drawImage(picture, 0, 0, ...size);
   return canvas.convertToBlob({ type: "image/jpeg", quality: 0.9 });
 }

@@ -35,6 +35,8 @@ export function toRequest(table, query) {
     throw mistake("vector: counter-examples need an example to start from");
   if (!hasVector(query) && query.max_distance)
     throw mistake("vector.max_distance: a distance needs an example or a vector under Similar to");
+  if ((query.prompt || query.image) && query.vector)
+    throw mistake("vector: fill either this or Looks like, but not both");
   const weight = () => parseNumber("weights", query.text_weight);
   return present({
     vector: hasVector(query) && vectorPart(table, query),

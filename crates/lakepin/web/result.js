@@ -114,7 +114,14 @@ export class Result {
   changed(parts = {}) {
     const [on, schema] = [this.snapshot?.id ?? "", String(this.snapshot?.schema_id ?? "")];
     const sides = JSON.stringify(this.request.side_snapshots) ?? "";
-    return { ...this.query, on, schema, now: this.now ?? "", sides, ...parts };
+    const reading = this.query.reading || this.#encodedReading;
+    return { ...this.query, on, schema, now: this.now ?? "", sides, reading, ...parts };
+  }
+
+  /** A reading that holds only the schema and the vector of the sentence or picture, as JSON. */
+  get #encodedReading() {
+    const text = this.reading?.text?.filter(({ field, by }) => field < 0 && /^encoded /.test(by));
+    return text?.length > 0 ? JSON.stringify({ schema_id: this.reading.schema_id, text }) : "";
   }
 
   /** The answer to another request on the same snapshot. It is asked for only once. */

@@ -66,7 +66,17 @@ class Result:
 
     def to_pandas(self) -> "pandas.DataFrame":
         """Integers beside a null stay Python's own, since floats would round them."""
-        frame = self._hits.to_pandas(integer_object_nulls=True, use_threads=False)
+        import pandas
+
+        # PyArrow cannot give pandas a UUID within a list, a map or a struct.
+        hits, schema = self._hits, self._hits.schema
+        nested = [at for at, field in enumerate(schema) if _holds_extension(field.type)]
+        for at in nested:
+            hits = hits.set_column(at, schema.names[at], pa.nulls(len(hits)))
+        frame = hits.to_pandas(integer_object_nulls=True, use_threads=False)
+        for at in nested:
+            values = pandas.Series(self._hits.column(at).to_pylist(), dtype=object)
+            frame.isetitem(at, values)
         return cast("pandas.DataFrame", frame)
 
     def to_polars(self) -> "polars.DataFrame":
@@ -84,3 +94,8 @@ class Result:
     def __repr__(self) -> str:
         snapshot_id = self.snapshot and self.snapshot.snapshot_id
         return f"<{len(self)} hits of snapshot {snapshot_id}: {', '.join(self._hits.column_names)}>"
+
+
+def _holds_extension(kind: pa.DataType) -> bool:
+    parts = (kind.field(at).type for at in range(kind.num_fields))
+    return any(isinstance(part, pa.BaseExtensionType) or _holds_extension(part) for part in parts)

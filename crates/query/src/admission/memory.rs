@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 
 use super::{ClientId, Lane, Priority};
 use crate::api::{ErrorCode, QueryError};
@@ -20,6 +20,9 @@ pub const SMALL_REQUEST_BYTES: usize = 64 << 10;
 /// bulk queries stop a little earlier, so that they leave room for its light ones.
 const HELD_PER_FREE: f64 = 3.0;
 const HELD_PER_FREE_BY_LARGE_QUERIES: f64 = 2.75;
+/// Work is small if this many such peaks fit.
+const SMALL_PEAKS: u64 = 32;
+const MIB: u64 = 1 << 20;
 
 /// What the queries on a node may hold together.
 #[derive(Debug, Clone)]
@@ -30,6 +33,8 @@ struct Pool {
     bytes: u64,
     ledger: Mutex<MemoryLedger>,
     freed: Notify,
+    /// A permit for each MiB that one client's bulk queries may hold.
+    peaks: Semaphore,
 }
 
 #[derive(Debug)]
@@ -105,7 +110,18 @@ impl Memory {
     /// A pool of this size.
     pub fn new(bytes: u64) -> Self {
         let ledger = Mutex::new(MemoryLedger { free: bytes, held: HashMap::default() });
-        Self(Arc::new(Pool { bytes, ledger, freed: Notify::new() }))
+        let peaks = Semaphore::new(most_held(bytes).div_ceil(MIB) as usize);
+        Self(Arc::new(Pool { bytes, ledger, freed: Notify::new(), peaks }))
+    }
+
+    /// Waits until long work that will come to need so many `bytes` fits beside all other such work. It
+    /// reserves nothing, and only work that holds no memory may wait. Small work never does.
+    pub async fn await_peak(&self, bytes: u64) -> Option<SemaphorePermit<'_>> {
+        let most = most_held(self.0.bytes);
+        if bytes <= most / SMALL_PEAKS {
+            return None;
+        }
+        self.0.peaks.acquire_many(bytes.min(most).div_ceil(MIB) as u32).await.ok()
     }
 
     /// Waits for memory, which only a query that holds none may do. Its lane takes no more than is left
@@ -163,6 +179,11 @@ impl Memory {
     }
 }
 
+/// What one client's large queries may hold of a pool of so many `bytes`.
+fn most_held(bytes: u64) -> u64 {
+    (bytes as f64 * HELD_PER_FREE_BY_LARGE_QUERIES / (1.0 + HELD_PER_FREE_BY_LARGE_QUERIES)) as u64
+}
+
 impl Use {
     fn refusal(self, bytes: u64) -> QueryError {
         let remedy = match self {
@@ -198,6 +219,19 @@ impl Allowance {
     /// Like [`Self::covers`], for what grows in small steps. It takes an eighth more than it must.
     pub fn covers_growing(&mut self, bytes: usize) -> bool {
         self.covers(if bytes > self.covered_bytes { bytes + bytes / 8 } else { bytes })
+    }
+
+    /// Like [`Self::finish`], for counts. No retry helps those that would not fit an idle node.
+    pub fn finish_counts(self) -> Result<Vec<Reservation>, QueryError> {
+        let most = most_held(self.memory.0.bytes);
+        if self.held.is_err() && self.covered_bytes as u64 > most {
+            return Err(ErrorCode::TooLarge.because(format!(
+                "the facets and groups together would take more than {} MiB: narrow the filter, or \
+                 ask for fewer in one query",
+                most / MIB
+            )));
+        }
+        self.held
     }
 
     /// What it holds, or why it was refused.
@@ -246,6 +280,16 @@ mod tests {
         let first = |lane, bytes| memory.reserve_first(of(lane), bytes).now_or_never();
         assert!(first(Lane::Light, 100).is_some() && first(Lane::Heavy, 100).is_some());
         assert!(first(Lane::Bulk, 100).is_none() && first(Lane::Light, 600).is_none());
+    }
+
+    #[test]
+    fn large_work_waits_until_its_peak_fits_and_small_work_never() {
+        let memory = Memory::new(1500 * MIB);
+        let turn = |mebibytes| memory.await_peak(mebibytes * MIB).now_or_never();
+        let first = turn(700).unwrap();
+        assert!(turn(700).is_none() && turn(300).is_some() && turn(10).is_some());
+        drop(first);
+        assert!(turn(10_000).is_some());
     }
 
     #[test]

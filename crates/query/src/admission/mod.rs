@@ -24,7 +24,7 @@ use lakepin_blocks::Patience;
 use lakepin_serving::admission::{Bill, Gate, QueryId, Refused, Timing};
 pub use lakepin_serving::admission::{ClientId, Lane, Priority};
 use parking_lot::Mutex;
-use tokio::sync::oneshot;
+use tokio::sync::{SemaphorePermit, oneshot};
 use tokio::time::{Instant, timeout};
 
 use crate::api::{ErrorCode, QueryError, SearchRequest};
@@ -148,6 +148,11 @@ impl Admission {
     /// Waits for memory, which only a query that holds none may do.
     pub async fn await_room(&self, bytes: usize) -> Reservation {
         self.memory.reserve_first(meter::priority(), bytes as u64).await
+    }
+
+    /// Waits for the turn of long work that will come to need so many `bytes`.
+    pub async fn await_peak(&self, bytes: usize) -> Option<SemaphorePermit<'_>> {
+        self.memory.await_peak(bytes as u64).await
     }
 
     /// Brings the gauges of the lanes up to date.

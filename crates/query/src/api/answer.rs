@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use utoipa::ToSchema;
 
-use super::{Reading, SideNames, SideSnapshot, SideSnapshots, SnapshotId};
+use super::{Reading, SideNames, SnapshotId};
 
 /// An answer as JSON.
 #[derive(Debug, Default, Serialize, Deserialize, ToSchema)]
@@ -46,6 +46,10 @@ pub struct AnswerBody {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Vec<AggregateGroup>>)]
     pub aggregates: Option<Box<RawValue>>,
+    /// With `aggregates`, the Iceberg type of each part of a key, and then of each aggregate in the order
+    /// of their names. A sum of integers is a `long`, although it may have more than 64 bits.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub aggregate_types: Vec<String>,
     /// The model that made the vector of `prompt` or `image`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub model: Option<String>,
@@ -70,18 +74,12 @@ pub struct AnswerBody {
 }
 
 impl AnswerBody {
-    /// Its `side_snapshots`, as a request sends them back.
-    pub fn sides_to_repeat(&self) -> SideSnapshots {
-        let sides = self.side_snapshots.iter();
-        sides.map(|(table, it)| (table.clone(), it.as_ref().map(SideSnapshot::from))).collect()
-    }
-
-    /// Leaves the `searched` table out of `side_snapshots` if its subqueries read the answer's own
-    /// snapshot. They do so unasked, and must follow if the request gets another.
-    pub fn omit_own_side(&mut self, searched: &str) {
-        let own = &self.snapshot;
-        self.side_snapshots
-            .retain(|table, it| !(table.eq_ignore_ascii_case(searched) && it == own));
+    /// Its `side_snapshots` without the `searched` table, if that had the answer's own snapshot. Subqueries
+    /// read this one unasked, and must follow if the request gets another.
+    pub fn other_sides(&self, searched: &str) -> SideNames {
+        let mut sides = self.side_snapshots.clone();
+        sides.retain(|table, it| !(table.eq_ignore_ascii_case(searched) && *it == self.snapshot));
+        sides
     }
 }
 

@@ -29,7 +29,7 @@ pub use request::{
     Combine, Priority, Rank, SearchRequest, SnapshotChoice, SnapshotId, TextMode, TextSearch,
     VectorSearch, Weights,
 };
-pub use sides::{SideNames, SideSnapshot, SideSnapshots};
+pub use sides::{SideNames, SideSnapshot, SideSnapshots, sides_to_repeat};
 pub use status::{
     ColumnStatus, IndexStatus, TableStatus, TagStatus, TextColumnStatus, VectorColumnStatus,
 };

@@ -58,10 +58,11 @@ impl SideSnapshot {
     }
 }
 
-impl From<&SnapshotName> for SideSnapshot {
-    fn from(answered: &SnapshotName) -> Self {
-        Self::Answered { id: answered.id, schema_id: Some(answered.schema_id) }
-    }
+/// An answer's `sides`, as a request sends them back.
+pub fn sides_to_repeat(sides: &SideNames) -> SideSnapshots {
+    let answered =
+        |it: &SnapshotName| SideSnapshot::Answered { id: it.id, schema_id: Some(it.schema_id) };
+    sides.iter().map(|(table, snapshot)| (table.clone(), snapshot.as_ref().map(answered))).collect()
 }
 
 /// It also takes a bare id.

@@ -71,6 +71,16 @@ impl Aggregates {
         to_raw_value(&groups.collect_vec()).map_err(|cause| ErrorCode::BadRequest.because(cause))
     }
 
+    /// The names of the types of a key's parts, and then those of the aggregates.
+    pub fn types(&self) -> Vec<String> {
+        let name = |kind: &Type| match kind {
+            Type::List(list) => list.element_field.field_type.to_string(),
+            kind => kind.to_string(),
+        };
+        let values = self.named.iter().map(|(_, it)| name(&it.kind(&self.grouping)));
+        self.key_types.iter().map(name).chain(values).collect()
+    }
+
     /// About the memory of a group's JSON, which grows by doubling and is then copied, beside its texts.
     pub fn bytes_a_group(&self) -> usize {
         const VALUE_BYTES: usize = 32;

@@ -19,8 +19,6 @@ use crate::protocol::{Counting, Tally};
 
 /// Tallies of this size are brief to add up.
 const BRIEF_BYTES: usize = 32 << 10;
-/// A tally is in memory once more as an answer.
-const COPIES: usize = 2;
 
 /// Those of an answer's counts that its request asks for.
 #[derive(Default)]
@@ -63,7 +61,7 @@ impl MatchCounter<'_> {
         let add_up = || {
             for share in &shares {
                 let more: Tally = lakepin_blocks::from_bytes(&share.tally)?;
-                if !memory.covers(encoded_bytes + COPIES * (sum.bytes() + more.bytes())) {
+                if !memory.covers(encoded_bytes + with_answer(&sum) + with_answer(&more)) {
                     break;
                 }
                 sum += more;
@@ -73,9 +71,9 @@ impl MatchCounter<'_> {
         self.admission.cores.compute(encoded_bytes <= BRIEF_BYTES, add_up).await?;
         let aggregates = self.plan.aggregates.as_ref();
         if let Some(aggregates) = aggregates.filter(|_| sum.totals.count() <= AGGREGATE_GROUPS) {
-            memory.covers(COPIES * sum.bytes() + sum.totals.count() * aggregates.bytes_a_group());
+            memory.covers(with_answer(&sum) + sum.totals.count() * aggregates.bytes_a_group());
         }
-        let memory = memory.finish()?;
+        let memory = memory.finish_counts()?;
         if sum.groups() > GROUPS {
             let cause = format!(
                 "distinct_by: more than {GROUPS} groups would have to be counted, in all and by \
@@ -126,4 +124,9 @@ impl MatchCounter<'_> {
         let order = |(value, count): &(Option<Key>, Count)| (Reverse(count.rows), value.is_none());
         Ok(counts.into_iter().sorted_by_key(order).map(facet).collect())
     }
+}
+
+/// Facets are in memory once more as an answer. The JSON of groups is counted apart.
+fn with_answer(tally: &Tally) -> usize {
+    2 * tally.bytes() - tally.totals.bytes()
 }

@@ -9,6 +9,7 @@ use lakepin_segment::filter::Context;
 use lakepin_segment::{Address, RowSet};
 use tokio::time::Instant;
 
+use super::aggregates::Aggregates;
 use super::aim::Aim;
 use super::cells::CellSearcher;
 use super::cursor::{Cursor, PagingProgress};
@@ -164,6 +165,7 @@ impl<'a> Query<'a> {
             count: counted.rows,
             groups: counted.groups,
             facets: counted.facets,
+            aggregate_types: self.plan.aggregates.iter().flat_map(Aggregates::types).collect(),
             aggregates: counted.aggregates,
             truncated: matches!(rest, Rest::Truncated),
             next_cursor: if let Rest::Next(progress) = rest {

@@ -23,7 +23,7 @@ impl Leaf<'_> {
             Ok(Bytes::from(to_bytes(&sum)))
         };
         let value = self.on_matches(&session, count).await;
-        let _memory = memory.into_inner().finish()?;
+        let _memory = memory.into_inner().finish_counts()?;
         Ok(reply(Reply { value: value?, cost: session.take_cost() }))
     }
 }

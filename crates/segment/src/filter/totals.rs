@@ -240,6 +240,20 @@ fn ranks_with_null_last(values: &[Option<Key>]) -> Vec<u32> {
 }
 
 impl Aggregate {
+    /// The type of its values, if it is one of this `grouping`.
+    pub fn kind(&self, grouping: &Grouping) -> Type {
+        match (&self.form, &grouping.measures[self.measure]) {
+            (AggregateForm::Extreme(kind), _) => kind.clone(),
+            (AggregateForm::Mean { .. }, _) | (_, Measure::Numbers(Fold::SumOfFloats, _)) => {
+                PrimitiveType::Double.into()
+            }
+            (&AggregateForm::Sum { decimal_scale: Some(scale), .. }, _) => {
+                PrimitiveType::Decimal { precision: 38, scale }.into()
+            }
+            _ => PrimitiveType::Long.into(),
+        }
+    }
+
     /// Its value in a group with these `totals`. There is none if its sum has overflowed.
     pub fn value(&self, totals: &[Total]) -> Option<Figure> {
         let count_at = |place: usize| match totals.get(place) {

@@ -25,9 +25,7 @@ pub fn write_rows(batch: &RecordBatch, out: &mut impl Write) -> anyhow::Result<(
         let mut line = values.map(|(value, field)| match (value, field.data_type()) {
             (None, _) => String::new(),
             (Some(value), kind) if kind.is_primitive() || *kind == DataType::Boolean => value,
-            (Some(value), _) if is_binary(field) => {
-                as_text(&escaped(&BASE64_STANDARD.decode(value).unwrap_or_default()))
-            }
+            (Some(value), _) if is_binary(field) => as_binary(&value),
             (Some(value), _) => as_text(&value),
         });
         writeln!(out, "{}", line.join(","))?;
@@ -39,6 +37,11 @@ fn is_binary(field: &Field) -> bool {
     use DataType::{Binary, BinaryView, FixedSizeBinary, LargeBinary};
     matches!(field.data_type(), Binary | LargeBinary | BinaryView | FixedSizeBinary(_))
         && field.extension_type_name() != Some(UUID_EXTENSION)
+}
+
+/// The cell for the bytes that JSON has in `base64`.
+pub fn as_binary(base64: &str) -> String {
+    as_text(&escaped(&BASE64_STANDARD.decode(base64).unwrap_or_default()))
 }
 
 /// As a filter or DuckDB reads a binary value from text. Base64 would be read as other bytes.

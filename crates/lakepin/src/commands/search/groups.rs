@@ -3,19 +3,50 @@
 use std::io::Write;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, BooleanArray, Float64Array, Int64Array, RecordBatch, StringArray};
+use anyhow::ensure;
+use arrow::array::{
+    ArrayRef, BinaryArray, BooleanArray, Decimal128Array, Float64Array, Int64Array, RecordBatch,
+    StringArray,
+};
+use base64::prelude::{BASE64_STANDARD, Engine};
 use indexmap::IndexMap;
 use itertools::Itertools;
 use lakepin_query::api::SearchRequest;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
-use super::csv::as_text;
+use super::csv::{as_binary, as_text};
 
 /// The parts of the key, and then the aggregates. Values stay JSON, so no sum is rounded.
 pub struct GroupRows<'a> {
     pub names: Vec<String>,
+    kinds: Vec<ValueKind>,
     rows: Vec<Vec<&'a RawValue>>,
+}
+
+/// How the values of a column are written.
+#[derive(Clone, Copy, PartialEq)]
+enum ValueKind {
+    Boolean,
+    Whole,
+    Double,
+    Binary,
+    /// Text that only looks like a number.
+    Decimal,
+    Text,
+}
+
+impl ValueKind {
+    fn of(iceberg_type: &str) -> Self {
+        match iceberg_type.split(['(', '[']).next().unwrap_or_default() {
+            "boolean" => Self::Boolean,
+            "int" | "long" => Self::Whole,
+            "float" | "double" => Self::Double,
+            "binary" | "fixed" => Self::Binary,
+            "decimal" => Self::Decimal,
+            _ => Self::Text,
+        }
+    }
 }
 
 #[derive(Deserialize)]
@@ -27,8 +58,13 @@ struct AnsweredGroup<'a> {
 }
 
 impl<'a> GroupRows<'a> {
-    /// From the `aggregates` of the answer to a `request`. A name that is taken gets underscores.
-    pub fn new(request: &SearchRequest, aggregates: &'a RawValue) -> serde_json::Result<Self> {
+    /// From the `aggregates` of the answer to a `request`, and their `types`. A name that is taken gets
+    /// underscores.
+    pub fn new(
+        request: &SearchRequest,
+        aggregates: &'a RawValue,
+        types: &[String],
+    ) -> anyhow::Result<Self> {
         let mut names = Vec::<String>::new();
         for mut name in request.group_by.iter().chain(request.aggregates.keys()).cloned() {
             while names.contains(&name) {
@@ -42,7 +78,9 @@ impl<'a> GroupRows<'a> {
             key
         };
         let groups: Vec<_> = serde_json::from_str(aggregates.get())?;
-        Ok(Self { names, rows: groups.into_iter().map(row).collect() })
+        ensure!(types.len() == names.len(), "the node names no types of groups: upgrade it");
+        let kinds = types.iter().map(|it| ValueKind::of(it)).collect();
+        Ok(Self { names, kinds, rows: groups.into_iter().map(row).collect() })
     }
 
     pub fn count(&self) -> usize {
@@ -60,47 +98,52 @@ impl<'a> GroupRows<'a> {
     }
 
     pub fn write_csv(&self, out: &mut impl Write) -> std::io::Result<()> {
-        // JSON has a decimal as a string. No number is a formula, whatever it starts with.
-        let cell = |value: &&RawValue| match text_of(value) {
-            Some(text) if is_string(value) && text.parse::<f64>().is_err() => as_text(&text),
-            Some(_) => value.get().to_owned(),
-            None => String::new(),
+        // No number is a formula, whatever it starts with.
+        let cell = |(value, kind): (&&RawValue, &ValueKind)| match (text_of(value), kind) {
+            (None, _) => String::new(),
+            (Some(text), ValueKind::Text) => as_text(&text),
+            (Some(text), ValueKind::Binary) => as_binary(&text),
+            (Some(text), ValueKind::Double) => text,
+            (Some(_), _) => value.get().to_owned(),
         };
         writeln!(out, "{}", self.names.iter().map(|name| as_text(name)).join(","))?;
-        self.rows.iter().try_for_each(|row| writeln!(out, "{}", row.iter().map(cell).join(",")))
+        let line = |row: &Vec<&RawValue>| row.iter().zip(&self.kinds).map(cell).join(",");
+        self.rows.iter().try_for_each(|row| writeln!(out, "{}", line(row)))
     }
 
-    /// A column is text unless it has booleans, doubles or integers of 64 bits.
+    /// Times, decimals and UUIDs are text. Integers that outgrow 64 bits are decimals, or beyond those text.
     pub fn to_arrow(&self) -> arrow::error::Result<RecordBatch> {
         let column = |(at, name)| {
-            let values = self.rows.iter().map(|row: &Vec<_>| row[at]).collect_vec();
-            (name, typed(&values), true)
+            let texts = self.rows.iter().map(|row: &Vec<_>| text_of(row[at])).collect_vec();
+            let typed = typed(&texts, self.kinds[at]);
+            (name, typed.unwrap_or_else(|| Arc::new(StringArray::from(texts))), true)
         };
         RecordBatch::try_from_iter_with_nullable(self.names.iter().enumerate().map(column))
     }
 }
 
-fn typed(values: &[&RawValue]) -> ArrayRef {
-    let texts = values.iter().map(|value| text_of(value)).collect_vec();
-    let has_strings = values.iter().any(|value| is_string(value));
-    let has_fractions = values.iter().any(|it| !is_string(it) && it.get().contains(['.', 'e']));
-    if let Some(numbers) = all_parsed::<i64>(&texts).filter(|_| !has_strings) {
-        Arc::new(Int64Array::from(numbers))
-    } else if let Some(flags) = all_parsed::<bool>(&texts).filter(|_| !has_strings) {
-        Arc::new(BooleanArray::from(flags))
-    } else if let Some(numbers) = all_parsed::<f64>(&texts).filter(|_| has_fractions) {
-        Arc::new(Float64Array::from(numbers))
-    } else {
-        Arc::new(StringArray::from(texts))
-    }
+fn typed(texts: &[Option<String>], kind: ValueKind) -> Option<ArrayRef> {
+    Some(match kind {
+        ValueKind::Boolean => Arc::new(BooleanArray::from(all_parsed::<bool>(texts)?)),
+        ValueKind::Double => Arc::new(Float64Array::from(all_parsed::<f64>(texts)?)),
+        ValueKind::Whole => match all_parsed::<i64>(texts) {
+            Some(numbers) => Arc::new(Int64Array::from(numbers)),
+            None => {
+                let wide = Decimal128Array::from(all_parsed::<i128>(texts)?);
+                wide.validate_decimal_precision(38).ok()?;
+                Arc::new(wide.with_precision_and_scale(38, 0).ok()?)
+            }
+        },
+        ValueKind::Binary => {
+            let bytes = |text: &Option<String>| BASE64_STANDARD.decode(text.as_ref()?).ok();
+            Arc::new(texts.iter().map(bytes).collect::<BinaryArray>())
+        }
+        ValueKind::Decimal | ValueKind::Text => return None,
+    })
 }
 
 fn all_parsed<T: std::str::FromStr>(texts: &[Option<String>]) -> Option<Vec<Option<T>>> {
     texts.iter().map(|text| text.as_deref().map(str::parse).transpose().ok()).collect()
-}
-
-fn is_string(value: &RawValue) -> bool {
-    value.get().starts_with('"')
 }
 
 fn text_of(value: &RawValue) -> Option<String> {

@@ -6,8 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Context, ensure};
 use lakepin_lake::{Catalog, Table, TableName};
 use lakepin_query::api::{
-    AnswerBody, ErrorCode, Reading, SearchRequest, SideSnapshot, SideSnapshots, SnapshotChoice,
-    SnapshotId, SnapshotName,
+    ErrorCode, Reading, SearchRequest, SideNames, SideSnapshot, SideSnapshots, SnapshotChoice,
+    SnapshotId, SnapshotName, sides_to_repeat,
 };
 use lakepin_segment::filter::tables_of_subqueries;
 
@@ -71,7 +71,7 @@ pub async fn keep(
 struct Read {
     snapshot: SnapshotName,
     /// The other snapshots, which their subqueries read.
-    sides: BTreeMap<String, Option<SnapshotName>>,
+    sides: SideNames,
     /// A query of each kind that asks for no rows, and how it was read.
     trials: BTreeMap<Kind, (SearchRequest, Reading)>,
 }
@@ -113,8 +113,8 @@ impl Read {
             }
             let mut trial = SearchRequest { snapshot: snapshot.clone(), ..without_rows(query) };
             trial.side_snapshots = chosen.clone();
-            trial.side_snapshots.extend(read.iter().flat_map(Self::sides_to_repeat));
-            let mut answer: AnswerBody = match client.answer(&trial).await {
+            trial.side_snapshots.extend(read.iter().flat_map(|it| sides_to_repeat(&it.sides)));
+            let answer = match client.answer(&trial).await {
                 Ok(answer) => answer,
                 Err(error) if exit::is_worth_a_retry(&error) => return Err(error),
                 Err(error) => {
@@ -122,21 +122,16 @@ impl Read {
                     continue;
                 }
             };
-            answer.omit_own_side(&table.to_string());
+            let read_sides = answer.other_sides(&table.to_string());
             let snapshot =
                 answer.snapshot.context(exit::not_found("the table has no snapshot to keep"))?;
             let reading = answer.reading.unwrap_or(Reading::of_schema(snapshot.schema_id));
             let (sides, trials) = Default::default();
             let read = read.get_or_insert(Self { snapshot, sides, trials });
-            read.sides.extend(answer.side_snapshots);
+            read.sides.extend(read_sides);
             read.trials.insert(kind, (trial, reading));
         }
         read.ok_or_else(|| refusal.expect("a query was tried"))
-    }
-
-    fn sides_to_repeat(&self) -> SideSnapshots {
-        let sides = self.sides.iter();
-        sides.map(|(table, it)| (table.clone(), it.as_ref().map(SideSnapshot::from))).collect()
     }
 
     /// The tags that keep it, that of the `searched` table first.
@@ -183,7 +178,7 @@ impl Read {
         };
         SearchRequest {
             snapshot: Some(choice),
-            side_snapshots: self.sides_to_repeat(),
+            side_snapshots: sides_to_repeat(&self.sides),
             reading: Some(reading),
             ..query.clone()
         }

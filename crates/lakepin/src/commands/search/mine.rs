@@ -105,7 +105,9 @@ pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
                 .send(client.posting("mine", &request).header(PROGRESS_HEADER, "true"))
                 .await?;
             file.set_len(0).and_then(|()| file.rewind()).with_context(unwritable)?;
-            block_in_place(|| write(BlockingBody::new(response), &file, &request, &progress))
+            block_in_place(|| {
+                write(BlockingBody::new(response), &file, &args.table, &request, &progress)
+            })
         };
         match write.await {
             Ok(written) => break written,
@@ -117,7 +119,12 @@ pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
         Some((_, Some(draft))) => draft.publish().with_context(unwritable)?,
         Some((mut pipe, None)) => _ = io::copy(&mut file, &mut pipe)?,
         None => {
-            storage.unwrap_or_default().put_file(location, file).await.with_context(unwritable)?
+            let (storage, mut failures) = (storage.unwrap_or_default(), 0);
+            while let Err(error) = storage.put_file(location, file.try_clone()?).await {
+                let error = anyhow::Error::new(error).context(unwritable());
+                client.prepare_retry(error, &mut failures).await?;
+                file.rewind()?;
+            }
         }
     }
     progress.finish_and_clear();
@@ -132,6 +139,7 @@ pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
 fn write(
     body: BlockingBody,
     file: &File,
+    table: &TableName,
     request: &MineRequest,
     progress: &ProgressBar,
 ) -> anyhow::Result<(AnswerBody, usize, usize)> {
@@ -143,7 +151,7 @@ fn write(
     let mut about: AnswerBody = from_metadata(batches.schema().metadata.clone())?;
     // A ref may move, so the record names the snapshot itself.
     let unnamed = SearchRequest { snapshot: None, ..request.search.clone() };
-    let search = ExportRecord::new(&unnamed, None, &about).query;
+    let search = ExportRecord::new(table, &unnamed, None, &about).query;
     let recorded = vec![
         ("snapshot".to_owned(), serde_json::to_string(&about.snapshot)?),
         ("mine".to_owned(), serde_json::to_string(&MineRequest { search, ..request.clone() })?),

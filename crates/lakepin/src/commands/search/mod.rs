@@ -136,7 +136,7 @@ pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
     if extent != OutputExtent::Page {
         request.limit.get_or_insert(page_hits);
     }
-    output.record(SearchRequest { limit, ..request.clone() }, request.limit.or(limit));
+    output.record(args.table, SearchRequest { limit, ..request.clone() }, request.limit.or(limit));
     // Only a bulk query within a distance is sure to find what its repeat will.
     if extent != OutputExtent::Page || (output.is_repeatable() && request.has_max_distance()) {
         request.deadline_ms.get_or_insert(EXPORT_DEADLINE_MS);
@@ -209,7 +209,7 @@ async fn write_groups(
 ) -> anyhow::Result<()> {
     let mut answer = client.answer(&request).await?;
     let aggregates = answer.aggregates.take().context("the answer has no groups")?;
-    let groups = GroupRows::new(&request, &aggregates)?;
+    let groups = GroupRows::new(&request, &aggregates, &answer.aggregate_types)?;
     output.write_groups(&groups, &answer)?;
     output.finish()?;
     eprint!("{}", summary::describe_groups(groups.count(), &answer)?);

@@ -13,6 +13,7 @@ use arrow::ipc::reader::StreamReader;
 use bytes::Bytes;
 use clap::ValueEnum;
 use indexmap::IndexMap;
+use lakepin_lake::TableName;
 use lakepin_query::api::{AnswerBody, Hit, SearchRequest};
 use parquet::arrow::ArrowWriter;
 use parquet::basic::Compression;
@@ -59,7 +60,7 @@ pub struct Output {
     draft: Option<DraftFile>,
     /// Those of the first page, where all pages must have the same.
     columns: Option<SchemaRef>,
-    query: Option<SearchRequest>,
+    query: Option<(TableName, SearchRequest)>,
     page_rows: Option<u64>,
     /// The rows that a repeat must give, and those that it has given.
     repeat: Option<(Digest, Digest, Scores)>,
@@ -137,8 +138,8 @@ impl Output {
 
     /// Makes a Parquet file record `query`, which stands for all hits if it has no `limit`,
     /// and the size of its pages.
-    pub fn record(&mut self, query: SearchRequest, page_rows: Option<u64>) {
-        (self.query, self.page_rows) = (Some(query), page_rows);
+    pub fn record(&mut self, table: TableName, query: SearchRequest, page_rows: Option<u64>) {
+        (self.query, self.page_rows) = (Some((table, query)), page_rows);
     }
 
     /// Makes it fail unless it gets these `rows`, with these `scores`.
@@ -229,8 +230,8 @@ impl Output {
             None => {
                 let mut about =
                     vec![("snapshot".to_owned(), serde_json::to_string(&answer.snapshot)?)];
-                if let Some(query) = &self.query {
-                    let record = ExportRecord::new(query, self.page_rows, answer);
+                if let Some((table, query)) = &self.query {
+                    let record = ExportRecord::new(table, query, self.page_rows, answer);
                     about.push(("query".into(), serde_json::to_string(&record.query)?));
                     about.extend(record.page_rows.map(|it| ("page_rows".into(), it.to_string())));
                 }

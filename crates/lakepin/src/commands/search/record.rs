@@ -4,7 +4,10 @@ use std::fs::File;
 use std::path::Path;
 
 use anyhow::Context;
-use lakepin_query::api::{AnswerBody, SearchRequest, SnapshotChoice, SnapshotName};
+use lakepin_lake::TableName;
+use lakepin_query::api::{
+    AnswerBody, SearchRequest, SnapshotChoice, SnapshotName, sides_to_repeat,
+};
 use parquet::file::FOOTER_SIZE;
 use parquet::file::metadata::{FooterTail, ParquetMetaData};
 use parquet::file::reader::ChunkReader;
@@ -20,12 +23,17 @@ pub struct ExportRecord {
 impl ExportRecord {
     /// `query` with all that its `first` page fixed, and without what has no say in its hits. A kept
     /// name stays, since it also keeps its index. A cursor names the snapshot itself.
-    pub fn new(query: &SearchRequest, page_rows: Option<u64>, first: &AnswerBody) -> Self {
+    pub fn new(
+        table: &TableName,
+        query: &SearchRequest,
+        page_rows: Option<u64>,
+        first: &AnswerBody,
+    ) -> Self {
         let kept = query.snapshot.clone().filter(|choice| matches!(choice, SnapshotChoice::Ref(_)));
         let answered = first.snapshot.as_ref().map(|snapshot| SnapshotChoice::Exact(snapshot.id));
         let query = SearchRequest {
             snapshot: kept.or(answered).filter(|_| query.cursor.is_none()),
-            side_snapshots: first.sides_to_repeat(),
+            side_snapshots: sides_to_repeat(&first.other_sides(&table.to_string())),
             now: first.now,
             reading: first.reading.clone(),
             deadline_ms: None,

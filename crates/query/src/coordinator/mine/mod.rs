@@ -232,12 +232,16 @@ impl MiningJob {
         self.outlet.describe(&harvest::no_rows(&query, &plan, self.staleness)?);
         // Only a query that holds no memory may wait for some.
         let plan_bytes = planning.map_or(0.0, |memory| memory.bytes() as f64 * PLAN_SHARE);
-        let memory = node.admission.await_room(plan_bytes as usize + plan.bytes(self.limit));
+        let memory = async {
+            let peak = plan.peak_bytes(self.limit, &query.plan.ranking);
+            let turn = node.admission.await_peak(peak).await;
+            (turn, node.admission.await_room(plan_bytes as usize + plan.bytes(self.limit)).await)
+        };
         // The keys of its subqueries may take the room that it waits for.
         let wait = if query.subqueried.sides.is_empty() { NO_DEADLINE } else { self.patience() };
         let full =
             |_| ErrorCode::Overloaded.because("no room for the hits beside the subqueries' keys");
-        let memory = timeout_at(Instant::now() + wait, memory).await.map_err(full)?;
+        let (turn, memory) = timeout_at(Instant::now() + wait, memory).await.map_err(full)?;
         let steps = Steps::new(&query, &self.record, self.patience());
         let harvest = match harvest {
             Some(harvest) => {
@@ -255,6 +259,8 @@ impl MiningJob {
         };
         let share = plan_bytes / memory.bytes().max(1) as f64;
         let _memory = memory.keep_share(share.min(1.0));
+        // A slow reader must not keep others waiting.
+        drop(turn);
         harvest.send(&steps, &plan, &self.outlet).await?;
         if search.explain {
             self.outlet.send_note("explain", &steps.explain()).await;

@@ -31,6 +31,8 @@ const CONTINUATION: [u8; 4] = [0xFF; 4];
 const REST_OF_END: [u8; 4] = [0; 4];
 /// Proxies commonly give up after a minute of silence.
 const LONGEST_SILENCE: Duration = Duration::from_secs(20);
+/// A stream that shows progress begins after this, even without its schema. Most refusals come sooner.
+const WAIT_FOR_REFUSAL: Duration = Duration::from_secs(2);
 const PROGRESS_EVERY: Duration = Duration::from_millis(250);
 
 type OutletPiece = Result<Bytes, QueryError>;
@@ -86,12 +88,16 @@ impl Outlet {
     pub async fn keep_alive(&self) -> Infallible {
         loop {
             sleep(PROGRESS_EVERY).await;
-            let silence = self.sent.lock().at.elapsed() + PROGRESS_EVERY;
+            let Sent { ahead, at, .. } = *self.sent.lock();
+            let silence = at.elapsed() + PROGRESS_EVERY;
+            let should_begin = self.shows_progress && ahead == 0 && silence >= WAIT_FOR_REFUSAL;
             match self.no_rows.get() {
                 Some(_) if self.shows_progress || silence >= LONGEST_SILENCE => {
                     self.send_progress().await;
                 }
-                None if silence >= self.first_silence => self.send_byte_ahead().await,
+                None if should_begin || silence >= self.first_silence => {
+                    self.send_byte_ahead().await
+                }
                 _ => {}
             }
         }

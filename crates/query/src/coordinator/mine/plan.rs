@@ -14,6 +14,8 @@ type Result<T> = std::result::Result<T, QueryError>;
 
 /// A hit is held in a list that has room to grow, and once more while the next list is made of it.
 const BYTES_A_HIT: usize = 3 * size_of::<MinedRow>();
+/// What each stage holds beside that, on this node and as its share of the others' work.
+const WORKING_BYTES_A_HIT: usize = 256;
 
 pub struct MinePlan {
     /// Above zero.
@@ -68,6 +70,14 @@ impl MinePlan {
     /// The memory that so many `hits` take while they are found.
     pub fn bytes(&self, hits: usize) -> usize {
         hits * (BYTES_A_HIT + self.separation.map_or(0, |_| Separation::BYTES_A_KEPT))
+    }
+
+    /// About the most that finding them takes, with the lists of candidates, the replies that bring
+    /// those, and the rows around the hits.
+    pub fn peak_bytes(&self, hits: usize, ranking: &RankBy) -> usize {
+        let is_by_vector = matches!(ranking, RankBy::Nearest(_) | RankBy::Fusion(_));
+        let stages = 1 + usize::from(is_by_vector) + usize::from(self.window.is_some());
+        self.bytes(hits) + stages * hits * WORKING_BYTES_A_HIT
     }
 }
 
