@@ -19,6 +19,8 @@ pub const CASES: &[&str] = &[
     "close-calls", "hubs", "still", "noisy-stills",
     "wide-stills", "wide-stills:dot", "faint-stills",
     "clutter", "concepts", "concepts:dot:shuffled", "conveyor", "pans",
+    "resets", "resets:l2", "resets:dot", "glimpses", "glimpses:l2", "rare-glimpses", "drifts",
+    "drifts:dot", "rare-drifts",
     "two-models", "activations", "activations:dot", "sensors", "sensors:l2", "switch", "switch:l2",
     "gauge", "gauge:l2:512", "long-noise", "long-noise:dot", "heavy-tails",
     "exposure:l2", "short-exposure:l2", "short-exposure:dot", "rare-exposure:l2", "flicker",

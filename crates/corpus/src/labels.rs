@@ -56,6 +56,7 @@ impl Distinct {
         let name = match self {
             Self::Episode => "episode_id",
             Self::Model => "model",
+            Self::Class => "class",
         };
         SCHEMA.field_id_by_name(name).expect("the schema has it")
     }

@@ -7,6 +7,7 @@ use lakepin_sandbox::mix;
 pub enum Distinct {
     Episode,
     Model,
+    Class,
 }
 
 #[derive(Clone)]

@@ -7,6 +7,7 @@ mod objects;
 mod readings;
 mod real;
 mod reference;
+mod stations;
 mod unordered;
 mod video;
 
@@ -57,6 +58,11 @@ pub fn table(
         "concepts" => video::concepts(size),
         "conveyor" => video::conveyor(size),
         "pans" => video::pans(size),
+        "resets" => stations::resets(short),
+        "glimpses" => stations::glimpses(short, 0.2, 0.35),
+        "rare-glimpses" => stations::glimpses(short, 0.02, 0.5),
+        "drifts" => stations::drifts(short, 0.5),
+        "rare-drifts" => stations::drifts(short, 0.1),
         "two-models" => readings::two_models(size),
         "activations" => readings::activations(size),
         "sensors" => readings::sensors(size),

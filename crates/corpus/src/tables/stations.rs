@@ -1,0 +1,79 @@
+//! Video of a few stations, each of which has many episodes. An episode's class is its station.
+
+use itertools::Itertools;
+
+use super::video::Walk;
+use crate::math::{add, multiply, plus, spectrum};
+use crate::query::{CorpusQuery, Distinct};
+use crate::random::Rng;
+use crate::table::{CorpusTable, TableSize};
+
+const FRAMES: usize = 100;
+
+/// Each episode starts near its station's usual view, as after a reset. So cells are wide beside the distances
+/// between them.
+pub fn resets(size: TableSize) -> CorpusTable {
+    let walk = Walk { scenes: 3, scene: 0.2, offset: 0.1, step: 0.05, noise: 0.1 };
+    let fill = move |station, rng: &mut Rng, rows: &mut [f32]| walk.fill(size, station, rng, rows);
+    stations(size, move |episode| walk.scene_of(size, episode), fill)
+}
+
+/// In some `share` of the episodes, this `part` of another station comes into view for a few frames.
+pub fn glimpses(size: TableSize, share: f32, part: f32) -> CorpusTable {
+    let walk = Walk { scenes: 100, scene: 0.5, offset: 0.2, step: 0.05, noise: 0.1 };
+    let view = move |station| size.seed.of("scene", station).normals(size.dimensions, walk.scene);
+    let fill = move |station, rng: &mut Rng, rows: &mut [f32]| {
+        walk.fill(size, station, rng, rows);
+        if rng.share() < share {
+            let way = plus(view(rng.below(walk.scenes)), -1.0, &view(station));
+            let when = rng.below(FRAMES);
+            for (frame, row) in rows.chunks_mut(size.dimensions).enumerate() {
+                let apart = frame.abs_diff(when).min(20) as f32 / 4.0;
+                add(row, part * (-apart * apart).exp(), &way);
+            }
+        }
+    };
+    stations(size, move |episode| walk.scene_of(size, episode), fill)
+}
+
+/// Some `share` of the episodes are clean, and drift steadily along the three axes in which stations differ most.
+/// The others are still and noisy.
+pub fn drifts(size: TableSize, share: f32) -> CorpusTable {
+    let still = Walk { scenes: 300, scene: 0.37, offset: 0.25, step: 0.0, noise: 0.0 };
+    let station_of = move |episode| size.seed.of("scene of", episode).rank(still.scenes);
+    let fill = move |station, rng: &mut Rng, rows: &mut [f32]| still.fill(size, station, rng, rows);
+    stations(size, station_of, fill).changed("drifts", move |_, rng, rows| {
+        let (speed, noise) = if rng.share() < share { (0.1, 0.01) } else { (0.0, 0.25) };
+        let way = (0..3).map(|_| speed * rng.normal()).collect_vec();
+        for (frame, row) in rows.chunks_mut(size.dimensions).enumerate() {
+            add(row, 2.0 * frame as f32 / (FRAMES - 1) as f32 - 1.0, &way);
+            rng.add_normals(row, noise / (size.dimensions as f32).sqrt());
+        }
+    })
+}
+
+/// `fill` gets an episode's station.
+fn stations(
+    size: TableSize,
+    station_of: impl Fn(usize) -> usize + Copy + Sync + 'static,
+    fill: impl Fn(usize, &mut Rng, &mut [f32]) + Sync + 'static,
+) -> CorpusTable {
+    let (axes, shared) = (spectrum(size.dimensions, 4.0, -0.5), size.thing("shared", 0));
+    let mut table = CorpusTable::new(size, FRAMES, move |episode, rng, rows| {
+        fill(station_of(episode), rng, rows);
+        for row in rows.chunks_mut(size.dimensions) {
+            multiply(row, &axes);
+            add(row, 0.8, &shared);
+        }
+    });
+    table.class = Box::new(station_of);
+    table
+        .kind("like, other stations", move |table, rng| {
+            let row = table.any_row(rng);
+            table.like(row).filter(format!("class <> {}", station_of(table.episode_of(row))))
+        })
+        .kind("like, one a station", |table, rng| CorpusQuery {
+            distinct: Some(Distinct::Class),
+            ..table.like(table.any_row(rng))
+        })
+}
