@@ -59,6 +59,11 @@ impl Directory {
         Self { runs, covered_by, uncovered: uncovered.into_values().collect(), with_postings }
     }
 
+    /// How many runs it has.
+    pub fn runs(&self) -> usize {
+        self.runs.len()
+    }
+
     /// The segments whose runs hold the postings of their rows.
     pub fn with_postings(&self) -> &RowSet {
         &self.with_postings

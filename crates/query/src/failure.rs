@@ -145,9 +145,9 @@ impl From<ArrowError> for Failure {
     }
 }
 
-/// Counts a failure to read a directory, which only saves work.
+/// Counts a failure to read a directory.
 pub fn note_directory_failure(failure: &Failure) {
-    tracing::debug!(%failure, "a query goes on without the directory");
+    tracing::debug!(%failure, "a query cannot read a directory");
     metrics::counter!("lakepin_directory_failures_total").increment(1);
 }
 

@@ -125,7 +125,7 @@ pub struct Hit {
     pub text_score: Option<f64>,
 }
 
-/// A segment or a data file that a partial answer left out.
+/// A segment or a data file that a partial answer left out. With neither, a vector search did without the index's directory.
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
 pub struct Skipped {
     /// The segment's name.

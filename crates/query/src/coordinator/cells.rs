@@ -13,7 +13,7 @@ use super::directory::DirectoryLookup;
 use super::dispatch::Dispatch;
 use super::scatter::with_view;
 use super::stripe_routes::StripeRoutes;
-use crate::failure::{Failure, Result, note_directory_failure};
+use crate::failure::{Failure, Result};
 use crate::mount::{CellCoverage, PartKind};
 use crate::protocol::{Call, Matching, SegmentTask};
 
@@ -37,7 +37,7 @@ pub struct CellSearcher<'a> {
 
 impl CellSearcher<'_> {
     /// Who takes part in a search of the vector column `field` among the `matching` rows.
-    pub async fn holders(self, field: i32, matching: Matching) -> SearchParties {
+    pub async fn holders(self, field: i32, matching: Matching) -> Result<SearchParties> {
         let (root, directory) =
             (&self.dispatch.version.root, self.dispatch.version.cells.coverage(field));
         let holders = |segments: RowSet, matching| {
@@ -47,14 +47,23 @@ impl CellSearcher<'_> {
         };
         // The directory of cells knows the words too, so the runs need not be asked for them.
         if directory.is_some() && !self.is_exact {
-            let filtered = self.directory.segments_with(matching.filter.as_ref(), None).await;
+            let filtered = self.directory.steady_segments(matching.filter.as_ref(), None).await?;
             let holders = holders(filtered, matching.clone());
             if holders.coverage.favours_directory() || matching.text.is_none() {
-                return holders;
+                return Ok(holders);
             }
         }
-        let segments = self.directory.segments_matching(&matching).await;
-        holders(self.sampled.map(|sampled| sampled.and(&segments)).unwrap_or(segments), matching)
+        let segments = if self.is_exact || matching.among.is_some() {
+            self.directory.segments_matching(&matching).await
+        } else {
+            self.directory
+                .steady_segments(matching.filter.as_ref(), matching.required_text())
+                .await?
+        };
+        Ok(holders(
+            self.sampled.map(|sampled| sampled.and(&segments)).unwrap_or(segments),
+            matching,
+        ))
     }
 
     /// Every `matching` row that may be among the nearest `depth`, for an `aim` without alternatives.
@@ -68,7 +77,7 @@ impl CellSearcher<'_> {
         let Aim { column, from_examples, ceiling, exhaustive, .. } = *aim;
         let (query, metric) = (aim.query.clone(), column.metric);
         let request = Request { query, from_examples, metric, limit: depth, ceiling, exhaustive };
-        let holders = self.holders(column.field, matching).await;
+        let holders = self.holders(column.field, matching).await?;
         self.search(aim, &holders, request, distinct_by).await
     }
 
@@ -130,8 +139,7 @@ impl CellSearcher<'_> {
         Ok(search.finish())
     }
 
-    /// Each stripe's report on some `segments`, or none if the directory cannot be read. Its nodes being
-    /// too busy is a failure, since asking every segment instead would only add to the load.
+    /// Each stripe's report on some `segments`, or none if a partial answer does without the directory.
     async fn list_cells(
         self,
         directory: &CellCoverage,
@@ -154,9 +162,10 @@ impl CellSearcher<'_> {
         };
         let name = if search.inquiry.cells > 0 { "cells" } else { "marks" };
         let stripes = (0..directory.copies.len() as u32).collect_vec();
+        let is_needed = !self.dispatch.rules.may_skip;
         match self
             .dispatch
-            .gather_optional::<Vec<StripeReport>>(name, &routes, &stripes, call)
+            .gather_light::<Vec<StripeReport>>(name, is_needed, &routes, &stripes, call)
             .await
         {
             // In any other order, the hits could depend on who was asked.
@@ -164,11 +173,7 @@ impl CellSearcher<'_> {
                 let reports = replies.into_iter().flat_map(|(asked, it)| asked.into_iter().zip(it));
                 Ok(reports.sorted_by_key(|(stripe, _)| *stripe).map(|(_, report)| report).collect())
             }
-            Err(failure) if failure.is_overload() => Err(failure),
-            Err(failure) => {
-                note_directory_failure(&failure);
-                Ok(Vec::new())
-            }
+            Err(failure) => self.dispatch.skip_directory(failure).map(|()| Vec::new()),
         }
     }
 }

@@ -1,8 +1,8 @@
 //! Asks the directory which segments a query needs.
 //!
 //! The search runs on the coordinator, which has every run's outline. The few blocks that it needs
-//! beyond those come from the runs' owners, and are kept in memory. The directory only saves work, so
-//! a query that cannot read it goes on without it.
+//! beyond those come from the runs' owners, and are kept in memory. A query that cannot read the directory
+//! goes on without it, unless its hits depend on which segments it asks.
 
 use bytes::Bytes;
 use itertools::Itertools;
@@ -20,6 +20,17 @@ use crate::protocol::{Call, Matching};
 /// To ask this many segments costs less than to wait for a block of the directory, or for a second
 /// round of calls, when nothing is cached.
 pub const FEW_SEGMENTS: u32 = 32;
+
+/// What a query does to get a block of the directory.
+#[derive(Clone, Copy, PartialEq)]
+enum Need {
+    /// It takes the block only from a cache.
+    IfWarm,
+    /// It waits for part of its time.
+    Wanted,
+    /// It waits until its deadline.
+    Needed,
+}
 
 /// One query's searches of the directory.
 #[derive(Clone, Copy)]
@@ -50,8 +61,7 @@ impl DirectoryLookup<'_> {
             let may_match = move |it: &_| directory.may_match(it, filter, text, effort);
             self.consult(effort == Effort::Keys, may_match)
         };
-        let all = || RowSet::all(self.dispatch.version.root.segments.len() as u32);
-        let bounded = search(Effort::Bounds).await.unwrap_or_else(all);
+        let bounded = search(Effort::Bounds).await.unwrap_or_else(|| self.all_segments());
         let effort = match bounded.len() - directory.uncovered().len() {
             0 | 1 => return bounded,
             ..=FEW_SEGMENTS if filter.is_none() => return bounded,
@@ -61,6 +71,36 @@ impl DirectoryLookup<'_> {
         search(effort).await.unwrap_or(bounded)
     }
 
+    /// The same for an approximate search, which chooses its way by the segments that it is given. So these
+    /// follow from the version alone, whatever is cached or can be read.
+    pub async fn steady_segments(
+        self,
+        filter: Option<&Predicate>,
+        text: Option<&TextQuery>,
+    ) -> Result<RowSet> {
+        if filter.is_none() && text.is_none() {
+            return Ok(self.all_segments());
+        }
+        let Dispatch { version, rules, .. } = self.dispatch;
+        let found = async {
+            let reopened = version.reopen_directory().await?;
+            let directory = reopened.as_ref().unwrap_or(&version.directory);
+            let need = if rules.may_skip { Need::Wanted } else { Need::Needed };
+            let search =
+                |effort| self.search(need, move |it| directory.may_match(it, filter, text, effort));
+            let bounded = search(Effort::Bounds).await?;
+            match bounded.len() - directory.uncovered().len() {
+                ..=FEW_SEGMENTS => Ok(bounded),
+                _ => search(Effort::Everything).await,
+            }
+        };
+        found.await.or_else(|it| self.dispatch.skip_directory(it).map(|()| self.all_segments()))
+    }
+
+    fn all_segments(self) -> RowSet {
+        RowSet::all(self.dispatch.version.root.segments.len() as u32)
+    }
+
     /// What `search` finds in the directory, unless a block that it needs cannot be had. It may be
     /// wanted only `if_warm`.
     pub async fn consult<T>(
@@ -68,6 +108,17 @@ impl DirectoryLookup<'_> {
         if_warm: bool,
         search: impl Fn(&Reads) -> lakepin_blocks::Result<T>,
     ) -> Option<T> {
+        let found = self.search(if if_warm { Need::IfWarm } else { Need::Wanted }, search).await;
+        let failure = found.as_ref().err().filter(|it| !matches!(it, Failure::NotWarm));
+        failure.into_iter().for_each(note_directory_failure);
+        found.ok()
+    }
+
+    async fn search<T>(
+        self,
+        need: Need,
+        search: impl Fn(&Reads) -> lakepin_blocks::Result<T>,
+    ) -> Result<T> {
         let reads = self.reads;
         let is_light = self.dispatch.rules.is_short;
         loop {
@@ -75,27 +126,17 @@ impl DirectoryLookup<'_> {
                 let patience = Patience::current().until(Some(self.dispatch.deadline.into_std()));
                 (patience.watch(|| search(reads)), reads.take_wanted())
             };
-            let failure = match self.dispatch.node.compute(is_light, attempt).await {
-                (Ok(found), _) => return Some(found),
-                (Err(Error::Pending), wanted) => {
-                    match self.fetch_from_runs(wanted, if_warm).await {
-                        Err(Failure::NotWarm) => return None,
-                        Ok(()) => continue,
-                        Err(failure) => failure,
-                    }
-                }
-                (Err(Error::Late), _) => return None,
-                (Err(error), _) => error.into(),
-            };
-            note_directory_failure(&failure);
-            return None;
+            match self.dispatch.node.compute(is_light, attempt).await {
+                (Err(Error::Pending), wanted) => self.fetch_from_runs(wanted, need).await?,
+                (found, _) => return Ok(found?),
+            }
         }
     }
 
     async fn fetch_from_runs(
         self,
         wanted: Vec<(lakepin_blocks::ObjectId, Block)>,
-        if_warm: bool,
+        need: Need,
     ) -> Result<()> {
         let runs = &self.dispatch.version.root.runs;
         let blocks_of = |run: u32| {
@@ -107,12 +148,12 @@ impl DirectoryLookup<'_> {
             version: self.dispatch.version.name.clone(),
             blocks: runs.iter().flat_map(|run| blocks_of(*run)).collect(),
             may_decline,
-            if_warm,
+            if_warm: need == Need::IfWarm,
         };
         let (routes, asked) = (self.dispatch.version.placement(PartKind::Run), asked.collect_vec());
         let replies = self
             .dispatch
-            .gather_optional::<Vec<Bytes>>("directory", &*routes, &asked, call)
+            .gather_light::<Vec<Bytes>>("directory", need == Need::Needed, &*routes, &asked, call)
             .await?;
         for (asked, stored) in replies {
             let blocks = asked.iter().flat_map(|run| blocks_of(*run)).collect_vec();

@@ -21,7 +21,7 @@ use super::scatter::{Outcome, Resuming, StagePlan, scatter};
 use super::trace::Trace;
 use crate::admission::{Use, meter};
 use crate::api::Skipped;
-use crate::failure::{Failure, Result};
+use crate::failure::{Failure, Result, note_directory_failure};
 use crate::mount::{PartKind, Version};
 use crate::node::Node;
 use crate::protocol::{Call, Matching, SegmentTask, Step};
@@ -126,8 +126,21 @@ impl<'a> Dispatch<'a> {
         items: &[u32],
         call: impl Fn(&[u32], bool) -> Call,
     ) -> impl Future<Output = Result<Vec<(Vec<u32>, T)>>> {
+        self.gather_light(name, false, routes, items, call)
+    }
+
+    /// The same, but it gets all of the time if it `is_needed`.
+    pub fn gather_light<T: DeserializeOwned + Send>(
+        &self,
+        name: &'static str,
+        is_needed: bool,
+        routes: impl Routes,
+        items: &[u32],
+        call: impl Fn(&[u32], bool) -> Call,
+    ) -> impl Future<Output = Result<Vec<(Vec<u32>, T)>>> {
         let now = Instant::now();
-        let until = now + self.deadline.saturating_duration_since(now) / 2;
+        let half = now + self.deadline.saturating_duration_since(now) / 2;
+        let until = if is_needed { self.deadline } else { half };
         let stage = StagePlan {
             name,
             cells: 0,
@@ -179,6 +192,21 @@ impl<'a> Dispatch<'a> {
             }
         }
         Ok(found)
+    }
+
+    /// Lets a vector search go on without a directory, if its answer may be partial. It may then find other hits.
+    /// Nodes that are too busy always end it, since asking every segment instead would only add to their load.
+    pub fn skip_directory(&self, failure: Failure) -> Result<()> {
+        note_directory_failure(&failure);
+        if !self.rules.may_skip || failure.is_overload() || !self.may_go_on_after(&failure) {
+            return Err(failure);
+        }
+        self.skipped.lock().push(Skipped {
+            segment: None,
+            file: None,
+            reason: failure.to_string(),
+        });
+        Ok(())
     }
 
     /// Whether a stage that may skip does so. What another version may hold is not skipped.

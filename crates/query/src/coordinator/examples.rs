@@ -146,7 +146,7 @@ impl ExampleFinder<'_> {
             return Ok(find(true).await?.unwrap_or_default());
         }
         let matching = self.plan.ranked_by_vector();
-        let holders = self.cells.holders(field, matching.clone()).await;
+        let holders = self.cells.holders(field, matching.clone()).await?;
         // Which segments a search through the directory will visit is not known yet.
         let segments = if holders.coverage.favours_directory() {
             RowSet::empty()

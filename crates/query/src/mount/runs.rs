@@ -10,7 +10,7 @@ use lakepin_blocks::{ObjectId, ObjectRef, Reads};
 use lakepin_directory::{Directory, Run};
 use lakepin_version::Root;
 
-use super::Objects;
+use super::{Objects, Version};
 use crate::failure::Result;
 
 /// Longer lists are read from the disk or the store, like the rest of a run.
@@ -22,6 +22,19 @@ pub(super) async fn directory(objects: &Arc<Objects>, root: &Root) -> Directory 
     let warn = |failure: &_| tracing::warn!(%failure, "cannot read a run of the directory");
     let runs = runs.await.into_iter().filter_map(|run| run.inspect_err(warn).ok());
     Directory::new(root.segments.iter().map(|entry| entry.segment.id), runs)
+}
+
+impl Version {
+    /// Its directory with all runs, if some could not be read when it was opened.
+    pub async fn reopen_directory(&self) -> Result<Option<Directory>> {
+        let Root { runs, segments, .. } = &*self.root;
+        if self.directory.runs() == runs.len() {
+            return Ok(None);
+        }
+        let runs = runs.iter().map(|run| self.objects.open_relayed(run.outline, Run::open));
+        let runs = try_join_all(runs.collect_vec()).await?;
+        Ok(Some(Directory::new(segments.iter().map(|entry| entry.segment.id), runs)))
+    }
 }
 
 /// A run as its owners hold it. Its lists of terms and values locate all that a query reads next, so

@@ -43,7 +43,8 @@ fn describe_output(amount: &str, has_hits: bool, answer: &AnswerBody) -> anyhow:
     lines.extend(answer.model.as_ref().map(|model| format!("model: {model}")));
     lines.extend(facets_and_plan(answer)?);
     for skipped in &answer.skipped {
-        let name = skipped.segment.as_deref().or(skipped.file.as_deref()).unwrap_or_default();
+        let name =
+            skipped.segment.as_deref().or(skipped.file.as_deref()).unwrap_or("the directory");
         lines.push(format!("skipped {name}: {}", skipped.reason));
     }
     // Who asks for no hits wants only the counts, and those are whole.
