@@ -42,8 +42,9 @@ impl Stripe<'_> {
         let from_centre = residual(rotated, &space.centre);
         let centre_length = length(&from_centre);
         let from_group = residual(rotated, &space.rotated(group.clone()));
-        let from_group =
-            std::cmp::min_by(from_group, from_centre, |a, b| length(a).total_cmp(&length(b)));
+        let from_group = std::cmp::min_by(from_group, from_centre.clone(), |a, b| {
+            length(a).total_cmp(&length(b))
+        });
         let from_cell = match background.filter(|it| it.len() == rotated.len()) {
             Some(background) => residual(rotated, background),
             None => residual(rotated, &space.rotated(self.background(&point, &near, group))),
@@ -81,7 +82,8 @@ impl Stripe<'_> {
             from_group: seed(whitened),
             residual_length,
             group_length,
-            from_centre: length(&point) * space.unit,
+            from_centre: seed(whitening.whiten(&from_centre, space.unit)),
+            centre_distance: length(&point) * space.unit,
         })
     }
 

@@ -14,8 +14,14 @@ impl Stripe<'_> {
         let CellSearch { request, inquiry, .. } = search;
         self.check(request)?;
         let (matches, mut report) = (self.matches(reads, search)?, StripeReport::default());
-        if inquiry.cells > 0 {
-            report.listing = Some(ShardScan::new(self, search, &matches, &mut ()).list());
+        let is_first = matches!(inquiry.marks, Some(OfMarks::Bearings { .. }));
+        if inquiry.cells > 0 || is_first {
+            let mut meter = ();
+            let scan = ShardScan::new(self, search, &matches, &mut meter);
+            if is_first {
+                report.spread = scan.spread();
+            }
+            report.listing = (inquiry.cells > 0).then(|| scan.list());
         }
         match &inquiry.marks {
             Some(OfMarks::Bearings { background }) => {

@@ -38,6 +38,7 @@ mod shard;
 mod sieve;
 mod source;
 mod space;
+mod spread;
 mod stripe;
 mod supplement;
 mod supplement_writer;

@@ -28,8 +28,8 @@ pub struct EntryRanking {
     pub scores: Vec<f32>,
     hopes: Vec<f32>,
     pub least_score: f32,
-    /// Some of the hopes, ascending.
-    sample: Vec<f32>,
+    /// Some of the hopes, ascending, each with its group.
+    sample: Vec<(f32, u32)>,
     /// All groups up to this hope have been handed out.
     reached: f32,
 }
@@ -65,8 +65,8 @@ impl EntryRanking {
                 );
             }
         });
-        let sample = hopes.iter().copied().step_by(hopes.len() / SAMPLED_GROUPS + 1);
-        let sample = sample.sorted_unstable_by(f32::total_cmp).collect();
+        let sample = hopes.iter().copied().zip(0..).step_by(hopes.len() / SAMPLED_GROUPS + 1);
+        let sample = sample.sorted_unstable_by(|a, b| a.0.total_cmp(&b.0)).collect();
         hopes.resize(hopes.len().next_multiple_of(LANES), f32::NAN);
         let (least_score, reached) = (least(&scores), f32::NEG_INFINITY);
         Self { probe, regions, origin, lean, doubt, scores, hopes, least_score, sample, reached }
@@ -87,7 +87,7 @@ impl EntryRanking {
     /// Hands out those of the best `share` of the groups that are left, in the order of their numbers.
     pub fn up_to(&mut self, share: f32) -> Vec<u32> {
         let rank = (share * self.sample.len() as f32) as usize;
-        let bound = self.sample.get(rank).copied().unwrap_or(f32::INFINITY);
+        let bound = self.sample.get(rank).map_or(f32::INFINITY, |it| it.0);
         let reached = std::mem::replace(&mut self.reached, bound);
         let mut groups = Vec::with_capacity((share.min(1.0) * self.hopes.len() as f32) as usize);
         with_lanes!(&self.probe, |lanes| {
@@ -98,6 +98,11 @@ impl EntryRanking {
             }
         });
         groups
+    }
+
+    /// Some groups from all over the ranking, best first, each after its hope.
+    pub fn sampled_groups(&self) -> &[(f32, u32)] {
+        &self.sample
     }
 
     pub fn is_left(&self, group: usize) -> bool {

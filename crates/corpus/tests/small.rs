@@ -153,6 +153,25 @@ fn ties_among_rows_that_lie_closer_than_a_centroid_is_rounded() {
     hold_with(flags, "switch:l2", "^opposite of a row$", (579_000, 25_400, 8.8));
 }
 
+/// W142.
+#[test]
+fn glimpses_of_the_querys_scene_in_others() {
+    let flags = "--rows=1000000 --seed=301 --queries=60";
+    hold_with(
+        flags,
+        "glimpses",
+        "^like, (other stations|one a station)$",
+        (9_999_000, 99_000, 99.0),
+    );
+}
+
+/// W143.
+#[test]
+fn episodes_that_start_alike() {
+    let flags = "--rows=1000000 --seed=302 --queries=40";
+    hold_with(flags, "resets", "^(new|mean of 20 rows)$", (9_999_000, 99_000, 99.0));
+}
+
 /// Whether the `variable` names some outside data. CI must have all of it.
 fn has(variable: &str) -> bool {
     let is_set = |name| std::env::var_os(name).is_some();

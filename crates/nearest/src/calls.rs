@@ -54,6 +54,8 @@ pub struct StripeReport {
     pub listing: Option<CellListing>,
     /// There are none unless all its entries have marks.
     pub bearings: Option<Bearings>,
+    /// With the bearings come a few matching cells from all depths of its ranking.
+    pub spread: Vec<CellId>,
     /// What each probe found.
     pub probed: Vec<Probed>,
 }

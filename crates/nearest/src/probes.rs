@@ -82,8 +82,10 @@ pub struct Bearings {
     pub group_length: f64,
     /// The same when it is whitened.
     pub whitened_length: f32,
-    /// Its distance from the table's centre.
-    pub from_centre: f64,
+    /// Its residual from the table's centre, which holds its scene too.
+    pub from_centre: Seed,
+    /// Its distance from that centre.
+    pub centre_distance: f64,
     /// The residual that has the greatest product with it.
     pub of_product: Seed,
     /// Whether it belongs to no cell, as a prompt does. It then lies further from all than from the table's

@@ -8,7 +8,7 @@ use lakepin_segment::vector::{CellId, Effort, KeyedCell, RoundFindings, by_key};
 use crate::leads::Leads;
 use crate::rule::{GROWTH, Rule};
 use crate::scans::Scans;
-use crate::stopping::{Evidence, NextMove, judge};
+use crate::stopping::{Evidence, Gaps, NextMove, judge};
 use crate::{CellListing, Coverage, ListedCell, order};
 
 /// A search seldom goes on for more than so many times the cells that it has scanned.
@@ -230,6 +230,17 @@ impl CellRanking {
     pub fn frontier(&self) -> f64 {
         let plains = self.rest.iter().map(|it| it.2).chain(self.last_plain);
         plains.fold(f32::INFINITY, f32::min).into()
+    }
+
+    /// The scanned cells whose rows lean so far that one like them would hold a hit if it were the next of the
+    /// ranking, each with the chance that the curve of gaps gave it. Without a curve, that is nil.
+    pub fn leaning(&self, scans: &Scans, evidence: &Evidence, rule: &Rule) -> Vec<(CellId, f64)> {
+        let next = self.key_at(0).or(self.scanned.last().copied()).unwrap_or(f64::INFINITY);
+        let matters = |&(_, key, best): &(_, f64, f64)| next + best - key <= evidence.cut;
+        let leaning = scans.leaning(evidence.cut).filter(matters).collect_vec();
+        let gaps = leaning.first().and_then(|_| Gaps::fit(evidence, &self.scanned, rule));
+        let chance = |key, best| gaps.as_ref().map_or(0.0, |it| it.chance_if_scored(best, key));
+        leaning.into_iter().map(|(cell, key, best)| (cell, chance(key, best))).collect()
     }
 
     /// Whether tight cells that may beat the `cut` seem to lie behind its end.

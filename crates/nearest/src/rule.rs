@@ -36,6 +36,11 @@ pub struct Rule {
     pub sampled_cells: usize,
     /// It takes so many more by their plain keys, since wide cells' hopes can crowd out a tight, good cell.
     pub plainest_cells: usize,
+    /// A search that has marks scans so many cells from all depths of the table, as a test of its curve of gaps.
+    pub spread_cells: usize,
+    /// They refute the curve if that gave their best rows less than this chance together. So does any one cell that
+    /// leans towards the query's scene.
+    pub refuting_chance: f64,
     /// Gaps may depend on keys, as under a filter that passes only distant rows. So a search goes on
     /// while its later half has found more than so many of the winning cells, and a tenth of them.
     pub late_winners: f64,
@@ -113,6 +118,8 @@ impl Rule {
         looked_cells: 1024,
         sampled_cells: 64,
         plainest_cells: 16,
+        spread_cells: 48,
+        refuting_chance: 1e-4,
         late_winners: 3.0,
         least_groups: 8.0,
         least_entries: 16.0,

@@ -186,6 +186,16 @@ impl Scans {
         }
     }
 
+    /// The cells that beat their keys and that their radii do not rule out at a `cut`, each with its key and that
+    /// of its best row.
+    pub fn leaning(&self, cut: f64) -> impl Iterator<Item = (CellId, f64, f64)> {
+        let key_of = self.request.keys();
+        let leaning = self.yields.iter().filter(|it| it.best < it.hope);
+        leaning.filter_map(move |it| {
+            (key_of(it.bound) <= cut).then(|| (it.cell, key_of(it.hope), key_of(it.best)))
+        })
+    }
+
     /// The cell of each of the best rows so far.
     pub fn hit_cells(&self) -> Vec<CellId> {
         self.candidates.iter().take(self.request.limit).map(|it| it.cell).collect()

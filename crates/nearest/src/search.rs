@@ -9,9 +9,13 @@
 //! Cells are first ranked by their centroids, in the directory or in their segments. Centroids miss a row that is
 //! near the query only by its residual. So the search also probes the directory's marks, beside its first scan.
 //!
-//! The *closer look* stands in for the marks where segments have none, where it takes less time than the probes
-//! that are needed, and where no probe would do. It ranks by their stretches all matching cells that the best rows so
-//! far do not rule out.
+//! What the rest are expected to hold follows from a curve that is fitted to the best cells. It is put to the test
+//! on cells that the ranking would not have chosen: a *spread* from all depths of the table, and those whose marks
+//! lean towards the query's scene.
+//!
+//! The *closer look* stands in for the curve where that fails its test. It stands in for the marks where segments
+//! have none, where it takes less time than the probes that are needed, and where no probe would do. It ranks by their
+//! stretches all matching cells that the best rows so far do not rule out.
 
 use std::mem::discriminant;
 
@@ -22,7 +26,7 @@ use crate::cost::{self, MILLISECOND_BYTES};
 use crate::ranking::{CellRanking, RankingWay};
 use crate::rule::{GROWTH, Rule};
 use crate::scans::Scans;
-use crate::stopping::{Causes, NextMove};
+use crate::stopping::{Causes, Evidence, NextMove, chance_of_all};
 use crate::trail::{Need, Standing, Trail};
 use crate::{CellListing, Coverage, Inquiry, OfMarks, SearchStep, Sighting, StripeReport};
 
@@ -79,6 +83,8 @@ pub struct Search {
     scans: Scans,
     ranking: CellRanking,
     marks: Marks,
+    /// Cells from all depths of the table, on which the ranking's curve of gaps is tested.
+    spread: Vec<CellId>,
     /// Whether the ranking is the first of its way, so that its head is to be scanned.
     is_new_way: bool,
     work: SearchWork,
@@ -114,9 +120,19 @@ impl Search {
         let has_marks = !exhaustive && !coverage.covered.is_empty();
         let marks = if has_marks { Marks::Unasked(background) } else { Marks::Unused };
         let (segments, scans) = (coverage.segments.clone(), Scans::new(request));
-        let (step, ranking, work) = Default::default();
-        let mut search =
-            Self { rule, budget, coverage, step, scans, ranking, marks, is_new_way: true, work };
+        let (step, ranking, spread, work) = Default::default();
+        let mut search = Self {
+            rule,
+            budget,
+            coverage,
+            step,
+            scans,
+            ranking,
+            marks,
+            spread,
+            is_new_way: true,
+            work,
+        };
         if limit > 0 {
             let way = if is_listed { RankingWay::Directory } else { RankingWay::Segments };
             let step = search.rank(way, cells, segments);
@@ -151,8 +167,8 @@ impl Search {
         cells
     }
 
-    /// Ends the step with what each holder of its segments has `found`, and with each stripe's report. If the
-    /// directory cannot be read there are none, and the search does without it.
+    /// Ends the step with what each holder of its segments has `found`, and with each stripe's report. With
+    /// no reports, the search does without the directory.
     pub fn advance(
         &mut self,
         found: impl IntoIterator<Item = RoundFindings>,
@@ -215,6 +231,9 @@ impl Search {
                 if trail.as_ref().is_some_and(Trail::is_remote) {
                     self.rule = self.rule.for_remote();
                     self.scans.widen();
+                }
+                if trail.is_some() {
+                    self.spread = reports.iter().flat_map(|it| &it.spread).copied().collect();
                 }
                 self.marks = trail.map_or(Marks::Unused, |trail| Marks::Probed(trail.into()));
             }
@@ -305,6 +324,9 @@ impl Search {
             };
             return self.scan_cells(count, leads, None);
         }
+        if self.may_look() && self.is_curve_refuted(&evidence) {
+            return Some(self.look(self.ranking.open.clone()));
+        }
         let CellRanking { way, open, effort, .. } = &self.ranking;
         let first = GROWTH * self.rule.first_cells.max(self.request().limit);
         let more = self.ranking.longer();
@@ -332,6 +354,17 @@ impl Search {
             }
             NextMove::RankMore => Some(self.rank(way.clone(), more, open.clone())),
         }
+    }
+
+    /// Whether cells that the ranking did not choose lean further than its curve of gaps allows, and far enough to
+    /// matter. The curve then says nothing of the cells that are left.
+    fn is_curve_refuted(&self, evidence: &Evidence) -> bool {
+        let Marks::Probed(trail) = &self.marks else { return false };
+        let leaning = self.ranking.leaning(&self.scans, evidence, &self.rule);
+        let least = self.rule.refuting_chance;
+        let spread = leaning.iter().filter(|it| self.spread.contains(&it.0)).map(|it| it.1);
+        chance_of_all(spread, self.spread.len()) < least
+            || leaning.iter().any(|&(cell, chance)| chance < least && trail.leans_to_scene(cell))
     }
 
     /// The unscanned cells that may beat the `cut`, whatever their centroids say.
@@ -364,7 +397,10 @@ impl Search {
                     let time = trail.time_of(&probes);
                     if !self.look_beats(time) {
                         let inquiry = self.inquiry(0, Some(OfMarks::Probes(probes)));
-                        return Some(SearchStep { round: None, inquiry: Some(inquiry) });
+                        let is_due = self.spread.iter().any(|it| !self.scans.has(it));
+                        let scan = is_due.then(|| self.scan_cells(0, Vec::new(), None)).flatten();
+                        let round = scan.and_then(|it| it.round);
+                        return Some(SearchStep { round, inquiry: Some(inquiry) });
                     }
                 }
                 Need::Look => {}
@@ -396,6 +432,7 @@ impl Search {
 
     fn look(&mut self, segments: RowSet) -> SearchStep {
         (self.work.has_looked, self.marks) = (true, Marks::Unused);
+        self.spread.clear();
         let Rule { looked_cells, first_cells, .. } = self.rule;
         let head =
             if segments.len() < self.ranking.open.len() { first_cells } else { looked_cells };
@@ -443,10 +480,12 @@ impl Search {
     fn scan_cells(
         &mut self,
         count: usize,
-        leads: Vec<CellId>,
+        mut leads: Vec<CellId>,
         guess: Option<f64>,
     ) -> Option<SearchStep> {
         let mut cells = if count > 0 { self.ranking.take(count, &self.rule) } else { Vec::new() };
+        self.spread.retain(|it| self.ranking.open.contains(it.segment));
+        leads.extend(self.spread.iter().filter(|it| !self.scans.has(it)));
         self.ranking.drop_leads(&leads);
         cells.extend(leads);
         let round = self.scans.round(cells, guess, self.is_looking());

@@ -11,6 +11,8 @@
 //! The gaps are those of the signs' estimates, which spread further than the rows do. A fit to few cells needs that
 //! slack, as does a table whose residuals recur. Otherwise, the more cells it has, the more of the signs' known noise is taken out of it.
 
+use itertools::Itertools;
+
 use crate::rule::{GROWTH, Rule};
 
 /// Fewer gaps than this tell nothing of their tail.
@@ -23,6 +25,8 @@ const TAILS: [(f64, f64); 3] = [(0.25, 1.271), (0.1, 1.755), (0.02, 2.421)];
 const FEWEST_IN_TAIL: usize = 5;
 /// Before any cell is scanned, the slope of the line is taken to be 1, with this deviation.
 const SLOPE_DEVIATION: f64 = 0.15;
+/// A cell surely beats the cut if its signs say so by this many of their deviations.
+const SURE_DEVIATIONS: f64 = 4.0;
 /// The chances of a ranking are added up from about so many of its cells.
 const SAMPLED_CELLS: usize = 512;
 
@@ -33,6 +37,14 @@ pub fn chance_below(value: f32) -> f32 {
     let density = (-far * far / 2.0).exp() / std::f32::consts::TAU.sqrt();
     let tail = density / ((1.0 - weight) * far + weight * (far * far + 5.51).sqrt());
     if value < 0.0 { tail } else { 1.0 - tail }
+}
+
+/// About the chance that so many `trials` give outcomes as rare as those that have these `chances`.
+pub(crate) fn chance_of_all(chances: impl Iterator<Item = f64>, trials: usize) -> f64 {
+    let of_rarest = |(before, chance): (usize, f64)| {
+        (1..=before + 1).map(|count| trials as f64 * chance / count as f64).product()
+    };
+    chances.sorted_by(f64::total_cmp).enumerate().map(of_rarest).fold(1.0, f64::min)
 }
 
 /// What the scans so far have shown. All scores are keys.
@@ -87,13 +99,10 @@ pub(crate) fn judge(
     if rest.is_empty() && is_complete {
         return NextMove::Stop;
     }
-    // The first cells are the query's own neighbourhood, and unlike those that are in question.
-    let early = scanned.get(scanned.len() / GROWTH).copied().unwrap_or(f64::NEG_INFINITY);
-    let later = scanned.len() - scanned.partition_point(|key| *key < early);
+    let early = early_end(scanned);
     let late = evidence.winners.iter().filter(|key| Some(*key) >= scanned.get(scanned.len() / 2));
     let is_calm = late.count() as f64 <= rule.late_winners + evidence.winners.len() as f64 / 10.0;
-    let Some(gaps) = Gaps::fit(evidence, early, later, rule).filter(|_| evidence.cut.is_finite())
-    else {
+    let Some(gaps) = Gaps::fit(evidence, scanned, rule).filter(|_| evidence.cut.is_finite()) else {
         let are_early = !scanned.is_empty() && evidence.winners.iter().all(|key| *key < early);
         // Cells may have had no row to score for lack of matches, which says nothing of later ones.
         let is_hopeless = rest.first().or(scanned.last()).is_some_and(|key| evidence.cut < *key);
@@ -113,10 +122,15 @@ pub(crate) fn judge(
     // The cut moves by up to two deviations, while the scanned cells promise far more hits than they held.
     let held = gaps.flattery * (evidence.hit_cells + 1) as f64;
     let cuts = (0..8).map(|quarters| evidence.cut - gaps.deviation * f64::from(quarters) / 4.0);
-    let fits = |cut: &f64| chances(scanned, *cut).iter().sum::<f64>() >= held;
+    // Where only the best row of a group counts, many more cells may keep their promise and yet hold no hit.
+    let is_sure = |it: &&(f64, f64)| it.1 + SURE_DEVIATIONS * evidence.noise < evidence.cut;
+    let beaten =
+        evidence.bests.iter().filter(is_sure).count().saturating_sub(evidence.winners.len());
+    let promised = |chances: &[f64]| chances.iter().sum::<f64>() - beaten as f64;
+    let fits = |cut: &f64| promised(&chances(scanned, *cut)) >= held;
     let cut = cuts.take_while(fits).last().unwrap_or(evidence.cut);
     let (seen, unseen) = (chances(scanned, cut), chances(rest, cut));
-    let hits = seen.iter().sum::<f64>().max(evidence.hit_cells as f64).max(1.0);
+    let hits = promised(&seen).max(evidence.hit_cells as f64).max(1.0);
     let allowed = hits * rule.missed_in_cells;
     let mut missed = if is_complete { 0.0 } else { beyond(&[seen, unseen.clone()].concat()) };
     if missed + unseen.iter().sum::<f64>() <= allowed {
@@ -138,6 +152,11 @@ pub(crate) fn judge(
     NextMove::Scan(rest.len().min(most).min(stride * last.map_or(1, |last| last + 1)))
 }
 
+/// The first cells are the query's own neighbourhood, and unlike those that are in question. They end at this key.
+fn early_end(scanned: &[f64]) -> f64 {
+    scanned.get(scanned.len() / GROWTH).copied().unwrap_or(f64::NEG_INFINITY)
+}
+
 fn grow(scanned: &[f64], rest: &[f64]) -> NextMove {
     let more = (GROWTH - 1) * scanned.len().max(1);
     if rest.is_empty() { NextMove::RankMore } else { NextMove::Scan(more.min(rest.len())) }
@@ -154,7 +173,7 @@ fn beyond(chances: &[f64]) -> f64 {
 }
 
 /// How the best rows of cells lie about their keys.
-struct Gaps {
+pub(crate) struct Gaps {
     /// The share of the cells that have a row to score.
     share: f64,
     /// A gap is a cell's best score less so many times its key.
@@ -170,9 +189,11 @@ struct Gaps {
 }
 
 impl Gaps {
-    /// From the `cells` whose keys are not below `early`. A tail that is heavier than a bell curve's
+    /// From the `scanned` cells that are not early. A tail that is heavier than a bell curve's
     /// gives the greater deviation.
-    fn fit(evidence: &Evidence, early: f64, cells: usize, rule: &Rule) -> Option<Self> {
+    pub fn fit(evidence: &Evidence, scanned: &[f64], rule: &Rule) -> Option<Self> {
+        let early = early_end(scanned);
+        let cells = scanned.len() - scanned.partition_point(|key| *key < early);
         let is_later = |(key, best): &(f64, f64)| *key >= early && (best - key).is_finite();
         let mut later: Vec<_> = evidence.bests.iter().copied().filter(is_later).collect();
         let count = Some(later.len()).filter(|count| *count >= FEWEST_GAPS)?;
@@ -202,10 +223,15 @@ impl Gaps {
 
     /// The chance that a cell of this `key` has a row that beats the `cut`.
     fn chance(&self, cut: f64, key: f64) -> f64 {
+        self.share * self.chance_if_scored(cut, key)
+    }
+
+    /// The same for a cell that has a row to score.
+    pub fn chance_if_scored(&self, cut: f64, key: f64) -> f64 {
         let gap = cut - self.slope * key;
         let deviations = ((gap - self.median) / self.deviation).clamp(-12.0, 12.0);
         let deviations = deviations.max((deviations + 2.0) / self.tail - 2.0);
-        self.share * f64::from(chance_below(deviations as f32))
+        chance_below(deviations as f32).into()
     }
 }
 
@@ -234,8 +260,6 @@ fn slope(cells: &mut [(f64, f64)]) -> f64 {
 
 #[cfg(test)]
 mod tests {
-    use itertools::Itertools;
-
     use super::*;
 
     #[test]

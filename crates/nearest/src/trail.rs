@@ -89,7 +89,11 @@ pub(crate) struct Trail {
     stripes: usize,
     /// Those of all stripes together.
     bearings: Bearings,
+    /// The query's residuals from its cell, its group and the table's centre, as far as they differ. Only the
+    /// last holds its scene.
     seeds: Vec<Seed>,
+    /// The place of the one that stands for the residual from the group.
+    group_seed: usize,
     /// The probes that were made, each with the least floor of the sightings that it left out.
     probes: Vec<(MarkProbe, Option<f64>)>,
     seen: BTreeMap<(CellId, MarkedPiece), SeenRow>,
@@ -110,7 +114,12 @@ impl Trail {
             stripes.into_iter().min_by(|a, b| a.residual_length.total_cmp(&b.residual_length))?;
         let own = if nearest.is_remote { &nearest.of_product } else { &nearest.from_cell };
         let mut seeds = vec![own.clone(), from_group];
-        seeds.dedup_by(|a, b| a.direction.cosine(&b.direction) >= SAME);
+        let are_same = |a: &Seed, b: &Seed| a.direction.cosine(&b.direction) >= SAME;
+        seeds.dedup_by(|a, b| are_same(a, b));
+        let group_seed = seeds.len() - 1;
+        if !seeds.iter().any(|it| are_same(it, &nearest.from_centre)) {
+            seeds.push(nearest.from_centre.clone());
+        }
         let (bearings, (probes, seen)) =
             (Bearings { census, matching_share, ..nearest }, Default::default());
         Some(Self {
@@ -119,6 +128,7 @@ impl Trail {
             stripes: count,
             bearings,
             seeds,
+            group_seed,
             probes,
             seen,
             ordinary: KeySample::default(),
@@ -136,19 +146,26 @@ impl Trail {
         self.bearings.census.recurrence(Tier::Bulk) >= self.rule.recurring
     }
 
-    /// One with each seed. Only the last suits the offsets, and only the first reads a bulk of noise.
+    /// One with each seed. Only the group's suits the offsets, and it leaves a bulk of noise to the cell's.
     pub fn first_probes(&self) -> Vec<MarkProbe> {
         let probe = |(place, seed): (usize, &Seed)| {
-            let (mut probe, is_last) =
-                (self.probe(seed.direction.clone()), place + 1 == self.seeds.len());
+            let (mut probe, is_of_group) =
+                (self.probe(seed.direction.clone()), place == self.group_seed);
             for (tier, share) in Tier::ALL.into_iter().zip(&mut probe.shares) {
                 *share = match tier {
-                    Tier::Bulk if place > 0 && !self.recurs() && !self.bearings.lacks_scene => 0.0,
-                    Tier::LongOffsets | Tier::Offsets if !is_last => 0.0,
+                    Tier::Bulk
+                        if is_of_group
+                            && place > 0
+                            && !self.recurs()
+                            && !self.bearings.lacks_scene =>
+                    {
+                        0.0
+                    }
+                    Tier::LongOffsets | Tier::Offsets if !is_of_group => 0.0,
                     _ => *share,
                 };
             }
-            if !is_last {
+            if !is_of_group {
                 return probe;
             }
             // A probe that takes far longer waits until the hits show whether it is needed.
@@ -164,12 +181,12 @@ impl Trail {
         ProbeDepth { bearings: &self.bearings, rule: &self.rule }
     }
 
-    /// The last of those probes once more, if the hits show that it was too shallow. This is asked only once.
+    /// The group's probe once more, if the hits show that it was too shallow. This is asked only once.
     fn deeper(&mut self, &Standing { cut, scans, .. }: &Standing) -> Option<MarkProbe> {
         // Where residuals recur, a frame holds many things, and `sound` decides.
         let may_be_a_thing = self.is_remote() || self.bearings.lacks_scene && !self.recurs();
         let is_due = !std::mem::replace(&mut self.has_deepened, true) && may_be_a_thing;
-        let last = &self.seeds.last().filter(|_| is_due)?.direction;
+        let last = &self.seeds.get(self.group_seed).filter(|_| is_due)?.direction;
         let (first, _) = self.probes.iter().find(|(probe, _)| probe.direction == *last)?;
         let shares = match self.ordinary.mean_and_deviation() {
             Some(keys) => self.depth().for_hits(first.shares, &scans.request, keys, cut),
@@ -223,12 +240,23 @@ impl Trail {
         self.bearings.is_remote
     }
 
+    /// Whether a mark of a `cell` leans towards the query's scene, more than towards what sets the query apart
+    /// from that. Each cell has its own way to that scene, so no probe can be sure to find the others that do.
+    pub fn leans_to_scene(&self, cell: CellId) -> bool {
+        let (own, [scene]) = self.seeds.split_at(self.group_seed + 1) else { return false };
+        let marks = self.seen.range((cell, MarkedPiece::Stretch(0))..(cell, MarkedPiece::Offset));
+        marks.map(|(_, it)| &it.sighting.signs).any(|signs| {
+            let cosine = |seed: &Seed| seed.direction.cosine_with(signs);
+            own.iter().all(|seed| cosine(seed) < cosine(scene))
+        })
+    }
+
     /// Whether inward rows may beat the `cut`, as short ones among long ones do for a query near the table's centre.
     /// Their keys do not hope for so much, and no probe finds them, since each cell has its own way to the centre.
     pub fn misses_inward_rows(&self, cut: f64) -> bool {
-        let Bearings { census, from_centre, .. } = &self.bearings;
+        let Bearings { census, centre_distance, .. } = &self.bearings;
         census.inward_share() >= self.rule.inward_marks
-            && cut >= self.rule.inward_reach * from_centre
+            && cut >= self.rule.inward_reach * centre_distance
     }
 
     /// The time that some `probes` take.

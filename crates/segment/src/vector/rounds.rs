@@ -205,6 +205,8 @@ pub struct Yield {
     pub floor: f64,
     /// The least score that its radius allows.
     pub bound: f64,
+    /// The score that it was hoped to hold.
+    pub hope: f64,
     /// The deviation that the signs' errors add to the key of the best score.
     pub noise: f32,
 }

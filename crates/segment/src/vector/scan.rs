@@ -185,8 +185,9 @@ impl<'a> CellScan<'a> {
                         self.glimpses.push(Glimpse { cell, group, score, margin });
                     }
                 });
-            let [best, floor, bound] = [best, floor, visit.bound].map(|it| query.published(it));
-            self.yields.push(Yield { cell, best, floor, bound, noise });
+            let [best, floor, bound, hope] =
+                [best, floor, visit.bound, visit.hope].map(|it| query.published(it));
+            self.yields.push(Yield { cell, best, floor, bound, hope, noise });
         }
         let last = Glimpse::keep_best(&mut self.glimpses, query.request.limit);
         self.last_glimpse = self.last_glimpse.min(last / query.published(1.0));
