@@ -26,7 +26,7 @@ fn hold_with(flags: &str, case: &str, kinds: &str, limits: (u32, u32, f64)) {
 
 #[test]
 fn the_reference_mix() {
-    hold("reference", "^mix", (32_000, 260, 2.6));
+    hold("reference", "^mix", (31_000, 248, 2.6));
 }
 
 #[test]
@@ -37,7 +37,7 @@ fn hits_that_share_only_an_object() {
 
 #[test]
 fn other_metrics() {
-    hold("scenes:l2", "^(new|like, elsewhere)$", (75_000, 430, 4.0));
+    hold("scenes:l2", "^(new|like, elsewhere)$", (83_000, 500, 4.0));
     hold("events:128:dot:lengths", "^6 frames.*(prompt|like)$", (38_000, 90, 2.9));
 }
 
@@ -60,7 +60,7 @@ fn small_commits() {
 /// W89.
 #[test]
 fn rows_that_lie_closer_than_a_centroid_is_rounded() {
-    hold("switch", "^mean of 20 rows$", (53_000, 1210, 3.4));
+    hold("switch", "^mean of 20 rows$", (103_000, 2500, 5.5));
 }
 
 /// W89.
@@ -86,8 +86,8 @@ fn near_hits_among_stills_take_one_scan() {
 #[test]
 fn few_segments_need_no_closer_look() {
     let flags = "--rows=225000 --segment-rows=80000 --seed=9 --queries=30 --ranker=cheapest";
-    hold_with(flags, "wide-stills", "^like$", (69_000, 336, 3.2));
-    hold_with(flags, "wide-stills:dot", "^like$", (71_000, 336, 3.2));
+    hold_with(flags, "wide-stills", "^like$", (69_000, 384, 3.2));
+    hold_with(flags, "wide-stills:dot", "^like$", (71_000, 384, 3.2));
 }
 
 /// W99.
@@ -157,19 +157,14 @@ fn ties_among_rows_that_lie_closer_than_a_centroid_is_rounded() {
 #[test]
 fn glimpses_of_the_querys_scene_in_others() {
     let flags = "--rows=1000000 --seed=301 --queries=60";
-    hold_with(
-        flags,
-        "glimpses",
-        "^like, (other stations|one a station)$",
-        (9_999_000, 99_000, 99.0),
-    );
+    hold_with(flags, "glimpses", "^like, (other stations|one a station)$", (254_000, 2000, 5.0));
 }
 
 /// W143.
 #[test]
 fn episodes_that_start_alike() {
     let flags = "--rows=1000000 --seed=302 --queries=40";
-    hold_with(flags, "resets", "^(new|mean of 20 rows)$", (9_999_000, 99_000, 99.0));
+    hold_with(flags, "resets", "^(new|mean of 20 rows)$", (410_000, 3400, 5.3));
 }
 
 /// Whether the `variable` names some outside data. CI must have all of it.

@@ -240,12 +240,12 @@ impl Trail {
         self.bearings.is_remote
     }
 
-    /// Whether a mark of a `cell` leans towards the query's scene, more than towards what sets the query apart
-    /// from that. Each cell has its own way to that scene, so no probe can be sure to find the others that do.
+    /// Whether a mark has led to a `cell` by leaning towards the query's scene, more than towards what sets the query
+    /// apart from that. Each cell has its own way to that scene, so no probe is sure to find the others that do.
     pub fn leans_to_scene(&self, cell: CellId) -> bool {
         let (own, [scene]) = self.seeds.split_at(self.group_seed + 1) else { return false };
         let marks = self.seen.range((cell, MarkedPiece::Stretch(0))..(cell, MarkedPiece::Offset));
-        marks.map(|(_, it)| &it.sighting.signs).any(|signs| {
+        marks.filter(|(_, it)| it.has_led).map(|(_, it)| &it.sighting.signs).any(|signs| {
             let cosine = |seed: &Seed| seed.direction.cosine_with(signs);
             own.iter().all(|seed| cosine(seed) < cosine(scene))
         })
