@@ -126,11 +126,14 @@ pub(crate) fn judge(
     let is_sure = |it: &&(f64, f64)| it.1 + SURE_DEVIATIONS * evidence.noise < evidence.cut;
     let beaten =
         evidence.bests.iter().filter(is_sure).count().saturating_sub(evidence.winners.len());
-    let promised = |chances: &[f64]| chances.iter().sum::<f64>() - beaten as f64;
-    let fits = |cut: &f64| promised(&chances(scanned, *cut)) >= held;
-    let cut = cuts.take_while(fits).last().unwrap_or(evidence.cut);
+    // Nor does a cell without a match promise anything, and a filter may leave out just the nearest.
+    let scored =
+        evidence.bests.iter().map(|it| it.0).sorted_unstable_by(f64::total_cmp).collect_vec();
+    let promised =
+        |cut: f64| chances(&scored, cut).iter().sum::<f64>() / gaps.share - beaten as f64;
+    let cut = cuts.take_while(|cut| promised(*cut) >= held).last().unwrap_or(evidence.cut);
     let (seen, unseen) = (chances(scanned, cut), chances(rest, cut));
-    let hits = promised(&seen).max(evidence.hit_cells as f64).max(1.0);
+    let hits = promised(cut).max(evidence.hit_cells as f64).max(1.0);
     let allowed = hits * rule.missed_in_cells;
     let mut missed = if is_complete { 0.0 } else { beyond(&[seen, unseen.clone()].concat()) };
     if missed + unseen.iter().sum::<f64>() <= allowed {
@@ -174,7 +177,7 @@ fn beyond(chances: &[f64]) -> f64 {
 
 /// How the best rows of cells lie about their keys.
 pub(crate) struct Gaps {
-    /// The share of the cells that have a row to score.
+    /// The share of the cells that have a row to score, or that of the last ones if it is greater.
     share: f64,
     /// A gap is a cell's best score less so many times its key.
     slope: f64,
@@ -193,7 +196,6 @@ impl Gaps {
     /// gives the greater deviation.
     pub fn fit(evidence: &Evidence, scanned: &[f64], rule: &Rule) -> Option<Self> {
         let early = early_end(scanned);
-        let cells = scanned.len() - scanned.partition_point(|key| *key < early);
         let is_later = |(key, best): &(f64, f64)| *key >= early && (best - key).is_finite();
         let mut later: Vec<_> = evidence.bests.iter().copied().filter(is_later).collect();
         let count = Some(later.len()).filter(|count| *count >= FEWEST_GAPS)?;
@@ -215,8 +217,14 @@ impl Gaps {
         let trust = if evidence.causes == Causes::Chance { trust } else { 0.0 };
         let of_signs = (evidence.noise / deviation).powi(2).min(MOST_NOISE);
         let deviation = deviation * (1.0 - trust * of_signs).sqrt();
-        let (share, flattery) =
-            (count as f64 / cells.max(count) as f64, rule.promised_hits.powf(1.0 - trust));
+        let share_from = |start: f64| {
+            let scored = later.iter().filter(|it| it.0 >= start).count();
+            let cells = scanned.len() - scanned.partition_point(|key| *key < start);
+            scored as f64 / cells.max(scored).max(1) as f64
+        };
+        let last = scanned.get(scanned.len() - scanned.len() / GROWTH).copied().unwrap_or(early);
+        let share = share_from(early).max(share_from(last));
+        let flattery = rule.promised_hits.powf(1.0 - trust);
         let aim = rule.aim.powf(1.0 - trust / 2.0);
         Some(Self { share, slope, median, deviation, tail, flattery, aim })
     }
