@@ -191,9 +191,10 @@ impl Scans {
     pub fn leaning(&self, cut: f64) -> impl Iterator<Item = (CellId, f64, f64)> {
         let key_of = self.request.keys();
         let leaning = self.yields.iter().filter(|it| it.best < it.hope);
-        leaning.filter_map(move |it| {
-            (key_of(it.bound) <= cut).then(|| (it.cell, key_of(it.hope), key_of(it.best)))
-        })
+        let keyed = leaning.map(move |it| (it.cell, [it.bound, it.hope, it.best].map(&key_of)));
+        keyed
+            .filter(move |(_, [bound, ..])| *bound <= cut)
+            .map(|(cell, [_, key, best])| (cell, key, best))
     }
 
     /// The cell of each of the best rows so far.

@@ -306,6 +306,31 @@ mod tests {
         }
     }
 
+    /// W144 and W142. The nearest cells have no match, or are all of one group. Marks have led to the hits so far.
+    #[test]
+    fn near_cells_that_can_hold_no_hit_do_not_excuse_the_rest() {
+        let mut rng = fastrand::Rng::with_seed(4);
+        let mut bell = || (0..12).map(|_| rng.f64() - 0.5).sum::<f64>();
+        let far = |place: usize| 1.0 + place as f64 / 4000.0;
+        let keys =
+            (0..400).map(|it| f64::from(it) / 4000.0).chain((0..1000).map(far)).collect_vec();
+        let bests = keys[..440].iter().map(|key| (*key, key + 0.1 * bell())).collect_vec();
+        for unscored in [400, 0] {
+            let evidence = Evidence {
+                cut: 0.9,
+                winners: vec![f64::NEG_INFINITY; 10],
+                hit_cells: 10,
+                by_chance: 1.0,
+                noise: 0.0,
+                causes: Causes::Unknown,
+                last_in_reach: f64::INFINITY,
+                bests: bests[unscored..].to_vec(),
+            };
+            let verdict = judge(&keys[..440], &keys[440..], true, &evidence, &Rule::USUAL);
+            assert!(matches!(verdict, NextMove::Scan(more) if more > 200), "{verdict:?}");
+        }
+    }
+
     /// Rows lie about their cells' keys with some `noise`, and only a `share` of the cells have one.
     #[test]
     fn a_search_scans_as_far_as_the_noise_demands_and_misses_few_hits() {
