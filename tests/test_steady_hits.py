@@ -1,4 +1,4 @@
-"""The hits of a vector search depend on neither a node's cache nor what its store refuses (W154)."""
+"""A vector search's hits depend on neither a node's cache nor what its store refuses (W154)."""
 
 import uuid
 from contextlib import suppress
