@@ -9,7 +9,8 @@
 **Fix.** The keys are sorted by their hashes, in the temporary folder if they are many. They are then looked up a part at a time, and the rows that are found are resolved in lots.
 The searches of one line of versions share the room for two parts. The values are read again in the rare case that their ranges are needed.
 
-A leap by the bytes of the deletes would not have bounded one large file, and each of its steps would have read all runs. A part reads only its own stretch of each, so the time stays linear.
+A leap by the bytes of the deletes would not have bounded one large file, and each of its steps would have read all runs. A part reads only its own stretch of each.
+Where it has more keys than that stretch has entries, the entries are looked up among the keys. Otherwise the time would grow with the keys times the runs, and ten times the tester's backlog was not served in 18 minutes.
 
 **Cost.** A backlog needs 16 bytes in `TMPDIR` for each deleted key.
 

@@ -4,7 +4,7 @@
 //! its place once the run's files are laid end to end. The entries are sorted, and dealt by their
 //! leading bits into shards of a size that one task can merge. So any key takes one read of a run.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 use bytes::Bytes;
 use itertools::Itertools;
@@ -54,6 +54,11 @@ pub fn entries_in(shard: usize, shards: usize) -> RangeInclusive<u128> {
     start..=start + last_of_first
 }
 
+/// The range from the first of some ascending `ranges` to the last.
+fn span_of(ranges: &[RangeInclusive<u128>]) -> Option<RangeInclusive<u128>> {
+    Some(*ranges.first()?.start()..=*ranges.last()?.end())
+}
+
 /// A shard's header.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct KeyShard {
@@ -74,18 +79,34 @@ impl KeyShard {
         fingerprint::blocks_of(entries).finish(&header)
     }
 
-    /// The entries of `object` that lie in each of `ranges`, one range after another. Takes one wave.
+    /// Whether ascending `ranges` outnumber the entries among which they lie.
+    pub fn is_outnumbered_by(&self, ranges: &[RangeInclusive<u128>]) -> bool {
+        let entries = |span| self.blocks_of(&span).len() * ROWS_PER_BLOCK as usize;
+        span_of(ranges).is_some_and(|span| ranges.len() > entries(span).max(1))
+    }
+
+    fn blocks_of(&self, range: &RangeInclusive<u128>) -> Range<usize> {
+        let (low, high) = ((range.start() >> 64) as u64, (range.end() >> 64) as u64);
+        let first = self.fences.partition_point(|&fence| fence < low).saturating_sub(1);
+        first..self.fences.partition_point(|&fence| fence <= high)
+    }
+
+    /// The entries of `object` that lie in each of the ascending `ranges`, one range after another. Takes one wave.
     pub fn find(
         &self,
         reads: &Reads,
         object: ObjectRef,
         ranges: &[RangeInclusive<u128>],
     ) -> Result<Vec<u128>> {
-        let blocks_of = |range: &RangeInclusive<u128>| {
-            let (low, high) = ((range.start() >> 64) as u64, (range.end() >> 64) as u64);
-            let first = self.fences.partition_point(|&fence| fence < low).saturating_sub(1);
-            first..self.fences.partition_point(|&fence| fence <= high)
-        };
+        // After a backlog there are many runs, and each has few of the keys.
+        if self.is_outnumbered_by(ranges) {
+            let mut found = self.find(reads, object, span_of(ranges).as_slice())?;
+            found.retain(|entry| {
+                ranges[ranges.partition_point(|range| range.end() < entry)].contains(entry)
+            });
+            return Ok(found);
+        }
+        let blocks_of = |range: &RangeInclusive<u128>| self.blocks_of(range);
         let indexes = ranges.iter().flat_map(blocks_of).sorted().dedup().collect_vec();
         let blocks =
             all(indexes.iter().map(|index| fingerprint::block(reads, object, *index as u32)))?;
@@ -125,6 +146,14 @@ mod tests {
                 let found = shard.find(&reads, object, std::slice::from_ref(&range)).unwrap();
                 assert_eq!(found, expected.collect_vec());
             }
+            let absent = (0..12_000).map(|_| random.u128(..));
+            let many = keys.iter().copied().step_by(2).chain(absent).map(|key| entry(key, 0));
+            let many = many.sorted().collect_vec();
+            let ranges = many.iter().copied().map(entries_of).collect_vec();
+            let is_wanted = |one: &u128| many.binary_search(&entry(*one, 0)).is_ok();
+            assert!(shard.is_outnumbered_by(&ranges));
+            let found = shard.find(&reads, object, &ranges).unwrap();
+            assert_eq!(found, entries.iter().copied().filter(is_wanted).collect_vec());
             for shards in [1, 2, 64] {
                 let holds = |one: &u128| entries_in(shard_of(*one, shards), shards).contains(one);
                 assert!(entries.iter().chain(&[0, u128::MAX]).all(holds));

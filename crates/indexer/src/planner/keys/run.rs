@@ -1,5 +1,6 @@
 //! A run of the key index in the planner's memory, and look-ups in it.
 
+use std::borrow::Cow;
 use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -103,9 +104,12 @@ impl OpenKeyRun {
                 Ok(header.find(&Reads::of_objects([(object.id, bytes.clone())]), object, ranges)?)
             }
             None => {
-                let filter = own.filter.get();
-                let mut ranges = ranges.to_vec();
-                ranges.retain(|key| filter.is_none_or(|filter| filter.may_hold(*key.start())));
+                let mut ranges = Cow::from(ranges);
+                if let Some(filter) =
+                    own.filter.get().filter(|_| !header.is_outnumbered_by(&ranges))
+                {
+                    ranges.to_mut().retain(|key| filter.may_hold(*key.start()));
+                }
                 site.read(object, |reads| header.find(reads, object, &ranges)).await
             }
         }
