@@ -7,6 +7,8 @@ With 230 to 310 builds, seven ended each second. A slow store of the work folder
 
 **Cause.** Each build keeps 128 reads under way, however late they are answered. Only a 429 or a 503 slows an indexer down, and a store that is merely slow sends neither.
 
-**Next step.** Let a timeout shrink the number of reads that a process has under way, as a throttle does.
+**Next step.** Let a timeout shrink the number of reads that a process has under way, as a throttle does. No fix was tried yet.
+By reading, a limit in `jobs/scan.rs` is not enough, since the reads that are under way are sent again below it for 15 s. It belongs in `ReplyPace::hedged`.
+But one `ReplyPace` serves all stores of a process, so it must first be kept by server, or one store that hangs would slow the others' tables.
 
 **Test.** `test_an_indexer_sends_less_to_a_store_that_answers_too_late` is expected to fail.

@@ -12,6 +12,6 @@ The searches of one line of versions share the room for two parts. The values ar
 A leap by the bytes of the deletes would not have bounded one large file, and each of its steps would have read all runs. A part reads only its own stretch of each.
 Where it has more keys than that stretch has entries, the entries are looked up among the keys. Otherwise the time would grow with the keys times the runs, and ten times the tester's backlog was not served in 18 minutes.
 
-**Cost.** A backlog needs 16 bytes in `TMPDIR` for each deleted key.
+**Cost.** A backlog needs 16 bytes in `TMPDIR` for each deleted key. The tester's script now peaks at 309 MiB. With 250 commits and a longer wait it peaked at 531 MiB, and was served within six minutes by a debug build.
 
 **Test.** `test_a_backlog_of_upserts_takes_no_more_memory_than_one` in `tests/test_backlog.py`.
