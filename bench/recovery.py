@@ -20,7 +20,7 @@ OVERRUN_S = 150
 
 
 def resume(deployment: Deployment, whole_cpu_s: float) -> Json:
-    drop = [str(deployment.lakepin), "index", "drop", "--purge", *deployment.table]
+    drop = [str(deployment.lakepin), "index", "drop", "--purge", "--unwitnessed", *deployment.table]
     subprocess.run(drop, env=deployment.environment("operator"), check=True)
     first = deployment.servers.pop("indexer-0")
     before = cpu_seconds(first.pid)

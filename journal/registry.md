@@ -88,7 +88,7 @@ An address is the catalog's URI without the password, its name, and whatever els
 3. **Rename.** While the bound name is vacant, indexers follow the one table that has the newest indexed snapshot, or if none has, an earlier name of the index. At a bound address they record the rename.
    A table that has neither, but is the only one, *borrows* the index. It is indexed without commits until the index's own table returns.
 4. **Decide.** `index alter` and `index drop` need a table that indexers follow, a bound address and the newest indexed snapshot.
-5. **Heal.** A record that is newer than the registry stands in for it, and a bound address writes it back.
+5. **Heal.** A record that is newer than the registry stands in for it, and a bound address writes it back. It never tells of a drop, and never gains a table an index that the registry gives to another.
 
 Every refusal names [`lakepin index bind`](../docs/indexes.md), which binds the index to a table and an address without a rebuild.
 

@@ -75,5 +75,5 @@ def test_an_indexer_that_may_only_read_the_catalog_leaves_the_table_alone(lake):
         lake.lakepin("index", "drop", "robots.frames")
         eventually(lambda: not nodes.http.get(f"{nodes.urls[0]}/v1/tables").json()["tables"])
         stop(indexers.indexers[0])
-        lake.lakepin("index", "drop", "robots.frames", "--purge")
+        lake.lakepin("index", "drop", "robots.frames", "--purge", "--unwitnessed")
         assert table.refresh().metadata_location == written and list(table.refs()) == ["main"]

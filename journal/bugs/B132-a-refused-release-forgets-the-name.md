@@ -1,9 +1,13 @@
-# B132: a refused release forgets the name (open)
+# B132: a refused release forgot the name
 
-**Found by** a model tester, at 188989c8. It repeated, and passed without its trigger.
+**Found by** a model tester, at 188989c8.
 
-**How it shows.** After a refused `keep --release`, a later loss of that name is not reported.
+**How it showed.** After a refused `keep --release`, a later loss of that name was not reported.
 
-**Cause.** `release` writes the registry before its commit, and does not undo that.
+**Cause.** `release` wrote the registry before its commit.
 
-**Test.** It has none yet.
+**Fix.** It removes the tag first. If another command has kept the name again by the time that it has written the registry, it notes that again.
+
+**Cost.** A release that is interrupted shows the name as lost until it is repeated.
+
+**Test.** `test_it_is_reported_after_a_release_that_was_refused`.

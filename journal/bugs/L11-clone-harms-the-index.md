@@ -33,10 +33,24 @@ It does not cover a running planner where nothing may commit. The random value c
 
 **Tests.** `tests/changes/test_clones.py`, and those that name a clone in `test_restores.py` and `test_copies.py`.
 
-## What is open at bfd5146d
+## The witness failed open
 
-**How it shows.** A clone at the same address alters or purges the real index, even beside its indexer if a clock is a minute fast, nothing may commit, or the indexer uses another address.
+A model tester and a review found these ways past a running planner at bfd5146d.
 
-**What must hold.** Without a witness, nothing is done that cannot be undone.
+| Way | Fix |
+|---|---|
+| The command's clock was a minute fast, so the lease seemed to have lapsed | A lease has lapsed only if the store's clock says so too, which the date of a new file tells |
+| The planner used an address that is not bound, and said yes without looking | Every planner says yes only if it sees the value |
+| The planner was silent for 5 s | The command asks until the lease has lapsed, and refuses after 90 s |
+| The clone renamed the table, which ended the consent to commits | The command waits for the planner to see the rename, and refuses otherwise |
 
-**Test.** No test is expected to fail for this yet.
+A purge without a witness now drops the index and leaves its files for the seven days. `--unwitnessed` lets an operator who knows that the catalog is no clone remove them at once.
+
+**Cost.** After an indexer's crash, an alter or a drop waits up to 45 s. After a catalog was copied to a new address, both are refused until the old one's indexers stop. A purge needs the new flag where no indexer runs or nothing may commit.
+
+**Tests.** `test_no_trouble_lets_it_pass_the_planner` and `test_without_a_witness_a_purge_needs_to_be_asked_for_again`.
+
+## What is open
+
+Where nothing may commit, a clone's alter or drop still goes through beside a running planner, and has to be undone. A catalog that only answers reads gives the clone and the original the same replies, so to refuse the one is to refuse every alter there.
+Where only the consent is lacking, a lock or a namespace's property could carry the value. That is still untried. Two tests in `tests/changes/test_clones.py` are expected to fail for this.

@@ -30,10 +30,7 @@ But an expiry by id never chooses the bait, each successful one uses it up, and 
 
 **Test.** `test_a_tag_that_an_earlier_expiry_takes_is_reported_as_lost`.
 
-## What is open at bfd5146d
+## The loss was not always reported
 
-**How it shows.** An expiry that is running removes a confirmed `keep`.
-
-**What must hold.** The proof stands for the engine's part. The loss is always reported.
-
-**Test.** No test is expected to fail for this yet.
+A model tester found at bfd5146d that a name went unreported if another login had kept it ([L55](L55-a-second-login-harms-the-index.md)), or after a refused release ([B132](B132-a-refused-release-forgets-the-name.md)).
+Both are fixed, and `tests/changes/test_lost_names.py` shows that. The loss itself stays a limit.

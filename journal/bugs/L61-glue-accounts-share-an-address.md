@@ -1,9 +1,14 @@
-# L61: glue accounts share an address (open)
+# L61: `orphans` in one Glue account deleted another's index
 
-**Found by** a model tester, at 188989c8. It repeated, and passed without its trigger.
+**Found by** a model tester, at 188989c8.
 
-**How it shows.** With `glue://`, two AWS accounts count as one address. If they share an index location, `orphans --delete` in one can delete the other's index.
+**How it showed.** Two AWS accounts used `glue://` and one index location. `orphans --delete` in one deleted the other's index while its indexers were stopped.
 
-**Cause.** The address holds the region, the endpoint and `glue.id`, but not the account that the credentials choose. Glue's replies carry `CatalogId`. It also takes indexers that are stopped for 45 s.
+**Cause.** The address does not hold the account that the credentials choose. So the other account's table looked like one of this catalog that had been dropped.
 
-**Test.** It has none yet.
+**Fix.** A table that is not seen no longer authorises a deletion ([L57](L57-orphans-deletes-a-hidden-tables-index.md)).
+
+**What stays.** Plain `glue://` is still one address for all accounts. That matters only if a table is registered in both under one name, which is then [a clone at the same address](L11-clone-harms-the-index.md), with the same safeguards.
+Glue's replies name the account, but a process must know its address before the catalog answers, and a new address would unbind every index on Glue. The docs say to name the account in the URI.
+
+**Test.** `test_the_index_of_a_table_that_is_not_shown_goes_only_if_it_is_named`.

@@ -1,6 +1,8 @@
 """What `doctor` makes of passing faults."""
 
+from changes.catalogs import Limited
 from harness import frames
+from pyiceberg.exceptions import ForbiddenError
 
 
 def test_a_write_whose_reply_is_lost_is_not_taken_for_a_refusal(own_lake):
@@ -8,3 +10,15 @@ def test_a_write_whose_reply_is_lost_is_not_taken_for_a_refusal(own_lake):
     own_lake.store("faults", [{"fault": "lost_reply", "key": "probe$", "times": 1}])
     done = own_lake.lakepin("doctor", "robots.frames", "--json")
     assert "takes conditional writes" in done.stdout
+
+
+def test_it_removes_the_trial_tag_that_an_earlier_run_has_left(own_lake):
+    table = own_lake.create_table("robots.frames", frames(0, 10))
+    catalog = Limited(own_lake.catalog)
+    catalog.refusal, catalog.word = ForbiddenError, b"remove-snapshot-ref"
+    with catalog.serving() as own_lake.environment["LAKEPIN_CATALOG"]:
+        own_lake.lakepin("doctor", "robots.frames", check=False)
+        assert len(table.refresh().refs()) == 2
+        catalog.refusal = None
+        own_lake.lakepin("doctor", "robots.frames", check=False)
+    assert set(table.refresh().refs()) == {"main"}

@@ -152,3 +152,15 @@ def test_an_index_on_glue_is_served_and_dropped_once_its_commits_are_withheld(tm
         assert "risk-late-commits" in said and "hold expiry back" in said
         lake.lakepin("index", "drop", "robots.frames")
         assert table.refresh().metadata_location == written
+
+
+def test_where_commands_commit_a_restored_registry_undoes_no_alter(tmp_path, old_hive):
+    with relayed(tmp_path, old_hive, "altered") as (lake, _):
+        lake.accept("late-commits")
+        lake.create_table("altered.frames", frames(0, 300))
+        lake.lakepin("index", "create", "altered.frames", "--filter=frame_id")
+        backup = {path: path.read_bytes() for path in tmp_path.glob("**/_lakepin/**/*.json")}
+        lake.lakepin("index", "alter", "altered.frames", "--add-filter=model")
+        for path, contents in backup.items():
+            path.write_bytes(contents)
+        assert backup and "model" in lake.lakepin("index", "status", "altered.frames").stdout

@@ -93,6 +93,12 @@ def copy_catalog(lake, source, target):
     return f"sqlite:///{paths[1]}"
 
 
+def second_address(lake):
+    """Another URI of the lake's own catalog."""
+    (link := lake.folder / "link").symlink_to(lake.folder)
+    return f"sqlite:///{link}/catalog.db"
+
+
 def catalog_at(lake, uri):
     catalog = load_catalog("default", **(lake.catalog.properties | {"uri": uri}))
     catalog.commit_table = patient(catalog.commit_table)

@@ -18,10 +18,13 @@ from changes.checks import (
     pins,
 )
 from harness import FRAME_INDEX, Service, eventually, frames
+from harness.clocks import ahead_by
+from harness.known_bugs import known_bug
 from pyiceberg.exceptions import ForbiddenError
 
 PURGES = {
     "purge": [("drop", NAME, "--force", "--purge")],
+    "unwitnessed purge": [("drop", NAME, "--force", "--purge", "--unwitnessed")],
     "drop, then purge": [("drop", NAME, "--force"), ("drop", NAME, "--force", "--purge")],
     "bind, then purge": [("bind", NAME), ("drop", NAME, "--force", "--purge")],
     "drop, then orphans": [("drop", NAME), ("orphans", "--delete", "--force", "--watch-seconds=0")],
@@ -99,8 +102,7 @@ def test_it_deletes_no_file_under_another_name(catalog, own_service):
     catalog.clone.rename_table(NAME, f"{NAME}_trial")
     with nothing_rebuilt(service.lake):
         done = catalog.in_the_clone("index", "drop", f"{NAME}_trial", "--purge")
-        assert "indexers hold on to them" in done.stderr and are_all_there(objects)
-        service.lake.lakepin("index", "bind", NAME)
+        assert "may be a clone" in done.stderr and are_all_there(objects)
         check(service, table)
 
 
@@ -232,3 +234,32 @@ def test_its_planner_takes_no_definition_from_a_kept_snapshot(catalog, own_servi
     check(service, table, metric="l2")
     eventually(lambda: outcome(service, table, vector=near(0), snapshot={"ref": "paper"}) == "ok")
     check_exact(service, table, kept, ref="paper")
+
+
+@pytest.mark.parametrize("command", [("alter", "--metric=l2"), ("drop", "--purge")], ids=str)
+@pytest.mark.parametrize("trouble", ["fast clock", "second address", "silent planner"])
+def test_no_trouble_lets_it_pass_the_planner(catalog, own_lake, own_service, trouble, command):
+    lake, uri = own_lake, own_lake.environment["LAKEPIN_CATALOG"]
+    second = {"LAKEPIN_CATALOG": uri.replace("127.0.0.1", "localhost")}
+    service = own_service(nodes=1, **(second if trouble == "second address" else {}))
+    table, objects = cloned(catalog, service)
+    if trouble == "fast clock":
+        lake.environment |= ahead_by("2m")
+    elif trouble == "silent planner":
+        lake.store("faults", [{"fault": "forbidden", "key": r"\.answer$", "methods": ["PUT"]}])
+    assert catalog.in_the_clone("index", *command, NAME).returncode == 2
+    assert index_status(lake, table)["revision"] == 1 and are_all_there(objects)
+
+
+@known_bug("L11")
+def test_without_commits_it_cannot_alter_the_index(catalog, own_service):
+    service, catalog.refusal = own_service(nodes=1), ForbiddenError
+    cloned(catalog, service)
+    assert catalog.in_the_clone("index", "alter", NAME, "--metric=l2").returncode == 2
+
+
+@known_bug("L11")
+def test_without_commits_it_cannot_drop_the_index(catalog, own_service):
+    service, catalog.refusal = own_service(nodes=1), ForbiddenError
+    cloned(catalog, service)
+    assert catalog.in_the_clone("index", "drop", NAME).returncode == 2

@@ -1,5 +1,7 @@
 """A dropped index keeps its files for seven days, in which `index bind` brings it back."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 from changes import writer
 from changes.catalogs import NAME, are_all_there, indexed, stop
@@ -81,3 +83,43 @@ def test_orphans_removes_them_only_after_seven_days_and_spares_the_next_index(ow
     assert not index_files(folder)
     service.restart_node(0)
     check(service, table, [{"text": {"query": "cup"}}])
+
+
+def test_a_purge_spares_an_index_that_was_dropped_earlier(own_service):
+    service = own_service(nodes=1)
+    lake, (table, objects) = service.lake, indexed(service)
+    first = index_folder(lake, table)
+    lake.lakepin("index", "drop", NAME)
+    service.index(table, "--text=notes")
+    second = index_folder(lake, table)
+    for _ in range(2):
+        lake.lakepin("index", "drop", NAME, "--purge")
+        assert are_all_there(objects) and not index_files(second)
+    lake.lakepin("index", "bind", NAME, f"--index={first.name}")
+    check(service, table)
+
+
+def test_a_drop_fails_if_a_snapshot_is_kept_while_it_waits_for_its_witness(own_service):
+    service = own_service(nodes=1)
+    lake, (table, _) = service.lake, indexed(service)
+    folder = index_folder(lake, table)
+    lake.store("faults", [{"fault": "forbidden", "key": r"\.answer$", "methods": ["PUT"]}])
+    with ThreadPoolExecutor() as pool:
+        dropping = pool.submit(lake.lakepin, "index", "drop", NAME, "--purge", check=False)
+        eventually(lambda: "lakepin.proof" in table.refresh().properties)
+        lake.lakepin("keep", NAME, "paper")
+        lake.store("faults", [])
+    assert "kept snapshots paper" in dropping.result().stderr and index_files(folder)
+    check_exact(service, table, table.metadata.current_snapshot_id, ref="paper")
+
+
+def test_without_a_witness_a_purge_needs_to_be_asked_for_again(own_service):
+    service = own_service(nodes=1)
+    lake, (table, objects) = service.lake, indexed(service)
+    folder = index_folder(lake, table)
+    stop(service.indexers[0])
+    for _ in range(2):
+        done = lake.lakepin("index", "drop", NAME, "--purge", check=False)
+        assert done.returncode == 2 and "--unwitnessed" in done.stderr and are_all_there(objects)
+    lake.lakepin("index", "drop", NAME, "--purge", "--unwitnessed")
+    assert not index_files(folder)

@@ -155,7 +155,7 @@ def test_an_upload_that_lands_after_a_drop_is_removed_although_the_store_fails(o
     service.index(table, *FRAME_INDEX)
     late = index_folder(lake, table) / "objects" / ("0" * 32)
     lake.store("faults", [{"fault": "forbidden", "client": "^indexer$", "key": "_lakepin"}])
-    lake.lakepin("index", "drop", name, "--purge")
+    lake.lakepin("index", "drop", name, "--purge", "--unwitnessed")
     eventually(lambda: "cannot read the" in (service.folder / "indexer-0.log").read_text())
     with table.io.new_output(f"s3://{late.relative_to(lake.objects.parent)}").create() as file:
         file.write(b"late")
@@ -178,7 +178,7 @@ def test_a_query_that_outlives_a_drop_reports_no_damage(own_service):
     with ThreadPoolExecutor() as pool:
         query = pool.submit(outcome, service, table, text={"query": "cup"})
         eventually(lambda: lake.store_stats(**reads)["requests"])
-        lake.lakepin("index", "drop", name, "--purge")
+        lake.lakepin("index", "drop", name, "--purge", "--unwitnessed")
         lake.store("faults", [])
         assert query.result() != "ok"
     time.sleep(3)

@@ -58,7 +58,7 @@ def test_an_index_lives_its_whole_life(own_lake, own_service, refusal, word, loc
         if not word:
             # Nothing shows a running indexer that the drop was not a clone's.
             stop(service.indexers[0])
-        lake.lakepin("index", "drop", name, "--purge")
+        lake.lakepin("index", "drop", name, "--purge", *["--unwitnessed"] * (not word))
         eventually(lambda: not index_files(folder.parents[1]))
 
 

@@ -49,7 +49,7 @@ def test_only_lakepins_own_files_go_with_an_orphan(own_service):
     for path in strangers:
         path.write_text("not lakepin's")
     lake.catalog.drop_table(NAME)
-    delete_orphans(lake, PARENT)
+    delete_orphans(lake, PARENT, f"--index={folder.name}")
     assert sorted(index_files(folder.parent.parent)) == sorted(strangers)
     assert "every index" in lake.lakepin("index", "orphans", PARENT).stdout
 
@@ -109,10 +109,11 @@ def test_a_catalog_with_the_same_relative_path_is_another(own_lake):
     table = lake.create_table(NAME, frames(0, 300))
     lake.lakepin("index", "create", NAME, *FRAME_INDEX, relative, cwd=lake.folder)
     files = index_files(index_folder(lake, table))
+    named = f"--index={index_folder(lake, table).name}"
     (staging := lake.folder / "staging").mkdir()
     uri = f"sqlite:///{staging}/catalog.db"
     load_catalog("default", **(lake.catalog.properties | {"uri": uri}))
-    assert "--force" in delete_orphans(lake, PARENT, relative, cwd=staging).stdout
+    assert "--force" in delete_orphans(lake, PARENT, relative, named, cwd=staging).stdout
     assert are_all_there(files) and not has_no_index(lake, NAME)
 
 
@@ -142,7 +143,7 @@ def test_an_index_that_is_being_created_stays(own_lake):
     with ThreadPoolExecutor() as pool:
         creating = pool.submit(lake.lakepin, "index", "create", NAME, "--filter=frame_id")
         files = eventually(lambda: list(lake.objects.rglob("record.json")))
-        delete_orphans(lake)
+        delete_orphans(lake, f"--index={files[0].parent.name}", check=False)
         creating.result()
     assert are_all_there(files) and not has_no_index(lake, NAME)
 
@@ -161,5 +162,21 @@ def test_the_old_catalog_deletes_nothing_long_after_a_move(own_service, command)
         check_needs_binding(lake, table)
     else:
         lake.catalog.drop_table(NAME)
-        delete_orphans(lake, PARENT)
+        delete_orphans(lake, PARENT, f"--index={next(iter(objects)).parents[1].name}")
     assert are_all_there(objects)
+
+
+def test_the_index_of_a_table_that_is_not_shown_goes_only_if_it_is_named(own_service):
+    """A catalog hides a table from a principal as if it had been dropped."""
+    service = own_service(nodes=1)
+    lake, (hidden, objects) = service.lake, indexed(service)
+    gone = index_folder(lake, indexed(service, "robots.gone")[0])
+    stop(service.indexers[0])
+    file = hidden.refresh().metadata_location
+    for name in (NAME, "robots.gone"):
+        lake.catalog.drop_table(name)
+    assert "--index" in delete_orphans(lake, PARENT).stdout
+    assert are_all_there(objects) and index_files(gone)
+    delete_orphans(lake, PARENT, f"--index={gone.name}")
+    assert are_all_there(objects) and not index_files(gone)
+    check(service, lake.catalog.register_table(NAME, file))

@@ -15,6 +15,7 @@ from changes.catalogs import (
     indexed,
     relocate,
     rename_together,
+    second_address,
     stop,
 )
 from changes.checks import (
@@ -169,8 +170,7 @@ def test_a_drop_through_another_address_needs_that_to_be_bound(own_service):
     service = own_service(nodes=1)
     lake, (table, _) = service.lake, indexed(service)
     folder = index_folder(lake, table)
-    (link := lake.folder / "link").symlink_to(lake.folder)
-    through_the_link = f"--catalog=sqlite:///{link}/catalog.db"
+    through_the_link = f"--catalog={second_address(lake)}"
     check_needs_binding(lake, table, through_the_link)
     lake.lakepin("index", "bind", NAME, "--add", through_the_link)
     lake.lakepin("index", "drop", NAME, "--purge", through_the_link)
@@ -216,9 +216,11 @@ def test_an_indexer_at_the_old_address_only_delays_a_move(own_service):
     uri = copy_catalog(lake, "catalog", "moved")
     check_needs_binding(lake, table, f"--catalog={uri}")
     lake.lakepin("index", "bind", NAME, f"--catalog={uri}")
-    lake.lakepin("index", "alter", NAME, "--add-filter=video_uri", f"--catalog={uri}")
+    alter = ["index", "alter", NAME, "--add-filter=video_uri", f"--catalog={uri}"]
+    assert "stop them" in lake.lakepin(*alter, check=False).stderr
     await_a_look(lake)
     stop(service.indexers[0])
+    lake.lakepin(*alter)
     moved = own_service(nodes=1, LAKEPIN_CATALOG=uri)
     assert outcome(moved, table, snapshot={"ref": "paper"}) == "ok"
     eventually(lambda: outcome(moved, table, filter="video_uri LIKE 's3%'") == "ok")

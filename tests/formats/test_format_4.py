@@ -2,9 +2,18 @@
 
 import json
 import shutil
+from pathlib import Path
 
 import pytest
-from changes.catalogs import ReadOnly, await_a_look, await_record, catalog_at, stop
+from changes.catalogs import (
+    ReadOnly,
+    await_a_look,
+    await_record,
+    catalog_at,
+    point_at,
+    relocate,
+    stop,
+)
 from changes.checks import (
     has_no_index,
     index_files,
@@ -14,7 +23,8 @@ from changes.checks import (
 )
 from formats.histories import COPY, commit, resume, towels
 from harness import Lake, Service, eventually
-from harness.archives import TABLE
+from harness.archives import TABLE, restore
+from harness.known_bugs import known_bug
 
 ALTER = ["index", "alter", TABLE, "--add-filter=id"]
 
@@ -286,3 +296,44 @@ def test_a_table_that_deletes_its_metadata_files_gets_no_commit_without_consent(
     lake.lakepin("index", "bind", TABLE, "--allow-commits")
     lake.lakepin("keep", TABLE, "other")
     await_record(lake, table)
+
+
+def test_a_lost_registry_undoes_no_alter_where_the_table_keeps_its_old_record(lake):
+    resume(lake, "kept")
+    table = lake.catalog.load_table(TABLE)
+    tidy = {"write.metadata.delete-after-commit.enabled": "true"}
+    table.transaction().set_properties(tidy).commit_transaction()
+    lake.lakepin(*ALTER)
+    (registry,) = lake.objects.rglob(f"{table.metadata.table_uuid}.json")
+    registry.unlink()
+    assert index_status(lake, TABLE)["pending"]["filter"] == ["id"]
+
+
+def test_a_restore_to_before_a_move_under_the_old_release_keeps_the_index(lake):
+    resume(lake, "kept")
+    table = lake.catalog.load_table(TABLE)
+    backup, old = table.metadata_location, table.location()
+    lake.environment["LAKEPIN_ALLOW_LOCATION"] = "s3://lake"
+    relocate(lake, table, new := f"{old}-2")
+    state = index_folder(lake, TABLE) / "state.json"
+    noted = json.loads(state.read_text())
+    noted["state"]["owner"]["folder"] = new
+    state.write_text(json.dumps(noted))
+    lake.lakepin("keep", TABLE, "other")
+    point_at(table, backup)
+    assert head_and_paper(Service(lake, nodes=1)) == [2, 1]
+
+
+@known_bug("L59")
+def test_a_create_of_an_older_release_replaces_no_index_without_a_stamp(lake):
+    """The table of an archive loses its stamp, and gets it back as if from that command."""
+    table = restore(lake, Path(__file__).parent / "kept/format-3.tar.gz")
+    stamp = {key: text for key, text in table.properties.items() if key.startswith("lakepin.")}
+    for name in [it for it in table.refs() if it.startswith("lakepin-")]:
+        table.manage_snapshots().remove_tag(name).commit()
+    tidy = {"write.metadata.delete-after-commit.enabled": "true"}
+    table.transaction().remove_properties(*stamp).set_properties(tidy).commit_transaction()
+    lake.lakepin("index", "create", TABLE, "--filter=id")
+    own = index_folder(lake, TABLE)
+    table.transaction().set_properties(stamp).commit_transaction()
+    assert index_folder(lake, TABLE) == own

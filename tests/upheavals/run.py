@@ -137,7 +137,7 @@ class Run:
         self.create(copy, self.next_metric(self.table))
         self.await_service(copy)
         self.alter(copy)
-        self.lake.lakepin("index", "drop", copy.name, "--force", "--purge")
+        self.lake.lakepin("index", "drop", copy.name, "--force", "--purge", "--unwitnessed")
         self.lake.catalog.drop_table(copy.name)
 
     def swap(self):

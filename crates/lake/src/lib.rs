@@ -35,4 +35,4 @@ pub use snapshot::{
     ManifestEntries, ManifestListing, ManifestOutline, Slot, SlotSums, Slots, StoredSlots, Weight,
     key_of,
 };
-pub use table::Table;
+pub use table::{Table, home_of_file};

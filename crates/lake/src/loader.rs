@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
+use itertools::Itertools;
 use lakepin_storage::{TableStorages, indexes_beside};
 use parking_lot::Mutex;
 
@@ -55,7 +56,32 @@ impl Loader {
     }
 
     pub fn marker_of(&self, table: uuid::Uuid, location: &str) -> Option<String> {
-        Some(format!("{}/{table}.json", self.index_location_of(location)?))
+        Some(marker_in(&self.index_location_of(location)?, table))
+    }
+
+    pub fn markers_of(
+        &self,
+        table: uuid::Uuid,
+        homes: &[String],
+        storage: &Storage,
+    ) -> Vec<String> {
+        let own = homes.iter().filter_map(|home| self.marker_of(table, home));
+        let usual = homes.iter().filter_map(|home| self.usual_marker_of(table, home, storage));
+        own.chain(usual).unique().collect()
+    }
+
+    /// Vended credentials seldom reach that place, and the process may have no others.
+    pub fn usual_marker_of(
+        &self,
+        table: uuid::Uuid,
+        home: &str,
+        storage: &Storage,
+    ) -> Option<String> {
+        Some(marker_in(&indexes_beside(home).filter(|_| !storage.has_scoped_grants())?, table))
+    }
+
+    pub fn has_index_location(&self) -> bool {
+        self.index_location.is_some()
     }
 
     pub fn known(&self, name: &TableName) -> Option<LoadedTable> {
@@ -97,4 +123,8 @@ impl Loader {
         self.known.lock().insert(name.clone(), (loaded, table.clone()));
         Ok(Remembered { table, is_new: true })
     }
+}
+
+fn marker_in(folder: &str, table: uuid::Uuid) -> String {
+    format!("{folder}/{table}.json")
 }

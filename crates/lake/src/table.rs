@@ -15,6 +15,11 @@ use crate::{Error, LoadedTable, Result, Storage, TableName};
 
 const NAME_MAPPING_PROPERTY: &str = "schema.name-mapping.default";
 
+/// The location that a table had when it got this metadata file or manifest list.
+pub fn home_of_file(file: &str) -> Option<&str> {
+    Some(file.rsplit_once("/metadata/")?.0)
+}
+
 /// One state of a table. It never changes, and is cheap to clone.
 #[derive(Clone)]
 pub struct Table {

@@ -26,6 +26,12 @@ pub enum Error {
     /// The table already has another index.
     #[error("table {0} already has another index: alter or drop it")]
     AlreadyIndexed(TableName),
+    /// A drop would leave these kept snapshots without an index.
+    #[error(
+        "no later index could search the kept snapshots {0}: use `index alter`, release them, or give \
+         --force"
+    )]
+    WouldStrand(String),
     /// The planner of an earlier release tends the index.
     #[error(
         "indexers of an earlier release have worked on the index of {0} in the last 45 s: upgrade or \

@@ -2,8 +2,8 @@
 //!
 //! No rule can tell such a clone from the original, but a running indexer can: it does not see the
 //! clone's commits. So before an alter or a drop, a command commits a *proof* to its own table, and asks
-//! the planner whether that shows. Where no such commit or no answer comes about, the decision can be
-//! undone, and an indexer whose table may still want a dropped index *objects* to its purge.
+//! the planner whether that shows. Where there is no such commit or no planner, the decision can be
+//! undone for seven days, and an indexer whose table may still want a dropped index *objects* to its purge.
 
 use std::time::Duration;
 
@@ -14,19 +14,21 @@ use lakepin_lake::{Catalog, Error as LakeError, FileLook, Table};
 use tokio::time::{Instant, sleep};
 
 use crate::error::{Error, Result};
+use crate::index::Index;
 use crate::rules::properties;
 use crate::rules::properties::PROOF;
 use crate::storage::store::IndexStore;
 use crate::stored::registry::Registration;
-use crate::times::LONGEST_CATALOG_LAG;
+use crate::times::{LEASE_LIFE, LONGEST_CATALOG_LAG};
 
-/// A planner is not running if it was asked so often, and never answered within this time.
+/// A planner is silent if it was asked so often, and never answered within this time.
 const ASKINGS: u32 = 5;
 const PATIENCE: Duration = Duration::from_secs(1);
 const POLL: Duration = Duration::from_millis(50);
 const YES: &[u8] = b"yes";
 
 /// Says whether a planner of the index in `store` sees a commit to `table`, and fails if one does not.
+/// A silent one is asked until its lease has lapsed.
 pub(crate) async fn require_witness(
     catalog: &Catalog,
     table: &Table,
@@ -35,7 +37,7 @@ pub(crate) async fn require_witness(
     if !store.has_planner().await? || !catalog.checks_commits(&table.name).await? {
         return Ok(false);
     }
-    let (proof, mut doubted_since) = (ObjectId::random(), None);
+    let (proof, began, mut doubted_since) = (ObjectId::random(), Instant::now(), None);
     while doubted_since.is_none_or(|since: Instant| since.elapsed() < LONGEST_CATALOG_LAG) {
         match prove(catalog, table, proof).await {
             Err(LakeError::Denied(_)) if doubted_since.is_none() => return Ok(false),
@@ -45,16 +47,63 @@ pub(crate) async fn require_witness(
         }
         match ask(store, proof).await? {
             Some(true) => return Ok(true),
-            None if doubted_since.is_none() => return Ok(false),
+            None if doubted_since.is_none() && !store.has_planner().await? => return Ok(false),
+            None if doubted_since.is_none() && began.elapsed() < LEASE_LIFE * 2 => {}
+            None if doubted_since.is_none() => return Err(silence(table)),
             _ => _ = doubted_since.get_or_insert_with(Instant::now),
         }
     }
     Err(Error::Invalid(format!(
         "the indexers of {} do not see this catalog's commits, so it may be a clone of theirs: stop them \
-         if they are the clone's. At another address, `index create` with another --index-location gives \
+         if they work in a clone or an earlier catalog. At another address, `index create` with another --index-location gives \
          a clone an index of its own",
         table.name
     )))
+}
+
+/// The reverse, for a command that takes its table for a clone: fails if the planner of `index` works at
+/// another address, and yet sees its commits.
+pub(crate) async fn require_another_catalog(catalog: &Catalog, index: &Index) -> Result<()> {
+    let Index { table, store, state, .. } = index;
+    if state.planner.as_deref() == Some(index.address())
+        || !catalog.checks_commits(&table.name).await?
+    {
+        return Ok(());
+    }
+    let (proof, began) = (ObjectId::random(), Instant::now());
+    while store.has_planner().await? {
+        if began.elapsed() > LEASE_LIFE * 2 {
+            return Err(silence(table));
+        }
+        match prove(catalog, table, proof).await {
+            Err(LakeError::Denied(_)) => break,
+            Err(LakeError::Conflict(_) | LakeError::CommitUnknown(_)) => {
+                sleep(PATIENCE).await;
+                continue;
+            }
+            outcome => outcome?,
+        }
+        match ask(store, proof).await? {
+            Some(true) => {
+                return Err(Error::Invalid(format!(
+                    "table {0} already has another index, and is no clone, since that index's indexers \
+                     see this catalog's commits: to alter or drop it from this address, run `lakepin \
+                     index bind {0} --add`",
+                    table.name
+                )));
+            }
+            Some(false) => break,
+            None => {}
+        }
+    }
+    Ok(())
+}
+
+fn silence(Table { name, .. }: &Table) -> Error {
+    Error::Invalid(format!(
+        "an indexer works on the index of {name}, but does not say whether it sees this catalog's \
+         commits: read its log, or stop it"
+    ))
 }
 
 async fn prove(catalog: &Catalog, table: &Table, proof: ObjectId) -> lakepin_lake::Result<()> {

@@ -68,7 +68,7 @@ class Upheaver(Operator):
             self.writers.append(rng, COPY)
             time.sleep(rng.uniform(0, 5))
             with self.rig.noting("unindexed", name=COPY):
-                self._drop_index(COPY, "--purge")
+                self._drop_index(COPY, "--purge", "--unwitnessed")
                 self._drop_table(COPY)
             self.has_copy = False
 

@@ -82,6 +82,23 @@ impl Catalog {
         self.loader.marker_of(table, location)
     }
 
+    /// Where that file may lie for a table that has had these `homes`, with this process's
+    /// `--index-location` and without.
+    pub fn markers_of(&self, table: &Table, homes: &[String]) -> Vec<String> {
+        self.loader.markers_of(table.metadata.uuid(), homes, &table.storage)
+    }
+
+    /// Where a process without an `--index-location` looks for that file, unless the catalog vends
+    /// the table's credentials.
+    pub fn usual_marker_of(&self, Table { metadata, storage, .. }: &Table) -> Option<String> {
+        self.loader.usual_marker_of(metadata.uuid(), metadata.location(), storage)
+    }
+
+    /// Whether the user has chosen the folder for new indexes.
+    pub fn has_index_location(&self) -> bool {
+        self.loader.has_index_location()
+    }
+
     /// Tells catalogs apart by how they are reached, and holds no secret.
     pub fn fingerprint(&self) -> &str {
         &self.fingerprint

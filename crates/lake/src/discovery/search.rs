@@ -5,6 +5,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use itertools::Itertools;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 use tokio::sync::mpsc;
@@ -15,7 +16,7 @@ use super::seen::{DiscoveryTask, KnownCatalog, SeenRegistry};
 use super::survey::Errand;
 use super::{Discovery, home};
 use crate::backend::limited;
-use crate::{Error, FileLook, LoadedTable, Result, TableName};
+use crate::{Error, FileLook, LoadedTable, Result, TableName, home_of_file};
 
 /// A call that will be repeated goes on once no task has ended for this long. The slow ones then
 /// count for a later call.
@@ -150,6 +151,7 @@ impl TableSearch {
                 let _turn = visits.acquire().await;
                 self.visit(name).await?;
                 self.probe(name).await?;
+                self.probe_others(name).await?;
             }
             DiscoveryTask::Probe(name) => {
                 let _turn = visits.acquire().await;
@@ -181,9 +183,18 @@ impl TableSearch {
         let location = location.unwrap_or_default();
         let marker = table_uuid.and_then(|id| loader.marker_of(id, &location));
         let storage = loader.storages.for_marker((name, table_uuid), &location, &loaded);
+        let is_stamped = properties.as_ref().is_some_and(|it| it.contains_key(&*self.property));
+        let others = table_uuid.filter(|_| !is_stamped).map(|id| {
+            let homes: Vec<_> = [location].into_iter().chain(earlier_homes(&loaded)).collect();
+            loader
+                .markers_of(id, &homes, &loaded.storage)
+                .into_iter()
+                .filter(|it| Some(it) != marker.as_ref())
+        });
+        let others = others.into_iter().flatten().map(|it| (it, storage.clone())).collect();
         let home = loader.storages.needs_homes().then(|| home::of(name, &loaded)).transpose()?;
         discovery.update(name, |seen| {
-            seen.home = home;
+            (seen.home, seen.other_markers) = (home, others);
             seen.note_metadata_file(&loaded.location);
             (seen.location, seen.is_loaded) = (Some(loaded.location), true);
             seen.properties = properties.unwrap_or_default().into_keys().collect();
@@ -242,6 +253,41 @@ impl TableSearch {
         discovery.update(name, |seen| (seen.marker, seen.passed_over) = (Some(marker), None));
         Ok(is_hint)
     }
+
+    /// Reads the markers that a table had before it got a new location, or this process an
+    /// `--index-location`. Once for each load is enough, since whoever finds an index there leaves a pointer.
+    async fn probe_others(&self, name: &TableName) -> Result<()> {
+        let others = self.discovery.update(name, |seen| std::mem::take(&mut seen.other_markers));
+        let mut is_listed = false;
+        for (location, storage) in others.into_iter().flatten() {
+            match storage.get_if_changed(&location, None).await {
+                Ok(FileLook::Changed(bytes, _)) => is_listed |= lists_an_index(&bytes),
+                Err(error) if error.is_transient() => return Err(error),
+                _ => {}
+            }
+        }
+        self.discovery.update(name, |seen| seen.is_listed_elsewhere = is_listed);
+        Ok(())
+    }
+}
+
+/// The locations that the metadata log and the snapshots of a table show.
+fn earlier_homes(loaded: &LoadedTable) -> Vec<String> {
+    #[derive(Default, Deserialize)]
+    #[serde(default, rename_all = "kebab-case")]
+    struct Files {
+        metadata_log: Vec<Entry>,
+        snapshots: Vec<Entry>,
+    }
+    #[derive(Deserialize)]
+    struct Entry {
+        #[serde(rename = "metadata-file", alias = "manifest-list", default)]
+        file: String,
+    }
+    let Files { metadata_log, snapshots } =
+        serde_json::from_slice(&loaded.json).unwrap_or_default();
+    let homes = metadata_log.iter().chain(&snapshots).filter_map(|it| home_of_file(&it.file));
+    homes.unique().map(str::to_owned).collect()
 }
 
 /// Whether a marker may lead to an index that has its files. A registry goes on listing the purged ones.

@@ -74,6 +74,10 @@ pub(super) struct DiscoveredTable {
     debt: Option<Debt>,
     /// None if the table can have none.
     pub marker: Option<SeenRegistry>,
+    /// The other places for a marker, which are yet to be read.
+    pub other_markers: Vec<(String, Storage)>,
+    /// Whether one of those may lead to an index.
+    pub is_listed_elsewhere: bool,
     /// Reads of the marker that were refused. They are common, and so are not logged.
     pub refusals: Tries,
     pub visited_at: Option<Instant>,
@@ -111,7 +115,9 @@ impl DiscoveredTable {
     }
 
     fn is_indexed(&self, property: &str) -> bool {
-        self.has(property) || self.marker.as_ref().is_some_and(|marker| marker.has_contents)
+        self.has(property)
+            || self.is_listed_elsewhere
+            || self.marker.as_ref().is_some_and(|marker| marker.has_contents)
     }
 
     fn is_passed_over(&self) -> bool {

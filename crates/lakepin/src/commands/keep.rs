@@ -108,7 +108,10 @@ async fn list(catalog: &Catalog, table: &Table) -> anyhow::Result<()> {
     let mut listing = plain_table();
     listing.set_header(["name", "snapshot", "committed", "kept until", "searchable"]);
     for tag in lakepin_version::kept(table) {
-        let obstacle = obstacle(&standing, &tag).await?;
+        let obstacle = match (obstacle(&standing, &tag).await?, &standing) {
+            (None, Standing::Owns(index)) => super::refusals::of_tag(index, &tag.name).await?,
+            (obstacle, _) => obstacle.map(str::to_owned),
+        };
         listing.add_row([
             tag.name.escape_debug().to_string(),
             tag.snapshot_id.to_string(),

@@ -11,6 +11,7 @@ mod indexer;
 mod keep;
 mod published;
 mod queries;
+mod refusals;
 mod search;
 mod serve;
 mod vectorless;

@@ -106,6 +106,11 @@ impl Storage {
         self.with_access(self.access.read().with_grants(grants, renew))
     }
 
+    /// Whether a catalog has vended credentials for it that hold only in some folders.
+    pub fn has_scoped_grants(&self) -> bool {
+        self.access.read().prefixes().any(|prefix| !prefix.is_empty())
+    }
+
     fn with_access(&self, access: StoreAccess) -> Self {
         Self { access: Arc::new(RwLock::new(access)), ..*self }
     }

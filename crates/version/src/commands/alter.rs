@@ -5,7 +5,7 @@ use lakepin_lake::{Catalog, Table, TableName};
 
 use crate::commands::deciding::require_decision;
 use crate::commands::stamping::stamp;
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::index::Index;
 use crate::stored::definition::{Definition, IndexSpec};
 use crate::stored::registry::Registration;
@@ -31,6 +31,7 @@ pub async fn alter(
     if wanted(index.latest())?.is_none() {
         return Ok((index.latest().clone(), index.latest().clone()));
     }
+    require_known_columns(&index)?;
     let is_witnessed = require_decision(catalog, &index).await?;
     let mut last_try: Option<(Definition, ObjectId)> = None;
     let change = |registration: &mut Registration| {
@@ -49,10 +50,24 @@ pub async fn alter(
     };
     let (before, altered) = index.decide(catalog, change).await?;
     if index.may_commit()
-        && catalog.checks_commits(name).await != Ok(false)
         && let Err(error) = stamp(catalog, table, &altered).await
     {
         tracing::warn!(%error, "the alter holds, but the table does not record it yet");
     }
     Ok((before, altered.latest().clone()))
+}
+
+/// An alter removes the columns that it cannot find. Fails if indexers at an address that is not bound
+/// have followed one of them, since their notes do not count here.
+fn require_known_columns(index: &Index) -> Result<()> {
+    let (Table { name, metadata, .. }, latest) = (&index.table, index.latest());
+    let missing = |it: &Definition| it.missing_columns(metadata).len();
+    let mut noted = index.registration.notes.columns.values().flatten();
+    if noted.any(|it| it.id == latest.id && missing(it) < missing(latest)) {
+        return Err(Error::Invalid(format!(
+            "this would remove renamed columns of {name}, which only indexers at another catalog address \
+             have followed: first run `lakepin index bind {name} --add` with their --catalog"
+        )));
+    }
+    Ok(())
 }

@@ -9,12 +9,12 @@ use lakepin_lake::{Catalog, Table, TableName};
 use crate::commands::stamping::{attach, prepare};
 use crate::error::{Error, Result};
 use crate::index::Index;
-use crate::index::find::Standing;
+use crate::index::find::{Standing, indexes_of};
 use crate::index::last_stamp::last_stamp;
 use crate::metadata::locations::homes_of;
 use crate::rules::lookup::is_at_home;
 use crate::rules::properties;
-use crate::storage::registries::{indexes_of, restore_registries};
+use crate::storage::registries::restore_registries;
 use crate::storage::registry_file::RegistryFile;
 use crate::storage::state_file::{StateContents, file_in};
 use crate::storage::upgrade;
@@ -42,7 +42,7 @@ pub async fn bind(
     let table = load_as_listed(catalog, name).await?;
     let (name, address) = (&table.name, catalog.fingerprint());
     restore_registries(catalog, &table).await?;
-    let chosen = choose(&table, indexes_of(catalog, &table).await?, options.index)?;
+    let chosen = choose(&table, address, indexes_of(catalog, &table).await?, options.index)?;
     if !is_at_home(&homes_of(&table, true), &chosen) {
         return Err(Error::Invalid(format!(
             "{name} shares no folder with the table of that index, which describes other files: give \
@@ -121,24 +121,29 @@ async fn generation_of(table: &Table, index: &Registration) -> Result<u64> {
 }
 
 /// The `wanted` index. Without one, the index that the stamp or the name points at, or else the one
-/// that was last dropped from this name, or else the only one.
+/// that was last dropped from this name, or else the only one. A clone has its original's name, so
+/// another address's index goes by that only if this address has none.
 fn choose(
     table: &Table,
+    address: &str,
     mut indexes: Vec<Arc<Registration>>,
     wanted: Option<ObjectId>,
 ) -> Result<Arc<Registration>> {
-    indexes.retain(|index| index.life != Life::Purged);
     let (name, stamp) = (&table.name, properties::stamp(table));
+    indexes.retain(|index| index.life != Life::Purged);
+    let is_own = |it: &Registration| it.binding.has_name(name) && it.binding.has_address(address);
+    let has_own = indexes.iter().any(|it| is_own(it));
+    let is_named = |it: &Registration| if has_own { is_own(it) } else { it.binding.has_name(name) };
     if indexes.is_empty() {
         return Err(Error::NotIndexed(name.clone().into()));
     }
     let is_meant = |index: &&Arc<Registration>| match wanted {
         Some(id) => index.id == id,
-        None => Some(index.id) == stamp || (index.is_live() && index.binding.has_name(name)),
+        None => Some(index.id) == stamp || (index.is_live() && is_named(index)),
     };
     let mut meant = indexes.iter().filter(is_meant).collect_vec();
     if meant.is_empty() && wanted.is_none() {
-        let dropped = indexes.iter().filter(|index| index.binding.has_name(name));
+        let dropped = indexes.iter().filter(|index| is_named(index));
         let last = dropped.max_by_key(|index| index.life.dropped_at_ms());
         meant = last.map_or_else(|| indexes.iter().collect(), |last| vec![last]);
     }

@@ -6,11 +6,12 @@ use lakepin_lake::{Catalog, Table, TableName};
 
 use crate::commands::bind::{BindOptions, bind, load_as_listed};
 use crate::commands::purging::purge;
-use crate::commands::stamping::{attach, prepare};
+use crate::commands::stamping::{attach, has_consent, prepare};
 use crate::error::{Error, Result};
 use crate::index::Index;
 use crate::index::find::Standing;
-use crate::metadata::locations::parent_of;
+use crate::metadata::locations::{homes_of, parent_of};
+use crate::rules::lookup::is_at_home;
 use crate::rules::properties;
 use crate::storage::registries::restore_registries;
 use crate::storage::registry_file::RegistryFile;
@@ -19,6 +20,7 @@ use crate::storage::upgrade;
 use crate::storage::upgrade::Occasion;
 use crate::stored::definition::{Definition, IndexSpec};
 use crate::stored::registry::{Registration, Registry};
+use crate::witness::require_another_catalog;
 
 /// Declares the index of a table, for the indexers to build. Declaring the same one again is fine, and
 /// finishes a call that was interrupted.
@@ -33,10 +35,14 @@ pub async fn create(
     let table = load_as_listed(catalog, name).await?;
     let wanted = Definition::new(catalog, &table, spec)?;
     restore_registries(catalog, &table).await?;
-    if let Standing::Owns(index) = Index::find(catalog, table.clone()).await?
-        && !may_part_with(catalog, &index, &wanted).await?
-    {
-        return accept(catalog, &index, &wanted, allows_commits).await;
+    if let Standing::Owns(index) = Index::find(catalog, table.clone()).await? {
+        if !may_part_with(catalog, &index, &wanted).await? {
+            return accept(catalog, &index, &wanted, allows_commits).await;
+        }
+        let would_commit = allows_commits || has_consent(catalog, &table, []);
+        if would_commit && index.registration.binding.has_name(&table.name) {
+            require_another_catalog(catalog, &index).await?;
+        }
     }
     let mut new = Registration::new(wanted, table.name.clone(), catalog.fingerprint());
     prepare(catalog, &table, &mut new, allows_commits).await?;
@@ -63,7 +69,7 @@ pub async fn create(
 async fn may_part_with(catalog: &Catalog, index: &Index, wanted: &Definition) -> Result<bool> {
     let bound_name = index.registration.binding.name.as_ref();
     let has_its_name = bound_name.is_some_and(|name| name.resembles(&index.table.name));
-    Ok((!index.is_bound() && !lies_as_wanted(index.latest(), wanted))
+    Ok((!index.is_bound() && !lies_as_wanted(catalog, index.latest(), wanted))
         || (!has_its_name && !index.right(catalog).await?.is_followed()))
 }
 
@@ -76,7 +82,7 @@ async fn accept(
 ) -> Result<Definition> {
     let Index { table, registration, .. } = index;
     let (name, binding) = (&table.name, &registration.binding);
-    if !is_as_wanted(index.latest(), table, wanted) {
+    if !is_as_wanted(catalog, index.latest(), table, wanted) {
         return Err(Error::AlreadyIndexed(name.clone()));
     }
     let is_bound = index.is_bound() && binding.has_name(name);
@@ -109,7 +115,10 @@ fn register(
 ) -> Result<Arc<Registration>> {
     let (name, address) = (&table.name, catalog.fingerprint());
     let record = properties::record(table).ok().flatten();
-    let record = record.filter(|it| it.latest().lies_under(parent_of(&new.location)));
+    let record = record.filter(|it| {
+        it.latest().lies_under(parent_of(&new.location))
+            && registry.get(it.id).is_none_or(|stored| stored.binding.has_name(name))
+    });
     let known = record.map_or_else(|| registry.clone(), |it| registry.with_record(&it));
     let mut ours = known.indexes().iter().filter(|it| it.binding.has_address(address)).peekable();
     if ours.peek().is_none() && known.indexes().iter().any(|it| it.is_live()) {
@@ -119,8 +128,12 @@ fn register(
              clone, give it an --index-location of its own"
         )));
     }
-    match ours.find(|it| it.is_live() && it.binding.has_name(name)) {
-        Some(first) if is_as_wanted(first.latest(), table, new.latest()) => Ok(first.clone()),
+    // One that describes the files in another folder loses the name.
+    let homes = homes_of(table, true);
+    match ours.find(|it| it.is_live() && it.binding.has_name(name) && is_at_home(&homes, it)) {
+        Some(first) if is_as_wanted(catalog, first.latest(), table, new.latest()) => {
+            Ok(first.clone())
+        }
         Some(first) => Err(Error::Invalid(format!(
             "table {name} already has another index: alter or drop it, if need be after `lakepin \
              index bind {name} --index {}`",
@@ -134,18 +147,23 @@ fn register(
 }
 
 /// Whether to declare the `wanted` index would be to declare the `existing` one again.
-fn is_as_wanted(existing: &Definition, table: &Table, wanted: &Definition) -> bool {
+fn is_as_wanted(
+    catalog: &Catalog,
+    existing: &Definition,
+    table: &Table,
+    wanted: &Definition,
+) -> bool {
     let mut declared = existing.clone();
     declared.columns = declared.columns_in(&table.metadata, table.metadata.current_schema());
     if existing.has_unchosen_words {
         let pairs = declared.columns.texts.iter_mut().zip(&wanted.columns.texts);
         pairs.for_each(|(own, wanted)| own.analyzer.words = wanted.analyzer.words);
     }
-    lies_as_wanted(existing, wanted) && declared.without_shapes().is_like(&wanted.without_shapes())
+    lies_as_wanted(catalog, existing, wanted)
+        && declared.without_shapes().is_like(&wanted.without_shapes())
 }
 
 /// Without an `--index-location`, any place will do.
-fn lies_as_wanted(existing: &Definition, wanted: &Definition) -> bool {
-    let parent = parent_of(&wanted.location);
-    parent.ends_with("/_lakepin") || existing.lies_under(parent)
+fn lies_as_wanted(catalog: &Catalog, existing: &Definition, wanted: &Definition) -> bool {
+    !catalog.has_index_location() || existing.lies_under(parent_of(&wanted.location))
 }

@@ -1,11 +1,17 @@
 //! Whether a command may alter or drop an index, and what to do if not.
 
+use std::time::Duration;
+
 use lakepin_lake::Catalog;
+use tokio::time::{Instant, sleep};
 
 use crate::error::{Error, Result};
 use crate::index::Index;
 use crate::rules::lookup::Right;
+use crate::times::LEASE_LIFE;
 use crate::witness::require_witness;
+
+const POLL: Duration = Duration::from_millis(500);
 
 /// Fails unless a command on its table may alter or drop `index`. Says whether a planner has
 /// [witnessed](crate::witness) that the table is no clone.
@@ -13,7 +19,15 @@ pub(crate) async fn require_decision(catalog: &Catalog, index: &Index) -> Result
     let (name, bound) = (&index.table.name, index.registration.binding.name.as_ref());
     let bind = format!("`lakepin index bind {name}`");
     Err(Error::Invalid(match index.right(catalog).await? {
-        right if right.may_decide() && !index.may_commit() => return Ok(false),
+        right if right.may_decide() && !index.may_commit() => {
+            if bound == Some(name) || is_rename_seen(catalog, index).await? {
+                return Ok(false);
+            }
+            format!(
+                "the indexers of {name} do not see that it was renamed, so this catalog may be a clone \
+                 of theirs: if it is not, run {bind}"
+            )
+        }
         right if right.may_decide() => {
             index.store_upgrade(catalog).await?;
             return require_witness(catalog, &index.table, &index.store).await;
@@ -32,4 +46,18 @@ pub(crate) async fn require_decision(catalog: &Catalog, index: &Index) -> Result
              if it was restored, let an indexer catch up, or run {bind}"
         ),
     }))
+}
+
+/// A planner that sees a rename gives up its lease, or records the new name.
+async fn is_rename_seen(catalog: &Catalog, index: &Index) -> Result<bool> {
+    let (name, began) = (&index.table.name, Instant::now());
+    while index.store.has_planner().await?
+        && !Index::load(catalog, name).await?.registration.binding.has_name(name)
+    {
+        if began.elapsed() > LEASE_LIFE + POLL * 4 {
+            return Ok(false);
+        }
+        sleep(POLL).await;
+    }
+    Ok(true)
 }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use itertools::Itertools;
 use lakepin_lake::{Catalog, Error as LakeError, TableName};
 use tokio::time::{Instant, sleep};
 
@@ -11,19 +12,32 @@ use crate::commands::purging::purge_all;
 use crate::commands::stamping::{has_consent, has_traces, no_consent, reloaded, strip};
 use crate::error::{Error, Result};
 use crate::index::Index;
-use crate::index::find::Standing;
+use crate::index::find::{Standing, indexes_of};
+use crate::index::resolution::{Resolution, WantedSnapshot};
+use crate::index::resolve::resolve;
+use crate::metadata::tags::kept;
 use crate::rules::properties;
-use crate::storage::registries::indexes_of;
 use crate::stored::registry::{Life, Registration};
 use crate::times::{LEASE_LIFE, wall_clock_ms};
 
 /// Running indexers and nodes learn of a drop within this time, and use its files until then.
 const DROP_NOTICE: Duration = Duration::from_secs(2);
 
+/// What [`drop_index`] is asked for.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct DropOptions {
+    /// Whether the index's files go too.
+    pub purges: bool,
+    /// Whether they do so although no planner has witnessed the drop.
+    pub needs_no_witness: bool,
+    /// Whether it is dropped although no later index can search its kept snapshots.
+    pub forces: bool,
+}
+
 /// What [`drop_index`] has done.
 #[derive(Debug, Clone, Default)]
 pub struct Dropped {
-    /// The dropped indexes of the table that still have their files.
+    /// The dropped index, if it still has its files.
     pub staying: Vec<Arc<Registration>>,
     /// Whether the table keeps the index's properties and tags, since no commit was possible.
     pub leaves_traces: bool,
@@ -32,14 +46,19 @@ pub struct Dropped {
 /// Drops the index of the table `name`, and removes its properties and tags. A copy of a table loses
 /// only those that it has inherited. If the call is interrupted, another finishes it.
 ///
-/// If it `purges`, it also removes the files of the table's dropped indexes, but for those that an
-/// indexer holds on to.
-pub async fn drop_index(catalog: &Catalog, name: &TableName, purges: bool) -> Result<Dropped> {
+/// A purge takes the index that this call drops, or else the one that was dropped last. It leaves one
+/// that an indexer holds on to, or whose drop may have been a clone's.
+pub async fn drop_index(
+    catalog: &Catalog,
+    name: &TableName,
+    options: DropOptions,
+) -> Result<Dropped> {
+    let DropOptions { purges, needs_no_witness, forces } = options;
     let table = catalog.load(name).await?;
     let standing = Index::find(catalog, table.clone()).await?;
     let mut stamp = properties::stamp(&table);
     if let Standing::Owns(index) = &standing {
-        decide_on_drop(catalog, index).await?;
+        decide_on_drop(catalog, index, forces).await?;
         stamp = stamp.or(Some(index.registration.id));
     }
     let mut dropped = indexes_of(catalog, &table).await?;
@@ -48,6 +67,11 @@ pub async fn drop_index(catalog: &Catalog, name: &TableName, purges: bool) -> Re
             && it.binding.has_name(&table.name)
             && it.binding.has_address(catalog.fingerprint())
     });
+    let meant = match &standing {
+        Standing::Owns(index) => Some(index.registration.id),
+        _ => dropped.iter().max_by_key(|it| it.ended_at_ms()).map(|it| it.id),
+    };
+    dropped.retain(|it| Some(it.id) == meant);
     let is_own = match standing {
         Standing::Owns(_) => true,
         Standing::CopyOf(_) => false,
@@ -69,7 +93,9 @@ pub async fn drop_index(catalog: &Catalog, name: &TableName, purges: bool) -> Re
         false => Ok(!has_traces(&table)),
     };
     let leaves_traces = !unstamp().await?;
-    if purges && !dropped.is_empty() {
+    let may_go =
+        |it: &Arc<Registration>| needs_no_witness || !it.is_unwitnessed || it.life.is_over();
+    if purges && dropped.iter().any(may_go) {
         let until = Instant::now() + LEASE_LIFE + DROP_NOTICE;
         sleep(DROP_NOTICE).await;
         dropped = purge_all(catalog, &table, dropped).await?;
@@ -86,16 +112,29 @@ pub async fn drop_index(catalog: &Catalog, name: &TableName, purges: bool) -> Re
     Ok(Dropped { staying: dropped, leaves_traces })
 }
 
-async fn decide_on_drop(catalog: &Catalog, index: &Index) -> Result<()> {
+async fn decide_on_drop(catalog: &Catalog, index: &Index, forces: bool) -> Result<()> {
     let stamp = properties::stamp(&index.table);
     if stamp != Some(index.registration.id)
         && stamp != properties::stamp(&reloaded(catalog, &index.table).await?)
     {
         return Err(LakeError::Conflict("the table has got another index meanwhile".into()).into());
     }
+    if !forces {
+        require_none_kept(catalog, index).await?;
+    }
     let is_witnessed = require_decision(catalog, index).await?;
-    let life = Life::Dropped { at_ms: wall_clock_ms() };
+    // Once the stamp is gone, only this leads `bind` to the index.
+    index.leave_pointer(catalog).await;
+    // The drops of one table are in order, whatever the clocks of those who made them.
+    let earlier = indexes_of(catalog, &index.table).await?;
+    let ends = earlier.iter().filter_map(|it| it.ended_at_ms()).map(|it| it.saturating_add(1));
+    let life = Life::Dropped { at_ms: ends.fold(wall_clock_ms(), i64::max) };
+    let checked = index.registration.notes.kept_names();
     let end = |stored: &mut Registration| {
+        // A `keep` is confirmed in the registry, so either it fails or this does.
+        if !forces {
+            refuse_to_strand(stored.notes.kept_names().difference(&checked).map(|it| it.0))?;
+        }
         // Indexers take a missing stamp for the sign that the drop was made in their own catalog.
         stored.binding.is_stamped &= stamp == Some(stored.id);
         stored.end(life);
@@ -106,5 +145,36 @@ async fn decide_on_drop(catalog: &Catalog, index: &Index) -> Result<()> {
         // The reply to our write was lost, or another call was quicker.
         Ok(_) | Err(Error::NotIndexed(_)) => Ok(()),
         Err(error) => Err(error),
+    }
+}
+
+/// Fails if a query on a tag is answered, or will be once it has a version. A later index serves nothing
+/// older than itself.
+async fn require_none_kept(catalog: &Catalog, index: &Index) -> Result<()> {
+    let mut index = index.clone();
+    // It must have every tag that the registry had confirmed.
+    index.table = reloaded(catalog, &index.table).await?;
+    let mut names = Vec::new();
+    for tag in kept(&index.table) {
+        let found = resolve(&index, &WantedSnapshot::Ref(tag.name.clone())).await;
+        let found = found.map_err(|error| match error.is_loss() {
+            true => Error::Invalid(format!(
+                "cannot tell what it serves: --force drops it anyway: {error}"
+            )),
+            false => error,
+        })?;
+        if let Resolution::Root(_) | Resolution::NotIndexedYet(_) | Resolution::UnknownDefinition =
+            found
+        {
+            names.push(tag.name);
+        }
+    }
+    refuse_to_strand(names.iter().map(String::as_str))
+}
+
+fn refuse_to_strand<'a>(names: impl Iterator<Item = &'a str>) -> Result<()> {
+    match names.map(str::escape_debug).join(", ") {
+        names if names.is_empty() => Ok(()),
+        names => Err(Error::WouldStrand(names)),
     }
 }

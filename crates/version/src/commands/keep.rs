@@ -9,15 +9,16 @@ use crate::commands::stamping::{has_consent, is_worth_another_try, no_consent, r
 use crate::commits::{endless_tag, unmoved, upgrades};
 use crate::error::{Error, Result};
 use crate::index::Index;
-use crate::index::find::Standing;
+use crate::index::find::{Standing, indexes_of};
 use crate::index::resolution::{Resolution, WantedSnapshot};
 use crate::index::resolve::resolve;
 use crate::index::tags::TagReader;
+use crate::metadata::lag::SeenTable;
 use crate::metadata::mark::TagMark;
 use crate::metadata::tags::{is_our_name, kept, may_tag};
 use crate::rules::properties;
-use crate::storage::registries::indexes_of;
 use crate::stored::log::versions::Versions;
+use crate::stored::notes::KeptElsewhere;
 use crate::stored::registry::Registration;
 use crate::stored::tag_notes::TagNote;
 
@@ -60,15 +61,32 @@ pub async fn keep(
     owe(&mut noted, name, mark.map(|mark| (snapshot_id, mark)));
     let record = index.may_commit().then_some(&noted);
     let tagged = set_tag(catalog, table, record, name, snapshot_id, mark).await?;
-    let confirm = |stored: &mut Registration| {
-        owe(stored, name, mark_in(&tagged, name).or(mark).map(|mark| (snapshot_id, mark)));
+    confirm(catalog, &index, &tagged, name, snapshot_id, mark).await?;
+    Ok(snapshot_id)
+}
+
+/// Notes that the tag `name`, which the table has had when it was `tagged`, is owed to the user.
+async fn confirm(
+    catalog: &Catalog,
+    index: &Index,
+    tagged: &Table,
+    name: &str,
+    snapshot_id: i64,
+    mark: Option<TagMark>,
+) -> Result<()> {
+    let note = |stored: &mut Registration| {
+        forget_elsewhere(stored, index, name);
+        if index.is_bound() {
+            owe(stored, name, mark_in(tagged, name).or(mark).map(|mark| (snapshot_id, mark)));
+        } else {
+            // The real table would seem to have lost a tag that only a clone has had.
+            let (table, addresses) = (SeenTable::of(tagged), [index.address().to_owned()].into());
+            let kept = KeptElsewhere { name: name.to_owned(), snapshot_id, table, addresses };
+            stored.notes.kept_elsewhere.push(kept);
+        }
         Ok(())
     };
-    // The real table would seem to have lost a tag that only a clone has had.
-    if index.is_bound() {
-        index.amend(catalog, confirm).await?;
-    }
-    Ok(snapshot_id)
+    index.amend(catalog, note).await.map(drop)
 }
 
 /// What the tag is to be searched with. One that the table has already goes on as it is, if that is known.
@@ -103,6 +121,12 @@ fn owe(index: &mut Registration, name: &str, tag: Option<(i64, TagMark)>) {
         note.is_kept =
             tag.is_some_and(|(id, mark)| (id, Some(mark)) == (note.snapshot_id, note.mark));
     }
+}
+
+fn forget_elsewhere(stored: &mut Registration, index: &Index, name: &str) {
+    let is_its =
+        |it: &KeptElsewhere| it.name == name && it.holds_for(&index.table, index.address());
+    stored.notes.kept_elsewhere.retain(|it| !is_its(it));
 }
 
 fn mark_in(table: &Table, name: &str) -> Option<TagMark> {
@@ -179,23 +203,27 @@ pub async fn release(catalog: &Catalog, table: &Table, name: &str) -> Result<i64
         _ => None,
     };
     let tagged = kept(table).into_iter().find(|tag| tag.name == name).map(|tag| tag.snapshot_id);
-    let notes = index.iter().flat_map(|index| index.registration.notes.tags.get(name)).flatten();
-    let noted = notes.filter(|note| note.is_kept).map(|note| note.snapshot_id).next();
+    let noted = index.iter().flat_map(Index::owed_tags).find(|it| it.0 == name).map(|it| it.1);
     let Some(snapshot_id) = tagged.or(noted) else {
         return Err(Error::NoSuchSnapshot(format!("{} keeps no `{name}`", table.name)));
     };
     if tagged.is_some() {
         require_consent(catalog, table, index.as_ref()).await?;
+        // The name is owed for as long as its tag may be there.
+        remove_tag(catalog, table, name).await?;
     }
     if let Some(index) = index.as_ref().filter(|_| noted.is_some()) {
         let forgive = |stored: &mut Registration| {
             owe(stored, name, None);
+            forget_elsewhere(stored, index, name);
             Ok(())
         };
         index.amend(catalog, forgive).await?;
-    }
-    if tagged.is_some() {
-        remove_tag(catalog, table, name).await?;
+        // Another command may have kept the name again in between.
+        let now = reloaded(catalog, table).await?;
+        if let Some(tag) = now.refs.get(name).filter(|it| !it.is_branch()) {
+            confirm(catalog, index, &now, name, tag.snapshot_id, None).await?;
+        }
     }
     Ok(snapshot_id)
 }

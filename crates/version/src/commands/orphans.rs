@@ -38,7 +38,8 @@ pub struct Orphan {
     /// Whether it was dropped over seven days ago, or served only this catalog, of whose tables none
     /// could need it and all can be read. If not, it may still be wanted.
     pub is_ours: bool,
-    id: ObjectId,
+    /// Which index it is.
+    pub id: ObjectId,
     uuid: Uuid,
     registry: String,
     registration: Option<Arc<Registration>>,
@@ -80,6 +81,12 @@ pub async fn remove_orphans(
 }
 
 impl Orphan {
+    /// Whether a drop has ended it for good. Any other may serve a table that this process is not shown,
+    /// so it goes only if the user names it or forces that.
+    pub fn is_due(&self) -> bool {
+        self.life.is_over()
+    }
+
     /// Does nothing, and says so, if a file has changed since it was found or an indexer holds on to it.
     async fn remove(&self) -> Result<bool> {
         if self.life != Life::Purged && files_of(&self.store).await? != self.files {
@@ -188,6 +195,7 @@ async fn suspects_in(
     if indexes.is_empty() {
         indexes = file.recover(uuid).await?.indexes().to_vec();
     }
+    indexes.retain(|index| file.governs(index));
     let mut suspects = Vec::new();
     let ids = storage.folders_in(&format!("{parent}/{name}")).await?;
     for id in ids.iter().filter_map(|id| id.parse::<ObjectId>().ok()) {

@@ -6,7 +6,7 @@ use lakepin_blocks::ObjectId;
 use lakepin_lake::{Catalog, Table, TableName};
 
 use crate::error::{Error, Result};
-use crate::storage::registries::indexes_of;
+use crate::index::find::indexes_of;
 use crate::storage::registry_file::RegistryFile;
 use crate::storage::store::IndexStore;
 use crate::storage::upgrade::{self, Occasion};
@@ -83,7 +83,7 @@ pub(crate) async fn purge(
     store: &IndexStore,
     index: &Registration,
 ) -> Result<bool> {
-    if index.life != Life::Purged && store.is_tended().await? {
+    if index.life != Life::Purged && store.may_be_tended().await? {
         return Ok(false);
     }
     let decide = |registry: &mut Registry| {

@@ -95,7 +95,7 @@ pub(crate) async fn attach(catalog: &Catalog, table: &Table, index: &Registratio
     }
     let found = Index::find(catalog, catalog.load(&table.name).await?).await?;
     let Standing::Owns(found) = found else { return Ok(false) };
-    if !found.registration.binding.is_stamped {
+    if found.registration.id == index.id || !found.registration.binding.is_stamped {
         found.leave_pointer(catalog).await;
     }
     Ok(found.registration.id == index.id)

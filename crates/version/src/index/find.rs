@@ -20,7 +20,7 @@ use crate::rules::properties;
 use crate::storage::registries::{RegistrySearch, RegistryView};
 use crate::storage::state_file::{StateContents, file_in};
 use crate::storage::store::IndexStore;
-use crate::stored::registry::{Life, Registration, Registry};
+use crate::stored::registry::{Life, Registration};
 
 const PARALLEL_LOADS: usize = 16;
 
@@ -52,23 +52,25 @@ impl Index {
         }
     }
 
-    /// The index that its stamp names goes before one that another registry has for its name.
+    /// Of the indexes in several registries, one that is bound to this address goes first, and then the
+    /// one that the stamp names. A restore or a command at another address can bring any stamp.
     pub(super) async fn of(catalog: &Catalog, table: &Table) -> Result<Self> {
         let (mut sources, stamp) = (RegistrySearch::of(catalog, table), properties::stamp(table));
-        let (mut by_name, mut refusal) = (None, Unindexed::from(table.name.clone()));
+        let (mut found, mut refusal) = (Vec::new(), Unindexed::from(table.name.clone()));
+        let rank = |it: &Self| (!it.is_bound(), stamp.is_some_and(|id| id != it.registration.id));
         while let Some(source) = sources.next().await? {
             match Self::among(catalog, table, source).await? {
-                Standing::Owns(index) if stamp.is_none_or(|id| id == index.registration.id) => {
+                Standing::Owns(index) if rank(&index) == (false, false) => {
                     return Ok(*index);
                 }
-                Standing::Owns(index) => by_name = by_name.or(Some(*index)),
+                Standing::Owns(index) => found.push(*index),
                 Standing::CopyOf(original) => {
                     refusal.original = refusal.original.or(Some(original))
                 }
                 Standing::Unindexed => {}
             }
         }
-        by_name.ok_or_else(|| {
+        found.into_iter().min_by_key(rank).ok_or_else(|| {
             catalog.pass_over(table);
             Error::NotIndexed(refusal)
         })
@@ -78,7 +80,7 @@ impl Index {
         let mut mended = source.clone();
         mended.consult_copy(table).await?;
         loop {
-            let registration = match judge(catalog, table, &mended.registry).await? {
+            let registration = match judge(catalog, table, &mended).await? {
                 IndexLookup::Unindexed => return Ok(Standing::Unindexed),
                 IndexLookup::CopyOf(original) => return Ok(Standing::CopyOf(original)),
                 IndexLookup::Served(registration, _) => registration,
@@ -123,20 +125,21 @@ impl Index {
     /// What else its table may do with it. Under another name than the bound one, this loads every table.
     pub async fn right(&self, catalog: &Catalog) -> Result<Right> {
         let (registration, address) = (&self.registration, catalog.fingerprint());
-        let registry = self.source.registry.with_record(registration);
-        let right = |ours: &Traces, twins: &[Traces]| match look_up(&registry, address, ours, twins)
-        {
-            IndexLookup::Served(index, right) if index.id == registration.id => right,
-            _ => Right::Search,
-        };
-        let ours = self.traces_with_lag(catalog, &self.table, &registry).await?;
+        let source = self.source.knowing(registration);
+        let right =
+            |ours: &Traces, twins: &[Traces]| match look_up(&source.registry, address, ours, twins)
+            {
+                IndexLookup::Served(index, right) if index.id == registration.id => right,
+                _ => Right::Search,
+            };
+        let ours = self.traces_with_lag(catalog, &self.table, &source).await?;
         let alone = right(&ours, &[]);
         if alone == Right::Search || registration.binding.has_name(&ours.name) {
             return Ok(alone);
         }
         let mut twins = Vec::new();
         for twin in self.twins(catalog).await? {
-            twins.push(self.traces_with_lag(catalog, &twin, &registry).await?);
+            twins.push(self.traces_with_lag(catalog, &twin, &source).await?);
         }
         Ok(right(&ours, &twins))
     }
@@ -145,15 +148,12 @@ impl Index {
         &self,
         catalog: &Catalog,
         table: &Table,
-        registry: &Registry,
+        source: &RegistryView,
     ) -> Result<Traces> {
         let Self { registration, state, .. } = self;
         let is_waived = state.generation <= registration.binding.waived_generation;
         let lags = (!is_waived && !state.has_its_newest_in(table)).then_some(registration.id);
-        Ok(Traces {
-            lags: lags.into_iter().collect(),
-            ..traces_of(catalog, table, registry).await?
-        })
+        Ok(Traces { lags: lags.into_iter().collect(), ..traces_of(catalog, table, source).await? })
     }
 
     /// The other tables with its table's UUID. An indexer goes by those that can be read, so that no
@@ -185,16 +185,32 @@ impl Index {
     }
 }
 
-/// Which index of `registry` serves `table`. The right that comes with it does not count.
+/// The indexes of `table` and of its copies, dropped and purged ones included.
+pub(crate) async fn indexes_of(catalog: &Catalog, table: &Table) -> Result<Vec<Arc<Registration>>> {
+    let (mut sources, mut indexes) = (RegistrySearch::of(catalog, table), Vec::new());
+    while let Some(mut source) = sources.next().await? {
+        source.consult_copy(table).await?;
+        let record = source.record_in(table)?.filter(|it| source.registry.lacks(it));
+        if record.is_some()
+            && let IndexLookup::Served(index, _) = judge(catalog, table, &source).await?
+        {
+            indexes.push(index);
+        }
+        indexes.extend(source.registry.indexes().iter().cloned().chain(record.map(Arc::new)));
+    }
+    Ok(indexes.into_iter().unique_by(|index| index.id).collect())
+}
+
+/// Which index of `source` serves `table`. The right that comes with it does not count.
 pub(super) async fn judge(
     catalog: &Catalog,
     table: &Table,
-    registry: &Registry,
+    source: &RegistryView,
 ) -> Result<IndexLookup> {
-    let (address, traces) = (catalog.fingerprint(), traces_of(catalog, table, registry).await?);
+    let (address, traces) = (catalog.fingerprint(), traces_of(catalog, table, source).await?);
     let (mut asked, mut holders) = (BTreeSet::from([table.name.clone()]), Vec::new());
     loop {
-        let verdict = look_up(registry, address, &traces, &holders);
+        let verdict = look_up(&source.registry, address, &traces, &holders);
         let IndexLookup::Served(index, _) = &verdict else { return Ok(verdict) };
         let Some(bound) = index.binding.name.clone().filter(|it| asked.insert(it.clone())) else {
             return Ok(verdict);
@@ -205,7 +221,7 @@ pub(super) async fn judge(
                 holders.push(Traces {
                     name: bound,
                     is_spelling,
-                    ..traces_of(catalog, &holder, registry).await?
+                    ..traces_of(catalog, &holder, source).await?
                 });
             }
             Ok(_) | Err(LakeError::NoSuchTable(_)) => {}
@@ -226,7 +242,8 @@ async fn is_spelling(catalog: &Catalog, table: &Table, other: &Table) -> Result<
             && other_file.is_logged_by(&catalog.load(&table.name).await?)))
 }
 
-async fn traces_of(catalog: &Catalog, table: &Table, registry: &Registry) -> Result<Traces> {
+async fn traces_of(catalog: &Catalog, table: &Table, source: &RegistryView) -> Result<Traces> {
+    let registry = &source.registry;
     let is_bound =
         registry.indexes().iter().any(|it| it.binding.has_address(catalog.fingerprint()));
     // A table that has lost its stamp must not get another table's index in place of its own.
@@ -241,7 +258,7 @@ async fn traces_of(catalog: &Catalog, table: &Table, registry: &Registry) -> Res
     Ok(Traces {
         name: table.name.clone(),
         stamp,
-        record: properties::record(table)?.map(Arc::new),
+        record: source.record_in(table)?.map(Arc::new),
         // A replica in another catalog may go on reading its original's manifests.
         homes: homes_of(table, is_bound),
         lags: BTreeSet::new(),

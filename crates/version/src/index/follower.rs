@@ -135,11 +135,11 @@ impl Follower {
         if table.metadata.uuid() != known.table.metadata.uuid() {
             return Ok(None);
         }
-        let registry = match source.registry.lacks(&known.registration) {
-            true => &source.registry.with_record(&known.registration),
-            false => &source.registry,
+        let source = match source.registry.lacks(&known.registration) {
+            true => &source.knowing(&known.registration),
+            false => source,
         };
-        Ok(match judge(&self.catalog, table, registry).await? {
+        Ok(match judge(&self.catalog, table, source).await? {
             IndexLookup::Served(index, _) if index.id == known.registration.id => Some(index),
             _ => None,
         })
@@ -207,7 +207,7 @@ impl Follower {
         }
         if let Some((state, revision)) = news {
             // An older file that was put back may name objects that are gone, so it counts as lost.
-            let state = state.filter(|state| state.generation >= known.state.generation);
+            let state = state.filter(|it| it.generation >= known.least_generation_of_its_file());
             self.take(known.file.revision.as_ref(), state, revision);
         }
         Ok(has_changed)
@@ -253,9 +253,10 @@ impl Follower {
             let is_newer = index.file.revision.as_ref() == before
                 || state.as_ref().is_some_and(|new| new.generation > index.state.generation);
             if is_newer {
+                let least = index.least_generation_of_its_file();
                 (index.file.revision, index.file.is_whole) = (now, state.is_some());
                 index.file.known_since = Instant::now();
-                let state = state.filter(|new| new.generation >= index.state.generation);
+                let state = state.filter(|new| new.generation >= least);
                 state.into_iter().for_each(|state| index.state = state);
             }
             is_newer

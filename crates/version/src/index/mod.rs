@@ -21,6 +21,7 @@ use tokio::time::Instant;
 use crate::metadata::lag::precedes;
 use crate::metadata::trail::Trails;
 use crate::rules::properties;
+use crate::rules::properties::stand_in;
 use crate::storage::registries::RegistryView;
 use crate::storage::store::IndexStore;
 use crate::stored::borrowing::is_borrowing;
@@ -132,6 +133,23 @@ impl Index {
             && table.risk_of_commits.is_none()
             && !is_borrowing(&self.address)
             && (!table.deletes_metadata_files() || binding.has_consent(&table.name, &self.address))
+    }
+
+    /// Whether the announced takeover counts only because the state file seems lost. To confirm it would
+    /// void that file, so the stand-in is stored first, which fails if the file is there after all.
+    pub(crate) fn presumes_a_takeover(&self) -> bool {
+        let Self { registration, state, file, .. } = self;
+        !file.is_whole && registration.notes.unconfirmed(state.current, state.generation).is_some()
+    }
+
+    /// A state file below this generation is an older one that was put back. The generation of an empty
+    /// stand-in is only presumed, so it does not count.
+    fn least_generation_of_its_file(&self) -> u64 {
+        let Self { table, registration, state, file, .. } = self;
+        match !file.is_whole && state.current.is_none() && state.replaced == 0 {
+            true => stand_in(table, registration, registration.notes.least_generation).generation,
+            false => state.generation,
+        }
     }
 
     /// Whether the catalog has shown an older table than the one that the state was written for.

@@ -2,10 +2,13 @@
 
 use std::sync::Arc;
 
+use itertools::Itertools;
 use lakepin_lake::{Catalog, Error as LakeError};
 
 use crate::error::{Error, Result};
 use crate::index::Index;
+use crate::metadata::locations::is_same_place;
+use crate::storage::registries::restore_registries;
 use crate::storage::registry_file::RegistryFile;
 use crate::storage::upgrade;
 use crate::storage::upgrade::Occasion;
@@ -58,6 +61,10 @@ impl Index {
     ) -> Result<(T, Arc<Registration>)> {
         self.store_upgrade(catalog).await?;
         let id = self.registration.id;
+        // The indexes of the table's copies were lost with it.
+        if self.source.registry.indexes().is_empty() && self.is_bound() {
+            restore_registries(catalog, &self.table).await?;
+        }
         let update = |registry: &mut Registry| {
             let mut healed = registry.with_record(&self.registration);
             let live = healed.get(id).filter(|index| index.is_live());
@@ -77,15 +84,21 @@ impl Index {
         self.source.file.update(update).await
     }
 
-    /// Lets a table that has moved find its registry after its metadata has forgotten the old location.
-    /// Indexers find a table without a stamp only in this way.
+    /// Lets the table find its registry without its stamp, after its metadata has forgotten an old
+    /// location or in a process with no `--index-location`. Indexers find such a table only in this way.
+    ///
+    /// An index that never had a stamp serves its name at any address, so it is shown to no process that
+    /// lacks its `--index-location`.
     pub(crate) async fn leave_pointer(&self, catalog: &Catalog) {
-        let Self { table, source, .. } = self;
-        let own = catalog.marker_of(table.metadata.uuid(), table.metadata.location());
-        let Some(own) = own.filter(|own| own != source.file.location()) else { return };
-        let point = |it: &mut Registry| Ok(it.earlier.insert(source.file.location().to_owned()));
-        if let Err(error) = RegistryFile::at(table.storage_for(&own), &own).update(point).await {
-            tracing::warn!(%error, "cannot write beside the table's new location");
+        let Self { table, source, registration, .. } = self;
+        let (uuid, home) = (table.metadata.uuid(), table.metadata.location());
+        let usual = catalog.usual_marker_of(table).filter(|_| registration.binding.is_stamped);
+        let places = catalog.marker_of(uuid, home).into_iter().chain(usual).dedup();
+        for place in places.filter(|it| !is_same_place(it, source.file.location())).collect_vec() {
+            let file = RegistryFile::at(table.storage_for(&place), &place);
+            if let Err(error) = file.point_to(&source.file).await {
+                tracing::warn!(%error, "cannot note beside the table where its index lies");
+            }
         }
     }
 

@@ -15,7 +15,6 @@ use crate::rules::tags::Tag;
 use crate::stored::entry::VersionEntry;
 use crate::stored::log::versions::Versions;
 use crate::stored::state::IndexState;
-use crate::stored::tag_notes::TagNote;
 
 /// Resolves `wanted` against `index`. It reads the log only if the state itself does not settle it.
 pub async fn resolve(index: &Index, wanted: &WantedSnapshot) -> Result<Resolution> {
@@ -78,15 +77,12 @@ async fn answer(index: &Index, log: &Versions, wanted: &WantedSnapshot) -> Resul
 
 /// For a name that is not one of the users' tags.
 fn by_ref(index: &Index, lineage: Lineage<'_>, name: &str) -> Resolution {
-    let (table, notes) = (&index.table, &index.registration.notes);
+    let table = &index.table;
     let implicit = table.metadata.current_snapshot_id().filter(|_| name == MAIN_BRANCH);
     let Some(id) = table.refs.get(name).map(|found| found.snapshot_id).or(implicit) else {
         // An expiry that raced with `keep` takes the tag with its snapshot.
-        let is_lost = |it: &TagNote| {
-            it.is_kept && exact(index, lineage, it.snapshot_id) == Resolution::Expired
-        };
-        let is_lost =
-            !index.has_older_table() && notes.tags.get(name).into_iter().flatten().any(is_lost);
+        let is_lost = |(owed, id)| owed == name && exact(index, lineage, id) == Resolution::Expired;
+        let is_lost = !index.has_older_table() && index.owed_tags().into_iter().any(is_lost);
         return if is_lost { Resolution::Expired } else { Resolution::Unknown };
     };
     exact(index, lineage, id)

@@ -27,15 +27,22 @@ pub struct Lacking<'a> {
 }
 
 impl Index {
-    /// The names that [`keep`] has confirmed and nobody has released, but which the table has lost
-    /// together with their snapshots.
+    /// The names that [`keep`](crate::keep) has confirmed and nobody has released, with their snapshots.
+    pub(crate) fn owed_tags(&self) -> Vec<(&str, i64)> {
+        let notes = &self.registration.notes;
+        let noted = notes.all_tags().filter(|(_, note)| note.is_kept);
+        let others =
+            notes.kept_elsewhere.iter().filter(|it| it.holds_for(&self.table, self.address()));
+        let others = others.map(|it| (&*it.name, it.snapshot_id));
+        noted.map(|(name, note)| (name, note.snapshot_id)).chain(others).unique().collect()
+    }
+
+    /// Those whose tags the table has lost. It may still have their snapshots.
     pub fn lost_tags(&self) -> Vec<(&str, i64)> {
-        let kept = self.registration.notes.all_tags().filter(|(_, note)| note.is_kept);
-        let is_lost = |(name, id): &(&str, i64)| {
-            !self.table.refs.contains_key(*name)
-                && self.table.metadata.snapshot_by_id(*id).is_none()
-        };
-        kept.map(|(name, note)| (name, note.snapshot_id)).filter(is_lost).collect()
+        self.owed_tags()
+            .into_iter()
+            .filter(|(name, _)| !self.table.refs.contains_key(*name))
+            .collect()
     }
 
     /// The definition that served when `snapshot` was the head.

@@ -44,6 +44,12 @@ pub(super) async fn with_due_notes(
     if !noted.notes.planners.contains(&address) {
         noted.notes.planners.push(address.clone());
     }
+    // The metadata log forgets.
+    for kept in
+        noted.notes.kept_elsewhere.iter_mut().filter(|it| it.holds_for(&index.table, &address))
+    {
+        kept.addresses.insert(address.clone());
+    }
     if noted.notes.confirm(index.state.current, index.state.generation) {
         correct(index, &mut noted.notes, log, None);
     }

@@ -113,6 +113,10 @@ impl Publisher {
         loop {
             let base = self.follower.latest();
             let Index { table, state, store, .. } = &base;
+            if base.presumes_a_takeover() {
+                self.follower.replace(&base, state.clone()).await?;
+                continue;
+            }
             let mut next = state.clone();
             let mut log = Versions::load_what_is_left(&mut next, store).await?;
             if entries.iter().any(|entry| state.current == Some(*entry) || log.holds(entry)) {
@@ -203,6 +207,9 @@ impl Publisher {
 
     /// Writes the notes that are due, and takes the versions that no tag needs out of `next`.
     async fn note_tags(&self, base: &Index, next: &mut IndexState) -> Result<()> {
+        if base.presumes_a_takeover() {
+            return Ok(());
+        }
         let log = Versions::load_what_is_left(&mut base.state.clone(), &base.store).await?;
         match with_due_notes(base, &log, Moment::Tending).await? {
             Some(noted) => self.follower.note(base, noted).await?,

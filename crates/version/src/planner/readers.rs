@@ -40,14 +40,8 @@ impl Publisher {
         // A node may know of a snapshot, or of the end of a tag, that we have yet to see.
         self.follower.refresh_table().await?;
         for proof in proofs {
-            // A planner at an address that is not bound may be the clone's.
-            let index = self.follower.latest();
-            witness::answer(
-                &store,
-                proof,
-                !index.is_bound() || witness::shows(&index.table, proof),
-            )
-            .await?;
+            let is_seen = witness::shows(&self.follower.latest().table, proof);
+            witness::answer(&store, proof, is_seen).await?;
         }
         let mut wanted = Vec::new();
         for (id, name) in &requests {

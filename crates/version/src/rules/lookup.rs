@@ -163,14 +163,21 @@ impl Kin<'_> {
     }
 
     /// Rule 5: a record stands in for what the registry has lost, if it then selects its own table.
+    /// Any writer can make one up, so it gains a table no index that the registry gives to another.
     fn index_of(&self, table: &Traces) -> Choice {
+        let registered = self.searched(self.registry, table);
+        let is_its = |stored: &Arc<Registration>| {
+            stored.binding.has_name(&table.name)
+                || registered.as_ref().is_ok_and(|it| it.id == stored.id)
+        };
         if let Some(record) = &table.record
+            && self.registry.get(record.id).is_none_or(is_its)
             && let Ok(index) = self.searched(&self.registry.with_record(record), table)
             && index.id == record.id
         {
             return Ok(index);
         }
-        self.searched(self.registry, table)
+        registered
     }
 
     /// The table under the name that `index` is bound to.

@@ -65,7 +65,8 @@ pub(crate) fn stamp(table: &Table) -> Option<ObjectId> {
     named.or_else(|| guarded_index(table))
 }
 
-/// The copy that `table` has of the registration of the index that it names.
+/// The copy that `table` has of the registration of the index that it names. A drop removes it, so none
+/// tells of one.
 pub(crate) fn record(table: &Table) -> Result<Option<Registration>> {
     if let Some(format) = format_of(table, RECORD).filter(|&format| format > STATE_FORMAT) {
         let name = &table.name;
@@ -73,7 +74,9 @@ pub(crate) fn record(table: &Table) -> Result<Option<Registration>> {
             "the index of {name} has format {format}: upgrade lakepin"
         )));
     }
-    let is_its = |it: &Registration| it.is_sound() && folder(table).as_ref() == Some(&it.location);
+    let is_its = |it: &Registration| {
+        it.is_sound() && it.is_live() && folder(table).as_ref() == Some(&it.location)
+    };
     Ok(with_format(table, RECORD).filter(is_its))
 }
 
@@ -186,6 +189,7 @@ fn abridged(index: &Registration, table: &Table) -> Registration {
     };
     let mut record = index.clone();
     record.notes.planners.clear();
+    record.notes.kept_elsewhere.clear();
     (record.notes.announced, record.notes.furthest, record.notes.left_ms) = (None, None, None);
     record.notes.retain_tags(|name, note| {
         let is_own = tagged_snapshot(table, name) == Some(note.snapshot_id)

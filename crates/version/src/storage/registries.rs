@@ -1,14 +1,12 @@
 //! Finds and reads the registries that may hold a table's index.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::Arc;
 
-use itertools::Itertools;
 use lakepin_blocks::ObjectId;
 use lakepin_lake::{Catalog, Revision, Table};
 
 use crate::error::{Error, Result, unless_closed};
-use crate::metadata::locations::homes_of;
+use crate::metadata::locations::{homes_of, is_folder_of};
 use crate::rules::properties;
 use crate::storage::registry_file::{FetchedRegistry, RegistryFile};
 use crate::storage::upgrade;
@@ -39,22 +37,42 @@ impl RegistryView {
             properties::stamp(table).is_some_and(lacks) && properties::record(table)?.is_none();
         let may_list_one =
             registry.as_ref().map_or(revision.is_some(), |it| !it.unmigrated.is_empty());
+        let own = |all: Registry| {
+            all.with_only(|it| file.governs(it) && is_folder_of(table, &it.location))
+        };
         if (may_name_one || may_list_one)
             && let Some(old) =
                 unless_closed(upgrade::read(catalog, table, &file, revision.as_ref()).await)?
         {
-            return Ok(Self { file, registry: old.registry, revision, old_states: old.states });
+            return Ok(Self {
+                registry: own(old.registry),
+                file,
+                revision,
+                old_states: old.states,
+            });
         }
-        let registry = registry.unwrap_or_default();
+        let registry = own(registry.unwrap_or_default());
         Ok(Self { file, registry, revision, old_states: BTreeMap::new() })
     }
 
-    /// If it has lost what `table` records, the copy in the index's folder may know more than that.
+    /// This, with whatever it has lost of an `index` that the process knows.
+    pub fn knowing(&self, index: &Registration) -> Self {
+        Self { registry: self.registry.with_record(index), ..self.clone() }
+    }
+
+    /// The record of `table`, if that is of one of its indexes.
+    pub fn record_in(&self, table: &Table) -> Result<Option<Registration>> {
+        Ok(properties::record(table)?.filter(|record| {
+            let stored = self.registry.get(record.id);
+            self.file.governs(record) && stored.is_none_or(|it| it.location == record.location)
+        }))
+    }
+
+    /// If it has lost what `table` records, the copy in the index's folder goes before that record.
     pub async fn consult_copy(&mut self, table: &Table) -> Result<()> {
-        if let Some(record) = properties::record(table)?
+        if let Some(record) = self.record_in(table)?
             && self.registry.lacks(&record)
             && let Some(copy) = unless_closed(self.file.copy(&record.location).await)?
-            && copy.revision >= record.revision
         {
             self.registry = self.registry.with_record(&copy);
         }
@@ -63,7 +81,7 @@ impl RegistryView {
 }
 
 /// The registries that may hold a table's index, the likeliest first: the one that its stamp leads to,
-/// its own, and those of its earlier locations.
+/// its own, and those of its earlier locations, with this process's `--index-location` and without.
 pub(crate) struct RegistrySearch<'a> {
     catalog: &'a Catalog,
     table: &'a Table,
@@ -74,8 +92,7 @@ pub(crate) struct RegistrySearch<'a> {
 impl<'a> RegistrySearch<'a> {
     pub fn of(catalog: &'a Catalog, table: &'a Table) -> Self {
         let beside = |folder: String| RegistryFile::beside(table, &folder).location().to_owned();
-        let homes = homes_of(table, true).into_iter();
-        let own = homes.filter_map(|home| catalog.marker_of(table.metadata.uuid(), &home));
+        let own = catalog.markers_of(table, &homes_of(table, true));
         let unread = properties::folder(table).map(beside).into_iter().chain(own).collect();
         Self { catalog, table, unread, read: BTreeSet::new() }
     }
@@ -118,21 +135,6 @@ pub async fn registries_of(
         all.push((source.file, source.registry));
     }
     Ok(all)
-}
-
-/// The indexes of `table` and of its copies, dropped and purged ones included.
-pub(crate) async fn indexes_of(catalog: &Catalog, table: &Table) -> Result<Vec<Arc<Registration>>> {
-    let registries = registries_of(catalog, table).await?;
-    let stored = registries.iter().flat_map(|(_, registry)| registry.indexes()).cloned();
-    let mut indexes = stored.unique_by(|index| index.id).collect_vec();
-    if let Ok(Some(record)) = properties::record(table) {
-        match indexes.iter_mut().find(|index| index.id == record.id) {
-            Some(stored) if stored.revision < record.revision => *stored = Arc::new(record),
-            Some(_) => {}
-            None => indexes.push(Arc::new(record)),
-        }
-    }
-    Ok(indexes)
 }
 
 /// Writes each lost registry of `table` again, from the copies in its indexes' folders.

@@ -6,7 +6,7 @@ use lakepin_lake::{FileLook, Revision, Storage, Table};
 use uuid::Uuid;
 
 use crate::error::{Result, contended};
-use crate::metadata::locations::parent_of;
+use crate::metadata::locations::{is_same_place, parent_of};
 use crate::storage::state_file::{StateContents, file_in};
 use crate::stored::encoding::{decode, encode};
 use crate::stored::registry::{Life, Registration, Registry};
@@ -41,6 +41,18 @@ impl RegistryFile {
     /// Where it lies.
     pub fn location(&self) -> &str {
         &self.location
+    }
+
+    /// Whether `index` may be one of this registry's: it lies beside it, in a folder for its UUID.
+    ///
+    /// A table's writer can write a record, and also a whole registry in a folder of its own. Whatever
+    /// either says of an index that lies elsewhere counts for nothing.
+    pub(crate) fn governs(&self, index: &Registration) -> bool {
+        let (parent, file) = self.location.rsplit_once('/').unwrap_or_default();
+        let (of_table, _) = index.location.rsplit_once('/').unwrap_or_default();
+        is_same_place(parent_of(&index.location), parent)
+            && file.strip_suffix(".json").is_some_and(|uuid| of_table.ends_with(uuid))
+            && index.keeps_to_its_folder()
     }
 
     /// The registry, which is empty if the file is missing, damaged or of an earlier format.
@@ -93,6 +105,16 @@ impl RegistryFile {
         }
     }
 
+    /// Makes it lead to the `other`, unless it is an earlier format's, which may hold a whole index.
+    pub(crate) async fn point_to(&self, other: &Self) -> Result<()> {
+        if let FetchedRegistry { registry: None, revision: Some(_) } = self.fetch().await?
+            && is_of_an_earlier_format(&self.storage.get(&self.location).await?)
+        {
+            return Ok(());
+        }
+        self.update(|it| Ok(it.earlier.insert(other.location().to_owned()))).await.map(drop)
+    }
+
     /// Replaces what was `found` at this `revision` with `next`. False means that the file has changed.
     pub(crate) async fn replace(
         &self,
@@ -123,7 +145,9 @@ impl RegistryFile {
         let location = copy_in(folder);
         match self.storage.get_if_changed(&location, None).await? {
             FileLook::Changed(bytes, _) => {
-                Ok(decode(&location, &bytes)?.filter(Registration::is_sound))
+                let is_its =
+                    |it: &Registration| it.is_sound() && is_same_place(&it.location, folder);
+                Ok(decode(&location, &bytes)?.filter(is_its).filter(|it| self.governs(it)))
             }
             _ => Ok(None),
         }
@@ -149,6 +173,12 @@ impl RegistryFile {
         }
         Ok(found)
     }
+}
+
+/// Whether a file that is no registry is an earlier release's marker, as opposed to damaged.
+fn is_of_an_earlier_format(bytes: &[u8]) -> bool {
+    let json: serde_json::Value = serde_json::from_slice(bytes).unwrap_or_default();
+    bytes.is_empty() || json.is_object()
 }
 
 fn copy_in(folder: &str) -> String {

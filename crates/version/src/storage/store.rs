@@ -192,11 +192,15 @@ impl IndexStore {
     }
 
     /// Whether a planner of any release has renewed its lease lately, or an indexer its objection to a purge.
+    /// It only reads, and so goes by this machine's clock.
     pub async fn is_tended(&self) -> Result<bool> {
-        self.has_live_lease(|name| {
-            without_format(name) == "planner" || name.ends_with(".objection")
-        })
-        .await
+        let renewed_ms = self.last_renewal_ms(is_tending).await?;
+        Ok(renewed_ms.is_some_and(|it| age_at(wall_clock_ms(), it) < LEASE_LIFE))
+    }
+
+    /// The same for a purge, which no wrong clock may allow.
+    pub(crate) async fn may_be_tended(&self) -> Result<bool> {
+        self.has_live_lease(is_tending).await
     }
 
     /// Whether a planner has.
@@ -214,12 +218,31 @@ impl IndexStore {
         Ok(self.lease_age(is_lease).await?.is_some_and(|age| age < LEASE_LIFE))
     }
 
-    /// If our clock is not the store's, we wait for longer, or go by the other safeguards alone.
+    /// A lease has lapsed only if both our clock and the store's, which has dated it, say so.
     async fn lease_age(&self, is_lease: impl Fn(&str) -> bool) -> Result<Option<Duration>> {
+        let Some(renewed_ms) = self.last_renewal_ms(is_lease).await? else { return Ok(None) };
+        let age = age_at(wall_clock_ms(), renewed_ms);
+        Ok(Some(match age < LEASE_LIFE {
+            true => age,
+            false => age.min(age_at(self.clock_ms().await?, renewed_ms)),
+        }))
+    }
+
+    async fn last_renewal_ms(&self, is_lease: impl Fn(&str) -> bool) -> Result<Option<i64>> {
         let files = self.storage.list(&self.all_work_location()).await?;
-        let renewed_ms =
-            files.iter().filter(|it| is_lease(&it.name)).map(|it| it.modified_ms).max();
-        Ok(renewed_ms.map(|ms| Duration::from_millis((wall_clock_ms() - ms).max(0).unsigned_abs())))
+        Ok(files.iter().filter(|it| is_lease(&it.name)).map(|it| it.modified_ms).max())
+    }
+
+    /// The store's time, which is the date of a file that is written now.
+    async fn clock_ms(&self) -> Result<i64> {
+        let (folder, name) = (self.work_location(), format!("{}.clock", ObjectId::random()));
+        let location = format!("{folder}/{name}");
+        self.storage.put(&location, Bytes::new()).await?;
+        let listed = self.storage.list(&folder).await;
+        self.storage.delete(&location).await?;
+        let probe = listed?.into_iter().find(|file| file.name == name);
+        let unlisted = || lakepin_lake::Error::Store(format!("{location}: it is not listed"));
+        Ok(probe.ok_or_else(unlisted)?.modified_ms)
     }
 
     /// Whether the folder has the index's tombstone.
@@ -259,7 +282,7 @@ pub(crate) fn is_own_file(name: &str) -> bool {
         ("objects", [id]) => is_id(id),
         ("work", ["planner" | "pulse" | "progress"]) => true,
         ("work", [id, "task", ..] | [id, "worker" | "claim" | "done" | "damaged"]) => is_id(id),
-        ("work", [id, "question" | "answer" | "objection"]) => is_id(id),
+        ("work", [id, "question" | "answer" | "objection" | "clock"]) => is_id(id),
         ("work", ["bell", "wanted"]) => true,
         ("work", [snapshot_id, "wanted"] | [snapshot_id, "read", "wanted"]) => {
             snapshot_id.parse::<i64>().is_ok()
@@ -268,6 +291,14 @@ pub(crate) fn is_own_file(name: &str) -> bool {
         ("" | "objects" | "work", ["", staged]) => staged.len() == 9 && staged.starts_with("tmp"),
         _ => false,
     }
+}
+
+fn age_at(now_ms: i64, since_ms: i64) -> Duration {
+    Duration::from_millis((now_ms - since_ms).max(0).unsigned_abs())
+}
+
+fn is_tending(name: &str) -> bool {
+    without_format(name) == "planner" || name.ends_with(".objection")
 }
 
 /// The name of a file below `work`, without the folder of its format.

@@ -13,6 +13,8 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use crate::error::{Error, Result, contended};
+use crate::metadata::locations::homes_of;
+use crate::rules::lookup::is_at_home;
 use crate::storage::registry_file::RegistryFile;
 use crate::storage::state_file::{StateContents, file_in};
 use crate::storage::store::IndexStore;
@@ -60,10 +62,10 @@ pub(crate) async fn read(
 ) -> Result<Option<Upgraded>> {
     let depth = if catalog.is_command() { Depth::History } else { Depth::States };
     let marker = gather(catalog, table, file.location(), depth).await?;
-    let mut upgraded = Upgraded::begun_in(&marker)?;
+    let mut upgraded = Upgraded::begun_in(file, &marker).await?;
     for old in &marker.indexes {
         let migrated = migrate(old, table, catalog.fingerprint());
-        let mut new = Migration::of(file, old, &migrated).await?;
+        let mut new = Migration::of(table, file, old, &migrated).await?;
         if migrated.is_in_doubt && new.state.earlier_format.is_some() && catalog.is_command() {
             let (definition, message) = (new.registration.latest().id, doubt(table));
             new.state.error = Some(IndexerError { definition, message });
@@ -97,7 +99,7 @@ async fn try_to_store(
     occasion: Occasion,
 ) -> Result<bool> {
     let marker = gather(catalog, table, file.location(), Depth::History).await?;
-    let mut upgraded = Upgraded::begun_in(&marker)?;
+    let mut upgraded = Upgraded::begun_in(file, &marker).await?;
     for old in &marker.indexes {
         let is_bound = occasion == Occasion::Bind(old.id);
         if !(is_bound || occasion == Occasion::Change(old.id) || old.is_in_marker) {
@@ -105,7 +107,7 @@ async fn try_to_store(
             continue;
         }
         let migrated = migrate(old, table, catalog.fingerprint());
-        let mut new = Migration::of(file, old, &migrated).await?;
+        let mut new = Migration::of(table, file, old, &migrated).await?;
         if new.state.earlier_format.is_some() {
             let store = IndexStore::at(table.storage_for(&old.folder), &old.folder);
             require_no_old_planner(&store, table).await?;
@@ -180,12 +182,12 @@ async fn outwait_old_indexers(store: &IndexStore, table: &Table, state: &IndexSt
 
 impl Upgraded {
     /// The registry in `marker`, with the indexes of which only the state file was written.
-    fn begun_in(marker: &OldRegistry) -> Result<Self> {
+    async fn begun_in(file: &RegistryFile, marker: &OldRegistry) -> Result<Self> {
         let mut upgraded = Self { registry: registry_in(marker), states: BTreeMap::new() };
         upgraded.registry.unmigrated.clear();
         upgraded.registry.earlier.extend(marker.earlier.iter().cloned());
         for begun in &marker.begun {
-            upgraded.add(parse(begun)?);
+            upgraded.add(parse::<Migration>(begun)?.with_later_decisions(file).await?);
         }
         Ok(upgraded)
     }
@@ -198,9 +200,22 @@ impl Upgraded {
 
 impl Migration {
     /// The `old` index as it was `migrated`, unless it is stored in today's format by now.
-    async fn of(file: &RegistryFile, old: &OldIndex, migrated: &Migrated) -> Result<Self> {
+    async fn of(
+        table: &Table,
+        file: &RegistryFile,
+        old: &OldIndex,
+        migrated: &Migrated,
+    ) -> Result<Self> {
         let mut new =
             Self { state: parse(&migrated.state)?, registration: parse(&migrated.registration)? };
+        // Earlier formats noted only the last location, and a restore can bring back any other.
+        let (shown, index) = (homes_of(table, true), &mut new.registration);
+        if !index.notes.homes.is_empty()
+            && index.binding.has_name(&table.name)
+            && is_at_home(&shown, index)
+        {
+            index.notes.homes.extend(shown);
+        }
         let stored = old
             .upgraded
             .as_ref()
@@ -209,12 +224,19 @@ impl Migration {
         let stored = stored.map(|state| IndexState { earlier_format: None, ..state });
         let Some(state) = stored.filter(|it| it.generation > new.state.generation) else {
             new.state.earlier_format = Some(old.format);
-            return Ok(new);
+            return new.with_later_decisions(file).await;
         };
         // It was stored just now, or else the registry has lost it since.
         let registered = file.read().await?.get(old.id).map(|it| Registration::clone(it));
         let registration = registered.or(file.copy(&old.folder).await?).unwrap_or(new.registration);
         Ok(Self { state, registration })
+    }
+
+    /// If the migration was stored before and is lost, the copy in its folder has what was decided since.
+    async fn with_later_decisions(self, file: &RegistryFile) -> Result<Self> {
+        let copy = file.copy(&self.registration.location).await?;
+        let copy = copy.filter(|it| it.revision > self.registration.revision);
+        Ok(Self { registration: copy.unwrap_or(self.registration), state: self.state })
     }
 }
 

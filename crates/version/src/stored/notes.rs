@@ -7,8 +7,10 @@ use std::sync::Arc;
 use iceberg::spec::{Snapshot, TableMetadata};
 use itertools::Itertools;
 use lakepin_blocks::ObjectId;
+use lakepin_lake::Table;
 use serde::{Deserialize, Serialize};
 
+use crate::metadata::lag::SeenTable;
 use crate::metadata::milestone::Milestone;
 use crate::metadata::since::Since;
 use crate::stored::definition::Definition;
@@ -45,6 +47,27 @@ pub struct Notes {
     /// For each address that is not bound, the definitions with the columns that were noted there.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub columns: BTreeMap<String, Vec<Arc<Definition>>>,
+    /// The names that `keep` has confirmed at addresses that are not bound.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub(crate) kept_elsewhere: Vec<KeptElsewhere>,
+}
+
+/// A name that may have been kept in a clone. It is owed only to the catalogs that have had its commit.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct KeptElsewhere {
+    pub name: String,
+    pub snapshot_id: i64,
+    /// The table with the tag.
+    pub table: SeenTable,
+    /// Those at which that table has been seen.
+    pub addresses: BTreeSet<String>,
+}
+
+impl KeptElsewhere {
+    /// Whether the name is owed to `table` at `address`.
+    pub fn holds_for(&self, table: &Table, address: &str) -> bool {
+        self.addresses.contains(address) || self.table.is_logged_by(table)
+    }
 }
 
 /// The moment from which a definition served, or at which it served an earlier snapshot too.
@@ -130,6 +153,13 @@ impl Notes {
             notes.retain_mut(|note| stays(name, note));
             !notes.is_empty()
         });
+    }
+
+    /// The names that `keep` has confirmed at any address, with their snapshots.
+    pub(crate) fn kept_names(&self) -> BTreeSet<(&str, i64)> {
+        let noted = self.all_tags().filter(|(_, note)| note.is_kept);
+        let others = self.kept_elsewhere.iter().map(|it| (&*it.name, it.snapshot_id));
+        noted.map(|(name, note)| (name, note.snapshot_id)).chain(others).collect()
     }
 
     /// Every note of a tag, with its name.

@@ -10,6 +10,7 @@ use lakepin_blocks::ObjectId;
 use lakepin_lake::TableName;
 use serde::{Deserialize, Serialize};
 
+use crate::metadata::locations::is_same_place;
 use crate::stored::borrowing::is_borrowing;
 use crate::stored::definition::Definition;
 use crate::stored::notes::Notes;
@@ -19,7 +20,7 @@ use crate::times::{GRACE_MS, wall_clock_ms};
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Registry {
     indexes: Vec<Arc<Registration>>,
-    /// The registries from before the table got a new location.
+    /// The registries from before the table got a new location, and those under an `--index-location`.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub earlier: BTreeSet<String>,
     /// The folders of the indexes that are still [stored in an earlier format](crate::storage::upgrade).
@@ -47,6 +48,9 @@ pub struct Registration {
     /// Whether the last alter or drop may have been a clone's, so that it must stay cheap to undo.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_unwitnessed: bool,
+    /// When it was dropped, if it has been purged since.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub purged_drop_ms: Option<i64>,
     /// What `keep` and the planners have written down.
     pub notes: Notes,
 }
@@ -148,6 +152,12 @@ impl Registry {
         self.get(record.id).is_none_or(|stored| stored.revision < record.revision)
     }
 
+    /// This, with only the indexes that `count`.
+    pub(crate) fn with_only(mut self, count: impl Fn(&Registration) -> bool) -> Self {
+        self.indexes.retain(|index| count(index));
+        self
+    }
+
     /// Whether it is as lakepin writes them.
     pub(crate) fn is_sound(&self) -> bool {
         self.indexes.iter().all(|index| index.is_sound())
@@ -182,6 +192,7 @@ impl Registration {
             binding,
             definitions: vec![Arc::new(definition)],
             is_unwitnessed: false,
+            purged_drop_ms: None,
             notes: Notes::default(),
         }
     }
@@ -193,6 +204,18 @@ impl Registration {
 
     pub(crate) fn is_sound(&self) -> bool {
         !self.definitions.is_empty()
+    }
+
+    /// Whether it names no folder but the one that bears its id.
+    pub(crate) fn keeps_to_its_folder(&self) -> bool {
+        let mut definitions = self.definitions.iter().chain(self.notes.columns.values().flatten());
+        self.location.ends_with(&format!("/{}", self.id))
+            && definitions.all(|it| is_same_place(&it.location, &self.location))
+    }
+
+    /// When it was dropped, also after a purge.
+    pub(crate) fn ended_at_ms(&self) -> Option<i64> {
+        self.life.dropped_at_ms().or(self.purged_drop_ms)
     }
 
     /// The definition that was asked for last.
@@ -234,6 +257,7 @@ impl Registration {
 
     /// Decides on a drop or a purge.
     pub fn end(&mut self, life: Life) {
+        self.purged_drop_ms = self.ended_at_ms().filter(|_| life == Life::Purged);
         (self.life, self.revision) = (life, self.revision + 1);
     }
 

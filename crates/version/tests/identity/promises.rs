@@ -26,7 +26,8 @@ pub enum Promise {
     /// A clone at another address changes nothing. Only an index that it has declared itself, and that
     /// a `bind` took from it, is its own again once the registry has lost that `bind`.
     CloneElsewhereChangesNothing,
-    /// An index whose record is up to date outlives the registry.
+    /// An index whose record is up to date outlives the registry. But a record may be forged, so it takes
+    /// no index that a restored registry withholds from its table.
     RecordOutlivesRegistry,
     /// While the registry lasts, a kept snapshot keeps its definition.
     KeptDefinitionsLast,
@@ -71,7 +72,7 @@ pub fn broken_by(event: Event, (before, old): Moment, (after, new): Moment) -> V
                 broken.0.push(CloneElsewhereChangesNothing)
             }
             (Some(index), _) if !before.truth.has_loss => {
-                broken.check_change(before, event, table, index, later.as_deref());
+                broken.check_change((before, after), event, table, index, later.as_deref());
             }
             _ => {}
         }
@@ -124,7 +125,7 @@ impl Broken {
     /// `table` was served by `index`, and `event` has changed that.
     fn check_change(
         &mut self,
-        before: &World,
+        (before, after): (&World, &World),
         event: Event,
         table: &Table,
         index: &Registration,
@@ -137,7 +138,15 @@ impl Broken {
         match event.kind {
             Kind::LoseRegistry | Kind::RestoreStore => {
                 let is_recorded = table.record.as_ref().is_some_and(|record| *record.0 == *index);
-                return self.require(RecordOutlivesRegistry, !(is_bound && is_recorded));
+                let is_withheld = after.store.registry.get(index.id).is_some_and(|stored| {
+                    let has_name = |it: &Table| stored.binding.has_name(it.name.full());
+                    let is_free = stored.is_live()
+                        && stored.binding.name.is_some()
+                        && !after.catalogs[0].tables().any(has_name);
+                    !has_name(table) && !is_free
+                });
+                let is_owed = is_bound && is_recorded && !is_withheld;
+                return self.require(RecordOutlivesRegistry, !is_owed);
             }
             Kind::Alter | Kind::DropIndex if event.at == 0 => {
                 self.require(CopyCannotDecide, actor == table || !is_bound);

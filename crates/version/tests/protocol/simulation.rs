@@ -21,7 +21,7 @@ use tokio::time::{Instant, sleep};
 use crate::faults::{Bug, Fates, Fault, Process};
 use crate::invariants::Invariants;
 use crate::planner::Planner;
-use crate::world::{Manner, World, name, spec};
+use crate::world::{DROP, Manner, PURGE, World, name, spec};
 
 /// Half of them have a catalog that takes our tags.
 const DEFAULT_SCHEDULES: usize = 800;
@@ -189,7 +189,7 @@ impl Run {
         let filters = [["id"], ["notes"], ["\"a.b\""], ["id"]][usize::from(choice)];
         if choice == 0 {
             self.process(
-                |process| async move { drop_index(&process.catalog(), &name(), true).await },
+                |process| async move { drop_index(&process.catalog(), &name(), PURGE).await },
             )
             .await;
         }

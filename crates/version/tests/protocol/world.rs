@@ -11,7 +11,7 @@ use iceberg::spec::*;
 use iceberg::{TableCreation, TableRequirement, TableUpdate};
 use lakepin_lake::{Error, Result, TableName};
 use lakepin_segment::vector::Metric;
-use lakepin_version::IndexSpec;
+use lakepin_version::{DropOptions, IndexSpec};
 use object_store::ObjectStoreExt;
 use object_store::memory::InMemory;
 use object_store::path::Path;
@@ -21,6 +21,10 @@ use tokio::time::Instant;
 pub const BUCKET: &str = "lake";
 /// What a clone adds to the count of commits, so that its metadata files get names of their own.
 pub const CLONE_COMMITS: usize = 100_000;
+
+/// A drop and a purge with every safeguard waived that a user can waive.
+pub const DROP: DropOptions = DropOptions { purges: false, ..PURGE };
+pub const PURGE: DropOptions = DropOptions { purges: true, needs_no_witness: true, forces: true };
 
 pub fn name() -> TableName {
     "robots.frames".parse().unwrap()

@@ -3,14 +3,15 @@
 use std::time::Duration;
 
 use indicatif::HumanDuration;
+use itertools::Itertools;
 use lakepin_lake::{Catalog, Table, TableName};
 use lakepin_version::{Index, Root};
 
 use super::lag::{self, SLOW_LAG};
 use super::{Check, Finding};
 use crate::commands::index::{bind_command, progress};
-use crate::commands::shell_word;
 use crate::commands::vectorless::Vectorless;
+use crate::commands::{refusals, shell_word};
 
 /// Past this, nodes refuse queries.
 const REFUSED_LAG: Duration = Duration::from_secs(60);
@@ -42,6 +43,7 @@ pub async fn check(
         location(table, &index.registration.location),
     ];
     findings.extend(lost_tags(index));
+    findings.extend(refused_tag(index).await);
     findings.extend(vectors(index).await.unwrap_or_default());
     findings
 }
@@ -64,12 +66,26 @@ fn binding(index: &Index) -> Finding {
     }
 }
 
+/// The first kept name whose files lie where the table may have none.
+async fn refused_tag(index: &Index) -> Option<Finding> {
+    for tag in lakepin_version::kept(&index.table) {
+        if let Ok(Some(cause)) = refusals::of_tag(index, &tag.name).await {
+            return Some(Check("kept").warning(
+                format!("queries on {} are refused: {cause}", shell_word(&tag.name)),
+                "give every process the table's earlier folders with --allow-location",
+            ));
+        }
+    }
+    None
+}
+
 fn lost_tags(index: &Index) -> Option<Finding> {
     let names: Vec<_> = index.lost_tags().into_iter().map(|(name, _)| shell_word(name)).collect();
     (!names.is_empty()).then(|| {
         Check("kept").warning(
-            format!("the table has lost these kept tags with their snapshots: {}", names.join(", ")),
-            "keep no old snapshot while an expiry runs. `lakepin keep --release` forgets a lost name",
+            format!("the table has lost these kept tags: {}", names.join(", ")),
+            "keep each again before its snapshot expires: `lakepin keep --list` shows them. `lakepin keep \
+             --release` forgets a lost name",
         )
     })
 }
@@ -80,15 +96,20 @@ pub async fn orphans(catalog: &Catalog, table: &Table) -> Option<Finding> {
     let found =
         lakepin_version::orphans(catalog, &table.storage_for(&folder), &folder).await.ok()?;
     let ours = found.iter().filter(|orphan| orphan.is_ours);
+    let choice = ours.clone().map(|orphan| format!("--index {}", orphan.id)).join(" ");
     let names: Vec<_> =
         ours.filter_map(|orphan| Some(orphan.table.as_ref()?.to_string())).collect();
     (!names.is_empty()).then(|| {
         Check("orphans").warning(
             format!(
-                "{folder} still holds the words and codes of tables that are gone: {}",
+                "{folder} still holds the words and codes of tables that seem to be gone. Before you \
+                 remove those, make sure that the catalog does not just hide them from you: {}",
                 names.join(", ")
             ),
-            format!("lakepin index orphans {} --delete", shell_word(&folder)),
+            format!(
+                "lakepin index orphans {} --delete {choice}",
+                shell_word(&folder)
+            ),
         )
     })
 }

@@ -127,12 +127,18 @@ async fn probe(
 ) -> Result<bool, Error> {
     let updates = [(PROBE_PROPERTY.to_owned(), String::new())].into();
     let setting = [TableUpdate::SetProperties { updates }].into_iter().chain(tagging);
-    commit(catalog, table, setting.collect()).await?;
-    let has_tag = catalog.load(&table.name).await?.refs.contains_key(tag);
+    let tried = commit(catalog, table, setting.collect()).await?;
     let mut undoing = vec![TableUpdate::RemoveProperties { removals: vec![PROBE_PROPERTY.into()] }];
-    undoing.extend(has_tag.then(|| TableUpdate::RemoveSnapshotRef { ref_name: tag.to_owned() }));
+    // An earlier trial may have failed before its end.
+    let tags = tried.refs.keys().filter(|name| is_trial_tag(name));
+    undoing.extend(tags.map(|name| TableUpdate::RemoveSnapshotRef { ref_name: name.clone() }));
     commit(catalog, table, undoing).await?;
-    Ok(has_tag)
+    Ok(tried.refs.contains_key(tag))
+}
+
+fn is_trial_tag(name: &str) -> bool {
+    let id = name.strip_prefix(PROBE_PROPERTY).and_then(|rest| rest.strip_prefix('-'));
+    id.is_some_and(|id| id.parse::<ObjectId>().is_ok())
 }
 
 async fn commit(

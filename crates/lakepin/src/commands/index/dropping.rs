@@ -1,9 +1,9 @@
 //! `lakepin index drop`.
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use itertools::Itertools;
 use lakepin_lake::{Catalog, TableName};
-use lakepin_version::{Dropped, Index, KeptTag, Resolution, Standing, WantedSnapshot, resolve};
+use lakepin_version::{DropOptions, Dropped};
 
 use crate::commands::{announce, shell_word};
 use crate::exit::usage;
@@ -18,14 +18,16 @@ pub struct Args {
     /// Drop it although no later index can search its kept snapshots
     #[arg(long)]
     force: bool,
+    /// Purge it although no indexer has confirmed that this catalog is no clone
+    #[arg(long, requires = "purge")]
+    unwitnessed: bool,
 }
 
-pub async fn run(Args { table, purge, force }: Args, catalog: &Catalog) -> anyhow::Result<()> {
-    if !force {
-        refuse_to_strand_kept_snapshots(catalog, &table).await?;
-    }
+pub async fn run(args: Args, catalog: &Catalog) -> anyhow::Result<()> {
+    let Args { table, purge, force, unwitnessed } = args;
+    let options = DropOptions { purges: purge, needs_no_witness: unwitnessed, forces: force };
     let Dropped { staying, leaves_traces } =
-        lakepin_version::drop_index(catalog, &table, purge).await?;
+        lakepin_version::drop_index(catalog, &table, options).await?;
     announce(format_args!("dropped the index of {table}"));
     if leaves_traces {
         announce(format_args!(
@@ -34,6 +36,13 @@ pub async fn run(Args { table, purge, force }: Args, catalog: &Catalog) -> anyho
         ));
     }
     let bind = format!("`lakepin index bind {}` undoes the drop", shell_word(&table.to_string()));
+    ensure!(
+        !purge || unwitnessed || !staying.iter().any(|index| index.is_unwitnessed),
+        usage(format!(
+            "its files stay for seven days, since no indexer has confirmed that this catalog is no \
+             clone. If you know that, run this again with --unwitnessed. {bind}"
+        ))
+    );
     ensure!(
         !purge || staying.is_empty(),
         usage(format!(
@@ -46,41 +55,4 @@ pub async fn run(Args { table, purge, force }: Args, catalog: &Catalog) -> anyho
         announce(format_args!("its files stay for seven days, or until --purge is given: {bind}"));
     }
     Ok(())
-}
-
-/// A later index serves nothing older than itself.
-async fn refuse_to_strand_kept_snapshots(
-    catalog: &Catalog,
-    name: &TableName,
-) -> anyhow::Result<()> {
-    let table = catalog.load(name).await?;
-    let kept = lakepin_version::kept(&table);
-    if kept.is_empty() {
-        return Ok(());
-    }
-    let unknown = "cannot tell what it serves: --force drops it anyway";
-    let Standing::Owns(index) = Index::find(catalog, table).await.context(unknown)? else {
-        return Ok(());
-    };
-    let mut names = Vec::new();
-    for tag in &kept {
-        if is_searchable(&index, tag).await.context(unknown)? {
-            names.push(shell_word(&tag.name));
-        }
-    }
-    ensure!(
-        names.is_empty(),
-        "no later index could search the kept snapshots {}: use `index alter`, release them, or give --force",
-        names.join(", ")
-    );
-    Ok(())
-}
-
-/// Whether a query on `tag` is answered, or will be once it has a version.
-async fn is_searchable(index: &Index, tag: &KeptTag) -> lakepin_version::Result<bool> {
-    let resolution = resolve(index, &WantedSnapshot::Ref(tag.name.clone())).await?;
-    Ok(matches!(
-        resolution,
-        Resolution::Root(_) | Resolution::NotIndexedYet(_) | Resolution::UnknownDefinition
-    ))
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use futures::{StreamExt, stream};
+use lakepin_blocks::ObjectId;
 use lakepin_lake::{Catalog, Storage};
 use lakepin_version::{Orphan, remove_orphans};
 
@@ -20,10 +21,13 @@ pub struct Args {
     /// `_lakepin` folders, or folders that were given as --index-location [default: those of the
     /// catalog's tables]
     folders: Vec<String>,
-    /// Remove those whose table was in this catalog
+    /// Remove those that were dropped over seven days ago, or else those that --index names
     #[arg(long)]
     delete: bool,
-    /// Also remove those that another catalog or a copy of the table may use
+    /// Remove only this index, whose table you know to be gone and not just hidden. Its id ends its folder
+    #[arg(long, value_name = "ID", requires = "delete")]
+    index: Vec<ObjectId>,
+    /// Also remove those that a hidden table, another catalog or a copy of the table may use
     #[arg(long, requires = "delete")]
     force: bool,
     /// For how long a folder must stay unchanged. A live index's lease is renewed every 20 s
@@ -45,7 +49,13 @@ pub async fn run(args: Args, catalog: &Catalog, settings: &Settings) -> anyhow::
     for (folder, storage) in &folders {
         orphans.extend(lakepin_version::orphans(catalog, storage, folder).await?);
     }
-    let is_chosen = |orphan: &&Orphan| args.delete && (orphan.is_ours || args.force);
+    if let Some(id) = args.index.iter().find(|id| orphans.iter().all(|it| it.id != **id)) {
+        anyhow::bail!(exit::usage(format!("index {id} is no orphan in these folders")));
+    }
+    let is_chosen = |orphan: &&Orphan| match args.index.is_empty() {
+        true => args.delete && (orphan.is_due() || args.force),
+        false => args.index.contains(&orphan.id) && (orphan.is_ours || args.force),
+    };
     let chosen: Vec<_> = orphans.iter().filter(is_chosen).cloned().collect();
     if !chosen.is_empty() {
         announce(format_args!(
@@ -62,8 +72,10 @@ pub async fn run(args: Args, catalog: &Catalog, settings: &Settings) -> anyhow::
             "removed"
         } else if is_chosen(&orphan) {
             "in use, so it stays"
+        } else if orphan.is_due() {
+            "dropped: --delete removes it"
         } else if orphan.is_ours {
-            "unused: --delete removes it"
+            "unused, unless its table is hidden: --delete --index ID removes it"
         } else {
             "another catalog or table may use it: --delete --force removes it"
         };

@@ -11,6 +11,7 @@ use lakepin_query::api::{IndexStatus, SnapshotId};
 use lakepin_version::Error::NotIndexed;
 use lakepin_version::{Definition, Index, IndexStore, Progress, Root};
 
+use crate::commands::refusals;
 use crate::commands::vectorless::Vectorless;
 use crate::exit;
 
@@ -52,7 +53,7 @@ struct Status {
     /// Objects deleted and objects in all, during a large clean-up.
     cleaning: Option<[u64; 2]>,
     error: Option<String>,
-    /// What is indexed, but probably not as its writer meant.
+    /// What is indexed, but probably not as its writer meant, or cannot be served.
     warnings: Vec<String>,
     without_vector: Vec<Vectorless>,
 }
@@ -120,7 +121,10 @@ impl Status {
                 // A damaged segment is for `error` to tell of.
                 let without_vector = Vectorless::count(root, store).await.unwrap_or_default();
                 let strays = root.describe_strays(store).await;
-                (strays.or_else(|cause| note_loss(cause).map(|()| Vec::new()))?, without_vector)
+                let mut warnings = strays.or_else(|cause| note_loss(cause).map(|()| Vec::new()))?;
+                let refusal = refusals::of_root(&index, root)?;
+                warnings.extend(refusal.map(|cause| format!("queries are refused: {cause}")));
+                (warnings, without_vector)
             }
             None => Default::default(),
         };

@@ -29,7 +29,7 @@ async fn a_bind_undoes_the_drop_of_a_clone_at_an_earlier_address_and_retires_tha
     moved.publish_append().await;
     let store = moved.load().2;
     let clone = Scene::new(&moved.world.with_cloned_catalog());
-    drop_index(&clone.planner.catalog, &name(), false).await.unwrap();
+    drop_index(&clone.planner.catalog, &name(), DROP).await.unwrap();
     assert!(moved.has(&store, version));
     moved.bind(false).await;
     assert!(clone.purge().await.is_err());
@@ -187,9 +187,8 @@ async fn a_clone_at_an_earlier_address_purges_nothing_while_the_real_planner_run
     moved.publish_append().await;
     let store = moved.load().2;
     let clone = Scene::new(&moved.world.with_cloned_catalog());
-    assert_eq!(moved.attending(clone.purge()).await.unwrap().staying.len(), 1);
+    assert_refused(moved.attending(clone.purge()).await, UNSEEN);
     assert!(moved.has(&store, version));
-    moved.bind(false).await;
     assert_eq!(moved.entry(Exact(version.snapshot_id.unwrap())), Ok(version));
     moved.assert_whole(version).await;
 }

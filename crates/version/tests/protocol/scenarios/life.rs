@@ -22,7 +22,7 @@ async fn an_index_lives_its_whole_life_on_a_catalog_that_takes_no_tags_or_no_com
         scene.idle(1000).await;
         assert_eq!(scene.commits(), commits);
         assert!(keep(&catalog, &scene.load().0, "set", None).await.is_err());
-        drop_index(&catalog, &name(), true).await.unwrap();
+        drop_index(&catalog, &name(), PURGE).await.unwrap();
         assert!(scene.has_lost_its_index());
         assert_eq!(indexed_tables(&catalog, Duration::ZERO).await.unwrap(), []);
         assert_eq!(scene.stored(), 0);
@@ -101,7 +101,7 @@ async fn a_drop_leaves_nothing_even_if_it_is_interrupted() {
         let (root, replaces, _) = scene.next_root().await;
         let process = scene.fallible(0);
         process.strike(step, Fault::Loss);
-        if drop_index(&process.catalog, &name(), true).await.is_err() {
+        if drop_index(&process.catalog, &name(), PURGE).await.is_err() {
             let finished = scene.purge().await;
             assert!(matches!(finished, Ok(_) | Err(Error::NotIndexed(_))));
         }
@@ -136,8 +136,8 @@ async fn a_drop_that_lands_late_spares_the_next_index() {
         let process = scene.fallible(seed);
         process.strike(step, Fault::Pause);
         let catalog = &scene.planner.catalog;
-        if drop_index(&process.catalog, &name(), true).await.is_err() {
-            drop_index(catalog, &name(), true).await.ok();
+        if drop_index(&process.catalog, &name(), PURGE).await.is_err() {
+            drop_index(catalog, &name(), PURGE).await.ok();
         }
         let next = create(catalog, &name(), &spec(&["notes"]), false).await.unwrap();
         sleep(Duration::from_secs(600)).await;
@@ -161,7 +161,7 @@ async fn a_slow_command_without_a_guard_spares_the_index_that_was_declared_meanw
         let slow = Process::new(&world, &fates, &invariants).catalog();
         let slow = async {
             match is_drop {
-                true => drop_index(&slow, &name(), true).await.map(drop),
+                true => drop_index(&slow, &name(), PURGE).await.map(drop),
                 false => create(&slow, &name(), &spec(&["id"]), false).await.map(drop),
             }
         };
@@ -169,7 +169,7 @@ async fn a_slow_command_without_a_guard_spares_the_index_that_was_declared_meanw
             // The slow command has come to its pause by then.
             sleep(Duration::from_secs(2)).await;
             if is_drop {
-                drop_index(&catalog, &name(), true).await.ok();
+                drop_index(&catalog, &name(), PURGE).await.ok();
             }
             create(&catalog, &name(), &spec(&["notes"]), false).await
         };

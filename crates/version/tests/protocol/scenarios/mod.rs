@@ -32,7 +32,7 @@ use tokio::time::{Instant, sleep};
 use crate::faults::{Fates, Fault, Process};
 use crate::invariants::Invariants;
 use crate::planner::{Planner, mourn, renew_lease};
-use crate::world::{Manner, World, name, now, path_of, spec};
+use crate::world::{DROP, Manner, PURGE, World, name, now, path_of, spec};
 
 /// Words of the refusals of a decision.
 const UNBOUND: &str = "bound to another catalog address";
@@ -159,7 +159,7 @@ impl Scene {
     }
 
     async fn purge(&self) -> Result<Dropped> {
-        drop_index(&self.planner.catalog, &name(), true).await
+        drop_index(&self.planner.catalog, &name(), PURGE).await
     }
 
     fn is_recorded(&self) -> bool {

@@ -159,7 +159,7 @@ async fn a_dropped_index_whose_files_stay_does_not_come_back_with_a_replace() {
     real.world.replace_table();
     assert!(is_indexed(&real.world, "").await);
 
-    assert_eq!(drop_index(&real.planner.catalog, &name(), false).await.unwrap().staying.len(), 1);
+    assert_eq!(drop_index(&real.planner.catalog, &name(), DROP).await.unwrap().staying.len(), 1);
     for (scene, address) in [(real, ""), (clone, "clone")] {
         scene.world.replace_table();
         assert!(!is_indexed(&scene.world, address).await && scene.has_lost_its_index());
@@ -173,7 +173,7 @@ async fn dropped_elsewhere(overlaps: bool) -> Scene {
     let proxy = Scene::at(&scene.world, "proxy");
     assert_refused(proxy.purge().await, UNBOUND);
     proxy.bind(true).await;
-    assert_eq!(drop_index(&proxy.planner.catalog, &name(), false).await.unwrap().staying.len(), 1);
+    assert_eq!(drop_index(&proxy.planner.catalog, &name(), DROP).await.unwrap().staying.len(), 1);
     scene.world.replace_table_from(overlaps.then_some(&began_with));
     scene
 }

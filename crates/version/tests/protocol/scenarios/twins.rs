@@ -143,7 +143,7 @@ impl Story {
             Alter(filters) => _ = alter(&catalog, &name, |_, _| Ok(spec(FILTERS[filters]))).await,
             DropIndex => {
                 let served = self.index_of(at).await;
-                if drop_index(&catalog, &name, true).await.is_ok() {
+                if drop_index(&catalog, &name, PURGE).await.is_ok() {
                     twin.named = None;
                     self.dropped.extend(served);
                 }

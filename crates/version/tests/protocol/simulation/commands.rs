@@ -64,7 +64,9 @@ impl Command {
                 alter(catalog, table, |_, _| Ok(spec(&[FILTERS[to]]))).await.map(drop)
             }
             Self::Drop | Self::Purge => {
-                drop_index(catalog, table, self == Self::Purge).await.map(drop)
+                drop_index(catalog, table, if self == Self::Purge { PURGE } else { DROP })
+                    .await
+                    .map(drop)
             }
             Self::Create => create(catalog, table, &spec(&["id"]), allows_commits).await.map(drop),
             Self::Bind => {

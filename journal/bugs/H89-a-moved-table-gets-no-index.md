@@ -1,0 +1,16 @@
+# H89: a table in another folder got no index, or no indexer
+
+**Found by** a model tester, at bfd5146d.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A table whose paths were rewritten under its own name could get no index | `create` took the index of the old folder for its own | That index loses the name |
+| No indexer found a table that was replaced under another parent folder | Indexers looked for a registry only beside the present location | When they load a table without a stamp, they also look beside its earlier locations |
+
+**Cost.** One more read for each earlier parent folder, whenever such a table is loaded.
+
+**Tests.** The last two in `tests/changes/test_index_locations.py`.
+
+**What is not fixed.** A copy is registered, the table is dropped at once, and 15 s later it is registered again. The copy has the index by then, and keeps it until `index bind`.
+Take a second run, in which the table is renamed to the copy's name, and a copy is later registered under the old one. Unless an indexer happens to look between the first two steps, every read gets the same reply in both.
+The index must follow the rename in the second run, so it does in the first. A longer wait only moves the 15 s. `docs/indexes.md` names the case.

@@ -1,0 +1,115 @@
+"""An index is found wherever it lies, and wherever its table goes, also without its stamp."""
+
+import json
+
+import pytest
+from changes import writer
+from changes.catalogs import (
+    NAME,
+    await_record,
+    copy_catalog,
+    indexed,
+    point_at,
+    relocate,
+    replace,
+    stop,
+)
+from changes.checks import check, index_folder, index_status, path_of
+from harness import FRAME_INDEX, frames
+
+OWN = "--index-location=s3://lake/indexes"
+
+
+def status_at(lake, uri):
+    return json.loads(lake.lakepin("index", "status", NAME, "--json", f"--catalog={uri}").stdout)
+
+
+@pytest.mark.parametrize("loss", ["drop", "replace", "restore"])
+@pytest.mark.parametrize("has_flag", ["create", "all others"])
+def test_it_outlasts_its_stamp_where_not_all_have_the_same_flag(own_service, loss, has_flag):
+    flagged = {"LAKEPIN_INDEX_LOCATION": "s3://lake/indexes"}
+    service = own_service(nodes=1, **(flagged if has_flag == "all others" else {}))
+    lake, table = service.lake, service.lake.create_table(NAME, frames(0, 300))
+    backup = table.metadata_location
+    service.index(table, *FRAME_INDEX, *[OWN] * (has_flag == "create"))
+    await_record(lake, table)
+    before = index_folder(lake, table)
+    stop(service.indexers[0])
+    if has_flag == "all others":
+        lake.environment |= flagged
+    if loss == "drop":
+        lake.lakepin("index", "drop", NAME)
+        lake.lakepin("index", "bind", NAME)
+    elif loss == "replace":
+        replace(table.refresh())
+    else:
+        point_at(table, backup)
+    assert index_folder(lake, table) == before
+    service.restart_node(0)
+    service.start_indexer(0)
+    writer.append(table, frames(300, 100))
+    check(service, table)
+
+
+@pytest.mark.parametrize("folder", ["indexes", "_lakepin"])
+@pytest.mark.parametrize("loss", ["drop", "restore"])
+def test_a_clone_gets_its_own_index_back_and_not_the_originals(own_lake, folder, loss):
+    lake, place = own_lake, f"s3://lake/staging/{folder}"
+    table = lake.create_table(NAME, frames(0, 10))
+    lake.lakepin("index", "create", NAME, *FRAME_INDEX)
+    clone = copy_catalog(lake, "catalog", "clone")
+    there = f"--catalog={clone}"
+    lake.lakepin("index", "create", NAME, *FRAME_INDEX, f"--index-location={place}", there)
+    own = status_at(lake, clone)["location"]
+    assert own.startswith(place)
+    if loss == "drop":
+        lake.lakepin("index", "drop", NAME, there)
+        lake.lakepin("index", "bind", NAME, there)
+    else:
+        copy_catalog(lake, "catalog", "clone")
+    assert status_at(lake, clone)["location"] == own and index_status(lake, table)["is_bound_here"]
+
+
+def test_bind_on_a_copy_leaves_the_original_its_index_after_a_lost_registry(own_service):
+    service = own_service(nodes=1)
+    lake, (table, _) = service.lake, indexed(service)
+    copy = lake.catalog.register_table("robots.copy", table.refresh().metadata_location)
+    service.index(copy, "--text=notes")
+    own = index_folder(lake, copy)
+    lake.lakepin("index", "drop", "robots.copy")
+    stop(service.indexers[0])
+    (registry,) = lake.objects.rglob(f"{table.metadata.table_uuid}.json")
+    registry.unlink()
+    lake.lakepin("keep", NAME, "paper")
+    lake.lakepin("index", "bind", "robots.copy")
+    assert index_folder(lake, copy) == own and index_status(lake, table)["bound_to"] == NAME
+
+
+def test_indexers_find_a_table_that_was_replaced_under_another_parent(own_service):
+    service = own_service(nodes=1)
+    lake, (table, _) = service.lake, indexed(service)
+    stop(service.indexers[0])
+    replace(table.refresh())
+    relocate(lake, table, "s3://lake/other/robots/frames")
+    service.start_indexer(0)
+    check(service, table)
+
+
+def test_a_table_whose_paths_were_rewritten_under_its_own_name_can_get_an_index(own_service):
+    service = own_service(nodes=1)
+    lake = service.lake
+    table, _ = indexed(service, properties={"write.avro.compression-codec": "null"})
+    stop(service.indexers[0])
+    old, file = table.location(), table.refresh().metadata_location
+    new = old[:-1] + "z"
+    lake.catalog.drop_table(NAME)
+    path_of(lake, old).rename(path_of(lake, new))
+    for path in path_of(lake, new).glob("metadata/*"):
+        before = path.read_bytes()
+        path.write_bytes(before.replace(f"{old}/".encode(), f"{new}/".encode()))
+    metadata = json.loads((path := path_of(lake, file.replace(old, new))).read_text())
+    path.write_text(json.dumps(metadata | {"location": new}))
+    table = lake.catalog.register_table(NAME, file.replace(old, new))
+    service.start_indexer(0)
+    service.index(table, *FRAME_INDEX)
+    check(service, table)
