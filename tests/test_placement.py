@@ -45,6 +45,13 @@ def table(lake):
         service.index(table, *FRAME_INDEX, "--max-segment-rows=2500")
         eventually(lambda: service.status(table)["uncovered_segments"] == 0)
         table.index_bytes = service.status(table)["index_bytes"]
+    # Only indexers read some of the index. The rest is what a new node reads if it has no peers.
+    with Zoned(lake, nodes=1, indexers=0) as service:
+        service.await_ready()
+        eventually(lambda: metrics(service).get(COPIED))
+        eventually(lambda: metrics(service).get("lakepin_missing_bytes") == 0)
+        table.served_bytes = metrics(service)[FROM_STORE]
+    assert 60_000 * DIMENSIONS // 2 < table.served_bytes < table.index_bytes
     return table
 
 
@@ -56,13 +63,12 @@ def read_by_a_query(service, table, node):
     return answer["explain"]["store_bytes"]
 
 
-@pytest.mark.xfail(reason="B103", raises=TimeoutError, strict=False)
 def test_the_index_leaves_the_store_once_and_a_lost_zone_leaves_a_copy_of_it(lake, table):
     with Zoned(lake, nodes=6, indexers=0) as service:
         service.await_ready()
-        eventually(lambda: service.total(FROM_PEERS, range(6)) > 0.7 * table.index_bytes)
+        eventually(lambda: service.total(FROM_PEERS, range(6)) > 0.85 * table.served_bytes)
         eventually(lambda: service.total("lakepin_missing_bytes", range(6)) == 0)
-        assert service.total(FROM_STORE, range(6)) < 1.5 * table.index_bytes
+        assert service.total(FROM_STORE, range(6)) < 1.5 * table.served_bytes
         for node in 0, 3:
             service.wipe(node)
         assert read_by_a_query(service, table, 1) == 0
@@ -76,7 +82,8 @@ def test_a_new_node_is_ready_only_with_its_share_which_its_peers_give_it(lake, t
         service.start_node(2)
         service.await_ready(2)
         read = metrics(service, 2)
-        assert read[FROM_PEERS] > 0.4 * table.index_bytes > read[FROM_STORE]
+        assert read[FROM_PEERS] > 0.5 * table.served_bytes
+        assert read[FROM_STORE] < 0.4 * table.served_bytes
 
 
 def test_a_node_that_is_stopped_answers_until_the_others_have_its_share(lake, table):

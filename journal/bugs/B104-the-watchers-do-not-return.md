@@ -1,9 +1,8 @@
-# B104: the catalog's three watchers do not return (open)
+# B104: the catalog's three watchers seemed not to return (a fault of the test)
 
-**Found by** `test_one_node_that_has_the_catalog_keeps_all_others_fresh`, in one of two full runs of the tests before release 0.5.0.
-All nodes caught up during the fault and after it. But for 120 s the test then never saw exactly three nodes read the catalog, and its last look saw none.
+**Found by** `test_one_node_that_has_the_catalog_keeps_all_others_fresh`, which for 120 s never saw exactly three nodes read the catalog.
 
-**Cause.** It has not been traced. Commit 0de491a8 changed how former watchers hang up and how nodes take turns at the catalog.
+**Cause.** On that catalog a table that has not changed for 3 s is read only every 10 s. The test made one commit, so only its first look could see any readers. A stand-in goes on reading for 5 s after it was last asked, so that look often saw four.
+Counts of each node's requests showed four readers for 5 s, then hardly a request, and just the three usual watchers at the next change.
 
-**Test.** That test may time out while this is open.
-It also failed on a quiet machine with an optimised binary, so load is not the cause.
+**Fix.** The product is unchanged. Each look now makes its own commit, and still wants exactly the three usual watchers. The lenient mark is gone.

@@ -8,6 +8,8 @@
 
 **Fix.** Chunks have format 6, and those of format 5 open in both layouts. The peers' protocol has a new name.
 
+The first fix opened no real chunk, as another model tester found: it forgot the checksum that follows each header, and so did its test.
+
 **Cost.** bfd5146d cannot read new chunks, so replace the nodes before the indexers, as in every upgrade.
 
 **Test.** `a_chunk_of_format_5_opens_with_or_without_sequels` in `crates/version/src/stored/log.rs`. The protocol's name has no test.

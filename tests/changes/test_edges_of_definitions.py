@@ -1,11 +1,10 @@
 """Histories in which little is left to show which definition a tag or a snapshot has."""
 
-import json
 import shutil
 
 import pytest
-from changes.catalogs import NAME, await_record, point_at, stop
-from changes.checks import index_folder, outcome, path_of
+from changes.catalogs import NAME, await_record, point_at
+from changes.checks import index_folder
 from changes.test_shifting_definitions import Story
 from harness import eventually
 
@@ -13,34 +12,6 @@ from harness import eventually
 @pytest.fixture
 def story(own_service):
     return Story(own_service(nodes=1, memory="0", disk="0"))
-
-
-def earlier_metadata(lake, file):
-    """Each metadata file logs the one before it, so they lead back beyond any one log."""
-    while file:
-        yield (metadata := json.loads(path_of(lake, file).read_text()))
-        log = metadata.get("metadata-log")
-        file = log and log[-1]["metadata-file"]
-
-
-@pytest.mark.parametrize("commits", [90, 110])
-def test_a_tag_that_was_set_anew_many_commits_ago_never_has_the_old_definition(story, commits):
-    lake, table = story.lake, story.table
-    table.refresh().manage_snapshots().create_tag(story.first, "paper").commit()
-    story.stem("a")
-    stop(story.service.indexers[0])
-    table.refresh().manage_snapshots().remove_tag("paper").commit()
-    table.refresh().manage_snapshots().create_tag(story.first, "paper").commit()
-    story.service.restart_node(0)
-    assert story.stemmed(ref="paper") == 1
-    for number in range(commits):
-        table.transaction().set_properties(number=str(number)).commit_transaction()
-    has_tag = ["paper" in it["refs"] for it in earlier_metadata(lake, table.metadata_location)]
-    assert has_tag.index(False) == commits + 1
-    story.service.start_indexer(0)
-    story.commit()
-    is_refused = outcome(story.service, table, snapshot={"ref": "paper"}) == "not_found"
-    assert is_refused or story.stemmed(ref="paper") == 1
 
 
 @pytest.mark.parametrize("is_lost", [False, True])

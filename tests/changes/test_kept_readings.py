@@ -141,11 +141,13 @@ def stopped(service):
 def test_a_tag_keeps_its_definition_where_indexers_cannot_record_it(closed_service, loss):
     service, lake, table = closed_service, closed_service.lake, indexed(closed_service)
     state = index_folder(lake, table) / "state.json"
-    older, head = state.read_bytes(), table.metadata.current_snapshot_id
+    older = state.read_bytes()
     lake.lakepin("index", "alter", NAME, "--stem=notes", "--wait")
     if loss in ("no folder", "an older folder", "no registry"):
         lake.lakepin("keep", NAME, "paper")
     else:
+        # An engine's tag on the head of the alter would be refused.
+        head = writer.append(table, pa.table({"id": [9], "notes": ["cup"]}))
         table.refresh().manage_snapshots().create_tag(head, "paper").commit()
     commit(service, table, 2)
     assert towels(service, table) == 2

@@ -142,3 +142,26 @@ def test_cursors_on_a_busy_table_outlive_an_expiry_that_follows_compaction_at_on
                 last - back for back in range(1, 6)
             ]
     assert len({page["snapshot"]["id"] for page in first_pages}) > 3
+
+
+def test_a_cursor_that_is_paged_outlasts_an_alter_and_the_clean_up(own_service):
+    """B120. Each page asks for its version, although its snapshot is still the head."""
+    service = own_service(nodes=1, LAKEPIN_HOLD_SECONDS="10", **UNCACHED)
+    table = indexed_frames(service, rows=5000)
+    request = {"order_by": "frame_id", "limit": 1, "select": ["frame_id"]}
+    pages = [service.search(table, **request)]
+
+    def turn_a_page():
+        pages.append(service.search(table, **request, cursor=pages[-1]["next_cursor"]))
+        return True
+
+    folder = index_folder(service.lake, table)
+    service.lake.lakepin("index", "alter", "robots.frames", "--add-filter=video_uri")
+    eventually(lambda: turn_a_page() and not index_status(service.lake, table)["pending"])
+    for number in range(2):
+        stray = folder / "objects" / f"{number + 1:032x}"
+        stray.write_bytes(b"stray")
+        eventually(lambda stray=stray: turn_a_page() and not stray.exists(), every=0.5)
+    service.restart_node(0)
+    turn_a_page()
+    assert [page["hits"][0]["row"]["frame_id"] for page in pages] == list(range(len(pages)))

@@ -1,14 +1,15 @@
-"""A tag gets the definition that serves its snapshot, whatever its name has stood for."""
+"""A tag never gets a definition that its name has stood for before."""
 
 import pyarrow as pa
 import pytest
 from changes.catalogs import NAME, await_a_look, copy_catalog, point_at, stop
+from changes.checks import outcome
 from formats.histories import towels
 from harness import eventually
 
 
 @pytest.mark.parametrize("past", ["none", "released", "a clone's"])
-def test_an_engines_tag_after_an_alter_has_the_new_definition(own_service, past):
+def test_an_engines_tag_after_an_alter_has_the_new_definition_once_it_is_kept(own_service, past):
     service = own_service(nodes=1)
     lake = service.lake
     table = lake.create_table(NAME, pa.table({"notes": ["towel", "towels"]}))
@@ -23,11 +24,14 @@ def test_an_engines_tag_after_an_alter_has_the_new_definition(own_service, past)
     eventually(lambda: towels(service) == 2)
     head = table.refresh().metadata.current_snapshot_id
     table.manage_snapshots().create_tag(head, "paper").commit()
+    assert outcome(service, table, snapshot={"ref": "paper"}) == "not_found"
+    lake.lakepin("keep", NAME, "paper")
+    eventually(lambda: outcome(service, table, snapshot={"ref": "paper"}) == "ok")
     assert towels(service, ref="paper") == 2
 
 
-@pytest.mark.parametrize(("event", "count"), [("set anew", 2), ("restored", 1)])
-def test_only_a_restore_brings_back_a_released_tags_definition(own_service, event, count):
+@pytest.mark.parametrize("event", ["set anew", "restored"])
+def test_only_a_restore_brings_back_a_released_tags_definition(own_service, event):
     service = own_service(nodes=1)
     lake = service.lake
     table = lake.create_table(NAME, pa.table({"notes": ["towel", "towels"]}))
@@ -44,4 +48,7 @@ def test_only_a_restore_brings_back_a_released_tags_definition(own_service, even
         table.refresh().manage_snapshots().create_tag(head, "paper").commit()
     stop(service.nodes[0])
     service.start_node(0)
-    assert towels(service, ref="paper") == count
+    if event == "restored":
+        assert towels(service, ref="paper") == 1
+    else:
+        assert eventually(lambda: outcome(service, table, snapshot={"ref": "paper"})) == "not_found"

@@ -168,7 +168,7 @@ def test_a_snapshot_that_is_built_again_does_not_take_its_tags_definition(story,
 
 @pytest.mark.parametrize("is_kept", [False, True])
 @pytest.mark.parametrize("is_unseen", [False, True])
-def test_a_tag_that_an_engine_sets_anew_gets_the_new_definition(story, is_unseen, is_kept):
+def test_a_tag_that_an_engine_sets_anew_is_refused_until_it_is_kept(story, is_unseen, is_kept):
     story.table.refresh().manage_snapshots().create_tag(story.first, "paper").commit()
     if is_kept:
         story.lake.lakepin("keep", NAME, "paper")
@@ -181,6 +181,8 @@ def test_a_tag_that_an_engine_sets_anew_gets_the_new_definition(story, is_unseen
     story.table.refresh().manage_snapshots().create_tag(story.first, "paper").commit()
     story.service.start_indexer(0)
     story.commit()
+    assert outcome(story.service, story.table, snapshot={"ref": "paper"}) == "not_found"
+    story.lake.lakepin("keep", NAME, "paper", f"--snapshot={story.first}")
     assert story.stemmed(ref="paper") == 1
 
 

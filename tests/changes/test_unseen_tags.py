@@ -1,4 +1,4 @@
-"""A tag from before an alter never gets the new definition, even if it was never seen."""
+"""A tag from before an alter is refused, even if it was never seen."""
 
 import pytest
 from changes.catalogs import (
@@ -28,7 +28,6 @@ def alter(story, has_namesake):
     if has_namesake:
         tag(story, story.table)
         await_a_look(story.lake)
-        assert story.stemmed(ref="paper") == 1
 
 
 def age(lake, table, past):
@@ -40,9 +39,8 @@ def age(lake, table, past):
         path_of(lake, file).unlink()
 
 
-def assert_old_definition(story, may_refuse):
-    verdict = outcome(story.service, story.table, snapshot={"ref": "paper"})
-    assert (may_refuse and verdict == "not_found") or story.stemmed(ref="paper") == 0
+def assert_refused(story):
+    assert outcome(story.service, story.table, snapshot={"ref": "paper"}) == "not_found"
 
 
 @pytest.mark.parametrize(
@@ -70,7 +68,7 @@ def test_a_restored_tag_does_not_pass_for_a_later_one(story, past, has_namesake)
     story.append()
     service.start_indexer(0)
     story.commit()
-    assert_old_definition(story, may_refuse=past == "deleted")
+    assert_refused(story)
 
 
 @pytest.mark.parametrize(
@@ -89,7 +87,7 @@ def test_a_clones_tag_does_not_pass_for_a_later_one(story, past, has_namesake):
     alter(story, has_namesake)
     age(story.lake, clone, past)
     story.service.restart_node(0, LAKEPIN_CATALOG=uri)
-    assert_old_definition(story, may_refuse=True)
+    assert_refused(story)
 
 
 @pytest.mark.parametrize("is_bound", [False, True])
@@ -107,4 +105,4 @@ def test_a_clones_tag_does_not_pass_for_one_that_was_watched_meanwhile(story, is
     if is_bound:
         lake.lakepin("index", "bind", NAME, f"--catalog={uri}")
     story.service.restart_node(0, LAKEPIN_CATALOG=uri)
-    assert_old_definition(story, may_refuse=True)
+    assert_refused(story)

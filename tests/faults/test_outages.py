@@ -7,7 +7,6 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
 
-import pytest
 import requests
 from harness import FRAME_INDEX, Lake, Service, eventually, frames
 from history import faults
@@ -22,13 +21,14 @@ def catalog_requests(rig: Rig) -> dict[str, int]:
 
 
 def catalog_readers(rig: Rig) -> set[str]:
+    """Nodes read this catalog often only just after a commit, so each look needs its own."""
+    rig.show_one_catalog()
     before = catalog_requests(rig)
     time.sleep(2)
     return {name for name, count in catalog_requests(rig).items() if count > before[name] + 3}
 
 
 def watchers(rig: Rig) -> set[str]:
-    rig.show_one_catalog()
     return eventually(lambda: (found := catalog_readers(rig)) and len(found) == 3 and found)
 
 
@@ -74,7 +74,6 @@ def test_queries_do_not_flood_a_catalog_that_is_late(rig: Rig) -> None:
     rig.catch_up()
 
 
-@pytest.mark.xfail(reason="B104", raises=TimeoutError, strict=False)
 def test_one_node_that_has_the_catalog_keeps_all_others_fresh(rig: Rig) -> None:
     rig.launch(nodes=6, indexers=1)
     for failure in CATALOG_FAULTS:

@@ -21,6 +21,11 @@ def assert_stale_answers(rig, indexed, earlier):
         for snapshot in [{}, {"snapshot": {"at_least": earlier}}]:
             answer = rig.ask(node, count=True, **snapshot, **HOUR)
             assert answer["snapshot"]["id"] == indexed and answer["staleness_ms"] >= 55_000
+    request = {"limit": 1, "deadline_ms": 60_000} | HOUR
+    first = requests.post(f"{rig.urls[0]}/v1/tables/{TABLE}/search", json=request).json()
+    request["cursor"] = first["next_cursor"]
+    second = requests.post(f"{rig.urls[1]}/v1/tables/{TABLE}/search", json=request).json()
+    assert second["staleness_ms"] >= 55_000
     assert codes(rig, snapshot={"exact": earlier}) == {None}
     assert codes(rig, snapshot={"exact": indexed}) == {None}
     assert None not in codes(rig, snapshot={"at_least": rig.writer.head}, deadline_ms=300, **HOUR)

@@ -44,7 +44,7 @@ class Operator:
 
     def keep(self, rng):
         """The head, or the newest indexed snapshot."""
-        with self._keeping(rng, may_choose=True) as (name, tag, asked):
+        with self._keeping(rng, by_engine=False) as (name, tag, asked):
 
             def attempt():
                 # A try that failed may have set the tag.
@@ -56,7 +56,7 @@ class Operator:
             self.insist(f"keep {tag}", attempt)
 
     def tag_with_spark(self, rng):
-        with self._keeping(rng, may_choose=False) as (name, tag, asked):
+        with self._keeping(rng, by_engine=True) as (name, tag, asked):
             statement = f"ALTER TABLE {name} CREATE TAG `{tag}` AS OF VERSION {asked}"
             self._bring_about(statement, lambda: tag in self._refs(name))
 
@@ -119,11 +119,13 @@ class Operator:
         self.insist(f"serve {name} by {definition}", lambda: any(map(serves, self.rig.nodes)))
 
     @contextmanager
-    def _keeping(self, rng, may_choose):
+    def _keeping(self, rng, by_engine):
         """No expiry may be running, since it could remove the snapshot."""
         tag, name = f"kept-{len(self.tags)}", self.writers.name
-        with self.writers.expiry, self.rig.noting("keep", tag=tag) as noted:
-            noted["asked"] = rng.choice([self.rig.watch.state(name)["head"]] + [None] * may_choose)
+        with self.writers.expiry, self.rig.noting("keep", tag=tag, by_engine=by_engine) as noted:
+            noted["asked"] = rng.choice(
+                [self.rig.watch.state(name)["head"]] + [None] * (not by_engine)
+            )
             yield name, tag, noted["asked"]
             noted["snapshot"] = self._refs(name).get(tag)
         self.tags.append(tag)

@@ -108,7 +108,7 @@ impl<'a> Backfiller<'a> {
             let definition = index.known(old.definition).unwrap_or_else(|| index.definition());
             Some((snapshot, (Lacking { snapshot_id, definition, schema_id }, Some(old))))
         };
-        let lacking = index.lacking(&versions).await?.into_iter();
+        let lacking = index.lacking(&versions).into_iter();
         let lacking = lacking.filter_map(|it| Some((snapshot_of(it.snapshot_id)?, (it, None))));
         let wanted =
             lacking.chain(spoiled.into_iter().filter(|it| *it != current).filter_map(repair));

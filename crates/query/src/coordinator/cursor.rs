@@ -14,10 +14,10 @@ use crate::api::{Encoded, ErrorCode, QueryError, SearchRequest};
 use crate::limits;
 use crate::protocol::{Place, RankedRow};
 
-const PURPOSE: &[u8] = b"cursor 3";
-/// Starts each cursor. Those of earlier releases have the last mark, or are signed bytes in bare Base64.
-const MARK: &str = "3.";
-const LAST_MARK: &str = "2.";
+const PURPOSE: &[u8] = b"cursor 4";
+/// Starts each cursor. Those of earlier releases have an earlier mark, or are signed bytes in bare Base64.
+const MARK: &str = "4.";
+const EARLIER_MARKS: [&str; 2] = ["2.", "3."];
 const FOREIGN: &str =
     "`cursor` is not a `next_cursor` of this query: send it unchanged, with the same request";
 
@@ -54,9 +54,17 @@ pub struct PagingProgress {
     pub window: Option<usize>,
     /// What `now()` stands for, which the first page fixes too.
     pub now: Option<DateTime<Utc>>,
+    /// The `staleness_ms` of the first page, and when that was asked for.
+    pub staleness: Option<(u64, DateTime<Utc>)>,
 }
 
 impl PagingProgress {
+    /// The greatest possible age of a stale answer, on this page.
+    pub fn staleness_ms(&self) -> Option<u64> {
+        let (first_ms, at) = self.staleness?;
+        Some(first_ms + u64::try_from((Utc::now() - at).num_milliseconds()).unwrap_or(0))
+    }
+
     pub fn has_seen(&self, id: u64) -> bool {
         self.seen.binary_search(&id).is_ok()
     }
@@ -86,7 +94,8 @@ impl PagingProgress {
         let mut seen = self.seen.clone();
         seen.extend(ids);
         seen.sort_unstable();
-        Self { hits: seen.len(), seen, window: self.window, now: self.now, ..Self::default() }
+        let Self { window, now, staleness, .. } = *self;
+        Self { hits: seen.len(), seen, window, now, staleness, ..Self::default() }
     }
 }
 
@@ -110,7 +119,8 @@ impl Cursor {
         request: &SearchRequest,
     ) -> Result<Self, QueryError> {
         let bytes_of = |text| BASE64_URL_SAFE_NO_PAD.decode(text).unwrap_or_default();
-        if bytes_of(text.trim().trim_start_matches(LAST_MARK)).len() > TAG_BYTES {
+        let earlier = EARLIER_MARKS.iter().find_map(|mark| text.trim().strip_prefix(mark));
+        if bytes_of(earlier.unwrap_or(text.trim())).len() > TAG_BYTES {
             let cause = "the cursor is of an earlier release: start again at the first page";
             return Err(ErrorCode::SnapshotExpired.because(cause));
         }
@@ -202,7 +212,7 @@ mod tests {
             (ClusterKey::new(None), SearchRequest::default(), b"another layout");
         let tag = key.tag(&[b"cursor", b"another form of the request", body]);
         let text = BASE64_URL_SAFE_NO_PAD.encode([&body[..], tag.as_bytes()].concat());
-        for text in [format!("2.{text}"), text] {
+        for text in [format!("2.{text}"), format!("3.{text}"), text] {
             let error = Cursor::decode(&text, key, "db.t", &request).unwrap_err();
             assert_eq!(error.code, ErrorCode::SnapshotExpired);
         }

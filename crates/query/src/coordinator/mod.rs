@@ -283,8 +283,20 @@ impl Attempt {
         self,
         encode: impl FnOnce(Answer) -> Result<T, QueryError>,
     ) -> Result<(T, Option<Vec<Side>>), Failure> {
-        let Self { node, version, staleness, request, as_written, tag, progress, mut sides, time } =
-            self;
+        let Self {
+            node,
+            version,
+            staleness,
+            request,
+            as_written,
+            tag,
+            mut progress,
+            mut sides,
+            time,
+        } = self;
+        let earlier_ms = progress.staleness_ms();
+        progress.staleness =
+            progress.staleness.or(staleness.ms().map(|ms| (ms, chrono::Utc::now())));
         let memory = node.admission.reserve_to_plan(&request).await;
         let searched = Searched { version: &version, as_written, tag: tag.as_deref() };
         let mut query =
@@ -293,7 +305,7 @@ impl Attempt {
         let sides = query.subqueried.for_next_page().cloned().collect();
         let _memory = memory.map(|memory| memory.keep_share(PLAN_SHARE));
         let mut answer = query.answer().await?;
-        answer.body.staleness_ms = answer.body.staleness_ms.max(staleness.ms());
+        answer.body.staleness_ms = answer.body.staleness_ms.max(staleness.ms()).max(earlier_ms);
         node.recall.offer(&version, &request, as_written, &answer.body);
         let has_cursor = answer.body.next_cursor.is_some() && !answer.body.hits.is_empty();
         let encoded = node.compute(answer.body.hits.len() <= BRIEF_HITS, || encode(answer)).await?;

@@ -89,7 +89,7 @@ impl Node {
                 match table.version(root).await {
                     Err(Failure::IndexLost(_)) if lost != Some(root) => lost = Some(root),
                     Ok(version) if !matches!(wanted, WantedSnapshot::Ref(_)) => {
-                        table.mounted.note_chosen(root);
+                        table.mounted.note_chosen(&version);
                         return Ok(version);
                     }
                     version => return version,
@@ -329,8 +329,9 @@ fn refusal(table: &FollowedTable, wanted: &WantedSnapshot, resolution: Resolutio
             ErrorCode::SnapshotExpired.because(format!("{name} has expired"))
         }
         (Resolution::UnknownDefinition, _) => ErrorCode::NotFound.because(format!(
-            "nothing shows which definition {name} was searched with: `lakepin keep` with that name and \
-             snapshot gives it today's, and so does a tag with another name"
+            "nothing shows which metric, words and default columns {name} has, since an alter or a new \
+             index came while it was the head: `lakepin keep` with that name gives it the snapshot's \
+             present ones, and so does asking for the snapshot with `exact`"
         )),
         (Resolution::BeforeIndex, _) => {
             ErrorCode::NotFound.because(format!("{name} is older than the index"))

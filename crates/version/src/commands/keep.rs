@@ -109,7 +109,7 @@ async fn note_for(
     let log = Versions::load(state, store).await?;
     let reader = TagReader::new(index, &log);
     let present = match table.refs.contains_key(name) {
-        true => reader.tag(name).await?.note().filter(|it| it.definition.is_some()),
+        true => reader.tag(name).note(),
         false => None,
     };
     Ok(present.or_else(|| reader.fresh(id)).map(|note| note.marked(name)))

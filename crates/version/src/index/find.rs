@@ -14,7 +14,6 @@ use crate::index::last_stamp::last_stamp;
 use crate::index::{Index, StateFile};
 use crate::metadata::lag::SeenTable;
 use crate::metadata::locations::homes_of;
-use crate::metadata::trail::Trails;
 use crate::rules::lookup::{IndexLookup, Right, Traces, look_up};
 use crate::rules::properties;
 use crate::storage::registries::{RegistrySearch, RegistryView};
@@ -103,6 +102,7 @@ impl Index {
             // An older file that was put back counts as lost.
             let stored = contents.state.filter(|it| it.generation >= recorded.generation);
             let old = source.old_states.get(&registration.id).cloned();
+            let old = old.filter(|it| it.generation >= registration.notes.least_generation);
             let stored = old.into_iter().chain(stored).max_by_key(|it| it.generation);
             let is_whole = stored.is_some();
             let state = stored.unwrap_or_else(|| stand_in(registration.least_after_a_loss()));
@@ -115,7 +115,6 @@ impl Index {
                 store,
                 address: catalog.fingerprint().into(),
                 source: Arc::new(source),
-                trails: Trails::default(),
                 receded: None,
                 table_read_at: known_since,
             })));

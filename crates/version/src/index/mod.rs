@@ -19,7 +19,6 @@ use lakepin_lake::{Revision, Table};
 use tokio::time::Instant;
 
 use crate::metadata::lag::precedes;
-use crate::metadata::trail::Trails;
 use crate::rules::properties;
 use crate::rules::properties::stand_in;
 use crate::storage::registries::RegistryView;
@@ -48,7 +47,6 @@ pub struct Index {
     /// The registry in which `registration` was looked up.
     source: Arc<RegistryView>,
     file: StateFile,
-    trails: Trails,
     /// A later state of the table that this process has seen, and when the catalog went back from it.
     receded: Option<(Table, Instant)>,
     /// When the last good read of the table began.

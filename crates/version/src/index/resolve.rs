@@ -8,10 +8,9 @@ use crate::error::Result;
 use crate::index::Index;
 use crate::index::as_of::head_at;
 use crate::index::resolution::{Resolution, WantedSnapshot};
-use crate::index::tags::TagReader;
+use crate::index::tags::{Tag, TagReader};
 use crate::metadata::tags::{is_our_name, tagged_snapshot};
 use crate::rules::lineage::Lineage;
-use crate::rules::tags::Tag;
 use crate::stored::entry::VersionEntry;
 use crate::stored::log::versions::Versions;
 use crate::stored::state::IndexState;
@@ -40,22 +39,22 @@ pub async fn resolve(index: &Index, wanted: &WantedSnapshot) -> Result<Resolutio
     if let WantedSnapshot::Ref(name) = wanted
         && tagged_snapshot(table, name).is_some_and(|id| recent.entry(id).is_none())
     {
-        return answer(index, &Versions::load(state, store).await?, wanted).await;
+        return Ok(answer(index, &Versions::load(state, store).await?, wanted));
     }
-    match (answer(index, &recent, wanted).await?, wanted) {
+    match (answer(index, &recent, wanted), wanted) {
         // The log may have a version that suits a tag better than one that the state keeps for another.
         (Resolution::Root(found), _) if !state.log.kept().contains(&found) => {
             Ok(Resolution::Root(found))
         }
         (found @ Resolution::NotIndexedYet(_), WantedSnapshot::AtLeast(_)) => Ok(found),
-        _ => answer(index, &Versions::load(state, store).await?, wanted).await,
+        _ => Ok(answer(index, &Versions::load(state, store).await?, wanted)),
     }
 }
 
-async fn answer(index: &Index, log: &Versions, wanted: &WantedSnapshot) -> Result<Resolution> {
+fn answer(index: &Index, log: &Versions, wanted: &WantedSnapshot) -> Resolution {
     let Index { table, state, .. } = index;
     let lineage = Lineage { table: &table.metadata, log };
-    Ok(match wanted {
+    match wanted {
         WantedSnapshot::AtLeast(id) => at_least(table, state, lineage, *id),
         WantedSnapshot::Exact(id) => exact(index, lineage, *id),
         WantedSnapshot::Line { from, to } => {
@@ -65,14 +64,14 @@ async fn answer(index: &Index, log: &Versions, wanted: &WantedSnapshot) -> Resul
         }
         WantedSnapshot::Ref(name) => {
             match tagged_snapshot(table, name).filter(|_| !is_our_name(name)) {
-                Some(id) => by_tag(index, lineage, id, TagReader::new(index, log).tag(name).await?),
+                Some(id) => by_tag(index, lineage, id, TagReader::new(index, log).tag(name)),
                 None => by_ref(index, lineage, name),
             }
         }
         WantedSnapshot::AsOf(_) | WantedSnapshot::Protected(_) => {
             unreachable!("it has become `Exact`")
         }
-    })
+    }
 }
 
 /// For a name that is not one of the users' tags.
@@ -89,26 +88,16 @@ fn by_ref(index: &Index, lineage: Lineage<'_>, name: &str) -> Resolution {
 }
 
 fn by_tag(index: &Index, lineage: Lineage<'_>, id: i64, tag: Tag) -> Resolution {
-    // A planner announces a takeover before it looks for the tags that have to keep their definition.
-    let notes = &index.registration.notes;
-    let may_be_missed = |it: VersionEntry| {
-        let mut last = notes
-            .last_takeover()
-            .into_iter()
-            .chain(notes.announced.as_ref().map(|it| &it.takeover));
-        last.any(|last| last.definition != it.definition)
-    };
     match (tag, exact(index, lineage, id)) {
         (_, refusal @ (Resolution::Expired | Resolution::Unknown)) => refusal,
-        (Tag::Noted(note) | Tag::Traced(note), _) if note.definition.is_some() => {
+        (Tag::Noted(note), _) => {
             let version = lineage.log.version_for(&note, lineage.table);
             version.map_or(Resolution::NotIndexedYet(id), Resolution::Root)
         }
-        (Tag::New(_), Resolution::Root(version)) if may_be_missed(version) => {
-            Resolution::NotIndexedYet(id)
+        (Tag::New(_), resolution) | (Tag::InDoubt, resolution @ Resolution::BeforeIndex) => {
+            resolution
         }
-        (Tag::New(_), resolution) => resolution,
-        _ => Resolution::UnknownDefinition,
+        (Tag::InDoubt, _) => Resolution::UnknownDefinition,
     }
 }
 

@@ -4,13 +4,14 @@ use std::collections::HashSet;
 
 use iceberg::spec::Snapshot;
 use itertools::Itertools;
+use lakepin_blocks::ObjectId;
 
 use crate::error::Result;
 use crate::index::Index;
-use crate::index::tags::TagReader;
+use crate::index::tags::{Tag, TagReader};
+use crate::metadata::mark::TagMark;
 use crate::metadata::snapshots::oldest_first;
-use crate::metadata::tags::kept;
-use crate::rules::tags::Tag;
+use crate::metadata::tags::{KeptTag, kept};
 use crate::stored::definition::Definition;
 use crate::stored::log::versions::Versions;
 use crate::stored::tag_notes::TagNote;
@@ -54,9 +55,40 @@ impl Index {
         id.and_then(|id| self.known(id)).unwrap_or_else(|| self.definition())
     }
 
+    /// All the definitions that have served `snapshot`.
+    pub(crate) fn definitions_of(&self, snapshot: &Snapshot) -> Vec<ObjectId> {
+        let (notes, metadata) = (&self.registration.notes, &self.table.metadata);
+        let mut all = notes.definitions_of(metadata, snapshot);
+        let last = notes.unconfirmed(self.state.current, self.state.generation);
+        if last.is_some_and(|it| it.since.followers(metadata)(snapshot)) {
+            all.clear();
+        }
+        all.push(self.definition_at(snapshot).id);
+        all
+    }
+
+    /// The engines' tags on the head, which are refused once `next` has taken over from the definition
+    /// that serves.
+    pub fn tags_ended_by(&self, next: &Definition) -> Vec<String> {
+        let Self { table, .. } = self;
+        let is_ended = |tag: &KeptTag| {
+            table.metadata.current_snapshot().is_some_and(|head| {
+                head.snapshot_id() == tag.snapshot_id
+                    && TagMark::of(&table.refs[&tag.name]).is_none()
+                    && self
+                        .registration
+                        .notes
+                        .tags_on(&tag.name, tag.snapshot_id)
+                        .all(|it| it.gives_way || it.mark.is_some())
+                    && !self.definition().answers_like(next, &table.metadata, head)
+            })
+        };
+        kept(table).into_iter().filter(is_ended).map(|tag| tag.name).collect()
+    }
+
     /// The versions that retained snapshots and their tags lack. A snapshot gets its own first.
-    pub async fn lacking(&self, log: &Versions) -> Result<Vec<Lacking<'_>>> {
-        let tags = TagReader::new(self, log).all().await?;
+    pub fn lacking(&self, log: &Versions) -> Vec<Lacking<'_>> {
+        let tags = TagReader::new(self, log).all();
         let unserved = |(_, tag): (String, Tag)| {
             let note = tag.note()?;
             let TagNote { snapshot_id, schema_id, .. } = note;
@@ -73,7 +105,7 @@ impl Index {
             Some(Lacking { snapshot_id, definition, schema_id })
         };
         let missing = log.missing(&self.table, self.latest()).into_iter().filter_map(own);
-        Ok(missing.chain(of_tags.iter().copied()).unique_by(|it| it.snapshot_id).collect())
+        missing.chain(of_tags.iter().copied()).unique_by(|it| it.snapshot_id).collect()
     }
 
     /// Whether it has served before, but now lacks a current version or that of an earlier snapshot's tag.
@@ -84,8 +116,7 @@ impl Index {
         let log = Versions::load_what_is_left(&mut self.state.clone(), &self.store).await?;
         let snapshots = oldest_first(&self.table).into_iter().rev();
         let due: HashSet<_> = snapshots.skip_while(|&id| Some(id) != current.snapshot_id).collect();
-        let lacking: HashSet<_> =
-            self.lacking(&log).await?.iter().map(|it| it.snapshot_id).collect();
+        let lacking: HashSet<_> = self.lacking(&log).iter().map(|it| it.snapshot_id).collect();
         let mut tagged = kept(&self.table).into_iter().map(|tag| tag.snapshot_id);
         Ok(tagged.any(|id| due.contains(&id) && lacking.contains(&id)))
     }

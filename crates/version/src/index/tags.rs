@@ -1,86 +1,123 @@
-//! Reads what [the rules](crate::rules::tags) need to tell what a table's tags are searched with.
+//! What the users' tags are searched with.
+//!
+//! 1. A tag of `keep` has the definition that its [mark](TagMark) names. It is refused if that is none
+//!    of this index's.
+//! 2. A tag that an earlier release has noted has the definition of its note.
+//! 3. Any other tag is searched like its snapshot. A table does not show when a tag was set, so the tag
+//!    is refused if that snapshot has had definitions that give one query different answers.
 
-use std::borrow::Cow;
 use std::sync::OnceLock;
 
+use iceberg::spec::Snapshot;
 use itertools::{Itertools, iproduct};
+use lakepin_blocks::ObjectId;
 
-use crate::error::Result;
 use crate::index::Index;
-use crate::metadata::lag::SeenTable;
 use crate::metadata::mark::TagMark;
 use crate::metadata::tags::kept;
-use crate::metadata::trail::Trail;
 use crate::rules::properties;
-use crate::rules::tags::{Candidates, Hints, Tag};
 use crate::stored::log::versions::Versions;
-use crate::stored::notes::{Takeover, definition_by};
 use crate::stored::registry::Registration;
 use crate::stored::tag_notes::TagNote;
+
+/// What a tag of the table is searched with.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Tag {
+    Noted(TagNote),
+    /// It has no note yet, and would get this one, unless its snapshot gets no version.
+    New(Option<TagNote>),
+    InDoubt,
+}
+
+impl Tag {
+    pub fn note(self) -> Option<TagNote> {
+        if let Self::Noted(note) = self { Some(note) } else { None }
+    }
+
+    /// Its note once a planner has looked.
+    pub fn note_to_be(self) -> Option<TagNote> {
+        if let Self::New(fresh) = self { fresh } else { self.note() }
+    }
+}
 
 /// The users' tags in the table of one index.
 pub(crate) struct TagReader<'a> {
     index: &'a Index,
     log: &'a Versions,
-    is_restored: bool,
-    /// All that have taken effect, confirmed or not.
-    takeovers: Cow<'a, [Takeover]>,
-    record: OnceLock<Option<Registration>>,
+    restored_record: OnceLock<Option<Registration>>,
 }
 
 impl<'a> TagReader<'a> {
     pub fn new(index: &'a Index, log: &'a Versions) -> Self {
-        let is_restored = !index.state.is_continued_by(&index.table);
-        let (notes, state) = (&index.registration.notes, &index.state);
-        let mut takeovers = Cow::from(&notes.takeovers);
-        if let Some(last) = notes.unconfirmed(state.current, state.generation) {
-            takeovers.to_mut().push(last.clone());
-        }
-        Self { index, log, is_restored, takeovers, record: OnceLock::new() }
+        Self { index, log, restored_record: OnceLock::new() }
     }
 
     /// All of them, with their names.
-    pub async fn all(&self) -> Result<Vec<(String, Tag)>> {
-        let mut all = Vec::new();
-        for kept in kept(&self.index.table) {
-            let tag = self.tag(&kept.name).await?;
-            all.push((kept.name, tag));
-        }
-        Ok(all)
+    pub fn all(&self) -> Vec<(String, Tag)> {
+        kept(&self.index.table)
+            .into_iter()
+            .map(|it| (it.name.clone(), self.tag(&it.name)))
+            .collect()
     }
 
     /// The one with this `name`, which the table must have.
-    pub async fn tag(&self, name: &str) -> Result<Tag> {
-        let Index { table, trails, .. } = self.index;
+    pub fn tag(&self, name: &str) -> Tag {
+        let Index { table, registration, .. } = self.index;
         let (id, mark) = (table.refs[name].snapshot_id, TagMark::of(&table.refs[name]));
-        let candidates = Candidates { notes: self.notes(name, id, mark), fresh: self.fresh(id) };
-        let glanced = candidates.at_a_glance(mark, |note| self.is_fresh(note));
-        // A backup or a clone can show an engine's tag from before an alter that no planner has seen.
-        let may_be_older = |tag: &Tag| {
-            tag.note().is_none_or(|note| note.seen.is_some()) && is_taken_over(&self.takeovers, id)
-        };
-        if let Some(tag) = glanced.filter(|tag| !may_be_older(tag)) {
-            return Ok(tag);
+        let Some(snapshot) = table.metadata.snapshot_by_id(id) else { return Tag::New(None) };
+        let notes = registration.notes.tags_on(name, id).copied();
+        if let Some(mark) = mark.filter(|it| *it != TagMark::PLAIN) {
+            let note = notes.into_iter().find(|it| it.mark == Some(mark));
+            return note.or_else(|| self.decipher(name, id, mark)).map_or(Tag::InDoubt, Tag::Noted);
         }
-        let trail = trails.read(table, name, |it| candidates.seen_in(it).is_some()).await?;
-        Ok(candidates.trace(&trail, || self.hints(name, id, &trail)))
+        let notes = notes.filter(|it| it.mark.is_none_or(|it| it == TagMark::PLAIN));
+        let notes = notes.chain(self.restored_note(name)).collect_vec();
+        let is_earlier =
+            |it: &TagNote| it.mark.is_none() && !it.gives_way && it.gone_at_ms.is_none();
+        if mark.is_some() || notes.iter().any(is_earlier) {
+            // Those releases gave all kept tags one mark, so it tells nothing where the notes disagree.
+            match notes.iter().min_by_key(|it| (it.mark != mark, !is_earlier(it))) {
+                Some(note) if notes.iter().all(|it| it.definition == note.definition) => {
+                    return note.definition.map_or(Tag::InDoubt, |_| Tag::Noted(*note));
+                }
+                None if mark.is_some() && self.may_be_of_another_index(id) => return Tag::InDoubt,
+                _ => {}
+            }
+        }
+        self.like_its_snapshot(snapshot, &notes)
     }
 
-    /// Those that a tag with this `mark` may have.
-    fn notes(&self, name: &str, id: i64, mark: Option<TagMark>) -> Vec<TagNote> {
-        let mut notes = self.index.registration.notes.tags_on(name, id).copied().collect_vec();
-        if let Some(mark) = mark.filter(|_| notes.iter().all(|it| it.mark != mark)) {
-            notes.extend(self.decipher(name, id, mark));
+    /// For a tag that has had these `notes`.
+    fn like_its_snapshot(&self, snapshot: &Snapshot, notes: &[TagNote]) -> Tag {
+        let Some(fresh) = self.fresh(snapshot.snapshot_id()) else { return Tag::New(None) };
+        let fresh = TagNote { gives_way: true, ..fresh };
+        let served = self.index.definitions_of(snapshot).into_iter().map(Some);
+        let had = notes.iter().chain([&fresh]).map(|it| it.definition).chain(served);
+        if !self.answer_alike(had, snapshot) {
+            return Tag::InDoubt;
         }
-        // Earlier releases gave all tags one mark. Where there were several, it tells nothing.
-        if mark == Some(TagMark::PLAIN) {
-            let restored = self.is_restored.then(|| self.recorded_earlier(name, id)).flatten();
-            let unmarked = notes.iter().copied().filter(|it| it.mark.is_none());
-            let others = unmarked.chain(restored).map(|it| it.definition).collect_vec();
-            notes
-                .retain(|it| it.mark != mark || others.iter().all(|other| *other == it.definition));
-        }
-        notes
+        let is_its = |it: &&TagNote| it.mark.is_none() && it.definition == fresh.definition;
+        notes.iter().rfind(is_its).map_or(Tag::New(Some(fresh)), |note| Tag::Noted(*note))
+    }
+
+    /// Whether all these `definitions` are known, and no two give a query on `snapshot` different answers.
+    fn answer_alike(
+        &self,
+        definitions: impl Iterator<Item = Option<ObjectId>>,
+        snapshot: &Snapshot,
+    ) -> bool {
+        let known: Option<Vec<_>> = definitions.unique().map(|id| self.index.known(id?)).collect();
+        let metadata = &self.index.table.metadata;
+        known.is_some_and(|known| {
+            known.iter().tuple_combinations().all(|(a, b)| a.answers_like(b, metadata, snapshot))
+        })
+    }
+
+    /// Whether a tag on this snapshot can be older than the index. While that has an earlier format, a
+    /// node does not read all the versions that give the tags their notes.
+    fn may_be_of_another_index(&self, snapshot_id: i64) -> bool {
+        self.index.state.earlier_format.is_none()
+            && self.index.latest().first_snapshot() == Some(snapshot_id)
     }
 
     /// What a new tag on a snapshot is searched with, unless that gets no version.
@@ -97,17 +134,6 @@ impl<'a> TagReader<'a> {
         }
     }
 
-    /// Whether `note` would do for a new tag, also once the announced takeover has taken effect.
-    fn is_fresh(&self, note: &TagNote) -> bool {
-        let announced = self.index.registration.notes.announced.as_ref().map(|it| &it.takeover);
-        let announced = announced.filter(|it| it.snapshot_ids.contains(&note.snapshot_id));
-        announced.is_none_or(|it| Some(it.definition) == note.definition)
-            && self.fresh(note.snapshot_id).is_some_and(|fresh| {
-                fresh.definition == note.definition
-                    && note.schema_id.is_none_or(|id| Some(id) == fresh.schema_id)
-            })
-    }
-
     /// The note that the registry has lost of a tag with this `mark`.
     fn decipher(&self, name: &str, snapshot_id: i64, mark: TagMark) -> Option<TagNote> {
         let Index { table, registration, .. } = self.index;
@@ -117,47 +143,17 @@ impl<'a> TagReader<'a> {
         notes.map(|note| note.marked(name)).find(|note| note.mark == Some(mark))
     }
 
-    /// The takeovers of earlier formats name no file, but a record of their time tells.
-    fn hints(&self, name: &str, id: i64, trail: &Trail) -> Hints {
-        let Index { table, state, .. } = self.index;
-        let takeovers = &*self.takeovers;
-        let left = state.seen.as_ref().filter(|_| self.is_restored).map(SeenTable::milestone);
-        let upgraded = takeovers.iter().find_map(|it| it.files.first().copied()).or(left);
-        if upgraded.is_some_and(|file| trail.began_by(file))
-            && let of_its_time @ Some(_) = self.recorded_earlier(name, id)
-        {
-            return Hints { of_its_time, is_from_the_first: true, is_dated_earlier: false };
-        }
-        let later = takeovers.iter().position(|it| it.files.iter().any(|it| trail.began_by(*it)));
-        let until_then = later.map(|at| &takeovers[..at.max(1)]);
-        let definition = until_then
-            .and_then(|it| definition_by(it, &table.metadata, table.metadata.snapshot_by_id(id)?));
-        let (earlier, date_ms) = (until_then.unwrap_or(takeovers), trail.oldest().updated_ms());
-        Hints {
-            of_its_time: definition.map(|it| TagNote::new(id, it)),
-            is_from_the_first: !is_taken_over(earlier, id),
-            is_dated_earlier: changing(earlier, id).any(|it| Some(date_ms) < it.at_ms),
-        }
-    }
-
-    /// What the table's record gives the tag, if that is of an earlier format.
-    fn recorded_earlier(&self, name: &str, id: i64) -> Option<TagNote> {
-        let table = &self.index.table;
-        let record = self.record.get_or_init(|| properties::earlier_record(table)).as_ref();
-        let record = record.filter(|it| it.id == self.index.registration.id)?;
+    /// What the table's record gives the tag `name`, if a restore has brought back one of an earlier format.
+    pub fn restored_note(&self, name: &str) -> Option<TagNote> {
+        let Index { table, state, registration, .. } = self.index;
+        let record = self.restored_record.get_or_init(|| {
+            (!state.is_continued_by(table)).then(|| properties::earlier_record(table))?
+        });
+        let record = record.as_ref().filter(|it| it.id == registration.id)?;
+        let id = table.refs[name].snapshot_id;
         let served =
             record.notes.definition_at(&table.metadata, table.metadata.snapshot_by_id(id)?);
         let implied = TagNote::new(id, served.unwrap_or(record.definitions.first()?.id));
         Some(record.notes.tags_on(name, id).next().copied().unwrap_or(implied))
     }
-}
-
-/// Whether any of `takeovers` has changed the definition of a snapshot.
-fn is_taken_over(takeovers: &[Takeover], snapshot_id: i64) -> bool {
-    changing(takeovers, snapshot_id).next().is_some()
-}
-
-/// Those that have.
-fn changing(takeovers: &[Takeover], snapshot_id: i64) -> impl Iterator<Item = &Takeover> {
-    takeovers.iter().skip(1).filter(move |it| it.snapshot_ids.contains(&snapshot_id))
 }

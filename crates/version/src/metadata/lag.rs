@@ -7,8 +7,7 @@
 
 use lakepin_lake::Table;
 use serde::{Deserialize, Serialize};
-
-use crate::metadata::milestone::{Milestone, number_of};
+use uuid::Uuid;
 
 /// One state of a table, as far as its place in the table's history goes.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,10 +22,6 @@ impl SeenTable {
     pub fn of(table: &Table) -> Self {
         let (file, updated_ms) = (&table.metadata_location, table.metadata.last_updated_ms());
         Self { file: file.to_string(), updated_ms }
-    }
-
-    pub fn milestone(&self) -> Milestone {
-        Milestone::new(&self.file, self.updated_ms)
     }
 
     /// Whether `table` is this very file or logs it, which no commit of another catalog can feign.
@@ -70,6 +65,12 @@ pub(crate) fn is_older(table: &Table, sequence_number: i64, seen: Option<&SeenTa
         seems_so && !seen.is_known_to(table)
     };
     found < sequence_number || (found == sequence_number && seen.is_some_and(is_earlier))
+}
+
+/// The count of commits that Java and PyIceberg put at the start of a metadata file's name.
+fn number_of(file: &str) -> Option<u64> {
+    let (number, id) = file.rsplit('/').next()?.split_once('-')?;
+    id.split('.').next()?.parse::<Uuid>().ok().and(number.parse().ok())
 }
 
 /// Whether `table` is an earlier state than `other`.

@@ -20,12 +20,19 @@ pub(crate) fn needs_pin(table: &TableMetadata, snapshot_id: i64, successor: Opti
     let added_to = |id: &i64| {
         let snapshot = table.snapshot_by_id(*id)?;
         let parent = table.snapshot_by_id(snapshot.parent_snapshot_id()?);
-        let only_adds = snapshot.summary().operation == Operation::Append
+        let only_adds = is_append(snapshot)
             || parent.is_some_and(|parent| counts_show_no_removal(parent, snapshot));
         snapshot.parent_snapshot_id().filter(|_| only_adds)
     };
     let mut line = std::iter::successors(successor, added_to).take(table.snapshots().len());
     table.snapshot_by_id(snapshot_id).is_some() && !line.any(|id| id == snapshot_id)
+}
+
+/// In format 1 a snapshot may have no summary, which the library reads as an empty one of an append.
+fn is_append(snapshot: &SnapshotRef) -> bool {
+    let summary = snapshot.summary();
+    summary.operation == Operation::Append
+        && (snapshot.sequence_number() > 0 || !summary.additional_properties.is_empty())
 }
 
 /// An upsert by delete files calls itself an overwrite, although it keeps every data file.
@@ -38,4 +45,33 @@ fn counts_show_no_removal(parent: &SnapshotRef, child: &SnapshotRef) -> bool {
     count(child, "deleted-data-files").unwrap_or(0) == 0
         && totals
             .is_some_and(|(before, after)| before > 0 && before.checked_add(added) == Some(after))
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{Value, json};
+
+    use super::*;
+
+    fn format_1_with(mut child: Value) -> TableMetadata {
+        let snapshot =
+            |id: i64| json!({"snapshot-id": id, "timestamp-ms": id, "manifest-list": "list"});
+        child["parent-snapshot-id"] = 1.into();
+        child.as_object_mut().unwrap().extend(snapshot(2).as_object().unwrap().clone());
+        let table = json!({
+            "format-version": 1, "location": "s3://lake/t", "last-updated-ms": 2, "last-column-id": 0,
+            "table-uuid": "d20125c8-7284-442c-9aea-15fee620737c",
+            "schema": {"type": "struct", "fields": []}, "partition-spec": [],
+            "current-snapshot-id": 2, "snapshots": [snapshot(1), child],
+        });
+        serde_json::from_value(table).unwrap()
+    }
+
+    /// B121.
+    #[test]
+    fn a_snapshot_without_a_summary_may_have_removed_files() {
+        let append = json!({"summary": {"operation": "append", "added-data-files": "1"}});
+        assert!(!needs_pin(&format_1_with(append), 1, Some(2)));
+        assert!(needs_pin(&format_1_with(json!({})), 1, Some(2)));
+    }
 }

@@ -3,14 +3,15 @@
 //! A takeover is *announced* before its version is published, and *confirmed* after. So one that was cut
 //! short never counts, and one that has served counts for good, whatever becomes of the state.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
+use iceberg::spec::TableMetadata;
+use itertools::Itertools;
 use lakepin_blocks::ObjectId;
 use lakepin_lake::Table;
 
-use crate::error::Result;
 use crate::index::Index;
-use crate::metadata::milestone::Milestone;
 use crate::metadata::since::Since;
 use crate::planner::tag_notes::TagSurvey;
 use crate::rules::lineage::Lineage;
@@ -19,25 +20,25 @@ use crate::stored::log::versions::Versions;
 use crate::stored::notes::{Announcement, Notes, Takeover};
 use crate::stored::registry::Registration;
 use crate::stored::root::Root;
-use crate::times::wall_clock_ms;
 
 /// When a planner looks for the notes that are due.
 #[derive(Clone, Copy)]
 pub(super) enum Moment<'a> {
-    /// Before a publication, with the version that is to become the current one.
-    Publishing(Option<&'a Root>),
+    /// Before a publication, with the version that is to become the current one, and the snapshots
+    /// that [no planner has seen](unseen_heads).
+    Publishing(Option<&'a Root>, &'a [i64]),
     /// At any other time, when no version waits for them.
     Tending,
 }
 
 /// The registration of `index` with all that must be noted now, if there is any.
-pub(super) async fn with_due_notes(
+pub(super) fn with_due_notes(
     index: &Index,
     log: &Versions,
     moment: Moment<'_>,
-) -> Result<Option<Registration>> {
-    let coming = if let Moment::Publishing(root) = moment { root } else { None };
-    let tags = TagSurvey::new(index, log, coming).await?;
+) -> Option<Registration> {
+    let coming = if let Moment::Publishing(root, _) = moment { root } else { None };
+    let tags = TagSurvey::new(index, log, coming);
     let (metadata, address) = (&index.table.metadata, index.address().to_owned());
     let mut noted = Registration::clone(&index.registration);
     tags.note(&mut noted.notes);
@@ -57,6 +58,14 @@ pub(super) async fn with_due_notes(
         noted.notes.homes.insert(metadata.location().to_owned());
     }
     let is_behind = index.may_lag() || index.state.generation < noted.notes.least_generation;
+    if let (Moment::Publishing(_, unseen), Some(current), false) =
+        (moment, index.state.current, is_behind)
+    {
+        let named: HashSet<_> =
+            noted.notes.takeovers.iter().flat_map(|it| it.snapshot_ids.clone()).collect();
+        let unseen = unseen.iter().filter(|id| !named.contains(id));
+        noted.notes.correct(metadata, unseen.map(|&id| (id, current.definition)));
+    }
     if let Some(root) = coming.filter(|_| !is_behind) {
         announce(index, &mut noted.notes, log, root);
         correct(index, &mut noted.notes, log, root.snapshot_id());
@@ -68,10 +77,21 @@ pub(super) async fn with_due_notes(
             }
         }
     }
-    if noted != *index.registration || (matches!(moment, Moment::Tending) && tags.is_fading()) {
-        tags.note_sightings(&mut noted.notes);
+    (noted != *index.registration).then_some(noted)
+}
+
+/// The snapshots that `main` has gained on top of one that `log` knows. They get the definition that
+/// serves, whatever their writers' clocks say and whichever sequence numbers a restore has given out again.
+pub(super) fn unseen_heads(table: &TableMetadata, log: &Versions) -> Vec<i64> {
+    let is_known = |id: i64| log.link(id).is_some() || log.entry(id).is_some();
+    let lineage = Lineage { table, log };
+    let main = lineage.line(table.current_snapshot_id());
+    let mut unseen = main.take_while_inclusive(|&id| !is_known(id)).collect_vec();
+    if !unseen.pop().is_some_and(is_known) {
+        unseen.clear();
     }
-    Ok((noted != *index.registration).then_some(noted))
+    unseen.retain(|&id| table.snapshot_by_id(id).is_some());
+    unseen
 }
 
 /// Announces the takeover that the `coming` version needs, if any, in place of one that was cut short.
@@ -112,10 +132,7 @@ fn announce(index: &Index, notes: &mut Notes, log: &Versions, coming: &Root) {
 fn takeover(notes: &Notes, table: &Table, definition: ObjectId, ids: Vec<i64>) -> Takeover {
     let last = notes.last_takeover().filter(|last| last.definition == definition);
     let since = last.map_or_else(|| Since::of(&table.metadata), |last| last.since);
-    let left_ms = last.map_or(notes.left_ms, |last| last.left_ms);
-    let own = Milestone::of(table);
-    let files = [own].into_iter().chain(notes.furthest.filter(|it| !it.may_lead_to(own))).collect();
-    Takeover { definition, snapshot_ids: ids, since, files, at_ms: Some(wall_clock_ms()), left_ms }
+    Takeover { definition, snapshot_ids: ids, since }
 }
 
 /// A takeover in another history, which gave out the same sequence numbers, may claim any snapshot.
@@ -123,7 +140,8 @@ fn correct(index: &Index, notes: &mut Notes, log: &Versions, coming: Option<i64>
     let metadata = &index.table.metadata;
     let heads = [coming, index.state.current.and_then(|it| it.snapshot_id)];
     let others = metadata.snapshots().filter(|it| !heads.contains(&Some(it.snapshot_id())));
-    let served = others
-        .filter_map(|it| Some((&**it, index.known(log.entry(it.snapshot_id())?.definition)?.id)));
+    let versions =
+        others.filter_map(|it| log.entry(it.snapshot_id())).chain(log.left_behind(metadata));
+    let served = versions.filter_map(|it| Some((it.snapshot_id?, index.known(it.definition)?.id)));
     notes.correct(metadata, served);
 }

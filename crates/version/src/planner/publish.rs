@@ -15,7 +15,7 @@ use crate::index::follower::Follower;
 use crate::metadata::tags::tagged_snapshot;
 use crate::planner::ancestry::record_ancestry;
 use crate::planner::fence::Fence;
-use crate::planner::notes::{Moment, with_due_notes};
+use crate::planner::notes::{Moment, unseen_heads, with_due_notes};
 use crate::planner::record::Recorder;
 use crate::rules::lineage::Lineage;
 use crate::storage::store::in_parallel;
@@ -100,7 +100,7 @@ impl Publisher {
     /// [`Error::Outdated`] and [`Error::Collected`] call for a new plan. After any error the write
     /// may still land, so the caller deletes nothing.
     pub async fn publish(&self, publication: Publication<'_>) -> Result<IndexState> {
-        self.await_tags(publication.current).await;
+        self.await_tags(publication.current).await?;
         *self.next_turn.lock() = Instant::now() + self.timing.commit_gap;
         let before = self.follower.latest();
         let roots: Vec<_> = publication.older.iter().chain(publication.current).collect();
@@ -122,14 +122,15 @@ impl Publisher {
             if entries.iter().any(|entry| state.current == Some(*entry) || log.holds(entry)) {
                 return Ok(base.state);
             }
+            let unseen = unseen_heads(&table.metadata, &log);
             record_ancestry(&mut log, &mut next.log, table).await?;
             if let Some(entry) = current {
                 let lineage = Lineage { table: &table.metadata, log: &log };
                 check_succession(&base, publication.replaces, entry, lineage)?;
                 make_current(&base, &mut next, entry);
             }
-            let moment = Moment::Publishing(publication.current);
-            if let Some(noted) = with_due_notes(&base, &log, moment).await? {
+            let moment = Moment::Publishing(publication.current, &unseen);
+            if let Some(noted) = with_due_notes(&base, &log, moment) {
                 // An announcement counts if the state is lost, so one that is lost already comes first.
                 let announces = noted.notes.announced != base.registration.notes.announced;
                 match announces
@@ -158,7 +159,7 @@ impl Publisher {
                 self.follower.refresh_table().await?;
                 if !self.may_serve(root) {
                     drop(fence);
-                    self.await_tags(Some(root)).await;
+                    self.await_tags(Some(root)).await?;
                     fence = self.fence.lock().await;
                     continue;
                 }
@@ -180,12 +181,15 @@ impl Publisher {
         }
     }
 
-    async fn await_tags(&self, current: Option<&Root>) {
+    /// No tag is set while the catalog may lag, and only another read of the table ends that.
+    async fn await_tags(&self, current: Option<&Root>) -> Result<()> {
         while let Some(root) = current
             && self.recorder.holds_up(&self.follower.latest(), root.snapshot_id())
         {
+            self.follower.latest().require_no_lag()?;
             self.ask_for_tags(root).await;
         }
+        Ok(())
     }
 
     /// Does what has become due: it records the state in the table, moves and releases our tags, notes
@@ -211,7 +215,7 @@ impl Publisher {
             return Ok(());
         }
         let log = Versions::load_what_is_left(&mut base.state.clone(), &base.store).await?;
-        match with_due_notes(base, &log, Moment::Tending).await? {
+        match with_due_notes(base, &log, Moment::Tending) {
             Some(noted) => self.follower.note(base, noted).await?,
             None => release_kept(base, next, &log),
         }

@@ -46,13 +46,15 @@ impl Publisher {
         let mut wanted = Vec::new();
         for (id, name) in &requests {
             let index = self.follower.latest();
-            if index.table.metadata.snapshot_by_id(*id).is_some() {
-                wanted.extend((!is_kept_by_a_user(&index.table, *id)).then_some((*id, None)));
-                continue;
-            }
             let root = storage.get(&format!("{folder}/{name}")).await.ok();
             let root = root.and_then(|json| serde_json::from_slice(&json).ok());
             let log = Versions::load(&index.state, &store).await?;
+            if index.table.metadata.snapshot_by_id(*id).is_some() {
+                let replaced = root.filter(|root| !log.has_root(*id, *root));
+                let is_needed = replaced.is_some() || !is_kept_by_a_user(&index.table, *id);
+                wanted.extend(is_needed.then_some((*id, replaced)));
+                continue;
+            }
             let mut heirs = heirs_of(&index.table, *id, &log);
             if heirs.is_empty()
                 && let Some(root) = root

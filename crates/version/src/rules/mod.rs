@@ -3,4 +3,3 @@
 pub(crate) mod lineage;
 pub(crate) mod lookup;
 pub(crate) mod properties;
-pub(crate) mod tags;

@@ -5,7 +5,6 @@
 use std::collections::HashMap;
 
 use iceberg::TableUpdate;
-use itertools::Itertools;
 use lakepin_blocks::ObjectId;
 use lakepin_lake::{Properties, Table};
 use lakepin_migrate::migrate_record;
@@ -15,7 +14,6 @@ use serde::{Deserialize, Serialize};
 use crate::error::{Error, Result};
 use crate::metadata::locations::is_folder_of;
 use crate::metadata::mark::TagMark;
-use crate::metadata::milestone::files_of;
 use crate::metadata::parts;
 use crate::metadata::tags::{guarded_index, tagged_snapshot};
 use crate::stored::encoding::{STATE_FORMAT, json};
@@ -176,27 +174,22 @@ fn abridged(index: &Registration, table: &Table) -> Registration {
     let is_implied = |note: &TagNote| {
         (index.definitions.len(), note.definition, note.schema_id)
             == (1, Some(index.latest().id), None)
+            && note.mark != Some(TagMark::PLAIN)
             && table.metadata.snapshot_by_id(note.snapshot_id).is_some_and(|it| is_covered(it))
     };
-    let own_note = |name: &str, id| {
-        let (notes, mark) = (|| index.notes.tags_on(name, id), TagMark::of(&table.refs[name]));
-        let seen_in =
-            |(_, file)| notes().filter(|it| it.seen.is_some_and(|it| it.include(file))).last();
-        (notes().find(|it| mark.is_some() && it.mark == mark))
-            .or_else(|| notes().exactly_one().ok())
-            .or_else(|| files_of(table).find_map(seen_in))
-            .copied()
+    // A tag without a mark of its own may be refused for what any note of its name says.
+    let may_be_own = |name: &str, note: &TagNote| {
+        let own_mark = |mark: Option<TagMark>| mark.filter(|it| *it != TagMark::PLAIN);
+        tagged_snapshot(table, name) == Some(note.snapshot_id)
+            && own_mark(TagMark::of(&table.refs[name])) == own_mark(note.mark)
     };
     let mut record = index.clone();
     record.notes.planners.clear();
     record.notes.kept_elsewhere.clear();
-    (record.notes.announced, record.notes.furthest, record.notes.left_ms) = (None, None, None);
+    record.notes.announced = None;
     record.notes.retain_tags(|name, note| {
-        let is_own = tagged_snapshot(table, name) == Some(note.snapshot_id)
-            && own_note(name, note.snapshot_id).is_some_and(|it| it.is_like(note));
         let is_coming = note.gone_at_ms.take().is_none() && note.is_kept;
-        note.seen = None;
-        (is_coming || is_own) && !is_implied(note)
+        (is_coming || may_be_own(name, note)) && !is_implied(note)
     });
     record
 }

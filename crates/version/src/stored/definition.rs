@@ -152,6 +152,11 @@ impl Definition {
         move |snapshot| self.since.head == Some(snapshot.snapshot_id()) || is_later(snapshot)
     }
 
+    /// The head when the index was created.
+    pub(crate) fn first_snapshot(&self) -> Option<i64> {
+        self.since.head
+    }
+
     /// The request that an alter starts from.
     pub(crate) fn spec_to_edit(&self, table: &TableMetadata) -> IndexSpec {
         let mut spec = self.spec(table);

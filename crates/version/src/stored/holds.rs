@@ -72,7 +72,8 @@ pub(crate) struct ReadSnapshot {
     closed: Option<u64>,
     /// Whether a commit was about to come when it was listed.
     pub is_prompt: bool,
-    /// The versions of expired snapshots whose files it has, and which clean-up spares.
+    /// The versions that clean-up spares: its replaced ones, and those of the expired snapshots whose
+    /// files it has.
     roots: Vec<ObjectRef>,
 }
 

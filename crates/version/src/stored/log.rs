@@ -8,7 +8,7 @@ pub(crate) mod versions;
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
-use lakepin_blocks::{ObjectKind, ObjectRef, from_bytes};
+use lakepin_blocks::{ObjectKind, ObjectRef, from_bytes, take_from_bytes};
 use lakepin_migrate::migrate_log_chunk;
 use serde::{Deserialize, Deserializer, Serialize};
 
@@ -184,8 +184,11 @@ impl StoredChunk {
 
     /// The chunk in `header`, if all of that is one whose reigns lack the field `sequel`.
     fn without_sequels(header: &[u8]) -> Option<Self> {
-        let parts: (_, _, Vec<(i64, i64, i64)>, _) = from_bytes(header).ok()?;
-        let is_whole = lakepin_blocks::to_bytes(&parts).len() == header.len();
+        type Parts =
+            (Vec<VersionEntry>, Vec<SnapshotLink>, Vec<(i64, i64, i64)>, Vec<SnapshotLink>);
+        let (parts, rest): (Parts, _) = take_from_bytes(header).ok()?;
+        // Only the checksum of the object's body follows a header.
+        let is_whole = rest.len() == size_of::<u64>();
         let (entries, links, spans, side_links) = parts;
         let reign = |(snapshot_id, from_ms, until_ms)| Reign {
             snapshot_id,
@@ -249,6 +252,8 @@ mod format_tests {
 
     use super::*;
 
+    const CHECKSUM: [u8; 8] = [0, 1, 2, 3, 4, 5, 6, 7];
+
     /// H93.
     #[test]
     fn a_chunk_of_format_5_opens_with_or_without_sequels() {
@@ -263,7 +268,9 @@ mod format_tests {
                     vec![link; sides],
                 ))
             };
-            let opened = |bytes: &[u8]| to_bytes(&StoredChunk::from_earlier(5, bytes).unwrap());
+            let opened = |bytes: &[u8]| {
+                to_bytes(&StoredChunk::from_earlier(5, &[bytes, &CHECKSUM].concat()).unwrap())
+            };
             let spans = vec![(7_i64, 100_i64, 200_i64); reigns];
             let without =
                 to_bytes(&(Vec::<VersionEntry>::new(), vec![link], spans, vec![link; sides]));

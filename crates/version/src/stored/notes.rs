@@ -11,7 +11,6 @@ use lakepin_lake::Table;
 use serde::{Deserialize, Serialize};
 
 use crate::metadata::lag::SeenTable;
-use crate::metadata::milestone::Milestone;
 use crate::metadata::since::Since;
 use crate::stored::definition::Definition;
 use crate::stored::entry::VersionEntry;
@@ -32,12 +31,6 @@ pub struct Notes {
     pub announced: Option<Announcement>,
     /// A state with a lower generation may lack the last takeover, so it counts as lost.
     pub(crate) least_generation: u64,
-    /// The latest metadata file that a planner has noted, in any history of the table.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub(crate) furthest: Option<Milestone>,
-    /// How far the histories had got that planners have left, as at a restore.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub(crate) left_ms: Option<i64>,
     /// The locations that the table has had. A replica, whose files lie elsewhere, has none of them.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub homes: BTreeSet<String>,
@@ -80,15 +73,6 @@ pub struct Takeover {
     pub snapshot_ids: Vec<i64>,
     /// The table at that moment, or [`Since::NEVER`] if it is only a correction for those snapshots.
     pub(crate) since: Since,
-    /// Metadata files from before that moment: the table's, and the furthest. Earlier formats have none.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub(crate) files: Vec<Milestone>,
-    /// When it was announced, by the planner's clock. The files of an idle table are dated far earlier.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub(crate) at_ms: Option<i64>,
-    /// Snapshots up to this time came earlier, in another history, whatever their sequence numbers.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub(crate) left_ms: Option<i64>,
 }
 
 /// A takeover whose version a planner is about to publish.
@@ -108,26 +92,15 @@ impl Announcement {
 }
 
 impl Takeover {
-    /// The test of whether a snapshot of `table` came later.
-    fn followers(&self, table: &TableMetadata) -> impl Fn(&Snapshot) -> bool {
-        let follows = self.since.followers(table);
-        move |it| Some(it.timestamp_ms()) > self.left_ms && follows(it)
+    /// One that gives just these snapshots the `definition` that they have had.
+    fn correction(definition: ObjectId, snapshot_ids: Vec<i64>) -> Self {
+        Self { definition, snapshot_ids, since: Since::NEVER }
     }
 
     /// Whether its definition serves `snapshot` of `table`, unless a later one does.
     pub(crate) fn claims(&self, table: &TableMetadata, snapshot: &Snapshot) -> bool {
-        self.snapshot_ids.contains(&snapshot.snapshot_id()) || self.followers(table)(snapshot)
+        self.snapshot_ids.contains(&snapshot.snapshot_id()) || self.since.followers(table)(snapshot)
     }
-}
-
-/// The definition that these `takeovers` give `snapshot`.
-pub(crate) fn definition_by(
-    takeovers: &[Takeover],
-    table: &TableMetadata,
-    snapshot: &Snapshot,
-) -> Option<ObjectId> {
-    let (first, later) = takeovers.split_first()?;
-    Some(later.iter().rfind(|it| it.claims(table, snapshot)).unwrap_or(first).definition)
 }
 
 impl Notes {
@@ -169,7 +142,21 @@ impl Notes {
 
     /// The definition that served `snapshot` while it was the head of `table`, once any has served.
     pub fn definition_at(&self, table: &TableMetadata, snapshot: &Snapshot) -> Option<ObjectId> {
-        definition_by(&self.takeovers, table, snapshot)
+        let (first, later) = self.takeovers.split_first()?;
+        Some(later.iter().rfind(|it| it.claims(table, snapshot)).unwrap_or(first).definition)
+    }
+
+    /// All the definitions that have served `snapshot`: its first, and those that took it over as the head.
+    pub(crate) fn definitions_of(
+        &self,
+        table: &TableMetadata,
+        snapshot: &Snapshot,
+    ) -> Vec<ObjectId> {
+        let Some((first, later)) = self.takeovers.split_first() else { return Vec::new() };
+        let named = later.iter().filter(|it| it.snapshot_ids.contains(&snapshot.snapshot_id()));
+        let is_corrected = named.clone().next().is_some_and(|it| it.since == Since::NEVER);
+        let born = later.iter().rfind(|it| it.since.followers(table)(snapshot)).unwrap_or(first);
+        named.chain((!is_corrected).then_some(born)).map(|it| it.definition).collect()
     }
 
     /// The last takeover that is no mere correction.
@@ -178,41 +165,29 @@ impl Notes {
     }
 
     /// Makes [`Self::definition_at`] give these snapshots the definitions that they are `served` with.
-    pub(crate) fn correct<'a>(
+    /// Any takeover may claim one that `table` lacks, if that comes back.
+    pub(crate) fn correct(
         &mut self,
         table: &TableMetadata,
-        served: impl Iterator<Item = (&'a Snapshot, ObjectId)>,
+        served: impl Iterator<Item = (i64, ObjectId)>,
     ) {
         let [first, later @ ..] = &self.takeovers[..] else { return };
         if later.is_empty() {
             return;
         }
         let (mut open, mut wrong) = (served.collect_vec(), Vec::new());
-        for takeover @ Takeover { definition, snapshot_ids, .. } in later.iter().rev() {
-            let (listed, follows) =
-                (HashSet::<_>::from_iter(snapshot_ids), takeover.followers(table));
-            let claimed =
-                open.extract_if(.., |(it, _)| listed.contains(&it.snapshot_id()) || follows(it));
+        for Takeover { definition, snapshot_ids, since } in later.iter().rev() {
+            let (listed, follows) = (HashSet::<_>::from_iter(snapshot_ids), since.followers(table));
+            let may_follow =
+                |id| table.snapshot_by_id(id).map_or(*since != Since::NEVER, |it| follows(it));
+            let claimed = open.extract_if(.., |(id, _)| listed.contains(id) || may_follow(*id));
             wrong.extend(claimed.filter(|(_, served)| served != definition));
         }
         wrong.extend(open.into_iter().filter(|(_, served)| *served != first.definition));
-        let wrong = wrong.into_iter().map(|(it, served)| (served, it.snapshot_id())).sorted();
+        let wrong = wrong.into_iter().map(|(id, served)| (served, id)).sorted();
         for (definition, group) in &wrong.chunk_by(|(served, _)| *served) {
-            let snapshot_ids = group.map(|(_, id)| id).collect();
-            self.takeovers.push(Takeover {
-                definition,
-                snapshot_ids,
-                since: Since::NEVER,
-                files: Vec::new(),
-                at_ms: None,
-                left_ms: None,
-            });
+            self.takeovers.push(Takeover::correction(definition, group.map(|it| it.1).collect()));
         }
-    }
-
-    /// Notes that a planner has seen `file`.
-    pub(crate) fn reach(&mut self, file: Milestone) {
-        self.furthest = [file].into_iter().chain(self.furthest).max_by_key(|it| it.updated_ms());
     }
 
     /// The announced takeover, if it has taken effect in the state with this `current` version and

@@ -5,9 +5,8 @@ use lakepin_blocks::ObjectId;
 use serde::{Deserialize, Serialize};
 
 use crate::metadata::mark::TagMark;
-use crate::metadata::milestone::Milestone;
 
-/// What a tag is searched with, and how it is recognised.
+/// What a tag is searched with.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct TagNote {
     /// The snapshot.
@@ -26,16 +25,10 @@ pub struct TagNote {
     /// A tag of `keep` bears this.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) mark: Option<TagMark>,
-    /// Any other is recognised by these. A note from a record or an earlier format has none at first.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub(crate) seen: Option<Sightings>,
-}
-
-/// Metadata files in which a planner has seen a tag.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) struct Sightings {
-    pub first: Milestone,
-    pub last: Milestone,
+    /// Whether it gives way when its snapshot gets another definition. Those of earlier releases do so
+    /// only once their tags have gone.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) gives_way: bool,
 }
 
 impl TagNote {
@@ -48,35 +41,26 @@ impl TagNote {
             is_kept: false,
             gone_at_ms: None,
             mark: None,
-            seen: None,
+            gives_way: false,
         }
     }
 
-    /// The note of an engine's tag that is searched like this one.
-    pub(crate) fn unmarked(self, seen: Option<Sightings>) -> Self {
-        Self { is_kept: false, gone_at_ms: None, mark: None, seen, ..self }
-    }
-
-    /// Likewise, of the tag `name` of `keep`.
+    /// The note of a tag `name` of `keep` that is searched like this one.
     pub(crate) fn marked(self, name: &str) -> Self {
         let mark =
             self.definition.map(|it| TagMark::new(name, self.snapshot_id, it, self.schema_id));
-        Self { mark: self.mark.or(mark), ..self.unmarked(None) }
+        Self {
+            mark: self.mark.or(mark),
+            is_kept: false,
+            gone_at_ms: None,
+            gives_way: false,
+            ..self
+        }
     }
 
     /// Whether one note does for both tags.
     pub(crate) fn is_like(&self, other: &Self) -> bool {
         let key = |it: &Self| (it.snapshot_id, it.definition, it.mark);
         key(self) == key(other) && self.schema_id.zip(other.schema_id).is_none_or(|(a, b)| a == b)
-    }
-}
-
-impl Sightings {
-    pub fn at(file: Milestone) -> Self {
-        Self { first: file, last: file }
-    }
-
-    pub fn include(self, file: Milestone) -> bool {
-        self.first.is(file) || self.last.is(file)
     }
 }

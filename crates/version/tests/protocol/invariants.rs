@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use iceberg::spec::SnapshotRetention;
 use lakepin_blocks::{ObjectId, ObjectRef};
 use lakepin_lake::{Catalog, FileLook, Table};
 use lakepin_version::*;
@@ -33,8 +34,8 @@ struct Known {
     state: IndexState,
     /// The state file in the index's folder.
     stored: Option<Bytes>,
-    /// The snapshot and the definition that each of the users' tags first resolved to.
-    tagged: HashMap<String, (Option<i64>, ObjectId)>,
+    /// The snapshot that each of the users' tags first resolved to, and the definition if it is kept.
+    tagged: HashMap<String, (Option<i64>, Option<ObjectId>)>,
     /// The tags whose queries are told to wait.
     unbound: HashSet<String>,
     versioned: Vec<i64>,
@@ -109,10 +110,27 @@ impl Invariants {
         }
         let mut tagged = HashMap::new();
         let mut unbound = HashSet::new();
-        for KeptTag { name, .. } in kept(&table) {
+        for KeptTag { name, snapshot_id, .. } in kept(&table) {
+            let version = |wanted| match now(resolve(&loaded, &wanted)) {
+                Ok(Resolution::Root(it)) => Some(it.definition),
+                _ => None,
+            };
+            let is_engines =
+                table.refs[&name].retention == SnapshotRetention::Tag { max_ref_age_ms: None };
             match now(resolve(&loaded, &WantedSnapshot::Ref(name.clone()))) {
+                Ok(Resolution::Root(it)) if is_engines => {
+                    let own = version(WantedSnapshot::Exact(snapshot_id));
+                    require(
+                        own.is_none_or(|own| own == it.definition),
+                        "an engine's tag left its snapshot's definition",
+                    )?;
+                    tagged.insert(name, (it.snapshot_id, None));
+                }
                 Ok(Resolution::Root(it)) => {
-                    _ = tagged.insert(name, (it.snapshot_id, it.definition))
+                    _ = tagged.insert(name, (it.snapshot_id, Some(it.definition)))
+                }
+                Ok(Resolution::UnknownDefinition) if is_engines => {
+                    _ = tagged.insert(name, (Some(snapshot_id), None))
                 }
                 Ok(Resolution::NotIndexedYet(_)) => _ = unbound.insert(name),
                 _ => {}

@@ -53,7 +53,7 @@ impl Planner {
         let Index { table, mut state, store, .. } = index.clone();
         let versions = Versions::load_what_is_left(&mut state, &store).await?;
         let is_behind = !state.is_caught_up(&table) || index.pending().is_some();
-        let skipped = index.lacking(&versions).await?.first().copied().filter(|_| !is_behind);
+        let skipped = index.lacking(&versions).first().copied().filter(|_| !is_behind);
         let outcome = if let Some(Lacking { snapshot_id: id, definition, .. }) = skipped {
             // On the oldest version, whose snapshot is the likeliest to expire meanwhile.
             let base =

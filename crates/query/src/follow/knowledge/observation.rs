@@ -98,11 +98,21 @@ impl Observation {
         if (self.facts.generation, self.read_at) <= (other.facts.generation, other.read_at) {
             std::mem::swap(self, &mut other);
         }
-        let indexed = self.facts.indexed;
-        let proofs = self.proof.into_iter().chain(other.proof);
-        self.proof = proofs
-            .filter(|(sighting, _)| indexed.is_some_and(|indexed| sighting.proves(indexed)))
-            .max_by_key(|(_, at)| *at);
+        let Facts { indexed, snapshots, abandoned, .. } = &mut self.facts;
+        // An expiry may have removed the signs of a rollback before the later reader began.
+        let is_news = |id: &i64| {
+            other.facts.abandoned.contains(id)
+                && !abandoned.contains(id)
+                && snapshots.iter().all(|on_main| on_main.id.0 != *id)
+        };
+        abandoned.extend(indexed.and_then(|it| it.head.snapshot_id).filter(is_news));
+        let proves = |(sighting, _): &Proof| indexed.is_some_and(|it| sighting.proves(it));
+        // A read that follows these facts and lacks their snapshot shows a restore, and not an earlier time.
+        let is_in_order = |(sighting, at): &Proof| {
+            *at <= self.read_at || indexed.is_some_and(|it| it.head == sighting.head)
+        };
+        let proofs = self.proof.into_iter().chain(other.proof.filter(is_in_order));
+        self.proof = proofs.filter(proves).max_by_key(|(_, at)| *at);
     }
 }
 
@@ -169,6 +179,36 @@ mod tests {
         let report = observation(1, at(12), Some(at(8))).report(at(10), Described::default());
         let heard = report.observation(at(7)).unwrap();
         assert_eq!((heard.read_at, heard.proved_at()), (at(9), Some(at(5))));
+    }
+
+    #[test]
+    fn a_later_read_of_a_restored_table_proves_no_lost_snapshot() {
+        let start = Instant::now();
+        let at = |second| start + Duration::from_secs(second);
+        let (mut lost, restored) =
+            (observation(6, at(1), Some(at(1))), observation(5, at(90), Some(at(90))));
+        lost.facts.generation += 1;
+        for (mut known, heard) in [(lost.clone(), restored.clone()), (restored, lost)] {
+            known.merge(heard);
+            assert_eq!(known.proved_at(), Some(at(1)));
+        }
+    }
+
+    #[test]
+    fn a_rollback_that_one_reader_saw_is_known_until_main_has_the_snapshot_again() {
+        let start = Instant::now();
+        let at = |second| start + Duration::from_secs(second);
+        let mut known = observation(5, at(2), Some(at(1)));
+        known.facts.abandoned.push(5);
+        let mut restarted = observation(5, at(3), None);
+        restarted.merge(known.clone());
+        known.merge(observation(5, at(3), None));
+        assert!(known.facts.is_rolled_back() && restarted.facts.is_rolled_back());
+
+        let mut returned = observation(5, at(4), Some(at(4)));
+        returned.facts.snapshots.push(SnapshotName::new(5, 5, 0, 0));
+        known.merge(returned);
+        assert!(!known.facts.is_rolled_back());
     }
 
     #[test]

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use lakepin_blocks::ObjectRef;
+use lakepin_version::SnapshotInfo;
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, watch};
 use tokio::time::Instant;
@@ -22,26 +23,31 @@ pub struct MountedVersions {
     table: Arc<str>,
     objects: Arc<Objects>,
     versions: Mutex<HashMap<ObjectRef, Mounting>>,
+    /// By snapshot, the version that last answered for its id. A tag's may be another.
+    chosen: Mutex<HashMap<i64, Choice>>,
 }
 
 struct Mounting {
     used_at: Instant,
-    /// When it was last found to be the one that answers for its snapshot's id. A tag's may be another.
-    chosen_at: Option<Instant>,
     version: Arc<OnceCell<Arc<Version>>>,
+}
+
+struct Choice {
+    root: ObjectRef,
+    sequence_number: i64,
+    at: Instant,
 }
 
 impl MountedVersions {
     pub(super) fn new(table: Arc<str>, objects: Arc<Objects>) -> Self {
-        Self { table, objects, versions: Mutex::default() }
+        Self { table, objects, versions: Mutex::default(), chosen: Mutex::default() }
     }
 
     /// The version with this root, mounted on first use.
     pub async fn version(&self, root: ObjectRef) -> Result<Arc<Version>> {
         let version = {
             let mut versions = self.versions.lock();
-            let new =
-                || Mounting { used_at: Instant::now(), chosen_at: None, version: Arc::default() };
+            let new = || Mounting { used_at: Instant::now(), version: Arc::default() };
             let mounting = versions.entry(root).or_insert_with(new);
             mounting.used_at = Instant::now();
             mounting.version.clone()
@@ -50,21 +56,30 @@ impl MountedVersions {
         version.get_or_try_init(|| Box::pin(Version::open(&self.objects, name()))).await.cloned()
     }
 
-    /// Notes that the version with this root is the one that answers for its snapshot's id.
-    pub fn note_chosen(&self, root: ObjectRef) {
-        if let Some(mounting) = self.versions.lock().get_mut(&root) {
-            mounting.chosen_at = Some(Instant::now());
+    /// Notes that `version` is the one that answers for its snapshot's id.
+    pub fn note_chosen(&self, version: &Version) {
+        if let Some(SnapshotInfo { id, sequence_number, .. }) = version.root.snapshot {
+            let choice = Choice { root: version.name.root, sequence_number, at: Instant::now() };
+            self.chosen.lock().insert(id, choice);
         }
     }
 
-    /// The root of the mounted version that last answered for this snapshot's id.
+    /// Notes that `next` is served in place of `previous`. A new definition may have taken over at any
+    /// snapshot from that one on.
+    pub(super) fn note_move(&self, previous: Option<&Version>, next: &Version) {
+        if let Some(previous) = previous {
+            self.note_chosen(previous);
+            if previous.root.definition != next.root.definition {
+                let first = previous.root.snapshot.as_ref().map(|it| it.sequence_number);
+                self.chosen.lock().retain(|_, it| Some(it.sequence_number) < first);
+            }
+        }
+        self.note_chosen(next);
+    }
+
+    /// The root of the version that has lately answered for this snapshot's id.
     pub fn chosen_for(&self, snapshot_id: i64) -> Option<ObjectRef> {
-        let versions = self.versions.lock();
-        let chosen = versions.iter().filter_map(|(root, mounting)| {
-            let is_of_it = mounting.version.get()?.snapshot_id() == Some(snapshot_id);
-            is_of_it.then_some((mounting.chosen_at?, *root))
-        });
-        chosen.max_by_key(|(at, _)| *at).map(|(_, root)| root)
+        self.chosen.lock().get(&snapshot_id).map(|choice| choice.root)
     }
 
     pub(super) fn has(&self, root: ObjectRef) -> bool {
@@ -84,6 +99,9 @@ impl MountedVersions {
             versions.retain(|root, Mounting { used_at, .. }| {
                 Some(*root) == served
                     || (heard_at - *used_at < UNUSED_VERSION_KEPT && Some(*used_at) >= oldest_kept)
+            });
+            self.chosen.lock().retain(|_, Choice { root, at, .. }| {
+                heard_at - *at < UNUSED_VERSION_KEPT || versions.contains_key(root)
             });
         }
     }

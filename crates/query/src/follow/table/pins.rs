@@ -31,7 +31,8 @@ pub struct Pins {
     store: IndexStore,
     /// When each was last known to be the head.
     heads: Mutex<HashMap<i64, Instant>>,
-    asked_at: Mutex<HashMap<i64, Instant>>,
+    /// When the indexers were last asked to keep each version.
+    asked_at: Mutex<HashMap<ObjectRef, Instant>>,
     /// One task looks, and all queries on its snapshot wait for it.
     looks: Mutex<HashMap<i64, Arc<SetOnce<Outlook>>>>,
     in_vain_at: Mutex<Option<Instant>>,
@@ -126,9 +127,15 @@ impl Pins {
         found.unwrap_or(Outlook::Settled(Instant::now() + ASK_EVERY))
     }
 
-    /// Takes in that a cursor or a batch goes on with `version`.
+    /// Takes in that a cursor or a batch goes on with `version`. Once a merge or an alter has replaced
+    /// that, only a request keeps its files, even while its snapshot is the head.
     pub fn note_page(self: &Arc<Self>, version: &Version) {
-        if self.unless_recent(version).is_some() {
+        let is_replaced = |served: &Arc<Version>| {
+            served.snapshot_id() == version.snapshot_id() && served.name.root != version.name.root
+        };
+        if self.unless_recent(version).is_some()
+            || self.observer.state.borrow().fresh().is_some_and(is_replaced)
+        {
             self.renew_pin(version);
         }
     }
@@ -138,7 +145,7 @@ impl Pins {
         let Some(id) = version.snapshot_id() else { return };
         let mut asked_at = self.asked_at.lock();
         asked_at.retain(|_, at| at.elapsed() < ASK_EVERY);
-        asked_at.entry(id).or_insert_with(|| {
+        asked_at.entry(version.name.root).or_insert_with(|| {
             let (pins, root) = (self.clone(), version.name.root);
             tokio::spawn(async move { pins.ask(id, root).await });
             Instant::now()
@@ -149,7 +156,7 @@ impl Pins {
         if self.observer.state.borrow().gone {
             return None;
         }
-        self.asked_at.lock().entry(snapshot_id).or_insert_with(Instant::now);
+        self.asked_at.lock().entry(root).or_insert_with(Instant::now);
         let state = self.observer.index().state;
         let asked = request_pin(&self.store, &state, snapshot_id, root).await;
         asked.map_err(|error| tracing::warn!(snapshot_id, %error, "cannot ask for a pin")).ok()

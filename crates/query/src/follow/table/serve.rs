@@ -49,7 +49,7 @@ impl FollowedTable {
         };
         let version = self.version(root).await?;
         let previous = self.state.borrow().served.as_ref().map(|served| served.version.clone());
-        if let Some(previous) = previous {
+        if let Some(previous) = &previous {
             self.share.expect(generation, version.clone());
             let warm = async {
                 let served = Call::Served { table: self.name.clone(), generation };
@@ -58,13 +58,13 @@ impl FollowedTable {
                 let moves: FuturesUnordered<_> =
                     watchers.map(|it| peers.call::<()>(it, &served)).collect();
                 if !moves.any(|moved| std::future::ready(moved.is_ok())).await {
-                    await_owners(peers, generation, &version, &previous).await;
+                    await_owners(peers, generation, &version, previous).await;
                 }
             };
             _ = timeout(WARM_UP_WAIT, warm).await;
         }
         tracing::debug!(table = %self.name, snapshot = ?version.root.snapshot, "serving a new version");
-        self.mounted.note_chosen(root);
+        self.mounted.note_move(previous.as_deref(), &version);
         self.share.serve(generation, version.clone());
         self.state.send_modify(|state| {
             let observation = if state.observation.facts.root == Some(root) {

@@ -96,10 +96,8 @@ impl Follower {
     /// this very write, and that [`Self::latest`] is newer now.
     pub(crate) async fn replace(&self, base: &Index, mut next: IndexState) -> Result<bool> {
         let Index { table, state, store, file, .. } = base;
-        if base.may_lag() {
-            let cause = "it shows an older table than the index has seen";
-            return Err(LakeError::Catalog(cause.into()).into());
-        } else if base.awaits_upgrade() {
+        base.require_no_lag()?;
+        if base.awaits_upgrade() {
             return Err(Error::InUse(table.name.clone()));
         }
         if !base.shows_expiry() {
@@ -147,5 +145,16 @@ impl Follower {
                 return Ok(());
             }
         }
+    }
+}
+
+impl Index {
+    /// Nothing may be written while the catalog may lag.
+    pub(crate) fn require_no_lag(&self) -> Result<()> {
+        if self.may_lag() {
+            let cause = "it shows an older table than the index has seen";
+            return Err(LakeError::Catalog(cause.into()).into());
+        }
+        Ok(())
     }
 }

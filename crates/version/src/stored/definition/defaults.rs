@@ -3,7 +3,8 @@
 
 use std::sync::Arc;
 
-use iceberg::spec::{Schema, TableMetadata};
+use iceberg::spec::{Schema, Snapshot, TableMetadata};
+use itertools::iproduct;
 use lakepin_segment::Columns;
 use serde::{Deserialize, Serialize};
 
@@ -42,6 +43,20 @@ impl Definition {
             as_served: alone.columns_in(table, served),
             as_written: alone.columns_served(table, schema, served),
         }
+    }
+
+    /// Whether each query on `snapshot` that both take gets one answer from them. It does unless they
+    /// give a column other words or another metric, or have different default columns.
+    pub fn answers_like(&self, other: &Self, table: &TableMetadata, snapshot: &Snapshot) -> bool {
+        let written_with = snapshot.schema_id().and_then(|id| table.schema_by_id(id));
+        written_with.into_iter().chain([table.current_schema()]).all(|schema| {
+            let [ours, theirs] = [self, other].map(|it| it.columns_in(table, schema));
+            let [our, their] = [self, other].map(|it| it.defaults_in(table, schema));
+            iproduct!(&ours.vectors, &theirs.vectors).all(|(a, b)| a.field != b.field || a == b)
+                && iproduct!(&ours.texts, &theirs.texts).all(|(a, b)| a.field != b.field || a == b)
+                && iproduct!(&our.vectors, &their.vectors).all(|(a, b)| a == b)
+                && iproduct!(&our.texts, &their.texts).all(|(a, b)| a == b)
+        })
     }
 
     fn of_defaults_alone(&self) -> Self {

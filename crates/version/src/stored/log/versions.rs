@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use iceberg::spec::TableMetadata;
 use itertools::Itertools;
+use lakepin_blocks::ObjectRef;
 use lakepin_lake::Table;
 
 use crate::metadata::snapshots::oldest_first;
@@ -60,6 +61,12 @@ impl Versions {
         let young = self.aside.iter().filter(|_| head.young_aside().is_some());
         let ids = new.chain(young.flat_map(|chunk| chunk.entries.keys()));
         ids.filter_map(|&id| self.entry(id)).chain(self.returned(table)).unique().collect()
+    }
+
+    /// The versions that were set aside, and whose snapshots `table` still lacks.
+    pub(crate) fn left_behind(&self, table: &TableMetadata) -> impl Iterator<Item = VersionEntry> {
+        let ids = self.aside.iter().flat_map(|chunk| chunk.entries.keys());
+        ids.filter(|id| table.snapshot_by_id(**id).is_none()).filter_map(|id| self.entry(*id))
     }
 
     /// The versions in use that were set aside, and whose snapshots are back in `table`.
@@ -121,6 +128,11 @@ impl Versions {
         };
         (versions.clone().find(has(note.schema_id)))
             .or_else(|| versions.find(has(written_with.map(|schema| schema.schema_id()))))
+    }
+
+    /// Whether `root` is that of one of a snapshot's versions.
+    pub(crate) fn has_root(&self, snapshot_id: i64, root: ObjectRef) -> bool {
+        self.entry(snapshot_id).iter().chain(&self.kept).any(|entry| entry.root == root)
     }
 
     pub(crate) fn holds(&self, entry: &VersionEntry) -> bool {

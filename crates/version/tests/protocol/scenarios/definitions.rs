@@ -20,7 +20,7 @@ async fn a_kept_name_keeps_its_definition() {
             scene.planner.step(false).await.unwrap();
         }
         let skipped = scene.world.append();
-        scene.world.tag("unbuilt", skipped);
+        scene.keep("unbuilt", skipped).await;
         let before = scene.definition().id;
         scene.world.append();
         let latest = scene.alter(&["id", "notes"]).await.id;
@@ -48,11 +48,12 @@ async fn a_kept_name_keeps_its_definition() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_engines_tag_keeps_its_definition_wherever_the_planner_stalls() {
+async fn an_engines_tag_never_has_two_metrics_wherever_the_planner_stalls() {
     for step in 0..50 {
         let mut scene = Scene::indexed(World::new(9)).await;
         let head = scene.publish_append().await;
-        let altered = scene.alter(&["notes"]).await;
+        let old = scene.entry(Exact(head));
+        let altered = scene.change_metric(Metric::L2).await;
         let process = scene.fallible(1);
         let mut stalling = process.planner().await;
         process.strike(step, Fault::Pause);
@@ -65,8 +66,8 @@ async fn an_engines_tag_keeps_its_definition_wherever_the_planner_stalls() {
         process.fates.lock().forced.clear();
         while stalling.step(false).await.unwrap() {}
         assert_eq!(scene.entry(Exact(head)).unwrap().definition, altered.id);
-        let last = scene.entry(Ref("set".into())).unwrap();
-        assert!(first == Ok(last) || first == Err(NotIndexedYet(head)), "step {step}");
+        assert_eq!(scene.entry(Ref("set".into())), Err(UnknownDefinition));
+        assert!(first == old || first == Err(UnknownDefinition), "step {step}");
     }
 }
 
@@ -276,7 +277,7 @@ async fn a_node_that_learns_of_a_tags_own_version_also_learns_its_note() {
     scene.alter(&["notes"]).await;
     scene.planner.step(false).await.unwrap();
     let version = scene.entry(Exact(first)).unwrap();
-    scene.world.tag("paper", first);
+    scene.keep("paper", first).await;
     let node = Scene::new(&scene.world).planner.follower;
     scene.world.move_main(first);
     scene.planner.step(false).await.unwrap();

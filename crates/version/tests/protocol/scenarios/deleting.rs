@@ -124,7 +124,7 @@ async fn a_tag_keeps_its_version_through_a_wrong_backup_that_lacks_it() {
     let id = scene.publish_append().await;
     scene.idle(5).await;
     let wrong = scene.world.lake.lock().clone();
-    scene.world.tag("paper", id);
+    scene.keep("paper", id).await;
     let version = scene.entry(Ref("paper".into())).unwrap();
     scene.alter(&["notes"]).await;
     scene.planner.step(false).await.unwrap();

@@ -20,8 +20,10 @@ use std::time::Duration;
 
 use iceberg::TableUpdate;
 use lakepin_lake::{Catalog, Table};
+use lakepin_segment::vector::Metric;
 use lakepin_version::Resolution::{
     Abandoned, Aside, BeforeIndex, CherryPicked, Expired, NotIndexedYet, Stranded, Unknown,
+    UnknownDefinition,
 };
 use lakepin_version::WantedSnapshot::{AsOf, AtLeast, Exact, Ref};
 use lakepin_version::*;
@@ -144,6 +146,16 @@ impl Scene {
 
     async fn try_to_alter(&self, filters: &[&str]) -> Result<Definition> {
         Ok(alter(&self.planner.catalog, &name(), |_, _| Ok(spec(filters))).await?.1)
+    }
+
+    /// An alter that changes the answers of the same queries.
+    async fn change_metric(&self, metric: Metric) -> Definition {
+        let spec = IndexSpec { vectors: vec![("embedding".into(), metric)], ..spec(&["id"]) };
+        alter(&self.planner.catalog, &name(), |_, _| Ok(spec.clone())).await.unwrap().1
+    }
+
+    async fn keep(&self, tag: &str, id: i64) {
+        keep(&self.planner.catalog, &self.load().0, tag, Some(id)).await.unwrap();
     }
 
     /// The first alter at a new address, which is refused until that is bound too.

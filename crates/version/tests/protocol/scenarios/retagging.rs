@@ -11,14 +11,12 @@ fn paper_at(world: &World, address: &str) -> std::result::Result<ObjectId, Resol
     Scene::at(world, address).entry(Ref("paper".into())).map(|it| it.definition)
 }
 
-/// The head was tagged `paper`, and then indexed again with another definition by the planner at `address`.
-async fn altered_under_a_tag(manner: Manner, address: &str) -> (Scene, i64, [ObjectId; 2]) {
-    let world = timed_world();
-    world.lake.lock().manner = manner;
-    let mut first = Scene::indexed(world).await;
+/// The head was kept as `paper`, and then indexed again with another metric by the planner at `address`.
+async fn altered_under_a_tag(address: &str) -> (Scene, i64, [ObjectId; 2]) {
+    let mut first = Scene::indexed(timed_world()).await;
     let head = first.publish_append().await;
-    first.world.tag("paper", head);
-    let definitions = [first.definition().id, first.alter(&["notes"]).await.id];
+    first.keep("paper", head).await;
+    let definitions = [first.definition().id, first.change_metric(Metric::L2).await.id];
     let mut scene = Scene::claiming(&first.world, address).await;
     scene.planner.step(false).await.unwrap();
     scene.idle(140).await;
@@ -26,56 +24,74 @@ async fn altered_under_a_tag(manner: Manner, address: &str) -> (Scene, i64, [Obj
 }
 
 /// Commits until the metadata log has forgotten everything before.
-async fn outlast_the_log(scene: &mut Scene, is_watched: bool) {
+fn outlast_the_log(scene: &Scene) {
     for number in 0..101 {
         let updates = [("number".into(), number.to_string())].into();
         scene.world.apply(&[], vec![TableUpdate::SetProperties { updates }]).unwrap();
-        scene.idle(u64::from(is_watched && number % 10 == 0)).await;
-        if is_watched {
-            scene.world.delete_unlogged_metadata();
-        }
     }
-}
-
-fn settings() -> impl Iterator<Item = (Manner, &'static str)> {
-    iproduct!([Manner::Willing, Manner::ReadOnly], ["", "moved"])
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_engines_new_tag_has_the_new_definition_at_any_address_and_after_any_time() {
-    for ((manner, address), is_late) in iproduct!(settings(), [false, true]) {
-        let (mut scene, head, [_, new]) = altered_under_a_tag(manner, address).await;
-        let (world, case) = (scene.world.clone(), format!("{manner:?} {address:?} {is_late}"));
+async fn an_engines_tag_on_the_head_of_that_alter_is_refused_until_it_is_kept() {
+    for address in ["", "moved"] {
+        let (mut scene, head, [_, new]) = altered_under_a_tag(address).await;
+        let world = scene.world.clone();
         world.remove_refs(|name| name == "paper");
-        scene.idle(1).await;
-        if is_late {
-            outlast_the_log(&mut scene, true).await;
-        }
-        world.set_clock();
         world.tag("paper", head);
         for _ in 0..2 {
-            assert_eq!(
-                ["", "moved", "node"].map(|it| paper_at(&world, it)),
-                [new; 3].map(Ok),
-                "{case}"
-            );
+            let answers = ["", "moved", "node"].map(|it| paper_at(&world, it));
+            assert_eq!(answers, [const { Err(UnknownDefinition) }; 3], "{address:?}");
             scene.idle(140).await;
         }
-        outlast_the_log(&mut scene, true).await;
-        assert_eq!(paper_at(&world, address), Ok(new), "{case}");
-        assert_eq!(paper_at(&world, "node"), Ok(new), "{case}");
-        scene.bind(false).await;
-        scene.idle(1).await;
-        scene.alter(&["id", "notes"]).await;
-        while scene.planner.step(false).await.unwrap() {}
-        assert_eq!(paper_at(&world, "node"), Ok(new), "{case}");
+        Scene::new(&world).keep("paper", head).await;
+        assert_eq!(paper_at(&world, "node"), Ok(new));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_engines_tag_is_searched_like_its_snapshot() {
+    let mut scene = Scene::indexed(timed_world()).await;
+    let (older, head) = (scene.publish_append().await, scene.publish_append().await);
+    let first = scene.definition().id;
+    scene.world.tag("older", older);
+    scene.world.tag("paper", head);
+    scene.idle(2).await;
+    let with_a_column = scene.alter(&["id", "notes"]).await.id;
+    scene.planner.step(false).await.unwrap();
+    assert_eq!(paper_at(&scene.world, "node"), Ok(with_a_column));
+
+    scene.publish_append().await;
+    let last = scene.change_metric(Metric::L2).await.id;
+    scene.planner.step(false).await.unwrap();
+    let later = scene.publish_append().await;
+    scene.world.tag("later", later);
+    let definitions = |scene: &Scene| {
+        ["older", "paper", "later"].map(|it| scene.entry(Ref(it.into())).map(|it| it.definition))
+    };
+    assert_eq!(definitions(&scene), [first, with_a_column, last].map(Ok));
+    scene.world.move_main(older);
+    scene.planner.step(false).await.unwrap();
+    assert_eq!(definitions(&scene), [Err(UnknownDefinition), Ok(with_a_column), Ok(last)]);
+}
+
+/// W151.
+#[tokio::test(start_paused = true)]
+async fn a_name_that_was_kept_with_another_index_is_refused_until_it_is_kept_again() {
+    let (scene, head, _) = altered_under_a_tag("").await;
+    let options = DropOptions { forces: true, ..DropOptions::default() };
+    drop_index(&scene.planner.catalog, &name(), options).await.unwrap();
+    let mut scene = Scene::indexed(scene.world).await;
+    scene.planner.step(false).await.unwrap();
+    scene.idle(5).await;
+    assert_eq!(paper_at(&scene.world, ""), Err(UnknownDefinition));
+    scene.keep("paper", head).await;
+    assert_eq!(paper_at(&scene.world, ""), Ok(scene.definition().id));
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_restored_tag_has_its_old_definition_at_any_address() {
-    for (manner, address) in settings() {
-        let (mut scene, _, [old, _]) = altered_under_a_tag(manner, address).await;
+    for address in ["", "moved"] {
+        let (mut scene, _, [old, _]) = altered_under_a_tag(address).await;
         let backup = scene.world.lake.lock().clone();
         scene.world.remove_refs(|name| name == "paper");
         scene.idle(140).await;
@@ -84,46 +100,16 @@ async fn a_restored_tag_has_its_old_definition_at_any_address() {
             sleep(Duration::from_secs(30)).await;
         }
         scene.idle(40).await;
-        outlast_the_log(&mut scene, false).await;
+        outlast_the_log(&scene);
         while scene.planner.step(false).await.unwrap() {}
-        assert_eq!(paper_at(&scene.world, "node"), Ok(old), "{manner:?} {address:?}");
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_tag_that_may_be_either_is_refused_until_it_is_set_anew() {
-    for (address, is_restored) in iproduct!(["", "moved"], [false, true]) {
-        let (mut scene, head, [old, new]) = altered_under_a_tag(Manner::ReadOnly, address).await;
-        let (world, backup) = (scene.world.clone(), scene.world.lake.lock().clone());
-        world.remove_refs(|name| name == "paper");
-        scene.idle(1).await;
-        if is_restored {
-            world.restore_backup(&backup)
-        } else {
-            world.set_clock();
-            world.tag("paper", head)
-        }
-        outlast_the_log(&mut scene, false).await;
-        let traced = paper_at(&world, "node");
-        match is_restored {
-            true => assert!(traced == Ok(old) || traced == Err(NotIndexedYet(head)), "{traced:?}"),
-            false => assert_eq!(traced, Ok(new)),
-        }
-        world.delete_unlogged_metadata();
-        scene.idle(5).await;
-        assert_eq!(paper_at(&world, "node"), Err(Resolution::UnknownDefinition));
-        world.remove_refs(|name| name == "paper");
-        scene.idle(1).await;
-        world.set_clock();
-        world.tag("paper", head);
-        assert_eq!(paper_at(&world, "node"), Ok(new));
+        assert_eq!(paper_at(&scene.world, "node"), Ok(old), "{address:?}");
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_name_that_is_kept_anew_at_an_unbound_address_changes_only_in_that_catalog() {
     for (is_clone, is_released) in iproduct!([false, true], [false, true]) {
-        let (mut real, head, [old, new]) = altered_under_a_tag(Manner::Willing, "").await;
+        let (mut real, head, [old, new]) = altered_under_a_tag("").await;
         let world = if is_clone { real.world.with_cloned_catalog() } else { real.world.clone() };
         let user = Scene::at(&world, "user");
         match is_released {
@@ -133,7 +119,7 @@ async fn a_name_that_is_kept_anew_at_an_unbound_address_changes_only_in_that_cat
         keep(&user.planner.catalog, &user.load().0, "paper", Some(head)).await.unwrap();
         let expected = [Ok(new), Ok(if is_clone { old } else { new })];
         assert_eq!([paper_at(&world, "user"), paper_at(&real.world, "")], expected);
-        outlast_the_log(&mut real, false).await;
+        outlast_the_log(&real);
         real.idle(600).await;
         assert_eq!([paper_at(&world, "user"), paper_at(&real.world, "")], expected);
     }
@@ -141,12 +127,10 @@ async fn a_name_that_is_kept_anew_at_an_unbound_address_changes_only_in_that_cat
 
 #[tokio::test(start_paused = true)]
 async fn a_clone_from_before_a_tag_does_not_pass_for_its_removal() {
-    let world = timed_world();
-    world.lake.lock().manner = Manner::ReadOnly;
-    let mut real = Scene::indexed(world).await;
+    let mut real = Scene::indexed(timed_world()).await;
     let (head, old) = (real.publish_append().await, real.definition().id);
     let cloned = real.world.with_cloned_catalog();
-    real.world.tag("paper", head);
+    real.keep("paper", head).await;
     real.alter(&["notes"]).await;
     real.planner.step(false).await.unwrap();
     Scene::claiming(&cloned, "clone").await.idle(40).await;

@@ -1,8 +1,5 @@
 //! One name on one snapshot through random histories, against a model that knows each tag's definition.
 
-use std::iter::successors;
-
-use bytes::Bytes;
 use lakepin_blocks::ObjectId;
 use rayon::prelude::*;
 
@@ -17,12 +14,6 @@ const ADDRESSES: [&str; 3] = ["", "", "other"];
 struct Truth {
     definition: ObjectId,
     is_kept: bool,
-    /// The last metadata file without it.
-    before: String,
-    /// By a planner.
-    is_seen: bool,
-    /// Whether it lay unseen in a clone or a backup during an alter that no metadata file dates.
-    is_undated: bool,
 }
 
 struct History {
@@ -31,37 +22,22 @@ struct History {
 }
 
 impl History {
-    fn location(&self) -> String {
-        self.world.lake.lock().location()
-    }
-
-    /// Whether the metadata files lead back to `file`.
-    fn logs(&self, file: &str) -> bool {
-        let lake = self.world.lake.lock();
-        let previous = |(_, json): &(String, Bytes)| {
-            let json: serde_json::Value = serde_json::from_slice(json).unwrap();
-            let file = json["metadata-log"].as_array()?.last()?["metadata-file"].as_str()?;
-            let read = async { self.world.bucket.get(&path_of(file)).await?.bytes().await };
-            Some((file.to_owned(), now(read).ok()?))
-        };
-        successors(Some((lake.location(), lake.json.clone())), previous).any(|it| it.0 == file)
-    }
-
-    fn is_traceable(&self, truth: &Truth) -> bool {
-        truth.is_kept || (!truth.is_undated && self.logs(&truth.before))
-    }
-
     fn answer(&self, address: &str) -> std::result::Result<ObjectId, Resolution> {
         Scene::at(&self.world, address).entry(Ref("paper".into())).map(|it| it.definition)
     }
 
     /// Says whether the tag was served.
-    fn check(&self, address: &str, may_wait: bool) -> std::result::Result<bool, String> {
+    fn check(
+        &self,
+        address: &str,
+        may_wait: bool,
+        is_altered: bool,
+    ) -> std::result::Result<bool, String> {
         let Some(truth) = &self.truth else { return Ok(false) };
         match self.answer(address) {
             Ok(definition) if definition == truth.definition => Ok(true),
             Err(NotIndexedYet(_)) if may_wait => Ok(false),
-            Err(Resolution::UnknownDefinition) if !self.is_traceable(truth) => Ok(false),
+            Err(Resolution::UnknownDefinition) if is_altered && !truth.is_kept => Ok(false),
             answer => Err(format!("{answer:?} at {address:?} for {truth:?}")),
         }
     }
@@ -71,7 +47,6 @@ impl History {
         scene.idle(2).await;
         while scene.planner.step(false).await.unwrap() {}
         scene.idle(2).await;
-        self.truth.iter_mut().for_each(|it| it.is_seen = true);
     }
 }
 
@@ -93,8 +68,7 @@ impl Run {
         let (event, history) = (self.random.u8(..16), &mut self.histories[at]);
         let (world, scene) = (history.world.clone(), Scene::at(&history.world, address));
         let (catalog, table) = (&scene.planner.catalog, scene.load().0);
-        let (definition, before) = (scene.definition().id, history.location());
-        let new = Truth { definition, is_kept: false, before, is_seen: false, is_undated: false };
+        let new = Truth { definition: scene.definition().id, is_kept: false };
         world.set_clock();
         let is_engines = matches!((event, &history.truth), (0..4, None) | (0 | 1 | 8 | 9, _));
         if !is_engines && !self.dates_our_commits {
@@ -139,17 +113,15 @@ impl Run {
         };
         let scene = Scene::at(&history.world, address);
         if keep(&scene.planner.catalog, &scene.load().0, "paper", Some(self.head)).await.is_ok() {
-            history.truth = Some(Truth { definition, is_kept: true, ..new });
+            history.truth = Some(Truth { definition, is_kept: true });
         }
     }
 
     async fn alter(&mut self) {
-        let [real, clone] = &mut self.histories;
+        let real = &mut self.histories[0];
         self.alters += 1;
-        Scene::new(&real.world).alter(&[["id", "notes"][self.alters % 2]]).await;
+        Scene::new(&real.world).change_metric([Metric::Cosine, Metric::L2][self.alters % 2]).await;
         real.plan("").await;
-        let hidden = self.backups.iter_mut().map(|it| &mut it.1).chain([&mut clone.truth]);
-        hidden.flatten().for_each(|it| it.is_undated |= !it.is_seen && !self.dates_our_commits);
     }
 }
 
@@ -170,7 +142,7 @@ async fn run(seed: u64) -> usize {
         dates_our_commits: seed.is_multiple_of(3),
     };
     let (mut told, mut served) = (Vec::new(), 0);
-    for step in 0..40 {
+    for step in 0..60 {
         let [real, clone] = &mut run.histories;
         if step == cloned_at {
             // Twice, so that its files have other names than the first clone's.
@@ -181,13 +153,13 @@ async fn run(seed: u64) -> usize {
         run.histories.iter().for_each(|history| history.world.set_clock());
         told.push(run.step().await);
         for (at, address) in [(0, ""), (0, "other"), (0, "node"), (1, "clone")] {
-            let verdict = run.histories[at].check(address, true);
+            let verdict = run.histories[at].check(address, true, run.alters > 0);
             served +=
                 usize::from(verdict.unwrap_or_else(|it| panic!("seed {seed}: {it}: {told:?}")));
         }
     }
     run.histories[0].plan("").await;
-    let verdict = run.histories[0].check("node", false);
+    let verdict = run.histories[0].check("node", false, run.alters > 0);
     served
         + usize::from(verdict.unwrap_or_else(|it| panic!("seed {seed} ends with {it}: {told:?}")))
 }

@@ -116,7 +116,7 @@ async fn a_takeover_that_was_cut_short_changes_no_tag_that_a_clone_sets_meanwhil
     for step in 0..30 {
         let mut scene = Scene::indexed(timed_world()).await;
         let head = scene.publish_append().await;
-        scene.alter(&["notes"]).await;
+        scene.change_metric(Metric::L2).await;
         scene.world.lake.lock().manner = Manner::ReadOnly;
         let clone = scene.world.with_cloned_catalog();
         let definition =
@@ -140,5 +140,37 @@ async fn a_takeover_that_was_cut_short_changes_no_tag_that_a_clone_sets_meanwhil
         let between = tag("between");
         while scene.planner.step(false).await.unwrap() {}
         assert!(is_unchanged(before) && is_unchanged(between), "{step}");
+    }
+}
+
+/// W119.
+#[tokio::test(start_paused = true)]
+async fn commits_after_a_restore_have_the_new_definition_whatever_their_clocks_say() {
+    for alters_first in [false, true] {
+        let mut scene = Scene::indexed(timed_world()).await;
+        scene.publish_append().await;
+        scene.idle(5).await;
+        let backup = scene.world.lake.lock().clone();
+        for _ in 0..4 {
+            scene.idle(20).await;
+            scene.world.set_clock();
+            scene.publish_append().await;
+        }
+        if alters_first {
+            scene.change_metric(Metric::L2).await;
+            scene.planner.step(false).await.unwrap();
+        }
+        scene.world.restore_backup(&backup);
+        scene.idle(35).await;
+        while scene.planner.step(false).await.unwrap() {}
+        let new = scene.change_metric(Metric::L2).await.id;
+        while scene.planner.step(false).await.unwrap() {}
+        {
+            let mut lake = scene.world.lake.lock();
+            lake.epoch_ms = Some(backup.metadata.last_updated_ms() + 1000);
+        }
+        let (skipped, _) = (scene.world.append(), scene.world.append());
+        while scene.planner.step(false).await.unwrap() {}
+        assert_eq!(scene.entry(Exact(skipped)).unwrap().definition, new, "{alters_first}");
     }
 }
