@@ -14,3 +14,14 @@
 The old mean counts as six in the last round, which gives 1.042, and the test has its first bound again. Four gave 1.045 and ten 1.041, and founding no groups in the round before changed nothing.
 
 **Tests.** `few_segments_need_no_closer_look`, which has the same table and limit as the dropped assertion, and `a_tree_that_grew_in_parts_fits_about_as_well_as_one_that_was_trained_whole`.
+
+## The limits that are still above their first values
+
+The stills' limit has since risen from 336 cells to 384, for [W143](W143-episodes-that-start-alike.md). A later audit named four more in `crates/corpus/tests/small.rs`.
+
+| Case | First limit | Count now | What it bought |
+|---|---|---|---|
+| The reference mix | 200 cells | 225, under a limit of 248 | [The fit of the stopping rule](../searching-by-marks.md#what-the-stopping-rule-needed) raised prompts from 0.939, and the mean of 20 rows from 0.933. W143's test adds some |
+| Shuffled rows | 116,000 records, 3.3 rounds | 163,000 and 6.1 | No recall, but for the last 0.6 rounds, which are [W144](W144-cells-without-a-match-promised-hits.md)'s. The marks replaced the closer look, which is cheaper on these 150,000 rows but grows in proportion to the table |
+| Events | 14,000 records | 36,000 | The same. Its rounds fell from a limit of 4.3 to 2.6 |
+| A closer look among tight cells | 4.7 rounds | 5.1 | The same fit. Its gain on this table was not measured |

@@ -10,8 +10,25 @@ The tests of [W142](W142-rows-that-lean-towards-the-querys-scene.md) and [W143](
 
 **Fix.** Only a cell that had a row to score promises anything. The share of such cells is at least that among the last ones scanned. Under `distinct_by`, a cell that surely beats the cut but loses to its own group does not count as a broken promise either.
 
-The tester's table now has 0.960 ± 0.011 in other scenes, and 0.956 ± 0.012 for three examples, so the margin is thin. The corpus's `drifts` has 0.993 to 1.000 on three seeds at 3M rows.
+That left the tester's table at 0.957, and three examples at 0.956. The rest were whole drifting cells, far out in the tail of a curve that the still cells had shaped.
+Their residuals recur, as the directory's census shows, so their gaps are not mere chance. Wherever that is so, the curve now has the long tail that it has in a closer look. These are 300 queries of each kind on a node.
 
-**Cost.** The reference mix scans no more cells. On `drifts`, four in ten searches of other scenes take the closer look.
+| Option | Other scenes | Their cells | Three examples |
+|---|---|---|---|
+| Neither | 0.957 | 1,691 | 0.956 |
+| The look after any weak mark that the curve did not foresee | 0.960 | 1,633 | 0.956 |
+| A smaller allowed loss if few cells hold the hits | 0.960 | 2,087 | 0.956 |
+| A tail 1.4 times as long | 0.969 | 2,401 | 0.962 |
+| **1.8 times** | 0.979 | 3,801 | 0.982 |
 
-**Test.** `near_cells_that_can_hold_no_hit_do_not_excuse_the_rest` in `crates/nearest/src/stopping.rs`.
+**Cost.** The reference mix scans no more cells. Tables whose residuals recur scan up to two and a half times as many. So these limits of `crates/corpus/tests/small.rs` rose, for the recall above.
+
+| Case | From | To |
+|---|---|---|
+| `scenes` | 100,000 records, 630 cells | 126,000, 840 |
+| `scenes:l2` | 83,000 records, 500 cells, 4.0 rounds | 120,000, 770, 4.4 |
+| `scenes:streams` | 4.9 rounds | 6.1 |
+| `scenes:shuffled:deletes` | 6.1 rounds | 6.7 |
+| `blends:256` | 1,860 cells, 5.1 rounds | 2,160, 6.0 |
+
+**Tests.** `near_cells_that_can_hold_no_hit_do_not_excuse_the_rest` and `gaps_that_look_like_a_bell_curve_are_not_trusted_where_residuals_recur` in `crates/nearest/src/stopping.rs`. The corpus's `drifts` is milder than the tester's table, and kept 0.95 before the fix too.

@@ -31,13 +31,13 @@ fn the_reference_mix() {
 
 #[test]
 fn hits_that_share_only_an_object() {
-    hold("scenes", "^(new|like, (elsewhere|top 100|one an episode))$", (100_000, 630, 3.7));
+    hold("scenes", "^(new|like, (elsewhere|top 100|one an episode))$", (126_000, 840, 3.7));
     hold("cameras-100", "^(new|like, (elsewhere|four models))$", (31_000, 170, 2.8));
 }
 
 #[test]
 fn other_metrics() {
-    hold("scenes:l2", "^(new|like, elsewhere)$", (83_000, 500, 4.0));
+    hold("scenes:l2", "^(new|like, elsewhere)$", (120_000, 770, 4.4));
     hold("events:128:dot:lengths", "^6 frames.*(prompt|like)$", (38_000, 90, 2.9));
 }
 
@@ -48,8 +48,8 @@ fn long_vectors() {
 
 #[test]
 fn other_orders_of_rows() {
-    hold("scenes:streams", "^(new|like, elsewhere)$", (168_000, 1190, 4.9));
-    hold("scenes:shuffled:deletes", "^(new|like, elsewhere)$", (174_000, 1210, 6.1));
+    hold("scenes:streams", "^(new|like, elsewhere)$", (168_000, 1190, 6.1));
+    hold("scenes:shuffled:deletes", "^(new|like, elsewhere)$", (174_000, 1210, 6.7));
 }
 
 #[test]
@@ -157,7 +157,7 @@ fn ties_among_rows_that_lie_closer_than_a_centroid_is_rounded() {
 #[test]
 fn glimpses_of_the_querys_scene_in_others() {
     let flags = "--rows=1000000 --seed=301 --queries=60";
-    hold_with(flags, "glimpses", "^like, (other stations|one a station)$", (254_000, 2000, 5.0));
+    hold_with(flags, "glimpses", "^like, (other stations|one a station)$", (264_000, 2190, 4.9));
 }
 
 /// W143.
@@ -185,6 +185,6 @@ fn real_frames() {
 fn prompts_on_real_frames() {
     if has("LAKEPIN_TEST_DATA") && has("LAKEPIN_TEST_RESNET") {
         hold("real", "^class", (52_000, 680, 3.4));
-        hold("blends:256", "^class", (153_000, 1860, 5.1));
+        hold("blends:256", "^class", (153_000, 2160, 6.0));
     }
 }

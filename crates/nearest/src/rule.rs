@@ -19,9 +19,9 @@ pub struct Rule {
     pub even_gaps: f64,
     /// It is at most so many times as long.
     pub longest_tail: f64,
-    /// It is so many times as long in a closer look. The stretches have taken the rows' drift out of the gaps, so
-    /// their tail is made of things that were too faint for a stretch of their own, and are too rare for any sample.
-    pub looked_tail: f64,
+    /// It is so many times as long where it is made of things that are too rare for any sample. That holds where
+    /// residuals recur. It also holds in a closer look, whose stretches have taken the rows' drift out of the gaps.
+    pub tail_of_things: f64,
     /// The first scan's bar lies so many deviations of a row behind the likely last hit. One that proves too
     /// strict costs a round, which is as much as several hundred reads of the second layer.
     pub bar_lead: f32,
@@ -110,7 +110,7 @@ impl Rule {
         aim: 0.3,
         even_gaps: 1.3,
         longest_tail: 1.8,
-        looked_tail: 1.8,
+        tail_of_things: 1.8,
         promised_hits: 3.0,
         bar_lead: 0.6,
         first_cells: 256,

@@ -412,7 +412,8 @@ impl Search {
     fn causes(&self) -> Causes {
         match &self.marks {
             _ if self.is_looking() => Causes::BeyondStretches,
-            Marks::Probed(trail) if !trail.recurs() => Causes::Chance,
+            Marks::Probed(trail) if trail.recurs() => Causes::Recurrence,
+            Marks::Probed(_) => Causes::Chance,
             _ => Causes::Unknown,
         }
     }

@@ -72,7 +72,9 @@ pub(crate) struct Evidence {
 pub(crate) enum Causes {
     /// Mere chance, as the directory's marks show.
     Chance,
-    /// Chance, and perhaps things that recur.
+    /// Chance and things that recur, as those marks show.
+    Recurrence,
+    /// No marks tell.
     Unknown,
     /// What the stretches of a closer look leave.
     BeyondStretches,
@@ -212,7 +214,10 @@ impl Gaps {
         let deviation = for_fewness * deviations.fold(f64::MIN_POSITIVE, f64::max);
         let tail =
             (deviation / evidence.by_chance / rule.even_gaps).max(1.0).min(rule.longest_tail);
-        let tail = if evidence.causes == Causes::BeyondStretches { rule.looked_tail } else { tail };
+        let tail = match evidence.causes {
+            Causes::Recurrence | Causes::BeyondStretches => rule.tail_of_things,
+            Causes::Chance | Causes::Unknown => tail,
+        };
         let trust = (1.0 - rule.first_cells as f64 / count as f64).max(0.0);
         let trust = if evidence.causes == Causes::Chance { trust } else { 0.0 };
         let of_signs = (evidence.noise / deviation).powi(2).min(MOST_NOISE);
@@ -329,6 +334,33 @@ mod tests {
             let verdict = judge(&keys[..440], &keys[440..], true, &evidence, &Rule::USUAL);
             assert!(matches!(verdict, NextMove::Scan(more) if more > 200), "{verdict:?}");
         }
+    }
+
+    /// W144.
+    #[test]
+    fn gaps_that_look_like_a_bell_curve_are_not_trusted_where_residuals_recur() {
+        let mut rng = fastrand::Rng::with_seed(5);
+        let keys = (0..8000).map(|it| f64::from(it) / 8000.0).collect_vec();
+        let row = |key: &f64| (*key, key + 0.05 * (0..12).map(|_| rng.f64() - 0.5).sum::<f64>());
+        let rows = keys.iter().map(row).collect_vec();
+        let best = rows.iter().k_smallest_by(10, |a, b| a.1.total_cmp(&b.1)).collect_vec();
+        let [usual, recurring] = [Causes::Unknown, Causes::Recurrence].map(|causes| {
+            let stops = |&done: &usize| {
+                let evidence = Evidence {
+                    cut: best[9].1,
+                    winners: best.iter().map(|it| it.0).collect(),
+                    hit_cells: 10,
+                    by_chance: 1.0,
+                    noise: 0.0,
+                    causes,
+                    last_in_reach: f64::INFINITY,
+                    bests: rows[..done].to_vec(),
+                };
+                judge(&keys[..done], &keys[done..], true, &evidence, &Rule::USUAL) == NextMove::Stop
+            };
+            (256..).step_by(16).find(stops).unwrap()
+        });
+        assert!(recurring > usual + usual / 4, "{usual} and {recurring} cells");
     }
 
     /// Rows lie about their cells' keys with some `noise`, and only a `share` of the cells have one.
