@@ -12,3 +12,5 @@
 Glue's replies name the account, but a process must know its address before the catalog answers, and a new address would unbind every index on Glue. The docs say to name the account in the URI.
 
 **Test.** `test_the_index_of_a_table_that_is_not_shown_goes_only_if_it_is_named`.
+
+The tester's script now needs `risk-late-commits` for its `keep`, and passes with it.

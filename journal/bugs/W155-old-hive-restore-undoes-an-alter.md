@@ -14,3 +14,5 @@
 
 Without that setting, lakepin makes no commits there. As for any table without commits, `_lakepin` then holds the only copy of a decision. After its restore, every read gets the reply that it would have got had nobody altered the index, so no process can tell.
 `docs/catalogs.md` says to repeat the alter. Only a second place for the registry could change that.
+
+The tester's script was run with `risk-late-commits`, and passes with it.

@@ -3,9 +3,12 @@
 use lakepin_version::{Index, Resolution, Root, WantedSnapshot, resolve};
 
 /// Why they refuse the version with this `root`.
-pub fn of_root(index: &Index, root: &Root) -> anyhow::Result<Option<String>> {
-    let Some(confines) = index.table.storage.confines()? else { return Ok(None) };
-    Ok(root.folders.examples().find_map(|file| confines.objection_to(file)))
+pub fn of_root(index: &Index, root: &Root) -> Option<String> {
+    let confines = match index.table.storage.confines() {
+        Ok(confines) => confines?,
+        Err(doubt) => return Some(doubt.to_string()),
+    };
+    root.folders.examples().find_map(|file| confines.objection_to(file))
 }
 
 /// Why they refuse the version of the tag `name`. One that is lost gets built again.
@@ -16,6 +19,6 @@ pub async fn of_tag(index: &Index, name: &str) -> anyhow::Result<Option<String>>
     };
     match index.store.run(|reads| Root::open(reads, entry.root)).await {
         Err(error) if error.is_loss() => Ok(None),
-        root => of_root(index, &root?),
+        root => Ok(of_root(index, &root?)),
     }
 }

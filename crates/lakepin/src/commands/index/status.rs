@@ -122,7 +122,7 @@ impl Status {
                 let without_vector = Vectorless::count(root, store).await.unwrap_or_default();
                 let strays = root.describe_strays(store).await;
                 let mut warnings = strays.or_else(|cause| note_loss(cause).map(|()| Vec::new()))?;
-                let refusal = refusals::of_root(&index, root)?;
+                let refusal = refusals::of_root(&index, root);
                 warnings.extend(refusal.map(|cause| format!("queries are refused: {cause}")));
                 (warnings, without_vector)
             }
