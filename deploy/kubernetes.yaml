@@ -134,7 +134,9 @@ spec:
             allowPrivilegeEscalation: false
             readOnlyRootFilesystem: true
             capabilities: { drop: [ALL] }
-          volumeMounts: [{ name: cache, mountPath: /cache }]
+          # `mine` spills its rows to /tmp.
+          volumeMounts: [{ name: cache, mountPath: /cache }, { name: spill, mountPath: /tmp }]
+      volumes: [{ name: spill, emptyDir: {} }]
   volumeClaimTemplates:
     - metadata: { name: cache }
       spec:

@@ -166,6 +166,8 @@ def test_azure(tmp_path):
 def test_azure_with_only_a_signature_that_the_catalog_vends(tmp_path):
     with azurite() as connection, azure_lake(tmp_path, connection) as lake:
         del lake.environment["AZURE_STORAGE_CONNECTION_STRING"]
+        # A process that falls back on the machine's identity must ask no real metadata service.
+        lake.environment["IDENTITY_ENDPOINT"] = lake.endpoint
         expiry = datetime.now(UTC) + timedelta(hours=1)
         signature = generate_container_sas(
             AZURE_ACCOUNT, "lake", AZURE_KEY, permission="racwdl", expiry=expiry

@@ -1,4 +1,4 @@
-# Prometheus's alert rules for lakepin. docs/operations.md says what to do about each.
+# Prometheus's alert rules for lakepin. docs/monitoring.md says what to do about each.
 groups:
   - name: lakepin
     rules:

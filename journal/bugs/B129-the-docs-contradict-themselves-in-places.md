@@ -1,7 +1,10 @@
-# B129: open
+# B129: the docs contradicted themselves, and had lost warnings (partly open)
 
-**Found by** a model tester, at bfd5146d.
+**Found by** a model's reading of the docs and their history, at bfd5146d.
 
-**How it shows.** The docs contradict themselves in places, and lack some warnings and upgrade steps. Expiry must spare every snapshot that was the head in the last five minutes, and not only those committed in that time.
+**Fixed.** The advice on expiry now speaks of every snapshot that was the head in the last five minutes, in the docs and in the commands' messages. The docs agree on when queries are refused, what a drop removes, which old indexes are served, what the loss of the folder changes, how often lakepin commits and what an alert counts.
+The steps for Prometheus and for indexes of formats 1 to 3, and the warnings on renames and on pins of idle tables, are back. The Kubernetes example gives nodes a folder for `mine` to spill to. H83 is a known issue, and no limit.
 
-**Test.** No test is expected to fail for this yet.
+**Still open.** The generated reference is wrong about `mine`'s `allow_partial` and `priority`, and about a batch's `max_staleness_ms`. `doctor`'s trial commits have no stated exception.
+
+**Test.** None. `tests/test_docs.py` checks only links and the reference's freshness.

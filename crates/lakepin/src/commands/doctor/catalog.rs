@@ -12,7 +12,8 @@ const SLOW_LOAD: Duration = Duration::from_secs(1);
 /// Every commit writes, and every watcher parses, the list of all snapshots.
 const MANY_SNAPSHOTS: usize = 2_000;
 pub const UNPROTECTED: &str = "so expiry can delete files that queries are reading";
-pub const EXPIRY_REMEDY: &str = "let expiry spare the snapshots of the last five minutes";
+pub const EXPIRY_REMEDY: &str =
+    "let expiry spare every snapshot that was the head in the last five minutes";
 
 pub fn check(
     catalog: &Catalog,

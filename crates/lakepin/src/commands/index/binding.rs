@@ -6,8 +6,8 @@ use lakepin_version::{BindOptions, Index};
 
 use crate::commands::{announce, shell_word};
 
-const COST: &str = "so expiry can delete files that queries are reading. Let it spare the snapshots of \
-    the last five minutes";
+const COST: &str = "so expiry can delete files that queries are reading. Let it spare every snapshot \
+    that was the head in the last five minutes";
 
 #[derive(clap::Args)]
 pub struct Args {
