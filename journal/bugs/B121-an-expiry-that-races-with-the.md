@@ -8,6 +8,6 @@
 
 **Fix.** The planner remembers the guard's moves for a hold, and pins the snapshot that a lost guard came from. An empty summary without a sequence number no longer counts as an append.
 
-**Still open.** The moves are only in the planner's memory, so a new planner does not pin that snapshot. This comes from reading, and has no test. Listing every superseded snapshot in the state would close it, for about 33 more tags on a busy table.
+**Still open.** The moves are only in the planner's memory, so a new planner does not pin that snapshot. `known_bug_b121_a_new_planner_pins_what_the_guard_has_left` shows that. Listing every superseded snapshot in the state would close it, for about 33 more tags on a busy table.
 
 **Test.** `a_snapshot_without_a_summary_may_have_removed_files`.

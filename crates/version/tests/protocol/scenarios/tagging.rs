@@ -313,6 +313,16 @@ async fn a_planner_that_keeps_stepping_down_still_releases_its_pins() {
 
 #[tokio::test(start_paused = true)]
 async fn what_the_guard_has_left_is_pinned_if_an_expiry_that_began_before_takes_its_new_snapshot() {
+    lose_the_guards_new_snapshot(false).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "kept after 0 s")]
+async fn known_bug_b121_a_new_planner_pins_what_the_guard_has_left() {
+    lose_the_guards_new_snapshot(true).await;
+}
+
+async fn lose_the_guards_new_snapshot(changes_planner: bool) {
     for is_compaction_seen in [false, true] {
         let mut scene = Scene::indexed(World::new(9)).await;
         let read = scene.publish_append().await;
@@ -321,6 +331,9 @@ async fn what_the_guard_has_left_is_pinned_if_an_expiry_that_began_before_takes_
         scene.world.rewrite();
         if is_compaction_seen {
             scene.planner.step(false).await.unwrap();
+        }
+        if changes_planner {
+            scene = Scene::new(&scene.world);
         }
         let removal = TableUpdate::RemoveSnapshots { snapshot_ids: vec![victim] };
         scene.world.apply(&[], vec![removal]).unwrap();
@@ -331,7 +344,7 @@ async fn what_the_guard_has_left_is_pinned_if_an_expiry_that_began_before_takes_
             assert_eq!(
                 scene.load().0.metadata.snapshot_by_id(read).is_some(),
                 is_kept,
-                "{seconds}"
+                "kept after {seconds} s"
             );
         }
     }
