@@ -26,3 +26,6 @@ These limits of `crates/corpus/tests/small.rs` rose. Their own kinds gained no r
 | `rows_that_lie_closer_than_a_centroid_is_rounded` | 53,000 records, 1,210 cells, 3.4 rounds | 103,000, 2,500, 5.5 | The curve fails its test there, so the search takes the look |
 
 **Test.** `episodes_that_start_alike` in that file, which had 0.880 and 0.860 before.
+
+**Checked** on the three tables with a new seed and 60 queries of five kinds, in the corpus. That covered all metrics at 3M rows, cosine at 10M, and 256 or 768 dimensions. The lowest recall was 0.962, for other stations of `resets` at 10M rows, and the next 0.970.
+At 10M rows, the reference mix went from 398 to 428 scanned cells, and from 43,900 to 53,700 marks.
