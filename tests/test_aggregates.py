@@ -319,3 +319,17 @@ def test_groups_keep_their_types_whatever_their_values(lake, service, tmp_path):
         assert row == {"blob": b"\x00\xfb", "least": "NaN", "top": "-1e5"}
     line = lake.lakepin(*shell, "--format=csv").stdout.splitlines()[1]
     assert line == r'''"\x00\xFB","NaN",NaN,"'-1e5"'''
+
+
+def test_a_sum_of_doubles_is_exact_in_any_layout(lake, service):
+    rng = np.random.default_rng(0)
+    large, groups = rng.normal(size=3000) * 10.0 ** rng.integers(30, size=3000), np.arange(3000)
+    values = np.concatenate([large, rng.normal(size=3000), -large])
+    rows = pa.table({"x": values, "few": np.tile(groups % 3, 3), "many": np.tile(groups % 99, 3)})
+    table = lake.create_table("robots.cancelling", rows)
+    service.index(table, "--filter=x,few,many", "--max-segment-rows=4000")
+    for by in [], ["few"], ["many"]:
+        request = {"limit": 0, "aggregates": {"sum": "sum(x)"}} | ({"group_by": by} if by else {})
+        for group in service.search(table, **request)["aggregates"]:
+            own = values[rows[by[0]].to_numpy() == group["key"][0]] if by else values
+            assert group["values"]["sum"] == math.fsum(own)

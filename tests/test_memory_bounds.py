@@ -15,6 +15,7 @@ import pytest
 import requests
 from changes import writer
 from harness import LAKEPIN, Lake, Refused, Service, eventually
+from harness.mining import mine
 
 NO_STATISTICS = {"write.metadata.metrics.default": "none"}
 ARROW = {"Accept": "application/vnd.apache.arrow.stream"}
@@ -317,3 +318,33 @@ def test_large_facets_take_no_more_memory_as_arrow_than_as_json(service):
     stream = pa.ipc.open_stream(service.http.post(url, json=request, headers=ARROW).content)
     assert json.loads(stream.schema.metadata[b"facets"]) == facets
     assert peak_mib(service) - before < 300
+
+
+def table_of_long_tasks(service, rows, length):
+    tasks = [f"{number} {'x' * length}" for number in range(10)]
+    column = pa.chunked_array([pa.array(tasks * 10)] * (rows // 100))
+    table = table_of_one_file(service.lake, pa.table({"id": range(rows), "task": column}))
+    service.index(table, "--filter=id,task")
+    return table, tasks
+
+
+def test_extremes_of_long_texts_are_refused_before_they_are_copied(service):
+    table, tasks = table_of_long_tasks(service, 10_000, 8000)
+    before = peak_mib(service)
+    # No two of these share their work.
+    texts = ["task", "lower(task)", "upper(task)", "lower(upper(task))", "upper(lower(task))"]
+    extremes = [f"{extreme}({text})" for text in texts for extreme in ("min", "max")]
+    request = {"limit": 0, "group_by": ["id"], "aggregates": {it: it for it in extremes}}
+    with pytest.raises(Refused) as refusal:
+        service.search(table, **request)
+    assert refusal.value.status == 413 and peak_mib(service) - before < 1152
+    groups = service.search(table, **request, filter="id < 10")["aggregates"]
+    assert [group["values"]["max(task)"] for group in groups] == tasks
+
+
+def test_windows_by_a_long_text_hold_each_text_once(service):
+    table, _ = table_of_long_tasks(service, 50_000, 8000)
+    before, window = peak_mib(service), {"by": "task", "order": "id", "around": "10"}
+    mined = mine(service, table, limit=50_000, select=["id"], window=window, deadline_ms=60_000)
+    assert len(mined) == 50_000 and len(mined["_clip"].unique()) == 10
+    assert peak_mib(service) - before < 200

@@ -339,3 +339,14 @@ def test_a_client_that_hangs_up_leaves_no_memory_held(cold, stalled):
     assert reserved() > 0
     response.close()
     eventually(lambda: reserved() == 0)
+
+
+@pytest.mark.parametrize("around", [str(2**63 - 1), "1e20", "1e99"])
+def test_a_window_of_any_width_keeps_its_order(lake, service, around):
+    places = np.random.default_rng(0).permutation(1000)
+    rows = pa.table({"episode": places // 100, "frame": places % 100})
+    table = lake.create_table(f"robots.wide_{around}", rows)
+    service.index(table, "--filter=episode,frame")
+    window = {"by": "episode", "order": "frame", "around": around}
+    mined = mine(service, table, filter="frame IN (10, 50)", limit=20, window=window)
+    assert mined["frame"].to_pylist() == list(range(100)) * 10

@@ -3,7 +3,7 @@
 import base64
 import json
 import threading
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, as_completed
 from http.client import HTTPConnection
 
 import pyarrow.parquet as pq
@@ -291,3 +291,18 @@ def test_an_encoder_follows_todays_name_of_its_column(lake, service, stand_in):
     described = service.http.get(f"{service.urls[0]}/v1/tables/robots.swapped?ref=before").json()
     marked = {it["column"]: it.get("encoder", False) for it in described["index"]["vector"]}
     assert marked == {"top": False, "wrist": True}
+
+
+def test_pictures_that_wait_are_limited_and_leave_room_for_other_large_requests(service, stand_in):
+    stand_in.open.clear()
+    picture = base64.b64encode(PIXEL + bytes(6_000_000)).decode()
+    with ThreadPoolExecutor(30) as pool:
+        request = {"node": 0, "vector": {"image": picture}}
+        waiting = [pool.submit(service.search, TABLE, **request) for _ in range(30)]
+        try:
+            refused = next(as_completed(waiting)).exception()
+            eventually(lambda: len(stand_in.calls) == 16)
+            assert service.search(TABLE, node=0, filter="frame_id = 7" + " " * 500_000)["hits"]
+            assert refused.status == 429 and "prompts and pictures" in refused.message
+        finally:
+            stand_in.open.set()

@@ -15,6 +15,12 @@ pub fn to_bytes_in<T: Serialize + ?Sized>(value: &T, room_bytes: usize) -> Vec<u
         .expect("encoded types have lengths known in advance")
 }
 
+/// The length of what [`to_bytes`] gives.
+pub fn encoded_len<T: Serialize + ?Sized>(value: &T) -> usize {
+    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
+        .expect("encoded types have lengths known in advance")
+}
+
 /// postcard's own outputs call `memcpy` for each number.
 struct Output(Vec<u8>);
 

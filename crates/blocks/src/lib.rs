@@ -16,7 +16,7 @@ mod reads;
 pub mod varint;
 
 pub use cache::{Cache, CacheKey, NoCache, UnboundedCache, Wave, Weight};
-pub use encoding::{from_bytes, take_from_bytes, to_bytes, to_bytes_in};
+pub use encoding::{encoded_len, from_bytes, take_from_bytes, to_bytes, to_bytes_in};
 pub use format::{FORMAT_VERSION, ObjectKind};
 pub use join::Joining;
 pub use object::{Block, ObjectId, ObjectRef, ObjectWriter};

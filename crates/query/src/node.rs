@@ -157,6 +157,7 @@ impl Node {
             Call::ReadsStore { table } => {
                 Ok(reply(self.tables.table_for_peer(&table).await?.probe.can_read_store().await))
             }
+            Call::Opens { table } => Ok(reply(Box::pin(self.tables.could_open(&table)).await)),
             Call::Prepare { version, generation } => {
                 let (table, version) = self.tables.version_named(&version, false).await?;
                 if version.objects.store_health.is_cut_off() {

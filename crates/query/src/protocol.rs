@@ -54,6 +54,8 @@ pub enum Call {
     Chunk { object: ObjectId, range: Range<u64> },
     /// Whether the node can read the table's store.
     ReadsStore { table: Arc<str> },
+    /// Whether the node could open the table now, if it did not have it yet.
+    Opens { table: Arc<str> },
     /// Nothing, once the node holds its share of what the version adds.
     Prepare { version: VersionName, generation: u64 },
     /// A [`Reply`] with the outcome of `step` on some of the version's segments.

@@ -8,9 +8,8 @@ use axum::http::HeaderMap;
 use axum::response::{IntoResponse, Response};
 use axum::{BoxError, Extension, RequestPartsExt};
 use futures::{FutureExt, Stream, StreamExt, stream};
-use lakepin_query::api::{ErrorCode, QueryError};
+use lakepin_query::api::{ErrorCode, QueryError, QueryRequest};
 use lakepin_query::{Arrival, ListedQuery, QueryRecord, Reservation, Rights};
-use serde::de::DeserializeOwned;
 use tracing::{Level, Span};
 
 use super::access::Caller;
@@ -60,7 +59,7 @@ impl FromRequest<Arc<App>> for QueryCall {
 
 impl QueryCall {
     /// Its request, which may take so many bytes, and the memory for that.
-    pub async fn read<T: DeserializeOwned>(
+    pub async fn read<T: QueryRequest>(
         &mut self,
         most_bytes: usize,
     ) -> Result<(T, Arrival, Vec<Reservation>), QueryError> {

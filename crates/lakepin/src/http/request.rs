@@ -5,9 +5,8 @@ use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
 use futures::StreamExt;
-use lakepin_query::api::{ErrorCode, QueryError, parse_body};
+use lakepin_query::api::{ErrorCode, QueryError, QueryRequest, parse_body};
 use lakepin_query::{ClientId, Memory, Priority, Reservation, SMALL_REQUEST_BYTES, Use};
-use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 
 pub(super) const MAX_SEARCH_BYTES: usize = 8 << 20;
@@ -22,17 +21,34 @@ const MEMORY_WAIT: Duration = Duration::from_millis(2_500);
 /// The bodies of the large requests in flight. They have a pool of their own, since those that wait
 /// in line must not take the memory that would let the line move.
 static BODY_MEMORY: LazyLock<Memory> = LazyLock::new(|| Memory::new(256 << 20));
+/// Those that need an encoder move here once they are read, so that a slow encoder holds up no others.
+/// They wait before they are admitted, so nothing else limits their number, and even small ones count.
+static ENCODER_MEMORY: LazyLock<Memory> = LazyLock::new(|| Memory::new(256 << 20));
 
 /// The request, when all of it had come, and its memory, to be held until it is answered.
-pub(super) async fn read<T: DeserializeOwned>(
+pub(super) async fn read<T: QueryRequest>(
     body: Body,
     most_bytes: usize,
     client: ClientId,
 ) -> Result<(T, Instant, Vec<Reservation>), QueryError> {
     let (bytes, memory) = read_body(body, most_bytes, client).await?;
-    let (arrival, parse) = (Instant::now(), || parse_body(&bytes));
-    let request = if memory.is_empty() { parse() } else { tokio::task::block_in_place(parse) };
-    Ok((request?, arrival, memory))
+    let arrival = Instant::now();
+    let parse = || parse_body(&bytes).map(|request: T| (request.needs_encoder(), request));
+    let (needs_encoder, request) =
+        if memory.is_empty() { parse() } else { tokio::task::block_in_place(parse) }?;
+    let memory = if needs_encoder { vec![encoder_memory(client, bytes.len())?] } else { memory };
+    Ok((request, arrival, memory))
+}
+
+/// It never waits, since the request would meanwhile keep its place among the other bodies.
+fn encoder_memory(client: ClientId, bytes: usize) -> Result<Reservation, QueryError> {
+    let holder = Priority { client, ..Priority::default() };
+    ENCODER_MEMORY.reserve(holder, Use::Request, bytes.max(SMALL_REQUEST_BYTES) as u64).map_err(
+        |_| {
+            let cause = "too many prompts and pictures are in flight: retry, or send fewer at once";
+            ErrorCode::Overloaded.because(cause)
+        },
+    )
 }
 
 async fn read_body(
@@ -98,6 +114,19 @@ mod tests {
     use lakepin_query::api::SearchRequest;
 
     use super::*;
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn even_small_prompts_count_and_leave_room_for_other_requests() {
+        let send = |client, body: &'static str| {
+            read::<SearchRequest>(Body::from(body), MAX_SEARCH_BYTES, ClientId(client))
+        };
+        let (prompt, mut in_flight) = (r#"{"vector": {"prompt": "cup"}}"#, Vec::new());
+        for _ in 0..3072 {
+            in_flight.push(send(3, prompt).await.unwrap());
+        }
+        assert_eq!(send(3, prompt).await.unwrap_err().status(), 429);
+        assert!(send(3, "{}").await.is_ok() && send(4, prompt).await.is_ok());
+    }
 
     #[tokio::test(flavor = "multi_thread")]
     async fn a_client_with_many_large_requests_leaves_room_for_small_ones_and_for_others() {

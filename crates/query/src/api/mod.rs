@@ -9,6 +9,7 @@ mod error;
 mod fields;
 mod json;
 mod mine;
+mod query_request;
 mod reading;
 mod request;
 mod sides;
@@ -23,6 +24,7 @@ pub use encoded::Encoded;
 pub use error::{ErrorCode, QueryError, without_panic};
 pub use json::JsonRows;
 pub use mine::{ClipWindow, MineProgress, MineRequest, Mining};
+pub use query_request::QueryRequest;
 pub(crate) use reading::Note;
 pub use reading::{Reading, SearchedColumn};
 pub use request::{

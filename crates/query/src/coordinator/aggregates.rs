@@ -81,11 +81,17 @@ impl Aggregates {
         self.key_types.iter().map(name).chain(values).collect()
     }
 
-    /// About the memory of a group's JSON, which grows by doubling and is then copied, beside its texts.
-    pub fn bytes_a_group(&self) -> usize {
+    /// About the memory of the JSON of some `totals`, which grows by doubling and is then copied.
+    pub fn json_bytes(&self, totals: &Totals) -> usize {
         const VALUE_BYTES: usize = 32;
+        const ESCAPE_BYTES: usize = r"\u0000".len();
         let names = self.named.iter().map(|(name, _)| name.len()).sum::<usize>();
-        3 * (names + VALUE_BYTES * (1 + self.key_types.len() + self.named.len()))
+        let a_group = names + VALUE_BYTES * (1 + self.key_types.len() + self.named.len());
+        let as_string_or_base64 = |text: &[u8]| {
+            let escaped = text.iter().filter(|byte| matches!(byte, ..b' ' | b'"' | b'\\')).count();
+            text.len() + (ESCAPE_BYTES * escaped).max(text.len() / 3)
+        };
+        3 * (totals.count() * a_group + totals.texts().map(as_string_or_base64).sum::<usize>())
     }
 }
 

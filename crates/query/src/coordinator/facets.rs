@@ -58,21 +58,24 @@ impl MatchCounter<'_> {
                 .await?;
         let encoded_bytes: usize = shares.iter().map(|share| share.bytes()).sum();
         let mut memory = self.admission.allowance(Use::Counts);
+        let aggregates = self.plan.aggregates.as_ref();
         let add_up = || {
-            for share in &shares {
+            for share in shares {
+                if !memory.covers(encoded_bytes + with_answer(&sum) + share.bytes()) {
+                    break;
+                }
                 let more: Tally = lakepin_blocks::from_bytes(&share.tally)?;
                 if !memory.covers(encoded_bytes + with_answer(&sum) + with_answer(&more)) {
                     break;
                 }
                 sum += more;
             }
+            if let Some(it) = aggregates.filter(|_| sum.totals.count() <= AGGREGATE_GROUPS) {
+                memory.covers(with_answer(&sum) + it.json_bytes(&sum.totals));
+            }
             Result::Ok(())
         };
         self.admission.cores.compute(encoded_bytes <= BRIEF_BYTES, add_up).await?;
-        let aggregates = self.plan.aggregates.as_ref();
-        if let Some(aggregates) = aggregates.filter(|_| sum.totals.count() <= AGGREGATE_GROUPS) {
-            memory.covers(with_answer(&sum) + sum.totals.count() * aggregates.bytes_a_group());
-        }
         let memory = memory.finish_counts()?;
         if sum.groups() > GROUPS {
             let cause = format!(

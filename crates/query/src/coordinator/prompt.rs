@@ -43,21 +43,22 @@ impl Prompts<'_> {
         if request.vector.as_ref().and_then(Input::of).is_none() {
             return Ok(request.clone());
         }
+        let encoded = Box::pin(self.vector_of(request, earlier, deadline)).await?;
         let mut request = SearchRequest::clone(request);
-        Box::pin(self.add_vector(&mut request, earlier, deadline)).await?;
+        set_vector(&mut request, encoded);
         Ok(Arc::new(request))
     }
 
-    /// The same, in place.
-    async fn add_vector(
+    /// The vector of its prompt or picture, if it has one.
+    async fn vector_of(
         &self,
-        request: &mut SearchRequest,
+        request: &SearchRequest,
         earlier: Option<&Encoded>,
         deadline: Instant,
-    ) -> Result<(), QueryError> {
+    ) -> Result<Option<Encoded>, QueryError> {
         let as_written = is_as_written(request, self.version, self.as_written)?;
-        let Some(search) = &mut request.vector else { return Ok(()) };
-        let Some(input) = Input::of(search) else { return Ok(()) };
+        let Some(search) = &request.vector else { return Ok(None) };
+        let Some(input) = Input::of(search) else { return Ok(None) };
         let column = vector_column(search, self.version, as_written)?;
         let digest = input.digest(column.field);
         let noted = request.reading.as_ref().and_then(|it| Encoded::parse(it.note(Note::Encoded)?));
@@ -73,8 +74,7 @@ impl Prompts<'_> {
                 Encoded { input: digest, values, model }
             }
         };
-        search.encoded = Some(encoded);
-        Ok(())
+        Ok(Some(encoded))
     }
 
     /// An encoder is named by today's name of its column, which an older snapshot may use for another.
@@ -100,6 +100,12 @@ impl Prompts<'_> {
             Some(_) => format!("`{name}` has no encoder: give one of {others} as `vector.column`"),
         };
         Err(bad(input.part(), cause))
+    }
+}
+
+fn set_vector(request: &mut SearchRequest, encoded: Option<Encoded>) {
+    if let Some(search) = &mut request.vector {
+        search.encoded = encoded;
     }
 }
 
@@ -147,7 +153,8 @@ impl BatchPrompts {
         {
             return Err(error.clone());
         }
-        Box::pin(prompts.add_vector(request, None, deadline)).await.inspect_err(|error| {
+        let encoded = Box::pin(prompts.vector_of(request, None, deadline)).await;
+        encoded.map(|encoded| set_vector(request, encoded)).inspect_err(|error| {
             if error.code == ErrorCode::EncoderUnavailable && Instant::now() >= deadline {
                 self.0.lock().insert(column, (patience, error.clone()));
             }

@@ -7,22 +7,28 @@ use foldhash::HashMap;
 use itertools::Itertools;
 use lakepin_blocks::{Reads, all};
 use lakepin_segment::filter::Key;
+use parking_lot::Mutex;
 
 use super::{Leaf, SegmentMatches};
 use crate::admission::Use;
 use crate::calls::reply;
 use crate::failure::Result;
-use crate::protocol::mining::{Clipped, ClippedRow, Clips, MineTask};
-use crate::protocol::{Reply, RowId};
+use crate::protocol::Reply;
+use crate::protocol::mining::{Clipped, ClippedRow, Clips, KeyedRows, MineTask};
 
 /// The columns of segments with so many rows are read in one wave.
 const WAVE_ROWS: u32 = 1 << 22;
 const ADDRESSES_AT_ONCE: usize = 1 << 16;
 /// A row that is listed is held before and after it has its address.
 const BYTES_A_ROW: usize = size_of::<InClip>() + size_of::<ClippedRow>();
+/// A key is held beside the reply, which grows by doubling.
+const KEY_COPIES: usize = 3;
+
+/// Charges so many more bytes of a reply, and tells whether there was room for them.
+type Takes<'a> = &'a mut dyn FnMut(usize) -> bool;
 
 /// A row's number, its clip, and its offset there.
-type InClip = (u32, u32, u64);
+type InClip = (u32, u32, u128);
 
 impl Leaf<'_> {
     pub(super) async fn mine(&self, task: &MineTask) -> Result<Bytes> {
@@ -31,10 +37,10 @@ impl Leaf<'_> {
                 self.shortlist(*field, sweep, stretch).await
             }
             MineTask::Keys { fields } => {
-                self.in_waves(|reads, scope| keys(reads, scope, *fields)).await
+                self.in_waves(|reads, scope, takes| keys(reads, scope, *fields, takes)).await
             }
             MineTask::CountClipped(clips) => {
-                let count = |reads: &Reads, scope: &SegmentMatches| {
+                let count = |reads: &Reads, scope: &SegmentMatches, _: Takes| {
                     let mut rows = 0usize;
                     for_each_clipped(reads, scope, clips, |_| rows += 1)?;
                     Ok(vec![(scope.index, rows)])
@@ -43,7 +49,7 @@ impl Leaf<'_> {
             }
             MineTask::ListClipped(clips, rows) => {
                 let _memory = self.searcher.admission.reserve(Use::Mined, rows * BYTES_A_ROW)?;
-                self.in_waves(|reads, scope| clipped(reads, scope, clips)).await
+                self.in_waves(|reads, scope, _| clipped(reads, scope, clips)).await
             }
         }
     }
@@ -51,11 +57,13 @@ impl Leaf<'_> {
     /// Replies with all that `of_scope` gives. It reads whole columns, so only a few segments share a wave.
     async fn in_waves<T: serde::Serialize>(
         &self,
-        of_scope: impl Fn(&Reads, &SegmentMatches) -> lakepin_blocks::Result<Vec<T>>,
+        of_scope: impl Fn(&Reads, &SegmentMatches, Takes) -> lakepin_blocks::Result<Vec<T>>,
     ) -> Result<Bytes> {
         let mut session = self.resume();
         let scopes = self.on_matches(&session, |_, scopes| Ok(scopes.to_vec())).await?;
         let (mut rest, mut value) = (&scopes[..], Vec::new());
+        let (memory, mut held_bytes) =
+            (Mutex::new(self.searcher.admission.allowance(Use::Mined)), 0);
         while !rest.is_empty() {
             let mut rows = 0;
             let wave = rest.iter().take_while_inclusive(|scope| {
@@ -65,11 +73,22 @@ impl Leaf<'_> {
             let wave = rest.split_off(..wave.count()).unwrap_or_default();
             let _memory =
                 self.searcher.admission.reserve(Use::Mined, rows as usize * size_of::<u32>())?;
-            let compute = || all(wave.iter().map(|scope| of_scope(&session.reads, scope)));
-            value.extend(self.drive(&session, compute, drop).await?.into_iter().flatten());
+            let compute = || {
+                let mut bytes = held_bytes;
+                let takes = &mut |more| {
+                    bytes += more;
+                    memory.lock().covers_growing(bytes)
+                };
+                let found = all(wave.iter().map(|scope| of_scope(&session.reads, scope, takes)))?;
+                Ok((found, bytes))
+            };
+            let (found, bytes) = self.drive(&session, compute, drop).await?;
+            value.extend(found.into_iter().flatten());
+            held_bytes = bytes;
             session.let_go(self.searcher);
             tokio::task::yield_now().await;
         }
+        let _memory = memory.into_inner().finish()?;
         Ok(reply(Reply { value, cost: session.take_cost() }))
     }
 }
@@ -89,13 +108,24 @@ fn keys(
     reads: &Reads,
     scope: &SegmentMatches,
     [by, order]: [i32; 2],
-) -> lakepin_blocks::Result<Vec<(RowId, Key, Key)>> {
-    let (mut firsts, mut both) = (HashMap::default(), Vec::new());
-    let of_by = for_each_key(reads, scope, by, |key, row| _ = firsts.insert(row, key.clone()));
-    let of_order = for_each_key(reads, scope, order, |key, row| {
-        both.extend(firsts.remove(&row).map(|first| (scope.row(row), first, key.clone())));
+    takes: Takes,
+) -> lakepin_blocks::Result<Vec<KeyedRows>> {
+    let (mut places, mut keyed) = (HashMap::default(), Vec::<KeyedRows>::new());
+    let of_by = for_each_key(reads, scope, by, |key, row| {
+        if keyed.last().is_none_or(|(last, _)| last != key) {
+            if !takes(KEY_COPIES * key.text_len()) {
+                return;
+            }
+            keyed.push((key.clone(), Vec::new()));
+        }
+        places.insert(row, keyed.len() - 1);
     });
-    all([of_by, of_order]).map(|_| both)
+    let of_order = for_each_key(reads, scope, order, |key, row| {
+        if let Some(place) = places.remove(&row) {
+            keyed[place].1.push((scope.row(row), key.clone()));
+        }
+    });
+    all([of_by, of_order]).map(|_| keyed)
 }
 
 fn for_each_clipped(
@@ -121,10 +151,7 @@ fn for_each_clipped(
         let clips = &of_keys[at as usize].1;
         let clip = clips.get(clips.partition_point(|clip| clip.range.end() < value));
         if let Some(clip) = clip.filter(|clip| clip.range.contains(value)) {
-            // A clip that is too wide for that is ordered by the upper digits.
-            let excess = 64u32
-                .saturating_sub(clip.range.end().abs_diff(*clip.range.start()).leading_zeros());
-            visit((row, clip.number, (value.abs_diff(*clip.range.start()) >> excess) as u64));
+            visit((row, clip.number, value.abs_diff(*clip.range.start())));
         }
     });
     all([of_by, of_order]).map(drop)

@@ -1,14 +1,14 @@
 //! Exact counts and facets.
 
 use bytes::Bytes;
-use lakepin_blocks::{Reads, all, to_bytes};
+use lakepin_blocks::{Reads, all, encoded_len, to_bytes_in};
 use lakepin_segment::filter::{Count, FilterColumns, Room, Totals};
 use parking_lot::Mutex;
 
 use super::matching::DistinctValues;
 use super::{Leaf, SegmentMatches};
 use crate::admission::{Allowance, Use};
-use crate::calls::reply;
+use crate::calls::reply_of_size;
 use crate::failure::Result;
 use crate::limits::{AGGREGATE_GROUPS, FACET_VALUES};
 use crate::protocol::{Counting, Facet, Reply, Tally};
@@ -19,12 +19,18 @@ impl Leaf<'_> {
         let (session, memory) =
             (self.resume(), Mutex::new(self.searcher.admission.allowance(Use::Counts)));
         let count = |reads: &Reads, scopes: &[SegmentMatches]| {
-            let sum = tally(reads, scopes, counting, &mut memory.lock())?;
-            Ok(Bytes::from(to_bytes(&sum)))
+            let memory = &mut *memory.lock();
+            let sum = tally(reads, scopes, counting, memory)?;
+            // The encoding is held first beside the tally, and then beside the reply.
+            let bytes = encoded_len(&sum);
+            let has_room = memory.covers(bytes + sum.bytes().max(bytes));
+            Ok(if has_room { to_bytes_in(&sum, bytes).into() } else { Bytes::new() })
         };
         let value = self.on_matches(&session, count).await;
         let _memory = memory.into_inner().finish_counts()?;
-        Ok(reply(Reply { value: value?, cost: session.take_cost() }))
+        let (value, cost) = (value?, session.take_cost());
+        let bytes = value.len();
+        Ok(reply_of_size(Reply { value, cost }, bytes))
     }
 }
 

@@ -21,7 +21,7 @@ const LOT_CELLS: u32 = 8;
 pub enum MineTask {
     /// The [`Shortlisted`] rows that a sweep of the column `field` finds in a `stretch`.
     Nearest { field: i32, sweep: Sweep, stretch: MiningWindow },
-    /// Each matching row that has a key in both `fields`, with those keys.
+    /// The matching rows that have a key in both `fields`, as [`KeyedRows`].
     Keys { fields: [i32; 2] },
     /// For each segment, how many of its matching rows lie in the clips.
     CountClipped(Clips),
@@ -62,6 +62,9 @@ pub struct Shortlisted {
     pub until: Option<ScoreMark>,
 }
 
+/// A key of a window's column `by`, and the rows that have it, each with its key of `order`.
+pub type KeyedRows = (Key, Vec<(RowId, Key)>);
+
 /// Ranges of the column `order`, for some keys of the column `by`.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Clips {
@@ -85,7 +88,7 @@ pub struct ClippedRow {
     pub position: u64,
     pub clip: u32,
     /// Orders the rows of one clip.
-    pub offset: u64,
+    pub offset: u128,
 }
 
 impl ScoreMark {

@@ -27,9 +27,10 @@ enum CodeTotals {
 }
 
 impl<'a> ByCode<'a> {
-    /// The most memory that it takes for so many `codes` and `gauges`.
-    pub fn bytes_for(codes: usize, gauges: usize) -> usize {
-        codes * (size_of::<u32>() + gauges * size_of::<Total>())
+    /// The most memory that it takes for so many `codes` and these `gauges`.
+    pub fn bytes_for(codes: usize, gauges: &[Gauge]) -> usize {
+        let totals = gauges.iter().map(|gauge| size_of::<Total>() + gauge.bytes_a_total());
+        codes * (size_of::<u32>() + totals.sum::<usize>())
     }
 
     /// For a segment of so many `rows`. The `gauges` start from these `zeros`.

@@ -23,6 +23,8 @@ const DAYS_PER_CYCLE: i128 = 146_097;
 pub(super) enum CalendarStep {
     Truncate(TimeUnit),
     Add(Interval),
+    /// To the nearest microsecond, and a half away from 1970.
+    Round,
 }
 
 impl CalendarStep {
@@ -32,6 +34,9 @@ impl CalendarStep {
             _ if instant.saturating_abs() >= infinity => instant.signum() * INFINITY,
             Self::Truncate(unit) => unit.truncate(instant),
             Self::Add(interval) => interval.after(instant),
+            Self::Round => {
+                instant.signum() * TimeUnit::Microsecond.floor(instant.abs() + NANOS_PER_MICRO / 2)
+            }
         }
     }
 
@@ -47,6 +52,9 @@ impl CalendarStep {
             _ if value > INFINITY => return i128::MAX,
             Self::Truncate(unit) => unit.first_reaching(value),
             Self::Add(interval) => interval.negated().after(value),
+            Self::Round => {
+                TimeUnit::Microsecond.ceiling(value) - NANOS_PER_MICRO / 2 + i128::from(value <= 0)
+            }
         };
         finite.clamp(1 - infinity, infinity)
     }
@@ -192,6 +200,16 @@ fn start_of_month(months: i128) -> i128 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn half_a_microsecond_is_rounded_away_from_1970() {
+        let round = |instant| CalendarStep::Round.apply(instant, INFINITY);
+        assert_eq!([-1500, -500, -499, 499, 500].map(round), [-2000, -1000, 0, 0, 1000]);
+        for value in -2500..2500 {
+            let first = CalendarStep::Round.first_reaching(value, INFINITY);
+            assert!(round(first - 1) < value && value <= round(first), "{value}");
+        }
+    }
 
     #[test]
     fn a_truncation_first_reaches_a_value_where_it_says() {

@@ -101,10 +101,23 @@ impl Grouping {
         by_sets.iter().for_each(|&(at, sets)| ranked[at] = RankMeaning::Sets(sets));
         by_runs.iter().for_each(|&(at, runs)| ranked[at] = RankMeaning::Runs(runs));
         let (key, zeros, keys) = (vec![0; self.by.len()], self.zeros(), Vec::new());
-        let mut splitter =
-            Splitter { rows, gauges, zeros, ranked, key, keys, groups: 0, room, held_bytes };
+        let mut splitter = Splitter {
+            rows,
+            gauges,
+            zeros,
+            ranked,
+            key,
+            keys,
+            groups: 0,
+            room,
+            held_bytes,
+            is_refused: false,
+        };
         splitter.split(among, &by_sets, &by_runs)?;
-        *totals += splitter.into_totals();
+        splitter.held_bytes += splitter.gauges.iter().map(Gauge::text_bytes).sum::<usize>();
+        if splitter.is_covered() {
+            *totals += splitter.into_totals();
+        }
         Ok(())
     }
 }
@@ -206,8 +219,10 @@ struct Splitter<'a, 'r> {
     keys: Vec<u32>,
     groups: usize,
     room: Room<'r>,
-    /// Beside the groups.
+    /// All but what is the same for each group.
     held_bytes: usize,
+    /// Whether it has once lacked memory, and so left rows out.
+    is_refused: bool,
 }
 
 impl<'a> Splitter<'a, '_> {
@@ -285,6 +300,9 @@ impl<'a> Splitter<'a, '_> {
                 }
                 piece.group = *group - 1;
             }
+            if !self.is_covered() {
+                return Ok(());
+            }
             for (gauge, zero) in self.gauges.iter_mut().zip(&self.zeros) {
                 gauge.totals.resize(self.groups, zero.clone());
                 gauge.add(&pieces, self.rows);
@@ -294,7 +312,7 @@ impl<'a> Splitter<'a, '_> {
 
     /// The same row by row, if the values have so many combinations, or `codes`.
     fn split_by_codes(&mut self, rows: &RowSet, by_runs: &[ByRuns], codes: usize) -> Result<()> {
-        let bytes = ByCode::bytes_for(codes, self.gauges.len());
+        let bytes = ByCode::bytes_for(codes, &self.gauges);
         self.held_bytes += bytes;
         if !self.has_room() {
             return Ok(());
@@ -324,6 +342,8 @@ impl<'a> Splitter<'a, '_> {
 
     /// Begins the group of the chosen values, and gives its number from 1.
     fn open_group(&mut self) -> u32 {
+        let values = izip!(&self.ranked, &self.key).filter_map(|(of, &rank)| of.value(rank));
+        self.held_bytes += values.map(|key| key.bytes().len()).sum::<usize>();
         self.keys.extend(&self.key);
         self.groups += 1;
         self.groups as u32
@@ -335,12 +355,15 @@ impl<'a> Splitter<'a, '_> {
     }
 
     fn has_room(&mut self) -> bool {
-        let values = izip!(&self.ranked, &self.key).filter_map(|(of, &rank)| of.value(rank));
-        let texts = values.map(|key| key.bytes().len()).sum::<usize>();
-        // A group is in memory here, and then among the totals.
-        let bytes_a_group = texts + 2 * Totals::bytes_of(self.key.len() + self.gauges.len());
-        self.groups <= self.room.most_groups
-            && (self.room.covers)(self.held_bytes + bytes_a_group * self.groups)
+        self.groups <= self.room.most_groups && self.is_covered()
+    }
+
+    fn is_covered(&mut self) -> bool {
+        // A group is in a list that grows, here or among the totals, and once more on its way there.
+        let bytes_a_group = self.gauges.iter().map(Gauge::bytes_a_total).sum::<usize>()
+            + 3 * Totals::bytes_of(self.key.len() + self.gauges.len()) / 2;
+        self.is_refused |= !(self.room.covers)(self.held_bytes + bytes_a_group * self.groups);
+        !self.is_refused
     }
 
     fn into_totals(self) -> Totals {
@@ -354,7 +377,7 @@ impl<'a> Splitter<'a, '_> {
             let own = used.iter().map(|&rank| of.value(rank).map(KeyRef::owned));
             values.push(Numbered::of_distinct(used.len(), own.collect()));
         }
-        let mut measured = gauges.into_iter().map(|it| it.totals.into_iter()).collect_vec();
+        let mut measured = gauges.into_iter().map(|it| it.into_totals().into_iter()).collect_vec();
         let mut totals = Vec::with_capacity(groups * measured.len());
         for _ in 0..groups {
             totals.extend(measured.iter_mut().filter_map(Iterator::next));

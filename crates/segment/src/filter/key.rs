@@ -34,6 +34,14 @@ impl Key {
         }
     }
 
+    /// The length of its bytes, of which a number has none.
+    pub fn text_len(&self) -> usize {
+        match self {
+            Self::Number(_) => 0,
+            Self::Bytes(bytes) => bytes.len(),
+        }
+    }
+
     /// The least key above this one.
     pub(super) fn successor(&self) -> Self {
         match self {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use multiversion::multiversion;
 
 use super::by_row::{ValueRuns, bits_of};
-use super::key::KeyRef;
+use super::key::{Key, KeyRef};
 use super::numbers::Numbers;
 use super::totals::{Fold, Total};
 use crate::RowSet;
@@ -28,7 +28,7 @@ pub(super) struct Gauge {
     /// The same as words, once they are needed.
     pub words: Option<Vec<u64>>,
     pub source: MeasureSource,
-    /// By group.
+    /// By group. A text stands here as its rank.
     pub totals: Vec<Total>,
 }
 
@@ -54,10 +54,44 @@ impl Gauge {
         add_pieces(&self.source, pieces, self.words.as_deref(), &mut self.totals);
     }
 
+    /// The most memory that one of its totals takes beside its own size.
+    pub fn bytes_a_total(&self) -> usize {
+        match &self.source {
+            MeasureSource::Numbers(Fold::SumOfFloats, numbers) => numbers.float_sum_bytes(),
+            _ => 0,
+        }
+    }
+
+    /// The length of the texts that [`Self::into_totals`] copies.
+    pub fn text_bytes(&self) -> usize {
+        let MeasureSource::Bytes { runs, .. } = &self.source else { return 0 };
+        self.totals.iter().filter_map(|total| text_of(total, runs)).map(|it| it.bytes().len()).sum()
+    }
+
+    pub fn into_totals(mut self) -> Vec<Total> {
+        if let MeasureSource::Bytes { is_least, runs } = &self.source {
+            for total in &mut self.totals {
+                let text = text_of(total, runs).map(KeyRef::owned);
+                *total = if *is_least { Total::Least(text) } else { Total::Greatest(text) };
+            }
+        }
+        self.totals
+    }
+
     pub fn make_words(&mut self, rows: u32) {
         if self.words.is_none() {
             self.words = self.among.as_ref().map(|among| among.to_words(rows));
         }
+    }
+}
+
+/// The value whose rank a `total` holds.
+fn text_of<'a>(total: &Total, runs: &'a ValueRuns) -> Option<KeyRef<'a>> {
+    match total {
+        Total::Least(Some(Key::Number(rank))) | Total::Greatest(Some(Key::Number(rank))) => {
+            runs.value(*rank as u32)
+        }
+        _ => None,
     }
 }
 
@@ -88,7 +122,8 @@ fn add_pieces(
             }
         }
         MeasureSource::Bytes { is_least, runs } => {
-            let value = |rank: Option<u32>| runs.value(rank?).map(KeyRef::owned);
+            let value =
+                |rank: Option<u32>| rank.filter(|it| *it > 0).map(|it| Key::Number(it.into()));
             for piece in pieces {
                 let ranks = bits_of(taken(piece)).map(|bit| runs.rank_at(piece.place, bit));
                 totals[piece.group as usize] += match is_least {

@@ -14,6 +14,7 @@ mod columns;
 mod evaluate;
 mod expression;
 mod facets;
+mod float_sum;
 mod grouping;
 mod iso;
 mod key;

@@ -11,20 +11,20 @@ use lakepin_blocks::{ObjectId, Reads, Result, Weight};
 
 use super::by_row::{WORD_ROWS, Word, bits_of};
 use super::expression::Expression;
-use super::key::{Key, float_of_rank, float_rank};
+use super::float_sum::FloatSum;
+use super::key::{Key, float_of_rank};
 use super::part::FilterPart;
 use super::totals::{Fold, Total};
 use crate::prefetch;
 
 /// Up to so many rows of a word are sooner added one by one than all its rows are at once.
 const FEW_ROWS: u32 = 4;
-/// Floats are added in so many sums at once, since the compiler may not reorder one.
-const FLOAT_LANES: usize = 8;
 
 pub(super) struct Numbers {
     by_row: ByRow,
     /// For each [`Fold`] that has been asked for, the key that it makes of each word of rows.
     by_word: [OnceLock<Vec<i128>>; 4],
+    float_sum_bytes: OnceLock<usize>,
 }
 
 /// The key of each row, or 0 for null, up to the end of the last word.
@@ -56,7 +56,7 @@ impl FilterPart {
                 let Key::Number(number) = expression.value(key) else { return Ok(true) };
                 alike.for_each(part.rows, |row| by_row.set(row as usize, number)).map(|()| true)
             })?;
-            Ok(Numbers { by_row, by_word: Default::default() })
+            Ok(Numbers::new(by_row))
         })
     }
 }
@@ -84,8 +84,25 @@ impl ByRow {
 }
 
 impl Numbers {
+    fn new(by_row: ByRow) -> Self {
+        Self { by_row, by_word: Default::default(), float_sum_bytes: OnceLock::new() }
+    }
+
+    /// The most memory that a sum of some of them takes beside its own size, if they are floats.
+    pub fn float_sum_bytes(&self) -> usize {
+        fn of<N: Into<i128> + Copy>(ranks: &[N]) -> usize {
+            FloatSum::most_bytes(ranks.iter().map(|&rank| float_of_rank(rank.into())))
+        }
+        *self.float_sum_bytes.get_or_init(|| match &self.by_row {
+            ByRow::Short(all) => of(all),
+            ByRow::Long(all) => of(all),
+            ByRow::Huge(all) => of(all),
+        })
+    }
+
     pub fn folder(&self, fold: Fold) -> NumberFold<'_> {
         let by_word = self.by_word[fold as usize].get_or_init(|| match &self.by_row {
+            _ if fold == Fold::SumOfFloats => Vec::new(),
             ByRow::Short(all) => of_each_word(fold, all),
             ByRow::Long(all) => of_each_word(fold, all),
             ByRow::Huge(_) => Vec::new(),
@@ -101,8 +118,13 @@ impl NumberFold<'_> {
         let (fold, first) = (self.fold, (place * WORD_ROWS) as usize);
         let key = match self.by_row {
             _ if bits == 0 => return,
-            ByRow::Huge(all) => {
-                return bits_of(bits).for_each(|bit| add(fold, all[first + bit as usize], total));
+            ByRow::Huge(all) => return add_singly(fold, &all[first..], bits, total),
+            // No key could hold their exact sum.
+            ByRow::Short(all) if fold == Fold::SumOfFloats => {
+                return add_singly(fold, &all[first..], bits, total);
+            }
+            ByRow::Long(all) if fold == Fold::SumOfFloats => {
+                return add_singly(fold, &all[first..], bits, total);
             }
             _ if bits == u64::MAX => self.by_word[place as usize],
             ByRow::Short(all) => of_chosen(fold, &all.as_chunks().0[place as usize], bits),
@@ -139,10 +161,19 @@ impl NumberFold<'_> {
 fn add(fold: Fold, key: i128, total: &mut Total) {
     match fold {
         Fold::Sum => *total += Total::Sum(Some(key)),
-        Fold::SumOfFloats => *total += Total::SumOfFloats(float_of_rank(key)),
+        Fold::SumOfFloats => {
+            if let Total::SumOfFloats(sum) = total {
+                sum.add(float_of_rank(key));
+            }
+        }
         Fold::Least => *total += Total::Least(Some(Key::Number(key))),
         Fold::Greatest => *total += Total::Greatest(Some(Key::Number(key))),
     }
+}
+
+#[inline(always)]
+fn add_singly<N: Into<i128> + Copy>(fold: Fold, keys: &[N], bits: u64, total: &mut Total) {
+    bits_of(bits).for_each(|bit| add(fold, keys[bit as usize].into(), total));
 }
 
 #[inline(always)]
@@ -179,17 +210,7 @@ fn of_chosen<N: Into<i64> + Copy>(fold: Fold, keys: &Word<N>, bits: u64) -> i128
         Fold::Sum => folded(Fold::Sum, keys_or(0), is_short),
         Fold::Least => folded(Fold::Least, keys_or(i64::MAX), is_short),
         Fold::Greatest => folded(Fold::Greatest, keys_or(i64::MIN), is_short),
-        Fold::SumOfFloats => {
-            let mut sums = [0.0; FLOAT_LANES];
-            for (step, keys) in keys.as_chunks::<FLOAT_LANES>().0.iter().enumerate() {
-                let bits = bits >> (FLOAT_LANES * step);
-                for lane in 0..FLOAT_LANES {
-                    let value = float_of_rank(keys[lane].into().into());
-                    sums[lane] += if bits & 1 << lane != 0 { value } else { 0.0 };
-                }
-            }
-            float_rank(sums.iter().sum()).into()
-        }
+        Fold::SumOfFloats => unreachable!("floats are added singly"),
     }
 }
 
@@ -204,7 +225,7 @@ fn folded(fold: Fold, keys: impl Iterator<Item = i64>, are_short: bool) -> i128 
             let (high, low) = keys.fold((0, 0), add_halves);
             (i128::from(high) << 32) + i128::from(low)
         }
-        Fold::SumOfFloats => float_rank(keys.map(|it| float_of_rank(it.into())).sum()).into(),
+        Fold::SumOfFloats => unreachable!("floats are added singly"),
         Fold::Least => keys.fold(i64::MAX, i64::min).into(),
         Fold::Greatest => keys.fold(i64::MIN, i64::max).into(),
     }
@@ -225,6 +246,7 @@ impl Weight for Numbers {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::filter::key::float_rank;
 
     #[test]
     fn any_rows_of_a_word_fold_as_they_do_one_by_one() {
@@ -236,7 +258,7 @@ mod tests {
                 let keys = if fold == Fold::SumOfFloats { &floats } else { &keys };
                 let mut by_row = ByRow::Short(vec![0; 1024]);
                 keys.iter().enumerate().for_each(|(row, key)| by_row.set(row, *key));
-                let numbers = Numbers { by_row, by_word: Default::default() };
+                let numbers = Numbers::new(by_row);
                 for (place, word) in (0..).zip(keys.chunks(WORD_ROWS as usize)) {
                     let all = u64::MAX >> (WORD_ROWS as usize - word.len());
                     for bits in [0, 0b1010, all, rng.u64(..), all >> rng.u32(..64) << rng.u32(..64)]
@@ -254,7 +276,7 @@ mod tests {
     fn plainly(fold: Fold, keys: impl Iterator<Item = i128>) -> Total {
         match fold {
             Fold::Sum => Total::Sum(Some(keys.sum())),
-            Fold::SumOfFloats => Total::SumOfFloats(keys.map(float_of_rank).sum()),
+            Fold::SumOfFloats => Total::SumOfFloats(keys.map(float_of_rank).collect()),
             Fold::Least => Total::Least(keys.min().map(Key::Number)),
             Fold::Greatest => Total::Greatest(keys.max().map(Key::Number)),
         }

@@ -340,6 +340,14 @@ fn old_segments_answer_after_a_promotion() {
 }
 
 #[test]
+fn half_a_microsecond_before_a_day_of_1969_is_not_yet_in_it() {
+    let day = -86_400_000_000_000;
+    let times = arrow::array::TimestampNanosecondArray::from(vec![day - 500, day - 499]);
+    let indexed = Indexed::in_arrival_order(PrimitiveType::TimestampNs, &times);
+    assert_eq!(indexed.rows("c::DATE = '1969-12-31'").0, [1]);
+}
+
+#[test]
 fn damaged_blocks_with_right_checksums_never_panic() {
     let mut refused = 0;
     for (sample, mut rng) in samples(5) {

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use super::expression::Expression;
+use super::float_sum::FloatSum;
 use super::key::{Key, float_rank};
 use super::numbered::Numbered;
 use super::predicate::Predicate;
@@ -44,7 +45,7 @@ pub enum Total {
     /// A count or an exact sum. Absent once it has overflowed.
     Sum(Option<i128>),
     /// A sum of floats.
-    SumOfFloats(f64),
+    SumOfFloats(FloatSum),
     /// Absent while there is no value.
     Least(Option<Key>),
     /// Likewise.
@@ -61,8 +62,8 @@ pub struct Totals {
     keys: Numbered<u32>,
     /// Those of one group after those of another.
     totals: Vec<Total>,
-    /// The length of each group's texts, added up.
-    text_bytes: usize,
+    /// The length of each group's texts and sums of floats, added up.
+    varying_bytes: usize,
 }
 
 /// How one of a query's aggregates follows from the totals of a group.
@@ -109,11 +110,22 @@ impl Measure {
     pub fn zero(&self) -> Total {
         match self {
             Self::Count(_) | Self::Numbers(Fold::Sum, _) => Total::Sum(Some(0)),
-            Self::Numbers(Fold::SumOfFloats, _) => Total::SumOfFloats(0.0),
+            Self::Numbers(Fold::SumOfFloats, _) => Total::SumOfFloats(FloatSum::default()),
             Self::Numbers(Fold::Least, _) | Self::Bytes { is_least: true, .. } => {
                 Total::Least(None)
             }
             Self::Numbers(Fold::Greatest, _) | Self::Bytes { .. } => Total::Greatest(None),
+        }
+    }
+}
+
+impl Total {
+    /// The memory that it takes beside its own size.
+    fn varying_bytes(&self) -> usize {
+        match self {
+            Self::Least(key) | Self::Greatest(key) => length(key),
+            Self::SumOfFloats(sum) => sum.bytes(),
+            Self::Sum(_) => 0,
         }
     }
 }
@@ -125,7 +137,7 @@ impl AddAssign for Total {
             (Self::Sum(sum), Self::Sum(more)) => {
                 *sum = sum.zip(more).and_then(|(sum, more)| sum.checked_add(more));
             }
-            (Self::SumOfFloats(sum), Self::SumOfFloats(more)) => *sum += more,
+            (Self::SumOfFloats(sum), Self::SumOfFloats(more)) => sum.take_in(&more),
             (Self::Least(least), Self::Least(more @ Some(_)))
                 if least.is_none() || more < *least =>
             {
@@ -146,8 +158,8 @@ impl Totals {
         keys: Numbered<u32>,
         totals: Vec<Total>,
     ) -> Self {
-        let text_bytes = text_bytes(&values, keys.items(), &totals);
-        Self { values, keys, totals, text_bytes }
+        let varying_bytes = varying_bytes(&values, keys.items(), &totals);
+        Self { values, keys, totals, varying_bytes }
     }
 
     /// The number of groups.
@@ -157,12 +169,25 @@ impl Totals {
 
     /// An estimate of its memory, which holds even if no two groups share a value.
     pub fn bytes(&self) -> usize {
-        Self::bytes_of(self.keys.items().len() + self.totals.len() + self.count()) + self.text_bytes
+        Self::bytes_of(self.keys.items().len() + self.totals.len() + self.count())
+            + self.varying_bytes
     }
 
     /// That of so many keys and totals in lists that grow, without their texts.
     pub(super) fn bytes_of(cells: usize) -> usize {
         2 * cells * size_of::<Total>()
+    }
+
+    /// Each group's values that are bytes, in its key and in its totals.
+    pub fn texts(&self) -> impl Iterator<Item = &[u8]> {
+        let of_totals = self.totals.iter().filter_map(|total| match total {
+            Total::Least(key) | Total::Greatest(key) => Some(key),
+            Total::Sum(_) | Total::SumOfFloats(_) => None,
+        });
+        values_of(&self.values, self.keys.items()).chain(of_totals).filter_map(|key| match key {
+            Some(Key::Bytes(text)) => Some(&text[..]),
+            _ => None,
+        })
     }
 
     /// The values of each part of a key.
@@ -201,12 +226,16 @@ impl AddAssign for Totals {
         for (there, here) in self.keys.take_in(&keys).into_iter().enumerate() {
             let (start, added) = (here as usize * measures, added.by_ref().take(measures));
             if start < self.totals.len() {
-                izip!(added, &mut self.totals[start..]).for_each(|(more, sum)| *sum += more);
+                for (more, sum) in izip!(added, &mut self.totals[start..]) {
+                    self.varying_bytes -= sum.varying_bytes();
+                    *sum += more;
+                    self.varying_bytes += sum.varying_bytes();
+                }
                 continue;
             }
             self.totals.extend(added);
             let key = &keys.items()[cells(keys.items(), keys.count(), there)];
-            self.text_bytes += text_bytes(&self.values, key, &self.totals[start..]);
+            self.varying_bytes += varying_bytes(&self.values, key, &self.totals[start..]);
         }
     }
 }
@@ -217,16 +246,20 @@ fn cells<T>(all: &[T], groups: usize, group: usize) -> Range<usize> {
     group * each..(group + 1) * each
 }
 
-/// The length of the texts in some groups' `keys`, which are numbers of `values`, and in their `totals`.
-fn text_bytes(values: &[Numbered<Option<Key>>], keys: &[u32], totals: &[Total]) -> usize {
-    let length = |key: &Option<Key>| key.as_ref().map_or(0, |key| key.as_ref().bytes().len());
-    let of_keys = izip!(keys, values.iter().cycle());
-    let of_keys = of_keys.map(|(&value, values)| length(&values.items()[value as usize]));
-    let of_totals = totals.iter().map(|total| match total {
-        Total::Least(key) | Total::Greatest(key) => length(key),
-        Total::Sum(_) | Total::SumOfFloats(_) => 0,
-    });
-    of_keys.chain(of_totals).sum()
+/// The length of some groups' `keys`, which are numbers of `values`, and of their `totals`.
+fn varying_bytes(values: &[Numbered<Option<Key>>], keys: &[u32], totals: &[Total]) -> usize {
+    values_of(values, keys).map(length).chain(totals.iter().map(Total::varying_bytes)).sum()
+}
+
+fn values_of<'a>(
+    values: &'a [Numbered<Option<Key>>],
+    keys: &'a [u32],
+) -> impl Iterator<Item = &'a Option<Key>> {
+    izip!(keys, values.iter().cycle()).map(|(&value, values)| &values.items()[value as usize])
+}
+
+fn length(key: &Option<Key>) -> usize {
+    key.as_ref().map_or(0, Key::text_len)
 }
 
 /// The place of each of some distinct `values` in their order.
@@ -273,14 +306,14 @@ impl Aggregate {
                 double((*sum)? as f64 / (count_at(known) as f64 * 10f64.powi(scale as i32)))
             }
             (&AggregateForm::Mean { known, .. }, Total::SumOfFloats(sum)) => {
-                double(sum / count_at(known) as f64)
+                double(sum.rounded() / count_at(known) as f64)
             }
             (&AggregateForm::Sum { decimal_scale: Some(scale), .. }, Total::Sum(sum)) => {
                 Key::Number((*sum)?)
                     .to_json(&PrimitiveType::Decimal { precision: 38, scale }.into())
             }
             (_, Total::Sum(sum)) => return sum.map(Figure::Whole),
-            (_, Total::SumOfFloats(sum)) => double(*sum),
+            (_, Total::SumOfFloats(sum)) => double(sum.rounded()),
             (
                 AggregateForm::Extreme(kind),
                 Total::Least(Some(key)) | Total::Greatest(Some(key)),

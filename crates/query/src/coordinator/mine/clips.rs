@@ -1,8 +1,9 @@
 //! `window`: the rows around each hit. Windows that overlap make one *clip*.
 
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 use lakepin_segment::RowSet;
 use lakepin_segment::filter::{Key, Predicate};
@@ -12,23 +13,28 @@ use super::MinedRow;
 use super::harvest::Harvest;
 use super::plan::WindowPlan;
 use super::steps::Steps;
-use crate::admission::Use;
+use crate::admission::{Reservation, Use};
 use crate::api::ErrorCode;
 use crate::coordinator::lots::lots;
 use crate::failure::Result;
 use crate::limits::CLIPPED_ROWS;
-use crate::protocol::mining::{Clip, Clipped, ClippedRow, Clips, MineTask};
+use crate::protocol::mining::{Clip, Clipped, ClippedRow, Clips, KeyedRows, MineTask};
 use crate::protocol::{Matching, RowId, SegmentTask};
 
 /// One call names about so many hits or clips.
 const NAMED_AT_ONCE: usize = 1 << 16;
+/// So many bytes of a key count as one of those.
+const BYTES_A_NAME: usize = 64;
+/// A key is held for the windows, and then for the clips.
+const KEY_COPIES: usize = 2;
 /// One round lists about so many rows, unless a single segment has more.
 const LISTED_AT_ONCE: usize = 1 << 21;
 
 /// The window of the hit at some rank.
 #[derive(Debug, Clone)]
 struct HitWindow {
-    by: Key,
+    /// All windows with one key share it.
+    by: Arc<Key>,
     range: RangeInclusive<i128>,
     rank: u32,
 }
@@ -45,9 +51,12 @@ struct Merged {
 pub async fn around(steps: &Steps<'_>, plan: &WindowPlan, hits: Vec<MinedRow>) -> Result<Harvest> {
     let admission = &steps.query.dispatch.node.admission;
     let _memory = admission.reserve(Use::Mined, 2 * hits.len() * size_of::<HitWindow>())?;
-    let Merged { of_keys, alone } = merged(windows(steps, plan, &hits).await?, hits.len());
+    let (windows, _keys_memory) = windows(steps, plan, &hits).await?;
+    let Merged { of_keys, alone } = merged(windows, hits.len());
     let (mut rounds, mut total) = (Vec::new(), alone.len());
-    for of_keys in lots(of_keys, NAMED_AT_ONCE, |(_, clips)| clips.len()) {
+    for of_keys in
+        lots(of_keys, NAMED_AT_ONCE, |(key, clips)| clips.len() + key.text_len() / BYTES_A_NAME)
+    {
         let clips = Clips { by: plan.by, order: plan.order, of_keys };
         let task = MineTask::CountClipped(clips.clone());
         let counts = ask::<(u32, usize)>(steps, None, rows_with_keys(&clips), task).await?;
@@ -77,12 +86,14 @@ pub async fn around(steps: &Steps<'_>, plan: &WindowPlan, hits: Vec<MinedRow>) -
     Ok(harvest)
 }
 
-/// Those of the `hits` that have one.
+/// Those of the `hits` that have one, and the memory of their keys.
 async fn windows(
     steps: &Steps<'_>,
     plan: &WindowPlan,
     hits: &[MinedRow],
-) -> Result<Vec<HitWindow>> {
+) -> Result<(Vec<HitWindow>, Vec<Reservation>)> {
+    let mut memory = steps.query.dispatch.node.admission.allowance(Use::Mined);
+    let (mut keys, mut key_bytes) = (HashSet::<Arc<Key>>::default(), 0);
     let mut windows = Vec::with_capacity(hits.len());
     let ranked = hits.iter().map(|hit| hit.row).zip(0..).sorted_unstable().collect_vec();
     for ranked in ranked.chunks(NAMED_AT_ONCE) {
@@ -90,12 +101,22 @@ async fn windows(
             Matching { among: Some(ranked.iter().map(|it| it.0).collect()), ..Matching::default() };
         let task = MineTask::Keys { fields: [plan.by, plan.order] };
         let ranks: HashMap<RowId, u32> = ranked.iter().copied().collect();
-        let keyed = ask::<(RowId, Key, Key)>(steps, None, matching, task).await?.into_iter();
-        windows.extend(keyed.filter_map(|(row, by, order)| {
-            Some(HitWindow { by, range: plan.reach.around(&order)?, rank: *ranks.get(&row)? })
-        }));
+        for (by, rows) in ask::<KeyedRows>(steps, None, matching, task).await? {
+            let by = keys.get(&by).cloned().unwrap_or_else(|| {
+                key_bytes += size_of::<Key>() + by.text_len();
+                Arc::new(by)
+            });
+            windows.extend(rows.into_iter().filter_map(|(row, order)| {
+                let (range, rank) = (plan.reach.around(&order)?, *ranks.get(&row)?);
+                Some(HitWindow { by: by.clone(), range, rank })
+            }));
+            keys.insert(by);
+        }
+        if !memory.covers(KEY_COPIES * key_bytes) {
+            break;
+        }
     }
-    Ok(windows)
+    Ok((windows, memory.finish()?))
 }
 
 fn merged(mut windows: Vec<HitWindow>, hits: usize) -> Merged {
@@ -116,7 +137,7 @@ fn merged(mut windows: Vec<HitWindow>, hits: usize) -> Merged {
     let number = |rank| leaders.partition_point(|other| *other < rank) as u32;
     let of_keys = windows.chunk_by(|a, b| a.by == b.by).map(|clips| {
         let clip = |it: &HitWindow| Clip { range: it.range.clone(), number: number(it.rank) };
-        (clips[0].by.clone(), clips.iter().map(clip).collect())
+        (Key::clone(&clips[0].by), clips.iter().map(clip).collect())
     });
     Merged {
         of_keys: of_keys.collect(),
@@ -164,7 +185,7 @@ mod tests {
         let windows =
             [(7, 10..=14, 3), (7, 20..=24, 0), (5, 12..=16, 4), (7, 14..=18, 2), (7, 25..=29, 5)];
         let windows =
-            windows.map(|(by, range, rank)| HitWindow { by: Key::Number(by), range, rank });
+            windows.map(|(by, range, rank)| HitWindow { by: Key::Number(by).into(), range, rank });
         let clip = |range, number| Clip { range, number };
         let of_keys = vec![
             (Key::Number(5), vec![clip(12..=16, 3)]),

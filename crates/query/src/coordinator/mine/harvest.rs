@@ -50,7 +50,7 @@ struct HarvestedRow {
     file: u32,
     clip: u32,
     position: u64,
-    offset: u64,
+    offset: u128,
 }
 
 impl Harvest {

@@ -14,8 +14,20 @@ use crate::mount::Version;
 impl FollowedTable {
     /// Whether the node holds its share, or there is none to hold.
     pub(in crate::follow) fn is_taken_up(&self) -> bool {
-        self.has_nothing_to_serve()
-            || (self.state.borrow().served.is_some() && self.share.is_warm())
+        let state = self.state.borrow();
+        state.observation.facts.root.is_none() || (state.served.is_some() && self.share.is_warm())
+    }
+
+    pub(in crate::follow) fn has_failed_to_mount(&self) -> bool {
+        self.state.borrow().mount_error.is_some()
+    }
+
+    /// Whether the newest version still cannot be mounted, and not because this node alone lacks the store.
+    pub(in crate::follow) async fn fails_to_mount_anywhere(&self) -> bool {
+        let Some(root) = self.state.borrow().observation.facts.root else { return true };
+        let is_own_trouble = async || self.probe.is_cut_off().await;
+        // The store may go or come back meanwhile.
+        !is_own_trouble().await && self.version(root).await.is_err() && !is_own_trouble().await
     }
 
     /// A node that starts while the index is behind a commit has seen nothing that proves its version

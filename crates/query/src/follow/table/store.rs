@@ -42,10 +42,7 @@ impl StoreProbe {
             health.doubted().await;
             loop {
                 let is_readable = self.can_read_store().await;
-                // The store may have come back for all between this node's probe and its peers'.
-                let is_cut_off = !is_readable
-                    && self.can_a_peer_read_store().await
-                    && timeout(PROBE_EVERY, self.can_read_store()).await != Ok(true);
+                let is_cut_off = !is_readable && self.can_only_others_read_store().await;
                 if health.set_cut_off(is_cut_off) {
                     tracing::warn!(table = %self.table, is_cut_off, "this node's access to the store changed");
                 }
@@ -55,6 +52,17 @@ impl StoreProbe {
                 }
             }
         }
+    }
+
+    /// Whether this node cannot read the store now, while a peer can.
+    pub(super) async fn is_cut_off(&self) -> bool {
+        !self.can_read_store().await && self.can_only_others_read_store().await
+    }
+
+    /// The store may have come back for all between this node's probe and its peers'.
+    async fn can_only_others_read_store(&self) -> bool {
+        self.can_a_peer_read_store().await
+            && timeout(PROBE_EVERY, self.can_read_store()).await != Ok(true)
     }
 
     /// Reads one byte of the newest root. A store that says that it is missing has answered too.

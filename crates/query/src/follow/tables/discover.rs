@@ -13,6 +13,7 @@ use super::FollowedTables;
 use crate::api::{ErrorCode, QueryError};
 use crate::failure::{Failure, Result};
 use crate::follow::links::LISTING;
+use crate::follow::observer::Observer;
 use crate::follow::table::FollowedTable;
 use crate::mount::Version;
 use crate::protocol::{Call, VersionName};
@@ -59,19 +60,57 @@ impl FollowedTables {
                         && has_new
                         && found.as_ref().is_ok_and(|it| it.iter().all(is_missing));
                     self.note_other_catalog(has_other_catalog);
-                    let mut is_behind_peer = found.is_err() || has_other_catalog;
-                    let errors = found.iter().flatten().filter_map(|table| table.as_ref().err());
-                    // A copy, or a table whose index was dropped, only seems to have one.
-                    for error in errors.filter(|error| error.code != ErrorCode::NotFound) {
-                        tracing::warn!(%error, "cannot follow a table");
-                        is_behind_peer |= is_from_peer;
+                    let mut unopened = Vec::new();
+                    for (name, table) in names.iter().zip(found.iter().flatten()) {
+                        // A copy, or a table whose index was dropped, only seems to have one.
+                        if let (Err(error), false) = (table, is_missing(table)) {
+                            tracing::warn!(%error, "cannot follow a table");
+                            unopened.push((name, error.code));
+                        }
                     }
+                    let is_behind_peer = found.is_err()
+                        || has_other_catalog
+                        || (is_from_peer
+                            && !self.listed.load(Relaxed)
+                            && self.must_wait_for(&unopened).await);
                     self.listed.fetch_or(!is_behind_peer, Relaxed);
                 }
                 Err(error) => tracing::warn!(%error, "cannot list the catalog's tables"),
             }
             sleep(LIST_EVERY).await;
         }
+    }
+
+    /// Whether a starting node should not do without these tables of its peers, which it failed to
+    /// open. One that no node could open now holds none back, but no node starts without the catalog.
+    async fn must_wait_for(&self, unopened: &[(&Arc<str>, ErrorCode)]) -> bool {
+        let peers = &self.links.peers;
+        for &(table, code) in unopened {
+            if code == ErrorCode::CatalogUnavailable && self.followed.all().is_empty() {
+                return true;
+            }
+            let call = Call::Opens { table: table.clone() };
+            let ask = async |watcher| {
+                tokio::select! {
+                    opens = peers.call::<bool>(watcher, &call) => opens.ok(),
+                    () = peers.cluster.suspected(watcher) => None,
+                }
+            };
+            let answers = join_all(peers.other_watchers(LISTING).into_iter().map(ask)).await;
+            if answers.contains(&Some(true)) || !answers.contains(&Some(false)) {
+                return true;
+            }
+        }
+        false
+    }
+
+    /// Whether this node could open the table if it started now.
+    pub async fn could_open(&self, name: &str) -> bool {
+        let Ok(name) = name.parse::<TableName>() else { return false };
+        let Ok(observer) = Observer::open(&self.links, &name).await else { return false };
+        // The catalog's client does not read a metadata file that it has read before.
+        let table = observer.index().table;
+        table.storage.get_range(&table.metadata_location, 0..1).await.is_ok()
     }
 
     /// Waits until the members have been the same for a while. A node that knows only part of a

@@ -4,11 +4,14 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use foldhash::HashSet;
+use futures::future::join_all;
 use lakepin_cluster::LifeStage;
 use tokio::time::sleep;
 
 use super::FollowedTables;
 use crate::api::{ErrorCode, QueryError};
+use crate::follow::table::FollowedTable;
 
 const CHECK_EVERY: Duration = Duration::from_millis(50);
 const PROBE_EVERY: Duration = Duration::from_secs(1);
@@ -48,6 +51,7 @@ impl FollowedTables {
     /// Makes the node ready once it holds its share. Where no others serve, it does not wait long.
     pub(super) async fn join(self: Arc<Self>) {
         let cluster = &self.links.peers.cluster;
+        let mut broken = HashSet::default();
         while cluster.stage() == LifeStage::Joining {
             sleep(CHECK_EVERY).await;
             let (is_listed, tables) = (self.listed.load(Relaxed), self.all());
@@ -55,7 +59,9 @@ impl FollowedTables {
                 continue;
             }
             let is_shut_out = cluster.is_shut_out().await;
-            let cold = Vec::from_iter(tables.iter().filter(|table| !table.is_taken_up()));
+            broken = broken_among(&tables, &broken).await;
+            let cold = tables.iter().filter(|it| !it.is_taken_up() && !broken.contains(&it.name));
+            let cold = Vec::from_iter(cold);
             if is_shut_out && tables.iter().any(|table| table.share.lacks_disk()) {
                 self.hindrance.lock().0.iter_mut().for_each(|cause| *cause = SHUT_OUT);
             } else if cold.is_empty() {
@@ -83,4 +89,19 @@ impl FollowedTables {
             sleep(CHECK_EVERY).await;
         }
     }
+}
+
+/// The names of the `tables` that no other node would mount either. Some are `known` to be so.
+async fn broken_among(
+    tables: &[Arc<FollowedTable>],
+    known: &HashSet<Arc<str>>,
+) -> HashSet<Arc<str>> {
+    let mut verdicts = Vec::new();
+    for table in tables.iter().filter(|table| table.has_failed_to_mount()) {
+        verdicts.push(async move {
+            let is_broken = known.contains(&table.name) || table.fails_to_mount_anywhere().await;
+            is_broken.then(|| table.name.clone())
+        });
+    }
+    join_all(verdicts).await.into_iter().flatten().collect()
 }

@@ -7,7 +7,7 @@ use super::literal::{ComparedType, Literal};
 use super::operand::Operand;
 use super::syntax::{bare, plain_arguments};
 use super::{interval, unsupported};
-use crate::filter::calendar::{CalendarStep, Interval, NANOS_PER_DAY, NANOS_PER_MICRO, TimeUnit};
+use crate::filter::calendar::{CalendarStep, Interval, NANOS_PER_DAY, TimeUnit};
 use crate::filter::expression::Function;
 use crate::filter::key::float_of_rank;
 use crate::filter::{FilterError, Key};
@@ -164,8 +164,7 @@ fn truncated(time: Operand, unit: TimeUnit) -> Option<Operand> {
         ComparedType::Timestamp { zoned: true, .. } => (time, ZONED),
         // DuckDB first rounds these to the nearest microsecond.
         ComparedType::Timestamp { nanos: true, .. } => {
-            let half = Interval { months: 0, nanos: NANOS_PER_MICRO / 2 };
-            (time.stepping(CalendarStep::Add(half), TIMESTAMP), TIMESTAMP)
+            (time.stepping(CalendarStep::Round, TIMESTAMP), TIMESTAMP)
         }
         ComparedType::Timestamp { .. } | ComparedType::Date => (time, TIMESTAMP),
         _ => return None,
