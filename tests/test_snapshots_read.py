@@ -9,7 +9,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from changes import writer
-from harness import LAKEPIN, Refused, eventually
+from harness import LAKEPIN, Refused, eventually, known_bug
 
 import lakepin
 
@@ -323,3 +323,38 @@ def test_a_clients_subqueries_do_not_go_back(shared, monkeypatch, seen_by):
         handle.mine(filter=t.filter),
     ]:
         assert ids_in(result.to_arrow()) == [2, 12]
+
+
+@pytest.mark.parametrize(
+    ("command", "source"), [("search", "--request"), ("search", "--batch"), ("mine", "--request")]
+)
+def test_a_flag_for_the_searched_snapshot_leaves_the_choice_for_the_labels(shared, command, source):
+    t, file = shared, shared.file("json")
+    for choice in {"ref": "old"}, {"as_of": t.then}:
+        request = {"filter": t.filter, "snapshot": choice, "side_snapshots": {t.side: choice}}
+        file.write_text(json.dumps(request))
+        for flag in "--ref=main", f"--snapshot={t.new}":
+            assert t.written(f"{source}={file}", flag, command=command) == [1, 11]
+
+
+def test_a_subquery_of_the_searched_table_follows_the_query_of_a_commands_export(shared):
+    t, file = shared, shared.file()
+    t.shell(f"--filter={t.own}", f"--snapshot={t.old}", "--all", "-o", file)
+    query = lakepin.Export.read(file).query
+    assert ids_in(t.handle().search(**query).to_arrow()) == [3]
+    assert ids_in(t.handle().search(**query | {"snapshot": t.new}).to_arrow()) == [4, 14]
+
+
+def test_keep_leaves_no_tag_if_the_labels_take_no_commits(tables):
+    t, old_trino = tables, {"trino_query_id": "20240101_000000_00001_abcde"}
+    t.labels.refresh().append(rows([20]), snapshot_properties=old_trino)
+    t.service.catch_up(t.labels)
+    refused = t.shell(f"--filter={t.filter}", "--keep=half", check=False)
+    assert refused.returncode == 2 and "makes no commits" in refused.stderr
+    assert "half" not in tags_of(t.frames)
+
+
+@known_bug("B159")
+def test_keep_leaves_no_tag_if_its_facets_are_refused(tables):
+    refused = tables.shell("--facets=missing", "--keep=facets", check=False)
+    assert refused.returncode == 2 and "facets" not in tags_of(tables.frames)

@@ -10,7 +10,7 @@ import pytest
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import padding
-from harness import FRAME_INDEX, Lake, Service, eventually, frames
+from harness import FRAME_INDEX, Lake, Service, eventually, frames, known_bug
 from harness.outside import postgres, program
 
 NAME = "robots.frames"
@@ -261,3 +261,43 @@ def test_renewed_certificates_are_read_without_a_restart(database, tmp_path, mod
         table.refresh().append(frames(10, 10))
         service.catch_up(table)
         assert service.search(table, count=True, limit=0)["count"] == 20
+
+
+def test_a_servers_certificate_that_an_authority_signed_may_be_an_authority(database):
+    words = "-subj /CN=localhost -addext subjectAltName=DNS:localhost -CA root.crt -CAkey root.key"
+    words += " -addext basicConstraints=CA:TRUE -keyout deputy.key -out deputy.crt"
+    openssl(database.folder, f"req -x509 -nodes {words}")
+    database.serve("deputy")
+    for mode in "require", "verify-full":
+        assert not is_refused_by_libpq(database.uri(mode, rootcert="root.crt"))
+        assert database.refusal(mode, rootcert="root.crt") == ""
+        assert "certificate" in database.refusal(mode, rootcert="forged.crt")
+    assert "name" in database.refusal("verify-full", "127.0.0.1", rootcert="root.crt")
+
+
+@pytest.mark.parametrize("signer", ["", " -CA root.crt -CAkey root.key"])
+@pytest.mark.parametrize("purposes", ["clientAuth", "clientAuth,serverAuth"])
+def test_a_certificate_that_is_only_for_clients_proves_no_server(database, signer, purposes):
+    own = f"purposes-{len(signer)}-{len(purposes)}"
+    words = f"-subj /CN=localhost -addext subjectAltName=DNS:localhost{signer}"
+    words += f" -addext extendedKeyUsage={purposes} -addext basicConstraints=CA:TRUE"
+    openssl(database.folder, f"req -x509 -nodes {words} -keyout {own}.key -out {own}.crt")
+    database.serve(own)
+    trusted, is_refused = "root.crt" if signer else f"{own}.crt", purposes == "clientAuth"
+    for mode in "require", "verify-full":
+        assert is_refused_by_libpq(database.uri(mode, rootcert=trusted)) == is_refused
+        refusal = database.refusal(mode, rootcert=trusted)
+        assert "certificate" in refusal if is_refused else refusal == ""
+
+
+@known_bug("B158")
+def test_a_certificate_of_version_1_may_lie_below_an_intermediate_authority(database):
+    folder = database.folder
+    words = "-subj /CN=middle -addext basicConstraints=CA:TRUE -CA root.crt -CAkey root.key"
+    openssl(folder, f"req -x509 -nodes {words} -keyout middle.key -out middle.crt")
+    issue(folder, "below", "localhost", by="middle")
+    chain = (folder / "below.crt").read_text() + (folder / "middle.crt").read_text()
+    (folder / "below.crt").write_text(chain)
+    database.serve("below")
+    psycopg2.connect(database.uri("require", rootcert="root.crt")).close()
+    assert database.refusal("require", rootcert="root.crt") == ""

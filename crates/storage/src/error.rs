@@ -4,6 +4,9 @@ use std::fmt::Display;
 
 use crate::name::{NotAName, TableName};
 
+/// What a failure of the store says if it has no such bucket.
+pub(crate) const BUCKET_IS_MISSING: &str = "the store does not know the bucket";
+
 /// Why a call to the catalog or the store failed. No message holds a secret.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
@@ -52,6 +55,16 @@ impl Error {
             self,
             Self::Conflict(_) | Self::CommitUnknown(_) | Self::Catalog(_) | Self::Store(_)
         )
+    }
+
+    /// Whether the store will not show what lies at a location, because it denies us that or has no
+    /// such bucket. That says nothing of the file, and may last for good.
+    pub fn is_out_of_reach(&self) -> bool {
+        match self {
+            Self::Denied(_) => true,
+            Self::Store(cause) => cause.contains(BUCKET_IS_MISSING),
+            _ => false,
+        }
     }
 
     /// Sorts the store's `error` about `location`.

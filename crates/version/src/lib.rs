@@ -25,7 +25,7 @@ pub use commands::alter::alter;
 pub use commands::bind::{BindOptions, bind};
 pub use commands::create::create;
 pub use commands::dropping::{DropOptions, Dropped, drop_index};
-pub use commands::keep::{keep, release, require_free};
+pub use commands::keep::{keep, release, require_keepable};
 pub use commands::orphans::{Orphan, orphans, remove_orphans};
 pub use commands::purging::{Remains, tend_drops, withdraw_objections};
 pub use error::{Error, Result, Unindexed};

@@ -206,8 +206,8 @@ impl TableSearch {
         Ok(())
     }
 
-    /// Fails with [`Error::Denied`] also if it is the store that refuses. A catalog may hold any number
-    /// of tables whose files we may not read.
+    /// Fails with [`Error::Denied`] also if it is the store that refuses, or that lacks the bucket. A
+    /// catalog may hold any number of tables whose files we cannot read.
     async fn load(&self, name: &TableName) -> Result<LoadedTable> {
         let (discovery, loader) = (&self.discovery, &self.discovery.loader);
         let loaded = loader.fetch(name).await;
@@ -223,7 +223,12 @@ impl TableSearch {
         {
             return Err(denial);
         }
-        loaded
+        match loaded {
+            Err(error @ Error::Store(_)) if error.is_out_of_reach() => {
+                Err(Error::Denied(error.to_string()))
+            }
+            loaded => loaded,
+        }
     }
 
     /// Reads the marker of a table that lacks the property, and says whether it is new and empty.

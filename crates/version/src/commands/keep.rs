@@ -146,8 +146,23 @@ async fn require_consent(catalog: &Catalog, table: &Table, index: Option<&Index>
     is_allowed.then_some(()).ok_or_else(|| no_consent(table, remedy))
 }
 
+/// Fails if [`keep`] would find that `name` is taken, or that it may not commit. It changes nothing.
+pub async fn require_keepable(
+    catalog: &Catalog,
+    table: &Table,
+    name: &str,
+    snapshot_id: i64,
+) -> Result<()> {
+    let index = match Index::find(catalog, table.clone()).await? {
+        Standing::Owns(index) => Some(index),
+        Standing::Unindexed | Standing::CopyOf(_) => None,
+    };
+    require_consent(catalog, table, index.as_deref()).await?;
+    require_free(table, name, snapshot_id)
+}
+
 /// Fails unless `table` can get a tag of this `name` on that snapshot, or has it.
-pub fn require_free(table: &Table, name: &str, snapshot_id: i64) -> Result<()> {
+fn require_free(table: &Table, name: &str, snapshot_id: i64) -> Result<()> {
     if !may_tag(table) {
         return Err(Error::Invalid("in S3 Tables, a tag would stop all expiry".into()));
     }

@@ -102,7 +102,7 @@ impl<'a> RegistrySearch<'a> {
             if self.read.insert(location.clone()) {
                 let file = RegistryFile::at(self.table.storage_for(&location), &location);
                 let fetched = match unless_closed(file.fetch().await) {
-                    Err(Error::Lake(lakepin_lake::Error::Denied(_))) if !self.is_at_own()? => {
+                    Err(Error::Lake(error)) if error.is_out_of_reach() && !self.is_at_own()? => {
                         continue;
                     }
                     fetched => fetched?,
@@ -116,7 +116,7 @@ impl<'a> RegistrySearch<'a> {
     }
 
     /// Whether it has come to the registry in which the table's index must be. We may lack the right to
-    /// the others, and to that of a copy's or a clone's original.
+    /// the others, and to that of a copy's or a clone's original, and their buckets may be gone.
     fn is_at_own(&self) -> Result<bool> {
         let (name, address) = (&self.table.name, self.catalog.fingerprint());
         let is_anothers = properties::record(self.table)?

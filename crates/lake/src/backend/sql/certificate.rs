@@ -15,6 +15,10 @@ const EXTENSIONS_TAG: u8 = 0xa3;
 const BASIC_CONSTRAINTS: &[u8] = &[6, 3, 0x55, 0x1d, 0x13];
 /// The identifier 2.5.29.17.
 const OTHER_NAMES: &[u8] = &[6, 3, 0x55, 0x1d, 0x11];
+/// The identifier 2.5.29.37.
+const PURPOSES: &[u8] = &[6, 3, 0x55, 0x1d, 0x25];
+/// The identifier 1.3.6.1.5.5.7.3.1.
+const SERVER_PURPOSE: &[u8] = &[6, 8, 0x2b, 6, 1, 5, 5, 7, 3, 1];
 const TRUE: &[u8] = &[1, 1, 0xff];
 
 /// Its names and its key are in DER.
@@ -49,6 +53,14 @@ impl<'a> Certificate<'a> {
         Ok(match self.extension(BASIC_CONSTRAINTS)? {
             Some(value) => parts_of(AnyRef::from_der(value)?.value())?.first() == Some(&TRUE),
             None => self.subject == self.issuer,
+        })
+    }
+
+    /// Whether a server may use it. One that lists no purposes is good for all.
+    pub fn is_for_servers(&self) -> der::Result<bool> {
+        Ok(match self.extension(PURPOSES)? {
+            Some(value) => parts_of(AnyRef::from_der(value)?.value())?.contains(&SERVER_PURPOSE),
+            None => true,
         })
     }
 

@@ -1,7 +1,8 @@
 //! Checks a PostgreSQL server's certificate as `sslmode` asks, also if it is of X.509 version 1.
 //!
-//! Later versions are left to `webpki`. Version 1 has no extensions, so all there is to check is its
-//! dates, its issuer's signature and its common name. No chain is built for it.
+//! Later versions are left to `webpki`, unless they are pinned or are authorities. Version 1 has no
+//! extensions, so all there is to check is its dates, its issuer's signature and its common name.
+//! No chain is built for any of these.
 
 use std::io;
 use std::sync::Arc;
@@ -77,13 +78,13 @@ impl Verifier {
         Ok(Self { trust: Some(trust), algorithms })
     }
 
-    fn check_version_1(
+    /// Whether one of the `authorities` has itself signed the `certificate`, and may do so for any name.
+    fn is_issued_by_one_of(
         &self,
-        trust: &Trust,
+        authorities: &[CertificateDer],
         certificate: &Certificate,
-        host: &ServerName,
         now: UnixTime,
-    ) -> Result<(), Error> {
+    ) -> bool {
         let has_issued = |der: &CertificateDer| {
             let Ok(authority) = parse(der) else { return false };
             let Certificate { issuer, signed, signature, .. } = *certificate;
@@ -93,9 +94,19 @@ impl Verifier {
                 && anchor_from_trusted_cert(der).is_ok_and(|it| it.name_constraints.is_none())
                 && has_signed(&authority, signed, signature, self.algorithms.all)
         };
+        authorities.iter().any(has_issued)
+    }
+
+    fn check_version_1(
+        &self,
+        trust: &Trust,
+        certificate: &Certificate,
+        host: &ServerName,
+        now: UnixTime,
+    ) -> Result<(), Error> {
         let cause = if !certificate.validity.contains(&now.as_secs()) {
             "it has expired, or is not valid yet"
-        } else if !trust.authorities.iter().any(has_issued) {
+        } else if !self.is_issued_by_one_of(&trust.authorities, certificate, now) {
             "`sslrootcert` must hold the very authority that signed it"
         } else if trust.checks_name && !is_named(certificate, &host.to_str()) {
             "its common name is not the host's"
@@ -124,7 +135,10 @@ impl ServerCertVerifier for Verifier {
         }
         let is_pinned =
             certificate.subject == certificate.issuer && trust.authorities.contains(der);
-        let outcome = match is_pinned {
+        // `webpki` takes no authority for a server, and `openssl req -x509` makes one by default.
+        let is_vouched_for = certificate.is_authority() == Ok(true)
+            && self.is_issued_by_one_of(&trust.authorities, &certificate, now);
+        let outcome = match is_pinned || is_vouched_for {
             true => verify_pinned_certificate(der, host, now),
             false => trust.verifier_of(der)?.verify_server_cert(der, chain, host, ocsp, now),
         };
@@ -168,7 +182,7 @@ impl ServerCertVerifier for Verifier {
     }
 }
 
-/// Checks the dates and then the name of a server's certificate that is trusted as it stands.
+/// Checks the dates, the purpose and then the name of a server's certificate that is trusted as it stands.
 pub fn verify_pinned_certificate(
     der: &CertificateDer,
     host: &ServerName,
@@ -181,6 +195,9 @@ pub fn verify_pinned_certificate(
     }
     if now.as_secs() > *validity.end() {
         return Err(CertificateError::Expired.into());
+    }
+    if certificate.is_for_servers() != Ok(true) {
+        return Err(CertificateError::InvalidPurpose.into());
     }
     if certificate.lists_names() == Ok(false) && is_named(&certificate, &host.to_str()) {
         return Ok(ServerCertVerified::assertion());

@@ -5,6 +5,7 @@ use std::path::Path;
 
 use anyhow::{Context, bail, ensure};
 use itertools::Itertools;
+use lakepin_lake::TableName;
 use lakepin_query::api::{SearchRequest, VectorSearch};
 use lakepin_segment::filter::check_syntax;
 
@@ -17,7 +18,12 @@ use crate::exit;
 type Queries = BTreeMap<usize, SearchRequest>;
 
 /// The queries in `file`, each with the `flags` applied. With `keys`, it is a CSV file whatever its name.
-pub fn read(file: &Path, keys: Option<Vec<String>>, flags: &QueryArgs) -> anyhow::Result<Queries> {
+pub fn read(
+    file: &Path,
+    keys: Option<Vec<String>>,
+    flags: &QueryArgs,
+    table: &TableName,
+) -> anyhow::Result<Queries> {
     let ends_in = |it| file.extension().is_some_and(|extension| extension.eq_ignore_ascii_case(it));
     let has_csv_name = ends_in("csv") || ends_in("tsv");
     let delimiter = if ends_in("tsv") { b'\t' } else { b',' };
@@ -33,15 +39,22 @@ pub fn read(file: &Path, keys: Option<Vec<String>>, flags: &QueryArgs) -> anyhow
         if is_csv { from_csv(&text, keys, delimiter) } else { from_lines(&text) }
     };
     let queries = read().context(exit::usage(format!("cannot read {}", file.display())))?;
-    queries.into_iter().map(|(place, query)| Ok((place, with_flags(query, flags)?))).collect()
+    queries
+        .into_iter()
+        .map(|(place, query)| Ok((place, with_flags(query, flags, table)?)))
+        .collect()
 }
 
 /// A query's own filter holds beside the shared one. A line break ends any comment in either, and a
 /// blank one is none.
-fn with_flags(mut query: SearchRequest, flags: &QueryArgs) -> anyhow::Result<SearchRequest> {
+fn with_flags(
+    mut query: SearchRequest,
+    flags: &QueryArgs,
+    table: &TableName,
+) -> anyhow::Result<SearchRequest> {
     let given = |filter: Option<String>| filter.filter(|it| !it.trim().is_empty());
     let own = given(query.filter.take());
-    let mut query = flags.applied_to(query)?;
+    let mut query = flags.applied_to(query, table)?;
     query.filter = match (given(query.filter.take()), own) {
         (Some(shared), Some(own)) => {
             // Such a one as `a) OR (b` would undo the other. Alone, it gets the node's refusal.

@@ -44,7 +44,8 @@ pub async fn keep(
             continue;
         }
         for Tag { table, name, snapshot, .. } in &tags {
-            lakepin_version::require_free(table, name, snapshot.id.0).with_context(|| {
+            let checked = lakepin_version::require_keepable(catalog, table, name, snapshot.id.0);
+            checked.await.with_context(|| {
                 format!("cannot keep snapshot {} of {}", snapshot.id, table.name)
             })?;
         }

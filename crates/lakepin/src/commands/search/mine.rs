@@ -75,7 +75,7 @@ impl Args {
             mining.window =
                 Some(ClipWindow { by: by.clone(), order: order.clone(), around: around.clone() });
         }
-        Ok(MineRequest { search: self.query.applied_to(search)?, mining })
+        Ok(MineRequest { search: self.query.applied_to(search, &self.table)?, mining })
     }
 }
 

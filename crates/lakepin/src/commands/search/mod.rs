@@ -85,7 +85,7 @@ pub struct Args {
 pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
     let mut client = ApiClient::new(&args.url, &args.table, args.retries, settings)?;
     if let Some(file) = &args.batch {
-        let mut queries = batch_file::read(file, names(&args.batch_key), &args.query)?;
+        let mut queries = batch_file::read(file, names(&args.batch_key), &args.query, &args.table)?;
         let output = Output::create(args.format, args.output)?;
         if let Some(name) = args.keep.as_ref().filter(|_| !queries.is_empty()) {
             batch::snapshot_of(&queries, args.all)?;
@@ -96,8 +96,8 @@ pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
         return batch::run(queries, args.all, is_kept, columns, client, output).await;
     }
     let (mut request, recorded) = match &args.repeat {
-        Some(file) => repeat::repeated(file, &args.query, &mut client).await?,
-        None => (args.query.request()?, None),
+        Some(file) => repeat::repeated(file, &args.query, &args.table, &mut client).await?,
+        None => (args.query.request(&args.table)?, None),
     };
     let mut extent = match args.repeat {
         Some(_) => request.limit.map_or(OutputExtent::All, OutputExtent::Best),

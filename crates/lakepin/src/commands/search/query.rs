@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use anyhow::{Context, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use chrono::{DateTime, Utc};
+use lakepin_lake::TableName;
 use lakepin_query::api::{
     Combine, Rank, SearchRequest, SideSnapshot, SnapshotChoice, SnapshotId, TextMode, parse_time,
 };
@@ -130,9 +131,9 @@ pub struct QueryArgs {
 }
 
 impl QueryArgs {
-    /// The request that the flags make.
-    pub fn request(&self) -> anyhow::Result<SearchRequest> {
-        self.applied_to(self.base()?)
+    /// The request that the flags make of `table`.
+    pub fn request(&self, table: &TableName) -> anyhow::Result<SearchRequest> {
+        self.applied_to(self.base()?, table)
     }
 
     /// The request that --request names, or else an empty one.
@@ -163,12 +164,16 @@ impl QueryArgs {
             .or(self.as_of.map(SnapshotChoice::AsOf))
     }
 
-    /// `base` with the fields that flags replace.
-    pub fn applied_to(&self, base: SearchRequest) -> anyhow::Result<SearchRequest> {
-        self.clone().replace_fields(base)
+    /// `base`, which searches `table`, with the fields that flags replace.
+    pub fn applied_to(
+        &self,
+        base: SearchRequest,
+        table: &TableName,
+    ) -> anyhow::Result<SearchRequest> {
+        self.clone().replace_fields(base, &table.to_string())
     }
 
-    fn replace_fields(self, base: SearchRequest) -> anyhow::Result<SearchRequest> {
+    fn replace_fields(self, base: SearchRequest, searched: &str) -> anyhow::Result<SearchRequest> {
         let snapshot = self.snapshot_choice();
         let values = self.vector.as_deref().map(vector_file::read).transpose();
         let values = values.context(exit::usage("cannot read --vector"))?;
@@ -218,10 +223,15 @@ impl QueryArgs {
             ensure!(are_finite, exit::usage("a weight must be a finite number"));
         }
         let mut side_snapshots = base.side_snapshots;
-        // A record names its own snapshot again if a subquery read that, and the subquery must follow.
+        // An earlier record names its own snapshot again if a subquery read that, which must follow.
         if snapshot.is_some() && snapshot != base.snapshot {
-            side_snapshots.retain(|_, it| {
-                it.is_none() || it.as_ref().map(SideSnapshot::choice) != base.snapshot
+            side_snapshots.retain(|table, it| match it {
+                Some(read @ SideSnapshot::Answered { .. })
+                    if table.eq_ignore_ascii_case(searched) =>
+                {
+                    Some(read.choice()) != base.snapshot
+                }
+                _ => true,
             });
         }
         side_snapshots.extend(self.side_snapshot.into_iter().map(|(table, it)| (table, Some(it))));

@@ -9,6 +9,7 @@ use arrow::array::{AsArray, RecordBatch};
 use arrow::compute::filter_record_batch;
 use arrow::datatypes::{Float64Type, Int64Type};
 use itertools::izip;
+use lakepin_lake::TableName;
 use lakepin_query::api::{ErrorCode, Reading, SearchRequest, SnapshotChoice, SnapshotId};
 use parquet::arrow::ProjectionMask;
 use parquet::arrow::arrow_reader::{
@@ -39,12 +40,13 @@ pub struct Recorded {
 pub async fn repeated(
     file: &Path,
     flags: &QueryArgs,
+    table: &TableName,
     client: &mut ApiClient,
 ) -> anyhow::Result<(SearchRequest, Option<Recorded>)> {
     let unreadable = || exit::usage(format!("cannot repeat {}", file.display()));
     let ExportRecord { mut query, snapshot, page_rows } =
         ExportRecord::read(file).with_context(unreadable)?;
-    let mut request = flags.applied_to(query.clone())?;
+    let mut request = flags.applied_to(query.clone(), table)?;
     if request.snapshot != query.snapshot {
         let named = named_by(request.snapshot.clone(), client).await?;
         // A time also chooses the snapshots that subqueries read.
@@ -53,7 +55,7 @@ pub async fn repeated(
         if chooses_sides || named.is_none() || named != snapshot.as_ref().map(|it| it.id) {
             let side_snapshots = Default::default();
             let unfixed = SearchRequest { reading: None, side_snapshots, ..query };
-            return Ok((flags.applied_to(unfixed)?, None));
+            return Ok((flags.applied_to(unfixed, table)?, None));
         }
         // The flags name the export's own snapshot. Of those names, the file's is the one that
         // surely stays on it, and only another ref is worth recording.

@@ -162,7 +162,8 @@ impl HttpService for Transport {
         let reason = reason(&xml);
         // That says nothing of the file, since the request may have reached the wrong store.
         if reads_an_object && NO_BUCKET.iter().any(|code| reason.starts_with(code)) {
-            return Err(HttpError::new(HttpErrorKind::Unknown, io::Error::other(reason)));
+            let cause = io::Error::other(format!("{}: {reason}", crate::error::BUCKET_IS_MISSING));
+            return Err(HttpError::new(HttpErrorKind::Unknown, cause));
         }
         Ok(HttpResponse::from_parts(head, reason.into()))
     }

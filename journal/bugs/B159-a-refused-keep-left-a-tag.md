@@ -1,0 +1,13 @@
+# B159: a refused `--keep` leaves a tag
+
+**Found by** a model tester. Partly fixed.
+
+**How it showed.** `search --keep` exited with 2 after it had tagged the searched table, if the labels' table took no commits, or if `--facets` or `--limit` was wrong.
+
+**Cause.** The check before the first tag asked only whether each name was free. The trial query asks for no rows and no counts, so a node does not see those flags until the tags are set.
+
+**Fix.** The check also demands the consent to commit to each table. That costs one more read of each index's registry and state.
+
+**What remains.** The trial should prove the counts and the limit without doing their work. Nodes have no such request.
+
+**Tests.** `test_keep_leaves_no_tag_if_the_labels_take_no_commits`. `test_keep_leaves_no_tag_if_its_facets_are_refused` is expected to fail.
