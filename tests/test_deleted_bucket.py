@@ -58,3 +58,18 @@ def test_an_index_in_a_missing_bucket_does_not_pass_for_none(lake):
     for command in "status", "drop":
         done = lake.lakepin("index", command, NAME, check=False)
         assert done.returncode and "NoSuchBucket" in done.stderr
+
+
+def test_the_tables_earlier_bucket_hides_no_index_in_a_later_place(lake):
+    lake.environment["LAKEPIN_ALLOW_LOCATION"] = "s3://old,s3://lake"
+    tidy = {"write.metadata.delete-after-commit.enabled": "true"}
+    table = lake.create_table(NAME, frames(0, 10), location="s3://old/frames", properties=tidy)
+    for place in "second", "third":
+        lake.catalog.commit_table(table, (), (SetLocationUpdate(location=f"s3://lake/{place}"),))
+        table.refresh().overwrite(frames(0, 30))
+        if place == "second":
+            lake.lakepin("index", "create", NAME, "--filter=frame_id")
+    delete_the_old_bucket(lake)
+    assert not list(lake.objects.rglob("_lakepin/*/*/objects/*"))
+    with Service(lake, nodes=0):
+        eventually(lambda: list(lake.objects.rglob("_lakepin/*/*/objects/*")))

@@ -11,4 +11,4 @@
 **Cost.** A moved table without a stamp has no index while the bucket of that index is missing, as after a 403.
 A command that must rule out a copy of the table, as after a rename, still refuses while the catalog lists a table that it cannot load.
 
-**Tests.** `tests/test_deleted_bucket.py`.
+**Tests.** The first two of `tests/test_deleted_bucket.py` fail without the fix. Discovery also passes over a missing bucket when it reads the markers of earlier locations, and no test fails without that part.

@@ -1,8 +1,10 @@
 """A writer that can lose rows when it meets another commit meets none of lakepin's."""
 
+from contextlib import suppress
+
 import pytest
 from changes.checks import index_status, pins
-from harness import Service, eventually, frames, known_bug
+from harness import Refused, Service, eventually, frames, known_bug
 
 NAME = "robots.frames"
 OLD_TRINO = {"trino_query_id": "20240101_000000_00001_abcde"}
@@ -58,3 +60,18 @@ def test_no_tag_of_ours_holds_expiry_back_once_our_commits_are_withheld(own_lake
     table.refresh().overwrite(frames(10, 10), snapshot_properties=OLD_TRINO)
     own_lake.lakepin("index", "drop", NAME)
     assert set(table.refresh().refs()) == {"main"}
+
+
+def test_an_index_is_built_although_the_stamp_of_one_elsewhere_could_not_be_removed(own_lake):
+    table, service = own_lake.create_table(NAME, frames(0, 10)), Service(own_lake, nodes=1)
+    service.index(table, "--filter=frame_id", "--index-location=s3://lake/indexes")
+    table.refresh().append(frames(10, 10), snapshot_properties=OLD_TRINO)
+    service.catch_up(table)
+    own_lake.lakepin("index", "drop", NAME)
+    own_lake.lakepin("index", "create", NAME, "--filter=frame_id,episode_id")
+
+    def count():
+        with suppress(Refused):
+            return service.search(table, filter="episode_id IS NOT NULL", count=True)["count"]
+
+    eventually(lambda: count() == 20)

@@ -267,7 +267,9 @@ impl TableSearch {
         for (location, storage) in others.into_iter().flatten() {
             match storage.get_if_changed(&location, None).await {
                 Ok(FileLook::Changed(bytes, _)) => is_listed |= lists_an_index(&bytes),
-                Err(error) if error.is_transient() => return Err(error),
+                Err(error) if error.is_transient() && !error.is_out_of_reach() => {
+                    return Err(error);
+                }
                 _ => {}
             }
         }
