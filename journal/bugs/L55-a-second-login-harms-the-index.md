@@ -1,4 +1,4 @@
-# L55: a second login harmed the index
+# L55: a second login harmed the index (partly open)
 
 **Found by** a model tester, at bfd5146d.
 
@@ -12,3 +12,5 @@ An alter refuses if it would remove a column that only indexers at another addre
 **Cost.** On a true clone, `create` makes one more commit and waits for the planner's answer. If production's processes themselves use an address that is not bound and its indexers are down, they follow the new stamp until `bind`. No file is lost then.
 
 **Tests.** `tests/changes/test_other_logins.py` and `test_it_is_reported_if_it_was_kept_at_an_address_that_is_not_bound`.
+
+**Still open.** A model tester found this at 3157ef9e. The index was created under one login, and the indexers and nodes ran under a second. `index create --index-location` under that second login exited with 0 and replaced the index beside the running indexer. `require_another_catalog` returns early if the planner has the command's own address. No fix has been tried. This part has no test.

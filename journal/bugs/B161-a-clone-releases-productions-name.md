@@ -1,0 +1,11 @@
+# B161: a release on a clone forgets production's name
+
+**Found by** a model tester, at 3157ef9e.
+
+**How it showed.** A clone at another address listed a name that production had kept later as lost. After `keep --release` there, which `doctor` advises, production's tag was removed, and nothing reported that.
+
+**Cause.** `release` calls `owe(None)` even at an address that is not bound.
+
+**Fix.** It is open, and no fix has been tried.
+
+**Test.** It has none.
