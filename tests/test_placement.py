@@ -98,7 +98,7 @@ def test_a_node_that_is_stopped_answers_until_the_others_have_its_share(lake, ta
         while any(process.poll() is None for process in leaving):
             read_by_a_query(service, table, 0)
         assert read_by_a_query(service, table, 0) == 0
-        assert metrics(service)[FROM_STORE] - before < 0.2 * table.index_bytes
+        assert metrics(service)[FROM_STORE] - before < 0.24 * table.served_bytes
 
 
 def test_a_node_that_joins_while_the_store_throttles_fails_no_query(lake, table):
@@ -135,7 +135,7 @@ def test_the_cluster_key_changes_in_three_rounds_that_keep_the_cluster_and_its_c
 
 def test_a_node_with_another_key_is_ready_only_if_it_can_serve_as_well_alone(lake, table):
     """H62."""
-    with Zoned(lake, indexers=0, disk=str(table.index_bytes * 2 // 3)) as service:
+    with Zoned(lake, indexers=0, disk=str(int(table.served_bytes * 0.8))) as service:
         service.await_ready()
         service.restart_node(2, LAKEPIN_CLUSTER_KEY="another")
         eventually(lambda: "another cluster key or release" in service.readiness(2).text)

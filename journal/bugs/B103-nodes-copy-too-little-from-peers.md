@@ -22,3 +22,6 @@ So a whole second copy was 62% of `index_bytes`, and a new node's share lay on e
 | Six nodes from the store, at most | 7.95 | 6.57 |
 | A new node from peers, at least | 2.12 | 2.19 |
 | A new node from the store, at most | 2.12 | 1.75 |
+
+A model that had not written the change found these bounds as strict as before. It also found two others that the growth had loosened: what a node reads while others leave, and the size of a small disk. Both now go by the same figure, at their earlier sizes in bytes.
+The growth of `index_bytes` on this small table has not been traced.

@@ -6,7 +6,7 @@
 
 **Cause.** `Observation::merge` took a peer's proof of age, but not its knowledge of a rollback. It also took any read with a lower sequence number for one from before the snapshot's commit. A cursor did not carry the age.
 
-**Fix.** A known rollback travels with the proof, until `main` has the snapshot again. A read that is later than the facts, and lacks their snapshot, proves nothing. A cursor carries the first page's age.
+**Fix.** A known rollback travels with the proof, until `main` has the snapshot again. A read that is later than the facts, and lacks their snapshot, proves nothing. A cursor carries the first page's age, also where that is a subquery's, as the tester of this fix asked. That case has only the tester's script.
 
 **Cost.** Cursors have a new layout, so those of bfd5146d get `snapshot_expired`. The time between two pages is taken from the nodes' clocks.
 

@@ -1,5 +1,6 @@
 """A dropped index keeps its files for seven days, in which `index bind` brings it back."""
 
+import json
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -123,3 +124,22 @@ def test_without_a_witness_a_purge_needs_to_be_asked_for_again(own_service):
         assert done.returncode == 2 and "--unwitnessed" in done.stderr and are_all_there(objects)
     lake.lakepin("index", "drop", NAME, "--purge", "--unwitnessed")
     assert not index_files(folder)
+
+
+def test_a_repeated_purge_takes_no_index_in_another_location(own_lake):
+    """L73. A table without commits can have an index in each location."""
+    lake, trial = own_lake, "--index-location=s3://lake/trial"
+    table = lake.create_table("robots.frames", frames(0, 10))
+    table.transaction().set_properties(
+        {"write.metadata.delete-after-commit.enabled": "true"}
+    ).commit_transaction()
+    lake.lakepin("index", "create", "robots.frames", "--filter=frame_id", trial)
+    lake.lakepin("index", "create", "robots.frames", "--filter=model")
+    before = lake.lakepin("index", "status", "robots.frames", "--json").stdout
+    assert "/trial/" not in json.loads(before)["location"]
+    lake.lakepin("index", "drop", "robots.frames", trial)
+    again = lake.lakepin("index", "drop", "robots.frames", trial, check=False)
+    assert "dropped already" in again.stderr
+    lake.lakepin("index", "drop", "robots.frames", "--purge", "--unwitnessed", trial)
+    after = lake.lakepin("index", "status", "robots.frames", "--json").stdout
+    assert json.loads(after)["location"] == json.loads(before)["location"]

@@ -90,6 +90,7 @@ fn roots_and_file_lists() {
     };
     let file = FileEntry { file, page_map: PageMapRef::pack(&[(object.id, "map".into())]).0[0] };
     let (list, stored) = segment.list_files(vec![(file.clone(), 8); 3]);
+    let another = || ObjectWriter::default().finish(&()).0;
     let root = Root {
         definition: object.id,
         snapshot: None,
@@ -100,7 +101,7 @@ fn roots_and_file_lists() {
         name_mapping: serde_json::from_str(r#"[{"field-id": 1, "names": ["id"]}]"#).unwrap(),
         columns,
         dimensions: BTreeMap::from([(3, 256)]),
-        segments: vec![segment; 2],
+        segments: vec![SegmentEntry { segment: another(), ..segment.clone() }, segment],
         shared_lists: vec![object],
         sums: Default::default(),
         dead_weight: Default::default(),
@@ -122,7 +123,7 @@ fn roots_and_file_lists() {
         coming_runs: Vec::new(),
         defaults: None,
         declared_as_written: Default::default(),
-        key_runs: vec![vec![object; 2]],
+        key_runs: vec![vec![another(); 2]],
     };
     fuzz_header(&root, Root::open);
     let header: FileList = Reads::of_objects([(list.id, stored)]).header(list).unwrap();

@@ -111,7 +111,7 @@ impl NearestRanking<'_> {
         let next = progress.seeing(best.iter().map(|(_, row)| id(row)));
         let rest = match plan.max_distance {
             None => Rest::up_to_limit(more, next),
-            Some(_) if has_more_within => Rest::Next(next),
+            Some(_) if has_more_within => Rest::Next(next.into()),
             Some(_) => Rest::None,
         };
         let hits = best.into_iter().map(|(score, row)| hit(row.address, Some(score)));

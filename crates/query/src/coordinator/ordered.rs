@@ -85,7 +85,7 @@ impl ExactRanking<'_> {
         };
         let more = ranked.len() > limit;
         ranked.truncate(limit);
-        let rest = if more { Rest::Next(progress.passing(&ranked)) } else { Rest::None };
+        let rest = if more { Rest::Next(progress.passing(&ranked).into()) } else { Rest::None };
         Ok((ranked, rest))
     }
 

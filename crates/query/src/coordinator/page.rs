@@ -20,7 +20,7 @@ pub struct HitPage {
 /// What follows a page.
 pub enum Rest {
     None,
-    Next(PagingProgress),
+    Next(Box<PagingProgress>),
     /// More rows match, but the ranking has reached its limit.
     Truncated,
 }
@@ -30,7 +30,7 @@ impl Rest {
     pub fn up_to_limit(more: bool, progress: PagingProgress) -> Self {
         match more {
             false => Self::None,
-            true if progress.hits < limits::HITS => Self::Next(progress),
+            true if progress.hits < limits::HITS => Self::Next(progress.into()),
             true => Self::Truncated,
         }
     }

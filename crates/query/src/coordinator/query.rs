@@ -149,9 +149,11 @@ impl<'a> Query<'a> {
         memory.extend(counted.memory);
         let about = self.about();
         let Self { dispatch: Dispatch { node, version, .. }, request, as_written, .. } = self;
-        let cursor = |progress| {
+        let of_sides = about.staleness_ms.map(|ms| (ms, chrono::Utc::now()));
+        let cursor = |progress: PagingProgress| {
             let snapshot = lakepin_blocks::to_bytes(&request.snapshot);
-            let progress = PagingProgress { now: self.plan.now, ..progress };
+            let staleness = progress.staleness.into_iter().chain(of_sides).max();
+            let progress = PagingProgress { now: self.plan.now, staleness, ..progress };
             let origin = Origin::new(version, as_written, self.tag.clone());
             let sides = self.subqueried.for_next_page().map(|side| side.origin.clone()).collect();
             let cursor =
@@ -169,7 +171,7 @@ impl<'a> Query<'a> {
             aggregates: counted.aggregates,
             truncated: matches!(rest, Rest::Truncated),
             next_cursor: if let Rest::Next(progress) = rest {
-                Some(cursor(progress))
+                Some(cursor(*progress))
             } else {
                 None
             },

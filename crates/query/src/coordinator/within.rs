@@ -136,7 +136,11 @@ impl WithinDistance<'_> {
         let rows = self.fetcher.fetch(addresses, self.plan.select.clone()).await?;
         let hits =
             best.into_iter().map(|(score, (address, _))| hit(address, Some(score))).collect();
-        rows.page(hits, &self.plan.select, if has_more { Rest::Next(next) } else { Rest::None })
+        rows.page(
+            hits,
+            &self.plan.select,
+            if has_more { Rest::Next(next.into()) } else { Rest::None },
+        )
     }
 
     /// A node that has more than its share of the most rows only counts them at first, so that a limit

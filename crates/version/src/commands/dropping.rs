@@ -57,19 +57,46 @@ pub async fn drop_index(
     let table = catalog.load(name).await?;
     let standing = Index::find(catalog, table.clone()).await?;
     let mut stamp = properties::stamp(&table);
+    let home = catalog.index_location_of(table.metadata.location());
+    let is_at_home =
+        |it: &Registration| home.as_ref().is_some_and(|home| it.latest().lies_under(home));
+    let dropped_ones = async || {
+        let mut dropped = indexes_of(catalog, &table).await?;
+        dropped.retain(|it| {
+            !it.is_live()
+                && it.binding.has_name(&table.name)
+                && it.binding.has_address(catalog.fingerprint())
+        });
+        Result::Ok(dropped)
+    };
+    // Once the index in this location is dropped, the search finds any other that the table has.
+    let is_another = match &standing {
+        Standing::Owns(index)
+            if stamp != Some(index.registration.id) && !is_at_home(&index.registration) =>
+        {
+            dropped_ones().await?.iter().any(|it| is_at_home(it))
+        }
+        _ => false,
+    };
+    if is_another && !purges {
+        return Err(Error::Invalid(format!(
+            "the index of {name} in this location is dropped already: to drop its other one, give \
+             that one's --index-location"
+        )));
+    }
+    let standing = if is_another { Standing::Unindexed } else { standing };
     if let Standing::Owns(index) = &standing {
         decide_on_drop(catalog, index, forces).await?;
         stamp = stamp.or(Some(index.registration.id));
     }
-    let mut dropped = indexes_of(catalog, &table).await?;
-    dropped.retain(|it| {
-        !it.is_live()
-            && it.binding.has_name(&table.name)
-            && it.binding.has_address(catalog.fingerprint())
-    });
+    let mut dropped = dropped_ones().await?;
     let meant = match &standing {
         Standing::Owns(index) => Some(index.registration.id),
-        _ => dropped.iter().max_by_key(|it| it.ended_at_ms()).map(|it| it.id),
+        _ => dropped
+            .iter()
+            .filter(|it| !is_another || is_at_home(it))
+            .max_by_key(|it| it.ended_at_ms())
+            .map(|it| it.id),
     };
     dropped.retain(|it| Some(it.id) == meant);
     let is_own = match standing {
@@ -78,8 +105,8 @@ pub async fn drop_index(
         // An earlier call has made the decision.
         Standing::Unindexed => !dropped.is_empty() && (purges || has_traces(&table)),
     };
-    let may_commit =
-        has_consent(catalog, &table, dropped.iter().filter(|_| is_own).map(|it| &**it));
+    let may_commit = !is_another
+        && has_consent(catalog, &table, dropped.iter().filter(|_| is_own).map(|it| &**it));
     if !is_own && !has_traces(&table) {
         return Err(Error::NotIndexed(table.name.into()));
     } else if !is_own && !may_commit {

@@ -11,7 +11,6 @@ use super::steps::Steps;
 use super::{MinedRow, nearest};
 use crate::admission::Use;
 use crate::coordinator::aim::Aim;
-use crate::coordinator::cursor::PagingProgress;
 use crate::coordinator::fusion::{fused_score, ranked_by_words};
 use crate::coordinator::page::Rest;
 use crate::coordinator::plan::{RankBy, VectorPlan};
@@ -55,7 +54,7 @@ async fn ordered(
     note: impl Fn(usize),
 ) -> Result<Vec<MinedRow>> {
     let (mut hits, mut files, mut rest) =
-        (Vec::new(), HashSet::default(), Rest::Next(PagingProgress::default()));
+        (Vec::new(), HashSet::default(), Rest::Next(Box::default()));
     while let Rest::Next(progress) = rest
         && hits.len() < limit
     {
