@@ -8,4 +8,4 @@
 
 **Fix.** It is open, and no fix has been tried.
 
-**Test.** It has none.
+**Test.** `test_a_release_on_a_clone_leaves_productions_name_watched` in `tests/changes/test_open_bindings.py` is expected to fail.

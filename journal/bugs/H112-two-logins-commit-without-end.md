@@ -8,4 +8,4 @@
 
 **Fix.** It is open, and no fix has been tried.
 
-**Test.** It has none.
+**Test.** `test_the_indexers_of_two_logins_do_not_take_turns_at_the_stamp` in `tests/changes/test_open_bindings.py` is expected to fail.

@@ -8,4 +8,4 @@
 
 **Fix.** It is open, and no fix has been tried.
 
-**Test.** It has none.
+**Test.** `test_production_does_not_need_the_folder_of_a_clones_index` in `tests/changes/test_open_bindings.py` is expected to fail.

@@ -13,4 +13,4 @@ An alter refuses if it would remove a column that only indexers at another addre
 
 **Tests.** `tests/changes/test_other_logins.py` and `test_it_is_reported_if_it_was_kept_at_an_address_that_is_not_bound`.
 
-**Still open.** A model tester found this at 3157ef9e. The index was created under one login, and the indexers and nodes ran under a second. `index create --index-location` under that second login exited with 0 and replaced the index beside the running indexer. `require_another_catalog` returns early if the planner has the command's own address. No fix has been tried. This part has no test.
+**Still open.** A model tester found this at 3157ef9e. The index was created under one login, and the indexers and nodes ran under a second. `index create --index-location` under that second login exited with 0 and replaced the index beside the running indexer. `require_another_catalog` returns early if the planner has the command's own address. No fix has been tried. `test_a_create_under_the_indexers_login_replaces_no_index` in `tests/changes/test_open_bindings.py` is expected to fail.

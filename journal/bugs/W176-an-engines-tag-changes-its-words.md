@@ -8,4 +8,4 @@
 
 **Fix.** It is open, and no fix has been tried.
 
-**Test.** It has none.
+**Test.** `test_an_engines_tag_does_not_take_the_words_of_a_new_index` in `tests/changes/test_open_bindings.py` is expected to fail.

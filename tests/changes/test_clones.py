@@ -22,11 +22,14 @@ from harness.clocks import ahead_by
 from harness.known_bugs import known_bug
 from pyiceberg.exceptions import ForbiddenError
 
+UNWITNESSED = ("drop", NAME, "--force", "--purge", "--unwitnessed")
 PURGES = {
     "purge": [("drop", NAME, "--force", "--purge")],
-    "unwitnessed purge": [("drop", NAME, "--force", "--purge", "--unwitnessed")],
+    "unwitnessed purge": [UNWITNESSED],
     "drop, then purge": [("drop", NAME, "--force"), ("drop", NAME, "--force", "--purge")],
     "bind, then purge": [("bind", NAME), ("drop", NAME, "--force", "--purge")],
+    "drop, then unwitnessed purge": [("drop", NAME, "--force"), UNWITNESSED],
+    "bind, then unwitnessed purge": [("bind", NAME), UNWITNESSED],
     "drop, then orphans": [("drop", NAME), ("orphans", "--delete", "--force", "--watch-seconds=0")],
 }
 

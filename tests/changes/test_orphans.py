@@ -143,8 +143,9 @@ def test_an_index_that_is_being_created_stays(own_lake):
     with ThreadPoolExecutor() as pool:
         creating = pool.submit(lake.lakepin, "index", "create", NAME, "--filter=frame_id")
         files = eventually(lambda: list(lake.objects.rglob("record.json")))
-        delete_orphans(lake, f"--index={files[0].parent.name}", check=False)
+        done = delete_orphans(lake, f"--index={files[0].parent.name}", check=False)
         creating.result()
+    assert done.returncode == 2 and "is no orphan" in done.stderr, done
     assert are_all_there(files) and not has_no_index(lake, NAME)
 
 
