@@ -24,7 +24,7 @@ Testers read the changed tests of the commits that they attacked. These findings
 - The checker of the promises permits the refusal of an engine's tag, but never requires it.
 - The limits on cost in `crates/corpus/tests/small.rs` and for stills rose with the fixes of recall. Nobody else has checked them.
 
-## A full run that failed
+## Full runs that failed
 
 At 2bc434bb, beside several builds and at a load of 136 on 32 cores, four checks failed.
 
@@ -33,7 +33,12 @@ At 2bc434bb, beside several builds and at a load of 136 on 32 cores, four checks
 | Clippy | A cursor's new field made one variant of `Rest` large |
 | `fuzz::roots_and_file_lists` | Its valid root had one segment twice, which W141's fix refuses |
 | `test_a_subquery_of_the_searched_table_keeps_its_cursors_kept_name` | It expected an order that the files' random names decide |
-| The history of a large table | Nodes refused 41 of 149 queries as `overloaded`. Other processes held their cores, but no trace separates that from H82 |
+| The history of a large table | Nodes refused 41 of 149 queries as `overloaded`, for the reason below |
+
+At 725c64a1 only that history failed, with 27 of 299, beside the other tests and a release build. It is among the longest tests, so it starts with all 32 workers, the Rust tests and Clippy.
+Its record had 533 refusals for overload in all, spread over the whole minute. The same binary on ten cores of its own had one, and none in good health.
+So its nodes lacked cores, which its judge assumes that they have. `scripts/test` now runs it after the others, with its limits, load and seed unchanged, which adds two minutes.
+Whether the fixes made its queries costlier was not measured.
 
 Two more tests each failed once under such load, and their causes are unproven. `test_a_planner_with_less_memory_goes_on_with_a_first_indexing` timed out, and `test_format_4_gains_columns_without_being_built_again` supplemented each segment twice.
 
