@@ -38,12 +38,15 @@ At 2bc434bb, beside several builds and at a load of 136 on 32 cores, four checks
 At 725c64a1 only that history failed, with 27 of 299, beside the other tests and a release build. It is among the longest tests, so it starts with all 32 workers, the Rust tests and Clippy.
 Its record had 533 refusals for overload in all, spread over the whole minute. The same binary on ten cores of its own had one, and none in good health.
 So its nodes lacked cores, which its judge assumes that they have. `scripts/test` now runs it after the others, with its limits, load and seed unchanged, which adds two minutes.
-Whether the fixes made its queries costlier was not measured.
+A model that checked this change judges it weaker, since it could hide H82 or costlier queries. Both binaries still have to be compared under equal load.
+
+At 07bdf6b3 only `test_a_planner_with_less_memory_goes_on_with_a_first_indexing` failed. Its planner met the stalled file again every 20 s, and its progress never showed the other segment. Why has not been traced, and the test is unchanged.
 
 Two more tests each failed once under such load, and their causes are unproven. `test_a_planner_with_less_memory_goes_on_with_a_first_indexing` timed out, and `test_format_4_gains_columns_without_being_built_again` supplemented each segment twice.
 
 ## What is left
 
+- The reproductions passed on debug builds, and have not been run on a release build of these fixes.
 - The CPU time of the mix against bfd5146d at 10M and 40M rows, and the cost of exact sums and of S31's check, are not measured.
 - Release builds have no overflow checks yet.
 - The long history, `tests/audit` and the serving simulation's 10,000 schedules have not been run on these fixes.

@@ -223,7 +223,8 @@ def test_a_subquery_of_the_searched_table_keeps_its_cursors_kept_name(own_servic
     # The name's version is repaired after the head's.
     eventually(lambda: outcome(service, table, **request) in ("ok", "snapshot_expired"))
     # Without a ranking, the files' random names decide the order.
-    assert sorted(ids(first) + ids(service.search(table, **request))) == list(range(700))
+    orders = list(range(700)), [*range(600, 700), *range(600)]
+    assert ids(first) + ids(service.search(table, **request)) in orders
 
 
 def test_a_batch_keeps_the_snapshot_of_a_subquerys_table(own_service):
