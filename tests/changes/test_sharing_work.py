@@ -62,6 +62,19 @@ def test_a_planner_with_less_memory_goes_on_with_a_first_indexing(own_lake: Lake
     assert index_status(own_lake, table)["segments"] == 2
 
 
+def test_the_first_file_holds_up_no_other_task(own_lake: Lake) -> None:
+    service = Service(own_lake, nodes=0, indexers=0)
+    table = own_lake.create_table("robots.frames", pa.table({"id": np.arange(500_000)}))
+    [first] = writer.locations(table)
+    table.append(pa.table({"id": np.arange(500_000, 1_000_000)}))
+    stall = {"fault": "stall", "stall_ms": 600_000, "key": first.rpartition("/")[2]}
+    own_lake.store("faults", [stall | {"client": "indexer"}])
+    own_lake.lakepin("index", "create", "robots.frames", "--filter=id")
+    indexer = [LAKEPIN, "indexer", "--least-table-rows=10000000000", "--memory=1GiB"]
+    service.start("indexer-0", indexer, AWS_ACCESS_KEY_ID="indexer")
+    eventually(lambda: (index_status(own_lake, table)["progress"] or [0])[0] == 500_000)
+
+
 def test_an_idle_member_of_a_crowd_seldom_lists_between_two_steps(own_lake: Lake) -> None:
     service = Service(own_lake, nodes=0, indexers=0)
     table = own_lake.create_table("robots.frames", pa.table({"id": [1]}))

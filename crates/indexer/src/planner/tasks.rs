@@ -141,7 +141,8 @@ impl Tasks {
     /// Sizes them for the first indexing of a table of so many `rows`, whose files are like an `example`.
     pub async fn size_for_first(&mut self, rows: u64, example: Option<&LiveFile>) -> Result<()> {
         (self.table_rows, self.prefers_large) = (rows, true);
-        if let Some(file) = example.filter(|_| rows > sizes::FRESH_TASK_ROWS) {
+        let has_vectors = !self.shape.columns.vectors.is_empty();
+        if let Some(file) = example.filter(|_| has_vectors && rows > sizes::FRESH_TASK_ROWS) {
             self.dimensions = self.probe(file).await?;
         }
         if self.wanted_segment_rows() > sizes::FRESH_TASK_ROWS {
