@@ -1,11 +1,14 @@
-# B162: an upgrade refuses a tag that was served before
+# B162: an upgrade refused a tag that was served before
 
 **Found by** a model tester, at 3157ef9e.
 
-**How it showed.** Two kinds of tag that bfd5146d serves get 404 from new nodes, although the changelog says that earlier tags keep their definitions. One is an engine's tag that was set on the head, removed after an alter and set again. The other is a kept name that an engine has moved together with its maximum age, even if no alter ever ran.
+**How it showed.** Two kinds of tag that bfd5146d serves got 404 from new nodes, although the changelog says that earlier tags keep their definitions. One is an engine's tag that was set on the head, removed after an alter and set again. The other is a kept name that an engine has moved together with its maximum age, even if no alter ever ran.
 
-**Cause.** For the first, `TagReader::tag` demands that all notes have the same definition, and also counts those that the old indexer marked as gone. For the second, a mark that matches nothing is `InDoubt` at once, before the old indexer's unmarked note is looked at.
+**Cause.** For the first, `TagReader::tag` demanded that all notes have the same definition, and also counted those that the old indexer had marked as gone. For the second, a mark that matched no note on the tag's snapshot counted as another index's.
 
-**Fix.** It is open, and no fix has been tried. `keep` serves the tag again.
+**Fix.** A note whose tag has gone counts only once the table no longer continues the one that the planner last saw, since only a restore brings that tag back. The planner then unmarks the note, at any address, so that the doubt lasts.
+A mark that matches a note of the same name on another snapshot shows that an engine has moved the tag. It is then an engine's tag, with or without an upgrade.
 
-**Test.** It has none.
+**Cost.** The note of a moved name stays for as long as the tag bears its mark. After a restore, a tag that was set anew is still refused until it is kept.
+
+**Tests.** `test_a_tag_that_was_set_anew_is_served_until_a_restore` in `tests/formats/test_earlier_tags.py`, and `a_kept_name_that_an_engine_moves_with_its_age_is_an_engines_tag`.

@@ -1,10 +1,8 @@
 """Open bugs of second logins, clones and tags."""
 
-import pyarrow as pa
 import pytest
-from changes.catalogs import NAME, await_a_look, copy_catalog, indexed, second_address, stop
-from changes.checks import index_status, outcome
-from formats.histories import towels
+from changes.catalogs import NAME, copy_catalog, indexed, second_address, stop
+from changes.checks import index_status
 from harness import eventually
 from harness.known_bugs import known_bug
 
@@ -16,23 +14,6 @@ def test_a_create_under_the_indexers_login_replaces_no_index(own_lake, own_servi
     other = second_address(own_lake)
     indexed(own_service(nodes=1, LAKEPIN_CATALOG=other))
     assert own_lake.lakepin(*OWN_INDEX, f"--catalog={other}", check=False).returncode != 0
-
-
-@known_bug("W176")
-def test_an_engines_tag_does_not_take_the_words_of_a_new_index(own_service):
-    service = own_service(nodes=1)
-    lake, paper = service.lake, {"ref": "paper"}
-    table = lake.create_table(NAME, pa.table({"notes": ["towel", "towels"]}))
-    service.index(table, "--text=notes")
-    head = table.refresh().metadata.current_snapshot_id
-    table.manage_snapshots().create_tag(head, "paper").commit()
-    eventually(lambda: outcome(service, table, snapshot=paper) == "ok")
-    await_a_look(lake)
-    assert towels(service, **paper) == 1
-    lake.lakepin("index", "drop", NAME, "--force")
-    service.index(table, "--text=notes", "--stem=notes")
-    eventually(lambda: towels(service) == 2)
-    assert outcome(service, table, snapshot=paper) != "ok" or towels(service, **paper) == 1
 
 
 @known_bug("B161")

@@ -52,3 +52,23 @@ def test_only_a_restore_brings_back_a_released_tags_definition(own_service, even
         assert towels(service, ref="paper") == 1
     else:
         assert eventually(lambda: outcome(service, table, snapshot={"ref": "paper"})) == "not_found"
+
+
+@pytest.mark.parametrize("place", [[], ["--index-location=s3://lake/own"]])
+def test_an_engines_tag_does_not_take_the_words_of_a_new_index(own_service, place):
+    """W176."""
+    service = own_service(nodes=1)
+    lake, paper = service.lake, {"ref": "paper"}
+    table = lake.create_table(NAME, pa.table({"notes": ["towel", "towels"]}))
+    service.index(table, "--text=notes", *place)
+    head = table.refresh().metadata.current_snapshot_id
+    table.manage_snapshots().create_tag(head, "paper").commit()
+    eventually(lambda: outcome(service, table, snapshot=paper) == "ok")
+    await_a_look(lake)
+    assert towels(service, **paper) == 1
+    lake.lakepin("index", "drop", NAME, "--force")
+    service.index(table, "--text=notes", "--stem=notes")
+    eventually(lambda: towels(service) == 2)
+    assert outcome(service, table, snapshot=paper) == "not_found"
+    lake.lakepin("keep", NAME, "paper")
+    assert towels(service, **paper) == 2

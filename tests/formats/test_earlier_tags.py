@@ -1,8 +1,8 @@
 """A tag of an earlier release keeps its definition when something is lost after the upgrade.
 
-The archives are written with the binaries of 0.1.0 and 0.3.0:
+The archives are written with the binaries of 0.1.0, 0.3.0 and commit bfd5146d:
 
-    PYTHONPATH=tests python tests/formats/test_earlier_tags.py BINARY_010 BINARY_030
+    PYTHONPATH=tests python tests/formats/test_earlier_tags.py BINARY_010 BINARY_030 BINARY_BFD
 """
 
 import json
@@ -17,8 +17,8 @@ import harness.service
 import pyarrow as pa
 import pytest
 from changes.catalogs import await_record, copy_catalog, point_at, stop
-from changes.checks import index_folder, index_status, refusal
-from formats.histories import MANY_COMMITS, commit, towels
+from changes.checks import index_folder, index_status, outcome, refusal
+from formats.histories import MANY_COMMITS, commit, restore_at_own_address, towels
 from harness import LAKEPIN, Lake, Service, eventually
 from harness.archives import TABLE, restore, save
 
@@ -133,6 +133,23 @@ def test_a_backup_from_before_the_upgrade_brings_tags_back_as_they_were(tmp_path
         assert [towels(service, ref=tag) for tag in tags] == [1, 1]
 
 
+@pytest.mark.parametrize("is_bound", [True, False])
+def test_a_tag_that_was_set_anew_is_served_until_a_restore(tmp_path, is_bound):
+    """B162."""
+    with Lake(tmp_path) as lake:
+        load = restore_at_own_address if is_bound else restore
+        table, paper = load(lake, ARCHIVES / "format-5.tar.gz"), {"ref": "paper"}
+        service = Service(lake, nodes=1, indexers=0, LAKEPIN_COMMIT_GAP_MS="100")
+        assert outcome(service, table, snapshot=paper) == "ok"
+        service.start_indexer(0)
+        commit(service, table)
+        assert towels(service, **paper) == 2
+        point_at(table, table.properties["backup"])
+        assert outcome(service, table, snapshot=paper) == "not_found"
+        commit(service, table.refresh(), 2)
+        assert outcome(service, table, snapshot=paper) == "not_found"
+
+
 def write_archive(binary, name, history, with_history=False):
     harness.lake.LAKEPIN = harness.service.LAKEPIN = binary
     with (
@@ -171,7 +188,29 @@ def altered_before_the_tags(service, table):
     await_record(service.lake, table)
 
 
+def set_anew_after_an_alter(service, table):
+    def change(edit):
+        before = notes()
+        edit(table.refresh().manage_snapshots()).commit()
+        eventually(lambda: notes() != before)
+
+    def notes():
+        text = next(service.lake.objects.rglob(f"{table.metadata.table_uuid}.json")).read_text()
+        return text.count('"seen"'), text.count('"gone_at_ms"')
+
+    head = table.current_snapshot().snapshot_id
+    change(lambda it: it.create_tag(head, "paper"))
+    backup = table.metadata_location
+    service.lake.lakepin("index", "alter", TABLE, "--stem=notes", "--wait")
+    change(lambda it: it.remove_tag("paper"))
+    change(lambda it: it.create_tag(head, "paper"))
+    assert towels(service, ref="paper") == 2
+    stop(service.indexers[0])
+    table.refresh().transaction().set_properties(backup=backup).commit_transaction()
+
+
 if __name__ == "__main__":
     write_archive(sys.argv[1], "format-1.tar.gz", altered_after_the_tag)
     write_archive(sys.argv[1], "format-1-history.tar.gz", altered_two_commits_later, True)
     write_archive(sys.argv[2], "format-3.tar.gz", altered_before_the_tags)
+    write_archive(sys.argv[3], "format-5.tar.gz", set_anew_after_an_alter, True)

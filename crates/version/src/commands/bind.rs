@@ -6,6 +6,7 @@ use itertools::Itertools;
 use lakepin_blocks::ObjectId;
 use lakepin_lake::{Catalog, Table, TableName};
 
+use crate::commands::inheriting::inheritance;
 use crate::commands::stamping::{attach, prepare};
 use crate::error::{Error, Result};
 use crate::index::Index;
@@ -63,6 +64,7 @@ pub async fn bind(
         }
         former => (former, None),
     };
+    let inherited = inheritance(catalog, &table, &chosen).await?;
     let decide = |registry: &mut Registry| {
         let stored = registry.with_record(&chosen).get(chosen.id).cloned();
         let mut index = stored
@@ -73,6 +75,7 @@ pub async fn bind(
         index.binding.allows_commits = allows_commits;
         index.binding.is_stamped = planned.binding.is_stamped;
         index.binding.waived_generation = generation;
+        index.notes = index.notes.with_those_of(&inherited);
         index.notes.homes.extend(planned.notes.homes.iter().cloned());
         if let Some(former) = &former {
             registry.supersede(former, index.id, address);

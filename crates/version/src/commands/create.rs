@@ -5,6 +5,7 @@ use std::sync::Arc;
 use lakepin_lake::{Catalog, Table, TableName};
 
 use crate::commands::bind::{BindOptions, bind, load_as_listed};
+use crate::commands::inheriting::inheritance;
 use crate::commands::purging::purge;
 use crate::commands::stamping::{attach, has_consent, prepare};
 use crate::error::{Error, Result};
@@ -48,6 +49,7 @@ pub async fn create(
     prepare(catalog, &table, &mut new, allows_commits).await?;
     let file = RegistryFile::beside(&table, &new.location);
     upgrade::store(catalog, &table, &file, Occasion::Create).await?;
+    new.notes = new.notes.with_those_of(&inheritance(catalog, &table, &new).await?);
     let index = file.update(|registry| register(catalog, &table, registry, &new)).await?;
     if attach(catalog, &table, &index).await? {
         return Ok(index.latest().clone());

@@ -5,6 +5,7 @@ pub(crate) mod bind;
 pub(crate) mod create;
 pub(crate) mod deciding;
 pub(crate) mod dropping;
+pub(crate) mod inheriting;
 pub(crate) mod keep;
 pub(crate) mod orphans;
 pub(crate) mod purging;

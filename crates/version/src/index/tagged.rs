@@ -9,7 +9,6 @@ use lakepin_blocks::ObjectId;
 use crate::error::Result;
 use crate::index::Index;
 use crate::index::tags::{Tag, TagReader};
-use crate::metadata::mark::TagMark;
 use crate::metadata::snapshots::oldest_first;
 use crate::metadata::tags::{KeptTag, kept};
 use crate::stored::definition::Definition;
@@ -74,7 +73,7 @@ impl Index {
         let is_ended = |tag: &KeptTag| {
             table.metadata.current_snapshot().is_some_and(|head| {
                 head.snapshot_id() == tag.snapshot_id
-                    && TagMark::of(&table.refs[&tag.name]).is_none()
+                    && self.mark_of(&tag.name).is_none()
                     && self
                         .registration
                         .notes

@@ -1,10 +1,11 @@
 //! What the users' tags are searched with.
 //!
 //! 1. A tag of `keep` has the definition that its [mark](TagMark) names. It is refused if that is none
-//!    of this index's.
+//!    of this index's. Once an engine has moved it, its mark no longer counts.
 //! 2. A tag that an earlier release has noted has the definition of its note.
 //! 3. Any other tag is searched like its snapshot. A table does not show when a tag was set, so the tag
-//!    is refused if that snapshot has had definitions that give one query different answers.
+//!    is refused if that snapshot has had definitions that give one query different answers. Those
+//!    that [an earlier index](crate::commands::inheriting) gave the tag count too.
 
 use std::sync::OnceLock;
 
@@ -40,6 +41,15 @@ impl Tag {
     }
 }
 
+impl Index {
+    /// The mark of the tag `name`, unless that was made for another snapshot.
+    pub(crate) fn mark_of(&self, name: &str) -> Option<TagMark> {
+        let tag = self.table.refs.get(name)?;
+        let mut notes = self.registration.notes.tags.get(name).into_iter().flatten();
+        TagMark::of(tag).filter(|_| !notes.any(|note| note.has_moved_to(tag)))
+    }
+}
+
 /// The users' tags in the table of one index.
 pub(crate) struct TagReader<'a> {
     index: &'a Index,
@@ -63,8 +73,9 @@ impl<'a> TagReader<'a> {
     /// The one with this `name`, which the table must have.
     pub fn tag(&self, name: &str) -> Tag {
         let Index { table, registration, .. } = self.index;
-        let (id, mark) = (table.refs[name].snapshot_id, TagMark::of(&table.refs[name]));
+        let id = table.refs[name].snapshot_id;
         let Some(snapshot) = table.metadata.snapshot_by_id(id) else { return Tag::New(None) };
+        let mark = self.index.mark_of(name);
         let notes = registration.notes.tags_on(name, id).copied();
         if let Some(mark) = mark.filter(|it| *it != TagMark::PLAIN) {
             let note = notes.into_iter().find(|it| it.mark == Some(mark));
@@ -75,9 +86,15 @@ impl<'a> TagReader<'a> {
         let is_earlier =
             |it: &TagNote| it.mark.is_none() && !it.gives_way && it.gone_at_ms.is_none();
         if mark.is_some() || notes.iter().any(is_earlier) {
+            // Only a restore brings back a tag that a planner has seen go.
+            let may_be_back = mark.is_some() || !self.index.state.is_continued_by(table);
+            let mut own = notes.iter().filter(|it| {
+                (may_be_back || it.gone_at_ms.is_none())
+                    && it.definition.is_none_or(|id| registration.notes.inherited(id).is_none())
+            });
             // Those releases gave all kept tags one mark, so it tells nothing where the notes disagree.
-            match notes.iter().min_by_key(|it| (it.mark != mark, !is_earlier(it))) {
-                Some(note) if notes.iter().all(|it| it.definition == note.definition) => {
+            match own.clone().min_by_key(|it| (it.mark != mark, !is_earlier(it))) {
+                Some(note) if own.all(|it| it.definition == note.definition) => {
                     return note.definition.map_or(Tag::InDoubt, |_| Tag::Noted(*note));
                 }
                 None if mark.is_some() && self.may_be_of_another_index(id) => return Tag::InDoubt,
@@ -106,7 +123,8 @@ impl<'a> TagReader<'a> {
         definitions: impl Iterator<Item = Option<ObjectId>>,
         snapshot: &Snapshot,
     ) -> bool {
-        let known: Option<Vec<_>> = definitions.unique().map(|id| self.index.known(id?)).collect();
+        let find = |id| self.index.known(id).or(self.index.registration.notes.inherited(id));
+        let known: Option<Vec<_>> = definitions.unique().map(|id| find(id?)).collect();
         let metadata = &self.index.table.metadata;
         known.is_some_and(|known| {
             known.iter().tuple_combinations().all(|(a, b)| a.answers_like(b, metadata, snapshot))

@@ -52,6 +52,13 @@ impl<'a> TagSurvey<'a> {
         for (name, note) in &self.tags {
             note.inspect(|note| notes.add_tag(name, *note).gone_at_ms = None);
         }
+        // A tag that is in doubt may be any that a restore has brought back.
+        notes.retain_tags(|name, note| {
+            if self.may_have(name, note) {
+                note.gone_at_ms = None;
+            }
+            true
+        });
         if !self.index.may_lag() && self.index.is_bound() {
             self.age(notes);
         }
@@ -72,6 +79,7 @@ impl<'a> TagSurvey<'a> {
             note.gone_at_ms = is_gone.then(|| note.gone_at_ms.unwrap_or(now_ms));
             note.gone_at_ms.is_none_or(|at_ms| now_ms - at_ms < LAPSE_MS)
                 || self.index.table.metadata.snapshot_by_id(note.snapshot_id).is_some()
+                || self.index.table.refs.get(name).is_some_and(|tag| note.has_moved_to(tag))
         });
         let gone_at = |note: &TagNote| note.gone_at_ms.filter(|_| !note.is_kept);
         let times = notes.all_tags().filter_map(|(_, note)| gone_at(note));

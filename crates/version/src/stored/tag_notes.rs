@@ -1,6 +1,7 @@
 //! What the registry says of one tag. A name on a snapshot can be several tags in turn, and a restore may
 //! bring any of them back, so each has a note of its own.
 
+use iceberg::spec::SnapshotReference;
 use lakepin_blocks::ObjectId;
 use serde::{Deserialize, Serialize};
 
@@ -56,6 +57,12 @@ impl TagNote {
             gives_way: false,
             ..self
         }
+    }
+
+    /// Whether an engine has moved its tag, and left the mark on it.
+    pub(crate) fn has_moved_to(&self, tag: &SnapshotReference) -> bool {
+        self.snapshot_id != tag.snapshot_id
+            && self.mark.is_some_and(|it| it != TagMark::PLAIN && Some(it) == TagMark::of(tag))
     }
 
     /// Whether one note does for both tags.

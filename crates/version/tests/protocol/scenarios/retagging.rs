@@ -78,14 +78,82 @@ async fn an_engines_tag_is_searched_like_its_snapshot() {
 #[tokio::test(start_paused = true)]
 async fn a_name_that_was_kept_with_another_index_is_refused_until_it_is_kept_again() {
     let (scene, head, _) = altered_under_a_tag("").await;
+    let scene = with_a_new_index(scene).await;
+    assert_eq!(paper_at(&scene.world, ""), Err(UnknownDefinition));
+    scene.keep("paper", head).await;
+    assert_eq!(paper_at(&scene.world, ""), Ok(scene.definition().id));
+}
+
+/// Drops the index, and creates one with the first metric.
+async fn with_a_new_index(scene: Scene) -> Scene {
     let options = DropOptions { forces: true, ..DropOptions::default() };
     drop_index(&scene.planner.catalog, &name(), options).await.unwrap();
     let mut scene = Scene::indexed(scene.world).await;
     scene.planner.step(false).await.unwrap();
     scene.idle(5).await;
-    assert_eq!(paper_at(&scene.world, ""), Err(UnknownDefinition));
-    scene.keep("paper", head).await;
-    assert_eq!(paper_at(&scene.world, ""), Ok(scene.definition().id));
+    scene
+}
+
+/// W176.
+#[tokio::test(start_paused = true)]
+async fn an_engines_tag_outlasts_its_index_only_if_the_next_ones_answer_alike() {
+    for (is_changed, new_indexes) in iproduct!([false, true], 1..=2) {
+        let mut scene = Scene::indexed(timed_world()).await;
+        if is_changed {
+            scene.change_metric(Metric::L2).await;
+        }
+        let (older, head) = (scene.publish_append().await, scene.publish_append().await);
+        scene.world.tag("older", older);
+        scene.world.tag("paper", head);
+        for _ in 0..new_indexes {
+            scene = with_a_new_index(scene).await;
+        }
+        scene.world.tag("later", head);
+        let of = |scene: &Scene, tag: &str| scene.entry(Ref(tag.into())).map(|it| it.definition);
+        let new = scene.definition().id;
+        let expected = if is_changed { Err(UnknownDefinition) } else { Ok(new) };
+        assert_eq!([of(&scene, "paper"), of(&scene, "later")], [expected.clone(), Ok(new)]);
+        scene.world.move_main(older);
+        scene.planner.step(false).await.unwrap();
+        assert_eq!(of(&scene, "older"), expected);
+        scene.keep("older", older).await;
+        assert_eq!(of(&scene, "older"), Ok(new));
+    }
+}
+
+/// W176.
+#[tokio::test(start_paused = true)]
+async fn an_index_that_comes_back_refuses_only_the_tags_that_its_successor_has_served() {
+    let mut scene = Scene::indexed(timed_world()).await;
+    let index = Some(scene.definition().id);
+    let own = scene.change_metric(Metric::L2).await.id;
+    let (older, _) = (scene.publish_append().await, scene.publish_append().await);
+    scene.world.tag("older", older);
+    let mut scene = with_a_new_index(scene).await;
+    let head = scene.publish_append().await;
+    scene.world.tag("paper", head);
+    let options = lakepin_version::BindOptions { index, ..Default::default() };
+    lakepin_version::bind(&scene.planner.catalog, &name(), options).await.unwrap();
+    let mut scene = Scene::claiming(&scene.world, "").await;
+    while scene.planner.step(false).await.unwrap() {}
+    let answers = ["older", "paper"].map(|it| scene.entry(Ref(it.into())).map(|it| it.definition));
+    assert_eq!(answers, [Ok(own), Err(UnknownDefinition)]);
+}
+
+/// B162.
+#[tokio::test(start_paused = true)]
+async fn a_kept_name_that_an_engine_moves_with_its_age_is_an_engines_tag() {
+    let (mut scene, _, [_, new]) = altered_under_a_tag("").await;
+    let mut reference = scene.load().0.refs["paper"].clone();
+    reference.snapshot_id = scene.publish_append().await;
+    let update = TableUpdate::SetSnapshotRef { ref_name: "paper".into(), reference };
+    scene.world.apply(&[], vec![update]).unwrap();
+    assert_eq!(paper_at(&scene.world, "node"), Ok(new));
+    scene.idle(5).await;
+    assert_eq!(paper_at(&scene.world, "node"), Ok(new));
+    scene.change_metric(Metric::Cosine).await;
+    scene.planner.step(false).await.unwrap();
+    assert_eq!(paper_at(&scene.world, "node"), Err(UnknownDefinition));
 }
 
 #[tokio::test(start_paused = true)]
