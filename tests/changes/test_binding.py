@@ -231,6 +231,9 @@ def test_the_record_in_the_table_heals_the_registry(own_service, loss):
     service.start_indexer(0)
     writer.append(table, frames(300, 100))
     check(service, table, metric="l2")
-    eventually(lambda: outcome(service, table, snapshot={"ref": "paper"}) == "ok")
+    # Until a version with lost files is built again, its queries get a code that clients retry.
+    passing = {"index_behind"} | ({"store_unavailable"} if loss == "nothing left" else set())
+    first = eventually(lambda: {outcome(service, table, snapshot={"ref": "paper"})} - passing)
+    assert first == {"ok"}
     check_exact(service, table, kept, ref="paper")
     assert index_folder(lake, table) == folder and registry.read_bytes() != older

@@ -60,6 +60,7 @@ class Run:
         self.create(self.table, METRICS[0])
         self.settle()
         upheavals = [self.rename, self.replace, self.copy, self.swap, self.restore]
+        upheavals.append(self.restore_over_later_commits)
         with ThreadPoolExecutor(THREADS) as pool:
             work = [pool.submit(self.write, number) for number in range(WRITERS)]
             work.append(pool.submit(self.send_queries, pool))
@@ -120,14 +121,15 @@ class Run:
             self.table.replace(self.rng.choice([began_with, self.table.load()]))
 
     def restore(self):
-        with self.writers_held():
-            self.keep()
-            backup = self.table.load()
-        self.await_commits()
-        self.await_service(self.table)
-        self.alter(self.table)
-        with self.writers_held():
-            self.table.restore(backup)
+        with self.restored_afterwards():
+            self.await_commits()
+            self.await_service(self.table)
+            self.alter(self.table)
+
+    def restore_over_later_commits(self):
+        with self.restored_afterwards():
+            self.alter(self.table)
+            self.await_commits()
 
     def copy(self):
         """A copy gets an index of its own, which is altered and then purged."""
@@ -188,6 +190,15 @@ class Run:
             rename_together(self.lake, **names)
             for table, _ in changes:
                 table.names.settle()
+
+    @contextmanager
+    def restored_afterwards(self):
+        with self.writers_held():
+            self.keep()
+            backup = self.table.load()
+        yield
+        with self.writers_held():
+            self.table.restore(backup)
 
     @contextmanager
     def writers_held(self):
