@@ -11,7 +11,7 @@ Until then it reads the catalog itself, every 5 s and whenever the report differ
 
 **Twins.** Watchers, stand-ins and the look-up of named snapshots all use the one check. The list of tables is only a hint, and calls name objects that never change.
 
-**Limits.** A clone whose address is spelled the same, or that is refreshed in place while its nodes run, still passes for the catalog.
+**Later.** A server whose address is spelled the same passed for the catalog, until [W145](W145-failover-of-rest-or-hive.md).
 
 **Cost.** Reports are some 300 bytes longer. Nodes with different addresses cannot stand in for each other until they have seen one commit, so the tests that count watchers, and `test_no_isolated_node_answers_from_the_past`, now make one first.
 That test failed without it. Its node, with an address of its own and no commit seen, knows exactly what a node on a clone knows whose catalog is down, so it has to refuse.

@@ -11,8 +11,7 @@ A node that relies on another address reads the table every 4 s, which with the 
 
 **What lost.** Never believing another address is simpler, but a node that has lost only its catalog could then not go on, as it does today.
 
-**Limits.** A node that cannot reach its own catalog cannot learn of a failover, and stays with the peers that it last agreed with. It sees exactly what it would see if only its route were down.
-A catalog whose address is spelled the same still passes for this one, as in W25.
+**Later.** A node that could not reach its own catalog stayed with the peers that it had last agreed with. [W145](W145-failover-of-rest-or-hive.md) ended that, and replaced the times and costs given here.
 
 **Cost.** With several addresses, a node that is no watcher reads the catalog every 4 s and for each named snapshot, and such a query takes 1 s more while its catalog hangs. With one address nothing changes. A report grows by up to 600 bytes.
 

@@ -1,11 +1,14 @@
-"""Trust in another catalog address must end when the two addresses part."""
+"""Trust in a peer must end when a failover parts its catalog from that of the node."""
 
 import sqlite3
+import time
 from contextlib import closing
 
+import pytest
 from changes import writer
-from changes.catalogs import catalog_at, copy_catalog
-from harness import FRAME_INDEX, eventually, frames, known_bug
+from changes.catalogs import catalog_at, copy_catalog, stop
+from changes.checks import outcome
+from harness import FRAME_INDEX, eventually, frames
 from harness.lake import s3_settings
 from pyiceberg.catalog import load_catalog
 
@@ -67,10 +70,10 @@ def test_no_node_goes_on_following_the_catalog_that_a_failover_left_behind(own_s
     eventually(lambda: all(has_tag(table, node) for table in tables for node in MOVED_NODES))
 
 
-@known_bug("W145")
 def test_no_node_believes_peers_whom_the_same_address_leads_to_an_old_catalog(
     own_service, monkeypatch
 ):
+    """W145."""
     lake = (service := own_service(nodes=6)).lake
     tables = [lake.create_table(f"robots.t{number}", frames(0, 100)) for number in range(12)]
     for table in tables:
@@ -92,3 +95,40 @@ def test_no_node_believes_peers_whom_the_same_address_leads_to_an_old_catalog(
         service.catch_up(table)
     eventually(lambda: service.status(tables[0], 0)["nodes"] == 6)
     assert {service.search(table, 0, **PAPER)["count"] for table in tables} == {100}
+
+
+@pytest.mark.parametrize("successor", ["moved.db", "unreachable/catalog.db"])
+def test_a_running_node_that_a_failover_parts_from_its_peers_serves_no_deleted_row(
+    own_service, monkeypatch, successor
+):
+    """W145. All the watchers stay on the old catalog, at an address that is spelled alike."""
+    lake = (service := own_service(nodes=6)).lake
+    tables = [lake.create_table(f"robots.t{number}", frames(0, 100)) for number in range(10)]
+    for table in tables:
+        table.manage_snapshots().create_tag(table.metadata.current_snapshot_id, "paper").commit()
+        lake.lakepin("index", "create", ".".join(table.name()), "--filter=frame_id", "--wait")
+    (own := lake.folder / "own").mkdir()
+    (own / "catalog.db").symlink_to("../catalog.db")
+    for node in service.nodes:
+        monkeypatch.chdir(lake.folder if node else own)
+        service.restart_node(node, LAKEPIN_CATALOG="sqlite:////proc/self/cwd/catalog.db")
+    for table in tables:
+        service.catch_up(table)
+    eventually(lambda: service.status(tables[0], 0)["nodes"] == 6)
+    stop(service.indexers[0])
+    catalog = catalog_at(lake, copy_catalog(lake, "catalog", "moved"))
+    for table in tables:
+        moved = catalog.load_table(table.name())
+        moved.delete("frame_id < 50")
+        moved.manage_snapshots().create_tag(moved.metadata.current_snapshot_id, "paper").commit()
+    (own / "link").symlink_to(f"../{successor}")
+    (own / "link").replace(own / "catalog.db")
+    stale_at = time.monotonic() + 60
+
+    def outcomes(**request):
+        return {outcome(service, it, node=0, deadline_ms=5000, **request) for it in tables}
+
+    assert "ok" not in outcomes(**PAPER)
+    while time.monotonic() < stale_at and "ok" in outcomes():
+        time.sleep(0.5)
+    assert "ok" not in outcomes()

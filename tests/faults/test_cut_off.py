@@ -43,14 +43,21 @@ def test_no_isolated_node_answers_from_the_past(rig):
             rig.catch_up(nodes=[1, 3])
             eventually(lambda: rig.error_code(0) == "catalog_unavailable")
             assert not is_ready(rig, 0)
-            assert is_ready(rig, 1)
+            # Its peers may be reading a server that a failover has left behind (W145).
+            eventually(lambda: rig.error_code(1) == "catalog_unavailable")
+            assert not is_ready(rig, 1)
+            assert is_ready(rig, 3)
             time.sleep(max(stale_at - time.monotonic(), 0))
             # These are the first things that the node sees when it wakes.
             waiting = [threads.submit(rig.ask, 2) for _ in range(8)]
         for answer in [future.result() for future in waiting]:
             assert "error" in answer or answer["snapshot"]["id"] == rig.writer.head
 
-        # A node that has lost only the catalog hears from its peers.
-        rig.catch_up(nodes=[1, 2, 3])
+        rig.catch_up(nodes=[2, 3])
+        # A node that has lost only the catalog still hears from its peers.
+        rig.writer.delete()
+        head = {"snapshot": {"at_least": rig.writer.head}, "max_staleness_ms": 3_600_000}
+        eventually(lambda: rig.error_code(1, **head) is None)
+        assert rig.ask(1, **head)["staleness_ms"] >= 55_000
     rig.catch_up()
     eventually(lambda: all(rig.members(node) == 4 and is_ready(rig, node) for node in range(4)))

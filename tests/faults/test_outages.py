@@ -74,7 +74,7 @@ def test_queries_do_not_flood_a_catalog_that_is_late(rig: Rig) -> None:
     rig.catch_up()
 
 
-def test_one_node_that_has_the_catalog_keeps_all_others_fresh(rig: Rig) -> None:
+def test_one_node_that_has_the_catalog_tells_all_others_of_new_versions(rig: Rig) -> None:
     rig.launch(nodes=6, indexers=1)
     for failure in CATALOG_FAULTS:
         usual = watchers(rig)
@@ -142,9 +142,14 @@ def test_a_node_that_starts_without_the_catalog_holds_no_query_up(rig: Rig) -> N
 def test_named_snapshots_are_found_while_the_catalog_hangs_for_one_watcher(rig: Rig) -> None:
     rig.launch(nodes=5, indexers=1)
     request = {"snapshot": {"ref": "release"}, "deadline_ms": 8000}
+    by_id = request | {"snapshot": {"exact": rig.ask(0, **request)["snapshot"]["id"]}}
     for watcher in watchers(rig):
         with rig.failing("catalog", watcher, **CATALOG_FAULTS[1]):
-            assert [rig.error_code(node, **request) for node in range(5)] == [None] * 5
+            codes = {name: rig.error_code(at, **request) for at, name in enumerate(rig.nodes)}
+            # Only its own catalog can tell a node what a name stands for (W145).
+            assert codes.pop(watcher) in ("catalog_unavailable", "deadline_exceeded")
+            assert set(codes.values()) == {None}
+            assert [rig.error_code(node, **by_id) for node in range(5)] == [None] * 5
 
 
 def test_no_node_takes_the_end_of_an_outage_of_the_store_for_a_fault_of_its_own(rig: Rig) -> None:

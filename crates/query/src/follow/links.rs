@@ -36,6 +36,7 @@ pub struct Links {
     pub peers: Peers,
     pub addresses: Addresses,
     turns: Turns,
+    hanging_up: tokio::sync::Mutex<()>,
 }
 
 struct Turns {
@@ -66,7 +67,15 @@ impl Turns {
 
 impl Links {
     pub fn new(catalog: Catalog, peers: Peers) -> Self {
-        Self { catalog, peers, addresses: Addresses::default(), turns: Turns::default() }
+        let (addresses, turns, hanging_up) = Default::default();
+        Self { catalog, peers, addresses, turns, hanging_up }
+    }
+
+    /// Closes the connection to the catalog. A second call at the same time would open it again.
+    pub async fn hang_up(&self) {
+        if let Ok(_only) = self.hanging_up.try_lock() {
+            self.catalog.hang_up().await;
+        }
     }
 
     /// Whether this node may now ask the catalog about `subject`, without queueing.
@@ -87,7 +96,7 @@ impl Links {
             }
         }
         let opened = open.await;
-        self.catalog.hang_up().await;
+        self.hang_up().await;
         let peers = peers.clone();
         tokio::spawn(async move { peers.call::<()>(watcher, &Call::EndTurn { node }).await });
         Ok(opened)

@@ -1,7 +1,7 @@
 //! Follows the catalog: which tables are indexed, each one's newest version, and how fresh that is.
 //!
-//! For each table a few nodes, its watchers, read the catalog. The others ask a watcher, so the
-//! catalog's load does not grow with the cluster. A node that no watcher answers reads it too, in turn.
+//! For each table a few nodes, its watchers, poll the catalog. The others ask a watcher, and read the
+//! catalog only now and then, to check its word. A node that no watcher answers polls too, in turn.
 //!
 //! Each module uses only those before it:
 //!

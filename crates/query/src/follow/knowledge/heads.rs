@@ -63,6 +63,11 @@ impl Heads {
         while self.0.pop_front_if(is_useless).is_some() {}
     }
 
+    /// What the latest read showed.
+    pub fn last(&self) -> Option<Proof> {
+        self.0.back().copied()
+    }
+
     /// The latest read at or after which `indexed` was the head.
     pub fn proof(&self, indexed: Indexed) -> Option<Proof> {
         self.0.iter().rfind(|(sighting, _)| sighting.proves(indexed)).copied()

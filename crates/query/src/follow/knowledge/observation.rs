@@ -61,8 +61,11 @@ pub struct Observation {
     /// The reads of the table and of the index's state began no earlier. An idle table whose read
     /// is not due counts as read.
     pub read_at: Instant,
-    /// The latest read, on any node, at or after which the newest version's snapshot was the head.
+    /// The latest time at or after which the newest version's snapshot was the head. It is never later
+    /// than this node's own last read.
     pub proof: Option<Proof>,
+    /// The latest such time that a peer has claimed. It makes nothing fresh.
+    pub claimed_at: Option<Instant>,
 }
 
 /// An observation for a peer. Its times are ages, in microseconds, at the moment that the peer's call arrived.
@@ -98,6 +101,7 @@ impl Observation {
         if (self.facts.generation, self.read_at) <= (other.facts.generation, other.read_at) {
             std::mem::swap(self, &mut other);
         }
+        self.claimed_at = self.claimed_at.max(other.claimed_at);
         let Facts { indexed, snapshots, abandoned, .. } = &mut self.facts;
         // An expiry may have removed the signs of a rollback before the later reader began.
         let is_news = |id: &i64| {
@@ -123,19 +127,20 @@ impl SharedObservation {
     }
 
     /// The observation in a reply to a call that left at `sent_at`. The call arrived later than that, so
-    /// any delay on the way makes the observation look older, and never newer.
-    pub fn observation(self, sent_at: Instant) -> Option<Observation> {
+    /// any delay on the way makes the observation look older, and never newer. Its proof holds no later
+    /// than the peer is `trusted_until`.
+    pub fn observation(self, sent_at: Instant, trusted_until: Instant) -> Option<Observation> {
         let at = |age_us: i64| {
             let span = Duration::from_micros(age_us.unsigned_abs());
             let at = if age_us < 0 { sent_at.checked_add(span) } else { sent_at.checked_sub(span) };
             at.map(|at| at.min(Instant::now()))
         };
+        let claim = self.proof_with_age_us.and_then(|(sighting, age)| Some((sighting, at(age)?)));
         Some(Observation {
             facts: self.facts,
             read_at: at(self.read_age_us)?,
-            proof: self
-                .proof_with_age_us
-                .and_then(|(sighting, age_us)| Some((sighting, at(age_us)?))),
+            proof: claim.map(|(sighting, at)| (sighting, at.min(trusted_until))),
+            claimed_at: claim.map(|(_, at)| at),
         })
     }
 }
@@ -168,7 +173,12 @@ mod tests {
             progress: None,
         };
         let sighting = Sighting { head, last_sequence_number: sequence_number };
-        Observation { facts, read_at, proof: seen_as_head_at.map(|at| (sighting, at)) }
+        Observation {
+            facts,
+            read_at,
+            proof: seen_as_head_at.map(|at| (sighting, at)),
+            claimed_at: None,
+        }
     }
 
     #[tokio::test(start_paused = true)]
@@ -176,9 +186,11 @@ mod tests {
         let start = Instant::now();
         let at = |second| start + Duration::from_secs(second);
         tokio::time::advance(Duration::from_secs(100)).await;
-        let report = observation(1, at(12), Some(at(8))).report(at(10), Described::default());
-        let heard = report.observation(at(7)).unwrap();
-        assert_eq!((heard.read_at, heard.proved_at()), (at(9), Some(at(5))));
+        for (trusted_until, proved_at) in [(9, 5), (3, 3)] {
+            let report = observation(1, at(12), Some(at(8))).report(at(10), Described::default());
+            let heard = report.observation(at(7), at(trusted_until)).unwrap();
+            assert_eq!((heard.read_at, heard.proved_at()), (at(9), Some(at(proved_at))));
+        }
     }
 
     #[test]

@@ -1,12 +1,12 @@
-//! Tells the peers that read this node's catalog from those that may read another.
+//! How far a peer's word on a table counts.
 //!
-//! A clone, or a catalog that was left behind at a move, shows the same table with the same index. One
-//! catalog may also have several addresses. Only a commit tells the two cases apart: if it appears at
-//! both addresses while nodes are watching them, they lead to one catalog. Until then a node does not
-//! take the other's word, and reads the catalog itself.
+//! A clone, or a server that a failover has left behind, shows the same table with the same index, and
+//! may do so at the same address. So a node believes a peer only if that has seen the metadata file of
+//! the node's own last read. The two catalogs may have parted right afterwards, so the peer's word proves
+//! nothing for a later time than that read.
 //!
-//! A failover can part two addresses again. So the word of another address also has to agree with this
-//! node's own last read, and a node that relies on it goes on reading now and then.
+//! Another address is more likely a clone's. It counts only once a commit has appeared at both addresses
+//! while nodes were watching them.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -18,6 +18,8 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+/// Every node reads each table itself this often.
+pub const OWN_READ_EVERY: Duration = Duration::from_secs(20);
 /// Two nodes do not read a table at the same moment.
 const KEPT_FILES: usize = 32;
 
@@ -36,8 +38,8 @@ struct OwnReads {
     files: VecDeque<StateFileRead<Instant>>,
     /// When the last read began. It showed the last of those.
     read_at: Instant,
-    /// The other addresses that have agreed with that read.
-    agreeing: HashSet<String>,
+    /// The latest file of a peer that has agreed with that read. On a busy table, peers soon forget ours.
+    sequel: Option<ObjectId>,
 }
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -54,76 +56,91 @@ struct StateFileRead<Time> {
 pub struct Described {
     address: String,
     files: Vec<StateFileRead<Duration>>,
+    read: Duration,
+}
+
+/// What a peer's word is worth.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Trust {
+    /// Its catalog has all that this node's had at that time.
+    Until(Instant),
+    /// It has not read the table since this node saw a later state.
+    Behind,
+    /// It may read another catalog.
+    None,
 }
 
 impl KnowledgeSource {
     /// That of a node which is about to read a table at `address`.
     pub fn new(joined: Addresses, address: &str) -> Self {
-        let (files, agreeing) = Default::default();
-        let own = OwnReads { files, read_at: Instant::now(), agreeing };
+        let own = OwnReads { files: VecDeque::new(), read_at: Instant::now(), sequel: None };
         Self { address: address.to_owned(), joined, own: own.into() }
     }
 
     /// Notes a read that `began` then. Its `lineage` is the metadata file and those before it.
     pub fn note_own_read(&self, lineage: impl Iterator<Item = ObjectId>, began: Instant) {
-        let OwnReads { files, read_at, agreeing } = &mut *self.own.lock();
-        if std::mem::replace(read_at, began) != began {
-            agreeing.clear();
-        }
+        let OwnReads { files, read_at, sequel } = &mut *self.own.lock();
         let (last, is_commit) = (files.back().map(|file| file.id), !files.is_empty());
-        let new: Vec<_> = lineage.take(KEPT_FILES).take_while(|id| Some(*id) != last).collect();
+        let mut new = Vec::new();
+        for id in lineage.take(KEPT_FILES) {
+            // A catalog that goes back to an earlier file no longer has the later ones.
+            if let Some(at) = files.iter().rposition(|file| file.id == id) {
+                files.truncate(at + 1);
+                files[at].replaced = None;
+                break;
+            }
+            new.push(id);
+        }
         for id in new.into_iter().rev() {
             files.back_mut().into_iter().for_each(|file| file.replaced = Some(Instant::now()));
-            // A catalog may go back to an earlier file.
-            let known = files.iter().position(|file| file.id == id).and_then(|at| files.remove(at));
-            let is_commit = known.map_or(is_commit, |file| file.is_commit);
             files.push_back(StateFileRead { id, is_commit, replaced: None });
         }
         files.drain(..files.len().saturating_sub(KEPT_FILES));
+        if std::mem::replace(read_at, began) != began || files.back().map(|it| it.id) != last {
+            *sequel = None;
+        }
     }
 
     pub fn describe(&self) -> Described {
         let aged = |&StateFileRead { id, is_commit, replaced }: &StateFileRead<Instant>| {
             StateFileRead { id, is_commit, replaced: replaced.map(|at| at.elapsed()) }
         };
-        let files = self.own.lock().files.iter().map(aged).collect();
-        Described { address: self.address.clone(), files }
+        let own = self.own.lock();
+        let files = own.files.iter().map(aged).collect();
+        Described { address: self.address.clone(), files, read: own.read_at.elapsed() }
     }
 
-    /// Whether `peer` names the catalog as this node does.
-    pub fn has_address_of(&self, peer: &Described) -> bool {
-        self.address == peer.address
+    /// When this node's last good read began.
+    pub fn read_at(&self) -> Instant {
+        self.own.lock().read_at
     }
 
-    /// Whether `peer` reads the same catalog, as far as this node's own reads can show.
-    pub fn is_shared_with(&self, peer: &Described) -> bool {
-        if self.has_address_of(peer) {
-            return true;
-        }
+    /// Whether the last reads of this node and of `peer` have shown the same file.
+    pub fn is_level_with(&self, peer: &Described) -> bool {
+        self.own.lock().files.back().map(|it| it.id) == peer.files.last().map(|it| it.id)
+    }
+
+    pub fn trust_in(&self, peer: &Described) -> Trust {
         let (mut own, mut joined) = (self.own.lock(), self.joined.lock());
-        if own.agreeing.contains(&peer.address) {
-            return true;
-        }
-        let theirs =
-            |ours: &StateFileRead<Instant>| peer.files.iter().find(|file| file.id == ours.id);
-        let appeared_at_both = |ours: &StateFileRead<Instant>| {
-            ours.is_commit && theirs(ours).is_some_and(|it| it.is_commit)
-        };
-        if own.files.iter().any(appeared_at_both) {
+        let theirs = |id| peer.files.iter().find(|file| file.id == id);
+        if self.address != peer.address && !joined.contains(&peer.address) {
+            let mut commits = own.files.iter().filter(|ours| ours.is_commit);
+            if !commits.any(|ours| theirs(ours.id).is_some_and(|it| it.is_commit)) {
+                return Trust::None;
+            }
             joined.insert(peer.address.clone());
         }
-        // One catalog cannot show us a file after it has shown them the next.
-        let last = own.files.back().and_then(theirs);
-        let agrees = joined.contains(&peer.address)
-            && last.is_some_and(|it| it.replaced.is_none_or(|age| age <= own.read_at.elapsed()));
-        own.agreeing.extend(agrees.then(|| peer.address.clone()));
-        agrees
-    }
-
-    /// The age of this node's last read, if its trust in another address rests on that.
-    pub fn age_of_trust(&self) -> Option<Duration> {
-        let own = self.own.lock();
-        (!own.agreeing.is_empty()).then(|| own.read_at.elapsed())
+        let own_age = own.read_at.elapsed();
+        match own.files.back().and_then(|last| theirs(last.id)).or(own.sequel.and_then(theirs)) {
+            // One catalog cannot show us a file after it has shown them the next.
+            Some(file) if file.replaced.is_some_and(|age| age > own_age) => Trust::None,
+            Some(_) => {
+                own.sequel = peer.files.last().map(|it| it.id);
+                Trust::Until(own.read_at)
+            }
+            None if peer.read > own_age => Trust::Behind,
+            None => Trust::None,
+        }
     }
 }
 
@@ -140,6 +157,10 @@ mod tests {
         source.note_own_read(files.into_iter().rev().map(ObjectId::derived), Instant::now());
     }
 
+    fn believes(ours: &KnowledgeSource, theirs: &KnowledgeSource) -> bool {
+        ours.trust_in(&theirs.describe()) == Trust::Until(ours.read_at())
+    }
+
     async fn source(address: &str, files: &[u8]) -> KnowledgeSource {
         let source = KnowledgeSource::new(Addresses::default(), address);
         for file in files {
@@ -152,33 +173,43 @@ mod tests {
     async fn only_a_commit_that_appears_at_both_addresses_shows_them_to_be_one_catalog() {
         let are_one = async |ours: &[u8], address, theirs: &[u8]| {
             let ours = source("a", ours).await;
-            ours.is_shared_with(&source(address, theirs).await.describe())
+            believes(&ours, &source(address, theirs).await)
         };
         assert!(are_one(&[1, 2, 3], "b", &[0, 3, 4]).await);
         // A copy that was made at commit 2, with and without commits of its own.
         assert!(!are_one(&[1, 2, 3], "b", &[2, 2]).await);
         assert!(!are_one(&[2, 7], "b", &[1, 2, 3]).await && !are_one(&[2], "b", &[1, 2]).await);
         assert!(!are_one(&[1], "b", &[1]).await);
-        assert!(are_one(&[1], "a", &[2]).await);
+        assert!(are_one(&[1], "a", &[1]).await && !are_one(&[1], "a", &[2]).await);
     }
 
     #[tokio::test(start_paused = true)]
     async fn trust_ends_at_the_first_read_after_either_catalog_has_a_commit_of_its_own() {
         for (our_files, their_files) in [(&[2, 3][..], &[2][..]), (&[2], &[2, 4]), (&[3], &[4])] {
             let (ours, theirs) = (source("a", &[1, 2]).await, source("b", &[1, 2]).await);
-            assert!(ours.is_shared_with(&theirs.describe()));
+            assert!(believes(&ours, &theirs));
             read(&theirs, their_files.to_vec()).await;
             read(&ours, our_files.to_vec()).await;
-            assert!(!ours.is_shared_with(&theirs.describe()));
+            assert!(!believes(&ours, &theirs));
         }
     }
 
     #[tokio::test(start_paused = true)]
-    async fn trust_outlasts_a_file_that_the_peer_missed_and_an_outage_of_our_catalog() {
+    async fn a_peer_that_lacks_our_file_is_behind_until_it_has_read_again() {
+        let (theirs, ours) = (source("a", &[1]).await, source("a", &[1, 2]).await);
+        assert_eq!(ours.trust_in(&theirs.describe()), Trust::Behind);
+        read(&theirs, [1, 2]).await;
+        assert!(believes(&ours, &theirs));
+        read(&theirs, [1]).await;
+        assert_eq!(ours.trust_in(&theirs.describe()), Trust::None);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn trust_outlasts_a_file_that_the_peer_missed_and_many_commits() {
         let (ours, theirs) = (source("a", &[1, 2]).await, source("b", &[1]).await);
         for last in 3..100 {
             read(&theirs, 1..=last).await;
-            assert!(ours.is_shared_with(&theirs.describe()));
+            assert!(believes(&ours, &theirs));
         }
     }
 }

@@ -8,6 +8,7 @@ use tokio::time::Instant;
 
 use super::freshness::{Freshness, Staleness};
 use super::observation::Observation;
+use super::source::OWN_READ_EVERY;
 use crate::api::{ErrorCode, QueryError};
 use crate::mount::Version;
 
@@ -20,6 +21,10 @@ pub struct TableState {
     pub(in crate::follow) served: Option<Served>,
     /// Why the last catalog read failed.
     pub(in crate::follow) read_error: Option<QueryError>,
+    /// When this node's own last good read of the table began.
+    pub(in crate::follow) own_read_at: Instant,
+    /// Why it cannot read the table, while its peers can.
+    pub(in crate::follow) own_error: Option<QueryError>,
     /// Why the newest version is not mounted.
     pub(in crate::follow) mount_error: Option<QueryError>,
     /// When this node last found that it had neither the catalog nor any of its peers.
@@ -33,8 +38,16 @@ pub(in crate::follow) struct Served {
     pub version: Arc<Version>,
     pub generation: u64,
     pub proved_at: Option<Instant>,
+    pub claimed_at: Option<Instant>,
     /// When it was last known to be the newest.
     pub heard_at: Instant,
+}
+
+impl Served {
+    /// When its snapshot was last the head, by any node's word.
+    pub fn head_at(&self) -> Option<Instant> {
+        self.proved_at.and(self.proved_at.max(self.claimed_at))
+    }
 }
 
 /// The version that answers a query, and how old it is.
@@ -42,8 +55,18 @@ pub type Pinned = (Arc<Version>, Staleness);
 
 impl TableState {
     pub(in crate::follow) fn new(observation: Observation) -> Self {
-        let (served, read_error, mount_error, cut_off_at) = Default::default();
-        Self { observation, served, read_error, mount_error, cut_off_at, gone: false }
+        let (served, read_error, own_error, mount_error, cut_off_at) = Default::default();
+        let own_read_at = observation.read_at;
+        Self {
+            observation,
+            served,
+            read_error,
+            own_read_at,
+            own_error,
+            mount_error,
+            cut_off_at,
+            gone: false,
+        }
     }
 
     /// The served version, if it was the head recently enough.
@@ -93,6 +116,14 @@ impl TableState {
         !self.gone && self.served.as_ref().is_none_or(|served| served.proved_at.is_none())
     }
 
+    /// The refusal of a node whose own reads of the catalog are overdue.
+    pub(in crate::follow) fn lack_of_own_reads(&self) -> Option<QueryError> {
+        let age = Some(self.own_read_at.elapsed()).filter(|age| *age > 2 * OWN_READ_EVERY)?;
+        let cause = self.own_error.as_ref().map_or("no answer", |error| &error.message);
+        let message = format!("this node last read the catalog {} s ago: {cause}", age.as_secs());
+        Some(ErrorCode::CatalogUnavailable.because(message))
+    }
+
     /// Why no version is fresh.
     pub fn staleness(&self, freshness: Freshness) -> QueryError {
         let silent_for = self.observation.read_at.elapsed();
@@ -106,20 +137,22 @@ impl TableState {
                 format!("the catalog was last read {} s ago: {cause}", silent_for.as_secs());
             return ErrorCode::CatalogUnavailable.because(message);
         }
-        self.mount_error.clone().unwrap_or_else(|| match self.observation.facts.root {
-            Some(_) if self.has_fresh_observation(freshness) => {
-                ErrorCode::IndexBehind.because("the newest version is still being mounted")
+        let lack = self.lack_of_own_reads().filter(|_| !freshness.allows(self.own_read_at));
+        lack.or_else(|| self.mount_error.clone()).unwrap_or_else(|| {
+            match self.observation.facts.root {
+                Some(_) if self.has_fresh_observation(freshness) => {
+                    ErrorCode::IndexBehind.because("the newest version is still being mounted")
+                }
+                Some(_) if freshness.is_named() && self.is_rolled_back() => {
+                    self.behind("a rollback has abandoned the newest indexed snapshot")
+                }
+                Some(_) if freshness.is_named() => self.behind(
+                    "no indexed snapshot is known to have been the head within `max_staleness_ms`",
+                ),
+                Some(_) => self
+                    .behind("no indexed snapshot is known to have been the head in the last 60 s"),
+                None => self.behind("the index has no version yet"),
             }
-            Some(_) if freshness.is_named() && self.is_rolled_back() => {
-                self.behind("a rollback has abandoned the newest indexed snapshot")
-            }
-            Some(_) if freshness.is_named() => self.behind(
-                "no indexed snapshot is known to have been the head within `max_staleness_ms`",
-            ),
-            Some(_) => {
-                self.behind("no indexed snapshot is known to have been the head in the last 60 s")
-            }
-            None => self.behind("the index has no version yet"),
         })
     }
 

@@ -19,7 +19,7 @@ use self::reader::{CatalogReader, failure_of};
 use self::stand_in::{Heard, StandIn};
 use super::knowledge::observation::{Observation, SharedObservation};
 use super::knowledge::sleep::slept_since;
-use super::knowledge::source::KnowledgeSource;
+use super::knowledge::source::{KnowledgeSource, OWN_READ_EVERY};
 use super::knowledge::state::{CATALOG_SILENT_AFTER, TableState};
 use super::knowledge::uses::Uses;
 use super::links::Links;
@@ -35,11 +35,6 @@ const RETRY_AFTER: Duration = Duration::from_secs(1);
 const OBSERVATION_HELD: Duration = Duration::from_secs(1);
 /// A watcher whose observation is older has lost the catalog, which this node may still reach.
 const WATCHER_BEHIND: Duration = Duration::from_secs(5);
-/// A catalog that was left behind proves versions fresh until then. With [`FRESH_FOR`] and the pause
-/// between two checks, that stays within the promised 60 s.
-///
-/// [`FRESH_FOR`]: super::knowledge::observation::FRESH_FOR
-const CHECK_TRUST_AFTER: Duration = Duration::from_secs(3);
 /// Once the newest version is this far behind, refusals say how far the indexers have come.
 const PROGRESS_AFTER: Duration = Duration::from_secs(3);
 
@@ -113,19 +108,45 @@ impl Observer {
         };
         let observe = self.observe(&state_is_due);
         let hear = self.hear_from_other_readers(doubt_store);
-        tokio::join!(observe, hear, read_state, self.follow_progress(), self.check_trust());
+        tokio::join!(observe, hear, read_state, self.follow_progress(), self.renew_trust());
     }
 
-    /// Reads the table now and then, while this node takes the word of another catalog address.
-    async fn check_trust(&self) {
+    /// Reads the table now and then, since the peers' word counts only up to this node's own last read.
+    async fn renew_trust(&self) {
         loop {
-            sleep(RETRY_AFTER).await;
-            if self.source.age_of_trust().is_some_and(|age| age > CHECK_TRUST_AFTER) {
-                let read = self.reader.lock().await.read_table().await;
-                // The loss of the catalog is no trouble to a node that hears from its peers.
-                if read.as_ref().err().is_none_or(Failure::ends_table) {
-                    _ = self.take_read(read, true);
+            sleep_until(self.links.catalog.next_poll(Instant::now(), OWN_READ_EVERY)).await;
+            let (due_at, mut tried_at) = (Instant::now(), self.source.read_at());
+            while self.source.read_at() + RETRY_AFTER < due_at {
+                let Observation { read_at, claimed_at, .. } = self.state.borrow().observation;
+                // A catalog that answers nobody is left to those whose turn it is.
+                if claimed_at.max(Some(read_at)) > Some(tried_at) {
+                    tried_at = Instant::now();
+                    self.read_beside_peers().await;
                 }
+                self.state.send_if_modified(|state| {
+                    let is_shared = state.observation.read_at.elapsed() > WATCHER_BEHIND;
+                    state.own_error.take_if(|_| is_shared).is_some()
+                });
+                sleep(RETRY_AFTER).await;
+            }
+            if !self.is_asked() && !self.links.peers.watchers(&self.name).is_empty() {
+                self.links.hang_up().await;
+            }
+        }
+    }
+
+    async fn read_beside_peers(&self) {
+        let mut reader = self.reader.lock().await;
+        match reader.read_table().await {
+            Err(failure) if !failure.ends_table() => {
+                self.state.send_modify(|state| state.own_error = Some(failure.for_client(false)));
+            }
+            mut read => {
+                // This node's own state may be too old to name the version that it has heard of.
+                let heard = self.state.borrow().observation.facts.indexed.map(|it| it.head);
+                let proof = reader.heads.last().filter(|(seen, _)| Some(seen.head) == heard);
+                read.iter_mut().for_each(|own| own.proof = proof.or(own.proof));
+                _ = self.take_read(read, true);
             }
         }
     }
@@ -167,7 +188,7 @@ impl Observer {
                     self.state.send_modify(|state| state.cut_off_at = Some(Instant::now()));
                 }
             } else if has_read {
-                self.links.catalog.hang_up().await;
+                self.links.hang_up().await;
             }
         }
     }
@@ -264,11 +285,15 @@ impl Observer {
     /// Takes in `observation`, unless it is about another table or index of this name.
     fn accept(&self, observation: Observation) -> bool {
         let same = observation.facts.identity == self.state.borrow().observation.facts.identity;
+        let own_read_at = self.source.read_at();
         self.state.send_if_modified(|state| {
             if !same {
                 return false;
             }
             state.observation.merge(observation);
+            if state.own_read_at < own_read_at {
+                (state.own_read_at, state.own_error) = (own_read_at, None);
+            }
             let observation = &state.observation;
             if let Some(served) = state
                 .served
@@ -276,6 +301,7 @@ impl Observer {
                 .filter(|served| Some(served.version.name.root) == observation.facts.root)
             {
                 served.proved_at = served.proved_at.max(observation.proved_at());
+                served.claimed_at = observation.claimed_at;
                 (served.generation, served.heard_at) =
                     (observation.facts.generation, observation.read_at);
             }
@@ -298,11 +324,5 @@ impl Observer {
 
     fn report(&self, asked_at: Instant) -> SharedObservation {
         self.state.borrow().observation.clone().report(asked_at, self.source.describe())
-    }
-
-    /// The observation in a peer's reply to a call that left at `sent_at`, if the peer is known to
-    /// read this node's catalog.
-    fn believed(&self, report: SharedObservation, sent_at: Instant) -> Option<Observation> {
-        self.source.is_shared_with(&report.source).then(|| report.observation(sent_at))?
     }
 }

@@ -58,7 +58,7 @@ pub struct CatalogReader {
     /// How many reads in a row the catalog has refused.
     denials: u32,
     changed_at: Instant,
-    heads: Heads,
+    pub heads: Heads,
     rollbacks: Rollbacks,
     /// The skipped snapshots that the indexers were lately asked for, and when.
     asked_for: Vec<(i64, Instant)>,
@@ -165,7 +165,9 @@ impl CatalogReader {
         let metadata = &table.metadata;
         let earlier = metadata.metadata_log().iter().rev().map(|it| it.metadata_file.as_str());
         let lineage = [&*table.metadata_location].into_iter().chain(earlier);
-        self.source.note_own_read(lineage.map(ObjectId::derived), self.table_read_at);
+        // Some catalogs spell a file's folder in two ways.
+        let names = lineage.map(|file| file.rsplit('/').next());
+        self.source.note_own_read(names.map(ObjectId::derived), self.table_read_at);
         let head = Head {
             snapshot_id: metadata.current_snapshot_id(),
             schema_id: metadata.current_schema_id(),
@@ -229,7 +231,7 @@ impl CatalogReader {
             true => self.state_known_at,
             false => self.state_known_at.min(self.table_read_at),
         };
-        Observation { facts, read_at, proof }
+        Observation { facts, read_at, proof, claimed_at: None }
     }
 }
 

@@ -9,19 +9,17 @@ use futures::FutureExt;
 use futures::stream::{FuturesUnordered, StreamExt};
 use itertools::Itertools;
 use lakepin_version::{Index, Resolution, WantedSnapshot, request_version};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, timeout};
 
 use super::Observer;
 use crate::api::ErrorCode;
 use crate::failure::{Failure, Result};
 use crate::follow::knowledge::observation::SharedObservation;
+use crate::follow::knowledge::source::Trust;
 use crate::protocol::Call;
 
 /// A node that is up may have lost the catalog. The next one is asked beside it after this time.
 const ASK_NEXT_AFTER: Duration = Duration::from_millis(500);
-/// Another address may have just come to lead to another catalog. Its answer counts only if this
-/// node's own catalog has given none within this time.
-const OWN_CATALOG_WAIT: Duration = Duration::from_secs(1);
 
 impl Observer {
     /// What the catalog now says of a snapshot.
@@ -45,7 +43,7 @@ impl Observer {
         let nodes = peers.watchers_to_ask(&self.name).into_iter().chain(myself).chain(others);
         let mut unasked = nodes.unique().collect_vec().into_iter();
         let own = async { Ok(self.resolve_here(wanted, generation).await?.0) }.boxed().shared();
-        let own_until = Instant::now() + OWN_CATALOG_WAIT;
+        let asked_at = Instant::now();
         let ask = async |node| {
             if node == me {
                 return own.clone().await.map_err(Some);
@@ -55,12 +53,18 @@ impl Observer {
             let sent_at = Instant::now();
             let (resolution, report) =
                 peers.call::<(_, SharedObservation)>(node, &call).await.or(Err(None))?;
-            if !self.source.has_address_of(&report.source)
-                && let Ok(Ok(resolution)) = timeout_at(own_until, own.clone()).await
-            {
-                return Ok(resolution);
+            // The peer's address may have just come to lead to another catalog, where a name or a time
+            // stands for another snapshot. This node reads only now, so that a stalled catalog is spared.
+            let is_by_id = !matches!(wanted, WantedSnapshot::Ref(_) | WantedSnapshot::AsOf(_));
+            if !is_by_id {
+                self.read_since(asked_at).await.map_err(Some)?;
             }
-            let observation = self.believed(report, sent_at).ok_or(None)?;
+            let observation = match self.source.trust_in(&report.source) {
+                Trust::Until(at) if is_by_id || self.source.is_level_with(&report.source) => {
+                    report.observation(sent_at, at).ok_or(None)?
+                }
+                _ => return own.clone().await.map_err(Some),
+            };
             self.accept(observation).then_some(resolution).ok_or(None)
         };
         let (mut asked, mut own_failure) = (FuturesUnordered::new(), None);

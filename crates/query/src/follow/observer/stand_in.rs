@@ -2,7 +2,7 @@
 //!
 //! A node whose watchers are behind tries the catalog in its turn. The last to have read it so is the
 //! stand-in, and every call for news and every reply names it. Nodes that are behind ask it, and it goes
-//! on reading for as long as it is asked. So one node that has the catalog keeps all others fresh.
+//! on reading for as long as it is asked. So few nodes poll the catalog, even if the watchers have lost it.
 
 use std::time::Duration;
 
@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::{OBSERVATION_HELD, Observer, WATCHER_BEHIND};
 use crate::follow::knowledge::observation::SharedObservation;
+use crate::follow::knowledge::source::Trust;
 use crate::protocol::{Call, Hint};
 
 /// A watcher whose own reads are older than this asks other nodes.
@@ -94,11 +95,14 @@ impl Observer {
         };
         let is_news = report.is_news_to(&self.state.borrow().observation);
         self.stand_in.lock().take(stand_in);
-        let believed = self.believed(report, sent_at);
-        self.stand_in.lock().is_on_its_own = believed.is_none();
-        let Some(observation) = believed else {
-            return if is_news { Heard::Rumour } else { Heard::Echo };
+        let trust = self.source.trust_in(&report.source);
+        self.stand_in.lock().is_on_its_own = trust == Trust::None;
+        let believed = match trust {
+            Trust::Until(at) => report.observation(sent_at, at),
+            Trust::Behind => None,
+            Trust::None => return if is_news { Heard::Rumour } else { Heard::Echo },
         };
+        let Some(observation) = believed else { return Heard::Nothing };
         let read_at = observation.read_at;
         if self.accept(observation) { Heard::ReadAt(read_at) } else { Heard::Nothing }
     }

@@ -51,10 +51,10 @@ impl Pins {
         Self { observer, store, heads, asked_at, looks, in_vain_at }
     }
 
-    pub(super) fn note_replaced(&self, Served { version, proved_at, .. }: &Served) {
+    pub(super) fn note_replaced(&self, served: &Served) {
         let mut heads = self.heads.lock();
         heads.retain(|_, at| at.elapsed() < RECENT);
-        heads.extend(version.snapshot_id().zip(*proved_at));
+        heads.extend(served.version.snapshot_id().zip(served.head_at()));
     }
 
     /// Waits for a pin that keeps `version`'s files for as long as a cursor lasts. Named snapshots are

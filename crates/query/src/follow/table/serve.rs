@@ -77,6 +77,7 @@ impl FollowedTable {
                 version,
                 generation: observation.facts.generation,
                 proved_at: observation.proved_at(),
+                claimed_at: observation.claimed_at,
                 heard_at: observation.read_at,
             });
             state.mount_error = None;

@@ -47,13 +47,16 @@ impl FollowedTable {
     /// A trouble with this table that other nodes do not have.
     ///
     /// A node that was cut off has one until it has caught up, since its peers have let go of the
-    /// segments of its version. One that has lost only the catalog hears of it from the others.
+    /// segments of its version. One that alone has lost the catalog has one before it has to refuse.
     pub(in crate::follow) fn handicap(&self) -> Option<QueryError> {
         if self.objects().store_health.is_cut_off() {
             let cause = "other nodes can read a table's store, and this one cannot";
             return Some(ErrorCode::StoreUnavailable.because(cause));
         }
         let state = self.state.borrow();
+        if let Some(lack) = state.lack_of_own_reads().filter(|_| state.own_error.is_some()) {
+            return Some(lack);
+        }
         let served = state.served.as_ref().filter(|_| state.mount_error.is_none());
         let heard_at = served.map_or(state.observation.read_at, |served| served.heard_at);
         state.cut_off_at.filter(|cut_off_at| heard_at <= *cut_off_at).map(|_| {
@@ -91,7 +94,7 @@ impl FollowedTable {
         let is_head = facts.up_to_date
             && state.read_error.is_none()
             && version.map(|version| version.name.root) == facts.root;
-        let lag = state.served.as_ref().and_then(|served| served.proved_at).map(|at| at.elapsed());
+        let lag = state.served.as_ref().and_then(|served| served.head_at()).map(|at| at.elapsed());
         let trouble = state.mount_error.as_ref().or(state.read_error.as_ref());
         let refusal = || Some(version?.check_named_folders().err()?.to_string());
         TableStatus {
