@@ -461,7 +461,7 @@ def kept_and_superseded_unseen(service):
 
 def delete_earlier_metadata(service, table):
     for entry in table.refresh().metadata.metadata_log:
-        path_of(service.lake, entry.metadata_file).unlink()
+        path_of(service.lake, entry.metadata_file).unlink(missing_ok=True)
 
 
 @pytest.mark.parametrize("is_cut", [False, True], ids=["a hole", "a cut"])
@@ -495,6 +495,55 @@ def test_as_of_finds_a_kept_snapshot_whose_proof_went_while_no_indexer_ran(own_s
     delete_earlier_metadata(service, table)
     service.start_indexer(0)
     service.catch_up(table)
+    assert outcome(service, table, **as_of(ended - 1)) == "ok"
+
+
+def kept_and_superseded(service):
+    """A table, a kept snapshot, its two successors, and when it ended. An indexer has seen all."""
+    table = service.lake.create_table("robots.frames", frames(0, 10))
+    service.index(table, "--filter=frame_id")
+    service.lake.lakepin("keep", "robots.frames", "paper")
+    kept = table.metadata.current_snapshot_id
+    later = [writer.append(table, frames(start, 10)) for start in (10, 20)]
+    service.catch_up(table)
+    return table, kept, later, table.history()[1].timestamp_ms
+
+
+def forget(service, table, snapshots):
+    def have_expired():
+        writer.expire(table)
+        return not any(map(table.refresh().snapshot_by_id, snapshots))
+
+    eventually(have_expired)
+    delete_earlier_metadata(service, table)
+    service.restart_node(0)
+
+
+def test_as_of_finds_a_kept_snapshot_whose_successors_were_rolled_back(own_service):
+    """B4."""
+    service = own_service(nodes=1, LAKEPIN_HOLD_SECONDS="1")
+    table, kept, later, ended = kept_and_superseded(service)
+    table.refresh().manage_snapshots().rollback_to_snapshot(kept).commit()
+    state = index_folder(service.lake, table) / "state.json"
+    eventually(lambda: f'{later[-1]},"from_ms"' in state.read_text())
+    forget(service, table, later)
+    assert service.search(table, **as_of(ended - 1))["snapshot"]["id"] == str(kept)
+    # So many that the index's state moves what it knows to the log.
+    later = [writer.append(table, frames(start, 10)) for start in range(30, 430, 10)]
+    service.catch_up(table)
+    forget(service, table, later[:-1])
+    assert service.search(table, **as_of(ended - 1))["snapshot"]["id"] == str(kept)
+
+
+@known_bug("B157")
+def test_as_of_finds_a_kept_snapshot_by_a_time_that_an_earlier_release_recorded(own_service):
+    service = own_service(nodes=1, LAKEPIN_HOLD_SECONDS="1")
+    table, _, later, ended = kept_and_superseded(service)
+    forget(service, table, later[:1])
+    stop_indexer(service)
+    state = index_folder(service.lake, table) / "state.json"
+    state.write_text(re.sub(r',"sequel":\d+', "", state.read_text()))
+    service.restart_node(0)
     assert outcome(service, table, **as_of(ended - 1)) == "ok"
 
 

@@ -1,11 +1,13 @@
 //! Which snapshot descends from which, also after they have expired.
 
+use std::cmp::Reverse;
 use std::collections::HashSet;
 
 use iceberg::spec::TableMetadata;
+use itertools::Itertools;
 
 use crate::metadata::heads::has_moved_at;
-use crate::stored::history::SnapshotLink;
+use crate::stored::history::{Reign, SnapshotLink};
 use crate::stored::log::versions::Versions;
 
 /// What the table and the log together know of ancestry.
@@ -40,14 +42,22 @@ impl Lineage<'_> {
 
     /// The head of `main` at a time, if the log has a reign whose end this very table has seen.
     pub fn head_at(&self, at_ms: i64) -> Option<i64> {
-        let has_had = |id| {
-            self.table.snapshot_by_id(id).is_some()
-                || self.line(self.table.current_snapshot_id()).any(|it| it == id)
-        };
-        let mut reigns = self.log.reigns().filter(|it| (it.from_ms..it.until_ms).contains(&at_ms));
-        let own = reigns
-            .find(|it| has_moved_at(self.table, it.until_ms) || it.sequel.is_some_and(has_had));
-        own.map(|it| it.snapshot_id)
+        let is_then = |it: &Reign| (it.from_ms..it.until_ms).contains(&at_ms);
+        self.log.reigns().find(|it| is_then(it))?;
+        let mut had: HashSet<_> = self.line(self.table.current_snapshot_id()).collect();
+        let later = self.log.reigns().filter(|it| it.until_ms > at_ms);
+        // Those of that time come last, and keep their order.
+        for reign in later.sorted_by_key(|it| Reverse((!is_then(it)).then_some(it.until_ms))) {
+            let has_had = |id| self.table.snapshot_by_id(id).is_some() || had.contains(&id);
+            if has_moved_at(self.table, reign.until_ms) || reign.sequel.is_some_and(has_had) {
+                if is_then(reign) {
+                    return Some(reign.snapshot_id);
+                }
+                // So the table has also had what a rollback took from `main`.
+                self.line(Some(reign.snapshot_id)).take_while(|id| had.insert(*id)).for_each(drop);
+            }
+        }
+        None
     }
 
     /// `id` and its ancestors, as far as they are known. The last may be known only as a parent.

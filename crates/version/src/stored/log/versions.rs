@@ -1,5 +1,6 @@
 //! The log once its chunks have been read.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use iceberg::spec::TableMetadata;
@@ -206,7 +207,13 @@ impl Versions {
         links.drain(..links.len().saturating_sub(MAX_LINKS));
         side_links.retain(|link| self.link(link.id).is_none());
         side_links.drain(..side_links.len().saturating_sub(MAX_LINKS));
-        reigns.retain(|reign| table.metadata.snapshot_by_id(reign.snapshot_id).is_some());
+        // The reign that a rollback has ended shows which tables have had the snapshots that it took.
+        let all_links = earlier.iter().flat_map(|chunk| &chunk.links).chain(&links);
+        let mut tips: HashSet<_> = reigns.iter().map(|it| it.snapshot_id).collect();
+        tips.retain(|id| self.link(*id).is_some());
+        all_links.filter_map(|link| link.parent).for_each(|parent| _ = tips.remove(&parent));
+        let stays = |id| table.metadata.snapshot_by_id(id).is_some() || tips.contains(&id);
+        reigns.retain(|reign| stays(reign.snapshot_id));
         Some((StoredChunk(entries.into_values().collect(), links, reigns, side_links), staying))
     }
 }
