@@ -1,4 +1,4 @@
-# B4: `as_of` and `at_least` refused snapshots that they should have served (partly open)
+# B4: `as_of` and `at_least` refused snapshots that they should have served
 
 **Found by** the history checker and a model tester of histories, at release 0.3.0.
 
@@ -14,7 +14,10 @@ The table's own proof goes with its old metadata files, so each publication also
 **Moves beyond the last four.** At first each publication looked up only the last four moves of `main`, so that a long history delayed no version. A model that tested that showed that the others were never tried: 3 of 8 times were refused.
 Now a publication copies only what the table shows plainly. The planner's upkeep looks up all the rest, sixteen at a time, whenever the table changes. It also finds the times that expiry has cut off, and those before a hole ([B33](B33-as-of-before-a-hole.md)).
 
-**What is open.** The proof can go while no indexer of this release runs: expiry takes the next head, and the metadata files of that time are deleted. No fix is possible. Two tables whose expired snapshot was committed at different times
+**After a rollback.** Since W128, a recorded time counts only for a table that has had the snapshot that ended it. If that snapshot was rolled back and then expired, `as_of` was refused although an indexer had seen everything.
+The proof below does not cover that. Now a table that has seen the rollback counts as having had what it took, and the log keeps the time of the last head before each rollback.
+
+**The limit.** The proof can go while no indexer of this release runs: expiry takes the next head, and the metadata files of that time are deleted. No fix is possible. Two tables whose expired snapshot was committed at different times
 then hold the same bytes, and the right answer differs between them. `as_of` gets 410 rather than a guess. A later return of `main` to a snapshot is also missed if Java's expiry cuts it off before a planner runs, and the files go afterwards.
 Finding those would take a read of every metadata file.
 
@@ -25,5 +28,8 @@ After a move of `main`, the planner reads an earlier metadata file and writes th
 
 **A model tester tried again to refute the proof.** The store's time of a manifest that the expired snapshot wrote bounds its commit from below. But that is another clock than the writer's, and the manifest may be gone too. The proof stands.
 
+**A second model checked it.** The metadata log still has the times of deleted files. But a transaction can make several heads before its one file, and an earlier snapshot of it bears an earlier time than the file.
+So those times bound the expired commit only from above, and the proof stands. The limit is in `docs/queries.md`.
+
 **Tests.** The tests of `as_of` and `at_least` near the end of `tests/changes/test_history.py`, and the `at_least` test in `tests/faults/test_outages.py`.
-The open part is `test_as_of_finds_a_kept_snapshot_whose_proof_went_while_no_indexer_ran`.
+`test_as_of_is_refused_once_nothing_shows_when_a_snapshot_was_replaced` shows the limit.

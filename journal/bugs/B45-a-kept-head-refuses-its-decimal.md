@@ -14,6 +14,9 @@
 The head would need two versions, chosen by a query's reading, and one of them may have to be built from nothing. That was judged too much for a refusal that the next commit ends.
 A model tester then showed that the same lack is worse for an export that is kept after the change. The next commit has its version built again with the snapshot's schema, and `--repeat` is refused for good. Keeping that version instead would refuse the column on the tag for good.
 
+**What a fix needs.** It is possible, but has not been tried. The backfill can build the second version, and `add_entry` would store it among the kept ones. But an entry does not say that its version lacks a column, so `release_kept` cannot tell which to spare without a new field.
+Searches, batches, their resumption, `mine`, side tables and a cursor's successor each pin by themselves, and would all have to choose by the reading.
+
 **Cost.** The earlier version's files stay until the snapshot is no longer the head.
 
 **Tests.** `test_a_kept_head_is_filtered_by_a_decimal_whose_scale_has_grown` in `tests/test_odd_tables.py`. `test_the_named_head_is_filtered_by_a_decimal_whose_scale_has_grown`, `test_a_head_that_a_rollback_brings_back_is_searched_by_its_dropped_column` and `test_an_answer_that_was_kept_after_a_scale_grew_can_be_repeated` are expected to fail.

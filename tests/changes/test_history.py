@@ -485,9 +485,8 @@ def test_as_of_finds_a_kept_snapshot_whose_successor_expired_unseen(own_service,
     check_its_time()
 
 
-@known_bug("B4")
 @pytest.mark.parametrize("is_cut", [False, True], ids=["a hole", "a cut"])
-def test_as_of_finds_a_kept_snapshot_whose_proof_went_while_no_indexer_ran(own_service, is_cut):
+def test_as_of_is_refused_once_nothing_shows_when_a_snapshot_was_replaced(own_service, is_cut):
     service = own_service(nodes=1)
     table, _, ended = kept_and_superseded_unseen(service)
     if is_cut:
@@ -495,7 +494,8 @@ def test_as_of_finds_a_kept_snapshot_whose_proof_went_while_no_indexer_ran(own_s
     delete_earlier_metadata(service, table)
     service.start_indexer(0)
     service.catch_up(table)
-    assert outcome(service, table, **as_of(ended - 1)) == "ok"
+    assert outcome(service, table, **as_of(ended - 1)) == "snapshot_expired"
+    assert outcome(service, table, snapshot={"ref": "paper"}) == "ok"
 
 
 def kept_and_superseded(service):
