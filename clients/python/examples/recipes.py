@@ -53,7 +53,11 @@ class Duplicates(Counter[int]):
 
 def near_duplicates(frames: lakepin.Table, where: str, radius: float) -> Duplicates:
     """The rows to drop, so that no two that remain lie within `radius`."""
-    index = frames.status()["index"]["vector"][0]
+    # A search waits until the node has a version, which a status does not.
+    frames.search(filter=where, select=["frame_id"], limit=1)
+    if not (columns := frames.status()["index"]["vector"]):
+        raise ValueError("the node serves no index of a vector column for this table")
+    index = columns[0]
     if index["metric"] not in ("cosine", "l2"):
         raise ValueError(f"the scores of `{index['metric']}` are no distances: use cosine or l2")
     rows, vectors = Rows(), dict[Address, Any]()

@@ -1,5 +1,6 @@
 """Writes rows as a new Iceberg table."""
 
+import math
 import uuid
 from typing import TYPE_CHECKING
 
@@ -12,6 +13,8 @@ if TYPE_CHECKING:
 
 # Both are sizes in memory.
 FILE_BYTES, ROW_GROUP_BYTES = 1 << 30, 128 << 20
+# These catalogs copy each property of a table into a field of their own.
+LONGEST_PROPERTY_BYTES = {"HiveCatalog": 32_672, "GlueCatalog": 512_000}
 
 
 def create(
@@ -28,7 +31,9 @@ def create(
         raise TableAlreadyExistsError(f"{name} exists already, and was left as it is")
     if not catalog.namespace_exists(namespace := catalog.namespace_from(name)):
         catalog.create_namespace_if_not_exists(namespace)
-    creation = catalog.create_table_transaction(name, rows.schema, properties=properties)
+    longest = LONGEST_PROPERTY_BYTES.get(type(catalog).__name__, math.inf)
+    fitting = {key: value for key, value in properties.items() if len(value.encode()) <= longest}
+    creation = catalog.create_table_transaction(name, rows.schema, properties=fitting)
     table, locations = creation._table, []
     # PyIceberg's own writer would make a null list or map of structs empty.
     schema = schema_to_pyarrow(table.schema())
