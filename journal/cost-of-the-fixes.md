@@ -1,0 +1,20 @@
+# What the fixes of bfd5146d's bugs cost in CPU time
+
+Commits bfd5146d and 7704d081 took turns three times, on a virtual AMD EPYC with 32 cores and without AVX-512 that ran nothing else. The later one has the fixes of recall, exact sums, S31's check and overflow checks. At 10M rows it also ran without the overflow checks. Each binary built its own index once. No answer was checked.
+
+```sh
+bench/sizes.py BINARY --rows N --max-segment-rows 2000000 --cores 6-31 --rate 100 --settle 10 --warm-up 8 --seconds 12 --check 0 --kind typical-values prompt
+```
+
+| CPU ms a query, in each run | The mix | Typical | Prompt | Rows indexed a CPU second |
+|---|---|---|---|---|
+| 10M, bfd5146d | 6.25, 7.68, 15.62 | 6.44, 7.62, 17.32 | 16.4, 18.2, 40.5 | 51,402 |
+| 10M, 7704d081 | 7.66, 7.98, 8.44 | 7.27, 7.99, 8.87 | 16.1, 18.0, 18.8 | 53,190 |
+| 10M, without overflow checks | 7.25, 7.61, 9.16 | 6.67, 7.84, 15.09 | 15.5, 15.1, 30.8 | 53,804 |
+| 40M, bfd5146d | 9.02, 10.59, 48.27 | 8.50, 10.00, 23.16 | 30.0, 32.4, 73.9 | 61,749 |
+| 40M, 7704d081 | 12.27, 10.57, 38.82 | 10.90, 10.30, 24.51 | 28.4, 27.2, 60.2 | 54,058 |
+
+In the third turn the machine's CPUs waited 133 to 176 s for their host, against at most 4.4 s before, so that turn compares nothing.
+By the means of the first two, the mix costs 12% more at 10M rows and 16% more at 40M. Overflow checks account for 5% at 10M. One binary's runs differ by up to 23%, so these are rough figures. The index has 237 bytes a row in all five cases.
+
+The mix has no sum and runs without an access policy, so the costs of exact sums and of S31's check are not in these figures.
