@@ -32,7 +32,6 @@ def test_one_stalled_segment_leaves_a_partial_answer_the_hits_of_the_others(lake
     assert service.search(table, **request, deadline_ms=10_000)["hits"]
 
 
-@known_bug("B156")
 def test_waiting_for_an_alter_outlasts_one_indexers_full_disk(lake):
     service = Service(lake, nodes=0, indexers=0)
     planner = service.start("planner", ["env", "--ignore-signal=XFSZ", LAKEPIN, "indexer"])

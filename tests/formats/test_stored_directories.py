@@ -100,6 +100,29 @@ def test_format_4_gains_columns_without_being_built_again(tmp_path):
         lake.lakepin("verify", TABLE)
 
 
+def test_an_alter_that_overtakes_the_upgrade_does_its_work_once(tmp_path):
+    archive = Path(__file__).parent / "directories" / "format-4.tar.gz"
+    with Lake(tmp_path) as lake:
+        restore(lake, archive)
+        service = serve(lake, archive)
+        slow = {"fault": "stall", "stall_ms": 1000, "client": "indexer", "methods": ["PUT"]}
+        lake.store("faults", [slow | {"key": "/objects/"}])
+        log = "lakepin_indexer::work::exchange=debug"
+        service.start_indexer(0, LAKEPIN_LOG=log, AWS_ACCESS_KEY_ID="indexer")
+
+        def jobs():
+            return re.findall('job="(.*?)"', (service.folder / "indexer-0.log").read_text())
+
+        eventually(jobs)
+        lake.lakepin("index", "bind", TABLE)
+        lake.lakepin("index", "alter", TABLE, "--add-filter=video_uri")
+        eventually(lambda: "merge ledger" in jobs())
+        lake.store("faults", [])
+        lake.lakepin("index", "alter", TABLE, "--add-filter=video_uri", "--wait")
+        assert jobs().count("supplement a segment") == SEGMENTS
+        assert jobs().count("unshare") == 1
+
+
 def write_archive(path):
     with tempfile.TemporaryDirectory() as folder, Lake(folder) as lake:
         service = Service(lake, nodes=1)

@@ -72,6 +72,8 @@ pub struct Site {
     pub trees: Mutex<HashMap<i32, (ObjectId, Arc<Tree>)>>,
     /// Whether this indexer holds the lease.
     pub is_planner: AtomicBool,
+    /// The definition over which it last gave the lease up.
+    pub stepped_down_over: Mutex<Option<ObjectId>>,
     /// Whether it does, and its commits to the catalog do not get through.
     pub is_stalled: AtomicBool,
     heard_catalog_at: Mutex<Instant>,
@@ -116,6 +118,7 @@ impl Site {
             damaged: watch::Sender::default(),
             trees: Mutex::default(),
             is_planner: AtomicBool::new(false),
+            stepped_down_over: Mutex::default(),
             is_stalled: AtomicBool::new(false),
             heard_catalog_at: Mutex::new(Instant::now()),
             stirred_at: Mutex::new(Instant::now()),

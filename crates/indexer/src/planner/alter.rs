@@ -13,7 +13,7 @@ use tokio::time::Instant;
 
 use super::Backoff;
 use super::base::{Base, VersionTarget};
-use super::load::VersionLoader;
+use super::load::{VersionLoader, sound_root};
 use super::serve::{Handover, record};
 use super::widener::{Widener, base_for_head};
 use crate::demand::Urgency;
@@ -93,8 +93,22 @@ struct Alteration<'a> {
 }
 
 impl Alteration<'_> {
+    /// Whether the served version is of format 4, and is about to give each segment a list of files. That
+    /// would void what was made for the segments. If it cannot go on, this alter may be the remedy.
+    async fn awaits_upgrade(&self) -> Result<bool> {
+        let (site, state) = (self.loader.site(), self.loader.site().state());
+        let Some(served) = state.current.filter(|_| state.error.is_none()) else {
+            return Ok(false);
+        };
+        Ok(sound_root(site, served.root).await?.is_some_and(|root| !root.shared_lists.is_empty()))
+    }
+
     /// A version of the definition that is about as new as the head.
     async fn catch_up(&mut self) -> Result<Base> {
+        let mut backoff = Backoff::default();
+        while self.built.is_none() && self.awaits_upgrade().await? {
+            backoff.wait().await;
+        }
         let (loader, mut rounds) = (self.loader, Rounds::new());
         while self.built.is_none() {
             let table = loader.site().table();

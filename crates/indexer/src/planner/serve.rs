@@ -23,7 +23,7 @@ use crate::work::Exchange;
 use crate::{Error, Result};
 
 /// After this many failures of the store or the catalog in a row, or of the temporary folder in any
-/// kind of work, they are recorded and the planner steps down.
+/// kind of work, the planner steps down.
 const MOST_FAILURES: u32 = 4;
 /// Failures that take long, as when reads hang, must not last until the index is stale.
 const LONGEST_FAILING: Duration = Duration::from_secs(15);
@@ -77,11 +77,12 @@ impl HeadFollower<'_> {
                 tracing::warn!(%error, "cannot index");
                 metrics::counter!("lakepin_indexer_errors_total").increment(1);
             }
-            if steps_down || matches!(error, Error::Refused(_) | Error::Bug(_)) {
-                record(self.publisher, site.index().definition().id, &error).await;
-            }
+            let definition = site.index().definition().id;
             if steps_down {
-                return;
+                return note_stepping_down(site, self.publisher, definition, &error).await;
+            }
+            if matches!(error, Error::Refused(_) | Error::Bug(_)) {
+                record(self.publisher, definition, &error).await;
             }
             backoff.wait().await;
         }
@@ -118,7 +119,16 @@ impl HeadFollower<'_> {
 /// Returns when this machine's temporary folder keeps failing.
 pub async fn give_up_without_scratch(site: &Site, exchange: &Exchange, publisher: &Publisher) {
     let error = exchange.scratch_fails(MOST_FAILURES as usize).await;
-    record(publisher, site.index().latest().id, &error).await;
+    note_stepping_down(site, publisher, site.index().latest().id, &error).await;
+}
+
+/// The trouble may be this machine's own. It becomes the index's only once the others have had their chance,
+/// which they have had if the lease came back to this one.
+async fn note_stepping_down(site: &Site, publisher: &Publisher, over: ObjectId, error: &Error) {
+    let has_before = site.stepped_down_over.lock().replace(over) == Some(over);
+    if has_before {
+        record(publisher, over, error).await;
+    }
 }
 
 /// Records why a definition cannot be built.

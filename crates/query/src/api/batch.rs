@@ -13,7 +13,7 @@ use super::{AnswerBody, QueryError, SearchRequest, SideSnapshots, SnapshotChoice
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct BatchRequest {
-    /// Up to 100,000 searches, without `snapshot` or `cursor`. Each fails or succeeds on its own.
+    /// Up to 100,000 searches, without `snapshot`, `max_staleness_ms` or `cursor`. Each fails or succeeds on its own.
     #[serde(deserialize_with = "fields::queries")]
     #[schema(value_type = Vec<SearchRequest>)]
     pub queries: Vec<Box<RawValue>>,

@@ -14,6 +14,8 @@ use super::{SearchRequest, fields};
 
 /// The fields of a search that have no meaning here.
 const NOT_MINED: [&str; 5] = ["cursor", "count", "facets", "group_by", "aggregates"];
+/// Those that change nothing here, so that the request of a search can be mined as it is.
+const OVERRULED: [&str; 2] = ["allow_partial", "priority"];
 
 /// A search for up to a million hits, which come as one Arrow stream.
 #[derive(Debug, Clone, Default, PartialEq, Serialize)]
@@ -145,10 +147,12 @@ impl PartialSchema for MineRequest {
         {
             search.description = Some(
                 "A search without cursors or counts. Its `limit` is at most 1,000,000, and its `deadline_ms` \
-                 is the longest that it may go without progress: 60,000 by default."
+                 is the longest that it may go without progress: 60,000 by default. It is always whole and \
+                 bulk, whatever `allow_partial` and `priority` say."
                     .into(),
             );
             search.properties.retain(|name, _| !NOT_MINED.contains(&name.as_str()));
+            search.properties.retain(|name, _| !OVERRULED.contains(&name.as_str()));
             search.properties.extend(mining.properties);
         }
         schema
