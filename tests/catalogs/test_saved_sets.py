@@ -2,6 +2,7 @@
 
 import pyarrow as pa
 from harness.clouds import hive, hive_lake
+
 from lakepin import iceberg
 
 
