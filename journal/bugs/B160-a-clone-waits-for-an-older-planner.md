@@ -6,6 +6,8 @@
 
 **Cause.** `require_another_catalog` asks a planner of an older format, which never answers.
 
-**Fix.** It is open, and no fix has been tried. The create succeeds if production runs the new release.
+**Fix.** The question goes to the folder of the format that the state has. The planners of 0.4.0 and earlier answer none, so beside them the command says at once that it needs `--unwitnessed`.
 
-**Test.** It has none.
+**Cost.** None.
+
+**Test.** `test_a_clone_asks_the_planner_of_the_earlier_format` in `tests/formats/test_old_indexers.py`.

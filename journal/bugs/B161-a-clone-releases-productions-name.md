@@ -6,6 +6,9 @@
 
 **Cause.** `release` calls `owe(None)` even at an address that is not bound.
 
-**Fix.** It is open, and no fix has been tried.
+**Fix.** At such an address a release is noted as a `keep` is. It holds there, and for every table that has had its commit. A planner at a bound address that sees the commit makes it final.
+The clone also made production forget a name that a second login had kept. It now removes only a note that is owed to no other address.
 
-**Test.** `test_a_release_on_a_clone_leaves_productions_name_watched` in `tests/changes/test_open_bindings.py` is expected to fail.
+**Cost.** A lost name that is released under a second login is still reported at the bound address, since no commit ties the two together.
+
+**Tests.** The two of releases in `tests/changes/test_other_logins.py`.

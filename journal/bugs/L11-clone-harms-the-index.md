@@ -50,7 +50,15 @@ A purge without a witness now drops the index and leaves its files for the seven
 
 **Tests.** `test_no_trouble_lets_it_pass_the_planner` and `test_without_a_witness_a_purge_needs_to_be_asked_for_again`.
 
-## What is open
+## Where nothing may commit
 
-Where nothing may commit, a clone's alter or drop still goes through beside a running planner, and has to be undone. A catalog that only answers reads gives the clone and the original the same replies, so to refuse the one is to refuse every alter there.
-Where only the consent is lacking, a lock or a namespace's property could carry the value. That is still untried. Two tests in `tests/changes/test_clones.py` are expected to fail for this.
+There a clone's alter or drop still went through beside a running planner, and had to be undone.
+
+**Fix.** The command now asks the planner whether it reaches the same instance of the catalog, and is refused unless it does. An instance is a SQLite file's inode in one boot of one machine, a PostgreSQL server's start time with the ids of the database and the table, or a Glue account.
+Such an identity was rejected above because a restore changes it. That does not matter here, since it is never stored, and only two running processes compare it. It also needs no write, unlike a lock or a namespace's property.
+
+A REST catalog or a Hive metastore that only answers reads gives a clone and the original the same replies. So both are refused there, until the user gives `--unwitnessed`.
+
+**Cost.** On those two, and where the indexers read a replica, an alter or a drop without commits needs that flag while an indexer runs.
+
+**Tests.** The last three in `tests/changes/test_clones.py`, and `test_without_commits_an_indexer_vouches_for_its_postgres_server`. What stays is the limit above, of an original whose indexers are down.

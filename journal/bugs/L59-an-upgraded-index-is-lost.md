@@ -12,8 +12,13 @@
 
 **Tests.** Two near the end of `tests/formats/test_format_4.py`, and `test_bind_on_a_copy_leaves_the_original_its_index_after_a_lost_registry`.
 
-## What is open
+## An older release's create
 
-`index create` of 0.3.0 knows no registry and no consent. On a table whose index has no stamp, it declares another and stamps the table. `Registry::add_migrated` then lets that one keep the name, and its stamp goes first. No file is lost.
-The newcomer could be given the registered index as its successor. But the registry would have to tell it from an old index that was there before the upgrade and is only migrated later. That was not tried.
-`test_a_create_of_an_older_release_replaces_no_index_without_a_stamp` is expected to fail.
+`index create` of 0.3.0 knows no registry and no consent. On a table without a stamp it declared another index and stamped the table, and that stamp went first.
+
+**Fix.** An index from before there were addresses gives way to a live one that has its name and would serve the table without a stamp. That one becomes its successor, so its stamp counts for nothing.
+This also covers a table whose stamp a replace has just removed. There is no need to tell it from an index that is only migrated late, since no command registers a new index beside such a one.
+
+**Cost.** The old command still says that it has declared an index. `index bind --index` gives the table that one, if it was meant.
+
+**Test.** `test_a_create_of_an_older_release_replaces_no_index_without_a_stamp`.

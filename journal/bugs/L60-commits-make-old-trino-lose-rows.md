@@ -11,8 +11,28 @@ The footers' `created_by` would name the release, but reading one before each co
 
 **Cost.** Trino releases with the fix that do not yet write `iceberg-version` count too, and so does whatever else writes `trino_query_id`. Their tables have no pins and no `keep` until the setting is given.
 
-**What remains.** An open transaction leaves no trace in the table. So lakepin cannot know of a writer whose first statement is running, whose snapshots have all expired, or whose summaries name no engine.
-Only making no commit to any table would cover those. They lose rows in the same way at any other writer's commit.
-
 **Tests.** `tests/catalogs/test_fragile_writers.py`, and `test_by_default_a_table_that_trino_434_writes_gets_no_commit` on the real Trino. The other test with Trino gives the setting.
-`test_an_old_trino_whose_snapshots_have_expired_meets_no_commit` is expected to fail.
+
+## A writer whose snapshots have expired
+
+Commits began again once the last such snapshot had expired, so a weekly `optimize` was not protected.
+
+**Fix.** The registry notes for good that the table has had such a writer, and a later index inherits the note. `index create` and `index bind` also look in the metadata log.
+
+**Cost.** Those two read up to all of the log's files, unless no snapshot has expired. After Trino's upgrade, such a table needs the setting.
+
+**Tests.** `test_an_old_trino_whose_snapshots_have_expired_meets_no_commit` and `test_an_old_trino_is_remembered_when_the_table_has_forgotten_it`.
+
+## What is open
+
+An open transaction leaves no trace in the table. So lakepin cannot know of a writer whose first statement is running, or whose summaries name no engine. It also misses one whose snapshots came and went while no indexer ran.
+They lose rows in the same way at any other writer's commit. These ways were weighed, and none was built:
+
+| Way | Why not |
+|---|---|
+| A commit that does not trigger it | A transaction is applied again whenever the metadata file has changed, and every tag changes it |
+| Set `commit.manifest-merge.enabled=false` ourselves | That commit is a trigger too, and it changes how every engine writes the user's table |
+| No commit to a table that may merge manifests | Merging is Iceberg's default, so nearly every table would lose its pins and `keep` until its operator gave the setting. That would also switch off the guard where such a Trino does show |
+| No commit while the head has enough manifests for a merge | PyIceberg's appends do not merge, so their tables stay in that state. They would lose their pins after 100 commits |
+
+The third would close it, so it is a known issue and no limit. `test_a_writer_that_has_left_no_trace_meets_no_commit_when_it_merges_manifests` is expected to fail.

@@ -16,3 +16,12 @@ Without that setting, lakepin makes no commits there. As for any table without c
 `docs/catalogs.md` says to repeat the alter. Only a second place for the registry could change that.
 
 The tester's script was run with `risk-late-commits`, and passes with it.
+
+**A model that did not write the proof checked it,** and it stands. A restore can put back each object's earlier version, with its date and its ETag, and then nothing differs for a process that starts afterwards.
+
+| Attempt | Why it fails |
+|---|---|
+| Refuse every alter where nothing may commit | The same restore undoes a drop and a create, so no definition could ever change |
+| Refuse to serve a registry whose date in the store is later than its last write | That sees only a restore by copying, and cannot say whether an alter was lost |
+| A second copy in the table's folder | Engines remove unknown files there, lakepin may have no right to write there, and a restore of the bucket takes both |
+| The memory of running processes | They already stand in for a lost decision, but none need be running |

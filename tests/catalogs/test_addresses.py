@@ -118,3 +118,15 @@ def test_a_sqlite_path_may_have_escapes_or_be_a_uri(tmp_path):
             name = f"{NAME}{number}"
             lake.create_table(name, frames(0, 10))
             lake.lakepin("index", "create", name, *FRAME_INDEX, f"--catalog=sqlite:///{path}")
+
+
+def test_without_commits_an_indexer_vouches_for_its_postgres_server(tmp_path):
+    with postgres() as uri, Lake(tmp_path, catalog_uri=uri) as lake:
+        tidy = {"write.metadata.delete-after-commit.enabled": "true"}
+        table = lake.create_table(NAME, frames(0, 10), properties=tidy)
+        written = table.metadata_location
+        Service(lake, nodes=1).index(table, *FRAME_INDEX)
+        lake.store("reset")
+        lake.lakepin("index", "drop", NAME)
+        assert lake.store_stats(key=r"\.answer$")["requests"]
+        assert table.refresh().metadata_location == written

@@ -3,6 +3,7 @@
 from contextlib import suppress
 
 import pytest
+from changes.catalogs import outlast_the_log
 from changes.checks import index_status, pins
 from harness import Refused, Service, eventually, frames, known_bug
 
@@ -41,7 +42,6 @@ def test_an_index_is_created_without_a_commit_only_beside_an_old_trino(own_lake,
     assert (table.refresh().metadata_location == written) == (case == "old")
 
 
-@known_bug("L60")
 def test_an_old_trino_whose_snapshots_have_expired_meets_no_commit(own_lake):
     table = own_lake.create_table(NAME, frames(0, 0))
     table.append(frames(0, 10), snapshot_properties=OLD_TRINO)
@@ -75,3 +75,31 @@ def test_an_index_is_built_although_the_stamp_of_one_elsewhere_could_not_be_remo
             return service.search(table, filter="episode_id IS NOT NULL", count=True)["count"]
 
     eventually(lambda: count() == 20)
+
+
+def test_an_old_trino_is_remembered_when_the_table_has_forgotten_it(own_lake):
+    lake, service = own_lake, Service(own_lake, nodes=1)
+    table = lake.create_table(NAME, frames(0, 10))
+    service.index(table, "--filter=frame_id")
+    table.refresh().append(frames(10, 10), snapshot_properties=OLD_TRINO)
+    trinos = table.metadata.current_snapshot_id
+    table.append(frames(20, 10))
+    service.catch_up(table)
+    table.maintenance.expire_snapshots().by_id(trinos).commit()
+    outlast_the_log(table)
+    table.refresh().overwrite(frames(30, 10))
+    written = table.metadata_location
+    service.catch_up(table)
+    assert "risk-old-trino" in lake.lakepin("keep", NAME, "paper", check=False).stderr
+    for verb, *flags in [["alter", "--text=notes"], ["bind"], ["drop"], ["create", "--text=notes"]]:
+        lake.lakepin("index", verb, NAME, *flags)
+    assert table.refresh().metadata_location == written
+
+
+@known_bug("L60")
+def test_a_writer_that_has_left_no_trace_meets_no_commit_when_it_merges_manifests(own_lake):
+    merges = {"commit.manifest.min-count-to-merge": "2"}
+    table = own_lake.create_table(NAME, frames(0, 10), properties=merges)
+    written = table.metadata_location
+    own_lake.lakepin("index", "create", NAME, "--filter=frame_id")
+    assert table.refresh().metadata_location == written

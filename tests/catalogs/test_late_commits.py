@@ -116,19 +116,19 @@ def test_a_late_commit_spares_the_table_that_has_taken_the_name(tmp_path):
         assert rows_in(lake.catalog.load_table("robots.last")) == 400
 
 
-def check_that_it_is_served_without_commits(lake, name):
+def check_that_it_is_served_without_commits(lake, name, *drop_flags):
     table = lake.create_table(name, frames(0, 30))
     written, service = table.metadata_location, Service(lake, nodes=1)
     service.index(table, "--filter=frame_id")
     assert service.search(table, count=True, limit=0)["count"] == 30
     assert "risk-late-commits" in lake.lakepin("keep", name, "paper", check=False).stderr
-    lake.lakepin("index", "drop", name)
+    lake.lakepin("index", "drop", name, *drop_flags)
     assert table.refresh().metadata_location == written
 
 
 def test_by_default_no_command_commits_to_an_old_metastore(tmp_path, old_hive):
     with relayed(tmp_path, old_hive, "spared") as (lake, _):
-        check_that_it_is_served_without_commits(lake, "spared.frames")
+        check_that_it_is_served_without_commits(lake, "spared.frames", "--unwitnessed")
 
 
 def test_by_default_nothing_commits_to_glue(tmp_path):
@@ -164,3 +164,20 @@ def test_where_commands_commit_a_restored_registry_undoes_no_alter(tmp_path, old
         for path, contents in backup.items():
             path.write_bytes(contents)
         assert backup and "model" in lake.lakepin("index", "status", "altered.frames").stdout
+
+
+def test_a_copy_on_glue_gets_an_index_by_the_remedy_that_create_names(tmp_path):
+    with moto() as endpoint, glue_lake(tmp_path, endpoint) as lake:
+        table = lake.create_table("robots.frames", frames(0, 30))
+        lake.lakepin("index", "create", "robots.frames", "--filter=frame_id")
+        del lake.environment["LAKEPIN_CATALOG_PROPERTY"]
+        copy = lake.catalog.register_table("robots.copy", table.refresh().metadata_location)
+        create = ["index", "create", "robots.copy", "--text=notes"]
+        assert "with an engine" in lake.lakepin(*create, check=False).stderr
+        for name in set(copy.refs()) - {"main"}:
+            copy.manage_snapshots().remove_tag(name).commit()
+        ours = [key for key in copy.properties if key.startswith("lakepin")]
+        copy.transaction().remove_properties(*ours).commit_transaction()
+        lake.lakepin(*create)
+        assert "notes" in lake.lakepin("index", "status", "robots.copy").stdout
+        assert "notes" not in lake.lakepin("index", "status", "robots.frames").stdout

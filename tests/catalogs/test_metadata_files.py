@@ -204,7 +204,9 @@ def test_a_table_that_deletes_its_metadata_gets_no_commit_without_consent(own_la
         done = lake.lakepin("index", "create", NAME, *FRAME_INDEX, "--wait")
         said = " ".join((done.stdout + done.stderr).split())
         assert all(it in said for it in ["makes no commits", "--allow-commits", "expiry", "keep"])
-        lake.lakepin("index", "alter", NAME, "--add-filter=video_uri", "--wait")
+        lake.lakepin(
+            "index", "alter", NAME, "--add-filter=video_uri", "--wait", *["--unwitnessed"] * is_rest
+        )
         lake.lakepin("index", "bind", NAME)
         check(service, table)
         assert "--allow-commits" in lake.lakepin("doctor", NAME).stdout

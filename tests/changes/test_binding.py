@@ -205,7 +205,9 @@ def test_an_alter_holds_at_every_address_although_the_table_never_changes(own_la
         stop(service.indexers[0])
         service.start_indexer(0, LAKEPIN_CATALOG=second)
         lake.lakepin("index", "bind", NAME, at_second := f"--catalog={second}")
-        lake.lakepin("index", "alter", NAME, "--add-filter=video_uri", "--wait", at_second)
+        lake.lakepin(
+            "index", "alter", NAME, "--add-filter=video_uri", "--wait", "--unwitnessed", at_second
+        )
         eventually(lambda: outcome(service, table, **BY_VIDEO) == "ok")
         stop(service.indexers[0])
         service.start_indexer(0)

@@ -19,18 +19,21 @@ from changes.checks import (
 )
 from harness import FRAME_INDEX, Service, eventually, frames
 from harness.clocks import ahead_by
-from harness.known_bugs import known_bug
 from pyiceberg.exceptions import ForbiddenError
 
-UNWITNESSED = ("drop", NAME, "--force", "--purge", "--unwitnessed")
+INSISTS = "--unwitnessed"
+UNWITNESSED = ("drop", NAME, "--force", "--purge", INSISTS)
 PURGES = {
     "purge": [("drop", NAME, "--force", "--purge")],
     "unwitnessed purge": [UNWITNESSED],
-    "drop, then purge": [("drop", NAME, "--force"), ("drop", NAME, "--force", "--purge")],
+    "drop, then purge": [("drop", NAME, "--force", INSISTS), ("drop", NAME, "--force", "--purge")],
     "bind, then purge": [("bind", NAME), ("drop", NAME, "--force", "--purge")],
-    "drop, then unwitnessed purge": [("drop", NAME, "--force"), UNWITNESSED],
+    "drop, then unwitnessed purge": [("drop", NAME, "--force", INSISTS), UNWITNESSED],
     "bind, then unwitnessed purge": [("bind", NAME), UNWITNESSED],
-    "drop, then orphans": [("drop", NAME), ("orphans", "--delete", "--force", "--watch-seconds=0")],
+    "drop, then orphans": [
+        ("drop", NAME, INSISTS),
+        ("orphans", "--delete", "--force", "--watch-seconds=0"),
+    ],
 }
 
 
@@ -142,11 +145,11 @@ def test_its_orphans_spare_the_index_of_a_table_that_it_has_dropped(catalog, own
 def test_where_nothing_may_commit_one_alter_undoes_its_alter(catalog, own_service):
     service, catalog.refusal = own_service(nodes=1, LAKEPIN_HOLD_SECONDS="1"), ForbiddenError
     lake, (table, _) = service.lake, cloned(catalog, service)
-    catalog.in_the_clone("index", "alter", NAME, "--metric=l2", "--remove=notes")
+    catalog.in_the_clone("index", "alter", NAME, "--metric=l2", "--remove=notes", INSISTS)
     eventually(lambda: metric(service, table) == "l2")
     await_clean_up(lake, table)
     with nothing_rebuilt(lake):
-        lake.lakepin("index", "alter", NAME, *FRAME_INDEX)
+        lake.lakepin("index", "alter", NAME, *FRAME_INDEX, INSISTS)
         eventually(lambda: metric(service, table) == "cosine")
     check(service, table)
 
@@ -164,7 +167,8 @@ def test_undoing_its_alters_reads_only_the_rows_that_came_since(catalog, uncommi
     service, table, _ = uncommitted
     lake, old = service.lake, [task.file.file_path for task in table.scan().plan_files()]
     for other in ("l2", "dot"):
-        assert catalog.in_the_clone("index", "alter", NAME, f"--metric={other}").returncode == 0
+        done = catalog.in_the_clone("index", "alter", NAME, f"--metric={other}", INSISTS)
+        assert done.returncode == 0
         eventually(lambda other=other: metric(service, table) == other)
     writer.append(table, frames(300, 100))
     service.catch_up(table)
@@ -174,7 +178,7 @@ def test_undoing_its_alters_reads_only_the_rows_that_came_since(catalog, uncommi
     stop(service.indexers[0])
     service.start_indexer(0)
     lake.store("reset")
-    lake.lakepin("index", "alter", NAME, *FRAME_INDEX)
+    lake.lakepin("index", "alter", NAME, *FRAME_INDEX, INSISTS)
     eventually(lambda: metric(service, table) == "cosine")
     old_files = "|".join(path.rpartition("/")[2] for path in old)
     assert not lake.store_stats(client="^indexer$", key=old_files)["requests"]
@@ -184,7 +188,7 @@ def test_undoing_its_alters_reads_only_the_rows_that_came_since(catalog, uncommi
 def test_without_commits_it_purges_nothing_by_way_of_another_index(catalog, uncommitted):
     service, table, objects = uncommitted
     lake, folder = service.lake, index_folder(service.lake, table)
-    assert catalog.in_the_clone("index", "drop", NAME).returncode == 0
+    assert catalog.in_the_clone("index", "drop", NAME, INSISTS).returncode == 0
     assert catalog.in_the_clone("index", "create", NAME, "--text=notes", "--wait").returncode == 0
     stop(service.indexers[0])
     service.start_indexer(0)
@@ -254,15 +258,29 @@ def test_no_trouble_lets_it_pass_the_planner(catalog, own_lake, own_service, tro
     assert index_status(lake, table)["revision"] == 1 and are_all_there(objects)
 
 
-@known_bug("L11")
 def test_without_commits_it_cannot_alter_the_index(catalog, own_service):
     service, catalog.refusal = own_service(nodes=1), ForbiddenError
     cloned(catalog, service)
     assert catalog.in_the_clone("index", "alter", NAME, "--metric=l2").returncode == 2
 
 
-@known_bug("L11")
 def test_without_commits_it_cannot_drop_the_index(catalog, own_service):
     service, catalog.refusal = own_service(nodes=1), ForbiddenError
     cloned(catalog, service)
     assert catalog.in_the_clone("index", "drop", NAME).returncode == 2
+
+
+def test_without_commits_the_indexer_tells_its_sqlite_file_from_another(own_lake, own_service):
+    """One path leads each process to another file, as it does in two containers."""
+    lake, real, clone = own_lake, own_lake.folder, own_lake.folder / "clone"
+    tidy = {"write.metadata.delete-after-commit.enabled": "true"}
+    table = lake.create_table(NAME, frames(0, 10), properties=tidy)
+    shared = "--catalog=sqlite:////proc/self/cwd/catalog.db"
+    lake.lakepin("index", "create", NAME, *FRAME_INDEX, shared, cwd=real)
+    check(own_service(nodes=1), table)
+    clone.mkdir()
+    copy_catalog(lake, "catalog", "clone/catalog")
+    for command in ("alter", "--metric=l2"), ("drop",):
+        done = lake.lakepin("index", *command, NAME, shared, cwd=clone, check=False)
+        assert done.returncode == 2 and "may be a clone" in done.stderr
+        lake.lakepin("index", *command, NAME, shared, cwd=real)

@@ -6,6 +6,7 @@ import pytest
 from changes import writer
 from changes.catalogs import (
     NAME,
+    await_a_look,
     await_record,
     copy_catalog,
     indexed,
@@ -15,7 +16,7 @@ from changes.catalogs import (
     stop,
 )
 from changes.checks import check, index_folder, index_status, path_of
-from harness import FRAME_INDEX, frames
+from harness import FRAME_INDEX, eventually, frames
 
 OWN = "--index-location=s3://lake/indexes"
 
@@ -59,7 +60,8 @@ def test_a_clone_gets_its_own_index_back_and_not_the_originals(own_lake, folder,
     lake.lakepin("index", "create", NAME, *FRAME_INDEX)
     clone = copy_catalog(lake, "catalog", "clone")
     there = f"--catalog={clone}"
-    lake.lakepin("index", "create", NAME, *FRAME_INDEX, f"--index-location={place}", there)
+    flags = [f"--index-location={place}", "--unwitnessed", there]
+    lake.lakepin("index", "create", NAME, *FRAME_INDEX, *flags)
     own = status_at(lake, clone)["location"]
     assert own.startswith(place)
     if loss == "drop":
@@ -113,3 +115,34 @@ def test_a_table_whose_paths_were_rewritten_under_its_own_name_can_get_an_index(
     service.start_indexer(0)
     service.index(table, *FRAME_INDEX)
     check(service, table)
+
+
+@pytest.mark.parametrize("comes_back", [True, False])
+def test_a_registered_copy_takes_the_index_only_once_it_is_written_to(own_service, comes_back):
+    service = own_service(nodes=1)
+    lake, (table, _) = service.lake, indexed(service)
+    stop(service.indexers[0])
+    file = table.refresh().metadata_location
+    copy = lake.catalog.register_table("robots.copy", file)
+    lake.catalog.drop_table(NAME)
+    service.start_indexer(0)
+    await_a_look(lake)
+    check(service, copy)
+    table = lake.catalog.register_table(NAME, file) if comes_back else copy
+    writer.append(table, frames(300, 100))
+    check(service, table)
+    eventually(lambda: index_status(lake, table)["bound_to"] == ".".join(table.name()))
+
+
+def test_without_commits_it_follows_a_rename_although_a_copy_has_had_an_index(own_lake):
+    lake, tidy = own_lake, {"write.metadata.delete-after-commit.enabled": "true"}
+    table = lake.create_table(NAME, frames(0, 10), properties=tidy)
+    lake.lakepin("index", "create", NAME, "--filter=frame_id")
+    own = index_folder(lake, table)
+    lake.catalog.register_table("robots.copy", table.metadata_location)
+    lake.lakepin("index", "create", "robots.copy", "--text=notes")
+    lake.lakepin("index", "drop", "robots.copy")
+    renamed = lake.catalog.rename_table(NAME, "robots.renamed")
+    assert "has no index" in lake.lakepin("index", "status", "robots.copy", check=False).stderr
+    lake.catalog.drop_table("robots.copy")
+    assert index_folder(lake, renamed) == own

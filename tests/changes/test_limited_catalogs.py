@@ -43,7 +43,8 @@ def test_an_index_lives_its_whole_life(own_lake, own_service, refusal, word, loc
         service = own_service()
         service.index(table, *FRAME_INDEX)
         table.delete("model = 'v5'")
-        lake.lakepin("index", "alter", name, "--add-filter=video_uri", "--wait")
+        insists = ["--unwitnessed"] * (not word)
+        lake.lakepin("index", "alter", name, "--add-filter=video_uri", "--wait", *insists)
         check(service, table)
         check_exact(service, table, first)
         assert pins(table) == set()
@@ -53,12 +54,12 @@ def test_an_index_lives_its_whole_life(own_lake, own_service, refusal, word, loc
         assert refused.returncode == 1 and "not allowed" in refused.stderr
 
         folder = index_folder(lake, table)
-        lake.lakepin("index", "drop", name)
+        lake.lakepin("index", "drop", name, *insists)
         eventually(lambda: all(outcome(service, table) == "not_found" for _ in service.urls))
         if not word:
             # Nothing shows a running indexer that the drop was not a clone's.
             stop(service.indexers[0])
-        lake.lakepin("index", "drop", name, "--purge", *["--unwitnessed"] * (not word))
+        lake.lakepin("index", "drop", name, "--purge", *insists)
         eventually(lambda: not index_files(folder.parents[1]))
 
 

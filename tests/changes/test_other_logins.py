@@ -1,12 +1,28 @@
-"""One catalog has two addresses, as with two logins to PostgreSQL, and only one is bound."""
+"""An address that is not bound leads to a clone, or to the same catalog, as a second login does."""
+
+import json
 
 import pytest
 from changes import writer
-from changes.catalogs import NAME, indexed, second_address, stop
+from changes.catalogs import (
+    NAME,
+    await_a_look,
+    copy_catalog,
+    indexed,
+    replace,
+    second_address,
+    stop,
+)
 from changes.checks import check, check_exact, index_status, outcome
 from changes.test_followed_columns import change, expire_schemas
 from harness import eventually, frames
 from pyiceberg.types import StringType
+
+OWN_INDEX = ("index", "create", NAME, "--filter=frame_id", "--index-location=s3://lake/own")
+
+
+def status_at(lake, catalog):
+    return json.loads(lake.lakepin("index", "status", NAME, "--json", catalog).stdout)
 
 
 @pytest.mark.parametrize("is_attended", [True, False])
@@ -18,7 +34,7 @@ def test_a_create_there_replaces_no_index(own_service, is_attended):
     if not is_attended:
         stop(service.indexers[0])
     flags = ["--text=notes", "--index-location=s3://lake/own", f"--catalog={second_address(lake)}"]
-    done = lake.lakepin("index", "create", NAME, *flags, check=False)
+    done = lake.lakepin("index", "create", NAME, *flags, "--unwitnessed", check=False)
     if is_attended:
         assert "is no clone" in done.stderr
     else:
@@ -51,3 +67,92 @@ def test_an_alter_removes_no_column_that_the_indexers_there_have_followed(own_la
     eventually(
         lambda: outcome(service, table, text={"query": "cup"}, filter="frame_id > 1") == "ok"
     )
+
+
+@pytest.mark.parametrize("case", ["attended", "unattended", "renamed"])
+def test_a_create_under_the_indexers_login_replaces_no_index(own_lake, own_service, case):
+    other, name = second_address(own_lake), "robots.renamed" if case == "renamed" else NAME
+    service = own_service(nodes=1, LAKEPIN_CATALOG=other)
+    table, _ = indexed(service)
+    if case == "unattended":
+        stop(service.indexers[0])
+    elif case == "renamed":
+        table = own_lake.catalog.rename_table(NAME, name)
+    create = [name if word == NAME else word for word in OWN_INDEX]
+    done = own_lake.lakepin(*create, f"--catalog={other}", check=False)
+    assert done.returncode == 2 and "already has another index" in done.stderr
+    check(service, table)
+
+
+def test_the_indexers_of_two_logins_do_not_take_turns_at_the_stamp(own_service):
+    service = own_service(nodes=1)
+    lake, (table, _) = service.lake, indexed(service)
+    other, stamps, first = second_address(lake), [], table.refresh().properties["lakepin.index"]
+    stop(service.indexers[0])
+    lake.lakepin(*OWN_INDEX, f"--catalog={other}", "--unwitnessed")
+    service.start_indexer(0)
+    service.start_indexer(1, LAKEPIN_CATALOG=other)
+
+    def has_changed_four_times():
+        stamp = table.refresh().properties.get("lakepin.index")
+        if stamps[-1:] != [stamp]:
+            stamps.append(stamp)
+        return len(stamps) > 4
+
+    with pytest.raises(TimeoutError):
+        eventually(has_changed_four_times)
+    eventually(lambda: table.refresh().properties["lakepin.index"] == first)
+    assert index_status(lake, table)["commits"]
+    assert not status_at(lake, f"--catalog={other}")["commits"]
+
+
+def test_a_clone_gets_an_index_on_the_word_of_productions_indexer(own_service):
+    service = own_service(nodes=1)
+    lake, (table, _) = service.lake, indexed(service)
+    clone = f"--catalog={copy_catalog(lake, 'catalog', 'clone')}"
+    lake.lakepin(*OWN_INDEX, clone)
+    assert status_at(lake, clone)["id"] != index_status(lake, table)["id"]
+
+
+@pytest.mark.parametrize("flags", [[], ["--index-location=s3://lake/indexes"]], ids=len)
+def test_production_does_not_need_the_folder_of_a_clones_index(own_lake, flags):
+    lake, table = own_lake, own_lake.create_table(NAME, frames(0, 10))
+    lake.lakepin("index", "create", NAME, "--text=notes", *flags)
+    own, other = index_status(lake, table)["id"], f"--catalog={second_address(lake)}"
+    lake.lakepin(*OWN_INDEX, f"--catalog={copy_catalog(lake, 'catalog', 'clone')}", "--unwitnessed")
+    lake.store("faults", [{"fault": "unavailable", "key": "own/"}])
+    assert status_at(lake, other)["id"] == own
+    replace(table.refresh())
+    assert status_at(lake, other)["id"] == own
+    for verb in "bind", "drop", "bind":
+        lake.lakepin("index", verb, NAME)
+    assert index_status(lake, table)["id"] == own
+
+
+@pytest.mark.parametrize("case", ["kept later", "kept before", "kept by another login"])
+def test_a_release_on_a_clone_leaves_productions_name_watched(own_service, case):
+    service = own_service(nodes=1)
+    lake, (table, _) = service.lake, indexed(service)
+    stop(service.indexers[0])
+    clone = f"--catalog={copy_catalog(lake, 'catalog', 'clone')}"
+    lake.lakepin("keep", NAME, "paper", *[f"--catalog={second_address(lake)}"] * ("login" in case))
+    if case != "kept later":
+        copy_catalog(lake, "catalog", "clone")
+    lake.lakepin("keep", NAME, "paper", "--release", clone)
+    assert not status_at(lake, clone)["lost_tags"]
+    service.start_indexer(0)
+    await_a_look(lake)
+    table.refresh().manage_snapshots().remove_tag("paper").commit()
+    assert index_status(lake, table)["lost_tags"] == ["paper"]
+
+
+def test_a_release_under_another_login_holds_until_the_name_is_kept_again(own_service):
+    service = own_service(nodes=1)
+    lake, (table, _) = service.lake, indexed(service)
+    stop(service.indexers[0])
+    lake.lakepin("keep", NAME, "paper")
+    lake.lakepin("keep", NAME, "paper", "--release", f"--catalog={second_address(lake)}")
+    assert not index_status(lake, table)["lost_tags"]
+    lake.lakepin("keep", NAME, "paper")
+    table.refresh().manage_snapshots().remove_tag("paper").commit()
+    assert index_status(lake, table)["lost_tags"] == ["paper"]

@@ -150,7 +150,14 @@ def test_a_rolling_upgrade(tmp_path, catalog, old_indexers, report_figure):
         assert outcome(new, TABLE, filter="force > 0", snapshot={"ref": "paper"}) == "ok"
         lake.lakepin("search", TABLE, f"--repeat={export}", f"--url={new.urls[0]}")
         assert index_status(lake, table)["is_bound_here"]
-        lake.lakepin("index", "alter", TABLE, "--add-filter=force", "--wait")
+        lake.lakepin(
+            "index",
+            "alter",
+            TABLE,
+            "--add-filter=force",
+            "--wait",
+            *["--unwitnessed"] * (catalog == "read-only"),
+        )
         if catalog != "read-only":
             await_record(lake, table)
         stop(new.indexers[0])

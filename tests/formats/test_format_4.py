@@ -24,7 +24,6 @@ from changes.checks import (
 from formats.histories import COPY, commit, resume, towels
 from harness import Lake, Service, eventually
 from harness.archives import TABLE, restore
-from harness.known_bugs import known_bug
 
 ALTER = ["index", "alter", TABLE, "--add-filter=id"]
 
@@ -324,7 +323,6 @@ def test_a_restore_to_before_a_move_under_the_old_release_keeps_the_index(lake):
     assert head_and_paper(Service(lake, nodes=1)) == [2, 1]
 
 
-@known_bug("L59")
 def test_a_create_of_an_older_release_replaces_no_index_without_a_stamp(lake):
     """The table of an archive loses its stamp, and gets it back as if from that command."""
     table = restore(lake, Path(__file__).parent / "kept/format-3.tar.gz")
@@ -333,7 +331,7 @@ def test_a_create_of_an_older_release_replaces_no_index_without_a_stamp(lake):
         table.manage_snapshots().remove_tag(name).commit()
     tidy = {"write.metadata.delete-after-commit.enabled": "true"}
     table.transaction().remove_properties(*stamp).set_properties(tidy).commit_transaction()
-    lake.lakepin("index", "create", TABLE, "--filter=id")
+    lake.lakepin("index", "create", TABLE, "--filter=frame_id")
     own = index_folder(lake, TABLE)
     table.transaction().set_properties(stamp).commit_transaction()
     assert index_folder(lake, TABLE) == own

@@ -7,9 +7,10 @@ from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
+from changes.catalogs import copy_catalog
 from changes.checks import index_folder, index_status
 from formats.histories import resume
-from harness import FRAME_INDEX, Lake, Service, eventually, frames
+from harness import FRAME_INDEX, LAKEPIN, Lake, Service, eventually, frames
 from harness.archives import TABLE, restore
 
 ARCHIVES = Path(__file__).parent
@@ -116,3 +117,24 @@ def test_new_nodes_ask_the_old_indexers_for_pins(tmp_path, format):
         service.search(table, limit=1, snapshot={"exact": str(older)})
         eventually((work / "bell.wanted").exists)
         assert (work / f"{older}.read.wanted").exists()
+
+
+@pytest.mark.parametrize("format", [4, 5])
+def test_a_clone_asks_the_planner_of_the_earlier_format(tmp_path, format):
+    """Those of format 4 answer no questions, so the user has to vouch for the clone."""
+    with Lake(tmp_path) as lake:
+        _, _, work = old_index(lake, format)
+        (work / "planner").write_bytes(b"a lease")
+        flags = ["--filter=frame_id", "--index-location=s3://lake/own", "--unwitnessed"]
+        clone = f"--catalog={copy_catalog(lake, 'catalog', 'clone')}"
+        create = lake.start("create", [LAKEPIN, "index", "create", TABLE, *flags, clone])
+
+        def has_ended():
+            (work / "planner").write_bytes(b"a lease")
+            for question in work.glob("*.question") if format == 5 else []:
+                question.unlink(missing_ok=True)
+                question.with_suffix(".answer").write_bytes(b"no")
+            return create.poll() is not None
+
+        eventually(has_ended, timeout=180)
+        assert create.returncode == 0

@@ -28,7 +28,7 @@ pub use lakepin_storage::{
     Confines, Error, FileLook, Habits, LoadedTable, Properties, Readers, ReadingPolicy, Result,
     Revision, Storage, StoredFile, TableName, is_within, longest_store_wait, store_throttles,
 };
-pub use risks::Risk;
+pub use risks::{Risk, shows_old_trino};
 pub use snapshot::{
     Bounds, Delete, DeleteFile, DeleteIndex, DeleteKind, Deletes, Diff, Differing, FileScope,
     FileSums, FilesOutline, Inventory, InventoryItem, KeyRanges, LiveFile, Manifest,

@@ -72,10 +72,7 @@ impl Risk {
     fn concerns(self, table: &TableMetadata) -> bool {
         match self {
             Self::LateCommit => true,
-            Self::OldTrino => {
-                !property_is(table, "commit.manifest-merge.enabled", "false")
-                    && table.snapshots().any(|snapshot| is_of_old_trino(snapshot))
-            }
+            Self::OldTrino => merges_manifests(table) && shows_old_trino(table),
             Self::Clone => deletes_metadata_files(table),
         }
     }
@@ -103,6 +100,20 @@ impl Risks {
     pub fn of(&self, table: &TableMetadata) -> Option<Risk> {
         self.0.iter().copied().find(|risk| risk.concerns(table))
     }
+
+    /// Whether it would run one if an old Trino were among the writers of `table`.
+    pub fn fear_old_trino(&self, table: &TableMetadata) -> bool {
+        self.0.contains(&Risk::OldTrino) && merges_manifests(table)
+    }
+}
+
+fn merges_manifests(table: &TableMetadata) -> bool {
+    !property_is(table, "commit.manifest-merge.enabled", "false")
+}
+
+/// Whether `table` has a snapshot of a writer that runs [that risk](Risk::OldTrino).
+pub fn shows_old_trino(table: &TableMetadata) -> bool {
+    table.snapshots().any(|snapshot| is_of_old_trino(snapshot))
 }
 
 pub(crate) fn deletes_metadata_files(table: &TableMetadata) -> bool {

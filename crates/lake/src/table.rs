@@ -35,6 +35,8 @@ pub struct Table {
     pub storage: Storage,
     /// Why this process makes no commit to it, if one would run a risk that the operator has not accepted.
     pub risk_of_commits: Option<Risk>,
+    /// Whether that would be [`Risk::OldTrino`] if it still had a snapshot of such a writer.
+    pub fears_old_trino: bool,
     pub(crate) parsed: Arc<ParsedFiles>,
 }
 
@@ -52,6 +54,7 @@ impl Table {
             storage: storages.update(&name, &metadata, &loaded),
             name,
             risk_of_commits: risks.of(&metadata),
+            fears_old_trino: risks.fear_old_trino(&metadata),
             metadata: Arc::new(metadata),
             refs: Arc::new(refs),
             metadata_location: loaded.location.into(),

@@ -21,9 +21,9 @@ mod stored;
 mod times;
 mod witness;
 
-pub use commands::alter::alter;
+pub use commands::alter::{alter, alter_with};
 pub use commands::bind::{BindOptions, bind};
-pub use commands::create::create;
+pub use commands::create::{CreateOptions, create, create_with};
 pub use commands::dropping::{DropOptions, Dropped, drop_index};
 pub use commands::keep::{keep, release, require_keepable};
 pub use commands::orphans::{Orphan, orphans, remove_orphans};

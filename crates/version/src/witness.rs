@@ -1,9 +1,11 @@
-//! Keeps a clone at a bound address from deciding about an index that the original is using.
+//! Keeps a clone at a bound address from deciding about an index that the original is using, and the
+//! original at another address from passing for a clone.
 //!
 //! No rule can tell such a clone from the original, but a running indexer can: it does not see the
 //! clone's commits. So before an alter or a drop, a command commits a *proof* to its own table, and asks
-//! the planner whether that shows. Where there is no such commit or no planner, the decision can be
-//! undone for seven days, and an indexer whose table may still want a dropped index *objects* to its purge.
+//! the planner whether that shows. Where it can make no commit, the two compare their catalogs' servers.
+//! Without a commit or a planner, the decision can be undone for seven days, and an indexer whose table may
+//! still want a dropped index *objects* to its purge.
 
 use std::time::Duration;
 
@@ -12,12 +14,14 @@ use iceberg::TableUpdate;
 use lakepin_blocks::ObjectId;
 use lakepin_lake::{Catalog, Error as LakeError, FileLook, Table};
 use tokio::time::{Instant, sleep};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::error::{Error, Result};
 use crate::index::Index;
 use crate::rules::properties;
 use crate::rules::properties::PROOF;
-use crate::storage::store::IndexStore;
+use crate::storage::store::{BELL, IndexStore};
+use crate::stored::encoding::WORK_FORMAT;
 use crate::stored::registry::Registration;
 use crate::times::{LEASE_LIFE, LONGEST_CATALOG_LAG};
 
@@ -26,77 +30,134 @@ const ASKINGS: u32 = 5;
 const PATIENCE: Duration = Duration::from_secs(1);
 const POLL: Duration = Duration::from_millis(50);
 const YES: &[u8] = b"yes";
+const FIRST_FORMAT_WITH_ANSWERS: u32 = 5;
 
-/// Says whether a planner of the index in `store` sees a commit to `table`, and fails if one does not.
-/// A silent one is asked until its lease has lapsed.
-pub(crate) async fn require_witness(
-    catalog: &Catalog,
-    table: &Table,
-    store: &IndexStore,
-) -> Result<bool> {
-    if !store.has_planner().await? || !catalog.checks_commits(&table.name).await? {
-        return Ok(false);
-    }
-    let (proof, began, mut doubted_since) = (ObjectId::random(), Instant::now(), None);
-    while doubted_since.is_none_or(|since: Instant| since.elapsed() < LONGEST_CATALOG_LAG) {
-        match prove(catalog, table, proof).await {
-            Err(LakeError::Denied(_)) if doubted_since.is_none() => return Ok(false),
-            // The planner's answer tells whether it has to be repeated.
-            Ok(()) | Err(LakeError::Conflict(_) | LakeError::CommitUnknown(_)) => {}
-            Err(error) => return Err(error.into()),
-        }
-        match ask(store, proof).await? {
-            Some(true) => return Ok(true),
-            None if doubted_since.is_none() && !store.has_planner().await? => return Ok(false),
-            None if doubted_since.is_none() && began.elapsed() < LEASE_LIFE * 2 => {}
-            None if doubted_since.is_none() => return Err(silence(table)),
-            _ => _ = doubted_since.get_or_insert_with(Instant::now),
-        }
-    }
-    Err(Error::Invalid(format!(
-        "the indexers of {} do not see this catalog's commits, so it may be a clone of theirs: stop them \
-         if they work in a clone or an earlier catalog. At another address, `index create` with another --index-location gives \
-         a clone an index of its own",
-        table.name
-    )))
+/// What the planner says of a command's commit.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Testimony {
+    /// Its table shows it.
+    Seen,
+    /// Its table has lacked it for longer than a catalog may lag.
+    Unseen,
+    /// There is no planner that could answer, or no such commit.
+    Absent,
 }
 
-/// The reverse, for a command that takes its table for a clone: fails if the planner of `index` works at
-/// another address, and yet sees its commits.
-pub(crate) async fn require_another_catalog(catalog: &Catalog, index: &Index) -> Result<()> {
-    let Index { table, store, state, .. } = index;
-    if state.planner.as_deref() == Some(index.address())
-        || !catalog.checks_commits(&table.name).await?
-    {
-        return Ok(());
+/// Says whether a planner of `index` sees a commit to its table, and fails if one does not.
+pub(crate) async fn require_witness(catalog: &Catalog, index: &Index) -> Result<bool> {
+    match hear(catalog, index, WORK_FORMAT).await? {
+        Testimony::Unseen => Err(Error::Invalid(format!(
+            "the indexers of {} do not see this catalog's commits, so it may be a clone of theirs: \
+             stop them if they work in a clone or an earlier catalog. At another address, `index \
+             create` with another --index-location gives a clone an index of its own",
+            index.table.name
+        ))),
+        testimony => Ok(testimony == Testimony::Seen),
     }
-    let (proof, began) = (ObjectId::random(), Instant::now());
+}
+
+/// Where no commit can be a proof: fails if `index` has a planner, unless that reaches the very
+/// [instance](Catalog::instance) of the catalog that we do.
+pub(crate) async fn require_same_instance(catalog: &Catalog, index: &Index) -> Result<()> {
+    let (Index { table, store, .. }, began) = (index, Instant::now());
     while store.has_planner().await? {
-        if began.elapsed() > LEASE_LIFE * 2 {
-            return Err(silence(table));
-        }
-        match prove(catalog, table, proof).await {
-            Err(LakeError::Denied(_)) => break,
-            Err(LakeError::Conflict(_) | LakeError::CommitUnknown(_)) => {
-                sleep(PATIENCE).await;
-                continue;
+        let answer = match instance_of(catalog, table).await {
+            Some(instance) => {
+                ask(store, WORK_FORMAT, sealed(ObjectId::random(), &instance)).await?
             }
-            outcome => outcome?,
-        }
-        match ask(store, proof).await? {
-            Some(true) => {
+            None => Some(false),
+        };
+        match answer {
+            Some(true) => break,
+            Some(false) => {
                 return Err(Error::Invalid(format!(
-                    "table {0} already has another index, and is no clone, since that index's indexers \
-                     see this catalog's commits: to alter or drop it from this address, run `lakepin \
-                     index bind {0} --add`",
+                    "without a commit, the indexers of {} cannot confirm that this catalog is theirs, \
+                     so it may be a clone: if you know that it is none, give --unwitnessed",
                     table.name
                 )));
             }
-            Some(false) => break,
+            None if began.elapsed() >= LEASE_LIFE * 2 => return Err(silence(table)),
             None => {}
         }
     }
     Ok(())
+}
+
+/// A server that only speaks PostgreSQL's protocol may fail the question for good.
+async fn instance_of(catalog: &Catalog, table: &Table) -> Option<String> {
+    let found = catalog.instance(&table.name).await;
+    found
+        .inspect_err(|error| tracing::warn!(%error, "cannot identify the catalog's server"))
+        .ok()?
+}
+
+/// `proof`, with a second half that follows from its first and from the `instance`.
+fn sealed(mut proof: ObjectId, instance: &str) -> ObjectId {
+    let seal = xxh3_64(&[&proof.0[..8], instance.as_bytes()].concat());
+    proof.0[8..].copy_from_slice(&seal.to_le_bytes());
+    proof
+}
+
+/// The reverse, for a command that takes its table for a clone's. That needs a planner at a bound address
+/// that does not see its commits, or else a user who `needs_no_witness` and no planner that does.
+pub(crate) async fn require_another_catalog(
+    catalog: &Catalog,
+    index: &Index,
+    needs_no_witness: bool,
+) -> Result<()> {
+    let (name, format) = (&index.table.name, index.state.earlier_format.unwrap_or(WORK_FORMAT));
+    let testimony = hear(catalog, index, format).await?;
+    let Index { state, registration, .. } = Index::load(catalog, name).await?;
+    let is_bound = state.planner.is_some_and(|it| registration.binding.has_address(&it));
+    let doubt = match testimony {
+        Testimony::Seen if is_bound => {
+            "this catalog is no clone, since its indexers see our commits"
+        }
+        Testimony::Seen => "its indexers work in this catalog. If that is a clone, stop them first",
+        Testimony::Unseen if is_bound => return Ok(()),
+        _ if needs_no_witness => return Ok(()),
+        _ => {
+            "no indexer at a bound address has confirmed that this catalog is a clone. If you know \
+             that it is one, give --unwitnessed"
+        }
+    };
+    Err(Error::Invalid(format!(
+        "table {name} already has another index, and {doubt}. To alter or drop the index from another \
+         address of its own catalog, run `lakepin index bind {name} --add`"
+    )))
+}
+
+/// Asks the planner that works in this `format`. A silent one is asked until its lease has lapsed.
+async fn hear(catalog: &Catalog, index: &Index, format: u32) -> Result<Testimony> {
+    let Index { table, store, .. } = index;
+    if format < FIRST_FORMAT_WITH_ANSWERS
+        || !store.has_planner().await?
+        || !catalog.checks_commits(&table.name).await?
+    {
+        return Ok(Testimony::Absent);
+    }
+    let (proof, began, mut doubted_since) = (ObjectId::random(), Instant::now(), None);
+    while doubted_since.is_none_or(|since: Instant| since.elapsed() < LONGEST_CATALOG_LAG) {
+        let has_landed = match prove(catalog, table, proof).await {
+            Err(LakeError::Denied(_)) if doubted_since.is_none() => return Ok(Testimony::Absent),
+            // The planner's answer tells whether it has to be repeated.
+            Err(LakeError::Conflict(_) | LakeError::CommitUnknown(_))
+                if began.elapsed() < LEASE_LIFE * 2 =>
+            {
+                false
+            }
+            outcome => outcome.map(|()| true)?,
+        };
+        match ask(store, format, proof).await? {
+            Some(true) => return Ok(Testimony::Seen),
+            None if doubted_since.is_some() => {}
+            None if !store.has_planner().await? => return Ok(Testimony::Absent),
+            None if began.elapsed() >= LEASE_LIFE * 2 => return Err(silence(table)),
+            Some(false) if has_landed => _ = doubted_since.get_or_insert_with(Instant::now),
+            _ => {}
+        }
+    }
+    Ok(Testimony::Unseen)
 }
 
 fn silence(Table { name, .. }: &Table) -> Error {
@@ -114,19 +175,24 @@ async fn prove(catalog: &Catalog, table: &Table, proof: ObjectId) -> lakepin_lak
     catalog.commit(table, Vec::new(), vec![TableUpdate::SetProperties { updates }]).await.map(drop)
 }
 
-/// Whether `table` has the commit of a command that asks with this `proof`.
-pub(crate) fn shows(table: &Table, proof: ObjectId) -> bool {
+/// Whether the command that asks with this `proof` works in our catalog.
+pub(crate) async fn is_ours(catalog: &Catalog, table: &Table, proof: ObjectId) -> bool {
+    shows(table, proof)
+        || instance_of(catalog, table).await.is_some_and(|it| sealed(proof, &it) == proof)
+}
+
+fn shows(table: &Table, proof: ObjectId) -> bool {
     table.metadata.properties().get(PROOF) == Some(&proof.to_string())
 }
 
 /// It asks again and again, so that neither a failed request of the planner nor a pause of this process
 /// passes for the planner's silence.
-async fn ask(store: &IndexStore, proof: ObjectId) -> Result<Option<bool>> {
-    let storage = store.storage();
-    let (question, answer) = (file(store, proof, "question"), file(store, proof, "answer"));
+async fn ask(store: &IndexStore, format: u32, proof: ObjectId) -> Result<Option<bool>> {
+    let (storage, folder) = (store.storage(), store.work_location_of(format));
+    let [question, answer] = ["question", "answer"].map(|it| format!("{folder}/{proof}.{it}"));
     for _ in 0..ASKINGS {
         storage.put(&question, Bytes::new()).await?;
-        store.ring().await?;
+        storage.put(&format!("{folder}/{BELL}"), Bytes::new()).await?;
         let until = Instant::now() + PATIENCE;
         while Instant::now() < until {
             sleep(POLL).await;

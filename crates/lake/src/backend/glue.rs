@@ -224,6 +224,11 @@ impl Pointers for Glue {
         true
     }
 
+    async fn instance(&self, name: &TableName) -> Result<Option<String>> {
+        let named = self.table(name).await?["CatalogId"].as_str().map(str::to_owned);
+        Ok(named.or_else(|| self.catalog_id.clone()))
+    }
+
     async fn list(&self) -> Result<Vec<ListedTable>> {
         super::listing::all(self).await
     }

@@ -105,6 +105,16 @@ pub trait Backend: Send + Sync {
         Ok(true)
     }
 
+    /// See [`Catalog::instance`](crate::Catalog::instance).
+    async fn instance(&self, _: &TableName) -> Result<Option<String>> {
+        Ok(None)
+    }
+
+    /// Whether the table's entry is known to have pointed at no other metadata file.
+    async fn is_first_pointer(&self, _: &TableName) -> Result<bool> {
+        Ok(false)
+    }
+
     /// Creates a table, and its namespace if need be.
     async fn create(&self, name: &TableName, creation: TableCreation) -> Result<LoadedTable>;
 

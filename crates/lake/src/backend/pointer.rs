@@ -73,6 +73,16 @@ pub(super) trait Pointers: Send + Sync + 'static {
         Ok(true)
     }
 
+    /// As [`Backend::instance`].
+    async fn instance(&self, _: &TableName) -> Result<Option<String>> {
+        Ok(None)
+    }
+
+    /// As [`Backend::is_first_pointer`].
+    async fn is_first_pointer(&self, _: &TableName) -> Result<bool> {
+        Ok(false)
+    }
+
     /// Where writers take turns by a lock, waits for the table's and puts its id in `lock`. If one
     /// is there already, makes sure that it is still ours. The table's properties may waive the lock.
     async fn lock(&self, _: &TableName, _: &Properties, _lock: &mut Option<i64>) -> Result<()> {
@@ -347,6 +357,14 @@ impl<P: Pointers> Backend for PointerCatalog<P> {
 
     async fn checks_commits(&self, name: &TableName) -> Result<bool> {
         self.pointers.checks_commits(name).await
+    }
+
+    async fn instance(&self, name: &TableName) -> Result<Option<String>> {
+        self.pointers.instance(name).await
+    }
+
+    async fn is_first_pointer(&self, name: &TableName) -> Result<bool> {
+        self.pointers.is_first_pointer(name).await
     }
 
     async fn create(&self, name: &TableName, mut creation: TableCreation) -> Result<LoadedTable> {

@@ -125,6 +125,18 @@ impl Catalog {
         limited(self.loader.backend.checks_commits(name), Error::Catalog).await
     }
 
+    /// What tells the catalog that now serves `name` from any clone at its address, if its kind shows that.
+    /// It may change with a restart, so it is only for comparing two processes at one moment.
+    pub async fn instance(&self, name: &TableName) -> Result<Option<String>> {
+        limited(self.loader.backend.instance(name), Error::Catalog).await
+    }
+
+    /// Whether `table` is known to have been registered from an existing metadata file, with no commit since.
+    pub async fn is_merely_registered(&self, table: &Table) -> Result<bool> {
+        let is_first = limited(self.loader.backend.is_first_pointer(&table.name), Error::Catalog);
+        Ok(!table.metadata.metadata_log().is_empty() && is_first.await?)
+    }
+
     /// Whether our commits to `table` make the catalog's server delete its oldest metadata files,
     /// which a copy shares with its original.
     pub fn commits_delete_files(&self, table: &Table) -> bool {

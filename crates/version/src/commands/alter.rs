@@ -20,6 +20,16 @@ pub async fn alter(
     name: &TableName,
     edit: impl Fn(IndexSpec, &Table) -> Result<IndexSpec>,
 ) -> Result<(Definition, Definition)> {
+    alter_with(catalog, name, edit, false).await
+}
+
+/// [`alter`], for a user who may know that the catalog is no clone, and so `needs_no_witness`.
+pub async fn alter_with(
+    catalog: &Catalog,
+    name: &TableName,
+    edit: impl Fn(IndexSpec, &Table) -> Result<IndexSpec>,
+    needs_no_witness: bool,
+) -> Result<(Definition, Definition)> {
     let index = Index::load(catalog, name).await?;
     let (table, serving) = (&index.table, index.definition());
     let wanted = |latest: &Definition| {
@@ -32,7 +42,7 @@ pub async fn alter(
         return Ok((index.latest().clone(), index.latest().clone()));
     }
     require_known_columns(&index)?;
-    let is_witnessed = require_decision(catalog, &index).await?;
+    let is_witnessed = require_decision(catalog, &index, needs_no_witness).await?;
     let mut last_try: Option<(Definition, ObjectId)> = None;
     let change = |registration: &mut Registration| {
         let latest = registration.latest().clone();

@@ -10,12 +10,12 @@ use crate::commands::inheriting::inheritance;
 use crate::commands::stamping::{attach, prepare};
 use crate::error::{Error, Result};
 use crate::index::Index;
-use crate::index::find::{Standing, indexes_of};
-use crate::index::last_stamp::last_stamp;
+use crate::index::find::{Standing, indexes_of, indexes_within};
+use crate::index::past::last_stamp;
 use crate::metadata::locations::homes_of;
 use crate::rules::lookup::is_at_home;
 use crate::rules::properties;
-use crate::storage::registries::restore_registries;
+use crate::storage::registries::{Reach, restore_registries};
 use crate::storage::registry_file::RegistryFile;
 use crate::storage::state_file::{StateContents, file_in};
 use crate::storage::upgrade;
@@ -43,7 +43,8 @@ pub async fn bind(
     let table = load_as_listed(catalog, name).await?;
     let (name, address) = (&table.name, catalog.fingerprint());
     restore_registries(catalog, &table).await?;
-    let chosen = choose(&table, address, indexes_of(catalog, &table).await?, options.index)?;
+    let chosen =
+        choose(&table, address, candidates(catalog, &table, options.index).await?, options.index)?;
     if !is_at_home(&homes_of(&table, true), &chosen) {
         return Err(Error::Invalid(format!(
             "{name} shares no folder with the table of that index, which describes other files: give \
@@ -76,6 +77,7 @@ pub async fn bind(
         index.binding.is_stamped = planned.binding.is_stamped;
         index.binding.waived_generation = generation;
         index.notes = index.notes.with_those_of(&inherited);
+        index.notes.has_had_old_trino |= planned.notes.has_had_old_trino;
         index.notes.homes.extend(planned.notes.homes.iter().cloned());
         if let Some(former) = &former {
             registry.supersede(former, index.id, address);
@@ -99,6 +101,25 @@ pub async fn bind(
         )));
     }
     Ok(chosen)
+}
+
+/// The indexes to choose from. The registries of other addresses are read only if the `wanted` index, or
+/// else one of this name and address, is not found without them.
+async fn candidates(
+    catalog: &Catalog,
+    table: &Table,
+    wanted: Option<ObjectId>,
+) -> Result<Vec<Arc<Registration>>> {
+    let near = indexes_of(catalog, table).await?;
+    let is_meant = |it: &Arc<Registration>| match wanted {
+        Some(id) => it.id == id,
+        None => it.life != Life::Purged && it.binding.is_to(&table.name, catalog.fingerprint()),
+    };
+    if near.iter().any(is_meant) {
+        Ok(near)
+    } else {
+        indexes_within(Reach::All, catalog, table).await
+    }
 }
 
 /// The index that indexers follow `table` for, unless that is the `chosen` one.
@@ -134,7 +155,7 @@ fn choose(
 ) -> Result<Arc<Registration>> {
     let (name, stamp) = (&table.name, properties::stamp(table));
     indexes.retain(|index| index.life != Life::Purged);
-    let is_own = |it: &Registration| it.binding.has_name(name) && it.binding.has_address(address);
+    let is_own = |it: &Registration| it.binding.is_to(name, address);
     let has_own = indexes.iter().any(|it| is_own(it));
     let is_named = |it: &Registration| if has_own { is_own(it) } else { it.binding.has_name(name) };
     if indexes.is_empty() {

@@ -33,16 +33,38 @@ pub async fn create(
     spec: &IndexSpec,
     allows_commits: bool,
 ) -> Result<Definition> {
+    create_with(catalog, name, spec, CreateOptions { allows_commits, needs_no_witness: false })
+        .await
+}
+
+/// What [`create_with`] is asked for.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct CreateOptions {
+    /// Whether lakepin may commit to the table although that deletes its old metadata files.
+    pub allows_commits: bool,
+    /// Whether the catalog counts as a clone although no planner has witnessed that.
+    pub needs_no_witness: bool,
+}
+
+/// [`create`] with all its options.
+pub async fn create_with(
+    catalog: &Catalog,
+    name: &TableName,
+    spec: &IndexSpec,
+    CreateOptions { allows_commits, needs_no_witness }: CreateOptions,
+) -> Result<Definition> {
     let table = load_as_listed(catalog, name).await?;
     let wanted = Definition::new(catalog, &table, spec)?;
     restore_registries(catalog, &table).await?;
     if let Standing::Owns(index) = Index::find(catalog, table.clone()).await? {
-        if !may_part_with(catalog, &index, &wanted).await? {
+        let is_own = is_own(catalog, &index).await?;
+        // At an address that is not bound, a clone may ask for a registry of its own.
+        if is_own && (index.is_bound() || lies_as_wanted(catalog, index.latest(), &wanted)) {
             return accept(catalog, &index, &wanted, allows_commits).await;
         }
         let would_commit = allows_commits || has_consent(catalog, &table, []);
-        if would_commit && index.registration.binding.has_name(&table.name) {
-            require_another_catalog(catalog, &index).await?;
+        if is_own && would_commit && index.registration.risk_of_commits(&table).is_none() {
+            require_another_catalog(catalog, &index, needs_no_witness).await?;
         }
     }
     let mut new = Registration::new(wanted, table.name.clone(), catalog.fingerprint());
@@ -66,13 +88,11 @@ pub async fn create(
     )))
 }
 
-/// Whether a table may have the `wanted` index in place of the one that serves it. That is so if it
-/// only borrows that one, or is at an address that is not bound and asks for a registry of its own.
-async fn may_part_with(catalog: &Catalog, index: &Index, wanted: &Definition) -> Result<bool> {
+/// Whether its table does more than borrow the `index` that serves it.
+async fn is_own(catalog: &Catalog, index: &Index) -> Result<bool> {
     let bound_name = index.registration.binding.name.as_ref();
-    let has_its_name = bound_name.is_some_and(|name| name.resembles(&index.table.name));
-    Ok((!index.is_bound() && !lies_as_wanted(catalog, index.latest(), wanted))
-        || (!has_its_name && !index.right(catalog).await?.is_followed()))
+    Ok(bound_name.is_some_and(|name| name.resembles(&index.table.name))
+        || index.right(catalog).await?.is_followed())
 }
 
 /// The definition of the existing `index`, if it is as `wanted`.

@@ -9,13 +9,29 @@ use crate::error::{Error, Result};
 use crate::index::Index;
 use crate::rules::lookup::Right;
 use crate::times::LEASE_LIFE;
-use crate::witness::require_witness;
+use crate::witness::{require_same_instance, require_witness};
 
 const POLL: Duration = Duration::from_millis(500);
 
 /// Fails unless a command on its table may alter or drop `index`. Says whether a planner has
 /// [witnessed](crate::witness) that the table is no clone.
-pub(crate) async fn require_decision(catalog: &Catalog, index: &Index) -> Result<bool> {
+///
+/// A user who `needs_no_witness` gets past a planner that cannot tell, but not past one that misses our commit.
+pub(crate) async fn require_decision(
+    catalog: &Catalog,
+    index: &Index,
+    needs_no_witness: bool,
+) -> Result<bool> {
+    let is_witnessed = require_right(catalog, index).await?;
+    if !is_witnessed && !needs_no_witness {
+        index.store_upgrade(catalog).await?;
+        require_same_instance(catalog, index).await?;
+    }
+    Ok(is_witnessed)
+}
+
+/// Says whether a planner has seen a commit of ours.
+async fn require_right(catalog: &Catalog, index: &Index) -> Result<bool> {
     let (name, bound) = (&index.table.name, index.registration.binding.name.as_ref());
     let bind = format!("`lakepin index bind {name}`");
     Err(Error::Invalid(match index.right(catalog).await? {
@@ -30,7 +46,7 @@ pub(crate) async fn require_decision(catalog: &Catalog, index: &Index) -> Result
         }
         right if right.may_decide() => {
             index.store_upgrade(catalog).await?;
-            return require_witness(catalog, &index.table, &index.store).await;
+            return require_witness(catalog, index).await;
         }
         Right::Search | Right::Borrow => format!(
             "{name} may be a copy, since its index is bound to {}: if the index is its own, run {bind}",

@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::commands::deciding::require_decision;
 use crate::commands::purging::purge_all;
-use crate::commands::stamping::{has_consent, has_traces, no_consent, reloaded, strip};
+use crate::commands::stamping::{has_consent, has_traces, reloaded, stamp_stays, strip};
 use crate::error::{Error, Result};
 use crate::index::Index;
 use crate::index::find::{Standing, indexes_of};
@@ -28,7 +28,7 @@ const DROP_NOTICE: Duration = Duration::from_secs(2);
 pub struct DropOptions {
     /// Whether the index's files go too.
     pub purges: bool,
-    /// Whether they do so although no planner has witnessed the drop.
+    /// Whether all that is done although no planner can witness the drop.
     pub needs_no_witness: bool,
     /// Whether it is dropped although no later index can search its kept snapshots.
     pub forces: bool,
@@ -53,7 +53,7 @@ pub async fn drop_index(
     name: &TableName,
     options: DropOptions,
 ) -> Result<Dropped> {
-    let DropOptions { purges, needs_no_witness, forces } = options;
+    let DropOptions { purges, needs_no_witness, .. } = options;
     let table = catalog.load(name).await?;
     let standing = Index::find(catalog, table.clone()).await?;
     let mut stamp = properties::stamp(&table);
@@ -86,7 +86,7 @@ pub async fn drop_index(
     }
     let standing = if is_another { Standing::Unindexed } else { standing };
     if let Standing::Owns(index) = &standing {
-        decide_on_drop(catalog, index, forces).await?;
+        decide_on_drop(catalog, index, options).await?;
         stamp = stamp.or(Some(index.registration.id));
     }
     let mut dropped = dropped_ones().await?;
@@ -110,7 +110,7 @@ pub async fn drop_index(
     if !is_own && !has_traces(&table) {
         return Err(Error::NotIndexed(table.name.into()));
     } else if !is_own && !may_commit {
-        return Err(no_consent(&table, "turn that property off first"));
+        return Err(stamp_stays(&table, [], "turn that property off first"));
     }
     let unstamp = async || match may_commit {
         true => match strip(catalog, &table, stamp).await {
@@ -139,7 +139,8 @@ pub async fn drop_index(
     Ok(Dropped { staying: dropped, leaves_traces })
 }
 
-async fn decide_on_drop(catalog: &Catalog, index: &Index, forces: bool) -> Result<()> {
+async fn decide_on_drop(catalog: &Catalog, index: &Index, options: DropOptions) -> Result<()> {
+    let DropOptions { needs_no_witness, forces, .. } = options;
     let stamp = properties::stamp(&index.table);
     if stamp != Some(index.registration.id)
         && stamp != properties::stamp(&reloaded(catalog, &index.table).await?)
@@ -149,7 +150,7 @@ async fn decide_on_drop(catalog: &Catalog, index: &Index, forces: bool) -> Resul
     if !forces {
         require_none_kept(catalog, index).await?;
     }
-    let is_witnessed = require_decision(catalog, index).await?;
+    let is_witnessed = require_decision(catalog, index, needs_no_witness).await?;
     // Once the stamp is gone, only this leads `bind` to the index.
     index.leave_pointer(catalog).await;
     // The drops of one table are in order, whatever the clocks of those who made them.

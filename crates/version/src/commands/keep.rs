@@ -13,12 +13,11 @@ use crate::index::find::{Standing, indexes_of};
 use crate::index::resolution::{Resolution, WantedSnapshot};
 use crate::index::resolve::resolve;
 use crate::index::tags::TagReader;
-use crate::metadata::lag::SeenTable;
 use crate::metadata::mark::TagMark;
 use crate::metadata::tags::{is_our_name, kept, may_tag};
 use crate::rules::properties;
 use crate::stored::log::versions::Versions;
-use crate::stored::notes::KeptElsewhere;
+use crate::stored::notes::DoneElsewhere;
 use crate::stored::registry::Registration;
 use crate::stored::tag_notes::TagNote;
 
@@ -76,14 +75,18 @@ async fn confirm(
 ) -> Result<()> {
     let note = |stored: &mut Registration| {
         forget_elsewhere(stored, index, name);
+        stored
+            .notes
+            .released_elsewhere
+            .retain(|it| !(it.is_of(name, snapshot_id) && it.holds_for(tagged, index.address())));
         if index.is_bound() {
             owe(stored, name, mark_in(tagged, name).or(mark).map(|mark| (snapshot_id, mark)));
         } else {
             // The real table would seem to have lost a tag that only a clone has had.
-            let (table, addresses) = (SeenTable::of(tagged), [index.address().to_owned()].into());
-            let kept = KeptElsewhere { name: name.to_owned(), snapshot_id, table, addresses };
+            let kept = DoneElsewhere::new(name, snapshot_id, Some(tagged), index.address());
             stored.notes.kept_elsewhere.push(kept);
         }
+        stored.notes.forget_idle_releases();
         Ok(())
     };
     index.amend(catalog, note).await.map(drop)
@@ -123,10 +126,13 @@ fn owe(index: &mut Registration, name: &str, tag: Option<(i64, TagMark)>) {
     }
 }
 
+/// An address that is not bound may be a clone's, so it forgets only what is owed to no other.
 fn forget_elsewhere(stored: &mut Registration, index: &Index, name: &str) {
-    let is_its =
-        |it: &KeptElsewhere| it.name == name && it.holds_for(&index.table, index.address());
-    stored.notes.kept_elsewhere.retain(|it| !is_its(it));
+    let is_its = |it: &DoneElsewhere| match index.is_bound() {
+        true => it.holds_for(&index.table, index.address()),
+        false => it.addresses.iter().eq([index.address()]),
+    };
+    stored.notes.kept_elsewhere.retain(|it| !(it.name == name && is_its(it)));
 }
 
 fn mark_in(table: &Table, name: &str) -> Option<TagMark> {
@@ -143,7 +149,9 @@ async fn require_consent(catalog: &Catalog, table: &Table, index: Option<&Index>
         None => (indexes_of(catalog, table).await?, "change the tag with an engine".to_owned()),
     };
     let is_allowed = has_consent(catalog, table, indexes.iter().map(|index| &**index));
-    is_allowed.then_some(()).ok_or_else(|| no_consent(table, remedy))
+    is_allowed
+        .then_some(())
+        .ok_or_else(|| no_consent(table, indexes.iter().map(|index| &**index), remedy))
 }
 
 /// Fails if [`keep`] would find that `name` is taken, or that it may not commit. It changes nothing.
@@ -222,15 +230,25 @@ pub async fn release(catalog: &Catalog, table: &Table, name: &str) -> Result<i64
     let Some(snapshot_id) = tagged.or(noted) else {
         return Err(Error::NoSuchSnapshot(format!("{} keeps no `{name}`", table.name)));
     };
+    let mut after = None;
     if tagged.is_some() {
         require_consent(catalog, table, index.as_ref()).await?;
         // The name is owed for as long as its tag may be there.
-        remove_tag(catalog, table, name).await?;
+        after = Some(remove_tag(catalog, table, name).await?);
     }
     if let Some(index) = index.as_ref().filter(|_| noted.is_some()) {
         let forgive = |stored: &mut Registration| {
-            owe(stored, name, None);
             forget_elsewhere(stored, index, name);
+            if index.is_bound() {
+                owe(stored, name, None);
+            } else {
+                let owed = index.owed_tags().into_iter().filter(|it| it.0 == name);
+                let release =
+                    |(_, id)| DoneElsewhere::new(name, id, after.as_ref(), index.address());
+                stored.notes.released_elsewhere.extend(owed.map(release));
+                stored.notes.released_elsewhere.dedup();
+            }
+            stored.notes.forget_idle_releases();
             Ok(())
         };
         index.amend(catalog, forgive).await?;
@@ -243,20 +261,21 @@ pub async fn release(catalog: &Catalog, table: &Table, name: &str) -> Result<i64
     Ok(snapshot_id)
 }
 
-async fn remove_tag(catalog: &Catalog, table: &Table, name: &str) -> Result<()> {
-    let update = TableUpdate::RemoveSnapshotRef { ref_name: name.to_owned() };
-    for tries in 1.. {
+/// Returns the table without the tag.
+async fn remove_tag(catalog: &Catalog, table: &Table, name: &str) -> Result<Table> {
+    let (update, mut tries) = (TableUpdate::RemoveSnapshotRef { ref_name: name.to_owned() }, 0);
+    loop {
+        tries += 1;
         match catalog.commit(table, vec![unmoved(table, name)], vec![update.clone()]).await {
-            Ok(_) => break,
             Err(error) if is_worth_another_try(&error, tries) => {}
-            Err(error) => return Err(error.into()),
+            outcome => return Ok(outcome?),
         }
         // The commit may have landed, although its reply did not say so.
-        if !catalog.load(&table.name).await?.refs.contains_key(name) {
-            break;
+        let now = catalog.load(&table.name).await?;
+        if !now.refs.contains_key(name) {
+            return Ok(now);
         }
     }
-    Ok(())
 }
 
 async fn servable(index: &Index, snapshot_id: Option<i64>) -> Result<i64> {

@@ -2,14 +2,16 @@
 //!
 //! The registry is always written first. If a commit then fails or lands late, the decision holds.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use lakepin_lake::{Catalog, Error as LakeError, Table};
+use lakepin_lake::{Catalog, Error as LakeError, Risk, Table};
 
 use crate::commits::{commit_guarded, erase};
 use crate::error::{Error, Result};
 use crate::index::Index;
-use crate::index::find::Standing;
+use crate::index::find::{Standing, indexes_of};
+use crate::index::past::has_had_old_trino;
 use crate::metadata::tags::{OwnTag, guard_post, guarded_index, may_tag, new_guard, tags};
 use crate::rules::properties;
 use crate::storage::registries::registries_of;
@@ -31,16 +33,27 @@ pub(crate) fn is_worth_another_try(error: &LakeError, tries: u32) -> bool {
 pub(crate) fn has_consent<'a>(
     catalog: &Catalog,
     table: &Table,
-    indexes: impl IntoIterator<Item = &'a Registration>,
+    indexes: impl IntoIterator<Item = &'a Registration> + Clone,
 ) -> bool {
     let consents = |it: &Registration| it.binding.has_consent(&table.name, catalog.fingerprint());
-    table.risk_of_commits.is_none()
+    risk_of_commits(table, indexes.clone()).is_none()
         && (!table.deletes_metadata_files() || indexes.into_iter().any(consents))
 }
 
+fn risk_of_commits<'a>(
+    table: &Table,
+    indexes: impl IntoIterator<Item = &'a Registration>,
+) -> Option<Risk> {
+    indexes.into_iter().find_map(|it| it.risk_of_commits(table)).or(table.risk_of_commits)
+}
+
 /// The refusal of a commit that lacks the consent.
-pub(crate) fn no_consent(table: &Table, remedy: impl std::fmt::Display) -> Error {
-    if let Some(risk) = table.risk_of_commits {
+pub(crate) fn no_consent<'a>(
+    table: &Table,
+    indexes: impl IntoIterator<Item = &'a Registration>,
+    remedy: impl std::fmt::Display,
+) -> Error {
+    if let Some(risk) = risk_of_commits(table, indexes) {
         return Error::Invalid(format!("lakepin makes no commits to {}, since {risk}", table.name));
     }
     Error::Invalid(format!(
@@ -48,6 +61,23 @@ pub(crate) fn no_consent(table: &Table, remedy: impl std::fmt::Display) -> Error
          shares its metadata files one of them: {remedy}",
         table.name
     ))
+}
+
+/// The same for a commit that would rid `table` of another index's stamp, which an engine can do too.
+pub(crate) fn stamp_stays<'a>(
+    table: &Table,
+    indexes: impl IntoIterator<Item = &'a Registration>,
+    remedy: &str,
+) -> Error {
+    match risk_of_commits(table, indexes).filter(|_| !table.deletes_metadata_files()) {
+        Some(risk) => Error::Invalid(format!(
+            "{} names another index: if it is a copy or a clone, first remove its properties and tags \
+             whose names start with lakepin, with an engine. lakepin makes no commits to it, since {}",
+            table.name,
+            risk.cause()
+        )),
+        None => no_consent(table, [], remedy),
+    }
 }
 
 /// Settles whether `index`, which has just been bound to `table`, will be stamped. Fails if it cannot
@@ -59,6 +89,13 @@ pub(crate) async fn prepare(
     allows_commits: bool,
 ) -> Result<()> {
     index.notes.homes.insert(table.metadata.location().to_owned());
+    if table.fears_old_trino && !index.notes.has_had_old_trino {
+        let earlier = indexes_of(catalog, table).await?;
+        let knows =
+            |it: &Arc<Registration>| it.notes.has_had_old_trino && it.binding.has_had(&table.name);
+        index.notes.has_had_old_trino =
+            earlier.iter().any(knows) || has_had_old_trino(table).await?;
+    }
     index.binding.allows_commits = allows_commits;
     let stamp = properties::stamp(table);
     index.binding.is_stamped = has_consent(catalog, table, [&*index]) || stamp == Some(index.id);
@@ -71,7 +108,7 @@ pub(crate) async fn prepare(
     if registries.iter().any(|(_, registry)| counts_in(registry)) {
         let remedy = "it names another index, which only a commit can change. Turn that property \
                       off, or give --allow-commits if no table shares them";
-        return Err(no_consent(table, remedy));
+        return Err(stamp_stays(table, [&*index], remedy));
     }
     Ok(())
 }

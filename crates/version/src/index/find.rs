@@ -10,13 +10,13 @@ use lakepin_lake::{Catalog, Error as LakeError, Table, TableName};
 use tokio::time::Instant;
 
 use crate::error::{Error, Result, Unindexed, unless_closed};
-use crate::index::last_stamp::last_stamp;
+use crate::index::past::last_stamp;
 use crate::index::{Index, StateFile};
 use crate::metadata::lag::SeenTable;
 use crate::metadata::locations::homes_of;
 use crate::rules::lookup::{IndexLookup, Right, Traces, look_up};
 use crate::rules::properties;
-use crate::storage::registries::{RegistrySearch, RegistryView};
+use crate::storage::registries::{Reach, RegistrySearch, RegistryView};
 use crate::storage::state_file::{StateContents, file_in};
 use crate::storage::store::IndexStore;
 use crate::stored::registry::{Life, Registration};
@@ -140,7 +140,16 @@ impl Index {
         for twin in self.twins(catalog).await? {
             twins.push(self.traces_with_lag(catalog, &twin, &source).await?);
         }
-        Ok(right(&ours, &twins))
+        Ok(match right(&ours, &twins) {
+            Right::Follow { .. } if self.is_idle_copy(catalog).await? => Right::Borrow,
+            right => right,
+        })
+    }
+
+    /// Whether the catalog shows that its table got its name by no rename, and has had no commit since.
+    pub(super) async fn is_idle_copy(&self, catalog: &Catalog) -> Result<bool> {
+        Ok(!self.registration.binding.has_had(&self.table.name)
+            && catalog.is_merely_registered(&self.table).await?)
     }
 
     async fn traces_with_lag(
@@ -186,7 +195,16 @@ impl Index {
 
 /// The indexes of `table` and of its copies, dropped and purged ones included.
 pub(crate) async fn indexes_of(catalog: &Catalog, table: &Table) -> Result<Vec<Arc<Registration>>> {
-    let (mut sources, mut indexes) = (RegistrySearch::of(catalog, table), Vec::new());
+    indexes_within(Reach::Own, catalog, table).await
+}
+
+/// The same, with this `reach`.
+pub(crate) async fn indexes_within(
+    reach: Reach,
+    catalog: &Catalog,
+    table: &Table,
+) -> Result<Vec<Arc<Registration>>> {
+    let (mut sources, mut indexes) = (RegistrySearch::within(reach, catalog, table), Vec::new());
     while let Some(mut source) = sources.next().await? {
         source.consult_copy(table).await?;
         let record = source.record_in(table)?.filter(|it| source.registry.lacks(it));

@@ -4,7 +4,7 @@ pub(crate) mod ages;
 mod as_of;
 pub(crate) mod find;
 pub(crate) mod follower;
-pub(crate) mod last_stamp;
+pub(crate) mod past;
 pub(crate) mod protection;
 mod registering;
 pub(crate) mod resolution;
@@ -128,9 +128,16 @@ impl Index {
     pub fn may_commit(&self) -> bool {
         let (binding, table) = (&self.registration.binding, &self.table);
         binding.is_stamped
-            && table.risk_of_commits.is_none()
+            && self.registration.risk_of_commits(table).is_none()
             && !is_borrowing(&self.address)
+            && !self.is_displaced()
             && (!table.deletes_metadata_files() || binding.has_consent(&table.name, &self.address))
+    }
+
+    /// Whether another index of this very table has taken the stamp from it, as where each of two
+    /// addresses has one. It leaves the table to that one, or the two would take turns for ever.
+    pub fn is_displaced(&self) -> bool {
+        properties::have_displaced(&self.table, self.registration.id)
     }
 
     /// Whether the announced takeover counts only because the state file seems lost. To confirm it would

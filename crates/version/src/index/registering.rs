@@ -93,10 +93,11 @@ impl Index {
         let Self { table, source, registration, .. } = self;
         let (uuid, home) = (table.metadata.uuid(), table.metadata.location());
         let usual = catalog.usual_marker_of(table).filter(|_| registration.binding.is_stamped);
+        let known = source.registry.with_record(registration);
         let places = catalog.marker_of(uuid, home).into_iter().chain(usual).dedup();
         for place in places.filter(|it| !is_same_place(it, source.file.location())).collect_vec() {
             let file = RegistryFile::at(table.storage_for(&place), &place);
-            if let Err(error) = file.point_to(&source.file).await {
+            if let Err(error) = file.point_to(&source.file, known.indexes()).await {
                 tracing::warn!(%error, "cannot note beside the table where its index lies");
             }
         }

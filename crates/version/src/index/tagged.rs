@@ -34,7 +34,12 @@ impl Index {
         let others =
             notes.kept_elsewhere.iter().filter(|it| it.holds_for(&self.table, self.address()));
         let others = others.map(|it| (&*it.name, it.snapshot_id));
-        noted.map(|(name, note)| (name, note.snapshot_id)).chain(others).unique().collect()
+        let is_released = |&(name, id): &(&str, i64)| {
+            let mut releases = notes.released_elsewhere.iter();
+            releases.any(|it| it.is_of(name, id) && it.holds_for(&self.table, self.address()))
+        };
+        let all = noted.map(|(name, note)| (name, note.snapshot_id)).chain(others);
+        all.filter(|it| !is_released(it)).unique().collect()
     }
 
     /// Those whose tags the table has lost. It may still have their snapshots.

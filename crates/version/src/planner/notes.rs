@@ -9,7 +9,7 @@ use std::sync::Arc;
 use iceberg::spec::TableMetadata;
 use itertools::Itertools;
 use lakepin_blocks::ObjectId;
-use lakepin_lake::Table;
+use lakepin_lake::{Table, shows_old_trino};
 
 use crate::index::Index;
 use crate::metadata::since::Since;
@@ -45,12 +45,8 @@ pub(super) fn with_due_notes(
     if !noted.notes.planners.contains(&address) {
         noted.notes.planners.push(address.clone());
     }
-    // The metadata log forgets.
-    for kept in
-        noted.notes.kept_elsewhere.iter_mut().filter(|it| it.holds_for(&index.table, &address))
-    {
-        kept.addresses.insert(address.clone());
-    }
+    noted.notes.has_had_old_trino |= shows_old_trino(metadata);
+    noted.notes.settle(&index.table, &address, index.is_bound());
     if noted.notes.confirm(index.state.current, index.state.generation) {
         correct(index, &mut noted.notes, log, None);
     }

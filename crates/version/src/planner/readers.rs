@@ -40,7 +40,8 @@ impl Publisher {
         // A node may know of a snapshot, or of the end of a tag, that we have yet to see.
         self.follower.refresh_table().await?;
         for proof in proofs {
-            let is_seen = witness::shows(&self.follower.latest().table, proof);
+            let table = self.follower.latest().table;
+            let is_seen = witness::is_ours(&self.follower.catalog, &table, proof).await;
             witness::answer(&store, proof, is_seen).await?;
         }
         let mut wanted = Vec::new();

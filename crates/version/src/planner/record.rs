@@ -79,9 +79,14 @@ impl Books {
     fn need(&mut self, index: &Index) -> Option<CommitNeed> {
         let table = &index.table;
         self.observe(table);
-        if let Some(risk) = table.risk_of_commits.filter(|_| index.registration.binding.is_stamped)
+        if let Some(risk) = index
+            .registration
+            .risk_of_commits(table)
+            .filter(|_| index.registration.binding.is_stamped)
         {
             self.complain(risk.to_string());
+        } else if index.is_displaced() {
+            self.complain("another index has taken the table's stamp: run `lakepin doctor`".into());
         } else if !index.may_commit()
             && index.registration.binding.is_stamped
             && table.deletes_metadata_files()

@@ -46,7 +46,8 @@ pub enum Right {
     /// Nothing: it has another name than the bound one, and may be a copy or a mere spelling.
     Search,
     /// Indexers keep it up to date as they would a clone, but make no commit. It alone is served, but
-    /// lacks the newest indexed snapshot, so it may be a backup whose original will return.
+    /// lacks the newest indexed snapshot or was merely registered, so it may be a backup whose original will
+    /// return.
     Borrow,
     /// Indexers follow it, and it may keep snapshots.
     Follow {
@@ -115,10 +116,14 @@ impl Kin<'_> {
                 && (binding.has_address(self.address) || !binding.is_stamped)
         };
         let may_be_renamed = |index: &Registration| {
-            let is_forerunner = |other: &Registration| {
-                !other.is_live() && other.binding.name.iter().any(|it| index.binding.has_had(it))
+            // A table that has dropped an index of its own must not get its original's for that.
+            let is_harmless = |other: &Registration| {
+                let is_forerunner = other.binding.name.iter().any(|it| index.binding.has_had(it));
+                !other.is_live()
+                    && (is_forerunner
+                        || !other.binding.name.iter().any(|it| it.resembles(&table.name)))
             };
-            registry.indexes().iter().all(|other| other.id == index.id || is_forerunner(other))
+            registry.indexes().iter().all(|other| other.id == index.id || is_harmless(other))
                 || index.binding.name.as_ref().is_some_and(|it| it.resembles(&table.name))
         };
         let is_stamped = |index: &&Arc<Registration>| {

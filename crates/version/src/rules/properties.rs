@@ -12,7 +12,7 @@ use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Error, Result};
-use crate::metadata::locations::is_folder_of;
+use crate::metadata::locations::{is_folder_of, is_same_place, parent_of};
 use crate::metadata::mark::TagMark;
 use crate::metadata::parts;
 use crate::metadata::tags::{guarded_index, tagged_snapshot};
@@ -31,6 +31,8 @@ const HEAD: &str = "lakepin.head";
 const ERROR: &str = "lakepin.error";
 /// Holds a command's [proof](crate::witness), until a command next records the index.
 pub(crate) const PROOF: &str = "lakepin.proof";
+/// Names the index of another registry whose stamp a planner has replaced, for equally long.
+const DISPLACED: &str = "lakepin.displaced";
 const VERSION_PREFIX: &str = "lakepin.version.";
 
 /// Names an index by its folder, in every format.
@@ -138,7 +140,7 @@ pub(crate) fn record_the_gist(table: &Table, index: &Registration, state: &Index
 /// The updates with which a command makes `table` name and record `index`.
 pub(crate) fn stamping(table: &Table, index: &Registration) -> Vec<TableUpdate> {
     let own = versions(table).filter(|_| folder(table).as_ref() == Some(&index.location));
-    updates_to(table, index, &own.unwrap_or_default(), None)
+    updates_to(table, index, &own.unwrap_or_default(), &Properties::new())
 }
 
 /// The updates that also record the versions in `state`. There are none if only the generation differs.
@@ -147,19 +149,30 @@ pub(crate) fn recording(
     index: &Registration,
     state: &IndexState,
 ) -> Vec<TableUpdate> {
-    updates_to(table, index, state, table.metadata.properties().get(PROOF))
+    let present = |key| table.metadata.properties().get(key).cloned();
+    let is_apart = |it: &String| !is_same_place(parent_of(it), parent_of(&index.location));
+    let displaced = folder(table).filter(is_apart).and(stamp(table)).map(|id| id.to_string());
+    let others = [(PROOF, present(PROOF)), (DISPLACED, displaced.or_else(|| present(DISPLACED)))];
+    let others = others.into_iter().filter_map(|(key, value)| Some((key.to_owned(), value?)));
+    updates_to(table, index, state, &others.collect())
+}
+
+/// Whether the planner of another index has taken the stamp of `table` from this one.
+pub(crate) fn have_displaced(table: &Table, index: ObjectId) -> bool {
+    table.metadata.properties().get(DISPLACED).is_some_and(|it| it.parse().ok() == Some(index))
+        && stamp(table) != Some(index)
 }
 
 fn updates_to(
     table: &Table,
     index: &Registration,
     state: &IndexState,
-    proof: Option<&String>,
+    others: &Properties,
 ) -> Vec<TableUpdate> {
     let record = abridged(index, table);
     let updates = |generation| {
         let mut wanted = of(&record, state, generation);
-        wanted.extend(proof.map(|proof| (PROOF.to_owned(), proof.clone())));
+        wanted.extend(others.clone());
         replacing(table, wanted)
     };
     match with_format::<RecordedState>(table, HEAD) {
@@ -186,6 +199,7 @@ fn abridged(index: &Registration, table: &Table) -> Registration {
     let mut record = index.clone();
     record.notes.planners.clear();
     record.notes.kept_elsewhere.clear();
+    record.notes.released_elsewhere.clear();
     record.notes.announced = None;
     record.notes.retain_tags(|name, note| {
         let is_coming = note.gone_at_ms.take().is_none() && note.is_kept;

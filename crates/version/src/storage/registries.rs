@@ -87,14 +87,28 @@ pub(crate) struct RegistrySearch<'a> {
     table: &'a Table,
     unread: VecDeque<String>,
     read: BTreeSet<String>,
+    reach: Reach,
+}
+
+/// Which of a registry's pointers to others a search follows.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Reach {
+    /// Those that may lead to an index of this table at this address.
+    Own,
+    /// Also those that other addresses have left.
+    All,
 }
 
 impl<'a> RegistrySearch<'a> {
     pub fn of(catalog: &'a Catalog, table: &'a Table) -> Self {
+        Self::within(Reach::Own, catalog, table)
+    }
+
+    pub fn within(reach: Reach, catalog: &'a Catalog, table: &'a Table) -> Self {
         let beside = |folder: String| RegistryFile::beside(table, &folder).location().to_owned();
         let own = catalog.markers_of(table, &homes_of(table, true));
         let unread = properties::folder(table).map(beside).into_iter().chain(own).collect();
-        Self { catalog, table, unread, read: BTreeSet::new() }
+        Self { catalog, table, unread, read: BTreeSet::new(), reach }
     }
 
     pub async fn next(&mut self) -> Result<Option<RegistryView>> {
@@ -108,7 +122,11 @@ impl<'a> RegistrySearch<'a> {
                     fetched => fetched?,
                 };
                 let source = RegistryView::new(self.catalog, self.table, file, fetched).await?;
-                self.unread.extend(source.registry.earlier.iter().cloned());
+                let (address, stamp) = (self.catalog.fingerprint(), properties::stamp(self.table));
+                let is_followed = |it: &&String| {
+                    self.reach == Reach::All || source.registry.may_serve(it, address, stamp)
+                };
+                self.unread.extend(source.registry.earlier.iter().filter(is_followed).cloned());
                 return Ok(Some(source));
             }
         }

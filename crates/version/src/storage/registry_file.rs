@@ -105,14 +105,19 @@ impl RegistryFile {
         }
     }
 
-    /// Makes it lead to the `other`, unless it is an earlier format's, which may hold a whole index.
-    pub(crate) async fn point_to(&self, other: &Self) -> Result<()> {
+    /// Makes it lead to the `other`, which has these `indexes`. That of an earlier format stays as it is,
+    /// since it may hold a whole index.
+    pub(crate) async fn point_to(&self, other: &Self, indexes: &[Arc<Registration>]) -> Result<()> {
         if let FetchedRegistry { registry: None, revision: Some(_) } = self.fetch().await?
             && is_of_an_earlier_format(&self.storage.get(&self.location).await?)
         {
             return Ok(());
         }
-        self.update(|it| Ok(it.earlier.insert(other.location().to_owned()))).await.map(drop)
+        let point = |registry: &mut Registry| {
+            indexes.iter().for_each(|index| registry.point_to(other.location(), index));
+            Ok(())
+        };
+        self.update(point).await
     }
 
     /// Replaces what was `found` at this `revision` with `next`. False means that the file has changed.

@@ -62,7 +62,7 @@ pub(crate) async fn read(
 ) -> Result<Option<Upgraded>> {
     let depth = if catalog.is_command() { Depth::History } else { Depth::States };
     let marker = gather(catalog, table, file.location(), depth).await?;
-    let mut upgraded = Upgraded::begun_in(file, &marker).await?;
+    let mut upgraded = Upgraded::begun_in(file, &marker, catalog.fingerprint()).await?;
     for old in &marker.indexes {
         let migrated = migrate(old, table, catalog.fingerprint());
         let mut new = Migration::of(table, file, old, &migrated).await?;
@@ -70,7 +70,7 @@ pub(crate) async fn read(
             let (definition, message) = (new.registration.latest().id, doubt(table));
             new.state.error = Some(IndexerError { definition, message });
         }
-        upgraded.add(new);
+        upgraded.add(new, catalog.fingerprint());
     }
     let is_stored = marker.registry.is_some() && marker.revision.as_ref() != known;
     let has_news = is_stored || !upgraded.states.is_empty() || !marker.earlier.is_empty();
@@ -99,7 +99,7 @@ async fn try_to_store(
     occasion: Occasion,
 ) -> Result<bool> {
     let marker = gather(catalog, table, file.location(), Depth::History).await?;
-    let mut upgraded = Upgraded::begun_in(file, &marker).await?;
+    let mut upgraded = Upgraded::begun_in(file, &marker, catalog.fingerprint()).await?;
     for old in &marker.indexes {
         let is_bound = occasion == Occasion::Bind(old.id);
         if !(is_bound || occasion == Occasion::Change(old.id) || old.is_in_marker) {
@@ -131,7 +131,7 @@ async fn try_to_store(
                 return Ok(false);
             }
         }
-        upgraded.add(new);
+        upgraded.add(new, catalog.fingerprint());
     }
     let found = registry_in(&marker);
     Ok(upgraded.registry == found
@@ -182,19 +182,19 @@ async fn outwait_old_indexers(store: &IndexStore, table: &Table, state: &IndexSt
 
 impl Upgraded {
     /// The registry in `marker`, with the indexes of which only the state file was written.
-    async fn begun_in(file: &RegistryFile, marker: &OldRegistry) -> Result<Self> {
+    async fn begun_in(file: &RegistryFile, marker: &OldRegistry, address: &str) -> Result<Self> {
         let mut upgraded = Self { registry: registry_in(marker), states: BTreeMap::new() };
         upgraded.registry.unmigrated.clear();
         upgraded.registry.earlier.extend(marker.earlier.iter().cloned());
         for begun in &marker.begun {
-            upgraded.add(parse::<Migration>(begun)?.with_later_decisions(file).await?);
+            upgraded.add(parse::<Migration>(begun)?.with_later_decisions(file).await?, address);
         }
         Ok(upgraded)
     }
 
-    fn add(&mut self, Migration { state, registration }: Migration) {
+    fn add(&mut self, Migration { state, registration }: Migration, address: &str) {
         self.states.insert(registration.id, state);
-        self.registry.add_migrated(registration);
+        self.registry.add_migrated(registration, address);
     }
 }
 

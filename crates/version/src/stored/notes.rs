@@ -37,6 +37,9 @@ pub struct Notes {
     /// The locations that the table has had. A replica, whose files lie elsewhere, has none of them.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub homes: BTreeSet<String>,
+    /// Whether the table has ever shown an [old Trino](lakepin_lake::Risk::OldTrino), which may write again.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) has_had_old_trino: bool,
     /// The addresses at which indexers have planned, in the order in which they began.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub planners: Vec<String>,
@@ -45,24 +48,37 @@ pub struct Notes {
     pub columns: BTreeMap<String, Vec<Arc<Definition>>>,
     /// The names that `keep` has confirmed at addresses that are not bound.
     #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub(crate) kept_elsewhere: Vec<KeptElsewhere>,
+    pub(crate) kept_elsewhere: Vec<DoneElsewhere>,
+    /// The names that were released at such addresses, and may still be owed to others.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub(crate) released_elsewhere: Vec<DoneElsewhere>,
 }
 
-/// A name that may have been kept in a clone. It is owed only to the catalogs that have had its commit.
+/// A `keep` or a release that may have been a clone's. It holds only for the catalogs that have had its commit.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct KeptElsewhere {
+pub(crate) struct DoneElsewhere {
     pub name: String,
     pub snapshot_id: i64,
-    /// The table with the tag.
-    pub table: SeenTable,
-    /// Those at which that table has been seen.
+    /// The table after that commit. The release of a lost name has none.
+    pub table: Option<SeenTable>,
+    /// The command's address, and those at which that table has been seen.
     pub addresses: BTreeSet<String>,
 }
 
-impl KeptElsewhere {
-    /// Whether the name is owed to `table` at `address`.
+impl DoneElsewhere {
+    pub fn new(name: &str, snapshot_id: i64, after: Option<&Table>, address: &str) -> Self {
+        let (table, addresses) = (after.map(SeenTable::of), [address.to_owned()].into());
+        Self { name: name.to_owned(), snapshot_id, table, addresses }
+    }
+
+    pub fn is_of(&self, name: &str, snapshot_id: i64) -> bool {
+        self.name == name && self.snapshot_id == snapshot_id
+    }
+
+    /// Whether it was done to `table` at `address`.
     pub fn holds_for(&self, table: &Table, address: &str) -> bool {
-        self.addresses.contains(address) || self.table.is_logged_by(table)
+        self.addresses.contains(address)
+            || self.table.as_ref().is_some_and(|it| it.is_logged_by(table))
     }
 }
 
@@ -155,6 +171,31 @@ impl Notes {
         noted.map(|(name, note)| (name, note.snapshot_id)).chain(others).collect()
     }
 
+    /// Forgets the releases of names that are owed to nobody.
+    pub(crate) fn forget_idle_releases(&mut self) {
+        let mut releases = std::mem::take(&mut self.released_elsewhere);
+        let owed = self.kept_names();
+        releases.retain(|it| owed.contains(&(&*it.name, it.snapshot_id)));
+        self.released_elsewhere = releases;
+    }
+
+    /// Notes which of the deeds elsewhere `table` at `address` has had, since its metadata log forgets. A
+    /// release that has reached an address that `is_bound` counts as if it had been made there.
+    pub(crate) fn settle(&mut self, table: &Table, address: &str, is_bound: bool) {
+        let all = self.kept_elsewhere.iter_mut().chain(&mut self.released_elsewhere);
+        for done in all.filter(|it| it.holds_for(table, address)) {
+            done.addresses.insert(address.to_owned());
+        }
+        let is_ours = |it: &DoneElsewhere| is_bound && it.addresses.contains(address);
+        for DoneElsewhere { name, snapshot_id, .. } in
+            self.released_elsewhere.extract_if(.., |it| is_ours(it))
+        {
+            let notes = self.tags.get_mut(&name).into_iter().flatten();
+            notes.for_each(|note| note.is_kept &= note.snapshot_id != snapshot_id);
+            self.kept_elsewhere.retain(|it| !(it.is_of(&name, snapshot_id) && is_ours(it)));
+        }
+    }
+
     /// Every note of a tag, with its name.
     pub fn all_tags(&self) -> impl Iterator<Item = (&str, &TagNote)> {
         self.tags.iter().flat_map(|(name, notes)| notes.iter().map(move |note| (&**name, note)))
@@ -242,6 +283,7 @@ impl Notes {
             all.least_generation = other.least_generation;
         }
         all.inherit(&other.inherited);
+        all.has_had_old_trino |= other.has_had_old_trino;
         all.homes.extend(other.homes.iter().cloned());
         all.planners
             .extend(other.planners.iter().filter(|it| !self.planners.contains(it)).cloned());

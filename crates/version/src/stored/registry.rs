@@ -3,11 +3,11 @@
 //! A *decision* (create, alter, drop, rename or bind) changes an index's binding or its definition, and
 //! raises its revision. Only commands decide, but for the rename that an indexer records.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use lakepin_blocks::ObjectId;
-use lakepin_lake::TableName;
+use lakepin_lake::{Risk, Table, TableName};
 use serde::{Deserialize, Serialize};
 
 use crate::metadata::locations::is_same_place;
@@ -23,9 +23,23 @@ pub struct Registry {
     /// The registries from before the table got a new location, and those under an `--index-location`.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub earlier: BTreeSet<String>,
+    /// Whom each of those concerns. One that is not listed concerns everybody.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    audiences: BTreeMap<String, Audience>,
     /// The folders of the indexes that are still [stored in an earlier format](crate::storage::upgrade).
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub(crate) unmigrated: BTreeSet<String>,
+}
+
+/// Who could get an index from another registry. Nobody else depends on its store, which may be a clone's.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Audience {
+    /// The tables at these addresses could.
+    addresses: BTreeSet<String>,
+    /// So could those with one of these stamps.
+    stamps: BTreeSet<ObjectId>,
+    /// Whether all could, since one of its indexes has no stamp.
+    is_open: bool,
 }
 
 /// All that the registry says of one index. The table's *record* is a copy of it.
@@ -104,6 +118,24 @@ impl Registry {
         self.indexes.iter().find(|index| index.id == id)
     }
 
+    /// Makes it lead to the registry at `location`, which has `index`.
+    pub(crate) fn point_to(&mut self, location: &str, index: &Registration) {
+        self.earlier.insert(location.to_owned());
+        let audience = self.audiences.entry(location.to_owned()).or_default();
+        audience.addresses.extend(index.binding.addresses.iter().cloned());
+        audience.stamps.insert(index.id);
+        audience.is_open |= index.is_live() && !index.binding.is_stamped;
+    }
+
+    /// Whether the earlier registry at `location` may serve a table with this `stamp` at `address`.
+    pub(crate) fn may_serve(&self, location: &str, address: &str, stamp: Option<ObjectId>) -> bool {
+        self.audiences.get(location).is_none_or(|it| {
+            it.is_open
+                || it.addresses.contains(address)
+                || stamp.is_some_and(|id| it.stamps.contains(&id))
+        })
+    }
+
     /// Adds or replaces an index. In each catalog a name has one live index, so any other that had it
     /// there loses it.
     pub fn put(&mut self, new: Registration) {
@@ -133,16 +165,22 @@ impl Registry {
         self.put(old);
     }
 
-    /// Adds an index of an earlier format. That is no decision, so it takes the name from no other.
-    pub(crate) fn add_migrated(&mut self, mut new: Registration) {
-        let has_its_place = |other: &Arc<Registration>| {
+    /// Adds an index of an earlier format, as seen from `address`. That is no decision, so it takes the name
+    /// from no other. One from before there were addresses takes no table by its stamp either, since the
+    /// `index create` of those releases cannot see an index that has none.
+    pub(crate) fn add_migrated(&mut self, mut new: Registration, address: &str) {
+        let is_blind = new.binding.addresses.is_empty();
+        let has_its_place = |other: &&Arc<Registration>| {
             let (theirs, ours) = (&other.binding, &new.binding);
-            let are_apart =
-                ours.is_stamped && !ours.addresses.iter().any(|it| theirs.has_address(it));
-            other.is_live() && theirs.name == ours.name && !are_apart
+            let meets = match is_blind {
+                true => !theirs.is_stamped || theirs.has_address(address),
+                false => ours.addresses.iter().any(|it| theirs.has_address(it)),
+            };
+            other.is_live() && theirs.name == ours.name && (meets || !ours.is_stamped)
         };
-        if new.is_live() && self.indexes.iter().any(has_its_place) {
+        if let Some(holder) = self.indexes.iter().find(has_its_place).filter(|_| new.is_live()) {
             new.binding.earlier_names.extend(new.binding.name.take());
+            new.binding.successor = new.binding.successor.or(is_blind.then_some(holder.id));
         }
         self.indexes.push(Arc::new(new));
     }
@@ -211,6 +249,12 @@ impl Registration {
         let mut definitions = self.definitions.iter().chain(self.notes.columns.values().flatten());
         self.location.ends_with(&format!("/{}", self.id))
             && definitions.all(|it| is_same_place(&it.location, &self.location))
+    }
+
+    /// Why this process makes no commit to its `table`, by what that shows now or has shown before.
+    pub fn risk_of_commits(&self, table: &Table) -> Option<Risk> {
+        let is_remembered = self.notes.has_had_old_trino && table.fears_old_trino;
+        table.risk_of_commits.or(is_remembered.then_some(Risk::OldTrino))
     }
 
     /// When it was dropped, also after a purge.
@@ -334,6 +378,11 @@ impl Binding {
         self.addresses.iter().any(|bound| bound == address)
     }
 
+    /// Whether both `name` and `address` are bound.
+    pub fn is_to(&self, name: &TableName, address: &str) -> bool {
+        self.has_name(name) && self.has_address(address)
+    }
+
     /// Whether no table could get both indexes by its name. One without a stamp goes by it at any address.
     fn is_apart_from(&self, other: &Self) -> bool {
         self.is_stamped
@@ -343,6 +392,6 @@ impl Binding {
 
     /// Whether the consent to commits holds for the table `name` at `address`.
     pub fn has_consent(&self, name: &TableName, address: &str) -> bool {
-        self.allows_commits && self.has_name(name) && self.has_address(address)
+        self.allows_commits && self.is_to(name, address)
     }
 }

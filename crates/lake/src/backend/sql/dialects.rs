@@ -4,6 +4,7 @@
 //! statement in one transaction and bind it in the next. A pooler such as PgBouncer may then bind our
 //! values to another client's statement, which may be a `DELETE`.
 
+use std::os::unix::fs::MetadataExt;
 use std::str::FromStr;
 
 use async_trait::async_trait;
@@ -34,6 +35,14 @@ pub trait Dialect: Database {
     /// Whether a server holds the locks, and so can end those of a client that is paused.
     const HAS_SERVER: bool;
 
+    /// Selects what [`Self::instance`] needs, as a `catalog_name`.
+    const SELECT_INSTANCE: &str;
+
+    /// What no copy of the database shares with it.
+    fn instance(selected: String) -> Option<String> {
+        Some(selected)
+    }
+
     /// Reads the URI, which is spelled as SQLAlchemy does.
     fn options(config: &CatalogConfig) -> Result<UrlOptions<Self>>;
 
@@ -59,6 +68,11 @@ pub trait Dialect: Database {
 #[async_trait]
 impl Dialect for Postgres {
     const HAS_SERVER: bool = true;
+    /// A physical copy has the same ids, but its server has started at another time.
+    const SELECT_INSTANCE: &str =
+        "SELECT concat_ws(' ', extract(epoch FROM pg_postmaster_start_time()),
+        oid, 'iceberg_tables'::regclass::oid) AS catalog_name
+        FROM pg_database WHERE datname = current_database()";
 
     fn options(config: &CatalogConfig) -> Result<PgConnectOptions> {
         let url = Uri::parse(&config.uri).postgres_url().map_err(bad_uri)?;
@@ -118,6 +132,15 @@ impl Dialect for Postgres {
 #[async_trait]
 impl Dialect for Sqlite {
     const HAS_SERVER: bool = false;
+    const SELECT_INSTANCE: &str =
+        "SELECT file AS catalog_name FROM pragma_database_list WHERE name = 'main'";
+
+    /// A copy of a whole disk has the same inodes, but is another device or on another machine.
+    fn instance(file: String) -> Option<String> {
+        let boot = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
+        let file = std::fs::metadata(file).ok()?;
+        Some(format!("{} {} {}", boot.trim(), file.dev(), file.ino()))
+    }
 
     fn options(config: &CatalogConfig) -> Result<SqliteConnectOptions> {
         let uri = Uri::parse(&config.uri);

@@ -156,6 +156,17 @@ impl<D: Dialect> Pointers for Sql<D> {
         }
     }
 
+    async fn instance(&self, _: &TableName) -> Result<Option<String>> {
+        let rows = self.read(D::SELECT_INSTANCE.to_owned()).await?;
+        Ok(rows.into_iter().find_map(|row| D::instance(row.catalog?)))
+    }
+
+    async fn is_first_pointer(&self, name: &TableName) -> Result<bool> {
+        let select =
+            format!("{SELECT} {} AND previous_metadata_location IS NULL", self.row_of(name)?);
+        Ok(!self.read(select).await?.is_empty())
+    }
+
     async fn hang_up(&self) {
         let pool = &self.for_reads.pool;
         if pool.size() > 0 {

@@ -58,9 +58,18 @@ pub fn bind_command(index: &Index) -> String {
 /// Why lakepin makes no commits to the table, and how to change that.
 pub fn obstacle_to_commits(index: &Index) -> Option<(&'static str, String)> {
     let bind = bind_command(index);
-    if let Some(risk) = index.table.risk_of_commits {
+    if let Some(risk) = index.registration.risk_of_commits(&index.table) {
         let consent = if index.table.deletes_metadata_files() { " --allow-commits" } else { "" };
         return Some((risk.cause(), format!("{}, and run `{bind}{consent}`", risk.remedy())));
+    }
+    if index.is_displaced() {
+        let id = index.registration.id;
+        return Some((
+            "the indexers of another address have put their own index's stamp on it",
+            format!(
+                "drop one of the two, or if those work in another catalog, run `{bind} --index {id}`"
+            ),
+        ));
     }
     let was_denied =
         !index.registration.binding.is_stamped && index.registration.binding.allows_commits;

@@ -18,8 +18,8 @@ pub struct Args {
     /// Drop it although no later index can search its kept snapshots
     #[arg(long)]
     force: bool,
-    /// Purge it although no indexer has confirmed that this catalog is no clone
-    #[arg(long, requires = "purge")]
+    /// Drop or purge it although no indexer can confirm that this catalog is no clone
+    #[arg(long)]
     unwitnessed: bool,
 }
 

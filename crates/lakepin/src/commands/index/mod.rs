@@ -10,7 +10,7 @@ mod wait;
 
 use anyhow::ensure;
 use lakepin_lake::{Catalog, Table, TableName};
-use lakepin_version::{Definition, Error, Follower, Index, IndexSpec};
+use lakepin_version::{CreateOptions, Definition, Error, Follower, Index, IndexSpec};
 
 use super::announce;
 use crate::exit::usage;
@@ -27,6 +27,10 @@ pub enum IndexCommand {
         declaration: Declaration,
         #[command(flatten)]
         consent: binding::Consent,
+        /// Give a clone of the catalog an index of its own, although no indexer has confirmed that it
+        /// is a clone
+        #[arg(long)]
+        unwitnessed: bool,
     },
     /// Show what is indexed and how far, for one table or for all
     Status {
@@ -45,6 +49,9 @@ pub enum IndexCommand {
         declaration: Declaration,
         #[command(flatten)]
         edits: EditFlags,
+        /// Alter it although no indexer can confirm that this catalog is no clone
+        #[arg(long)]
+        unwitnessed: bool,
     },
     /// Say that an index belongs to this table in this catalog. That also undoes a drop
     Bind(binding::Args),
@@ -69,13 +76,16 @@ pub struct Declaration {
 pub async fn run(command: IndexCommand, settings: &Settings) -> anyhow::Result<()> {
     let catalog = settings.connect().await?;
     match command {
-        IndexCommand::Create { declaration, consent } => {
+        IndexCommand::Create { declaration, consent, unwitnessed } => {
             let table = catalog.load(&declaration.table).await?;
             let (columns, schema) = (&declaration.columns, table.metadata.current_schema());
             let spec = columns.applied_to(IndexSpec::default(), &EditFlags::default(), schema)?;
+            let options = CreateOptions {
+                allows_commits: consent.allow_commits,
+                needs_no_witness: unwitnessed,
+            };
             let definition =
-                lakepin_version::create(&catalog, &table.name, &spec, consent.allow_commits)
-                    .await?;
+                lakepin_version::create_with(&catalog, &table.name, &spec, options).await?;
             announce(format_args!(
                 "declared the index of {} in {}",
                 table.name, definition.location
@@ -85,7 +95,7 @@ pub async fn run(command: IndexCommand, settings: &Settings) -> anyhow::Result<(
             binding::warn_without_commits(&catalog, &follower.latest()).await;
             declaration.conclude(&catalog, &follower, &definition).await
         }
-        IndexCommand::Alter { declaration, edits } => {
+        IndexCommand::Alter { declaration, edits, unwitnessed } => {
             let edit = |spec, table: &Table| {
                 let edited =
                     declaration.columns.applied_to(spec, &edits, table.metadata.current_schema());
@@ -93,7 +103,8 @@ pub async fn run(command: IndexCommand, settings: &Settings) -> anyhow::Result<(
             };
             let name = &declaration.table;
             refuse_to_move(&catalog, name, settings).await?;
-            let (before, after) = lakepin_version::alter(&catalog, name, edit).await?;
+            let (before, after) =
+                lakepin_version::alter_with(&catalog, name, edit, unwitnessed).await?;
             let follower = Follower::open(&catalog, name).await?;
             let changes = changes::between(&before, &after, &follower.latest().table);
             match before.id == after.id {

@@ -36,7 +36,9 @@ impl Follower {
     pub async fn claim(&self) -> Result<()> {
         let mut index = self.latest();
         if self.claimed.load(Relaxed) != index.registration.revision
-            || (is_borrowing(&index.address) && index.state.has_its_newest_in(&index.table))
+            || (is_borrowing(&index.address)
+                && index.state.has_its_newest_in(&index.table)
+                && !index.is_idle_copy(&self.catalog).await?)
         {
             index.address = self.address_to_plan_at(&index).await?;
             self.latest.send_if_modified(|latest| {

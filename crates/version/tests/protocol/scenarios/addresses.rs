@@ -1,5 +1,7 @@
 //! A catalog at another address, which is the same one, a restored one or a clone.
 
+use lakepin_version::{CreateOptions, create_with};
+
 use super::deleting::timed_world;
 use super::*;
 
@@ -27,7 +29,8 @@ impl Scene {
     /// Declares an index with an `--index-location` of its own.
     pub(super) async fn create_apart(&self) -> Result<Definition> {
         let catalog = self.planner.catalog.clone().with_index_location(Some("s3://lake/apart"))?;
-        create(&catalog, &name(), &spec(&["id"]), false).await
+        let options = CreateOptions { needs_no_witness: true, ..CreateOptions::default() };
+        create_with(&catalog, &name(), &spec(&["id"]), options).await
     }
 
     /// Leaves no version that there was before in use, and cleans up.

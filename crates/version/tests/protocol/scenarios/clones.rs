@@ -1,5 +1,7 @@
 //! What a clone of the catalog can still do to the original's index.
 
+use lakepin_version::alter_with;
+
 use super::deleting::timed_world;
 use super::*;
 
@@ -105,7 +107,9 @@ async fn the_alter_of_a_clone_that_takes_no_commits_leaves_the_version_that_undo
     let (mut real, _) = unattended(Manner::ReadOnly).await;
     let clone = Scene::new(&real.world.with_cloned_catalog());
     let before = real.index();
-    real.attending(clone.alter(&["notes"])).await;
+    assert_refused(real.attending(clone.try_to_alter(&["notes"])).await, "--unwitnessed");
+    let edit = |_, _: &_| Ok(spec(&["notes"]));
+    real.attending(alter_with(&clone.planner.catalog, &name(), edit, true)).await.unwrap();
     real.idle(40).await;
     real.replace_everything().await;
     assert_eq!(real.alter(&["id"]).await.columns, before.definition().columns);

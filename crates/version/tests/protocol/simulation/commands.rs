@@ -12,6 +12,7 @@ use std::collections::BTreeMap;
 use iceberg::TableUpdate;
 use lakepin_blocks::ObjectId;
 use lakepin_lake::{Catalog, TableName};
+use lakepin_version::alter_with;
 
 use super::*;
 use crate::invariants::{Verdict, require};
@@ -61,7 +62,7 @@ impl Command {
     async fn run(self, catalog: &Catalog, table: &TableName, allows_commits: bool) -> Result<()> {
         match self {
             Self::Alter(to) => {
-                alter(catalog, table, |_, _| Ok(spec(&[FILTERS[to]]))).await.map(drop)
+                alter_with(catalog, table, |_, _| Ok(spec(&[FILTERS[to]])), true).await.map(drop)
             }
             Self::Drop | Self::Purge => {
                 drop_index(catalog, table, if self == Self::Purge { PURGE } else { DROP })
