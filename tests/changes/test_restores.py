@@ -13,6 +13,7 @@ from changes.catalogs import (
     await_record,
     copy_catalog,
     indexed,
+    point_at,
     relocate,
     rename_together,
     second_address,
@@ -317,3 +318,18 @@ def test_a_clone_at_the_same_address_spares_an_index_whose_indexers_are_down(own
         service.start_indexer(0)
         lake.lakepin("index", "bind", NAME)
         check(service, table)
+
+
+def test_a_snapshot_that_a_restore_has_lost_is_not_the_present_head(own_service):
+    """W181."""
+    service = own_service(nodes=1)
+    table = service.lake.create_table(NAME, frames(0, 10))
+    backup = table.metadata_location
+    service.index(table, "--filter=frame_id")
+    service.restart_node(0, LAKEPIN_CATALOG=second_address(service.lake))
+    writer.append(table, frames(10, 10))
+    service.catch_up(table)
+    stop(service.indexers[0])
+    point_at(table, backup)
+    for request in ({"max_staleness_ms": 0}, {"snapshot": {"ref": "main"}}):
+        assert outcome(service, table, deadline_ms=2000, **request) != "ok"

@@ -73,3 +73,20 @@ def test_staleness_is_given_only_to_those_who_ask(rig):
         eventually(lambda: codes(rig, **HOUR) == {"index_behind"})
         assert "rollback" in rig.ask(0, **HOUR)["error"]["message"]
     rig.catch_up()
+
+
+def test_no_node_serves_a_rolled_back_snapshot_while_the_store_is_down(rig):
+    """W180."""
+    rig.launch(nodes=8, indexers=1)
+    good = rig.writer.head
+    rig.show_one_catalog()
+    request = {"limit": 0, "deadline_ms": 1000} | HOUR
+    with rig.failing("store", "^(node|indexer)", fault="unavailable"):
+        for url in rig.urls:
+            eventually(lambda url=url: requests.get(f"{url}/v1/tables/{TABLE}").json().get("error"))
+        rig.writer.table.manage_snapshots().set_current_snapshot(int(good)).commit()
+        rig.writer.publish()
+        for node in range(8):
+            # This makes the node read the catalog.
+            rig.ask(node, snapshot={"ref": "main"}, limit=0)
+            assert rig.error_code(node, **request) is not None

@@ -38,6 +38,8 @@ pub struct Follower {
 
 /// What keeps a follower's reads in order.
 struct ReadOrder {
+    /// When the last read began that showed the table with its index.
+    shown_at: parking_lot::Mutex<Option<Instant>>,
     /// Keeps an older read of the catalog from replacing a newer one.
     table_turn: Mutex<()>,
     /// The registry, and when its read began. It takes effect with the next read of the table.
@@ -60,8 +62,9 @@ impl Follower {
         // Before anything is served, and only for a table that exists, since anyone may ask for others.
         catalog.learn_homes(properties::STAMP).await?;
         let source = (index.source.clone(), Instant::now()).into();
-        let (table_turn, table_before_state, has_written, claimed, held) = Default::default();
-        let reads = Arc::new(ReadOrder { table_turn, source, table_before_state });
+        let (shown_at, table_turn, table_before_state, has_written, claimed, held) =
+            Default::default();
+        let reads = Arc::new(ReadOrder { shown_at, table_turn, source, table_before_state });
         let (catalog, latest) = (catalog.clone(), watch::Sender::new(index));
         let follower = Self { catalog, latest, reads, has_written, claimed, held };
         follower.refresh().await?;
@@ -121,7 +124,14 @@ impl Follower {
             (index.table, index.registration, index.source) = (table, registration, source);
             is_news
         });
+        *self.reads.shown_at.lock() = Some(began);
         Ok(has_changed)
+    }
+
+    /// Whether a read from `since` on has shown the table that it holds. It keeps a later one for a while
+    /// if the catalog goes back to before the index.
+    pub fn was_shown_since(&self, since: Instant) -> bool {
+        *self.reads.shown_at.lock() >= Some(since)
     }
 
     /// The registration of the `known` index, if that still serves `table`. What this process knows

@@ -1,5 +1,6 @@
 //! What a catalog read says about a table, and how that travels between nodes with different clocks.
 
+use std::mem::swap;
 use std::time::Duration;
 
 use lakepin_blocks::{ObjectId, ObjectRef};
@@ -7,7 +8,7 @@ use lakepin_version::Progress;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use super::heads::{Indexed, Proof, Sighting};
+use super::heads::{Head, Indexed, Proof, Sighting};
 use super::source::Described;
 use crate::api::{SnapshotName, TagStatus};
 
@@ -30,8 +31,8 @@ pub struct Facts {
     pub root: Option<ObjectRef>,
     /// What that version is of.
     pub indexed: Option<Indexed>,
-    /// Whether that version is of the head.
-    pub up_to_date: bool,
+    /// The table's head.
+    pub head: Head,
     /// The newest snapshots of `main`.
     pub snapshots: Vec<SnapshotName>,
     /// Those of them that are older than the index.
@@ -47,6 +48,21 @@ pub struct Facts {
 }
 
 impl Facts {
+    fn swap_table(&mut self, other: &mut Self) {
+        swap(&mut self.metadata_file, &mut other.metadata_file);
+        swap(&mut self.last_commit_ms, &mut other.last_commit_ms);
+        swap(&mut self.head, &mut other.head);
+        swap(&mut self.snapshots, &mut other.snapshots);
+        swap(&mut self.before_index, &mut other.before_index);
+        swap(&mut self.abandoned, &mut other.abandoned);
+        swap(&mut self.tags, &mut other.tags);
+    }
+
+    /// Whether the newest version is of the head.
+    pub fn is_up_to_date(&self) -> bool {
+        self.indexed.is_some_and(|indexed| indexed.head == self.head)
+    }
+
     /// Whether a rollback has abandoned the newest version's snapshot.
     pub fn is_rolled_back(&self) -> bool {
         let id = self.indexed.and_then(|indexed| indexed.head.snapshot_id);
@@ -61,6 +77,8 @@ pub struct Observation {
     /// The reads of the table and of the index's state began no earlier. An idle table whose read
     /// is not due counts as read.
     pub read_at: Instant,
+    /// When the read of the table alone began.
+    pub table_read_at: Instant,
     /// The latest time at or after which the newest version's snapshot was the head. It is never later
     /// than this node's own last read.
     pub proof: Option<Proof>,
@@ -74,6 +92,7 @@ pub struct SharedObservation {
     pub source: Described,
     facts: Facts,
     read_age_us: i64,
+    table_read_age_us: i64,
     proof_with_age_us: Option<(Sighting, i64)>,
 }
 
@@ -86,6 +105,7 @@ impl Observation {
             source,
             facts: self.facts,
             read_age_us: age(self.read_at),
+            table_read_age_us: age(self.table_read_at),
             proof_with_age_us: self.proof.map(|(sighting, at)| (sighting, age(at))),
         }
     }
@@ -95,11 +115,19 @@ impl Observation {
         self.proof.map(|(_, at)| at)
     }
 
-    /// Keeps the later facts, and the best proof of them that either holds. A node that has just
-    /// begun to read the catalog has the latest facts, but no proof until the indexer catches up.
+    /// Keeps the later facts of the index, the later ones of the table, and the best proof that either
+    /// holds. A node that has lost the store goes on reading the table. One that has just begun to read
+    /// the catalog has the latest facts, but no proof until the indexer catches up.
     pub fn merge(&mut self, mut other: Self) {
-        if (self.facts.generation, self.read_at) <= (other.facts.generation, other.read_at) {
-            std::mem::swap(self, &mut other);
+        let order = |it: &Self| (it.facts.generation, it.read_at);
+        let is_later_table = self.table_read_at <= other.table_read_at;
+        let is_later_index = order(self) <= order(&other);
+        if is_later_index {
+            swap(self, &mut other);
+        }
+        if is_later_index != is_later_table {
+            swap(&mut self.table_read_at, &mut other.table_read_at);
+            self.facts.swap_table(&mut other.facts);
         }
         self.claimed_at = self.claimed_at.max(other.claimed_at);
         let Facts { indexed, snapshots, abandoned, .. } = &mut self.facts;
@@ -139,6 +167,7 @@ impl SharedObservation {
         Some(Observation {
             facts: self.facts,
             read_at: at(self.read_age_us)?,
+            table_read_at: at(self.table_read_age_us)?,
             proof: claim.map(|(sighting, at)| (sighting, at.min(trusted_until))),
             claimed_at: claim.map(|(_, at)| at),
         })
@@ -147,7 +176,6 @@ impl SharedObservation {
 
 #[cfg(test)]
 mod tests {
-    use super::super::heads::Head;
     use super::*;
 
     /// The observation of a version of the snapshot with this sequence number.
@@ -164,7 +192,7 @@ mod tests {
             generation: 1,
             root: None,
             indexed: Some(Indexed { head, sequence_number: Some(sequence_number) }),
-            up_to_date: true,
+            head,
             snapshots: Vec::new(),
             before_index: Vec::new(),
             abandoned: Vec::new(),
@@ -176,6 +204,7 @@ mod tests {
         Observation {
             facts,
             read_at,
+            table_read_at: read_at,
             proof: seen_as_head_at.map(|at| (sighting, at)),
             claimed_at: None,
         }
@@ -221,6 +250,24 @@ mod tests {
         returned.facts.snapshots.push(SnapshotName::new(5, 5, 0, 0));
         known.merge(returned);
         assert!(!known.facts.is_rolled_back());
+    }
+
+    /// W180.
+    #[test]
+    fn a_rollback_is_learnt_from_a_reader_whose_state_is_older() {
+        let start = Instant::now();
+        let at = |second| start + Duration::from_secs(second);
+        for generation in [0, 1] {
+            let (before, mut after) = (observation(5, at(2), None), observation(5, at(1), None));
+            let mut before = Observation { table_read_at: at(3), ..before };
+            before.facts.snapshots.push(SnapshotName::new(5, 5, 0, 0));
+            (after.table_read_at, after.facts.generation) = (at(9), generation);
+            after.facts.abandoned.push(5);
+            for (mut known, heard) in [(before.clone(), after.clone()), (after, before)] {
+                known.merge(heard);
+                assert!(known.facts.is_rolled_back());
+            }
+        }
     }
 
     #[test]

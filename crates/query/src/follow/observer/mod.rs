@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use self::reader::{CatalogReader, failure_of};
 use self::stand_in::{Heard, StandIn};
+use super::knowledge::heads::Head;
 use super::knowledge::observation::{Observation, SharedObservation};
 use super::knowledge::sleep::slept_since;
 use super::knowledge::source::{KnowledgeSource, OWN_READ_EVERY};
@@ -135,15 +136,20 @@ impl Observer {
         }
     }
 
+    /// What the newest version that this node has heard of is of.
+    fn newest_head(&self) -> Option<Head> {
+        self.state.borrow().observation.facts.indexed.map(|it| it.head)
+    }
+
     async fn read_beside_peers(&self) {
         let mut reader = self.reader.lock().await;
-        match reader.read_table().await {
+        match reader.read_table(self.newest_head().and_then(|it| it.snapshot_id)).await {
             Err(failure) if !failure.ends_table() => {
                 self.state.send_modify(|state| state.own_error = Some(failure.for_client(false)));
             }
             mut read => {
                 // This node's own state may be too old to name the version that it has heard of.
-                let heard = self.state.borrow().observation.facts.indexed.map(|it| it.head);
+                let heard = self.newest_head();
                 let proof = reader.heads.last().filter(|(seen, _)| Some(seen.head) == heard);
                 read.iter_mut().for_each(|own| own.proof = proof.or(own.proof));
                 _ = self.take_read(read, true);
@@ -157,7 +163,7 @@ impl Observer {
             sleep(RETRY_AFTER).await;
             let is_behind = {
                 let observation = &self.state.borrow().observation;
-                !observation.facts.up_to_date
+                !observation.facts.is_up_to_date()
                     && observation.proved_at().is_none_or(|at| at.elapsed() > PROGRESS_AFTER)
             };
             let store = {
@@ -248,7 +254,7 @@ impl Observer {
         if let Some(failure) = reader.failure_since(since) {
             return Err(failure);
         }
-        let read = reader.read_table().await;
+        let read = reader.read_table(self.newest_head().and_then(|it| it.snapshot_id)).await;
         // The store's trouble is still to be told, if it is what keeps the observation old.
         let has_state = reader.state_known_at.elapsed() < WATCHER_BEHIND;
         self.take_read(read, has_state)

@@ -119,7 +119,8 @@ impl CatalogReader {
         self.failure.clone().filter(|_| self.tried_at >= since)
     }
 
-    pub async fn read_table(&mut self) -> Result<Observation> {
+    /// It also looks for a rollback of the snapshot whose version this node has `heard` of.
+    pub async fn read_table(&mut self, heard: Option<i64>) -> Result<Observation> {
         let spacing = if self.tried_at > self.table_read_at { RETRY_SPACING } else { READ_SPACING };
         sleep_until(self.tried_at.max(self.table_read_at) + spacing).await;
         let began = Instant::now();
@@ -132,10 +133,17 @@ impl CatalogReader {
             true => failure_of(error),
             false => ErrorCode::Forbidden.because(error).into(),
         });
+        let is_shown = self.follower.was_shown_since(began);
+        let unshown = || {
+            let cause = "the catalog has gone back to a state of the table from before its index";
+            Failure::from(ErrorCode::CatalogUnavailable.because(cause))
+        };
+        let read = read.and_then(|has_changed| is_shown.then_some(has_changed).ok_or_else(unshown));
         if read.inspect_err(|failure| self.failure = Some(failure.clone()))? {
             self.changed_at = began;
         }
         self.table_read_at = began;
+        self.rollbacks.note(&self.follower.latest().table.metadata, false, heard);
         Ok(self.observation())
     }
 
@@ -143,7 +151,7 @@ impl CatalogReader {
     pub fn note_state_read(&mut self, began: Instant, has_changed: bool) -> Observation {
         self.state_read_at = self.state_read_at.max(began);
         self.state_known_at = self.state_known_at.max(began);
-        if has_changed {
+        if has_changed && self.follower.was_shown_since(began) {
             (self.table_read_at, self.changed_at) = (self.table_read_at.max(began), began);
         }
         self.observation()
@@ -218,7 +226,7 @@ impl CatalogReader {
             generation: state.generation,
             root: current.map(|entry| entry.root),
             indexed,
-            up_to_date: indexed.is_some_and(|indexed| indexed.head == head),
+            head,
             snapshots: snapshots.map(name_of).collect(),
             before_index,
             abandoned: self.rollbacks.abandoned(),
@@ -231,7 +239,7 @@ impl CatalogReader {
             true => self.state_known_at,
             false => self.state_known_at.min(self.table_read_at),
         };
-        Observation { facts, read_at, proof, claimed_at: None }
+        Observation { facts, read_at, table_read_at: self.table_read_at, proof, claimed_at: None }
     }
 }
 

@@ -139,7 +139,7 @@ impl FollowedTable {
             }
             let facts = &state.borrow().observation.facts;
             let is_coming = facts.indexer_error.is_none()
-                && (!facts.up_to_date || facts.root != Some(version.name.root));
+                && (!facts.is_up_to_date() || facts.root != Some(version.name.root));
             if until == deadline || !is_coming {
                 return false;
             }

@@ -91,7 +91,7 @@ impl FollowedTable {
         let facts = &state.observation.facts;
         let version = state.served.as_ref().map(|served| &*served.version);
         let root = version.map(|version| &*version.root);
-        let is_head = facts.up_to_date
+        let is_head = facts.is_up_to_date()
             && state.read_error.is_none()
             && version.map(|version| version.name.root) == facts.root;
         let lag = state.served.as_ref().and_then(|served| served.head_at()).map(|at| at.elapsed());
