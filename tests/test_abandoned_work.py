@@ -1,5 +1,7 @@
 """Work that nobody waits for comes to an end."""
 
+import os
+import subprocess
 import time
 from decimal import Decimal
 from pathlib import Path
@@ -7,7 +9,7 @@ from pathlib import Path
 import pyarrow as pa
 import pytest
 import requests
-from harness import Service, eventually
+from harness import LAKEPIN, Service, eventually
 
 
 def cpu_ticks(process):
@@ -62,3 +64,33 @@ def test_matching_long_texts_stops_when_nobody_waits(lake, kind):
                 url, json=slow | lane | {"deadline_ms": 60_000}, headers=left, timeout=0.5
             )
         assert ticks_until_idle(node) < 100
+
+
+STOPS_AT_EXIT = """
+#include <signal.h>
+#include <stdlib.h>
+#include <unistd.h>
+__attribute__((constructor)) static void spare_children() { unsetenv("LD_PRELOAD"); }
+__attribute__((destructor)) static void stop() { sleep(2); raise(SIGSTOP); }
+"""
+
+
+@pytest.mark.parametrize("command", ["serve", "verify"])
+def test_a_process_that_runs_queries_keeps_its_runtime_to_the_end(lake, tmp_path, command):
+    """Work on its threads of lower priority would otherwise panic at its next timer."""
+    library = str(tmp_path / "stop.so")
+    compiler = ["cc", "-shared", "-fPIC", "-xc", "-", "-o", library]
+    subprocess.run(compiler, input=STOPS_AT_EXIT, text=True, check=True)
+    service, name = Service(lake, nodes=1), f"robots.{command}"
+    service.index(lake.create_table(name, pa.table({"id": [1]})), "--filter=id")
+    if command == "serve":
+        service.restart_node(0, LD_PRELOAD=library)
+        (process := service.nodes[0]).terminate()
+    else:
+        # Rayon's threads inherit the name of the runtime's.
+        process = service.start(
+            command, [LAKEPIN, command, name], LD_PRELOAD=library, RAYON_NUM_THREADS="1"
+        )
+    assert os.WIFSTOPPED(os.waitpid(process.pid, os.WUNTRACED)[1])
+    threads = Path(f"/proc/{process.pid}/task").glob("*/comm")
+    assert sum(thread.read_text().startswith("tokio") for thread in threads) >= 4

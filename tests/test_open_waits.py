@@ -6,7 +6,6 @@ import numpy as np
 import pyarrow as pa
 import pytest
 from harness import LAKEPIN, Lake, Service, vectors
-from harness.known_bugs import known_bug
 
 
 @pytest.fixture
@@ -20,7 +19,6 @@ def random_rows(count, dimensions):
     return pa.table({"id": range(count), "group": np.arange(count) // 5, "v": vectors(values)})
 
 
-@known_bug("H108")
 def test_one_stalled_segment_leaves_a_partial_answer_the_hits_of_the_others(lake):
     service = Service(lake, nodes=1, memory="0", disk="0")
     table = lake.create_table("robots.frames", random_rows(4000, 16))

@@ -10,7 +10,6 @@ import pyarrow.parquet as pq
 import pytest
 from harness import FRAME_INDEX, Refused, Service, eventually, frames, free_ports
 from harness.encoders import StandIn, embedding, vector_of
-from harness.known_bugs import known_bug
 from web.steps import PIXEL
 
 import lakepin
@@ -145,7 +144,6 @@ def test_a_batch_encodes_each_prompt_and_waits_only_once_for_a_hung_encoder(serv
     assert len(other["hits"]) == 1 and len(stand_in.calls) <= 8
 
 
-@known_bug("H107")
 def test_a_batch_is_not_silent_while_its_later_prompts_are_encoded(service, stand_in):
     heard = threading.Event()
 

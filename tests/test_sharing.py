@@ -1,9 +1,11 @@
 """No client's or table's long work keeps another's short work waiting."""
 
+import json
 import os
 import re
 from collections import Counter
-from contextlib import suppress
+from contextlib import closing, suppress
+from http.client import HTTPConnection
 from pathlib import Path
 
 import pyarrow as pa
@@ -38,6 +40,77 @@ def test_a_bulk_query_on_many_segments_works_at_its_own_priority_and_is_charged(
         assert answer["explain"]["segments_visited"] > 100
         assert spent.total() > 2 * spent[0]
         assert answer["explain"]["cpu_ms"] > spent.total() * TICK_MS / 2
+
+
+ENDLESS = {
+    "like": {"filter": " OR ".join(f"log LIKE '%{'x_' * 490}y{it}%'" for it in range(40))},
+    "phrase": {"text": {"query": f'"{"x " * 127}1"'}},
+}
+
+
+def service_with_long_logs(lake, nodes):
+    service = Service(lake, nodes=nodes, LAKEPIN_THREADS="2")
+    logs = pa.table({"log": [f"{'x ' * 2_000_000}{row}" for row in range(8)]})
+    service.index(lake.create_table("robots.logs", logs), "--filter=log", "--text=log")
+    notes = pa.table({"id": range(300), "note": ["the cup slipped"] * 300})
+    service.index(lake.create_table("robots.notes", notes), "--filter=id", "--text=note")
+    return service
+
+
+def greedy_queries(service):
+    queries = service.http.get(f"{service.urls[0]}/v1/queries").json()["queries"]
+    return [query for query in queries if query["client"] == "name greedy"]
+
+
+def send_greedily(service, requests):
+    """Leaves each of the `requests` under way on a connection of its own."""
+    for number, request in enumerate(requests):
+        connection = HTTPConnection(service.addresses[number % len(service.addresses)])
+        service.lake.enter_context(closing(connection))
+        body = json.dumps(request | {"count": True, "deadline_ms": 60_000})
+        headers = {"X-Lakepin-Client": "greedy"}
+        connection.request("POST", "/v1/tables/robots.logs/search", body, headers)
+    eventually(lambda: sum(bool(it["lane"]) for it in greedy_queries(service)) == len(requests))
+
+
+@pytest.mark.parametrize(
+    "kind, nodes, count", [("like", 1, 2), ("like", 2, 100), ("phrase", 1, 60)]
+)
+def test_light_queries_do_not_wait_for_those_that_turn_out_costly(tmp_path, kind, nodes, count):
+    with Lake(tmp_path) as lake:
+        service = service_with_long_logs(lake, nodes)
+        # No two have the same shape, so none tells what another costs.
+        send_greedily(service, [ENDLESS[kind] | {"select": ["log"] * it} for it in range(count)])
+        for light in [
+            {"text": {"query": '"cup slipped"'}},
+            {"distinct_by": "id"},
+            {"limit": 200},
+            {"filter": "id IN (SELECT id FROM robots.notes WHERE id < 7)"},
+            {"facets": ["id"]},
+        ]:
+            assert service.search("robots.notes", **light)["hits"]
+        assert greedy_queries(service)
+        eventually(lambda: {query["lane"] for query in greedy_queries(service)} == {"heavy"})
+
+
+def test_one_clients_long_computations_leave_threads_for_anothers_heavy_query(tmp_path):
+    with Lake(tmp_path) as lake:
+        service = service_with_long_logs(lake, nodes=1)
+        # It then admits as many at once as the coordinators of a large cluster send to each node.
+        count = 49 + len(os.sched_getaffinity(0))
+        service.restart_node(0, LAKEPIN_THREADS=str(count))
+        service.search("robots.logs", limit=0), service.search("robots.notes")
+        send_greedily(service, [ENDLESS["like"] | {"select": [], "limit": 2000}] * count)
+        threads = Path(f"/proc/{service.nodes[0].pid}/task")
+
+        def heavy_threads():
+            with suppress(FileNotFoundError, ProcessLookupError):
+                return sum(it.read_text() == "heavy\n" for it in threads.glob("*/comm"))
+
+        eventually(lambda: (heavy_threads() or 0) >= 36)
+        for _ in range(20):
+            assert service.search("robots.notes", facets=["id"])["hits"]
+        assert len(greedy_queries(service)) == count
 
 
 def service_with_short_table(lake, threads, memory):

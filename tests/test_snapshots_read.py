@@ -9,7 +9,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from changes import writer
-from harness import LAKEPIN, Refused, eventually, known_bug
+from harness import LAKEPIN, Refused, eventually
 
 import lakepin
 
@@ -354,7 +354,14 @@ def test_keep_leaves_no_tag_if_the_labels_take_no_commits(tables):
     assert "half" not in tags_of(t.frames)
 
 
-@known_bug("B159")
-def test_keep_leaves_no_tag_if_its_facets_are_refused(tables):
-    refused = tables.shell("--facets=missing", "--keep=facets", check=False)
+@pytest.mark.parametrize("flag", ["--facets=missing", "--group-by=missing", "--limit=20000 --all"])
+def test_keep_leaves_no_tag_if_its_counts_or_its_limit_are_refused(tables, flag):
+    refused = tables.shell(*flag.split(), "--keep=facets", check=False)
     assert refused.returncode == 2 and "facets" not in tags_of(tables.frames)
+
+
+def test_keep_takes_counts_beside_a_subquery_of_a_chosen_snapshot(tables):
+    t = tables
+    side = f"--side-snapshot={'.'.join(t.labels.name())}=main"
+    t.shell(f"--filter={t.filter}", side, "--count", "--limit=5", "--keep=counted")
+    assert "counted" in tags_of(t.frames) and "counted" in tags_of(t.labels)

@@ -1,11 +1,12 @@
-# B102: a stopping node can log a panic (open)
+# B102: a stopping node could log a panic
 
 **Found by** [the independent check](../checking-0.5.0.md), once in all its runs. The long history met it once too, on a thread `heavy`.
 
-**How it shows.** As a node exits after SIGTERM, its thread `chores` panics with "A Tokio 1.x context was found, but it is being shutdown". No answer was affected.
+**How it showed.** As a node exited after SIGTERM, its thread `chores` panicked with "A Tokio 1.x context was found, but it is being shutdown". No answer was affected.
 
-**Likely cause,** by reading. The threads of `crates/query/src/admission/threads.rs` last as long as the process, but their tasks use the timers of the node's runtime. A task that is polled after that runtime has shut down panics.
+**Cause.** The threads of lower priority last as long as the process, but their tasks use the timers of the node's runtime. A task that is being polled while that runtime shuts down panics at its next timer.
+Tasks that only waited for a stalled or refusing store did not, in several tries on bfd5146d, which is why it was rare.
 
-**Test.** No test brings it about. The short run in `tests/promises` counts as an expected failure if it meets this panic and nothing else, and the long run fails on it.
+**Fix.** A node does not shut its runtime down before it exits. Nor does `verify`, which has a node of its own for `--recall`.
 
-**Since then.** A node no longer shuts its runtime down before it exits, and `tests/promises` no longer excuses the panic. The bug stays listed until a test brings it about without that change.
+**Tests.** `a_task_that_outlives_its_runtime_panics_at_its_next_timer` shows the cause, with the same message. `test_a_process_that_runs_queries_keeps_its_runtime_to_the_end` in `tests/test_abandoned_work.py` fails for a node of bfd5146d.

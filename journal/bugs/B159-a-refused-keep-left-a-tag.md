@@ -1,6 +1,6 @@
 # B159: a refused `--keep` leaves a tag
 
-**Found by** a model tester. Partly fixed.
+**Found by** a model tester.
 
 **How it showed.** `search --keep` exited with 2 after it had tagged the searched table, if the labels' table took no commits, or if `--facets` or `--limit` was wrong.
 
@@ -8,6 +8,6 @@
 
 **Fix.** The check also demands the consent to commit to each table. That costs one more read of each index's registry and state.
 
-**What remains.** The trial should prove the counts and the limit without doing their work. Nodes have no such request.
+A second trial has the counts and the limit, with a filter that no row passes. That costs one more cheap query. A refusal that only the rows show, such as for too many facet values, still comes after the tags.
 
-**Tests.** `test_keep_leaves_no_tag_if_the_labels_take_no_commits`. `test_keep_leaves_no_tag_if_its_facets_are_refused` is expected to fail.
+**Tests.** `test_keep_leaves_no_tag_if_the_labels_take_no_commits` and `test_keep_leaves_no_tag_if_its_counts_or_its_limit_are_refused`.

@@ -1,11 +1,13 @@
-# H107: a batch is silent while it encodes, until its client gives up (open)
+# H107: a batch was silent while it encoded, until its client gave up
 
 **Found by** a model tester, after the first fixes to bfd5146d.
 
-**How it shows.** With an encoder that takes 80 ms for each input, a batch of 1,000 prompts or pictures never gets one answer, on any node. The client takes 62 s of silence for a dead node. Since the fix of H92, an encoder that answers 504 after a second has the same effect, so the error blames the node.
+**How it showed.** With an encoder that takes 80 ms for each input, a batch of 1,000 prompts or pictures never got one answer. The client took 62 s of silence for a dead node. An encoder that answered 504 after a second had the same effect.
 
-**Cause.** `answer_group` in `crates/query` awaits `with_vectors` for all 256 queries of a group before it runs any, and four groups share the encoder.
+**Cause.** A group encoded all of its 256 queries before it ran any, and four groups shared the encoder.
 
-**Fix.** None has been tried. A query could run as soon as its own vector is there.
+**Fix.** A group runs whichever of its queries have their vectors, while the others are being encoded.
 
-**Test.** `test_a_batch_is_not_silent_while_its_later_prompts_are_encoded` in `tests/test_prompts.py` is expected to fail.
+**Cost.** Queries with prompts fetch their rows in smaller lots, and so share fewer reads.
+
+**Test.** `test_a_batch_is_not_silent_while_its_later_prompts_are_encoded` in `tests/test_prompts.py`.

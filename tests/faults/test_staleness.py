@@ -1,5 +1,6 @@
 """Requests that accept staleness outlast the catalog and the indexers, and no others do."""
 
+import json
 from contextlib import ExitStack
 
 import requests
@@ -26,10 +27,21 @@ def assert_stale_answers(rig, indexed, earlier):
     request["cursor"] = first["next_cursor"]
     second = requests.post(f"{rig.urls[1]}/v1/tables/{TABLE}/search", json=request).json()
     assert second["staleness_ms"] >= 55_000
+    assert_stale_batches(rig)
     assert codes(rig, snapshot={"exact": earlier}) == {None}
     assert codes(rig, snapshot={"exact": indexed}) == {None}
     assert None not in codes(rig, snapshot={"at_least": rig.writer.head}, deadline_ms=300, **HOUR)
     assert None not in codes(rig, max_staleness_ms=60_000) | codes(rig)
+
+
+def assert_stale_batches(rig):
+    query, asked = {"limit": 1, "deadline_ms": 60_000}, HOUR
+    for url in [f"{rig.urls[node]}/v1/tables/{TABLE}" for node in (0, 1, 0)]:
+        reply = requests.post(f"{url}/batch", json={"queries": [query]} | asked)
+        first = json.loads(reply.text.splitlines()[0])
+        second = requests.post(f"{url}/search", json=query | {"cursor": first["next_cursor"]})
+        assert min(it.get("staleness_ms", 0) for it in (first, second.json())) >= 55_000
+        asked = {"resume": reply.headers["Lakepin-Resume"]}
 
 
 def assert_clients_get_them(rig):

@@ -34,6 +34,7 @@ fn run() -> anyhow::Result<()> {
     settings.catalog.is_command = command.commits_on_request();
     let _flush_logs = telemetry::start_logs(&settings);
     let is_query_node = matches!(command, commands::Command::Serve(_));
+    let runs_queries = is_query_node || matches!(command, commands::Command::Verify(_));
     settings.catalog.is_service = is_query_node || matches!(command, commands::Command::Indexer(_));
     let runtime = process::runtime(settings.threads, is_query_node)?;
     if settings.catalog.is_command && settings.catalog.keeps_locks() {
@@ -42,7 +43,7 @@ fn run() -> anyhow::Result<()> {
     let outcome = runtime.block_on(command.run(&settings, cli::definition));
     interruption::yield_to_signal();
     // Whatever still runs holds only caches and work that can be redone.
-    if is_query_node {
+    if runs_queries {
         // Its threads of lower priority use the runtime's timers until the process ends.
         std::mem::forget(runtime);
     } else {

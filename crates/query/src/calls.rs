@@ -153,6 +153,9 @@ impl Calls<'_> {
         self.traffic.worked += worked;
         self.traffic.bytes += if node == self.me { 0 } else { reply.len() };
         let (reply, bytes) = (decode::<Result<T>>(body).flatten(), body.len());
+        if matches!(reply, Err(Failure::Outgrown)) {
+            meter::outgrow();
+        }
         Ended { number, node, reply, timing: Some(timing), bytes }
     }
 }
@@ -180,6 +183,7 @@ pub async fn serve<F: Future<Output = Result<Bytes>> + Send + 'static>(
             (deadline.is_some() && reply.len() > SMALL_ROW_BYTES).then(reserve).transpose()?;
         Ok((Vec::from(reply), memory))
     });
+    let work = meter::until_outgrown(Box::pin(work));
     let reply = cores::run(meter.clone(), Box::pin(work)).await;
     let (mut reply, memory) =
         reply.unwrap_or_else(|failure| (encode(&Result::<()>::Err(failure)), None));

@@ -39,6 +39,9 @@ pub enum Failure {
     /// A data file is damaged, so only a newer snapshot or another node's copy can answer.
     #[error("{0}. Restore the file, or remove it from the table")]
     Corrupt(String),
+    /// A light query has turned out to be costly, and has to start again in the heavy lane.
+    #[error("the query is too costly for the light lane")]
+    Outgrown,
 }
 
 pub type Result<T> = std::result::Result<T, Failure>;
@@ -47,6 +50,11 @@ impl Failure {
     /// Whether it was refused for lack of room.
     pub fn is_overload(&self) -> bool {
         matches!(self, Self::Query(error) if error.code == ErrorCode::Overloaded)
+    }
+
+    /// Whether its time ran out.
+    pub fn is_late(&self) -> bool {
+        matches!(self, Self::Query(error) if error.code == ErrorCode::DeadlineExceeded)
     }
 
     /// Whether it was refused as past a limit.
@@ -66,7 +74,10 @@ impl Failure {
 
     /// Whether the cause lies with some data, and not with the request.
     pub fn is_skippable(&self) -> bool {
-        !matches!(self, Self::Query(error) if matches!(error.status(), 400 | 413))
+        match self {
+            Self::Query(error) => !matches!(error.status(), 400 | 413),
+            failure => !matches!(failure, Self::Outgrown),
+        }
     }
 
     /// What the client hears. If it `named` one snapshot, a retry cannot bring a lost file back.
@@ -76,6 +87,7 @@ impl Failure {
             Self::Unanswered(_) | Self::Cold(_) | Self::NoRoom(_) | Self::NotWarm => {
                 ErrorCode::NodeUnavailable.because(self)
             }
+            Self::Outgrown => ErrorCode::Overloaded.because(self),
             Self::NoStore => ErrorCode::StoreUnavailable.because(self),
             Self::Corrupt(_) => ErrorCode::CorruptFile.because(self),
             Self::Vanished(cause) if named => ErrorCode::SnapshotExpired.because(cause),
@@ -147,6 +159,9 @@ impl From<ArrowError> for Failure {
 
 /// Counts a failure to read a directory.
 pub fn note_directory_failure(failure: &Failure) {
+    if matches!(failure, Failure::Outgrown) {
+        return;
+    }
     tracing::debug!(%failure, "a query cannot read a directory");
     metrics::counter!("lakepin_directory_failures_total").increment(1);
 }

@@ -13,11 +13,12 @@ use futures::future::BoxFuture;
 use lakepin_blocks::Patience;
 use metrics::{Histogram, histogram};
 use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
 use tokio::task::block_in_place;
 use tracing::Instrument;
 
 use super::meter::{self, Meter};
+use super::overtime::watched;
+use super::thread_shares::ThreadShares;
 use super::threads::Threads;
 use super::turns::Turns;
 use super::{Lane, Priority, thread_clock};
@@ -39,10 +40,11 @@ static CHORE_THREADS: LazyLock<Threads> = LazyLock::new(|| threads("chores", 10,
 pub struct Cores {
     pub count: usize,
     /// One for each core, for the longer computations of light queries.
-    turns: Semaphore,
+    turns: Turns,
     /// One for each core, for their brief searches, which must not wait for those.
     brief_turns: Turns,
     turn_wait: Histogram,
+    thread_shares: ThreadShares,
 }
 
 impl Cores {
@@ -50,21 +52,23 @@ impl Cores {
         let count = Handle::current().metrics().num_workers().saturating_sub(SPARE_WORKERS).max(1);
         Self {
             count,
-            turns: Semaphore::new(count),
+            turns: Turns::new(count),
             brief_turns: Turns::new(count),
             turn_wait: histogram!("lakepin_core_wait_seconds"),
+            thread_shares: ThreadShares::new(lane_threads()),
         }
     }
 
     /// The same as [`Self::compute`] for a call's search, which takes most of a node's time. When brief
     /// ones fill the cores, those of the query that came first go first.
     pub async fn search<T>(&self, is_brief: bool, search: impl FnOnce() -> T) -> T {
-        if !is_brief || meter::priority().lane != Lane::Light {
+        let Priority { client, lane } = meter::priority();
+        if !is_brief || lane != Lane::Light {
             return self.compute(is_brief, search).await;
         }
-        let (_turn, waited) = self.brief_turns.take(meter::query_came()).await;
+        let (turn, waited) = self.brief_turns.take(client, meter::query_came()).await;
         waited.inspect(|waited| self.note_wait(*waited));
-        meter::watched(search)
+        watched(Some(turn), search)
     }
 
     /// How long the brief search that is next has waited for a core.
@@ -80,20 +84,29 @@ impl Cores {
     /// Runs `compute` right here if it `is_brief`, which saves two thread switches. Otherwise it runs
     /// where it holds up none of the node's other work.
     pub async fn compute<T>(&self, is_brief: bool, compute: impl FnOnce() -> T) -> T {
-        let compute = || meter::watched(compute);
-        if is_brief || meter::priority().lane != Lane::Light {
-            return compute();
+        if is_brief {
+            return briefly(compute);
         }
-        let asked_at = Instant::now();
-        let _turn = self.turns.acquire().await;
-        self.note_wait(asked_at.elapsed());
+        let priority = meter::priority();
+        if priority.lane != Lane::Light {
+            let _thread = self.thread_shares.take(priority).await;
+            return watched(None, compute);
+        }
+        let (turn, waited) = self.turns.take(priority.client, Instant::now()).await;
+        self.note_wait(waited.unwrap_or_default());
+        let compute = || watched(Some(turn), compute);
         // Handing this worker's tasks to another thread leaves both with cold caches.
-        if self.turns.available_permits() < self.count.div_ceil(2) {
+        if self.turns.free() < self.count.div_ceil(2) {
             return block_in_place(compute);
         }
         rouse_another_worker().await;
         compute()
     }
+}
+
+/// Runs `compute`, which is expected to be brief, right here and without a turn.
+pub fn briefly<T>(compute: impl FnOnce() -> T) -> T {
+    watched(None, compute)
 }
 
 /// Has another worker watch the sockets and timers. A task that wakes itself goes behind this worker's
@@ -187,7 +200,7 @@ mod tests {
     #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
     async fn long_computations_on_every_core_hold_up_no_timer_and_no_task() {
         // There is no spare worker, which would hide a missing hand-over.
-        let cores = Arc::new(Cores { count: 4, turns: Semaphore::new(4), ..Cores::new() });
+        let cores = Arc::new(Cores { count: 4, turns: Turns::new(4), ..Cores::new() });
         let (started, mut has_started) = tokio::sync::mpsc::unbounded_channel();
         let mut running = Vec::new();
         for _ in 0..cores.count {

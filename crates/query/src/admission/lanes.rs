@@ -2,6 +2,7 @@
 //!
 //! A piece of work cannot be moved once it has a core. So where the request does not say that it is
 //! large, a query is taken to keep a core for as long as its client's last ones of the same shape did.
+//! A new shape is judged by the client's last new ones. A query for which that was wrong starts again in the heavy lane.
 
 use std::hash::BuildHasher;
 use std::time::Duration;
@@ -14,7 +15,7 @@ use crate::api::{Combine, SearchRequest, VectorSearch};
 
 const SHAPES: usize = 16_384;
 /// A query is heavy if it keeps one core for longer than this.
-const LONGEST_LIGHT_PIECE: Duration = Duration::from_millis(20);
+pub const LONGEST_LIGHT_PIECE: Duration = Duration::from_millis(20);
 /// No query counts for a longer piece, so a few that find the caches cold do not make their shape heavy.
 const LONGEST_LEARNT_PIECE: Duration = LONGEST_LIGHT_PIECE.saturating_mul(4);
 const MOST_LIGHT_HITS: u64 = 1000;
@@ -24,20 +25,28 @@ const SMOOTHING: u32 = 8;
 
 /// A request without its values, and who sent it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
-pub struct RequestShape(u64);
+pub struct RequestShape {
+    client: ClientId,
+    digest: u64,
+}
 
-/// For each shape, how long its recent queries kept one core.
-pub struct Lanes(Cache<RequestShape, Duration>);
+/// How long recent queries kept one core.
+pub struct Lanes {
+    by_shape: Cache<RequestShape, Duration>,
+    /// Those that were the first of their shapes.
+    new_by_client: Cache<ClientId, Duration>,
+}
 
 impl Default for Lanes {
     fn default() -> Self {
-        Self(Cache::new(SHAPES))
+        Self { by_shape: Cache::new(SHAPES), new_by_client: Cache::new(SHAPES) }
     }
 }
 
 impl Lanes {
-    pub fn of(&self, shape: RequestShape, request: &SearchRequest) -> Lane {
-        let is_large = request.exact
+    pub fn of(&self, shape: RequestShape, request: &SearchRequest, has_outgrown: bool) -> Lane {
+        let is_large = has_outgrown
+            || request.exact
             || request.facets.is_some()
             || request.has_aggregates()
             || request.limit > Some(MOST_LIGHT_HITS)
@@ -45,19 +54,31 @@ impl Lanes {
             || expression_bytes(request) > SMALL_REQUEST_BYTES;
         if request.is_bulk() {
             Lane::Bulk
-        } else if is_large || self.0.get(&shape) > Some(LONGEST_LIGHT_PIECE) {
+        } else if is_large || self.has_proved_heavy(shape) {
             Lane::Heavy
         } else {
             Lane::Light
         }
     }
 
+    /// Whether earlier queries speak against the light lane. First ones often find the caches cold, and may take longer.
+    pub fn has_proved_heavy(&self, shape: RequestShape) -> bool {
+        match self.by_shape.get(&shape) {
+            Some(piece) => piece > LONGEST_LIGHT_PIECE,
+            None => self.new_by_client.get(&shape.client) > Some(2 * LONGEST_LIGHT_PIECE),
+        }
+    }
+
     /// A query that did not finish shows only the least that its shape takes.
     pub fn learn(&self, shape: RequestShape, longest_piece: Duration, has_finished: bool) {
-        let (known, piece) = (self.0.get(&shape), longest_piece.min(LONGEST_LEARNT_PIECE));
+        let (known, piece) = (self.by_shape.get(&shape), longest_piece.min(LONGEST_LEARNT_PIECE));
         if has_finished || piece > known.unwrap_or(LONGEST_LIGHT_PIECE) {
             let blend = |known: Duration| (known * (SMOOTHING - 1) + piece) / SMOOTHING;
-            self.0.insert(shape, known.map_or(piece, blend));
+            self.by_shape.insert(shape, known.map_or(piece, blend));
+            if known.is_none() {
+                let earlier = self.new_by_client.get(&shape.client).unwrap_or_default();
+                self.new_by_client.insert(shape.client, blend(earlier));
+            }
         }
     }
 }
@@ -70,7 +91,8 @@ impl RequestShape {
         let sizes = [request.limit.unwrap_or(0), expression_bytes(request) as u64 / 256];
         let parts = (request.vector.is_some(), request.text.is_some(), request.filter.is_some());
         let outputs = (select, facets, distinct_by, order_by, rank, count, exact);
-        Self(FixedState::default().hash_one((client, table, parts, outputs, sizes.map(magnitude))))
+        let digest = FixedState::default().hash_one((table, parts, outputs, sizes.map(magnitude)));
+        Self { client, digest }
     }
 }
 
@@ -98,10 +120,23 @@ mod tests {
     }
 
     #[test]
+    fn a_new_shape_is_judged_by_its_clients_last_new_ones() {
+        let (lanes, new) =
+            (Lanes::default(), |digest| RequestShape { client: ClientId(1), digest });
+        (0..2).for_each(|digest| lanes.learn(new(digest), Duration::from_secs(1), false));
+        assert!(!lanes.has_proved_heavy(new(100)));
+        (2..6).for_each(|digest| lanes.learn(new(digest), Duration::from_secs(1), false));
+        assert!(lanes.has_proved_heavy(new(100)));
+        assert!(!lanes.has_proved_heavy(RequestShape { client: ClientId(2), ..new(100) }));
+        lanes.learn(new(6), Duration::ZERO, true);
+        assert!(!lanes.has_proved_heavy(new(100)));
+    }
+
+    #[test]
     fn a_shape_moves_to_the_lane_that_its_own_clients_queries_earn() {
         let lanes = Lanes::default();
         let shape = |client, json| RequestShape::of(ClientId(client), "db.t", &request(json));
-        let of = |client, json| lanes.of(shape(client, json), &request(json));
+        let of = |client, json| lanes.of(shape(client, json), &request(json), false);
         let (narrow, wide) = (r#"{"filter": "a = 1"}"#, r#"{"select": ["*"]}"#);
         assert_eq!([of(1, narrow), of(1, wide)], [Lane::Light; 2]);
 

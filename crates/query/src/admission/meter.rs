@@ -3,13 +3,18 @@
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::Poll;
 use std::time::{Duration, Instant};
 
+use futures::future::BoxFuture;
 use lakepin_blocks::Patience;
 use lakepin_serving::admission::{Bill, Priority, Timing};
 use parking_lot::Mutex;
 
 use super::thread_clock;
+use crate::failure::{Failure, Result};
 
 tokio::task_local! {
     static METER: Arc<Meter>;
@@ -22,6 +27,7 @@ pub struct Meter {
     pub(super) patience: Patience,
     /// When the query came to its coordinator.
     query_came: Instant,
+    has_outgrown: AtomicBool,
     reading: Mutex<MeterTotals>,
 }
 
@@ -59,7 +65,8 @@ impl Meter {
     pub fn of_call(priority: Priority, patience: Patience, query_age: Duration) -> Arc<Self> {
         let now = Instant::now();
         let query_came = now.checked_sub(query_age).unwrap_or(now);
-        Arc::new(Self { priority, patience, query_came, reading: Mutex::default() })
+        let (has_outgrown, reading) = Default::default();
+        Arc::new(Self { priority, patience, query_came, has_outgrown, reading })
     }
 
     pub fn read(&self) -> MeterTotals {
@@ -121,9 +128,30 @@ pub fn query_came() -> Instant {
     METER.try_with(|meter| meter.query_came).unwrap_or_else(|_| Instant::now())
 }
 
-/// Runs `compute`, which stops once nobody waits for the running task any longer.
-pub fn watched<T>(compute: impl FnOnce() -> T) -> T {
-    METER.try_with(|meter| meter.patience.clone()).unwrap_or_default().watch(compute)
+/// For how long somebody waits for the running task.
+pub(super) fn patience() -> Patience {
+    METER.try_with(|meter| meter.patience.clone()).unwrap_or_default()
+}
+
+/// Stops the running task, which has turned out too costly for the light lane.
+pub fn outgrow() {
+    _ = METER.try_with(|meter| {
+        meter.has_outgrown.store(true, Relaxed);
+        meter.patience.end();
+    });
+}
+
+/// Whether [`outgrow`] has stopped the running task.
+pub fn has_outgrown() -> bool {
+    METER.try_with(|meter| meter.has_outgrown.load(Relaxed)).unwrap_or_default()
+}
+
+/// Runs a task's `work` until [`outgrow`] stops it. Whatever `work` makes of being stopped is dropped.
+pub fn until_outgrown<T>(mut work: BoxFuture<Result<T>>) -> impl Future<Output = Result<T>> {
+    std::future::poll_fn(move |context| {
+        let outcome = work.as_mut().poll(context);
+        if has_outgrown() { Poll::Ready(Err(Failure::Outgrown)) } else { outcome }
+    })
 }
 
 /// The running task's own CPU time so far.

@@ -3,6 +3,7 @@
 //! A query gets one of the [`lanes`], which with its client is the [`Priority`] that it keeps on every
 //! node. The [`Gate`] says when it may start. It then runs on the [`cores`] of its lane and reserves
 //! [`memory`] in its client's name. Its [`meter`] tells the gate what it took and what queues it met.
+//! A light query that runs into [`overtime`] starts again as a heavy one.
 
 pub mod cores;
 mod gauges;
@@ -10,8 +11,10 @@ mod lag;
 mod lanes;
 mod memory;
 pub mod meter;
+pub mod overtime;
 mod slices;
 mod thread_clock;
+mod thread_shares;
 mod threads;
 mod turns;
 
@@ -24,8 +27,8 @@ use lakepin_blocks::Patience;
 use lakepin_serving::admission::{Bill, Gate, QueryId, Refused, Timing};
 pub use lakepin_serving::admission::{ClientId, Lane, Priority};
 use parking_lot::Mutex;
-use tokio::sync::{SemaphorePermit, oneshot};
-use tokio::time::{Instant, timeout};
+use tokio::sync::{Notify, SemaphorePermit, oneshot};
+use tokio::time::{Instant, timeout_at};
 
 use crate::api::{ErrorCode, QueryError, SearchRequest};
 use crate::failure::Failure;
@@ -46,6 +49,8 @@ pub struct Admission {
     pub lag: Lag,
     memory: Memory,
     lanes: Lanes,
+    /// Tells that some query has outgrown the light lane.
+    outgrown: Notify,
     /// By [`Lane`].
     gauges: [Gauges; 3],
     state: Mutex<AdmissionState>,
@@ -73,6 +78,7 @@ enum Ending {
     Answered,
     /// Some node had no memory for it.
     Full,
+    Outgrown,
     Other,
 }
 
@@ -85,26 +91,46 @@ impl Admission {
             lag: Lag::default(),
             memory: Memory::new(MEMORY_BYTES),
             lanes: Lanes::default(),
+            outgrown: Notify::new(),
             gauges: Lane::ALL.map(Gauges::new),
             state: Mutex::new(AdmissionState { gate, next_id: 0, waiting }),
         })
     }
 
     /// Waits for a query's turn, but only while it would still have half of its time to run. Its
-    /// meter is first given to `watch`.
+    /// meter is first given to `watch`. A query that `has_outgrown` the light lane does not get it again.
     pub async fn admit(
         self: &Arc<Self>,
         client: ClientId,
         table: &str,
         request: &SearchRequest,
+        has_outgrown: bool,
         deadline: Instant,
-        watch: impl FnOnce(&Arc<Meter>),
+        watch: impl Fn(&Arc<Meter>),
     ) -> Result<Ticket, QueryError> {
         let (shape, arrived) = (RequestShape::of(client, table, request), Instant::now());
-        let (lane, (admit, admitted)) = (self.lanes.of(shape, request), oneshot::channel());
-        let (priority, gauges) = (Priority { client, lane }, &self.gauges[lane as usize]);
-        let meter = Meter::new(priority, Patience::default());
-        watch(&meter);
+        let lane_now = || self.lanes.of(shape, request, has_outgrown);
+        let (mut lane, until) = (lane_now(), arrived + (deadline - arrived) / 2);
+        loop {
+            let meter = Meter::new(Priority { client, lane }, Patience::default());
+            watch(&meter);
+            let ticket = self.stand_in_line(shape, meter, until).await?;
+            // The queries before it may have shown meanwhile that its shape is heavy.
+            if lane != Lane::Light || lane_now() == Lane::Light {
+                return Ok(ticket);
+            }
+            lane = Lane::Heavy;
+        }
+    }
+
+    async fn stand_in_line(
+        self: &Arc<Self>,
+        shape: RequestShape,
+        meter: Arc<Meter>,
+        until: Instant,
+    ) -> Result<Ticket, QueryError> {
+        let (arrived, (admit, admitted)) = (Instant::now(), oneshot::channel());
+        let (priority, gauges) = (meter.priority, &self.gauges[meter.priority.lane as usize]);
         let id = self.state.lock().arrive(priority, admit).map_err(|Refused| {
             gauges.found_line_full.increment(1);
             let cause = "this node is full, and this client already has its share of the line";
@@ -112,13 +138,23 @@ impl Admission {
         })?;
         let (admission, _stage) = (self.clone(), meter.clone().enter("line"));
         let mut ticket = Ticket { admission, id, shape, meter, began: None, ending: Ending::Other };
-        if timeout((deadline - arrived) / 2, admitted).await.is_err() {
+        if timeout_at(until, admitted).await.is_err() {
             gauges.gave_up_in_line.increment(1);
             return Err(ErrorCode::Overloaded
                 .because("this node is full, and the query spent half of its deadline in line"));
         }
         gauges.in_line.record(*ticket.began.insert(Instant::now()) - arrived);
         Ok(ticket)
+    }
+
+    /// Ends once a query that outgrew the light lane has shown `shape` to be heavy.
+    async fn await_proof(&self, shape: RequestShape) {
+        loop {
+            self.outgrown.notified().await;
+            if self.lanes.has_proved_heavy(shape) {
+                return;
+            }
+        }
     }
 
     /// Reserves memory for the query or call that the running task belongs to.
@@ -202,15 +238,20 @@ impl AdmissionState {
 
 impl Ticket {
     /// Runs the query. It counts as running until `work` has really stopped, even if its caller gives
-    /// up before that.
+    /// up before that. A light query is also [`Failure::Outgrown`] once others like it are.
     pub async fn run<T: Send + 'static>(
         self,
         work: BoxFuture<'static, Result<T, Failure>>,
     ) -> Result<T, Failure> {
+        let (admission, shape, meter) = (self.admission.clone(), self.shape, self.meter.clone());
+        let (is_light, work) = (meter.priority.lane == Lane::Light, meter::until_outgrown(work));
         // The ticket comes back with the outcome, so that it leaves after the last poll is counted.
-        let (outcome, ticket) =
-            cores::run(self.meter.clone(), Box::pin(async { (work.await, self) })).await;
-        ticket.leave(outcome)
+        let work = cores::run(meter, Box::pin(async { (work.await, self) }));
+        tokio::select! {
+            biased;
+            (outcome, ticket) = work => ticket.leave(outcome),
+            () = admission.await_proof(shape), if is_light => Err(Failure::Outgrown),
+        }
     }
 
     /// Runs one step of a task that is on its lane's threads already.
@@ -226,6 +267,7 @@ impl Ticket {
         self.ending = match &outcome {
             Ok(_) => Ending::Answered,
             Err(failure) if failure.is_overload() => Ending::Full,
+            Err(Failure::Outgrown) => Ending::Outgrown,
             Err(_) => Ending::Other,
         };
         outcome
@@ -241,7 +283,13 @@ impl Drop for Ticket {
             (self.ending == Ending::Answered, self.ending == Ending::Full);
         let queued = own.queued + admission.wait_for_core();
         bill.add_own(Timing { queued, ..own });
-        admission.lanes.learn(self.shape, longest_piece, bill.is_answered);
+        let has_outgrown = self.ending == Ending::Outgrown;
+        let is_costly = has_outgrown || own.worked >= overtime::COSTLY;
+        let piece = if is_costly { overtime::COSTLY } else { longest_piece };
+        admission.lanes.learn(self.shape, piece, bill.is_answered);
+        if has_outgrown {
+            admission.outgrown.notify_waiters();
+        }
         if self.began.is_some() {
             admission.gauges[self.meter.priority.lane as usize].charge(&bill);
         }
@@ -260,7 +308,7 @@ mod tests {
         let admission = Admission::start();
         let (request, time) = (SearchRequest::default(), Duration::from_secs(4));
         let admit =
-            || admission.admit(ClientId(1), "db.t", &request, Instant::now() + time, |_| ());
+            || admission.admit(ClientId(1), "db.t", &request, false, Instant::now() + time, |_| ());
         let mut running: Vec<_> = std::iter::from_fn(|| admit().now_or_never()?.ok()).collect();
 
         let asked_at = Instant::now();

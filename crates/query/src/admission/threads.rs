@@ -126,6 +126,23 @@ mod tests {
         }
     }
 
+    /// This is why a process that has such threads never shuts its runtime down.
+    #[test]
+    #[should_panic = "it is being shutdown"]
+    fn a_task_that_outlives_its_runtime_panics_at_its_next_timer() {
+        let (runtime, (resume, may_resume)) = (Runtime::new().unwrap(), std::sync::mpsc::channel());
+        let task = {
+            let _entered = runtime.enter();
+            lasting(1, 1).run(Box::pin(async move {
+                may_resume.recv().unwrap();
+                tokio::time::sleep(Duration::from_secs(1)).await;
+            }))
+        };
+        drop(runtime);
+        resume.send(()).unwrap();
+        Runtime::new().unwrap().block_on(task);
+    }
+
     #[tokio::test]
     async fn polls_that_keep_their_turns_hold_up_no_other_for_ever() {
         let threads = lasting(5, 1);

@@ -1,12 +1,20 @@
-//! Turns at the cores for the brief searches of light queries, in the order of a [`RunQueue`].
+//! Turns at the cores for the computations of light queries, in the order of a [`RunQueue`].
+//!
+//! A turn that was long sends its client's other computations behind those of the other clients. So
+//! those wait for one long turn, however many are in line.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use lakepin_serving::admission::RunQueue;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-pub struct Turns(Mutex<TurnsState>);
+use super::ClientId;
+use super::lanes::LONGEST_LIGHT_PIECE;
+
+#[derive(Clone)]
+pub struct Turns(Arc<Mutex<TurnsState>>);
 
 struct TurnsState {
     free: usize,
@@ -14,28 +22,34 @@ struct TurnsState {
 }
 
 struct Waiter {
+    client: ClientId,
     since: Instant,
     go: oneshot::Sender<()>,
 }
 
 /// One core, until this is dropped.
-pub struct CoreTurn<'a>(&'a Turns);
+pub struct CoreTurn {
+    of: Turns,
+    client: ClientId,
+    began: Instant,
+}
 
 impl Turns {
     pub fn new(cores: usize) -> Self {
-        Self(Mutex::new(TurnsState { free: cores, line: RunQueue::default() }))
+        Self(Arc::new(Mutex::new(TurnsState { free: cores, line: RunQueue::default() })))
     }
 
-    /// A turn for a query that came at `query_came`, and how long it waited, if it had to.
-    pub async fn take(&self, query_came: Instant) -> (CoreTurn<'_>, Option<Duration>) {
+    /// A turn for work that `came` then, and how long it waited, if it had to.
+    pub async fn take(&self, client: ClientId, came: Instant) -> (CoreTurn, Option<Duration>) {
+        let turn = || CoreTurn { of: self.clone(), client, began: Instant::now() };
         let (since, may_go) = {
             let mut state = self.0.lock();
             if state.free > 0 {
                 state.free -= 1;
-                return (CoreTurn(self), None);
+                return (turn(), None);
             }
             let (since, (go, may_go)) = (Instant::now(), oneshot::channel());
-            state.line.push(query_came, Waiter { since, go });
+            state.line.push(came, Waiter { client, since, go });
             (since, may_go)
         };
         // A call can be cancelled just as it gets its turn.
@@ -46,7 +60,12 @@ impl Turns {
             }
         });
         (&mut *may_go).await.expect("a waiter leaves the line only with a turn");
-        (CoreTurn(self), Some(since.elapsed()))
+        (turn(), Some(since.elapsed()))
+    }
+
+    /// How many nobody has.
+    pub fn free(&self) -> usize {
+        self.0.lock().free
     }
 
     /// How long the search that is next has waited.
@@ -65,9 +84,12 @@ impl Turns {
     }
 }
 
-impl Drop for CoreTurn<'_> {
+impl Drop for CoreTurn {
     fn drop(&mut self) {
-        self.0.pass_on();
+        if self.began.elapsed() > LONGEST_LIGHT_PIECE {
+            self.of.0.lock().line.send_back(|waiter| waiter.client == self.client);
+        }
+        self.of.pass_on();
     }
 }
 
@@ -78,9 +100,25 @@ mod tests {
     use super::*;
 
     #[tokio::test]
+    async fn another_client_is_next_after_a_long_turn() {
+        let turns = Turns::new(1);
+        let take = |client| Box::pin(turns.take(ClientId(client), Instant::now()));
+        let running = take(1).await;
+        let mut line = [take(1), take(1), take(2), take(1)];
+        for waiter in &mut line {
+            assert!(poll!(waiter).is_pending());
+        }
+        std::thread::sleep(2 * LONGEST_LIGHT_PIECE);
+        drop(running);
+        for next in [2, 0, 1, 3] {
+            assert!(poll!(&mut line[next]).is_ready());
+        }
+    }
+
+    #[tokio::test]
     async fn a_search_that_is_cancelled_before_or_at_its_turn_loses_no_turn() {
         let turns = Turns::new(1);
-        let take = || Box::pin(turns.take(Instant::now()));
+        let take = || Box::pin(turns.take(ClientId(1), Instant::now()));
         let running = take().await;
         let mut line = [take(), take(), take()];
         for waiter in &mut line {

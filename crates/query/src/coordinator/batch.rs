@@ -44,8 +44,8 @@ use crate::activity::{Asks, QueryRecord};
 use crate::admission::Reservation;
 use crate::answer::Encoding;
 use crate::api::{
-    BatchLine, BatchRequest, ErrorCode, Priority, QueryError, SearchRequest, SnapshotChoice,
-    parse_body, without_panic,
+    BatchLine, BatchRequest, ErrorCode, Priority, QueryError, QueryRequest, SearchRequest,
+    SnapshotChoice, parse_body, without_panic,
 };
 use crate::failure::{Failure, Result};
 use crate::follow::{ASK_EVERY, FollowedTable, Staleness};
@@ -97,6 +97,8 @@ struct QueryBatch {
     /// The first version, on which the queries share their work.
     version: Arc<Version>,
     staleness: Staleness,
+    /// Where each query starts. It has the staleness of the batch's earlier requests.
+    start: PagingProgress,
     as_written: bool,
     /// That one, or the one that has taken its place.
     latest: Mutex<(Arc<Version>, Origin)>,
@@ -162,6 +164,10 @@ impl Node {
             Resume::new(self, &version, snapshot, as_written, now.unwrap_or_else(Utc::now))
         });
         resume.set_sides(self, &sides);
+        let start = PagingProgress { staleness: resume.staleness, ..PagingProgress::default() };
+        let ages = sides.all().map(|side| side.staleness).chain([staleness]);
+        resume.staleness =
+            start.clone().with_staleness(ages.filter_map(Staleness::ms).max()).staleness;
         let (node, now) = (self.clone(), resume.now);
         let latest =
             (version.clone(), Origin::new(&version, as_written, resume.tag.clone())).into();
@@ -171,6 +177,7 @@ impl Node {
             table,
             version,
             staleness,
+            start,
             as_written,
             latest,
             sides: sides.into(),
@@ -262,13 +269,24 @@ impl QueryBatch {
         Ok((examples, addresses))
     }
 
-    /// Encodes the prompts and pictures of a `group`.
-    async fn with_vectors(self: Arc<Self>, mut group: Vec<Member>) -> Vec<Member> {
-        let Self { node, table, version, as_written, .. } = &*self;
-        let prompts = Prompts { node, table, version, as_written: *as_written };
-        let requests = group.iter_mut().map(|(_, request)| request).collect();
-        self.prompts.add_vectors(&prompts, requests).await;
-        group
+    /// Gives the members of a `group` in lots, of all that can run by then. One with a prompt or a picture
+    /// can once that is encoded, which goes on while the others run.
+    fn with_vectors(self: Arc<Self>, group: Vec<Member>) -> impl Stream<Item = Vec<Member>> {
+        let ((sender, ready), mut unencoded) = (mpsc::unbounded(), Vec::new());
+        let pass_on = move |member| _ = sender.unbounded_send(member);
+        for member in group {
+            match member {
+                (index, Ok(request)) if request.needs_encoder() => unencoded.push((index, request)),
+                member => pass_on(member),
+            }
+        }
+        let encoding = unattended(async move {
+            let Self { node, table, version, as_written, .. } = &*self;
+            let prompts = Prompts { node, table, version, as_written: *as_written };
+            self.prompts.add_vectors(&prompts, unencoded, pass_on).await;
+            stream::empty()
+        });
+        stream::select(ready, encoding.flatten_stream()).ready_chunks(GROUP_ROWS)
     }
 
     /// Gives each line as soon as it is ready, since a group of costly queries takes long.
@@ -279,10 +297,13 @@ impl QueryBatch {
     ) -> impl Stream<Item = Bytes> {
         let (mut reader, lines) = mpsc::channel(0);
         let work = async move {
-            let group = unattended(self.clone().with_vectors(group)).await;
-            let (mut waiting, mut at_once) =
-                (group.into_iter().map(Arc::new).collect_vec(), usize::MAX);
-            while !waiting.is_empty() {
+            let mut ready = self.clone().with_vectors(group).boxed();
+            let (mut waiting, mut at_once) = (Vec::new(), usize::MAX);
+            loop {
+                if waiting.is_empty() {
+                    let Some(members) = ready.next().await else { break };
+                    (waiting, at_once) = (members.into_iter().map(Arc::new).collect(), usize::MAX);
+                }
                 let members = waiting.drain(..at_once.min(waiting.len())).collect_vec();
                 let (started, turn) = (members.len(), self.turns.read().await);
                 let Left { crowded, stopped } =
@@ -381,7 +402,8 @@ impl QueryBatch {
         request: &SearchRequest,
         shared: Option<&GroupMember>,
     ) -> std::result::Result<Bytes, QueryError> {
-        let (node, start, progress) = (&*self.node, Instant::now(), PagingProgress::default());
+        let (node, start) = (&*self.node, Instant::now());
+        let progress = self.start.clone().with_staleness(self.staleness.ms());
         let deadline = deadline_of(request, start)?;
         let late = |_| ErrorCode::DeadlineExceeded.because("no memory to plan it came in time");
         let memory = timeout_at(deadline, node.admission.reserve_to_plan(request));
@@ -408,8 +430,9 @@ impl QueryBatch {
         if shared.is_some() && !answer.body.skipped.is_empty() {
             return Err(ErrorCode::Overloaded.because("it may be whole without company"));
         }
+        let age = self.staleness.ms().max(progress.staleness_ms());
         (answer.body.index, answer.body.staleness_ms) =
-            (Some(index), answer.body.staleness_ms.max(self.staleness.ms()));
+            (Some(index), answer.body.staleness_ms.max(age));
         let is_brief = answer.body.hits.len() <= BRIEF_HITS;
         self.node.compute(is_brief, || self.encoding.answer(answer)).await
     }

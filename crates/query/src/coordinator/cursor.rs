@@ -65,6 +65,11 @@ impl PagingProgress {
         Some(first_ms + u64::try_from((Utc::now() - at).num_milliseconds()).unwrap_or(0))
     }
 
+    /// The same for answers that are at least so many `ms` old now.
+    pub fn with_staleness(self, ms: Option<u64>) -> Self {
+        Self { staleness: self.staleness_ms().max(ms).map(|ms| (ms, Utc::now())), ..self }
+    }
+
     pub fn has_seen(&self, id: u64) -> bool {
         self.seen.binary_search(&id).is_ok()
     }

@@ -13,6 +13,7 @@ use lakepin_segment::filter::Predicate;
 use lakepin_segment::text::TextQuery;
 
 use super::dispatch::Dispatch;
+use crate::admission::meter;
 use crate::failure::{Failure, Result, note_directory_failure};
 use crate::mount::PartKind;
 use crate::protocol::{Call, Matching};
@@ -128,6 +129,7 @@ impl DirectoryLookup<'_> {
             };
             match self.dispatch.node.compute(is_light, attempt).await {
                 (Err(Error::Pending), wanted) => self.fetch_from_runs(wanted, need).await?,
+                (Err(_), _) if meter::has_outgrown() => return Err(Failure::Outgrown),
                 (found, _) => return Ok(found?),
             }
         }

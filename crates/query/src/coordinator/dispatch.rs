@@ -30,6 +30,9 @@ use crate::protocol::{Call, Matching, SegmentTask, Step};
 const ENCODING_RESERVE: Duration = Duration::from_millis(50);
 /// What a partial answer keeps back from its deadline to fetch the rows that it did find.
 const ROW_FETCH_RESERVE: Duration = Duration::from_millis(300);
+/// A stage that had less than one part in this many of a query's time skips nothing for being late.
+/// It would skip what is healthy, and the later pages would go on without those rows.
+const LEAST_SHARE_TO_SKIP: u32 = 10;
 
 /// All that the calls depend on, of what the client asked for.
 pub struct DispatchRules {
@@ -51,10 +54,14 @@ pub struct Dispatch<'a> {
     pub deadline: Instant,
     /// When a stage that may skip has to end. The others have until the deadline.
     pub partial_until: Instant,
+    /// The least time after which a stage may skip what is late.
+    least_wait: Duration,
     /// By stage seed and item, the nodes that have read the store for it.
     readers: Mutex<HashMap<u64, HashMap<u32, NodeId>>>,
     trace: Mutex<Trace>,
     skipped: Mutex<Vec<Skipped>>,
+    /// The segments among them, for which no later stage waits again.
+    skipped_segments: Mutex<Vec<u32>>,
 }
 
 impl<'a> Dispatch<'a> {
@@ -69,9 +76,11 @@ impl<'a> Dispatch<'a> {
             version,
             deadline: time.end,
             partial_until: time.end - ENCODING_RESERVE.min((time.end - time.start) / 10),
+            least_wait: (time.end - time.start) / LEAST_SHARE_TO_SKIP,
             readers: Mutex::default(),
             trace: Mutex::new(Trace::new(time.start, rules.is_explained)),
             skipped: Mutex::default(),
+            skipped_segments: Mutex::default(),
             rules,
         }
     }
@@ -84,11 +93,15 @@ impl<'a> Dispatch<'a> {
         matching: Matching,
         task: SegmentTask,
     ) -> Result<Vec<(Vec<u32>, T)>> {
+        let partial = self.rules.may_skip && task.may_be_partial();
+        let segments = match partial {
+            true => &segments.and_not(&self.skipped_segments()),
+            false => segments,
+        };
         if segments.is_empty() {
             return Ok(Vec::new());
         }
         self.trace.lock().visit(segments);
-        let partial = self.rules.may_skip && task.may_be_partial();
         let reserve = ROW_FETCH_RESERVE.min((self.partial_until - Instant::now()) / 2);
         let light = self.rules.is_short
             && matching.text.as_ref().is_none_or(TextQuery::is_cheap)
@@ -103,6 +116,7 @@ impl<'a> Dispatch<'a> {
             light: step.is_light(),
             partial,
             until: if partial { self.partial_until - reserve } else { self.deadline },
+            yields_from: partial.then(|| self.half_time()),
             seed: session,
         };
         let call = |segments: &[u32], may_decline| Call::Search {
@@ -113,7 +127,10 @@ impl<'a> Dispatch<'a> {
         };
         let name =
             |segment: u32| self.version.root.segments[segment as usize].segment.id.to_string();
-        let skip = |segment, reason| Skipped { segment: Some(name(segment)), file: None, reason };
+        let skip = |segment, reason| {
+            self.skipped_segments.lock().push(segment);
+            Skipped { segment: Some(name(segment)), file: None, reason }
+        };
         let routes = self.version.placement(PartKind::Segment);
         self.gather(stage, &*routes, &segments.iter().collect_vec(), call, skip).await
     }
@@ -147,6 +164,7 @@ impl<'a> Dispatch<'a> {
             light: true,
             partial: false,
             until,
+            yields_from: None,
             seed: fastrand::u64(..),
         };
         let never_skipped = |_, reason| Skipped { segment: None, file: None, reason };
@@ -174,6 +192,8 @@ impl<'a> Dispatch<'a> {
             return Err(Failure::NotWarm);
         }
         self.trace.lock().record(stage, started, &outcomes, traffic);
+        let had_time = stage.until - started >= self.least_wait;
+        let may_skip = |it: &Failure| self.may_go_on_after(it) && (had_time || !it.is_late());
         let mut found = Vec::new();
         for Outcome { items, node, reply } in outcomes {
             if reply.as_ref().is_ok_and(|reply| reply.cost.waves > 0 || reply.cost.requests > 0) {
@@ -183,7 +203,7 @@ impl<'a> Dispatch<'a> {
             }
             match reply {
                 Ok(reply) => found.push((items, reply.value)),
-                Err(failure) if stage.partial && self.may_go_on_after(&failure) => {
+                Err(failure) if stage.partial && may_skip(&failure) => {
                     self.skipped
                         .lock()
                         .extend(items.into_iter().map(|item| skip(item, failure.to_string())));
@@ -230,6 +250,10 @@ impl<'a> Dispatch<'a> {
         }
     }
 
+    fn skipped_segments(&self) -> RowSet {
+        self.skipped_segments.lock().iter().copied().collect()
+    }
+
     /// The skipped files whose rows may stand for no group.
     fn unranked_files(&self) -> Vec<Arc<str>> {
         let skipped = self.skipped.lock();
@@ -246,6 +270,7 @@ impl<'a> Dispatch<'a> {
     /// Lets a further try start without the gaps of the last.
     pub fn forget_skipped(&self) {
         self.skipped.lock().clear();
+        self.skipped_segments.lock().clear();
     }
 
     /// Whether any of its calls so far has waited for the store.

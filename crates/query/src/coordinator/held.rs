@@ -47,7 +47,6 @@ impl HeldVersion {
         self.version.check_confines(deadline).await.map_err(|failure| failure.for_client(true))?;
         let mut sides = Sides::new(arrival.rights, &None, Freshness::default());
         sides.begin(&self.node, &[], &request.side_snapshots, deadline).await?;
-        let ticket = self.node.admit(&arrival.record, &self.table, &request, deadline).await?;
         let attempt = Attempt {
             staleness: Staleness::default(),
             node: self.node.clone(),
@@ -59,7 +58,7 @@ impl HeldVersion {
             sides,
             time: arrival.at..deadline,
         };
-        let answer = timeout_at(deadline, ticket.run(Box::pin(attempt.answer(Ok)))).await;
+        let answer = timeout_at(deadline, attempt.run(&arrival.record, &self.table, Ok)).await;
         let (answer, _) = answer.map_err(late)?.map_err(|failure| failure.for_client(true))?;
         Ok(answer)
     }

@@ -1,11 +1,13 @@
-//! Finds out why a stage is late, so that its error can name the cause.
+//! Finds out why a stage is late, so that it can give up on what has stalled, and its error can name the cause.
 
 use std::time::Duration;
 
-use futures::FutureExt;
+use foldhash::HashSet;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use itertools::Itertools;
 use lakepin_cluster::NodeId;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::api::{ErrorCode, QueryError};
 use crate::calls::{Calls, Ended, Peers};
@@ -35,6 +37,18 @@ impl<'a> Inquiry<'a> {
         let waits = replies.filter_map(|Ended { node, reply, .. }| Some((node, reply.ok()?)));
         waits.filter(|(_, wait)| *wait >= self.long_wait).collect()
     }
+}
+
+/// Ends once one of the `nodes` does not answer, or has waited for one read for half as long as a stage
+/// that `began` then has lasted. Nodes that are only computing, or reading much, have not stalled.
+pub async fn await_stall(peers: &Peers, nodes: HashSet<NodeId>, began: Instant) {
+    let of_node = async |node| {
+        let ask = || timeout(began.elapsed() / 4, peers.call::<Duration>(node, &Call::StoreWait));
+        while matches!(ask().await, Ok(Ok(wait)) if wait < began.elapsed() / 2) {
+            sleep(began.elapsed() / 16).await;
+        }
+    };
+    FuturesUnordered::from_iter(nodes.into_iter().map(of_node)).next().await;
 }
 
 /// The error of a stage whose deadline has passed. A `node` that answers pings is not at fault by that alone.

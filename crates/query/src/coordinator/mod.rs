@@ -150,7 +150,6 @@ impl Node {
             let as_written = origin.as_ref().map_or(names_snapshot, |it| it.as_written);
             let prompts = Prompts { node: self, table, version: &version, as_written };
             let request = &prompts.encode(request, encoded.as_ref(), deadline).await?;
-            let ticket = self.admit(record, name, request, deadline).await?;
             let attempt = Attempt {
                 node: self.clone(),
                 version,
@@ -162,7 +161,7 @@ impl Node {
                 sides: sides.clone(),
                 time: arrived..deadline,
             };
-            let answer = ticket.run(Box::pin(attempt.answer(encode)));
+            let answer = attempt.run(record, name, encode);
             let (encoded, continued) = timeout_at(deadline, answer).await.map_err(|_| late())??;
             if Instant::now() > deadline {
                 return Err(late().into());
@@ -225,7 +224,7 @@ impl Node {
         }
     }
 
-    /// Waits for the turn of a query, or of a part of a batch.
+    /// Waits for the turn of a part of a batch, or of a step of `mine`.
     async fn admit(
         &self,
         record: &QueryRecord,
@@ -234,7 +233,7 @@ impl Node {
         deadline: Instant,
     ) -> Result<Ticket, QueryError> {
         let watch = |meter: &_| record.attach(meter);
-        self.admission.admit(record.client(), table, request, deadline, watch).await
+        self.admission.admit(record.client(), table, request, false, deadline, watch).await
     }
 }
 
@@ -265,6 +264,7 @@ fn freshness_of(max_staleness_ms: Option<u64>, arrived: Instant) -> Result<Fresh
 }
 
 /// All that a query needs to run on one version, on whichever thread its lane gives it.
+#[derive(Clone)]
 struct Attempt {
     node: Arc<Node>,
     version: Arc<Version>,
@@ -278,25 +278,35 @@ struct Attempt {
 }
 
 impl Attempt {
+    /// Waits for its turn, and gives its [answer](Self::answer). If it outgrows the light lane, it does both again.
+    async fn run<T: Send + 'static>(
+        self,
+        record: &QueryRecord,
+        table: &str,
+        encode: impl FnOnce(Answer) -> Result<T, QueryError> + Clone + Send + 'static,
+    ) -> Result<(T, Option<Vec<Side>>), Failure> {
+        let (Self { node, request, time, .. }, client) = (&self, record.client());
+        let (watch, mut has_outgrown) = (|meter: &_| record.attach(meter), false);
+        loop {
+            let turn = node.admission.admit(client, table, request, has_outgrown, time.end, watch);
+            let ticket = turn.await?;
+            let answer = Box::pin(self.clone().answer(encode.clone()));
+            match ticket.run(answer).await {
+                Err(Failure::Outgrown) if !has_outgrown => has_outgrown = true,
+                outcome => return outcome,
+            }
+        }
+    }
+
     /// If the answer has hits and a cursor, it comes with the sides that the next page will read.
     async fn answer<T>(
         self,
         encode: impl FnOnce(Answer) -> Result<T, QueryError>,
     ) -> Result<(T, Option<Vec<Side>>), Failure> {
-        let Self {
-            node,
-            version,
-            staleness,
-            request,
-            as_written,
-            tag,
-            mut progress,
-            mut sides,
-            time,
-        } = self;
+        let Self { node, version, staleness, request, as_written, tag, progress, mut sides, time } =
+            self;
         let earlier_ms = progress.staleness_ms();
-        progress.staleness =
-            progress.staleness.or(staleness.ms().map(|ms| (ms, chrono::Utc::now())));
+        let progress = progress.with_staleness(staleness.ms());
         let memory = node.admission.reserve_to_plan(&request).await;
         let searched = Searched { version: &version, as_written, tag: tag.as_deref() };
         let mut query =

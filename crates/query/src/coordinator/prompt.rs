@@ -116,35 +116,27 @@ fn set_vector(request: &mut SearchRequest, encoded: Option<Encoded>) {
 pub struct BatchPrompts(Mutex<HashMap<Option<String>, (Duration, QueryError)>>);
 
 impl BatchPrompts {
-    /// Gives each of `requests` its vector, or replaces it by its error.
+    /// Gives each of `requests` its vector, or replaces it by its error, and hands it to `ready` at once.
     pub async fn add_vectors(
         &self,
         prompts: &Prompts<'_>,
-        requests: Vec<&mut Result<SearchRequest, QueryError>>,
+        requests: Vec<(usize, SearchRequest)>,
+        ready: impl Fn((usize, Result<SearchRequest, QueryError>)),
     ) {
-        let work = requests.into_iter().map(|slot| self.add_vector(prompts, slot)).collect_vec();
+        let add_vector = async |(index, mut request)| {
+            let outcome = self.encode(prompts, &mut request).await;
+            ready((index, outcome.map(|()| request)));
+        };
+        let work = requests.into_iter().map(add_vector).collect_vec();
         stream::iter(work).buffer_unordered(PROMPTS_AT_ONCE).count().await;
-    }
-
-    async fn add_vector(
-        &self,
-        prompts: &Prompts<'_>,
-        slot: &mut Result<SearchRequest, QueryError>,
-    ) {
-        let Ok(request) = slot else { return };
-        let search = request.vector.as_ref().filter(|it| Input::of(it).is_some());
-        let Some(column) = search.map(|it| it.column.clone()) else { return };
-        if let Err(error) = self.encode(prompts, request, column).await {
-            *slot = Err(error);
-        }
     }
 
     async fn encode(
         &self,
         prompts: &Prompts<'_>,
         request: &mut SearchRequest,
-        column: Option<String>,
     ) -> Result<(), QueryError> {
+        let column = request.vector.as_ref().and_then(|it| it.column.clone());
         let started = Instant::now();
         let deadline = deadline_of(request, started)?;
         let patience = deadline - started;

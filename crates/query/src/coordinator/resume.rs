@@ -47,6 +47,9 @@ pub struct Resume {
     /// The same for those that some queries chose for themselves.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     own_sides: Option<SignedSides>,
+    /// The greatest `staleness_ms` of all those versions, and when that was.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub staleness: Option<(u64, DateTime<Utc>)>,
 }
 
 type SignedSides = (Vec<SideOrigin>, Signature);
@@ -74,6 +77,7 @@ impl Resume {
             now,
             sides: None,
             own_sides: None,
+            staleness: None,
         }
     }
 

@@ -146,6 +146,7 @@ impl RowFetcher<'_> {
                 (true, None) => self.dispatch.partial_until,
                 (false, _) => self.dispatch.deadline,
             },
+            yields_from: None,
             seed: fastrand::u64(..),
         };
         let skip = |file, reason| Skipped {

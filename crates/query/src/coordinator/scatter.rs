@@ -3,6 +3,7 @@
 use std::pin::pin;
 
 use foldhash::HashMap;
+use futures::future::OptionFuture;
 use lakepin_blocks::ObjectId;
 use lakepin_cluster::NodeId;
 use lakepin_serving::routing::{CHECK_EVERY, CallEnd, Round, RoundWork, Router, Routes, View};
@@ -11,7 +12,7 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep_until};
 
-use super::lateness::{Inquiry, late};
+use super::lateness::{Inquiry, await_stall, late};
 use crate::admission::{Allowance, Lane, meter};
 use crate::api::{ErrorCode, QueryError};
 use crate::calls::{Ended, Peers, Traffic};
@@ -30,6 +31,8 @@ pub struct StagePlan {
     /// Whether to find out which items fail, and to go on without them.
     pub partial: bool,
     pub until: Instant,
+    /// From when it ends as soon as something has stalled, so that later stages have time.
+    pub yields_from: Option<Instant>,
     /// Stages with the same seed tend to go to the same nodes.
     pub seed: u64,
 }
@@ -96,7 +99,7 @@ pub async fn scatter<T: DeserializeOwned>(
     call: impl Fn(&[u32], bool) -> Call,
 ) -> (Vec<Outcome<T>>, Traffic) {
     let began = Instant::now();
-    let half_time = began + (stage.until - began) / 2;
+    let half_time = began + (stage.yields_from.unwrap_or(stage.until) - began) / 2;
     let isolate_from = stage.partial.then_some(half_time.into_std());
     let work = RoundWork { light: stage.light, isolate_from, seed: stage.seed };
     let table = routes.spread().map(Spread::table);
@@ -105,6 +108,7 @@ pub async fn scatter<T: DeserializeOwned>(
     let mut replies: Vec<Option<Result<Reply<T>>>> = Vec::new();
     let mut check = pin!(sleep_until(stage.until.min(began + work.first_check_after())));
     let (mut callees, mut inquiry, mut held_bytes) = (Vec::new(), None, 0);
+    let mut stall = None;
     while !round.is_done() {
         let is_first = replies.is_empty();
         while let Some(next) = round.next_call() {
@@ -136,13 +140,18 @@ pub async fn scatter<T: DeserializeOwned>(
                 });
                 replies[id] = Some(reply);
             }
+            Some(()) = OptionFuture::from(stall.as_mut()) => break,
             () = &mut check => {
                 if check.deadline() >= stage.until {
                     break;
                 }
+                let open = callees.iter().zip(&replies).filter(|(_, reply)| reply.is_none());
+                let open = open.map(|(node, _)| *node);
                 if inquiry.is_none() && check.deadline() >= half_time {
-                    let open = callees.iter().zip(&replies).filter(|(_, reply)| reply.is_none());
-                    inquiry = Some(Inquiry::begin(peers, open.map(|(node, _)| *node), began));
+                    inquiry = Some(Inquiry::begin(peers, open.clone(), began));
+                }
+                if stall.is_none() && stage.yields_from.is_some_and(|it| check.deadline() >= it) {
+                    stall = Some(Box::pin(await_stall(peers, open.collect(), began)));
                 }
                 with_view(peers, router, |view| round.check(view));
                 check.as_mut().reset(stage.until.min(Instant::now() + CHECK_EVERY));

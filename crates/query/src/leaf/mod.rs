@@ -26,7 +26,7 @@ use lakepin_segment::RowSet;
 use lakepin_segment::text::Statistics;
 use serde::Serialize;
 
-use crate::admission::{Admission, Lane, cores, meter};
+use crate::admission::{Admission, Lane, cores};
 use crate::calls::reply;
 use crate::failure::Result;
 use crate::mount::{MountedSegment, Objects, Version};
@@ -224,7 +224,7 @@ impl Leaf<'_> {
                 && let Some((index, mounted)) = by_object.get(&object)
             {
                 // An error shows again when the rows are needed.
-                _ = session.timed(|| meter::watched(|| matches.of(reads, *index, mounted, self)));
+                _ = session.timed(|| cores::briefly(|| matches.of(reads, *index, mounted, self)));
             }
         };
         self.drive(session, || compute(matches.scopes(reads, self)), arrived).await

@@ -7,7 +7,7 @@ use futures::future::try_join_all;
 use parking_lot::Mutex;
 
 use super::Searcher;
-use crate::admission::{Use, meter};
+use crate::admission::{Use, meter, overtime};
 use crate::calls::reply_of_size;
 use crate::failure::{Result, check_row_bytes};
 use crate::limits::{ROW_COPIES, SMALL_ROW_BYTES};
@@ -66,6 +66,7 @@ impl Searcher {
             let (bytes, taken) = &mut *held.lock();
             *bytes += more;
             check_row_bytes(*bytes, most_bytes)?;
+            overtime::check_rows(*bytes)?;
             if *bytes > SMALL_ROW_BYTES {
                 taken.push(self.admission.reserve(Use::Rows, more * ROW_COPIES)?);
             }

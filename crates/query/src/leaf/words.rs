@@ -9,9 +9,10 @@ use lakepin_segment::text::TextQuery;
 
 use super::Searcher;
 use super::session::Session;
+use crate::admission::meter;
 use crate::api::ErrorCode;
 use crate::calls::reply;
-use crate::failure::{Result, note_directory_failure};
+use crate::failure::{Failure, Result, note_directory_failure};
 use crate::mount::Version;
 use crate::protocol::{Cost, Place, RankedRow, Reply, RowId, RunStep, RunTask, SortKey};
 
@@ -43,6 +44,7 @@ impl Searcher {
         let carry_out = async |step| {
             let session = Session::new(self);
             let found = match self.in_run(version, &session, step, query).await {
+                Err(_) if meter::has_outgrown() => return Err(Failure::Outgrown),
                 Err(failure) if failure.is_skippable() && !failure.is_overload() => {
                     version.objects.note_damage(&session.reads);
                     note_directory_failure(&failure);

@@ -63,7 +63,13 @@ impl Bill {
 
     /// A `mean` CPU time of earlier queries, with this one's taken in.
     pub(super) fn blended_into(&self, mean: Duration) -> Duration {
-        (mean * (SMOOTHING - 1) + self.cpu) / SMOOTHING
+        self.blended_as(SMOOTHING, mean)
+    }
+
+    /// The same if this is only the `nth` query, counting from one.
+    pub(super) fn blended_as(&self, nth: u32, mean: Duration) -> Duration {
+        let parts = nth.min(SMOOTHING);
+        (mean * (parts - 1) + self.cpu) / parts
     }
 
     /// The queue that admitting less would shorten: that of the mean call, or the coordinator's own.

@@ -18,6 +18,8 @@ pub(super) const MOST_WAITING: usize = 2048;
 /// The light line refuses queries only once it has stood while so many windows' worth of them ended. Until then
 /// the cause may pass: a burst, a node that is cold, or long work of other lanes that has yet to make way.
 const BURST_WINDOWS: usize = 4;
+/// No more queries share one place of a window, however cheap they are.
+const MOST_TO_A_PLACE: usize = 64;
 
 /// Names a query. A later query has a higher number.
 pub type QueryId = u64;
@@ -66,8 +68,9 @@ struct LaneQueue {
 struct ClientQueue {
     running: usize,
     waiting: BTreeSet<QueryId>,
-    /// The mean CPU time of its recent queries. It starts at the lane's.
+    /// The mean CPU time of its recent queries. It is the lane's until one has ended.
     cost: Duration,
+    ended: u32,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -141,6 +144,13 @@ impl Gate {
     }
 }
 
+impl ClientQueue {
+    /// Queries that are far cheaper than the `costliest` share a place, in a window or in a line.
+    fn to_a_place(&self, costliest: Duration) -> usize {
+        (costliest.div_duration_f64(2 * self.cost) as usize).clamp(1, MOST_TO_A_PLACE)
+    }
+}
+
 impl LaneQueue {
     fn new(cores: usize, lane: Lane) -> Self {
         Self {
@@ -157,18 +167,27 @@ impl LaneQueue {
 
     /// Whether `client` has its part of so many `places`, which the clients that wait share equally.
     fn has_share_of(&self, client: ClientId, places: usize) -> bool {
-        let own = self.clients.get(&client).map_or(0, |share| share.waiting.len());
-        own >= places / (self.turns.len() + usize::from(own == 0))
+        let (own, to_a_place) = match self.clients.get(&client) {
+            Some(share) => (share.waiting.len(), share.to_a_place(self.costliest())),
+            None => (0, 1),
+        };
+        let queries = (places * to_a_place).min(places.max(MOST_WAITING));
+        own >= queries / (self.turns.len() + usize::from(own == 0))
     }
 
-    /// A client that has nothing running does not wait for the long queries of those who fill the
-    /// window. The lane `makes_way` if a more urgent one is congested.
+    /// What a query costs, of the client whose running queries cost most each.
+    fn costliest(&self) -> Duration {
+        let running = self.clients.values().filter(|it| it.running > 0);
+        running.map(|it| it.cost).max().unwrap_or_default()
+    }
+
+    /// The lane `makes_way` if a more urgent one is congested.
     fn admit(&mut self, makes_way: bool) -> Option<QueryId> {
-        let &ClientTurn { running, oldest, client, .. } = self.turns.first()?;
+        let &ClientTurn { oldest, client, .. } = self.turns.first()?;
         let size =
             if makes_way { self.window.size_beside_congestion() } else { self.window.size() };
-        let room = size * if running == 0 { 2 } else { 1 };
-        if self.running >= room.min(self.lane.most_running()) {
+        let has_room = self.running < size || self.has_spare_place(client, size);
+        if !has_room || self.running >= self.lane.most_running() {
             return None;
         }
         (self.waiting, self.running) = (self.waiting - 1, self.running + 1);
@@ -177,6 +196,19 @@ impl LaneQueue {
             share.running += 1;
         });
         Some(oldest)
+    }
+
+    /// A client that runs nothing, or less than half of what another does by cost, does not wait for those
+    /// who fill a window of `size` places. There are as many again for such clients.
+    fn has_spare_place(&self, client: ClientId, size: usize) -> bool {
+        let running = || self.clients.values().filter(|it| it.running > 0);
+        let costliest = self.costliest();
+        // A client may have started far more than a window of them before that narrowed.
+        let places = |it: &ClientQueue| it.running.div_ceil(it.to_a_place(costliest)).min(size);
+        let own = &self.clients[&client];
+        let most = running().map(|it| it.cost * it.running as u32).max().unwrap_or_default();
+        let is_modest = own.running == 0 || own.cost * 2 * (own.running as u32 + 1) < most;
+        is_modest && running().map(places).sum::<usize>() < 2 * size
     }
 
     fn remove(&mut self, id: QueryId, client: ClientId, bill: &Bill, pressure: Duration) {
@@ -188,7 +220,8 @@ impl LaneQueue {
             self.running -= 1;
             self.note_departure();
             self.change(client, |share| {
-                (share.running, share.cost) = (share.running - 1, bill.blended_into(share.cost));
+                (share.running, share.ended) = (share.running - 1, share.ended.saturating_add(1));
+                share.cost = bill.blended_as(share.ended, share.cost);
             });
         }
         if self.clients.is_empty() {
@@ -207,11 +240,16 @@ impl LaneQueue {
 
     /// Changes a client's share, and keeps its turn up to date.
     fn change(&mut self, client: ClientId, change: impl FnOnce(&mut ClientQueue)) {
-        let turn = |&ClientQueue { running, ref waiting, cost }: &ClientQueue| {
+        let turn = |&ClientQueue { running, ref waiting, cost, .. }: &ClientQueue| {
             let (running_cost, oldest) = (cost * running as u32, *waiting.first()?);
             Some(ClientTurn { running_cost, running, oldest, client })
         };
-        let new = || ClientQueue { running: 0, waiting: BTreeSet::new(), cost: self.window.cost() };
+        let new = || ClientQueue {
+            running: 0,
+            waiting: BTreeSet::new(),
+            cost: self.window.cost(),
+            ended: 0,
+        };
         let share = self.clients.entry(client).or_insert_with(new);
         turn(share).map(|turn| self.turns.remove(&turn));
         change(share);

@@ -25,6 +25,13 @@ impl<T> RunQueue<T> {
         self.waiting.insert((query_came, self.pushed), work);
     }
 
+    /// Puts the work that is `chosen` behind all other, in the order that it had.
+    pub fn send_back(&mut self, chosen: impl Fn(&T) -> bool) {
+        let Some((&last, _)) = self.waiting.iter().rfind(|(_, work)| !chosen(work)) else { return };
+        let ahead: Vec<_> = self.waiting.extract_if(..last, |_, work| chosen(work)).collect();
+        ahead.into_iter().for_each(|(_, work)| self.push(last.0, work));
+    }
+
     /// Takes out the work that is to run next.
     pub fn pop(&mut self) -> Option<T> {
         self.waiting.pop_first().map(|(_, work)| work)

@@ -97,6 +97,13 @@ fn greedy_clients_split_by_cost_what_a_modest_one_leaves() {
 }
 
 #[test]
+fn a_window_that_costly_queries_have_narrowed_has_room_for_many_cheap_ones() {
+    let loads = [load(1, Lane::Light, 2.0, 0.2), load(2, Lane::Light, 200.0, 20.0)];
+    let seen = run(&loads, Duration::from_millis(10));
+    assert!(seen[0].refused == 0 && seen[1].cores > 3.0, "{seen:?}");
+}
+
+#[test]
 fn bulk_takes_what_is_left_and_is_not_refused() {
     let loads = [load(1, Lane::Light, 4.0, 2.8), load(1, Lane::Bulk, 20.0, 2.5)];
     let seen = run(&loads, Duration::from_millis(120));
@@ -129,6 +136,15 @@ fn long_heavy_queries_are_not_replaced_while_light_ones_find_the_cores_full() {
     }
     gate.leave(100, &Bill::default());
     assert!(gate.admit().is_some());
+}
+
+#[test]
+fn long_queries_from_before_a_window_narrowed_keep_no_other_client_out() {
+    let (mut gate, mut bill) = (crowded_by_heavy_queries(), Bill::default());
+    (bill.cpu, bill.took) = (Duration::from_secs(10), Duration::from_secs(10));
+    gate.leave(0, &bill);
+    gate.arrive(200, Priority { client: ClientId(2), lane: Lane::Heavy }).unwrap();
+    assert_eq!([gate.admit(), gate.admit()], [Some(200), None]);
 }
 
 #[test]

@@ -6,12 +6,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Context, ensure};
 use lakepin_lake::{Catalog, Table, TableName};
 use lakepin_query::api::{
-    ErrorCode, Reading, SearchRequest, SideNames, SideSnapshot, SideSnapshots, SnapshotChoice,
-    SnapshotId, SnapshotName, sides_to_repeat,
+    AnswerBody, ErrorCode, Reading, SearchRequest, SideNames, SideSnapshot, SideSnapshots,
+    SnapshotChoice, SnapshotId, SnapshotName, sides_to_repeat,
 };
 use lakepin_segment::filter::tables_of_subqueries;
 
-use super::ApiClient;
+use super::{ApiClient, summary};
 use crate::exit;
 
 const TRIES: usize = 3;
@@ -59,6 +59,8 @@ pub async fn keep(
         for tag in &tags[1..] {
             tag.set(catalog).await?;
         }
+        // Answers for a name have no age.
+        read.staleness_ms.inspect(|ms| eprintln!("{}", summary::staleness(*ms)));
         for query in &mut queries {
             **query = read.fixed(query, SnapshotChoice::Ref(name.to_owned()), &tags);
         }
@@ -75,6 +77,7 @@ struct Read {
     sides: SideNames,
     /// A query of each kind that asks for no rows, and how it was read.
     trials: BTreeMap<Kind, (SearchRequest, Reading)>,
+    staleness_ms: Option<u64>,
 }
 
 /// Queries of one kind search the same columns and read the same tables.
@@ -115,7 +118,7 @@ impl Read {
             let mut trial = SearchRequest { snapshot: snapshot.clone(), ..without_rows(query) };
             trial.side_snapshots = chosen.clone();
             trial.side_snapshots.extend(read.iter().flat_map(|it| sides_to_repeat(&it.sides)));
-            let answer = match client.answer(&trial).await {
+            let answer = match tried(query, &trial, client).await {
                 Ok(answer) => answer,
                 Err(error) if exit::is_worth_a_retry(&error) => return Err(error),
                 Err(error) => {
@@ -127,8 +130,9 @@ impl Read {
             let snapshot =
                 answer.snapshot.context(exit::not_found("the table has no snapshot to keep"))?;
             let reading = answer.reading.unwrap_or(Reading::of_schema(snapshot.schema_id));
-            let (sides, trials) = Default::default();
-            let read = read.get_or_insert(Self { snapshot, sides, trials });
+            let (sides, trials, staleness_ms) = Default::default();
+            let read = read.get_or_insert(Self { snapshot, sides, trials, staleness_ms });
+            read.staleness_ms = read.staleness_ms.max(answer.staleness_ms);
             read.sides.extend(read_sides);
             read.trials.insert(kind, (trial, reading));
         }
@@ -184,6 +188,23 @@ impl Read {
             ..query.clone()
         }
     }
+}
+
+/// The answer to the `trial` of `query`, unless a node refuses the counts or the limit that the trial lacks.
+/// It is asked for those with a filter that no row passes.
+async fn tried(
+    query: &SearchRequest,
+    trial: &SearchRequest,
+    client: &mut ApiClient,
+) -> anyhow::Result<AnswerBody> {
+    let answer = client.answer(trial).await?;
+    if query.has_counts() || query.limit > Some(0) {
+        let SearchRequest { snapshot, side_snapshots, .. } = trial.clone();
+        let (filter, reading) = (Some("FALSE".into()), answer.reading.clone());
+        let whole = SearchRequest { filter, reading, snapshot, side_snapshots, ..query.clone() };
+        client.answer(&whole).await?;
+    }
+    Ok(answer)
 }
 
 /// It reads the tables that `query` reads, for as little work as that takes.

@@ -29,6 +29,10 @@ pub fn describe_groups(groups: usize, answer: &AnswerBody) -> anyhow::Result<Str
     describe_output(&format!("groups: {groups}{}", of_all.unwrap_or_default()), false, answer)
 }
 
+pub fn staleness(ms: u64) -> String {
+    format!("stale: it was last known to be the head {} s ago", ms / 1000)
+}
+
 fn describe_output(amount: &str, has_hits: bool, answer: &AnswerBody) -> anyhow::Result<String> {
     let mut lines = vec![match &answer.snapshot {
         Some(snapshot) => {
@@ -37,9 +41,7 @@ fn describe_output(amount: &str, has_hits: bool, answer: &AnswerBody) -> anyhow:
         None => "hits: 0, since the table has no snapshot".to_owned(),
     }];
     lines.extend(sides(&answer.side_snapshots));
-    if let Some(ms) = answer.staleness_ms {
-        lines.push(format!("stale: it was last known to be the head {} s ago", ms / 1000));
-    }
+    lines.extend(answer.staleness_ms.map(staleness));
     lines.extend(answer.model.as_ref().map(|model| format!("model: {model}")));
     lines.extend(facets_and_plan(answer)?);
     for skipped in &answer.skipped {
