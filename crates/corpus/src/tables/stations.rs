@@ -18,6 +18,20 @@ pub fn resets(size: TableSize) -> CorpusTable {
     stations(size, move |episode| walk.scene_of(size, episode), fill)
 }
 
+/// Each episode starts at the very home view of one of so many `scenes`, and its frames are clean. Some filters keep
+/// only a few frames of each.
+pub fn homes(size: TableSize, scenes: usize) -> CorpusTable {
+    let walk = Walk { scenes, scene: 0.3, offset: 0.02, step: 0.04, noise: 0.03 };
+    let fill = move |station, rng: &mut Rng, rows: &mut [f32]| walk.fill(size, station, rng, rows);
+    let table = stations(size, move |episode| walk.scene_of(size, episode), fill);
+    let shares = [1, 5, 20, 100].map(|share| format!("percent < {share}"));
+    shares.into_iter().chain(["frame IN (0, 25, 50, 75)".into()]).fold(table, |table, filter| {
+        table.kind(format!("sampled: {filter}"), move |table, rng| {
+            CorpusQuery::values(table.new_vector(rng)).filter(&filter)
+        })
+    })
+}
+
 /// In some `share` of the episodes, this `part` of another station comes into view for a few frames.
 pub fn glimpses(size: TableSize, share: f32, part: f32) -> CorpusTable {
     let walk = Walk { scenes: 100, scene: 0.5, offset: 0.2, step: 0.05, noise: 0.1 };
