@@ -167,6 +167,13 @@ fn episodes_that_start_alike() {
     hold_with(flags, "resets", "^(new|mean of 20 rows)$", (410_000, 3400, 5.3));
 }
 
+#[test]
+#[should_panic(expected = "has a recall of")]
+fn known_bug_w191_cells_behind_the_first_scan_spread_further_than_those_in_it() {
+    let flags = "--rows=3000000 --queries=100 --ranker=cheapest";
+    hold_with(flags, "homes-30", "^sampled", (u32::MAX, u32::MAX, f64::MAX));
+}
+
 /// Whether the `variable` names some outside data. CI must have all of it.
 fn has(variable: &str) -> bool {
     let is_set = |name| std::env::var_os(name).is_some();
