@@ -12,6 +12,7 @@ from changes.checks import (
     has_no_index,
     index_files,
     index_folder,
+    index_status,
     nothing_rebuilt,
     outcome,
 )
@@ -143,3 +144,33 @@ def test_a_repeated_purge_takes_no_index_in_another_location(own_lake):
     lake.lakepin("index", "drop", "robots.frames", "--purge", "--unwitnessed", trial)
     after = lake.lakepin("index", "status", "robots.frames", "--json").stdout
     assert json.loads(after)["location"] == json.loads(before)["location"]
+
+
+@pytest.mark.parametrize("is_dropped", [False, True])
+@pytest.mark.parametrize("way", ["flag", "variable"])
+def test_a_purge_of_an_old_location_takes_the_index_there(own_lake, way, is_dropped):
+    lake, trial = own_lake, "--index-location=s3://lake/trial"
+    table = lake.create_table(NAME, frames(0, 10))
+    lake.lakepin("index", "create", NAME, "--filter=frame_id", trial)
+    old = index_folder(lake, table)
+    lake.lakepin("index", "drop", NAME, trial)
+    lake.lakepin("index", "create", NAME, "--filter=model")
+    real, variables = index_folder(lake, table), dict(lake.environment)
+    if is_dropped:
+        lake.lakepin("index", "drop", NAME)
+    if way == "variable":
+        lake.environment["LAKEPIN_INDEX_LOCATION"] = "s3://lake/trial"
+    flags = ["--purge", "--unwitnessed", *[trial] * (way == "flag")]
+    assert "with an engine" not in lake.lakepin("index", "drop", NAME, *flags).stdout
+    lake.environment = variables
+    lake.lakepin("index", "bind", NAME)
+    assert index_folder(lake, table) == real and not (old / "record.json").exists()
+
+
+@pytest.mark.parametrize("command", ["drop", "drop --purge --unwitnessed", "bind"])
+def test_a_command_with_a_mistyped_location_changes_no_index(own_lake, command):
+    lake, table = own_lake, own_lake.create_table(NAME, frames(0, 10))
+    lake.lakepin("index", "create", NAME, "--filter=model")
+    flags = [*command.split(), NAME, "--index-location=s3://lake/trail"]
+    assert lake.lakepin("index", *flags, check=False).returncode == 2
+    assert index_status(lake, table)["revision"] == 1

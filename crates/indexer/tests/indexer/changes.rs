@@ -172,7 +172,12 @@ async fn a_table_or_an_index_may_be_dropped_and_made_again() {
 
     let store = Index::of(&lake.catalog, &writer.name).await.store;
     writer.append(15..20).await;
-    let purge = lakepin_version::DropOptions { purges: true, needs_no_witness: true, forces: true };
+    let purge = lakepin_version::DropOptions {
+        purges: true,
+        needs_no_witness: true,
+        forces: true,
+        names_location: false,
+    };
     lakepin_version::drop_index(&lake.catalog, &writer.name, purge).await.unwrap();
     lakepin_version::create(&lake.catalog, &writer.name, &spec(), false).await.unwrap();
     assert_eq!(live_rows(&writer.checked_head().await), [10]);

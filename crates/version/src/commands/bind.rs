@@ -31,6 +31,8 @@ pub struct BindOptions {
     pub adds: bool,
     /// Whether lakepin may commit to the table although that deletes its old metadata files.
     pub allows_commits: bool,
+    /// As [for a drop](crate::DropOptions::names_location), unless `index` is given.
+    pub names_location: bool,
 }
 
 /// Binds an index to the table `name` at this catalog's address, and stamps the table. That undoes a
@@ -45,6 +47,17 @@ pub async fn bind(
     restore_registries(catalog, &table).await?;
     let chosen =
         choose(&table, address, candidates(catalog, &table, options.index).await?, options.index)?;
+    if let Some(named) = catalog.index_location_of(table.metadata.location())
+        && options.names_location
+        && options.index.is_none()
+        && !chosen.latest().lies_under(&named)
+    {
+        return Err(Error::Invalid(format!(
+            "the index that {name} would get lies in {}, and not under {named}: if you mean it, give \
+             --index {}",
+            chosen.location, chosen.id
+        )));
+    }
     if !is_at_home(&homes_of(&table, true), &chosen) {
         return Err(Error::Invalid(format!(
             "{name} shares no folder with the table of that index, which describes other files: give \

@@ -115,7 +115,12 @@ async fn accept(
                  table, run `lakepin index bind {name} --allow-commits`"
             )));
         }
-        let options = BindOptions { index: Some(registration.id), adds: true, allows_commits };
+        let options = BindOptions {
+            index: Some(registration.id),
+            adds: true,
+            allows_commits,
+            names_location: false,
+        };
         bind(catalog, name, options).await?;
     } else if index.is_bound() && !binding.is_stamped {
         index.leave_pointer(catalog).await;

@@ -15,6 +15,7 @@ use crate::index::Index;
 use crate::index::find::{Standing, indexes_of};
 use crate::index::resolution::{Resolution, WantedSnapshot};
 use crate::index::resolve::resolve;
+use crate::metadata::locations::parent_of;
 use crate::metadata::tags::kept;
 use crate::rules::properties;
 use crate::stored::registry::{Life, Registration};
@@ -32,6 +33,8 @@ pub struct DropOptions {
     pub needs_no_witness: bool,
     /// Whether it is dropped although no later index can search its kept snapshots.
     pub forces: bool,
+    /// Whether the catalog's index location was given for this command, so that it means no index elsewhere.
+    pub names_location: bool,
 }
 
 /// What [`drop_index`] has done.
@@ -69,21 +72,23 @@ pub async fn drop_index(
         });
         Result::Ok(dropped)
     };
-    // Once the index in this location is dropped, the search finds any other that the table has.
-    let is_another = match &standing {
-        Standing::Owns(index)
-            if stamp != Some(index.registration.id) && !is_at_home(&index.registration) =>
-        {
-            dropped_ones().await?.iter().any(|it| is_at_home(it))
-        }
-        _ => false,
+    // The search finds the table's indexes in all locations, but the user may mean only this one.
+    let dropped_here = dropped_ones().await?.iter().any(|it| is_at_home(it));
+    let is_confined = options.names_location || (dropped_here && catalog.has_index_location());
+    let other = match &standing {
+        Standing::Owns(index) if !is_at_home(&index.registration) => Some(&index.registration)
+            .filter(|it| is_confined || (dropped_here && stamp != Some(it.id))),
+        _ => None,
     };
-    if is_another && !purges {
+    if let Some(other) = other.filter(|_| !(purges && dropped_here)) {
+        let state = if dropped_here { "is dropped already" } else { "does not exist" };
         return Err(Error::Invalid(format!(
-            "the index of {name} in this location is dropped already: to drop its other one, give \
-             that one's --index-location"
+            "the index of {name} in this location {state}: to drop the one that serves it, give \
+             --index-location {}",
+            parent_of(&other.location)
         )));
     }
+    let is_another = other.is_some();
     let standing = if is_another { Standing::Unindexed } else { standing };
     if let Standing::Owns(index) = &standing {
         decide_on_drop(catalog, index, options).await?;
@@ -94,7 +99,7 @@ pub async fn drop_index(
         Standing::Owns(index) => Some(index.registration.id),
         _ => dropped
             .iter()
-            .filter(|it| !is_another || is_at_home(it))
+            .filter(|it| !(is_another || is_confined) || is_at_home(it))
             .max_by_key(|it| it.ended_at_ms())
             .map(|it| it.id),
     };
@@ -117,7 +122,7 @@ pub async fn drop_index(
             Err(Error::Lake(LakeError::Denied(_))) if is_own => Ok(false),
             outcome => outcome.map(|()| true),
         },
-        false => Ok(!has_traces(&table)),
+        false => Ok(is_another || !has_traces(&table)),
     };
     let leaves_traces = !unstamp().await?;
     let may_go =

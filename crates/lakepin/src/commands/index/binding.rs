@@ -31,9 +31,10 @@ pub struct Consent {
     pub allow_commits: bool,
 }
 
-pub async fn run(args: Args, catalog: &Catalog) -> anyhow::Result<()> {
+pub async fn run(args: Args, catalog: &Catalog, names_location: bool) -> anyhow::Result<()> {
     let Args { table, index, add, consent } = args;
-    let options = BindOptions { index, adds: add, allows_commits: consent.allow_commits };
+    let options =
+        BindOptions { index, adds: add, allows_commits: consent.allow_commits, names_location };
     let before = lakepin_version::bind(catalog, &table, options).await?;
     let index = Index::load(catalog, &catalog.listed_name(&table).await).await?;
     let (old, new) = (&before.binding, &index.registration.binding);

@@ -23,9 +23,10 @@ pub struct Args {
     unwitnessed: bool,
 }
 
-pub async fn run(args: Args, catalog: &Catalog) -> anyhow::Result<()> {
+pub async fn run(args: Args, catalog: &Catalog, names_location: bool) -> anyhow::Result<()> {
     let Args { table, purge, force, unwitnessed } = args;
-    let options = DropOptions { purges: purge, needs_no_witness: unwitnessed, forces: force };
+    let options =
+        DropOptions { purges: purge, needs_no_witness: unwitnessed, forces: force, names_location };
     let Dropped { staying, leaves_traces } =
         lakepin_version::drop_index(catalog, &table, options).await?;
     announce(format_args!("dropped the index of {table}"));

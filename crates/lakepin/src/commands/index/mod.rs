@@ -116,8 +116,8 @@ pub async fn run(command: IndexCommand, settings: &Settings) -> anyhow::Result<(
         }
         IndexCommand::Status { table, json } => status::print(&catalog, table, json).await,
         IndexCommand::Orphans(args) => orphans::run(args, &catalog, settings).await,
-        IndexCommand::Bind(args) => binding::run(args, &catalog).await,
-        IndexCommand::Drop(args) => dropping::run(args, &catalog).await,
+        IndexCommand::Bind(args) => binding::run(args, &catalog, names_location(settings)).await,
+        IndexCommand::Drop(args) => dropping::run(args, &catalog, names_location(settings)).await,
     }
 }
 
@@ -133,11 +133,19 @@ async fn refuse_to_move(
         return Ok(());
     }
     let stays = format!("the index stays in {}", definition.location);
-    let is_variable = std::env::var(variable_for("index-location")).as_ref() == Ok(wanted);
     let remedy = "drop it, and create it with that --index-location";
-    ensure!(is_variable, usage(format!("{stays}, since `alter` cannot move it: {remedy}")));
+    ensure!(
+        !names_location(settings),
+        usage(format!("{stays}, since `alter` cannot move it: {remedy}"))
+    );
     announce(format_args!("{stays}"));
     Ok(())
+}
+
+/// Whether `--index-location` was given for this command. Its variable is only a default for new indexes.
+fn names_location(settings: &Settings) -> bool {
+    let variable = std::env::var(variable_for("index-location"));
+    settings.catalog.index_location.as_ref().is_some_and(|it| variable.as_ref() != Ok(it))
 }
 
 impl Declaration {
