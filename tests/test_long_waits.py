@@ -109,6 +109,35 @@ def test_a_clients_own_bound_needs_neither_the_catalog_nor_its_snapshot(
     assert handle.search(count=True).count == 20
 
 
+def test_a_client_takes_no_rolled_back_snapshot_for_a_later_one(service, table, monkeypatch):
+    handle, post = (
+        lakepin.Client(service.urls, timeout_s=5).table("db.t"),
+        lakepin.nodes.Attempt.post,
+    )
+    first, answers = table.current_snapshot().snapshot_id, []
+    table.refresh().manage_snapshots().create_branch(first, "audit").commit()
+    table.refresh().append(ids(10, 11), branch="audit")
+    writer.append(table, ids(100, 200))
+    service.catch_up(table)
+
+    def lagging(attempt, path, request):
+        """A node that hears of nothing after its first answer."""
+        if "snapshot" in request:
+            raise lakepin.CatalogUnavailable("it cannot trace it")
+        answers[:] = answers or [post(attempt, path, request)]
+        return answers[0]
+
+    with monkeypatch.context() as patched:
+        patched.setattr(lakepin.nodes.Attempt, "post", lagging)
+        assert lakepin.Client(service.urls).table("db.t").search(count=True).count == 110
+    table.refresh().manage_snapshots().set_current_snapshot(ref_name="audit").commit()
+    service.catch_up(table)
+    assert handle.search(count=True).count == 11
+    monkeypatch.setattr(lakepin.nodes.Attempt, "post", lagging)
+    with pytest.raises(lakepin.CatalogUnavailable):
+        handle.search(count=True, max_staleness_ms=600_000)
+
+
 def test_large_mines_wait_for_each_other(service):
     count = 1_000_000
     values = np.random.default_rng(0).normal(size=count * 4).astype(np.float32)
@@ -134,3 +163,13 @@ def test_groups_at_the_limits_are_answered_and_what_can_never_fit_says_so(servic
     assert len(answer["aggregates"]) == len(numbers)
     with pytest.raises(Refused, match="^413 .* ask for fewer"):
         service.search(table, facets=[f"id % {100_000 - n}" for n in range(64)], limit=0)
+
+
+def test_long_texts_that_can_never_fit_say_so(service):
+    tasks = pa.array([f"{n} " + "move the cup. " * 570 for n in range(200)])
+    rows = ids(0, 20_000).append_column("task", tasks.take(np.arange(20_000) % 200))
+    table = service.lake.create_table("db.tasks", rows)
+    service.index(table, "--filter=id,task")
+    firsts = {f"first_{n}": "min(task)" for n in range(4)}
+    with pytest.raises(Refused, match="^413 .* ask for fewer"):
+        service.search(table, group_by=["id"], aggregates=firsts, limit=0)

@@ -207,6 +207,13 @@ def test_a_repeat_at_a_time_reads_the_labels_of_that_time(tables):
     assert t.written(f"--repeat={file}", f"--as-of={then}") == [2, 12]
 
 
+def test_a_repeat_at_another_snapshot_keeps_the_labels_of_its_export(tables):
+    t, file = tables, tables.file()
+    t.shell(f"--filter={t.filter}", f"--snapshot={t.old}", "-o", file)
+    t.replace(t.labels, [5])
+    assert t.written(f"--repeat={file}", f"--snapshot={t.new}") == [2, 12]
+
+
 @pytest.mark.parametrize("blank", ["", " \n"])
 def test_a_blank_filter_in_a_batch_leaves_the_other(shared, blank):
     for common, own in [("id < 2", blank), (blank, "id < 2")]:

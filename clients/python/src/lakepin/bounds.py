@@ -24,6 +24,11 @@ def at_least(snapshot: Snapshot | None) -> dict[str, Any]:
     return {"snapshot": {"at_least": str(snapshot.snapshot_id)}} if snapshot else {}
 
 
+def is_of(answered: Snapshot | None, seen: Snapshot) -> bool:
+    """Whether both are one snapshot. Of two, the one with the higher number may be rolled back."""
+    return id_of(answered) == id_of(seen)
+
+
 @dataclass
 class Start:
     """The `snapshot` of a batch or a `mine`, which must not go back from the `newest` answer."""
@@ -36,7 +41,7 @@ class Start:
         if self.choice or self.newest is None or not (seen := self.newest.snapshot):
             return
         is_same_table = result.index_id == self.newest.index_id
-        if not (is_same_table and result.snapshot and result.snapshot.surely_follows(seen)):
+        if not (is_same_table and is_of(result.snapshot, seen)):
             self.choice = at_least(seen)["snapshot"]
             raise WentBack
 
@@ -84,7 +89,7 @@ class Bounds:
             if not _takes_newest(query, table):
                 continue
             seen, key = self._seen.get(table), (table, _own_bound(query, table))
-            if seen and key not in self._bounds and not (read and read.surely_follows(seen)):
+            if seen and key not in self._bounds and not is_of(read, seen):
                 self._bounds[key] = self._probe(*key)
                 if id_of(self._bounds[key]) != id_of(read):
                     raise WentBack

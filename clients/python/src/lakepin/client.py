@@ -12,7 +12,7 @@ import pyarrow as pa
 from . import export, groups, mined, snapshots
 from .batch import Batch, Sender
 from .bearer import Token
-from .bounds import Bounds, Start, at_least
+from .bounds import Bounds, Start, at_least, is_of
 from .errors import (
     BadRequest,
     CatalogUnavailable,
@@ -36,6 +36,8 @@ from .snapshots import Snapshot, SnapshotLike
 DEFAULT_URL = "http://127.0.0.1:7470"
 MAX_PAGE_ROWS = 10_000
 EXPORT_DEADLINE_MS = 20_000
+# An answer that tells of no staleness was the head within this time.
+FRESH_MS = 60_000
 # Asks only which snapshot answers.
 PROBE: dict[str, Any] = {"limit": 0, "select": []}
 # Beside the snapshot, these decide the columns of a result.
@@ -344,7 +346,7 @@ class Table:
             return self._not_going_back(attempt, request)
         # A request holds one lower bound. The caller's is most often the later one.
         seen, result = self._seen.newest(), self._post(attempt, request)
-        if _may_be_older(result, seen):
+        if seen and not is_of(result.snapshot, seen):
             probe = PROBE | _staleness(request)
             seen = self._not_going_back(attempt, probe).snapshot
             if _may_be_older(result, seen):
@@ -388,6 +390,7 @@ class Table:
         """
         if not (seen := self._seen.newest()):
             return None
+        known_for_ms = self._seen.known_for_ms(seen)
         try:
             result = self._post(attempt, request)
         except Unreachable:
@@ -395,7 +398,8 @@ class Table:
         except Error:
             return None
         is_same_table = self._seen.index_id in (None, result.index_id)
-        if not (is_same_table and result.snapshot and result.snapshot.surely_follows(seen)):
+        was_head_since = (result.staleness_ms or FRESH_MS) < known_for_ms
+        if not (is_same_table and (was_head_since or is_of(result.snapshot, seen))):
             return None
         self._seen.add(result.snapshot, result.index_id, after=seen)
         return result

@@ -1,5 +1,6 @@
 """Names for snapshots, and the memory that keeps a client from going back."""
 
+import time
 from collections import deque
 from collections.abc import Mapping
 from dataclasses import dataclass
@@ -21,7 +22,10 @@ class Snapshot:
     committed_at: datetime
 
     def surely_follows(self, other: "Snapshot") -> bool:
-        """Whether it is `other` or a later one, if both are on `main`. Clocks prove nothing."""
+        """Whether it is `other` or a later one, if both are on `main`. Clocks prove nothing.
+
+        That is not known of two nodes' answers, since one may have missed a rollback.
+        """
         return self.snapshot_id == other.snapshot_id or self.sequence_number > other.sequence_number
 
     def is_older_than(self, other: "Snapshot") -> bool:
@@ -93,6 +97,8 @@ class Seen:
         self._lock = PerProcess(new_lock)
         self.index_id: str | None = None
         """That of the newest."""
+        # Since when each has been the newest, by this process's clock.
+        self._since = PerProcess(dict[Snapshot, float])
 
     def newest(self) -> Snapshot | None:
         with self._lock.get():
@@ -107,6 +113,13 @@ class Seen:
             if not known or known[-1] == after or not snapshot.is_older_than(known[-1]):
                 known.append(snapshot)
                 self.index_id = index_id
+                self._since.get().clear()
+                self._since.get()[snapshot] = time.monotonic()
+
+    def known_for_ms(self, snapshot: Snapshot) -> float:
+        """At least this long ago it had been the head. Whatever was the head since is no older."""
+        now = time.monotonic()
+        return 1000 * (now - self._since.get().setdefault(snapshot, now))
 
     def discard(self, snapshot: Snapshot) -> None:
         with self._lock.get():

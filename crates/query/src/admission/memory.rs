@@ -7,8 +7,9 @@
 use std::sync::Arc;
 
 use foldhash::HashMap;
+use metrics::Gauge;
 use parking_lot::Mutex;
-use tokio::sync::{Notify, Semaphore, SemaphorePermit};
+use tokio::sync::Notify;
 
 use super::{ClientId, Lane, Priority};
 use crate::api::{ErrorCode, QueryError};
@@ -33,9 +34,11 @@ struct Pool {
     bytes: u64,
     ledger: Mutex<MemoryLedger>,
     freed: Notify,
-    /// A permit for each MiB that one client's bulk queries may hold.
-    peaks: Semaphore,
+    gauge: Gauge,
 }
+
+/// What long work will come to need of a [`Memory`]. Clients share it by the same rule.
+pub struct Peaks(Memory);
 
 #[derive(Debug)]
 struct MemoryLedger {
@@ -106,31 +109,50 @@ pub struct Allowance {
     held: Result<Vec<Reservation>, QueryError>,
 }
 
-impl Memory {
-    /// A pool of this size.
+impl Peaks {
+    /// For a pool of this size.
     pub fn new(bytes: u64) -> Self {
-        let ledger = Mutex::new(MemoryLedger { free: bytes, held: HashMap::default() });
-        let peaks = Semaphore::new(most_held(bytes).div_ceil(MIB) as usize);
-        Self(Arc::new(Pool { bytes, ledger, freed: Notify::new(), peaks }))
+        Self(Memory::shown_by(Gauge::noop(), bytes))
     }
 
-    /// Waits until long work that will come to need so many `bytes` fits beside all other such work. It
-    /// reserves nothing, and only work that holds no memory may wait. Small work never does.
-    pub async fn await_peak(&self, bytes: u64) -> Option<SemaphorePermit<'_>> {
-        let most = most_held(self.0.bytes);
+    /// Waits until work that will come to need so many `bytes` fits beside all other such work. It
+    /// reserves no memory, and only work that holds none may wait. Small work never does.
+    pub async fn await_turn(&self, holder: Priority, bytes: u64) -> Option<Reservation> {
+        let most = most_held(self.0.0.bytes);
         if bytes <= most / SMALL_PEAKS {
             return None;
         }
-        self.0.peaks.acquire_many(bytes.min(most).div_ceil(MIB) as u32).await.ok()
+        Some(self.0.await_take(holder, bytes.min(most), |_| true).await)
+    }
+}
+
+impl Memory {
+    /// A pool of this size.
+    pub fn new(bytes: u64) -> Self {
+        Self::shown_by(metrics::gauge!("lakepin_query_memory_bytes"), bytes)
+    }
+
+    fn shown_by(gauge: Gauge, bytes: u64) -> Self {
+        let ledger = Mutex::new(MemoryLedger { free: bytes, held: HashMap::default() });
+        Self(Arc::new(Pool { bytes, ledger, freed: Notify::new(), gauge }))
     }
 
     /// Waits for memory, which only a query that holds none may do. Its lane takes no more than is left
     /// free, so that the queries that are under way can go on. So it gets half of the pool at most.
     pub async fn reserve_first(&self, holder: Priority, bytes: u64) -> Reservation {
-        let bytes = bytes.min(self.0.bytes / 2);
+        self.await_take(holder, bytes.min(self.0.bytes / 2), |after| after.in_lane <= after.free)
+            .await
+    }
+
+    async fn await_take(
+        &self,
+        holder: Priority,
+        bytes: u64,
+        fits: fn(&After) -> bool,
+    ) -> Reservation {
         loop {
             let freed = self.0.freed.notified();
-            match self.take(holder, bytes, |after| after.in_lane <= after.free) {
+            match self.take(holder, bytes, fits) {
                 Some(reservation) => return reservation,
                 None => freed.await,
             }
@@ -174,7 +196,7 @@ impl Memory {
         }
         ledger.free = free;
         ledger.held.insert(holder.client, lanes);
-        metrics::gauge!("lakepin_query_memory_bytes").increment(bytes as f64);
+        self.0.gauge.increment(bytes as f64);
         Some(Reservation { memory: self.clone(), holder, bytes })
     }
 }
@@ -185,21 +207,27 @@ fn most_held(bytes: u64) -> u64 {
 }
 
 impl Use {
+    fn name_and_remedy(self) -> (&'static str, &'static str) {
+        match self {
+            Self::Request => ("large requests", "send fewer at once"),
+            Self::Index => ("uncached index", "give the nodes more cache"),
+            Self::Rows => ("rows", "`select` fewer columns"),
+            Self::Counts => {
+                ("facets and groups", "narrow the filter, or ask for fewer in one query")
+            }
+            Self::Subquery => ("a subquery's keys", "narrow its WHERE condition"),
+            Self::Order => ("sort keys", "lower `limit`, or order by a shorter column"),
+            Self::Replies => ("results from other nodes", "ask for less"),
+            Self::Json => ("JSON", "lower `limit`, or ask for Arrow"),
+            Self::Mined => ("mined rows", "lower `limit`, or mine less at once"),
+            Self::Nearby => ("rows within `max_distance`", "lower it"),
+        }
+    }
+
     fn refusal(self, bytes: u64) -> QueryError {
-        let remedy = match self {
-            Self::Request => "large requests: retry, or send fewer at once",
-            Self::Index => "uncached index: retry, or give the nodes more cache",
-            Self::Rows => "rows: retry, or `select` fewer columns",
-            Self::Counts => "facets and groups: retry, narrow the filter, or ask for fewer facets",
-            Self::Subquery => "a subquery's keys: retry, or narrow its WHERE condition",
-            Self::Order => "sort keys: retry, lower `limit`, or order by a shorter column",
-            Self::Replies => "results from other nodes: retry, or ask for less",
-            Self::Json => "JSON: retry, lower `limit`, or ask for Arrow",
-            Self::Mined => "mined rows: retry, lower `limit`, or mine less at once",
-            Self::Nearby => "rows within `max_distance`: retry, or lower it",
-        };
-        let mebibytes = bytes.div_ceil(1 << 20);
-        ErrorCode::Overloaded.because(format!("no room for {mebibytes} MiB more of {remedy}"))
+        let ((name, remedy), mebibytes) = (self.name_and_remedy(), bytes.div_ceil(MIB));
+        ErrorCode::Overloaded
+            .because(format!("no room for {mebibytes} MiB more of {name}: retry, or {remedy}"))
     }
 }
 
@@ -221,21 +249,14 @@ impl Allowance {
         self.covers(if bytes > self.covered_bytes { bytes + bytes / 8 } else { bytes })
     }
 
-    /// Like [`Self::finish`], for counts. No retry helps those that would not fit an idle node.
-    pub fn finish_counts(self) -> Result<Vec<Reservation>, QueryError> {
-        let most = most_held(self.memory.0.bytes);
-        if self.held.is_err() && self.covered_bytes as u64 > most {
-            return Err(ErrorCode::TooLarge.because(format!(
-                "the facets and groups together would take more than {} MiB: narrow the filter, or \
-                 ask for fewer in one query",
-                most / MIB
-            )));
-        }
-        self.held
-    }
-
-    /// What it holds, or why it was refused.
+    /// What it holds, or why it was refused. No retry helps what would not fit an idle node.
     pub fn finish(self) -> Result<Vec<Reservation>, QueryError> {
+        let most = most_held(self.memory.0.bytes);
+        if self.held.is_err() && (self.covered_bytes - SMALL_ROW_BYTES) as u64 > most {
+            let ((name, remedy), most) = (self.purpose.name_and_remedy(), most / MIB);
+            return Err(ErrorCode::TooLarge
+                .because(format!("the query needs more than {most} MiB for {name}: {remedy}")));
+        }
         self.held
     }
 }
@@ -261,7 +282,7 @@ impl Drop for Reservation {
         let mut lanes = ledger.held.remove(&self.holder.client).unwrap_or_default();
         lanes[self.holder.lane as usize] -= self.bytes;
         ledger.held.extend((lanes != [0; 3]).then_some((self.holder.client, lanes)));
-        metrics::gauge!("lakepin_query_memory_bytes").decrement(self.bytes as f64);
+        self.memory.0.gauge.decrement(self.bytes as f64);
         self.memory.0.freed.notify_waiters();
     }
 }
@@ -284,12 +305,16 @@ mod tests {
 
     #[test]
     fn large_work_waits_until_its_peak_fits_and_small_work_never() {
-        let memory = Memory::new(1500 * MIB);
-        let turn = |mebibytes| memory.await_peak(mebibytes * MIB).now_or_never();
+        let peaks = Peaks::new(1500 * MIB);
+        let of = |client| Priority { client: ClientId(client), lane: Lane::Bulk };
+        let turn = |mebibytes| peaks.await_turn(of(1), mebibytes * MIB).now_or_never();
         let first = turn(700).unwrap();
         assert!(turn(700).is_none() && turn(300).is_some() && turn(10).is_some());
         drop(first);
-        assert!(turn(10_000).is_some());
+        let _all = turn(10_000).unwrap();
+        let mut waiting = Box::pin(peaks.await_turn(of(1), 700 * MIB));
+        assert!((&mut waiting).now_or_never().is_none());
+        assert!(peaks.await_turn(of(2), 200 * MIB).now_or_never().is_some(), "another's fits");
     }
 
     #[test]
@@ -336,6 +361,10 @@ mod tests {
         ] {
             assert_eq!((allowance.covers(SMALL_ROW_BYTES + bytes), free()), (is_covered, left));
         }
+        assert_eq!(allowance.finish().unwrap_err().status(), 413);
+        let _others = memory.reserve(Priority::default(), Use::Rows, 2000).unwrap();
+        let mut allowance = memory.allowance(Priority::default(), Use::Order);
+        assert!(!allowance.covers(SMALL_ROW_BYTES + 2000));
         assert_eq!(allowance.finish().unwrap_err().status(), 429);
     }
 }

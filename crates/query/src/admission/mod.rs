@@ -27,7 +27,7 @@ use lakepin_blocks::Patience;
 use lakepin_serving::admission::{Bill, Gate, QueryId, Refused, Timing};
 pub use lakepin_serving::admission::{ClientId, Lane, Priority};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, SemaphorePermit, oneshot};
+use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, timeout_at};
 
 use crate::api::{ErrorCode, QueryError, SearchRequest};
@@ -37,6 +37,7 @@ use gauges::Gauges;
 use lag::Lag;
 use lakepin_segment::filter::parsing_bytes;
 use lanes::{Lanes, RequestShape, expression_bytes, expressions};
+use memory::Peaks;
 pub use memory::{Allowance, Charged, Memory, Reservation, SMALL_REQUEST_BYTES, Use};
 use meter::{Meter, MeterTotals};
 
@@ -48,6 +49,7 @@ pub struct Admission {
     pub cores: Cores,
     pub lag: Lag,
     memory: Memory,
+    peaks: Peaks,
     lanes: Lanes,
     /// Tells that some query has outgrown the light lane.
     outgrown: Notify,
@@ -90,6 +92,7 @@ impl Admission {
             cores,
             lag: Lag::default(),
             memory: Memory::new(MEMORY_BYTES),
+            peaks: Peaks::new(MEMORY_BYTES),
             lanes: Lanes::default(),
             outgrown: Notify::new(),
             gauges: Lane::ALL.map(Gauges::new),
@@ -187,8 +190,8 @@ impl Admission {
     }
 
     /// Waits for the turn of long work that will come to need so many `bytes`.
-    pub async fn await_peak(&self, bytes: usize) -> Option<SemaphorePermit<'_>> {
-        self.memory.await_peak(bytes as u64).await
+    pub async fn await_peak(&self, bytes: usize) -> Option<Reservation> {
+        self.peaks.await_turn(meter::priority(), bytes as u64).await
     }
 
     /// Brings the gauges of the lanes up to date.

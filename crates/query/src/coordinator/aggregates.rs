@@ -91,7 +91,11 @@ impl Aggregates {
             let escaped = text.iter().filter(|byte| matches!(byte, ..b' ' | b'"' | b'\\')).count();
             text.len() + (ESCAPE_BYTES * escaped).max(text.len() / 3)
         };
-        3 * (totals.count() * a_group + totals.texts().map(as_string_or_base64).sum::<usize>())
+        // Equal aggregates share their total, which is written for each.
+        let extremes = self.named.iter().filter_map(|(_, it)| it.place_of_extreme());
+        let copies = extremes.counts().into_values().max().unwrap_or(1);
+        3 * (totals.count() * a_group
+            + copies * totals.texts().map(as_string_or_base64).sum::<usize>())
     }
 }
 

@@ -76,7 +76,7 @@ impl MatchCounter<'_> {
             Result::Ok(())
         };
         self.admission.cores.compute(encoded_bytes <= BRIEF_BYTES, add_up).await?;
-        let memory = memory.finish_counts()?;
+        let memory = memory.finish()?;
         if sum.groups() > GROUPS {
             let cause = format!(
                 "distinct_by: more than {GROUPS} groups would have to be counted, in all and by \

@@ -27,7 +27,7 @@ impl Leaf<'_> {
             Ok(if has_room { to_bytes_in(&sum, bytes).into() } else { Bytes::new() })
         };
         let value = self.on_matches(&session, count).await;
-        let _memory = memory.into_inner().finish_counts()?;
+        let _memory = memory.into_inner().finish()?;
         let (value, cost) = (value?, session.take_cost());
         let bytes = value.len();
         Ok(reply_of_size(Reply { value, cost }, bytes))

@@ -83,6 +83,13 @@ pub(super) enum AggregateForm {
     Extreme(Type),
 }
 
+impl Aggregate {
+    /// The place of its total among those of a group, if that is a least or a greatest value.
+    pub fn place_of_extreme(&self) -> Option<usize> {
+        matches!(self.form, AggregateForm::Extreme(_)).then_some(self.measure)
+    }
+}
+
 impl Grouping {
     /// The conditions whose rows it counts.
     pub fn predicates(&self) -> impl Iterator<Item = &Predicate> {

@@ -53,8 +53,8 @@ pub async fn repeated(
         let chooses_sides = matches!(request.snapshot, Some(SnapshotChoice::AsOf(_)))
             && !query.side_snapshots.is_empty();
         if chooses_sides || named.is_none() || named != snapshot.as_ref().map(|it| it.id) {
-            let side_snapshots = Default::default();
-            let unfixed = SearchRequest { reading: None, side_snapshots, ..query };
+            query.side_snapshots.retain(|_, _| !chooses_sides);
+            let unfixed = SearchRequest { reading: None, ..query };
             return Ok((flags.applied_to(unfixed, table)?, None));
         }
         // The flags name the export's own snapshot. Of those names, the file's is the one that
