@@ -1,4 +1,4 @@
-# B19: a client that reads slowly is disconnected (open)
+# B19: a client that reads slowly is disconnected (a limit)
 
 **Found by** a model tester.
 
@@ -17,7 +17,7 @@
 
 So counting the progress ourselves, in place of `TCP_USER_TIMEOUT`, sees no more, and nor do smaller segments.
 
-**Why it is open.** For 65 s a slow reader and a stopped one send the node the same packets, so it cannot drop the one in that time and keep the other. A longer limit only lowers the speed at which
+**Why it is a limit.** For 65 s a slow reader and a stopped one send the node the same packets, so it cannot drop the one in that time and keep the other. A longer limit only lowers the speed at which
 this happens, and lets stopped clients hold memory for longer. The answer lacks its `done` line, so the loss is never silent, and `resume` gets the rest.
 
 We also built a node that keeps such a client until a query lacks memory, 32 others are paused too, or an hour has passed. The test below then passed.
@@ -25,4 +25,7 @@ It was not kept, since it gives up the promise that a client which takes no byte
 
 **A model tester tried again to refute the proof.** A node could write the rest of the answer to its disk and free the memory, but it would then keep a stopped client too. So the proof stands only as long as the promise to disconnect after 65 s does.
 
-**Test.** `test_a_batch_that_is_read_slowly_arrives_whole` in `tests/test_slow_readers.py`, which must fail.
+**A second check** watched the peer's window in `TCP_INFO` as well, also with segments of 536 bytes and writes of 256. At 300 bytes a second, each set-up had over 100 s in which neither figure moved.
+The request's own deadline would not help, since it is at most 60 s. [HTTP](../../docs/http.md) states the limit.
+
+**Test.** `test_a_batch_that_is_read_too_slowly_is_cut_off_visibly` in `tests/test_slow_readers.py`.

@@ -1,6 +1,6 @@
-# H16: simulated serving schedules miss their bounds (partly open)
+# H16: simulated serving schedules miss their bounds
 
-**What users can still meet.** At 80% of the peak load, a burst of costly queries can lift the p99 over 400 ms for a few seconds, and have a few queries refused. About one simulated schedule in 5,000 does.
+**The limit that remains.** At 80% of the peak load, a burst of costly queries can lift the p99 over 400 ms for a few seconds, and have a few queries refused. About one simulated schedule in 5,000 does.
 
 **Found by** the serving simulation, before release 0.3.0.
 
@@ -168,3 +168,11 @@ These are simulated minutes on the cluster of seed 9845, without faults. With ei
 | That, and a window four times as wide until it is congested | 7 of 400 |
 | Rounds leave a queue for a third of the margin | 14 of 200 |
 | Calls of costly queries go first, or last | 7 and 26 of 200 |
+
+## Why the rest is a limit
+
+A query's cost is unknown until it has run, and a burst can bring more work than the spare cores do in 400 ms. Some query must then be late or refused. Among one client's queries, nothing tells the ordinary ones from the burst beforehand,
+and among several clients each is owed only an equal share.
+
+A model that had not written that proof checked it. It holds for every policy, but it does not show that the present policy misses as seldom as one could. The one known waste, a window that a costly query cuts in a lull, was removed above without a gain.
+[Sharing a cluster](../../docs/load.md#limits) states the limit, and `the_p99_is_within_its_bound_in_every_burst` still shows it.

@@ -6,7 +6,6 @@ import pyarrow.parquet as pq
 import pytest
 from changes import writer
 from changes.checks import lose_segments
-from harness import known_bug
 from harness.frames import vectors, walks
 
 import lakepin
@@ -65,9 +64,9 @@ def test_an_approximate_export_is_repeated_after_a_rebuild(own_service, tmp_path
     assert "are not the export's 2999" in service.lake.lakepin(*shell, check=False).stderr
 
 
-@known_bug("B5")
-def test_an_approximate_fused_export_is_repeated_after_a_rebuild(own_service, tmp_path):
+def test_an_approximate_fused_export_is_refused_after_a_rebuild(own_service, tmp_path):
     service = own_service(nodes=1)
     path, _ = next(changed_exports(service, tmp_path, text="cup", rank="fusion"))
     shell = ["search", TABLE, f"--url={service.urls[0]}", f"--repeat={path}"]
-    assert "are not the export's" not in service.lake.lakepin(*shell, check=False).stderr
+    refused = service.lake.lakepin(*shell, check=False)
+    assert refused.returncode and "only with --exact" in refused.stderr

@@ -199,7 +199,7 @@ fn most_queries_are_answered_while_small_disks_shrink() {
     check_seeds(&[9052]);
 }
 
-/// Known bug H16. Any change gives a seed other bursts, so this tries many, on the cluster of seed 9845.
+/// Shows a limit. Any change gives a seed other bursts, so this tries many, on the cluster of seed 9845.
 #[test]
 #[should_panic(expected = "over its bound")]
 fn the_p99_is_within_its_bound_in_every_burst() {
