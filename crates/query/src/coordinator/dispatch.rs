@@ -30,8 +30,8 @@ use crate::protocol::{Call, Matching, SegmentTask, Step};
 const ENCODING_RESERVE: Duration = Duration::from_millis(50);
 /// What a partial answer keeps back from its deadline to fetch the rows that it did find.
 const ROW_FETCH_RESERVE: Duration = Duration::from_millis(300);
-/// A stage that had less than one part in this many of a query's time skips nothing for being late.
-/// It would skip what is healthy, and the later pages would go on without those rows.
+/// A stage with less than one part in this many of a query's time waits until the deadline, and then fails.
+/// It would otherwise skip what is healthy, and the later pages would go on without those rows.
 const LEAST_SHARE_TO_SKIP: u32 = 10;
 
 /// All that the calls depend on, of what the client asked for.
@@ -183,6 +183,11 @@ impl<'a> Dispatch<'a> {
         skip: impl Fn(u32, String) -> Skipped,
     ) -> Result<Vec<(Vec<u32>, T)>> {
         let (started, Node { peers, router, .. }) = (Instant::now(), self.node);
+        let has_time = stage.until - started >= self.least_wait;
+        let stage = match stage.partial && !has_time {
+            true => StagePlan { until: self.deadline, yields_from: None, ..stage },
+            false => stage,
+        };
         let readers = self.readers.lock().get(&stage.seed).cloned().unwrap_or_default();
         let (routes, _stage) = (Resuming { routes, readers }, meter::enter(stage.name));
         let memory = self.node.admission.allowance(Use::Replies);
@@ -192,8 +197,7 @@ impl<'a> Dispatch<'a> {
             return Err(Failure::NotWarm);
         }
         self.trace.lock().record(stage, started, &outcomes, traffic);
-        let had_time = stage.until - started >= self.least_wait;
-        let may_skip = |it: &Failure| self.may_go_on_after(it) && (had_time || !it.is_late());
+        let may_skip = |it: &Failure| self.may_go_on_after(it) && (has_time || !it.is_late());
         let mut found = Vec::new();
         for Outcome { items, node, reply } in outcomes {
             if reply.as_ref().is_ok_and(|reply| reply.cost.waves > 0 || reply.cost.requests > 0) {
