@@ -164,7 +164,8 @@ def check_partial(scan, request, skipped, found, best):
     require(request.get("allow_partial"), WHOLE, "a partial answer that was not allowed")
     require(len(found) <= len(best), EXACT, "too many hits")
     for entry in skipped:
-        named = entry.get("segment") or entry.get("file") in scan.spans
+        is_directory = "vector" in request and entry.keys() == {"reason"}
+        named = entry.get("segment") or entry.get("file") in scan.spans or is_directory
         require(named and entry["reason"], WHOLE, "`skipped` names no part or no reason")
     if "vector" not in request and all("file" in entry for entry in skipped):
         lost = [scan.spans[entry["file"]] for entry in skipped]
