@@ -21,6 +21,8 @@ pub(crate) struct HoldAges {
     pub tags: Mutex<Ages<String>>,
     /// How long each snapshot has been superseded.
     pub superseded: Mutex<Ages<HeldSnapshot>>,
+    /// How long the snapshot of the current version has not been the head.
+    pub behind: Mutex<Ages<i64>>,
     pub readers: Mutex<ReaderAges>,
 }
 

@@ -1,5 +1,7 @@
 //! The order of a table's snapshots, and which of them keep each other's files.
 
+use std::collections::HashSet;
+
 use iceberg::spec::{Operation, SnapshotRef, TableMetadata};
 use lakepin_lake::Table;
 
@@ -12,6 +14,21 @@ pub(crate) fn oldest_first(table: &Table) -> Vec<i64> {
 /// Format 1 has no sequence numbers.
 pub(crate) fn order_of(table: &TableMetadata, snapshot_id: i64) -> Option<(i64, i64)> {
     table.snapshot_by_id(snapshot_id).map(|it| (it.sequence_number(), it.timestamp_ms()))
+}
+
+/// The first retained snapshot after this `order` that is not of another branch than `main`. Expiry may
+/// have cut it off from the head.
+pub(crate) fn next_on_main(table: &Table, order: (i64, i64)) -> Option<i64> {
+    let metadata = &table.metadata;
+    let line = |head| {
+        let parent = |id: &i64| metadata.snapshot_by_id(*id)?.parent_snapshot_id();
+        std::iter::successors(head, parent).take(metadata.snapshots().len())
+    };
+    let branches = table.refs.values().filter(|it| it.is_branch());
+    let mut aside: HashSet<_> = branches.flat_map(|it| line(Some(it.snapshot_id))).collect();
+    line(metadata.current_snapshot_id()).for_each(|id| _ = aside.remove(&id));
+    let is_next = |id: &i64| order_of(metadata, *id) > Some(order) && !aside.contains(id);
+    oldest_first(table).into_iter().find(is_next)
 }
 
 /// Whether `snapshot_id` is retained, and may have a data file that `successor` lacks. Expiry frees

@@ -29,15 +29,13 @@ pub(crate) struct Pins {
     held: Arc<HoldAges>,
     /// The pins that this process has set, each with a time before that.
     own: HashMap<String, Instant>,
-    /// From which snapshot to which it has moved the guard within the hold, and when.
-    moves: Vec<(i64, i64, Instant)>,
     /// The snapshot, if it has one, of a version that is waiting to be served.
     pub wanted: Option<Option<i64>>,
 }
 
 impl Pins {
     pub fn new(hold: Duration, held: Arc<HoldAges>) -> Self {
-        Self { hold, held, own: HashMap::new(), moves: Vec::new(), wanted: None }
+        Self { hold, held, own: HashMap::new(), wanted: None }
     }
 
     pub fn observe(&mut self, table: &Table) {
@@ -55,16 +53,18 @@ impl Pins {
         let set = tags(after).into_iter().filter(|tag| !before.refs.contains_key(&tag.name));
         self.own.extend(set.map(|tag| (tag.name, began)));
         self.wanted = None;
-        let guarded = |table| tags(table).iter().find(|it| it.is_guard).map(|it| it.snapshot_id);
-        self.moves.retain(|(.., at)| at.elapsed() < self.hold);
-        self.moves.extend(guarded(before).zip(guarded(after)).map(|(from, to)| (from, to, began)));
     }
 
-    /// The snapshots that the guard has left for one that is gone. An expiry that chose its victims before
-    /// the move takes the later snapshot with its tag, and the earlier one still has files that queries read.
-    fn forsaken(&self, table: &TableMetadata) -> impl Iterator<Item = i64> {
-        let moves = self.moves.iter().filter(|(.., at)| at.elapsed() < self.hold);
-        moves.filter(|(_, to, _)| table.snapshot_by_id(*to).is_none()).map(|(from, ..)| *from)
+    /// The snapshots that keep the files of the served ones, newest first. An expiry that chose its victims
+    /// before a commit of ours takes their new tags with them, so any of these may lack one.
+    fn owed(&self, index: &Index) -> Vec<i64> {
+        let ((superseded, current), post) = (index.served(), guard_post(&index.table));
+        let mut behind = self.held.behind.lock();
+        behind.observe(current.map(|it| it.snapshot_id).filter(|&id| Some(id) != post));
+        let is_stuck = |id| behind.at(Instant::now(), &id) >= self.hold * LONGEST_PIN_HOLDS;
+        let current = current.filter(|it| !is_stuck(it.snapshot_id));
+        let served = current.iter().chain(superseded.iter().rev());
+        served.filter_map(|it| it.keeper(&index.table)).dedup().collect()
     }
 
     /// Whether a version of the snapshot `next` may replace the current one.
@@ -84,8 +84,7 @@ impl Pins {
         let is_unguarded = !tags.iter().any(|tag| tag.is_guard);
         let coming = (is_unguarded || tags.iter().any(has_reached)).then_some(post);
         self.wanted.is_some_and(|next| !self.allow(index, next))
-            || (owed(index, &tags).chain(self.forsaken(table)).chain(coming))
-                .any(|id| !is_kept(table, id, &tagged))
+            || (self.owed(index).into_iter().chain(coming)).any(|id| !is_kept(table, id, &tagged))
     }
 
     /// Whether the guard is to be moved or renewed.
@@ -111,7 +110,7 @@ impl Pins {
     /// young has published in time for `index` to show it, or has been paused for half a hold.
     pub fn updates(&self, index: &Index, post: i64, began: Instant) -> Vec<TableUpdate> {
         let (table, metadata, all) = (&index.table, &index.table.metadata, tags(&index.table));
-        let (guards, pins): (Vec<_>, Vec<_>) = all.iter().cloned().partition(|tag| tag.is_guard);
+        let (guards, pins): (Vec<_>, Vec<_>) = all.into_iter().partition(|tag| tag.is_guard);
         let (mut released, staying): (Vec<_>, Vec<_>) =
             pins.into_iter().partition(|pin| self.has_served(index, post, pin, began));
         let guarded = guards.iter().map(|guard| guard.snapshot_id);
@@ -126,7 +125,7 @@ impl Pins {
         let wanted = self.wanted.into_iter().flat_map(|next| exchanged(index, next));
         wanted.for_each(|id| keep(id, &lasting));
         let pinned = staying.iter().map(|pin| pin.snapshot_id).collect_vec();
-        owed(index, &all).chain(self.forsaken(metadata)).for_each(|id| keep(id, &pinned));
+        self.owed(index).into_iter().for_each(|id| keep(id, &pinned));
 
         let is_replaced = |pin: &OwnTag| !pin.is_for_readers() && new.contains(&pin.snapshot_id);
         released.extend(staying.into_iter().filter(is_replaced));
@@ -174,15 +173,6 @@ pub(crate) fn unpinned(index: &Index, post: i64) -> impl Iterator<Item = &ReadSn
 /// The snapshots of the version that is to be served, and of the one that it supersedes.
 fn exchanged(index: &Index, next: Option<i64>) -> impl Iterator<Item = i64> {
     next.into_iter().chain(index.state.current.and_then(|entry| entry.snapshot_id))
-}
-
-/// The served snapshots that may have had to go without tags, newest first.
-fn owed(index: &Index, tags: &[OwnTag]) -> impl Iterator<Item = i64> {
-    let (superseded, current) = index.served();
-    let guards = || tags.iter().filter(|tag| tag.is_guard);
-    let unguarded = current
-        .filter(|it| guards().all(|guard| it.is_after(&index.table.metadata, guard.snapshot_id)));
-    unguarded.into_iter().chain(superseded.iter().rev().copied()).map(|it| it.snapshot_id)
 }
 
 /// Whether expiry would free no file of the snapshot `id` while the `keepers` stay.

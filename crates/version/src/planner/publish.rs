@@ -227,7 +227,9 @@ impl Publisher {
         let (mut ages, now, hold) =
             (self.follower.held.superseded.lock(), Instant::now(), self.timing.hold);
         ages.observe(base.served().0.iter().copied());
-        next.holds.forget_superseded(|served| ages.at(now, served), hold);
+        if !base.may_lag() {
+            next.holds.forget_superseded(|served| ages.at(now, served), hold);
+        }
     }
 
     /// Reads those chunks of the log that are `suspect` from the store. If one is lost or corrupt, and

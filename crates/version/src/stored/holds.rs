@@ -9,7 +9,7 @@ use lakepin_blocks::ObjectRef;
 use lakepin_lake::Table;
 use serde::{Deserialize, Serialize};
 
-use crate::metadata::snapshots::{needs_pin, order_of};
+use crate::metadata::snapshots::{needs_pin, next_on_main, order_of};
 use crate::metadata::tags::readers_pin_name;
 use crate::stored::entry::VersionEntry;
 use crate::times::overdue;
@@ -58,9 +58,13 @@ impl HeldSnapshot {
         }
     }
 
-    /// Whether it was committed after the snapshot `other`.
-    pub fn is_after(&self, table: &TableMetadata, other: i64) -> bool {
-        Some(self.order) > order_of(table, other)
+    /// The retained snapshot through which a tag can keep its files: itself, or once it has expired, the
+    /// next one that is left of `main`.
+    pub fn keeper(&self, table: &Table) -> Option<i64> {
+        match table.metadata.snapshot_by_id(self.snapshot_id) {
+            Some(_) => Some(self.snapshot_id),
+            None => next_on_main(table, self.order),
+        }
     }
 }
 
@@ -131,8 +135,8 @@ impl Holds {
         }
     }
 
-    /// Notes that `next` replaces the `current` version in this `generation` of the state. A snapshot
-    /// that has all the files of its predecessor stands for that too.
+    /// Notes that `next` replaces the `current` version in this `generation` of the state. The old
+    /// snapshot stays listed even if `next` has all its files, since an expiry that is under way may take `next`.
     pub fn supersede(
         &mut self,
         current: Option<VersionEntry>,
@@ -141,12 +145,10 @@ impl Holds {
         generation: u64,
     ) {
         let (superseded, current) = self.served(current, table);
-        let stays = |old: &HeldSnapshot| {
-            table.snapshot_by_id(old.snapshot_id).is_none()
-                || needs_pin(table, old.snapshot_id, next.snapshot_id)
-        };
+        let is_other = |old: &HeldSnapshot| Some(old.snapshot_id) != next.snapshot_id;
         let new = HeldSnapshot::new(next, table, generation);
-        self.served = superseded.iter().copied().chain(current.filter(stays)).chain(new).collect();
+        self.served =
+            superseded.iter().copied().chain(current.filter(is_other)).chain(new).collect();
     }
 
     /// Lets go of the snapshots whose `age` has reached the `hold`, once one of them is overdue.

@@ -317,9 +317,29 @@ async fn what_the_guard_has_left_is_pinned_if_an_expiry_that_began_before_takes_
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "kept after 0 s")]
-async fn known_bug_b121_a_new_planner_pins_what_the_guard_has_left() {
+async fn a_new_planner_pins_what_the_guard_has_left() {
     lose_the_guards_new_snapshot(true).await;
+}
+
+/// B121.
+#[tokio::test(start_paused = true)]
+async fn a_new_planner_pins_the_last_snapshot_that_has_the_files_of_the_current_version() {
+    for has_expired in [false, true] {
+        let mut scene = Scene::indexed(World::new(9)).await;
+        let served = scene.publish_append().await;
+        scene.idle(5).await;
+        let left = if has_expired { scene.world.append() } else { served };
+        let victim = scene.world.append();
+        scene.idle(145).await;
+        let head = scene.world.rewrite();
+        scene.idle(145).await;
+        assert_eq!(scene.tagged(), [head, victim]);
+        let snapshot_ids = [victim].into_iter().chain(has_expired.then_some(served)).collect();
+        scene.world.apply(&[], vec![TableUpdate::RemoveSnapshots { snapshot_ids }]).unwrap();
+        scene = Scene::new(&scene.world);
+        scene.idle(5).await;
+        assert_eq!(scene.tagged(), [head, left]);
+    }
 }
 
 async fn lose_the_guards_new_snapshot(changes_planner: bool) {
