@@ -11,10 +11,13 @@ use std::collections::HashSet;
 
 use itertools::Itertools;
 use lakepin_blocks::{ObjectId, ObjectRef};
+use lakepin_lake::Table;
 use tokio::time::Instant;
 
 use crate::error::{Error, Result};
 use crate::index::Index;
+use crate::index::follower::Follower;
+use crate::metadata::lag::{SeenTable, precedes};
 use crate::planner::publish::Publisher;
 use crate::storage::census::Census;
 use crate::storage::graph::read_roots;
@@ -111,7 +114,11 @@ impl Collector {
         self.count(&base).await?;
         let (reprieved, doomed) = self.review(&base).await?;
         let deleted = doomed.len();
-        delete(doomed).await?;
+        tokio::select! {
+            biased;
+            () = goes_back(&follower, &base.table) => return Ok(None),
+            outcome = async { delete(doomed).await } => outcome?,
+        }
         let (mut lost, mut strays) = (self.census.lost.clone(), Vec::new());
         if Instant::now() >= self.list_at {
             strays = self.list(&base.store).await?;
@@ -231,4 +238,11 @@ impl Collector {
         }
         Ok(count)
     }
+}
+
+/// Returns once the catalog shows a table that does not descend from `judged`, and may need other objects.
+async fn goes_back(follower: &Follower, judged: &Table) {
+    let seen = SeenTable::of(judged);
+    let is_back = |now: &Index| precedes(&now.table, judged) || seen.is_passed_by(&now.table);
+    follower.subscribe().wait_for(is_back).await.ok();
 }

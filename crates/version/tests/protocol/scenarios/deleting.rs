@@ -11,8 +11,8 @@ pub(super) fn timed_world() -> World {
     world
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_condemned_version_that_a_restore_brings_back_is_not_deleted() {
+/// The condemned version of an expired snapshot, and a backup in which that has the tag `paper`.
+async fn condemned_after_a_backup() -> (Scene, VersionEntry, crate::world::Lake) {
     let mut scene = Scene::indexed(timed_world()).await;
     let kept = scene.publish_append().await;
     scene.world.tag("paper", kept);
@@ -24,6 +24,29 @@ async fn a_condemned_version_that_a_restore_brings_back_is_not_deleted() {
     while serde_json::to_value(scene.load().1).unwrap()["condemned"].is_null() {
         scene.idle(1).await;
     }
+    (scene, version, backup)
+}
+
+/// B174.
+#[tokio::test(start_paused = true)]
+async fn a_deletion_stops_once_the_planner_has_seen_a_restore() {
+    let (mut scene, version, backup) = condemned_after_a_backup().await;
+    let (world, follower, store) = (&scene.world, &scene.planner.follower, scene.load().2);
+    sleep(Timing::default().hold).await;
+    let delete = |doomed: Vec<_>| async move {
+        world.restore_backup(&backup);
+        follower.refresh().await?;
+        sleep(Duration::from_secs(1)).await;
+        store.delete(&doomed).await
+    };
+    scene.collector.collect_by(&Unpublished::default(), delete).await.unwrap();
+    assert!(scene.load().0.refs.contains_key("paper"));
+    scene.assert_whole(version).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_condemned_version_that_a_restore_brings_back_is_not_deleted() {
+    let (mut scene, version, backup) = condemned_after_a_backup().await;
     scene.world.restore_backup(&backup);
     assert_eq!(scene.idle(600).await, []);
     assert_eq!(scene.entry(Ref("paper".into())), Ok(version));
