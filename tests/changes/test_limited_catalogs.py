@@ -20,7 +20,7 @@ from changes.checks import (
     pins,
 )
 from changes.slow import held_query
-from harness import FRAME_INDEX, Oracle, Refused, eventually, frames, known_bug
+from harness import FRAME_INDEX, Oracle, Refused, eventually, frames
 from pyiceberg.exceptions import BadRequestError, CommitFailedException, ForbiddenError
 from sqlalchemy.exc import OperationalError
 
@@ -63,40 +63,52 @@ def test_an_index_lives_its_whole_life(own_lake, own_service, refusal, word, loc
         eventually(lambda: not index_files(folder.parents[1]))
 
 
-def test_versions_are_served_while_our_commits_lose_and_recorded_after(own_lake, own_service):
-    catalog, table = (
-        Limited(own_lake.catalog),
-        own_lake.create_table("robots.frames", frames(0, 300)),
-    )
+def await_refusal_for_tags(service, table, head):
+    """Waits until a query for `head` is told that its tags are missing. None may be answered."""
+
+    def names_the_cause():
+        with pytest.raises(Refused, match="index_behind") as refused:
+            service.search(table, snapshot={"at_least": str(head)}, deadline_ms=1000)
+        return "wait for the tags" in str(refused.value)
+
+    eventually(names_the_cause, timeout=180)
+
+
+@pytest.mark.parametrize("refusal", [CommitFailedException, ForbiddenError])
+def test_no_version_is_served_without_tags_while_our_commits_fail(own_lake, own_service, refusal):
+    """B2."""
+    catalog = Limited(own_lake.catalog)
+    table = own_lake.create_table("robots.frames", frames(0, 300))
     with catalog.serving() as uri:
         service = own_service(LAKEPIN_CATALOG=uri, LAKEPIN_HOLD_SECONDS="5")
         service.index(table, *FRAME_INDEX)
-        catalog.refusal = CommitFailedException
+        await_record(own_lake, table)
+        catalog.refusal = refusal
         writer.append(table, frames(300, 100))
         head = writer.compact(table)
-        check(service, table)
-        assert f"lakepin.version.{head}" not in table.refresh().properties
+        await_refusal_for_tags(service, table, head)
         catalog.refusal = None
         eventually(lambda: f"lakepin.version.{head}" in table.refresh().properties)
         assert head in pins(table)
+        check(service, table)
 
 
-@known_bug("B2")
-def test_no_version_is_served_without_tags_while_our_commits_lose(own_lake, own_service):
+def test_indexers_that_may_no_longer_commit_go_on_once_the_tags_are_removed(own_lake, own_service):
     catalog = Limited(own_lake.catalog)
     table = own_lake.create_table("robots.frames", frames(0, 300))
     with catalog.serving() as uri:
         service = own_service(nodes=1, LAKEPIN_CATALOG=uri, LAKEPIN_HOLD_SECONDS="5")
         service.index(table, *FRAME_INDEX)
-        catalog.refusal = CommitFailedException
+        await_record(own_lake, table)
+        catalog.refusal = ForbiddenError
         head = writer.compact(table)
-
-        def is_served():
-            with suppress(Refused):
-                return int(service.search(table, limit=1)["snapshot"]["id"]) == head
-
-        eventually(lambda: is_served() or outcome(service, table) == "index_behind")
-        assert not is_served() or head in pins(table)
+        await_refusal_for_tags(service, table, head)
+        for name in set(table.refresh().refs()) - {"main"}:
+            table.manage_snapshots().remove_tag(name).commit()
+        eventually(
+            lambda: index_status(own_lake, table)["indexed_snapshot"] == str(head), timeout=180
+        )
+        check(service, table)
 
 
 def test_a_slow_indexer_tags_before_it_serves_beside_a_writer_that_never_pauses(own_service):

@@ -1,4 +1,4 @@
-//! When a commit of ours costs the table's writers little, and when to stop waiting for one.
+//! When a commit of ours costs the table's writers little, and what follows if it keeps failing.
 //!
 //! Each commit of ours makes every writer that is committing at that moment start again. So beside
 //! busy writers, one commit tags the versions of several seconds, and all else waits for that one.
@@ -28,9 +28,6 @@ const READERS_BURST: u32 = 3;
 const LOCK_SHARE: u32 = 24;
 /// The pause between tries while a version waits for its tags.
 const RETRY_PAUSE: Duration = Duration::from_millis(300);
-/// Versions stop waiting once our commits have lost their races for a quarter of the hold, to at
-/// least this many others.
-const SETBACKS: u32 = 5;
 /// A third of the bound on staleness.
 const LONGEST_STALL: Duration = Duration::from_secs(20);
 /// A denial counts once it has come this often in a row, each time for a table that was read anew.
@@ -49,8 +46,6 @@ pub(crate) enum CommitNeed {
 
 pub(crate) struct CommitPace {
     timing: Timing,
-    /// Whether a writer's commit defeats one of ours that is under way. If not, ours is only slow.
-    has_races: bool,
     /// What the writers' last commit left, and when that was first seen.
     written: Option<(Option<i64>, i64)>,
     written_at: Instant,
@@ -65,8 +60,8 @@ pub(crate) struct CommitPace {
     unlocked_until: Instant,
     not_before: Instant,
     trial: Option<Trial>,
-    /// Whether the catalog has taken an indexer's commit before, so that a denial is likely to pass.
-    pub expects_commits: bool,
+    /// For how long denials are waited out before versions go without tags, unless they never do.
+    pub patience: Option<Duration>,
 }
 
 /// Our commits since the last one that landed.
@@ -74,22 +69,18 @@ struct Trial {
     /// When the first was begun, and when the last.
     since: Instant,
     began: Instant,
-    /// When the first that lost a race or was denied was begun.
-    losing_since: Option<Instant>,
+    /// When the first that was denied was begun.
+    denied_since: Option<Instant>,
     /// The denials in a row.
     denials: u32,
-    /// Lost races, and commits of the writers that a commit under way has lost to.
-    setbacks: u32,
-    is_under_way: bool,
     last_error: Option<LakeError>,
 }
 
 impl CommitPace {
-    pub fn new(timing: Timing, has_races: bool) -> Self {
+    pub fn new(timing: Timing) -> Self {
         let now = Instant::now();
         Self {
             timing,
-            has_races,
             written: None,
             written_at: now,
             pauses: VecDeque::new(),
@@ -100,7 +91,7 @@ impl CommitPace {
             unlocked_until: now,
             not_before: now,
             trial: None,
-            expects_commits: false,
+            patience: None,
         }
     }
 
@@ -116,42 +107,33 @@ impl CommitPace {
         let pause = std::mem::replace(&mut self.written_at, Instant::now()).elapsed();
         self.pauses.push_front(pause);
         self.pauses.truncate(if pause < LONG_PAUSE { REMEMBERED_PAUSES } else { 0 });
-        let is_denied = |trial: &&mut Trial| trial.denials >= DENIALS && self.expects_commits;
-        if let Some(trial) = self.trial.as_mut().filter(is_denied) {
-            // The denials may have ended, so the new snapshot's version waits for one more try.
-            (trial.denials, self.not_before) = (DENIALS - 1, Instant::now());
-        }
-        if let Some(trial) = self.trial.as_mut().filter(|trial| trial.is_under_way) {
-            let commits = (written.1 - before.1).clamp(1, SETBACKS.into()) as u32;
-            trial.setbacks = trial.setbacks.saturating_add(commits * u32::from(self.has_races));
-        }
     }
 
-    /// Whether the catalog does not take our commits, so that versions go without tags: it has never
-    /// taken one and denies them, or has denied them or let them lose for as long as the index can
-    /// wait and still be fresh.
-    ///
-    /// An outage or a slow commit is waited out, however long it lasts.
+    /// Whether the indexers may not commit, so that versions go without tags. An outage, a slow commit
+    /// and lost races are waited out, however long they last.
     pub fn has_given_up(&self) -> bool {
-        self.trial.as_ref().is_some_and(|trial| {
-            let is_long = trial.losing_since.is_some_and(|it| it.elapsed() >= self.timing.hold / 4);
-            match trial.last_error {
-                Some(LakeError::Denied(_)) => {
-                    trial.denials >= DENIALS && (is_long || !self.expects_commits)
-                }
-                Some(LakeError::Conflict(_)) => trial.setbacks >= SETBACKS && is_long,
-                _ => false,
+        let denied = self.trial.as_ref().filter(|trial| trial.denials >= DENIALS);
+        let since = denied.and_then(|trial| trial.denied_since);
+        since.zip(self.patience).is_some_and(|(since, patience)| since.elapsed() >= patience)
+    }
+
+    /// Whether our commits have hung or failed for so long that another process must try if the index
+    /// is to stay fresh. A denial first gets time to be [reported](Self::refusal).
+    pub fn is_stalled(&self) -> bool {
+        self.trial.as_ref().is_some_and(|trial| match trial.last_error {
+            Some(LakeError::Conflict(_)) => false,
+            Some(LakeError::Denied(_)) => {
+                self.patience.is_none() && trial.since.elapsed() >= LONGEST_STALL * 3 / 2
             }
+            _ => trial.since.elapsed() >= LONGEST_STALL,
         })
     }
 
-    /// Whether our commits have hung, or failed without a verdict, for so long that another process
-    /// must try if the index is to stay fresh.
-    pub fn is_stalled(&self) -> bool {
-        self.trial.as_ref().is_some_and(|trial| {
-            !matches!(trial.last_error, Some(LakeError::Denied(_) | LakeError::Conflict(_)))
-                && trial.since.elapsed() >= LONGEST_STALL
-        })
+    /// The catalog's last refusal, if it has long taken no commit of ours.
+    pub fn refusal(&self) -> Option<&LakeError> {
+        let trial = self.trial.as_ref().filter(|trial| trial.since.elapsed() >= LONGEST_STALL)?;
+        let is_refusal = |it: &&_| matches!(it, LakeError::Denied(_) | LakeError::Conflict(_));
+        trial.last_error.as_ref().filter(is_refusal)
     }
 
     /// Whether our last commit was denied.
@@ -214,17 +196,8 @@ impl CommitPace {
 
     /// Takes in that a commit, which was begun at `began`, is on its way to the catalog.
     pub fn note_sent(&mut self, began: Instant) {
-        let new = Trial {
-            since: began,
-            began,
-            losing_since: None,
-            denials: 0,
-            setbacks: 0,
-            is_under_way: true,
-            last_error: None,
-        };
-        let trial = self.trial.get_or_insert(new);
-        (trial.began, trial.is_under_way) = (began, true);
+        let new = Trial { since: began, began, denied_since: None, denials: 0, last_error: None };
+        self.trial.get_or_insert(new).began = began;
     }
 
     /// Takes in that the commit which was begun at `began` has kept the writers waiting at a lock.
@@ -244,13 +217,11 @@ impl CommitPace {
             return;
         };
         if let Some(trial) = &mut self.trial {
-            (trial.is_under_way, trial.last_error) = (false, Some(error.clone()));
+            trial.last_error = Some(error.clone());
             let is_denial = matches!(error, LakeError::Denied(_));
-            let is_lost_race = matches!(error, LakeError::Conflict(_));
             trial.denials = if is_denial { trial.denials.saturating_add(1) } else { 0 };
-            trial.setbacks = trial.setbacks.saturating_add(is_lost_race.into());
-            if is_denial || is_lost_race {
-                trial.losing_since.get_or_insert(trial.began);
+            if is_denial {
+                trial.denied_since.get_or_insert(trial.began);
             }
         }
     }
@@ -259,7 +230,7 @@ impl CommitPace {
     /// is within a gap between pins, unless it denies what no query is likely to gain from.
     pub fn rest(&mut self, need: CommitNeed, has_succeeded: bool) {
         let is_recent = |it: &Trial| it.since.elapsed() < self.timing.hold / 4;
-        let is_urgent = need == CommitNeed::Pin && self.expects_commits;
+        let is_urgent = need == CommitNeed::Pin && self.patience != Some(Duration::ZERO);
         let pause = match self.has_given_up() {
             _ if has_succeeded => Duration::ZERO,
             false if self.trial.as_ref().is_some_and(is_recent) => RETRY_PAUSE,
@@ -289,7 +260,7 @@ mod tests {
     /// The seconds at which we commit, in ten minutes beside a writer with this period.
     async fn commits(period_ms: i64, need: CommitNeed) -> Vec<i64> {
         let (mut pace, mut seconds, mut recorded) =
-            (CommitPace::new(Timing::default(), true), Vec::new(), 0);
+            (CommitPace::new(Timing::default()), Vec::new(), 0);
         for ms in (0..600_000).step_by(100) {
             let written = ms / period_ms;
             pace.observe((Some(written), written), None);
@@ -325,27 +296,24 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn only_lost_races_that_go_on_are_given_up() {
+    async fn only_denials_that_outlast_the_patience_are_given_up() {
         let (lost, down) = (LakeError::Conflict("lost".into()), LakeError::Catalog("down".into()));
-        // The seconds that each commit takes beside a busy writer, and the errors that they end with.
+        let (denied, patience) = (LakeError::Denied("no".into()), Some(Duration::from_secs(32)));
+        // Each commit takes a second, and ends with the next error.
         let cases = [
-            (1, vec![&lost; 32], false),
-            (1, vec![&lost; 33], true),
-            (12, vec![&lost; 3], true),
-            (1, vec![&down; 600], false),
-            (1, [vec![&down; 600], vec![&lost; 9]].concat(), false),
-            (600, vec![&down], false),
+            (patience, vec![&denied; 31], false),
+            (patience, vec![&denied; 32], true),
+            (None, vec![&denied; 600], false),
+            (patience, vec![&lost; 600], false),
+            (patience, vec![&down; 600], false),
+            (patience, [vec![&down; 600], vec![&denied; 9]].concat(), false),
         ];
-        for (seconds, errors, is_given_up) in cases {
-            let (mut pace, mut written) = (CommitPace::new(Timing::default(), true), 0);
+        for (patience, errors, is_given_up) in cases {
+            let mut pace = CommitPace { patience, ..CommitPace::new(Timing::default()) };
             for error in errors {
+                assert!(!pace.has_given_up());
                 pace.note_sent(Instant::now());
-                for _ in 0..seconds {
-                    assert!(!pace.has_given_up() || is_given_up);
-                    written += 1;
-                    pace.observe((None, written), None);
-                    tokio::time::advance(Duration::from_secs(1)).await;
-                }
+                tokio::time::advance(Duration::from_secs(1)).await;
                 pace.note_reply(Some(error));
             }
             assert_eq!(pace.has_given_up(), is_given_up);
@@ -359,8 +327,7 @@ mod tests {
         let (down, denied) = (LakeError::Catalog("down".into()), LakeError::Denied("no".into()));
         // With no error, not even the read before the commit has succeeded.
         for error in [None, Some(&down), Some(&denied)] {
-            let mut pace = CommitPace::new(Timing::default(), true);
-            pace.expects_commits = true;
+            let mut pace = CommitPace::new(Timing::default());
             for _ in 0..200 {
                 assert!(pace.allows(Some(CommitNeed::Pin)));
                 if error.is_some() {
@@ -376,7 +343,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn busy_writers_seldom_wait_at_our_lock_but_the_index_stays_fresh() {
         for (wait_ms, expected_s) in [(0, 0), (500, 12), (3500, 34)] {
-            let (mut pace, began) = (CommitPace::new(Timing::default(), true), Instant::now());
+            let (mut pace, began) = (CommitPace::new(Timing::default()), Instant::now());
             pace.note_writers_wait(began, Duration::from_millis(wait_ms));
             for written in 0.. {
                 pace.observe((None, written), None);

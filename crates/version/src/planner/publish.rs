@@ -200,6 +200,10 @@ impl Publisher {
         let mut next = base.state.clone();
         let noted = self.note_tags(&base, &mut next).await;
         next.error.take_if(|error| !base.is_defined(error.definition));
+        if let Some(message) = self.recorder.obstacle(&base) {
+            let definition = base.definition().id;
+            next.error.get_or_insert(shortened(IndexerError { definition, message }));
+        }
         self.forget_superseded(&base, &mut next);
         self.follower.held.readers.lock().age(&mut next, &base.table, self.timing.hold);
         if self.follower.owes_a_write(&base) || next != base.state {
@@ -260,10 +264,8 @@ impl Publisher {
 
     /// Records why the indexer cannot go on, for status and queries to name, or clears the record.
     /// It writes only if that changes it. Publishing a current version of the definition clears it.
-    pub async fn report_error(&self, mut error: Option<IndexerError>) -> Result<()> {
-        if let Some(IndexerError { message, .. }) = &mut error {
-            *message = message.chars().take(MAX_ERROR_CHARS).collect();
-        }
+    pub async fn report_error(&self, error: Option<IndexerError>) -> Result<()> {
+        let error = error.map(shortened);
         let _turn = self.fence.lock().await;
         let change = |state: &mut IndexState, index: &Index| {
             if error.as_ref().is_none_or(|error| index.is_defined(error.definition)) {
@@ -272,6 +274,10 @@ impl Publisher {
         };
         self.follower.update(change).await
     }
+}
+
+fn shortened(error: IndexerError) -> IndexerError {
+    IndexerError { message: error.message.chars().take(MAX_ERROR_CHARS).collect(), ..error }
 }
 
 /// The current version moves only forward along `main`, unless `main` itself has moved back.

@@ -1,7 +1,7 @@
 //! The planner's commits to the table: the tags that keep expiry from the files that queries read,
 //! and the record of the index's state in its properties.
 //!
-//! A version waits for its tags, unless the catalog refuses our commits or lets none of them win.
+//! A version waits for its tags, however long that takes, unless the catalog takes none from indexers.
 //! No answer depends on them.
 
 use std::sync::Arc;
@@ -33,6 +33,7 @@ const HARMLESS_MS: i64 = 45_000;
 /// One process's commits to one table.
 pub(crate) struct Recorder {
     follower: Follower,
+    hold: Duration,
     /// Held during each commit.
     turn: Arc<tokio::sync::Mutex<()>>,
     books: Mutex<Books>,
@@ -154,7 +155,7 @@ impl Books {
 
 impl Recorder {
     pub fn new(follower: Follower, timing: Timing) -> Self {
-        let pace = CommitPace::new(timing, follower.catalog.has_races());
+        let pace = CommitPace::new(timing);
         let pins = Pins::new(timing.hold, follower.held.clone());
         let books = Mutex::new(Books {
             pace,
@@ -166,7 +167,7 @@ impl Recorder {
             complaint: String::new(),
             committed: None,
         });
-        Self { follower, turn: Arc::default(), books }
+        Self { follower, hold: timing.hold, turn: Arc::default(), books }
     }
 
     /// Whether a version of the snapshot `next` would have to wait for tags before it is served.
@@ -179,6 +180,21 @@ impl Recorder {
 
     pub fn is_stalled(&self) -> bool {
         self.books.lock().pace.is_stalled()
+    }
+
+    /// Why a version has long been waiting for its tags, if the catalog gives a reason.
+    pub fn obstacle(&self, index: &Index) -> Option<String> {
+        let wanted = self.books.lock().pins.wanted?;
+        let refusal = self.books.lock().pace.refusal()?.clone();
+        let remedy = match refusal {
+            LakeError::Denied(_) => {
+                ". Let the indexers commit, or remove the tags that start with `lakepin-` to search \
+                 without them"
+            }
+            _ => "",
+        };
+        let message = format!("new rows wait for the tags that protect cursors: {refusal}{remedy}");
+        self.holds_up(index, wanted).then_some(message)
     }
 
     /// Whether a pin that readers asked for now would be set within seconds.
@@ -238,8 +254,8 @@ impl Recorder {
         let wait = self.follower.catalog.take_writers_wait(&index.table.name);
         self.books.lock().pace.note_writers_wait(began, wait);
         if let Err(LakeError::Denied(_)) = outcome {
-            let expects_commits = self.expects_commits(&index.table).await;
-            self.books.lock().pace.expects_commits = expects_commits;
+            let patience = self.patience(&index.table).await;
+            self.books.lock().pace.patience = patience;
         }
         match need {
             CommitNeed::Readers => {
@@ -259,10 +275,15 @@ impl Recorder {
         Ok(())
     }
 
-    /// Whether an indexer's commit has landed in `table`, and the catalog is of a kind that gets more.
-    async fn expects_commits(&self, table: &Table) -> bool {
-        properties::have_a_version(table)
-            && self.follower.catalog.checks_commits(&table.name).await != Ok(false)
+    /// For how long denials are waited out: not at all if no indexer's commit has ever landed in `table`,
+    /// and for ever once it has tags. An engine may have removed those before this planner began.
+    async fn patience(&self, table: &Table) -> Option<Duration> {
+        if !properties::have_a_version(table)
+            || self.follower.catalog.checks_commits(&table.name).await == Ok(false)
+        {
+            return Some(Duration::ZERO);
+        }
+        (!self.books.lock().has_seen_tags).then_some(self.hold / 4)
     }
 
     /// Reads the table, and if that is worth it, again until a writer has just committed.

@@ -246,7 +246,7 @@ impl Invariants {
                 "the current version went back",
             )?;
         }
-        if lake.manner == Manner::Willing {
+        if matches!(lake.manner, Manner::Willing | Manner::Crowded) {
             after.claims = before.claims;
             after.claims.check(&lake, table)?;
             if old.current != new.current {
@@ -333,16 +333,13 @@ impl Invariants {
         let manner = self.world.lake.lock().manner;
         let is_released = match manner {
             Manner::Willing => only_guard,
-            // Only the operator's commits land, and those set no pins.
-            Manner::Crowded => tags(&table).iter().all(|tag| tag.is_guard),
             _ => tags(&table).is_empty(),
         };
         require(is_released, "a tag was never released")?;
         let root = state.current.map(|entry| entry.root.id.to_string()).unwrap_or_default();
         let record = table.metadata.properties().get("lakepin.head");
         require(
-            record.is_some_and(|record| record.contains(&root))
-                || matches!(manner, Manner::Crowded | Manner::ReadOnly),
+            record.is_some_and(|record| record.contains(&root)) || manner == Manner::ReadOnly,
             "the table never recorded the current version",
         )?;
         let named = serde_json::to_string(state).unwrap();

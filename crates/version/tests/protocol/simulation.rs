@@ -172,6 +172,17 @@ impl Run {
         }
     }
 
+    /// Lets the indexers win their races now and then, on a table where they lose for minutes.
+    async fn lulls(self) {
+        let mut random = self.random();
+        while Instant::now() < self.quiet_at {
+            for (manner, longest_s) in [(Manner::Crowded, 240), (Manner::Willing, 40)] {
+                self.world.lake.lock().manner = manner;
+                sleep(Duration::from_secs(random.u64(1..longest_s))).await;
+            }
+        }
+    }
+
     /// Keeps a retained snapshot under a name.
     async fn keeper(self, choice: u32) {
         let mut retained = self.world.lake.lock().main();
@@ -229,12 +240,18 @@ async fn play(schedule: Schedule, bug: Option<Bug>) -> Outcome {
     tokio::spawn(run.clone().operator(3));
     tokio::spawn(run.clone().restarted_planner());
     tokio::spawn(run.clone().restarted_planner());
+    if schedule.seed % 8 == 1 {
+        tokio::spawn(run.clone().lulls());
+    }
     if schedule.seed % 8 == 2 {
         tokio::spawn(run.clone().outages());
     }
     run.engines(true).await;
     let busy_steps = run.fates.lock().steps;
     run.fates.lock().rate = 0.0;
+    if schedule.seed % 8 == 1 {
+        run.world.lake.lock().manner = Manner::Willing;
+    }
     sleep(RECOVERY).await;
     let mut invariants = run.invariants.lock();
     let at_rest = invariants.at_rest();

@@ -25,7 +25,7 @@ async fn pins_last_the_hold_and_no_longer() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_pin_that_one_planner_could_not_set_is_set_by_the_next() {
+async fn a_pin_that_one_planner_has_lost_is_set_by_the_next() {
     let mut scene = Scene::indexed(World::new(9)).await;
     let first = scene.publish_append().await;
     scene.world.rewrite();
@@ -33,12 +33,11 @@ async fn a_pin_that_one_planner_could_not_set_is_set_by_the_next() {
     sleep(Duration::from_secs(120)).await;
     // This planner sees neither the rollback to the pinned snapshot nor the rewrite after it.
     let mut other = Scene::new(&scene.world);
-    scene.world.lake.lock().manner = Manner::ReadOnly;
     scene.world.move_main(first);
     other.planner.step(false).await.unwrap();
     scene.world.rewrite();
     other.planner.step(false).await.unwrap();
-    scene.world.lake.lock().manner = Manner::Willing;
+    scene.world.remove_refs(|name| name.contains("-pin-"));
     scene.idle(125).await;
     assert!(scene.tagged().contains(&first));
     scene.idle(60).await;
@@ -79,22 +78,21 @@ async fn beside_a_busy_writer_versions_are_tagged_first_in_few_commits() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn versions_go_on_while_the_writers_win_every_race_and_are_tagged_after() {
+async fn a_version_waits_while_the_writers_win_every_race() {
     let mut scene = Scene::indexed(World::new(9)).await;
     scene.publish_append().await;
     scene.world.lake.lock().manner = Manner::Crowded;
     let mut process = Process::flawless(&scene.world);
     process.is_indexer = true;
     scene.planner = Planner::open(process.catalog(), Timing::default()).await.unwrap();
-    let (began, mut served) = (Instant::now(), Vec::new());
-    for _ in 0..10 {
-        served.push(scene.world.rewrite());
-        scene.planner.step(false).await.unwrap();
-    }
-    assert!((32..35).contains(&began.elapsed().as_secs()));
-    scene.world.lake.lock().manner = Manner::Willing;
-    scene.idle(35).await;
-    assert!(served.iter().all(|id| scene.tagged().contains(id)));
+    let (world, head) = (scene.world.clone(), scene.world.rewrite());
+    tokio::spawn(async move {
+        sleep(Duration::from_secs(600)).await;
+        world.lake.lock().manner = Manner::Willing;
+    });
+    let began = Instant::now();
+    scene.planner.step(false).await.unwrap();
+    assert!((600..605).contains(&began.elapsed().as_secs()) && scene.tagged().contains(&head));
 }
 
 #[tokio::test(start_paused = true)]
@@ -234,7 +232,7 @@ async fn denied_for(seconds: u64) -> Scene {
 
 #[tokio::test(start_paused = true)]
 async fn a_version_waits_out_denials_of_a_catalog_that_has_taken_our_commits() {
-    for seconds in [1, 17, 30] {
+    for seconds in [1, 17, 30, 100, 1000] {
         let mut scene = denied_for(seconds).await;
         let head = scene.world.rewrite();
         scene.planner.step(false).await.unwrap();
@@ -243,23 +241,26 @@ async fn a_version_waits_out_denials_of_a_catalog_that_has_taken_our_commits() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known bug B2")]
-async fn no_version_is_served_without_tags_during_a_long_denial() {
+async fn a_long_denial_is_reported_and_lets_another_planner_try() {
     let mut scene = denied_for(100).await;
-    let head = scene.world.rewrite();
-    scene.planner.step(false).await.ok();
-    assert!(scene.ask(AtLeast(head)).is_err() || scene.tagged().contains(&head), "known bug B2");
+    let (head, publisher) = (scene.world.rewrite(), scene.planner.publisher.clone());
+    let waited = tokio::time::timeout(Duration::from_secs(60), scene.planner.step(false)).await;
+    publisher.tend().await.ok();
+    assert!(waited.is_err() && scene.ask(AtLeast(head)).is_err() && publisher.is_stalled());
+    assert!(scene.load().1.error.unwrap().message.contains("no commits"));
+    scene.planner.step(false).await.unwrap();
+    assert!(scene.tagged().contains(&head) && scene.load().1.error.is_none());
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known bug B2")]
-async fn the_served_snapshot_outlasts_an_engine_that_removes_the_tags_and_expires() {
+async fn the_served_snapshot_counts_as_expired_once_an_engine_has_removed_its_tags_and_expired_it()
+{
     let mut scene = Scene::indexed(World::new(9)).await;
     let served = scene.publish_append().await;
     scene.world.remove_refs(|name| name != "main");
     scene.world.rewrite();
     scene.world.expire();
-    assert_eq!(scene.ask(Exact(served)), Ok(served), "known bug B2");
+    assert_eq!(scene.ask(Exact(served)), Err(Expired));
 }
 
 #[tokio::test(start_paused = true)]
