@@ -1,5 +1,6 @@
 """No lock of lakepin's keeps the lake's writers waiting for long."""
 
+import json
 import re
 import signal
 import time
@@ -10,11 +11,13 @@ from threading import Barrier, Event, Lock
 
 import pytest
 import sqlalchemy
-from harness import FRAME_INDEX, LAKEPIN, Lake, Service, eventually, frames, known_bug
+from harness import FRAME_INDEX, LAKEPIN, Lake, Service, eventually, frames
 from harness.outside import postgres
 from harness.processes import free_ports
 from harness.relay import Cut, Relay
+from hive_metastore.ttypes import LockState
 from pyiceberg.catalog.sql import IcebergTables
+from pyiceberg.serializers import FromInputFile
 
 NAME = "robots.frames"
 
@@ -106,7 +109,6 @@ def signal_a_commit(lake, number, start=("env", "--default-signal")):
         (signal.SIGINT, {}),
         (signal.SIGTERM, {-1: "Iceberg-1"}),
         (signal.SIGHUP, {}),
-        pytest.param(signal.SIGKILL, {}, marks=known_bug("H7")),
     ],
 )
 def test_a_command_that_is_ended_in_a_commit_leaves_no_hive_lock(
@@ -116,6 +118,25 @@ def test_a_command_that_is_ended_in_a_commit_leaves_no_hive_lock(
     metastore.locks |= others
     assert signal_a_commit(own_lake, number) == -number
     assert metastore.locks == others
+
+
+@pytest.mark.parametrize("is_indexed", [False, True], ids=["create", "keep"])
+def test_an_indexer_frees_the_hive_lock_of_a_command_that_was_killed(
+    own_lake, metastore, is_indexed
+):
+    """H7."""
+    metastore.add(own_lake.create_table(NAME, frames(0, 10)))
+    Service(own_lake, nodes=0)
+    arguments = ["index", "create", NAME, *FRAME_INDEX]
+    if is_indexed:
+        own_lake.lakepin(*arguments, "--wait")
+        arguments = ["keep", NAME, "paper"]
+    with slow_under_the_lock(own_lake) as (uri, is_locked):
+        command = own_lake.start("command", [LAKEPIN, *arguments], LAKEPIN_CATALOG=uri)
+        assert is_locked.wait(120)
+        command.kill()
+    (left,) = [lock for lock, agent in list(metastore.locks.items()) if "command" in agent]
+    eventually(lambda: left not in metastore.locks, timeout=90)
 
 
 def test_a_second_hangup_does_not_make_a_command_leave_its_hive_lock(own_lake, metastore):
@@ -156,19 +177,22 @@ def lands_under_its_lock(lake, metastore, check_s, swap_s):
     metastore.add(lake.create_table(NAME, frames(0, 10)))
     lake.lakepin("index", "create", NAME, *FRAME_INDEX)
     checks, verdicts, is_swapping, answer = Counter(), [], Event(), metastore.check_lock
+    slowed = []
 
     def answer_late(request):
         reply = answer(request)
-        checks[request.lockid] += 1
+        checks[request.lockid] += reply.state == LockState.ACQUIRED
         # The request for the lock and the wait for it come first.
-        time.sleep(check_s if checks[request.lockid] == 3 else 0)
+        if checks[request.lockid] == 3:
+            slowed.append(request.lockid)
+            time.sleep(check_s)
         return reply
 
     def slow_down(piece):
         if b"alter_table" in piece and b"no such file" not in piece and not is_swapping.is_set():
             is_swapping.set()
             time.sleep(swap_s)
-            verdicts.append(min(checks) in metastore.locks)
+            verdicts.append(slowed[0] in metastore.locks)
 
     metastore.check_lock = answer_late
     with (relay := Relay(lake.environment["LAKEPIN_CATALOG"])).serving() as uri:
@@ -185,9 +209,72 @@ def test_a_live_indexer_keeps_its_hive_lock_through_slow_calls(own_lake, metasto
     assert lands_under_its_lock(own_lake, metastore, check_s=8, swap_s=8)
 
 
-@known_bug("B79")
-def test_a_swap_that_takes_over_ten_seconds_lands_under_its_hive_lock(own_lake, metastore):
-    assert lands_under_its_lock(own_lake, metastore, check_s=0, swap_s=12)
+def refs_in_hive(metastore, table):
+    return FromInputFile.table_metadata(table.io.new_input(metastore.pointer("frames"))).refs
+
+
+def give_the_next_swaps_lock_to_a_writer(metastore):
+    """Has that swap land under a writer's lock. Returns an event for it, and the writer's swap."""
+    swap, has_landed, seen = metastore.alter_table_with_environment_context, Event(), []
+
+    def swap_late(database, name, entry, context):
+        is_real = context.properties["expected_parameter_value"] == metastore.pointer(name)
+        if is_real and not seen:
+            seen.append(metastore.tables[name])
+            ours = min(metastore.locks)
+            metastore.locks[-1] = "Iceberg-1"
+            del metastore.locks[ours]
+            metastore.after_swap = has_landed.set
+        swap(database, name, entry, context)
+
+    def overwrite():
+        metastore.tables["frames"] = seen[0]
+        del metastore.locks[-1]
+
+    metastore.alter_table_with_environment_context = swap_late
+    return has_landed, overwrite
+
+
+def test_no_version_rests_on_tags_that_a_writer_can_still_overwrite(own_lake, metastore):
+    """B79."""
+    metastore.add(table := own_lake.create_table(NAME, frames(0, 10)))
+    with Service(own_lake, nodes=0):
+        own_lake.lakepin("index", "create", NAME, *FRAME_INDEX, "--wait")
+    metastore.locks.clear()
+    own_lake.catalog.drop_table(NAME)
+    table = own_lake.catalog.register_table(NAME, metastore.pointer("frames"))
+    table.append(frames(10, 10))
+    metastore.add(table)
+    head = table.metadata.current_snapshot_id
+
+    def is_served():
+        status = json.loads(own_lake.lakepin("index", "status", NAME, "--json").stdout)
+        return status["indexed_snapshot"] == str(head)
+
+    has_landed, overwrite = give_the_next_swaps_lock_to_a_writer(metastore)
+    Service(own_lake, nodes=0)
+    assert has_landed.wait(120)
+    asked = metastore.locks_asked_for
+    eventually(lambda: is_served() or metastore.locks_asked_for > asked + 1, timeout=120)
+    assert not is_served()
+    overwrite()
+    eventually(is_served, timeout=120)
+    refs = refs_in_hive(metastore, table).items()
+    assert head in {ref.snapshot_id for name, ref in refs if name.startswith("lakepin-")}
+
+
+def test_keep_confirms_no_tag_that_a_writer_can_still_overwrite(own_lake, metastore):
+    """B79."""
+    metastore.add(table := own_lake.create_table(NAME, frames(0, 10)))
+    with Service(own_lake, nodes=0):
+        own_lake.lakepin("index", "create", NAME, *FRAME_INDEX, "--wait")
+    metastore.locks.clear()
+    has_landed, overwrite = give_the_next_swaps_lock_to_a_writer(metastore)
+    command = own_lake.start("keep", [LAKEPIN, "keep", NAME, "paper"])
+    assert has_landed.wait(120)
+    eventually(lambda: command.poll() is not None or len(metastore.locks) > 1)
+    overwrite()
+    assert command.wait(120) == 0 and "paper" in refs_in_hive(metastore, table)
 
 
 def test_a_cluster_that_stops_lets_its_indexer_give_up_a_hive_lock(own_lake, metastore):

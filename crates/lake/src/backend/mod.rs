@@ -115,6 +115,15 @@ pub trait Backend: Send + Sync {
         Ok(false)
     }
 
+    /// Where writers take turns by a lock, the state of `table` at a moment when none of them held it.
+    async fn load_between_writers(
+        &self,
+        _: &Table,
+        _known: Option<LoadedTable>,
+    ) -> Result<Option<LoadedTable>> {
+        Ok(None)
+    }
+
     /// Creates a table, and its namespace if need be.
     async fn create(&self, name: &TableName, creation: TableCreation) -> Result<LoadedTable>;
 

@@ -89,6 +89,11 @@ pub(super) trait Pointers: Send + Sync + 'static {
         Ok(())
     }
 
+    /// Fails unless a lock that we were given is still ours.
+    async fn check_lock(&self, _lock: i64) -> Result<()> {
+        Ok(())
+    }
+
     /// Gives up a lock, or the wait for it.
     async fn unlock(&self, _lock: i64) -> Result<()> {
         Ok(())
@@ -164,20 +169,18 @@ impl<P: Pointers> PointerCatalog<P> {
             self.pointers.rehearse(&commit.name).await?;
             self.rehearsed.lock().insert(commit.name.clone());
         }
-        let outcome = self.see_through(&mut commit).await;
+        let mut outcome = self.see_through(&mut commit).await;
         if let Err(Error::Denied(_)) = outcome {
             self.rehearsed.lock().remove(&commit.name);
         }
         if let Some(lock) = commit.lock {
-            let pointers = self.pointers.clone();
-            let unlocking = tokio::spawn(async move {
-                while pointers.unlock(lock).await.is_err() {
-                    sleep(UNLOCK_PAUSE).await;
-                }
-            });
-            if timeout(UNLOCK_PATIENCE, unlocking).await.is_err() {
-                tracing::warn!(table = %commit.name, lock, "cannot unlock yet, so writers wait");
+            if outcome.is_ok()
+                && let Err(error) = self.pointers.check_lock(lock).await
+            {
+                let doubt = format!("its lock may have gone to a writer before it landed: {error}");
+                outcome = Err(Error::CommitUnknown(doubt));
             }
+            give_up(self.pointers.clone(), &commit.name, lock).await;
         }
         for location in &commit.unsent {
             if let Err(error) = self.storage.delete(location).await {
@@ -290,6 +293,17 @@ impl<P: Pointers> PointerCatalog<P> {
     }
 }
 
+async fn give_up(pointers: Arc<impl Pointers>, table: &TableName, lock: i64) {
+    let unlocking = tokio::spawn(async move {
+        while pointers.unlock(lock).await.is_err() {
+            sleep(UNLOCK_PAUSE).await;
+        }
+    });
+    if timeout(UNLOCK_PATIENCE, unlocking).await.is_err() {
+        tracing::warn!(%table, lock, "cannot unlock yet, so writers wait");
+    }
+}
+
 #[async_trait]
 impl<P: Pointers> Backend for PointerCatalog<P> {
     fn folds_names(&self) -> bool {
@@ -365,6 +379,31 @@ impl<P: Pointers> Backend for PointerCatalog<P> {
 
     async fn is_first_pointer(&self, name: &TableName) -> Result<bool> {
         self.pointers.is_first_pointer(name).await
+    }
+
+    async fn load_between_writers(
+        &self,
+        table: &Table,
+        known: Option<LoadedTable>,
+    ) -> Result<Option<LoadedTable>> {
+        let (pointers, name) = (self.pointers.clone(), table.name.clone());
+        let properties: Properties = table.metadata.properties().clone().into_iter().collect();
+        // As for a commit, a task of its own leaves no lock behind.
+        let read = tokio::spawn(async move {
+            let mut lock = None;
+            let locked = pointers.lock(&name, &properties, &mut lock).await;
+            let Some(lock) = lock else { return locked.map(|()| None) };
+            let location = match locked {
+                Ok(()) => pointers.get(&name).await,
+                Err(error) => Err(error),
+            };
+            give_up(pointers, &name, lock).await;
+            location.map(Some)
+        });
+        match read.await.map_err(|lost| Error::Catalog(lost.to_string()))?? {
+            Some(location) => self.load_from(location, &table.name, known).await.map(Some),
+            None => Ok(None),
+        }
     }
 
     async fn create(&self, name: &TableName, mut creation: TableCreation) -> Result<LoadedTable> {

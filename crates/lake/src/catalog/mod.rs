@@ -263,6 +263,19 @@ impl Catalog {
         self.discovery.remember(name, loaded?).await
     }
 
+    /// `table`, or another state of it, such that no writer can still overwrite the commits that it shows.
+    /// On Hive, a swap that has outlived its lock can land under a writer's, and last only until that
+    /// writer's own. What [`Self::commit`] returns is settled already.
+    pub async fn settled(&self, table: &Table) -> Result<Table> {
+        let name = &table.name;
+        let load = self.loader.backend.load_between_writers(table, self.loader.known(name));
+        let loaded = if self.is_command { load.await } else { limited(load, Error::Catalog).await };
+        let Some(loaded) = loaded? else { return Ok(table.clone()) };
+        let settled = self.discovery.remember(name, loaded).await?;
+        let is_same = settled.metadata.uuid() == table.metadata.uuid();
+        is_same.then_some(settled).ok_or_else(|| Error::NoSuchTable(name.clone()))
+    }
+
     /// Creates a table, and its namespace if need be. The name in `creation` is ignored.
     pub async fn create_table(&self, name: &TableName, creation: TableCreation) -> Result<Table> {
         let loaded =

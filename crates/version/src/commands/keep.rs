@@ -195,6 +195,9 @@ async fn set_tag(
     let (mut table, found) = (table.clone(), mark_in(table, name));
     let mark = mark.or(found).unwrap_or(TagMark::PLAIN);
     for tries in 1.. {
+        if table.refs.contains_key(name) {
+            table = catalog.settled(&table).await?;
+        }
         require_free(&table, name, snapshot_id)?;
         // Of two commands that keep one name at once, the first holds.
         if mark_in(&table, name).is_some_and(|it| it == mark || Some(it) != found) {
@@ -271,7 +274,7 @@ async fn remove_tag(catalog: &Catalog, table: &Table, name: &str) -> Result<Tabl
             outcome => return Ok(outcome?),
         }
         // The commit may have landed, although its reply did not say so.
-        let now = catalog.load(&table.name).await?;
+        let now = catalog.settled(&catalog.load(&table.name).await?).await?;
         if !now.refs.contains_key(name) {
             return Ok(now);
         }

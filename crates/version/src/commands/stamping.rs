@@ -162,7 +162,7 @@ pub(crate) async fn stamp(
     let mut tries = 0;
     loop {
         tries += 1;
-        match try_to_stamp(catalog, &reloaded(catalog, table).await?, index).await {
+        match try_to_stamp(catalog, &base_of_try(catalog, table, tries).await?, index).await {
             Err(error) if is_worth_another_try(&error, tries) => {}
             outcome => return outcome,
         }
@@ -212,7 +212,7 @@ pub(crate) async fn strip(
     of: Option<lakepin_blocks::ObjectId>,
 ) -> Result<()> {
     for tries in 1..=MAX_TRIES {
-        let table = reloaded(catalog, table).await?;
+        let table = base_of_try(catalog, table, tries).await?;
         if !has_traces(&table) || properties::stamp(&table).is_some_and(|it| Some(it) != of) {
             return Ok(());
         }
@@ -222,6 +222,12 @@ pub(crate) async fn strip(
         }
     }
     Err(LakeError::Conflict("the index's properties keep coming back".into()).into())
+}
+
+/// A try after the first may find an earlier one's commit, which counts only once it is settled.
+async fn base_of_try(catalog: &Catalog, table: &Table, tries: u32) -> lakepin_lake::Result<Table> {
+    let now = reloaded(catalog, table).await?;
+    if tries > 1 { catalog.settled(&now).await } else { Ok(now) }
 }
 
 pub(crate) async fn reloaded(catalog: &Catalog, table: &Table) -> lakepin_lake::Result<Table> {

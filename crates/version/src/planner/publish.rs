@@ -157,7 +157,8 @@ impl Publisher {
             if let Some(root) = publication.current {
                 // Last of all, since an engine may have removed our tags during all of the above.
                 self.follower.refresh_table().await?;
-                if !self.may_serve(root) {
+                let has_tags = Box::pin(self.recorder.has_settled_tags(root.snapshot_id())).await?;
+                if !(has_tags && self.may_serve(root)) {
                     drop(fence);
                     self.await_tags(Some(root)).await?;
                     fence = self.fence.lock().await;

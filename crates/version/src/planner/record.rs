@@ -51,6 +51,8 @@ struct Books {
     is_dropped: bool,
     /// The table as our last commit left it, and when.
     committed: Option<(Table, Instant)>,
+    /// The last guard of which it is known that no writer can overwrite its commit.
+    settled_guard: Option<String>,
     /// Why a version last had to wait, as it was logged.
     complaint: String,
 }
@@ -58,9 +60,8 @@ struct Books {
 impl Books {
     fn observe(&mut self, table: &Table) {
         let metadata = &table.metadata;
-        let guards = tags(table).into_iter().filter(|tag| tag.is_guard).map(|tag| tag.name);
         let written = (metadata.current_snapshot_id(), metadata.last_sequence_number());
-        let guard = guards.max();
+        let guard = guard_of(table);
         self.has_seen_tags |= guard.is_some();
         self.pace.observe(written, guard);
         self.pins.observe(table);
@@ -75,6 +76,10 @@ impl Books {
 
     fn takes_tags(&self, index: &Index) -> bool {
         index.may_commit() && !self.refuses_tags && may_tag(&index.table)
+    }
+
+    fn waits_for_tags(&self, index: &Index) -> bool {
+        self.takes_tags(index) && !self.is_dropped && !self.pace.has_given_up()
     }
 
     fn need(&mut self, index: &Index) -> Option<CommitNeed> {
@@ -166,6 +171,7 @@ impl Recorder {
             is_dropped: false,
             complaint: String::new(),
             committed: None,
+            settled_guard: None,
         });
         Self { follower, hold: timing.hold, turn: Arc::default(), books }
     }
@@ -174,8 +180,29 @@ impl Recorder {
     pub fn holds_up(&self, index: &Index, next: Option<i64>) -> bool {
         let mut books = self.books.lock();
         books.observe(&index.table);
-        let is_hopeless = books.is_dropped || books.pace.has_given_up();
-        books.takes_tags(index) && !is_hopeless && !books.pins.allow(index, next)
+        books.waits_for_tags(index) && !books.pins.allow(index, next)
+    }
+
+    /// Whether such a version has the tags that it needs, and they are [settled](Catalog::settled).
+    pub async fn has_settled_tags(&self, next: Option<i64>) -> Result<bool> {
+        let index = self.follower.latest();
+        if self.holds_up(&index, next) {
+            return Ok(false);
+        }
+        let is_known = self.books.lock().settled_guard == guard_of(&index.table);
+        if is_known || !self.books.lock().waits_for_tags(&index) {
+            return Ok(true);
+        }
+        match self.follower.catalog.settled(&index.table).await {
+            Ok(settled) => {
+                self.books.lock().settled_guard = guard_of(&settled);
+                Ok(settled.refs == index.table.refs)
+            }
+            Err(LakeError::Conflict(_)) => Ok(false),
+            // An indexer that may not lock the table has made no swap, and can set no better tags.
+            Err(LakeError::Denied(_)) => Ok(true),
+            Err(error) => Err(error.into()),
+        }
     }
 
     pub fn is_stalled(&self) -> bool {
@@ -265,6 +292,7 @@ impl Recorder {
         }
         let after = outcome?;
         self.books.lock().committed = Some((after.clone(), Instant::now()));
+        self.books.lock().settled_guard = guard_of(&after);
         self.books.lock().pins.note_commit(&index.table, &after, began);
         if properties::folder(&after).is_none() {
             // The commit had no guard to assert, and has landed after a drop.
@@ -323,6 +351,10 @@ impl Recorder {
         self.books.lock().refuses_tags = post.is_some() && tags(&after).is_empty();
         Ok(after)
     }
+}
+
+fn guard_of(table: &Table) -> Option<String> {
+    tags(table).into_iter().filter(|tag| tag.is_guard).map(|tag| tag.name).max()
 }
 
 /// Whether the table has no head, as after it was replaced by an empty one, and no query can still be

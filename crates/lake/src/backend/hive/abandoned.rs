@@ -1,9 +1,9 @@
-//! Frees the locks that an indexer has left, since it was killed, paused or cut off.
+//! Frees the locks that an indexer or a command has left, since it was killed, paused or cut off.
 //!
-//! A live indexer renews its lock while it swaps, and no lock is freed before its holder has stopped
-//! waiting for a swap. A later swap may yet arrive, but the metastore checks that, and an indexer
-//! mends a commit of its own that a writer overwrites. A command's lock is never freed, since neither
-//! holds for it.
+//! A live holder renews its lock while it swaps, and no lock is freed before its holder has stopped
+//! waiting for a swap. A later swap may yet arrive, but the metastore checks that, and nobody relies on
+//! it before it is [settled](crate::Catalog::settled). The lock of a command that may make an unchecked
+//! swap is never freed.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::calls::Lock;
-use super::pool::{INDEXER, Pool};
+use super::pool::{CHECKED_COMMAND, INDEXER, Pool};
 use super::thrift::SILENCE_LIMIT;
 use crate::Result;
 
@@ -75,7 +75,7 @@ impl Looks {
     }
 }
 
-/// Returns the indexers' locks that are left.
+/// Returns those that may yet be abandoned.
 fn free_abandoned(
     pool: &Pool,
     (database, name): &HiveTable,
@@ -85,12 +85,14 @@ fn free_abandoned(
     let asked = Instant::now();
     let locks = pool.repeatable(|hive| hive.locks(database, name))?;
     let mut left = Vec::new();
-    for lock in locks.into_iter().filter(|lock| lock.agent.starts_with(INDEXER)) {
+    let may_go =
+        |lock: &Lock| [INDEXER, CHECKED_COMMAND].iter().any(|it| lock.agent.starts_with(it));
+    for lock in locks.into_iter().filter(may_go) {
         let unchanged = before.iter().find(|seen| seen.lock == lock);
         let since = unchanged.map_or_else(Instant::now, |seen| seen.since);
         if asked.saturating_duration_since(since) >= ABANDONED_AFTER {
             pool.repeatable(|hive| hive.unlock(lock.id))?;
-            tracing::warn!(database, name, lock.id, "freed a lock that an indexer had left");
+            tracing::warn!(database, name, lock.id, "freed a lock that lakepin had left");
         } else {
             left.push(SilentLock { lock, since });
         }

@@ -21,7 +21,7 @@ use tokio::time::{sleep, timeout};
 
 use self::abandoned::Looks;
 pub use self::own_locks::OwnLocks;
-use self::pool::{COMMAND, INDEXER, Pool};
+use self::pool::{CHECKED_COMMAND, COMMAND, INDEXER, Pool};
 use self::thrift::Connection;
 use super::metastore::{self, database};
 use super::pointer::{Pointers, Swap};
@@ -86,7 +86,7 @@ impl Hive {
     async fn watch(&self, swap: &Swap, lock: i64) {
         loop {
             sleep(WATCH_PAUSE).await;
-            self.blocking(move |pool| pool.repeatable(|hive| hive.await_lock(lock))).await.ok();
+            self.check_lock(lock).await.ok();
             if self.get(&swap.name).await.is_ok_and(|now| now.as_ref() == Some(&swap.new)) {
                 return;
             }
@@ -150,7 +150,11 @@ impl Pointers for Hive {
             return Ok(());
         }
         let (database, name) = parts(name)?;
-        let role = if self.is_command { COMMAND } else { INDEXER };
+        let role = match self.is_command {
+            true if self.relies_on_lock => COMMAND,
+            true => CHECKED_COMMAND,
+            false => INDEXER,
+        };
         let request = move |pool: &Pool| pool.request_lock(&database, &name, role);
         let id = match *lock {
             Some(id) => id,
@@ -163,6 +167,10 @@ impl Pointers for Hive {
         let wait =
             move |hive: &mut Connection| hive.await_lock_unless(id, || own_locks.is_closed());
         self.blocking(move |pool| pool.repeatable(wait)).await
+    }
+
+    async fn check_lock(&self, lock: i64) -> Result<()> {
+        self.blocking(move |pool| pool.repeatable(|hive| hive.await_lock(lock))).await
     }
 
     async fn unlock(&self, lock: i64) -> Result<()> {
@@ -189,7 +197,7 @@ impl Pointers for Hive {
 
     async fn swap(&self, swap: &mut Swap, lock: &mut Option<i64>) -> Result<bool> {
         let (at, held) = (Arc::new(parts(&swap.name)?), *lock);
-        let may_be_freed = held.filter(|_| !self.is_command);
+        let may_be_freed = held.filter(|_| !self.relies_on_lock);
         let _renewal = may_be_freed.map(|lock| abandoned::renew(self.pool.clone(), lock));
         let place = at.clone();
         let read = move |hive: &mut Connection| {

@@ -12,6 +12,8 @@ use crate::{Error, Result};
 /// These start the names of our requests for a lock.
 pub const INDEXER: &str = "lakepin-indexer-";
 pub const COMMAND: &str = "lakepin-command-";
+/// That of a command which swaps only where the metastore checks that.
+pub const CHECKED_COMMAND: &str = "lakepin-checked-command-";
 const MAX_IDLE_CONNECTIONS: usize = 4;
 /// The pauses before each search for a lock whose request got no reply, and may still be under way.
 const LOCK_SEARCH_PAUSES_S: [u64; 4] = [0, 1, 2, 4];
