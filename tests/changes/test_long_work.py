@@ -265,7 +265,7 @@ def test_a_batch_on_an_older_snapshot_outlasts_an_expiry(own_service):
 def test_later_pages_keep_a_snapshot_whose_tag_has_gone(own_service):
     service = own_service(**SHORT_LIVED)
     table, older = with_older_snapshot(service)
-    table.refresh().manage_snapshots().create_tag(older.snapshot_id, "paper").commit()
+    service.lake.lakepin("keep", name_of(table), "paper", f"--snapshot={older.snapshot_id}")
     pages = service.pages(table, snapshot={"ref": "paper"}, limit=1, select=["frame_id"])
     found = ids(next(pages))
     assert older.snapshot_id not in pins(table)
@@ -307,7 +307,6 @@ def test_a_batch_on_an_older_snapshot_outlasts_an_expiry_while_no_indexer_runs(o
     assert outcomes(lines) == [10] * 12
 
 
-@known_bug("B3")
 @pytest.mark.parametrize("is_moved", [False, True], ids=["removed", "moved"])
 def test_a_cursor_outlasts_an_expiry_that_follows_the_loss_of_its_tag(own_service, is_moved):
     service = own_service(**SHORT_LIVED)

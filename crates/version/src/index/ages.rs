@@ -8,7 +8,7 @@ use lakepin_lake::Table;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::metadata::tags::guard_post;
+use crate::metadata::tags::{guard_post, kept};
 use crate::stored::holds::{HeldSnapshot, ReadSnapshot};
 use crate::stored::state::IndexState;
 use crate::times::LONGEST_READING_HOLDS;
@@ -73,7 +73,9 @@ impl ReaderAges {
         let passed = self.counted_at.replace(now).map_or(Duration::ZERO, |at| (now - at).min(hold));
         self.kept_for.retain(|&id, _| table.metadata.snapshot_by_id(id).is_some());
         let ids = state.holds.readings().iter().map(ReadSnapshot::snapshot_id);
-        for id in ids.filter(|&id| Some(id) != guard_post(table)) {
+        let stays_anyway =
+            |id| Some(id) == guard_post(table) || kept(table).iter().any(|it| it.snapshot_id == id);
+        for id in ids.filter(|&id| !stays_anyway(id)) {
             *self.kept_for.entry(id).or_default() += passed;
         }
         let spent = self.kept_for.keys().copied().filter(|&id| !self.has_time(id, hold));

@@ -4,15 +4,15 @@ use lakepin_lake::Table;
 use serde::{Deserialize, Serialize};
 
 use crate::index::Index;
+use crate::metadata::mark::TagMark;
 use crate::metadata::snapshots::needs_pin;
-use crate::metadata::tags::{kept, tags};
+use crate::metadata::tags::tags;
 use crate::rules::properties;
-use crate::times::{Timing, wall_clock_ms};
 
 /// What keeps a retained snapshot's files from expiry for the next hold.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Protection {
-    /// There is no pin to ask for: the served snapshot has all its files, a user's tag keeps it, or
+    /// There is no pin to ask for: the served snapshot has all its files, `keep` has named it, or
     /// the indexers set no tags in this catalog.
     Settled,
     /// The pin that a node has asked for.
@@ -47,8 +47,7 @@ fn gets_tags(table: &Table) -> bool {
     !tags(table).is_empty() && properties::have_a_version(table)
 }
 
+/// Whether `keep` has named it. Any other tag may age out, or be moved by a job, while it is read.
 pub(crate) fn is_kept_by_a_user(table: &Table, snapshot_id: i64) -> bool {
-    let soon_ms = wall_clock_ms() + Timing::default().hold.as_millis() as i64;
-    let mut tags = kept(table).into_iter().filter(|tag| tag.snapshot_id == snapshot_id);
-    tags.any(|tag| tag.expires_at_ms.is_none_or(|at_ms| at_ms > soon_ms))
+    table.refs.values().any(|it| it.snapshot_id == snapshot_id && TagMark::of(it).is_some())
 }
