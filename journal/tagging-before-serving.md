@@ -158,7 +158,7 @@ These are dev builds on 32 cores at a load of 120 to 170, with `--faults 80 --se
 
 A version becomes current only while lakepin's tags protect the files of its snapshot and of the one that it supersedes. So expiry cannot break a query during the hold, even straight after a compaction.
 The guard is enough unless a commit has removed files. While lakepin's commits fail, new versions wait, and after 60 s queries get `index_behind`.
-But once they have been denied, or have lost every race on REST or Glue, for 32 s, versions go without tags. That is [known issue](../README.md#known-issues) B2.
+But once they have been denied, or have lost every race on REST or Glue, for 32 s, versions go without tags. That was [B2](bugs/B2-tags-turned-off.md), which is fixed.
 
 A writer that meets a commit of lakepin's has to start again, so the planner commits seldom.
 

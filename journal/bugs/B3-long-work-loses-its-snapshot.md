@@ -1,6 +1,6 @@
 # B3: expiry ends a long batch, and a cursor on a named snapshot (fixed where a pin can be had)
 
-**What users can still meet.** Expiry can end a cursor or a batch whose snapshot [has no reader's pin](../tagging-before-serving.md#snapshots-that-are-being-read): on `exact`, `ref` or `as_of` if no commit can set it in time, as without indexers or on an idle REST table, and once readers have held that snapshot for six hours. On an idle REST table that also ends a slow cursor on a replaced head, once the hold's pin is past its maximum age of about 12 minutes. A cursor on `ref` can end within its 70 s if the tag is removed or moved, and an expiry follows before the next page has had the snapshot pinned. Use `lakepin keep` for such work.
+**What users can still meet.** Expiry can end a cursor or a batch whose snapshot [has no reader's pin](../tagging-before-serving.md#snapshots-that-are-being-read): on `exact`, `ref` or `as_of` if no commit can set it in time, as without indexers or on an idle REST table, and once readers have held that snapshot for six hours. On an idle REST table that also ends a slow cursor on a replaced head, once the hold's pin is past its maximum age of about 12 minutes. A cursor on `ref` can end within its 70 s if `keep --release` removes its name, and an expiry follows before the next page has had the snapshot pinned. Use `lakepin keep` for such work.
 
 **Found by** the history checker, before release 0.3.0. The checker and the docs were then loosened to allow both.
 
@@ -13,7 +13,7 @@ A batch asks every 4 s, later pages ask too, and the first page on a named snaps
 |---|---|
 | One commit a second | Readers' pins ride on the commits that are due anyway. All readers share one more for each hold, with three in a row, and one commit carries all that wait |
 | They used up the room in the metadata log on REST | They get no commit where the server deletes files, and none that could fail an open transaction |
-| Pins never went on an idle REST table | None is set there. Those from before go with the next snapshot or the guard's renewal, so within 12 hours |
+| Pins never went on an idle REST table | None is set there. Those from before go with the next snapshot or 12 hours after their maximum age |
 | Later pages did not renew | They do |
 
 Three more cases came up in the design. A snapshot that was only appended to has no pin, so it can expire before its batch has asked: the nearest tagged descendant is then pinned, and clean-up spares the root that the request names.
@@ -26,7 +26,8 @@ So work goes without a pin in these cases:
 
 - No indexer runs, or readers have used their commits, or the table is on REST and idle, or 256 snapshots are listed, or the query's deadline comes first.
 - Readers have kept the snapshot for six hours. That is counted in the planner's memory, like the hold, so a restart lengthens it.
-- A user's tag kept the snapshot, and an expiry follows its removal before the next page has asked. Pinning such snapshots would make `keep --release` and an expiry free nothing.
+- `keep` had named the snapshot, and an expiry follows its release before the next page has asked. Pinning such snapshots is possible, but `keep --release` and an expiry would then free nothing for minutes, and no way of reading would be free of commits.
+  An engine's tag used to count too. A job may move that at any time, so its snapshot now gets a pin like any other, which costs it none of its six hours. Its first page waits for that, and it shares the readers' commits. `test_a_cursor_outlasts_an_expiry_that_follows_the_loss_of_its_tag` shows it.
 - An expiry that had read the table before the pin was set takes the pin with it.
 
 A rule that refused new pins to a snapshot which an expiry had passed over would need no clock. It was dropped on paper: a reader of all retained snapshots lets no expiry show, and PyIceberg's expiry by id looks the same.

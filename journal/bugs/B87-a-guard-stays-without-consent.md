@@ -11,9 +11,10 @@ A rename, which ends the consent, and the upgrade of such a table lead to the sa
 
 **Test.** `test_a_guard_that_lakepin_may_no_longer_move_goes_or_is_reported`.
 
-## What is open
+## The limit
 
 The same follows wherever lakepin begins to withhold its commits: on Glue after the upgrade, when an old Trino first writes, and on REST without `risk-clones`. A last commit that removes the tags would run the very risk that is to be avoided, so none is made.
-Spark's and Trino's expiry honours the tags' maximum age, so only tables that PyIceberg expires keep them for good.
+A model that did not write this has checked it. A tag goes only by a commit or by its age, and lakepin learns that the consent has ended only afterwards. The age is no way out either, since it cost tables their rows in [L80](L80-expiry-deletes-live-files-after-our-last-tag.md).
+So the guard now stays under every engine, and `doctor`, `index drop` and the docs say how to remove it safely.
 
-**Test.** `test_no_tag_of_ours_holds_expiry_back_once_our_commits_are_withheld` is expected to fail.
+**Test.** `test_a_drop_says_how_to_remove_the_tags_once_our_commits_are_withheld`.

@@ -1,6 +1,6 @@
 # H7: lakepin stopped the lake's writers
 
-**What users can still meet.** On Hive, a command that is killed during its commit, as by SIGKILL or by the two SIGTERMs that GNU `timeout` sends, leaves writers waiting until its lock lapses. A commit of lakepin's can fail a writer's commit that is not retried, such as Spark's `ALTER TABLE`, or on REST a transaction that stays open for over a minute. The writer gets an error, and must run it again.
+**The limit.** A commit of lakepin's can fail a writer's commit that is not retried, such as Spark's `ALTER TABLE`, or on REST a transaction that stays open for over a minute. The writer gets an error, and must run it again.
 
 **Found by** three model testers, and in the project's own documents. It had six ways. Five are fixed, and the slow transaction only in its usual case.
 
@@ -30,11 +30,11 @@ An interrupted command does not unlock at once, since its swap may be under way,
 
 Doing without the lock on SQLite would have been simpler. A slow indexer beside a writer that never pauses would then never win a race, and would serve without tags.
 
-**Still open.** Any commit can meet another, so a writer that does not retry can fail. Only an index with no tags avoids that, which a role without the right to commit gives.
-On REST, some commits cannot wait: the guard's renewal twice a day, a late tag, and the record of a first or altered index. Nothing in a request can set the server's time, short of adding a snapshot.
-Doing without the renewal would let an expiry drop the guard of an idle table, and the next compaction could then end every cursor. Doing without its maximum age would let an abandoned index keep a snapshot for ever.
-A killed command's Hive lock cannot be told from a paused one's, and freeing that lost commits, as above. Readers' pins (B3) get no commit of their own on REST outside the 45 s.
-Three tests are marked for H7: a writer that does not retry, a late tag on REST, and a command that gets SIGKILL. A pause of the whole container also stops the child, and [H49](H49-pause-inside-a-sqlite-statement.md) is about pauses inside other statements.
+**Why the rest is a limit.** A model that did not write this has checked it. Any commit can meet another, so a writer that does not retry can fail. Only an index with no tags avoids that, which a role without the right to commit gives.
+On REST, some commits cannot wait: the release of a pin that is 12 hours overdue, a late tag, and the record of a first or altered index. Nothing in a request can set the server's time, short of adding a snapshot.
+A killed command's Hive lock cannot be told from a paused one's. But since [B79](B79-a-live-indexer-loses-its-hive-lock.md) no command confirms a swap that has outlived its lock, so commands now renew their locks, and indexers free them too
+(`test_an_indexer_frees_the_hive_lock_of_a_command_that_was_killed`). The lock of a command with `risk-late-commits` is never freed, since nothing else holds its swap back. Readers' pins (B3) get no commit of their own on REST outside the 45 s.
+The last two tests of `test_writers.py` show the limit. A pause of the whole container also stops the child, and [H49](H49-pause-inside-a-sqlite-statement.md) is about pauses inside other statements.
 
 **Cost.** On REST, a pin on an idle table stays until the next snapshot, or until an expiry that honours its maximum age. A locked retry on SQLite starts a process.
 Hive gets one `show_locks` every 2 s for each indexed table and each indexer. Looks by every indexer caused [B79](B79-a-live-indexer-loses-its-hive-lock.md). The parts are new in format 4.

@@ -53,13 +53,13 @@ def test_an_old_trino_whose_snapshots_have_expired_meets_no_commit(own_lake):
     assert table.refresh().metadata_location == written
 
 
-@known_bug("B87")
-def test_no_tag_of_ours_holds_expiry_back_once_our_commits_are_withheld(own_lake):
+def test_a_drop_says_how_to_remove_the_tags_once_our_commits_are_withheld(own_lake):
     table, service = own_lake.create_table(NAME, frames(0, 10)), Service(own_lake, nodes=1)
     service.index(table, "--filter=frame_id")
     table.refresh().overwrite(frames(10, 10), snapshot_properties=OLD_TRINO)
-    own_lake.lakepin("index", "drop", NAME)
-    assert set(table.refresh().refs()) == {"main"}
+    written = table.metadata_location
+    assert "a tag of your own" in own_lake.lakepin("index", "drop", NAME).stderr
+    assert table.refresh().metadata_location == written
 
 
 def test_an_index_is_built_although_the_stamp_of_one_elsewhere_could_not_be_removed(own_lake):

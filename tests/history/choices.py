@@ -10,7 +10,7 @@ FRESH_SECONDS = 60
 NAMING = {"exact", "ref", "as_of"}
 NAMED_WORK_ENDED = "expiry ended a cursor or a batch on a named snapshot"
 UNPINNED_WORK_ENDED = "expiry ended work on a named snapshot before its pin could come"
-OUR_TAGS, READERS_PINS = "lakepin-", "lakepin-pin-read-"
+READERS_PINS = "lakepin-pin-read-"
 # In good health, a reader's pin has come with one of the commits of this time.
 PIN_SECONDS = 15
 STATUSES = {
@@ -134,7 +134,7 @@ class Choices:
 
     def went_unpinned(self, snapshot, began, done):
         """Whether it expired in a way that is left of known bug B3: with no reader's pin of under a
-        hold, and either at once, or beside a fault, or after a user's tag had kept it."""
+        hold, and either at once or beside a fault."""
         if not self.timeline.has_expired(snapshot, done):
             return False
         expired_at = self.timeline.expired_at[snapshot]
@@ -145,11 +145,9 @@ class Choices:
         *earlier, last, _ = self.timeline.between(expired_at - self.hold_seconds, expired_at)
         # An expiry that was already on its way takes the last state's tags with it.
         gone = tags(earlier[1:]) - tags([*earlier[:1], last])
-        meanwhile = tags(self.timeline.between(began, expired_at))
         return not any(name.startswith(READERS_PINS) for name in gone) and bool(
             expired_at < began + PIN_SECONDS
             or overlapping(self.felt, {"sent": began - PIN_SECONDS, "done": expired_at})
-            or any(not name.startswith(OUR_TAGS) for name in meanwhile)
         )
 
     def has_other_columns(self, exchange):

@@ -5,24 +5,40 @@ use iceberg::{TableRequirement, TableUpdate};
 use lakepin_lake::{Catalog, Properties, Table};
 
 use crate::metadata::mark::TagMark;
-use crate::metadata::tags::{KeptTag, OwnTag, kept, tags};
+use crate::metadata::tags::{
+    KeptTag, OwnTag, guard_for_a_gap, is_our_name, kept, sets_a_guard, tags,
+};
 use crate::rules::properties;
 
 /// Commits `updates`, and asserts and removes every guard that `table` has. A catalog can assert a
 /// tag but not a property, so this is what makes the later of two overlapping commits fail.
+/// The table is left without a guard only if that [is safe](crate::metadata::gaps).
 pub(crate) async fn commit_guarded(
     catalog: &Catalog,
     table: &Table,
+    updates: Vec<TableUpdate>,
+) -> lakepin_lake::Result<Table> {
+    commit_guarded_if(catalog, table, Vec::new(), updates).await
+}
+
+/// The same with further `requirements`.
+pub(crate) async fn commit_guarded_if(
+    catalog: &Catalog,
+    table: &Table,
+    mut requirements: Vec<TableRequirement>,
     mut updates: Vec<TableUpdate>,
 ) -> lakepin_lake::Result<Table> {
     let guards: Vec<_> = tags(table).into_iter().filter(|tag| tag.is_guard).collect();
+    if !tags(table).is_empty() && !updates.iter().any(sets_a_guard) {
+        updates.extend(guard_for_a_gap(table, is_our_name));
+    }
     updates.extend(guards.iter().map(OwnTag::removal));
-    let (mut requirements, upgrades): (Vec<_>, Vec<_>) = upgrades(table).into_iter().unzip();
-    requirements.extend(guards.iter().map(OwnTag::assertion));
+    let (unchanged, upgrades): (Vec<_>, Vec<_>) = upgrades(table).into_iter().unzip();
+    requirements.extend(unchanged.into_iter().chain(guards.iter().map(OwnTag::assertion)));
     catalog.commit(table, requirements, [updates, upgrades].concat()).await
 }
 
-/// Removes all our properties and tags.
+/// Removes all our properties and tags, but for a guard that a gap needs.
 pub(crate) async fn erase(catalog: &Catalog, table: &Table) -> lakepin_lake::Result<Table> {
     let mut updates = properties::replacing(table, Properties::new());
     updates.extend(tags(table).iter().filter(|tag| !tag.is_guard).map(OwnTag::removal));

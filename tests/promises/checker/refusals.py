@@ -137,7 +137,7 @@ def check_end_of_cursor(choices, snapshot, page):
     named = (replace(it, received=page["received"]) for it in choices if not it.is_of_head)
     if any("snapshot_expired" in true_errors(it) for it in named):
         return
-    # And B2: a replace or a restore can remove lakepin's tags, and an expiry can follow.
+    # A limit: a replace or a restore can remove lakepin's tags, and an expiry can follow.
     undoings = {it["kind"] for it in record.during("undo", *since)}
     has_expired = any(
         snapshot not in it["snapshots"]

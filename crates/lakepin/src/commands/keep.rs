@@ -37,6 +37,7 @@ pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
         Some(name) if args.release => {
             let id = lakepin_version::release(&catalog, &table, &name).await?;
             announce(format_args!("released snapshot {id}"));
+            super::index::announce_a_last_guard(&catalog, &table.name).await;
             Ok(())
         }
         Some(name) => {

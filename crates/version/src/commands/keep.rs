@@ -14,7 +14,7 @@ use crate::index::resolution::{Resolution, WantedSnapshot};
 use crate::index::resolve::resolve;
 use crate::index::tags::TagReader;
 use crate::metadata::mark::TagMark;
-use crate::metadata::tags::{is_our_name, kept, may_tag};
+use crate::metadata::tags::{guard_for_a_gap, is_our_name, kept, may_tag, tags};
 use crate::rules::properties;
 use crate::stored::log::versions::Versions;
 use crate::stored::notes::DoneElsewhere;
@@ -266,10 +266,14 @@ pub async fn release(catalog: &Catalog, table: &Table, name: &str) -> Result<i64
 
 /// Returns the table without the tag.
 async fn remove_tag(catalog: &Catalog, table: &Table, name: &str) -> Result<Table> {
-    let (update, mut tries) = (TableUpdate::RemoveSnapshotRef { ref_name: name.to_owned() }, 0);
+    let mut updates = vec![TableUpdate::RemoveSnapshotRef { ref_name: name.to_owned() }];
+    if !tags(table).iter().any(|tag| tag.is_guard) {
+        updates.extend(guard_for_a_gap(table, |it| it == name || is_our_name(it)));
+    }
+    let mut tries = 0;
     loop {
         tries += 1;
-        match catalog.commit(table, vec![unmoved(table, name)], vec![update.clone()]).await {
+        match catalog.commit(table, vec![unmoved(table, name)], updates.clone()).await {
             Err(error) if is_worth_another_try(&error, tries) => {}
             outcome => return Ok(outcome?),
         }

@@ -12,7 +12,7 @@ use crate::error::{Error, Result};
 use crate::index::Index;
 use crate::index::find::{Standing, indexes_of};
 use crate::index::past::has_had_old_trino;
-use crate::metadata::tags::{OwnTag, guard_post, guarded_index, may_tag, new_guard, tags};
+use crate::metadata::tags::{OwnTag, guard_of_a_gap, guard_post, guarded_index, may_tag, new_guard, tags};
 use crate::rules::properties;
 use crate::storage::registries::registries_of;
 use crate::storage::registry_file::RegistryFile;
@@ -190,7 +190,7 @@ async fn try_to_stamp(
     if let Some(post) = guard_post(table).filter(|_| may_tag(table))
         && catalog.checks_commits(&table.name).await?
     {
-        let guard = new_guard(table, index.id, 1, post);
+        let guard = new_guard(index.id, 1, post);
         match commit_guarded(catalog, table, [updates.clone(), vec![guard]].concat()).await {
             Err(LakeError::Denied(cause)) => tracing::debug!(cause, "a tag was refused"),
             outcome => return outcome.map(drop),
@@ -201,11 +201,15 @@ async fn try_to_stamp(
 
 /// Whether `table` has any property or tag of an index.
 pub(crate) fn has_traces(table: &Table) -> bool {
-    let mut keys = table.metadata.properties().keys();
-    keys.any(|key| key.starts_with(properties::PREFIX)) || !tags(table).is_empty()
+    has_properties(table) || !tags(table).is_empty()
 }
 
-/// Removes those, unless `table` has got the stamp of another index than `of` by now.
+fn has_properties(table: &Table) -> bool {
+    table.metadata.properties().keys().any(|key| key.starts_with(properties::PREFIX))
+}
+
+/// Removes those, unless `table` has got the stamp of another index than `of` by now. A guard that a gap
+/// needs moves to the head instead, so that the next expiry can close the gap.
 pub(crate) async fn strip(
     catalog: &Catalog,
     table: &Table,
@@ -214,6 +218,10 @@ pub(crate) async fn strip(
     for tries in 1..=MAX_TRIES {
         let table = base_of_try(catalog, table, tries).await?;
         if !has_traces(&table) || properties::stamp(&table).is_some_and(|it| Some(it) != of) {
+            return Ok(());
+        }
+        let has_moved = |it: OwnTag| tries > 1 || Some(it.snapshot_id) == guard_post(&table);
+        if !has_properties(&table) && guard_of_a_gap(&table).is_some_and(has_moved) {
             return Ok(());
         }
         match erase(catalog, &table).await {

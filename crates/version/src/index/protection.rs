@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::index::Index;
 use crate::metadata::mark::TagMark;
 use crate::metadata::snapshots::needs_pin;
-use crate::metadata::tags::tags;
+use crate::metadata::tags::{kept, tags};
 use crate::rules::properties;
 
 /// What keeps a retained snapshot's files from expiry for the next hold.
@@ -49,5 +49,7 @@ fn gets_tags(table: &Table) -> bool {
 
 /// Whether `keep` has named it. Any other tag may age out, or be moved by a job, while it is read.
 pub(crate) fn is_kept_by_a_user(table: &Table, snapshot_id: i64) -> bool {
-    table.refs.values().any(|it| it.snapshot_id == snapshot_id && TagMark::of(it).is_some())
+    let is_named = |name: &String| TagMark::of(&table.refs[name]).is_some();
+    let tags = kept(table);
+    tags.iter().any(|tag| tag.snapshot_id == snapshot_id && is_named(&tag.name))
 }

@@ -1,5 +1,6 @@
 //! What a table's own metadata shows: the order of its states and snapshots, its tags and its locations.
 
+pub(crate) mod gaps;
 pub(crate) mod heads;
 pub(crate) mod lag;
 pub(crate) mod locations;

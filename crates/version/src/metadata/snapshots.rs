@@ -16,14 +16,30 @@ pub(crate) fn order_of(table: &TableMetadata, snapshot_id: i64) -> Option<(i64, 
     table.snapshot_by_id(snapshot_id).map(|it| (it.sequence_number(), it.timestamp_ms()))
 }
 
+/// The snapshot `head` and its ancestors, up to the first that has expired.
+pub(crate) fn line_from(table: &TableMetadata, head: Option<i64>) -> impl Iterator<Item = i64> {
+    let retained = |id: Option<i64>| table.snapshot_by_id(id?);
+    let line = std::iter::successors(retained(head), move |it| retained(it.parent_snapshot_id()));
+    line.map(|it| it.snapshot_id()).take(table.snapshots().len())
+}
+
+/// Whether its summary shows that the snapshot has added all its files itself.
+pub(crate) fn inherits_no_files(table: &TableMetadata, snapshot_id: i64) -> bool {
+    table.snapshot_by_id(snapshot_id).is_some_and(|it| {
+        count(it, "total-data-files") == Some(count(it, "added-data-files").unwrap_or(0))
+            && count(it, "total-delete-files").unwrap_or(0) == 0
+    })
+}
+
+fn count(snapshot: &SnapshotRef, key: &str) -> Option<u64> {
+    snapshot.summary().additional_properties.get(key)?.parse().ok()
+}
+
 /// The first retained snapshot after this `order` that is not of another branch than `main`. Expiry may
 /// have cut it off from the head.
 pub(crate) fn next_on_main(table: &Table, order: (i64, i64)) -> Option<i64> {
     let metadata = &table.metadata;
-    let line = |head| {
-        let parent = |id: &i64| metadata.snapshot_by_id(*id)?.parent_snapshot_id();
-        std::iter::successors(head, parent).take(metadata.snapshots().len())
-    };
+    let line = |head| line_from(metadata, head);
     let branches = table.refs.values().filter(|it| it.is_branch());
     let mut aside: HashSet<_> = branches.flat_map(|it| line(Some(it.snapshot_id))).collect();
     line(metadata.current_snapshot_id()).for_each(|id| _ = aside.remove(&id));
@@ -54,9 +70,6 @@ fn is_append(snapshot: &SnapshotRef) -> bool {
 
 /// An upsert by delete files calls itself an overwrite, although it keeps every data file.
 fn counts_show_no_removal(parent: &SnapshotRef, child: &SnapshotRef) -> bool {
-    let count = |snapshot: &SnapshotRef, key| {
-        snapshot.summary().additional_properties.get(key)?.parse::<u64>().ok()
-    };
     let added = count(child, "added-data-files").unwrap_or(0);
     let totals = count(parent, "total-data-files").zip(count(child, "total-data-files"));
     count(child, "deleted-data-files").unwrap_or(0) == 0

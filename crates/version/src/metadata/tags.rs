@@ -8,15 +8,19 @@ use iceberg::{TableRequirement, TableUpdate};
 use lakepin_blocks::ObjectId;
 use lakepin_lake::Table;
 
+use crate::metadata::gaps::leaves_a_gap;
+use crate::metadata::mark::TagMark;
 use crate::metadata::snapshots::oldest_first;
 use crate::times::{LONGEST_READING_HOLDS, wall_clock_ms};
 
 const GUARD_PREFIX: &str = "lakepin-head-";
 const PIN_PREFIX: &str = "lakepin-pin-";
 const READERS_PIN_PREFIX: &str = "lakepin-pin-read-";
-/// How long an engine's expiry honours a tag that no indexer is left to remove.
-const GUARD_LEASE_MS: i64 = 24 * 3_600_000;
+/// How long an engine's expiry honours a pin that no indexer is left to remove. The guard
+/// [never ages out](super::gaps).
 const PIN_LEASE_MS: i64 = 600_000;
+/// How long after that a pin may still wait for a commit that is due anyway.
+const PIN_GRACE_MS: i64 = 12 * 3_600_000;
 /// The maximum age of the refs that have none of their own.
 const DEFAULT_AGE_PROPERTY: &str = "history.expire.max-ref-age-ms";
 
@@ -29,7 +33,7 @@ pub struct OwnTag {
     pub snapshot_id: i64,
     /// Whether it is a guard rather than a pin.
     pub is_guard: bool,
-    /// When its maximum age runs out. A running indexer removes or renews it long before.
+    /// When its maximum age runs out. Only the guards of earlier releases have one.
     pub expires_at_ms: Option<i64>,
 }
 
@@ -44,8 +48,11 @@ impl OwnTag {
         self.name.starts_with(READERS_PIN_PREFIX)
     }
 
-    pub(crate) fn needs_renewal(&self) -> bool {
-        self.expires_at_ms.is_some_and(|at_ms| at_ms - GUARD_LEASE_MS / 2 < wall_clock_ms())
+    /// Whether it is a guard that can age out, or a pin that has long been due to go.
+    pub(crate) fn needs_a_commit(&self) -> bool {
+        let is_due =
+            |at_ms: i64| self.is_guard || at_ms.saturating_add(PIN_GRACE_MS) < wall_clock_ms();
+        self.expires_at_ms.is_some_and(is_due)
     }
 
     pub(crate) fn assertion(&self) -> TableRequirement {
@@ -68,7 +75,7 @@ pub fn tags(table: &Table) -> Vec<OwnTag> {
             name: name.clone(),
             snapshot_id: found.snapshot_id,
             is_guard,
-            expires_at_ms: max_ref_age_ms.map(|age_ms| committed_at_ms.saturating_add(age_ms)),
+            expires_at_ms: max_ref_age_ms.and_then(|age_ms| committed_at_ms.checked_add(age_ms)),
         })
     };
     table.refs.iter().filter_map(ours).collect()
@@ -128,14 +135,29 @@ pub(crate) fn guard_post(table: &Table) -> Option<i64> {
 }
 
 /// Its name ends with the id of the `index`, since tags outlast a reset of the properties.
-pub(crate) fn new_guard(
-    table: &Table,
-    index: ObjectId,
-    generation: u64,
-    snapshot_id: i64,
-) -> TableUpdate {
-    let name = format!("{}-{index}", new_name(GUARD_PREFIX, generation));
-    new_tag(table, name, snapshot_id, GUARD_LEASE_MS)
+pub(crate) fn new_guard(index: ObjectId, generation: u64, snapshot_id: i64) -> TableUpdate {
+    let ref_name = format!("{}-{index}", new_name(GUARD_PREFIX, generation));
+    TableUpdate::SetSnapshotRef { ref_name, reference: TagMark::PLAIN.on(snapshot_id) }
+}
+
+/// A guard of no index on the head, if the refs that are `going` would [leave a gap](leaves_a_gap).
+pub(crate) fn guard_for_a_gap(table: &Table, going: impl Fn(&str) -> bool) -> Option<TableUpdate> {
+    let head = table.metadata.current_snapshot_id().filter(|_| may_tag(table))?;
+    leaves_a_gap(table, going).then(|| TableUpdate::SetSnapshotRef {
+        ref_name: new_name(GUARD_PREFIX, 0),
+        reference: TagMark::PLAIN.on(head),
+    })
+}
+
+/// Our only tag on `table`, if that is a guard of no index which a gap still needs.
+pub fn guard_of_a_gap(table: &Table) -> Option<OwnTag> {
+    let [guard]: [OwnTag; 1] = tags(table).try_into().ok()?;
+    let is_such = guard.is_guard && guard.expires_at_ms.is_none() && guarded_index(table).is_none();
+    (is_such && leaves_a_gap(table, is_our_name)).then_some(guard)
+}
+
+pub(crate) fn sets_a_guard(update: &TableUpdate) -> bool {
+    matches!(update, TableUpdate::SetSnapshotRef { ref_name, .. } if ref_name.starts_with(GUARD_PREFIX))
 }
 
 /// The index that the guard of `table` was set for. Those of formats 1 to 3 do not say.

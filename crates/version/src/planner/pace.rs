@@ -101,9 +101,9 @@ impl CommitPace {
             // A commit has landed, whether another planner's or one whose reply was lost.
             (self.guard, self.trial) = (guard, None);
         }
-        let Some(before) = self.written.replace(written).filter(|&before| before != written) else {
+        if self.written.replace(written).is_none_or(|before| before == written) {
             return;
-        };
+        }
         let pause = std::mem::replace(&mut self.written_at, Instant::now()).elapsed();
         self.pauses.push_front(pause);
         self.pauses.truncate(if pause < LONG_PAUSE { REMEMBERED_PAUSES } else { 0 });

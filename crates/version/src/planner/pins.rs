@@ -87,10 +87,11 @@ impl Pins {
             || (self.owed(index).into_iter().chain(coming)).any(|id| !is_kept(table, id, &tagged))
     }
 
-    /// Whether the guard is to be moved or renewed.
-    pub fn guard_needs_care(&self, index: &Index) -> bool {
-        let guards = tags(&index.table).into_iter().filter(|tag| tag.is_guard).collect_vec();
-        !matches!(&guards[..], [guard] if !guard.needs_renewal() && !self.is_overdue(guard))
+    /// Whether the guard is to be moved, or a tag cannot wait for another commit.
+    pub fn need_care(&self, index: &Index) -> bool {
+        let tags = tags(&index.table);
+        let guard = tags.iter().filter(|tag| tag.is_guard).exactly_one().ok();
+        guard.is_none_or(|guard| self.is_overdue(guard)) || tags.iter().any(OwnTag::needs_a_commit)
     }
 
     /// Whether a pin is to be released, of those that are `for_readers` or of the others.
@@ -108,14 +109,25 @@ impl Pins {
     ///
     /// Ages count until `began`, before `index` was read. So whoever relied on a pin while it was
     /// young has published in time for `index` to show it, or has been paused for half a hold.
-    pub fn updates(&self, index: &Index, post: i64, began: Instant) -> Vec<TableUpdate> {
+    ///
+    /// If `post` `may_be_chosen` by an expiry that is under way, the new guard can go with it. The old one
+    /// then stays as a pin, so that `main` is [not left alone](crate::metadata::gaps).
+    pub fn updates(
+        &self,
+        index: &Index,
+        post: i64,
+        may_be_chosen: bool,
+        began: Instant,
+    ) -> Vec<TableUpdate> {
         let (table, metadata, all) = (&index.table, &index.table.metadata, tags(&index.table));
         let (guards, pins): (Vec<_>, Vec<_>) = all.into_iter().partition(|tag| tag.is_guard);
+        let are_last = may_be_chosen && guards.is_empty();
         let (mut released, staying): (Vec<_>, Vec<_>) =
-            pins.into_iter().partition(|pin| self.has_served(index, post, pin, began));
+            pins.into_iter().partition(|pin| !are_last && self.has_served(index, post, pin, began));
         let guarded = guards.iter().map(|guard| guard.snapshot_id);
-        let mut new: BTreeSet<_> =
-            guarded.filter(|&id| needs_pin(metadata, id, Some(post))).collect();
+        let mut new: BTreeSet<_> = guarded
+            .filter(|&id| (may_be_chosen && id != post) || needs_pin(metadata, id, Some(post)))
+            .collect();
         let mut keep = |id, others: &[i64]| {
             if !is_kept(metadata, id, new.iter().chain(others).chain([&post])) {
                 new.insert(id);
@@ -134,7 +146,7 @@ impl Pins {
         let for_readers =
             |it: &ReadSnapshot| new_readers_pin(table, it.pin_name(), it.snapshot_id(), self.hold);
         let set = set.chain(unpinned(index, post).map(for_readers));
-        let guard = new_guard(table, index.registration.id, generation, post);
+        let guard = new_guard(index.registration.id, generation, post);
         released.iter().map(OwnTag::removal).chain(set).chain([guard]).collect()
     }
 

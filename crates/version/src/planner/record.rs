@@ -7,15 +7,19 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use iceberg::TableUpdate;
+use iceberg::spec::MAIN_BRANCH;
 use lakepin_lake::{Catalog, Error as LakeError, Table};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use crate::commits::{commit_guarded, erase};
+use crate::commits::{commit_guarded, commit_guarded_if, erase, unmoved};
 use crate::error::{Error, Result};
 use crate::index::Index;
 use crate::index::follower::Follower;
+use crate::metadata::gaps::SAFE_REMOVAL;
 use crate::metadata::lag::precedes;
+use crate::metadata::snapshots::oldest_first;
 use crate::metadata::tags::{guard_post, may_tag, tags};
 use crate::planner::pace::{CommitNeed, CommitPace};
 use crate::planner::pins::{Pins, unpinned};
@@ -120,7 +124,7 @@ impl Books {
         match post {
             Some(post) if self.pins.are_missing(index, post) => Some(CommitNeed::Pin),
             Some(post) if self.is_readers_turn(index, post) => Some(CommitNeed::Readers),
-            Some(_) if self.pins.guard_needs_care(index) => Some(CommitNeed::Record),
+            Some(_) if self.pins.need_care(index) => Some(CommitNeed::Record),
             Some(post) if may_tidy && self.pins.are_overdue(index, post, false) => {
                 Some(CommitNeed::Record)
             }
@@ -214,11 +218,11 @@ impl Recorder {
         let wanted = self.books.lock().pins.wanted?;
         let refusal = self.books.lock().pace.refusal()?.clone();
         let remedy = match refusal {
-            LakeError::Denied(_) => {
-                ". Let the indexers commit, or remove the tags that start with `lakepin-` to search \
-                 without them"
-            }
-            _ => "",
+            LakeError::Denied(_) => format!(
+                ". Let the indexers commit. To search without tags, remove those that start with \
+                 `lakepin-`, but {SAFE_REMOVAL}"
+            ),
+            _ => String::new(),
         };
         let message = format!("new rows wait for the tags that protect cursors: {refusal}{remedy}");
         self.holds_up(index, wanted).then_some(message)
@@ -327,18 +331,49 @@ impl Recorder {
         Ok(())
     }
 
+    /// Commits the `record` and moves the guard to `post`, if there is one.
+    ///
+    /// A server applies an expiry whatever was tagged since that chose its victims. No expiry has chosen the
+    /// newest snapshot while it is the head, so the first try asserts that. Busy writers can defeat only that one.
+    async fn send_with_tags(
+        &self,
+        index: &Index,
+        post: Option<i64>,
+        record: &[TableUpdate],
+        began: Instant,
+    ) -> lakepin_lake::Result<Table> {
+        let (catalog, table) = (&self.follower.catalog, &index.table);
+        let with_record = |tagging: Vec<_>| [record.to_vec(), tagging].concat();
+        let Some(post) = post else {
+            let pins = tags(table).into_iter().filter(|tag| !tag.is_guard && is_vacant(index));
+            let updates = with_record(pins.map(|pin| pin.removal()).collect());
+            return commit_guarded(catalog, table, updates).await;
+        };
+        let updates = |may_be_chosen| {
+            with_record(self.books.lock().pins.updates(index, post, may_be_chosen, began))
+        };
+        let ours = tags(table);
+        let stays = ours.iter().any(|tag| tag.is_guard && tag.snapshot_id == post);
+        let may_be_chosen = !(catalog.has_races() || ours.is_empty() || stays);
+        let head = table.metadata.current_snapshot_id();
+        if may_be_chosen && head == oldest_first(table).pop() {
+            let is_head = vec![unmoved(table, MAIN_BRANCH)];
+            match commit_guarded_if(catalog, table, is_head, updates(false)).await {
+                Err(LakeError::Conflict(_)) => {}
+                outcome => return outcome,
+            }
+        }
+        commit_guarded(catalog, table, updates(may_be_chosen)).await
+    }
+
     /// Commits what `index` calls for. It was read after `began`.
     async fn send(&self, index: &Index, began: Instant) -> lakepin_lake::Result<Table> {
         let (catalog, table) = (&self.follower.catalog, &index.table);
         let is_guarded = tags(table).iter().any(|tag| tag.is_guard);
         let record = properties::recording(table, &index.registration, &index.state);
         let post = guard_post(table).filter(|_| may_tag(table) && !is_vacant(index));
-        let tagging = post.map(|post| self.books.lock().pins.updates(index, post, began));
-        let pins = tags(table).into_iter().filter(|tag| !tag.is_guard && is_vacant(index));
-        let tagging = tagging.unwrap_or_else(|| pins.map(|pin| pin.removal()).collect());
-        let updates = [record.clone(), tagging].concat();
         let suspects_tags = post.is_some() && !is_guarded && self.books.lock().suspects_tags();
-        let after = match commit_guarded(catalog, table, updates).await {
+        let after = match self.send_with_tags(index, post, &record, began).await {
             Err(LakeError::Denied(cause)) if suspects_tags => {
                 tracing::debug!(cause, "the catalog takes no tags");
                 match record.is_empty() {

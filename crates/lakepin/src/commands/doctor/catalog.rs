@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use lakepin_lake::{Catalog, Table};
-use lakepin_version::{Index, OwnTag, may_tag};
+use lakepin_version::{Index, OwnTag, SAFE_REMOVAL, may_tag};
 
 use super::{Check, Finding};
+use crate::commands::index::last_guards_remedy;
 
 /// Each commit waits for a few loads before it is searchable.
 const SLOW_LOAD: Duration = Duration::from_secs(1);
@@ -22,7 +23,7 @@ pub fn check(
     load_time: Duration,
 ) -> Vec<Finding> {
     let mut findings = vec![kind_and_speed(table, load_time), snapshots(table)];
-    findings.extend(index.and_then(|index| tags(catalog, index)));
+    findings.extend(guard(table).or_else(|| tags(catalog, index?)));
     findings
 }
 
@@ -53,6 +54,25 @@ fn snapshots(table: &Table) -> Finding {
     )
 }
 
+fn guard(table: &Table) -> Option<Finding> {
+    let (check, tags) = (Check("tags"), lakepin_version::tags(table));
+    let is_endless = |tag: &lakepin_version::KeptTag| tag.expires_at_ms.is_none();
+    if let Some(guard) = tags.iter().find(|tag| tag.is_guard && tag.expires_at_ms.is_some())
+        && !lakepin_version::kept(table).iter().any(is_endless)
+    {
+        return Some(check.fault(
+            format!("{} can age out, which can cost the table rows", guard.name),
+            format!(
+                "before the next expiry, let an indexer of this release commit to the table. Or remove \
+                 the tag, but {SAFE_REMOVAL}"
+            ),
+        ));
+    }
+    let finding =
+        format!("{} has outlived its index", lakepin_version::guard_of_a_gap(table)?.name);
+    Some(check.warning(finding, last_guards_remedy(&table.name)))
+}
+
 fn tags(catalog: &Catalog, index: &Index) -> Option<Finding> {
     let table = &index.table;
     let (check, tags) = (Check("tags"), lakepin_version::tags(table));
@@ -60,14 +80,15 @@ fn tags(catalog: &Catalog, index: &Index) -> Option<Finding> {
         let names: Vec<_> = tags.iter().map(|tag| &*tag.name).collect();
         let finding =
             format!("without commits these stay, and hold expiry back: {}", names.join(", "));
-        let remedy = "allow lakepin's commits, or remove these tags with an engine";
+        let remedy = format!(
+            "allow lakepin's commits. Or remove these tags with an engine, but {SAFE_REMOVAL}"
+        );
         return (!names.is_empty()).then(|| check.warning(finding, remedy));
     }
     index.current()?.snapshot_id.filter(|_| may_tag(table))?;
     // Where the catalog stamps commits, an indexer leaves a pin until the writers' next snapshot.
     let is_due = |tag: &&OwnTag| tag.is_stale() && (tag.is_guard || !catalog.stamps_commits());
     let stale: Vec<_> = tags.iter().filter(is_due).map(|tag| &*tag.name).collect();
-    let has_no_age = |tag: &OwnTag| tag.expires_at_ms.is_none();
     Some(if !tags.iter().any(|tag| tag.is_guard) {
         check.warning(
             format!("the lakepin-head tag is gone, {UNPROTECTED}"),
@@ -81,11 +102,6 @@ fn tags(catalog: &Catalog, index: &Index) -> Option<Finding> {
             format!("past their maximum age, and holding expiry back: {}", stale.join(", ")),
             "start `lakepin indexer`, which removes them, or run `lakepin index drop`. If indexers \
              cannot commit to this catalog, remove them with an engine",
-        )
-    } else if tags.iter().any(has_no_age) {
-        check.warning(
-            "the catalog drops tags' maximum ages, so ours never lapse if no indexer runs",
-            "run `lakepin index drop` before you stop the indexers for good",
         )
     } else {
         check.ok(format!("{} of lakepin's, none overdue", tags.len()))

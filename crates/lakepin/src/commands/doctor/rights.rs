@@ -1,20 +1,16 @@
 //! What the catalog lets us do, found by trying it.
 
-use std::time::{SystemTime, UNIX_EPOCH};
-
 use iceberg::TableUpdate;
 use iceberg::spec::{SnapshotReference, SnapshotRetention};
 use lakepin_blocks::ObjectId;
 use lakepin_lake::{Catalog, Error, Table, is_ignored_in_tables};
-use lakepin_version::{Index, may_tag};
+use lakepin_version::{Index, leaves_a_gap, may_tag};
 
 use super::catalog::{EXPIRY_REMEDY, UNPROTECTED};
 use super::{Check, Finding};
 use crate::commands::index::obstacle_to_commits;
 
 const PROBE_PROPERTY: &str = "lakepin-doctor";
-/// If this command is killed, the table's own expiry removes the tag after this long.
-const PROBE_TAG_LIFE_MS: i64 = 600_000;
 const COMMIT_TRIES: usize = 5;
 
 /// Indexers and nodes find tables by listing the catalog.
@@ -110,9 +106,8 @@ fn refusal(error: Error) -> Finding {
 
 fn tag_update(table: &Table, name: &str) -> Option<TableUpdate> {
     let head = table.metadata.current_snapshot()?;
-    let now_ms = SystemTime::now().duration_since(UNIX_EPOCH).ok()?.as_millis() as i64;
-    // A tag's age counts from its snapshot's commit.
-    let max_ref_age_ms = Some((now_ms - head.timestamp_ms()).max(0) + PROBE_TAG_LIFE_MS);
+    // If the trial is cut short, no expiry may remove the table's last tag.
+    let max_ref_age_ms = Some(i64::MAX);
     let reference =
         SnapshotReference::new(head.snapshot_id(), SnapshotRetention::Tag { max_ref_age_ms });
     Some(TableUpdate::SetSnapshotRef { ref_name: name.to_owned(), reference })
@@ -129,8 +124,10 @@ async fn probe(
     let setting = [TableUpdate::SetProperties { updates }].into_iter().chain(tagging);
     let tried = commit(catalog, table, setting.collect()).await?;
     let mut undoing = vec![TableUpdate::RemoveProperties { removals: vec![PROBE_PROPERTY.into()] }];
-    // An earlier trial may have failed before its end.
-    let tags = tried.refs.keys().filter(|name| is_trial_tag(name));
+    // An earlier trial may have failed before its end. If its tag has left a gap, ours takes its place.
+    let stays =
+        table.refs.keys().any(|name| is_trial_tag(name)) && leaves_a_gap(&tried, is_trial_tag);
+    let tags = tried.refs.keys().filter(|name| is_trial_tag(name) && !(stays && *name == tag));
     undoing.extend(tags.map(|name| TableUpdate::RemoveSnapshotRef { ref_name: name.clone() }));
     commit(catalog, table, undoing).await?;
     Ok(tried.refs.contains_key(tag))

@@ -3,7 +3,7 @@
 use anyhow::ensure;
 use itertools::Itertools;
 use lakepin_lake::{Catalog, TableName};
-use lakepin_version::{DropOptions, Dropped};
+use lakepin_version::{DropOptions, Dropped, SAFE_REMOVAL};
 
 use crate::commands::{announce, shell_word};
 use crate::exit::usage;
@@ -23,6 +23,24 @@ pub struct Args {
     unwitnessed: bool,
 }
 
+/// What to do about the guard that stays on a table without an index.
+pub fn last_guards_remedy(table: &TableName) -> String {
+    format!(
+        "it keeps an expiry by Iceberg before 1.10 from deleting live data files. Expire the table's old \
+         snapshots, and then run `lakepin index drop {}`, which removes it once that is safe",
+        shell_word(&table.to_string())
+    )
+}
+
+/// Says so if a command has had to leave a guard on a table that has no index.
+pub async fn announce_a_last_guard(catalog: &Catalog, name: &TableName) {
+    if let Ok(table) = catalog.load(name).await
+        && let Some(guard) = lakepin_version::guard_of_a_gap(&table)
+    {
+        announce(format_args!("the tag {} stays: {}", guard.name, last_guards_remedy(name)));
+    }
+}
+
 pub async fn run(args: Args, catalog: &Catalog, names_location: bool) -> anyhow::Result<()> {
     let Args { table, purge, force, unwitnessed } = args;
     let options =
@@ -33,8 +51,10 @@ pub async fn run(args: Args, catalog: &Catalog, names_location: bool) -> anyhow:
     if leaves_traces {
         announce(format_args!(
             "lakepin may not commit to the table, so remove its properties and tags, whose names \
-             start with lakepin, with an engine"
+             start with lakepin, with an engine. If it has such tags, {SAFE_REMOVAL}"
         ));
+    } else {
+        announce_a_last_guard(catalog, &table).await;
     }
     let bind = format!("`lakepin index bind {}` undoes the drop", shell_word(&table.to_string()));
     ensure!(

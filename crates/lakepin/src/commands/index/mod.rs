@@ -17,6 +17,7 @@ use crate::exit::usage;
 use crate::settings::{Settings, variable_for};
 pub use binding::{bind_command, obstacle_to_commits};
 use columns::{ColumnFlags, EditFlags};
+pub use dropping::{announce_a_last_guard, last_guards_remedy};
 pub use status::progress;
 
 #[derive(clap::Subcommand)]

@@ -11,7 +11,11 @@ async fn pins_last_the_hold_and_no_longer() {
     assert_eq!(scene.tagged(), [s2, s1]);
     scene.idle(129).await;
     assert_eq!(scene.tagged(), [s2, s1]);
-    assert!(tags(&scene.load().0).iter().all(|tag| tag.expires_at_ms.is_some() && !tag.is_stale()));
+    assert!(
+        tags(&scene.load().0)
+            .iter()
+            .all(|tag| tag.expires_at_ms.is_none() == tag.is_guard && !tag.is_stale())
+    );
     scene.idle(14).await;
     assert_eq!(scene.tagged(), [s2]);
     // The guard lets go even of a snapshot whose successor is never indexed.

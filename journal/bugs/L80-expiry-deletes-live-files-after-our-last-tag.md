@@ -1,0 +1,24 @@
+# L80: Java's expiry deletes live files once lakepin's last tag is gone (partly open)
+
+**Found by** a model tester, at 4bd9173f, with Trino 434. Release 0.4.0 has it too.
+
+**How it showed.** The guard aged out after a day without commits, and that expiry deleted the files of 225 of 400 live rows, on two tables in three. After an expiry, `index drop` and another expiry, 75 rows were gone.
+
+**Cause.** It is apache/iceberg#13568, which only a second ref sets off. `RemoveSnapshots` cleans up incrementally if the table has one ref when it is read again after the expiry's commit.
+That clean-up deletes the files which an expired snapshot added, if their manifest is obsolete and the snapshot is no ancestor of the head. It finds the ancestors by their parents, so a gap hides the older ones. The versions that were tested also take any ref from before the expiry for the head.
+The first two steps were checked against Iceberg's source. The last rests on the tester's reading and runs.
+
+**Fix.** Our last tag never goes by age, and never by our hand while a snapshot lies behind a gap.
+
+- The guard has an endless age, and is no longer renewed. A planner replaces one that can age. The trial tag of `doctor` is endless too.
+- A commit that would leave no guard sets one of no index on the head, if a snapshot that no other ref holds is older than the head's oldest retained ancestor. So does `keep --release`. An ancestor that inherits no files, as after a replace, needs none.
+  The commands say so. `index drop` later removes that guard, or moves it to the head if there is a gap again.
+- `doctor` fails on a guard that can age, with or without an index. No message or page advises the plain removal of our tags any more.
+
+**Still open.** An earlier release's guard still ages where lakepin may not commit, or until a new indexer has run. Only a commit can change it, and none may lack consent. Tables whose tags were removed earlier may have a gap already.
+So may one whose tags an engine removes while no indexer can set them again. [L81](L81-the-guard-moves-during-an-expiry.md) has the races.
+
+**Cost.** An abandoned index, or a table that no longer gets commits, keeps one snapshot under every engine's expiry. A drop may have to be repeated. On a busy table whose expiry retains nothing, that succeeds only while the writers pause.
+A pin on an idle REST table used to go with the guard's renewal. It now gets a commit of its own, 12 hours after its maximum age.
+
+**Tests.** `tests/catalogs/test_last_tag.py`. The one that is marked for L80 shows what is open.
