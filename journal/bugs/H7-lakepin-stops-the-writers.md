@@ -1,5 +1,7 @@
 # H7: lakepin stopped the lake's writers
 
+**What users can still meet.** Indexers look for abandoned Hive locks only on the tables that they follow, so a killed `index create` or `index drop` leaves writers waiting until its lock lapses. A look at all locks of the metastore would close that, and was not tried. The marked test in `test_locks.py` shows it.
+
 **The limit.** A commit of lakepin's can fail a writer's commit that is not retried, such as Spark's `ALTER TABLE`, or on REST a transaction that stays open for over a minute. The writer gets an error, and must run it again.
 
 **Found by** three model testers, and in the project's own documents. It had six ways. Five are fixed, and the slow transaction only in its usual case.

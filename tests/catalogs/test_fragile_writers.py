@@ -58,7 +58,7 @@ def test_a_drop_says_how_to_remove_the_tags_once_our_commits_are_withheld(own_la
     service.index(table, "--filter=frame_id")
     table.refresh().overwrite(frames(10, 10), snapshot_properties=OLD_TRINO)
     written = table.metadata_location
-    assert "a tag of your own" in own_lake.lakepin("index", "drop", NAME).stderr
+    assert "a tag of your own" in own_lake.lakepin("index", "drop", NAME).stdout
     assert table.refresh().metadata_location == written
 
 

@@ -57,13 +57,13 @@ def test_a_drop_leaves_a_guard_until_no_snapshot_lies_behind_a_gap(own_lake, fla
     table = indexed_without_indexers(own_lake)
     for _ in range(2):
         head = leave_a_gap(table)
-        assert "stays" in own_lake.lakepin("index", "drop", NAME, *flags).stderr
+        assert "stays" in own_lake.lakepin("index", "drop", NAME, *flags).stdout
         assert (pins(table), ages(table)) == ({head}, [ENDLESS])
     assert not any(key.startswith("lakepin") for key in table.properties)
     assert own_lake.lakepin("index", "status", NAME, check=False).returncode == 3
     assert "outlived its index" in own_lake.lakepin("doctor", NAME, "--json").stdout
     assert writer.expire(table)
-    assert "the tag" not in own_lake.lakepin("index", "drop", NAME).stderr
+    assert "the tag" not in own_lake.lakepin("index", "drop", NAME).stdout
     assert not tags(table)
 
 
@@ -84,7 +84,7 @@ def test_the_release_of_the_last_tag_leaves_a_guard_if_its_snapshot_lies_behind_
     head = leave_a_gap(table)
     own_lake.lakepin("index", "drop", NAME, "--force")
     assert list(tags(table)) == ["paper"]
-    assert "stays" in own_lake.lakepin("keep", NAME, "paper", "--release").stderr
+    assert "stays" in own_lake.lakepin("keep", NAME, "paper", "--release").stdout
     assert (pins(table), ages(table)) == ({head}, [ENDLESS])
     writer.expire(table)
     own_lake.lakepin("index", "drop", NAME)
@@ -122,7 +122,7 @@ def test_an_expiry_that_takes_the_guards_new_snapshot_leaves_another_tag(own_lak
     for entry in table.metadata.metadata_log:
         state = FromInputFile.table_metadata(table.io.new_input(entry.metadata_file))
         tagged = {ref.snapshot_id for name, ref in state.refs.items() if name != "main"}
-        assert state.current_snapshot_id == first or tagged - {victim}
+        assert state.current_snapshot_id in (None, first) or tagged - {victim}
 
 
 @known_bug("L80")

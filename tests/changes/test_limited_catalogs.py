@@ -111,6 +111,29 @@ def test_indexers_that_may_no_longer_commit_go_on_once_the_tags_are_removed(own_
         check(service, table)
 
 
+def test_a_planner_that_is_denied_gives_way_to_one_that_may_commit(own_lake, own_service):
+    class ByLogin(Limited):
+        denied = None
+
+        def answer(self, method, target, headers, body):
+            if method == "POST" and headers["Authorization"] == f"Bearer {self.denied}":
+                raise ForbiddenError("not for this login")
+            return super().answer(method, target, headers, body)
+
+    catalog = ByLogin(own_lake.catalog)
+    table = own_lake.create_table("robots.frames", frames(0, 300))
+    with catalog.serving() as uri:
+        own_lake.environment |= {"LAKEPIN_CATALOG": uri, "LAKEPIN_CATALOG_TOKEN": "old"}
+        service = own_service(nodes=1)
+        service.index(table, *FRAME_INDEX)
+        await_record(own_lake, table)
+        catalog.denied = "old"
+        service.start_indexer(1, LAKEPIN_CATALOG_TOKEN="new")
+        head = writer.compact(table)
+        eventually(lambda: head in pins(table), timeout=180)
+        check(service, table)
+
+
 def test_a_slow_indexer_tags_before_it_serves_beside_a_writer_that_never_pauses(own_service):
     service, done = own_service(nodes=1), Event()
     lake, table = service.lake, service.lake.create_table("robots.frames", frames(0, 300))

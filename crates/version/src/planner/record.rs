@@ -308,14 +308,14 @@ impl Recorder {
     }
 
     /// For how long denials are waited out: not at all if no indexer's commit has ever landed in `table`,
-    /// and for ever once it has tags. An engine may have removed those before this planner began.
+    /// and for as long as it has our tags. Whoever withdraws the right to commit for good removes those.
     async fn patience(&self, table: &Table) -> Option<Duration> {
         if !properties::have_a_version(table)
             || self.follower.catalog.checks_commits(&table.name).await == Ok(false)
         {
             return Some(Duration::ZERO);
         }
-        (!self.books.lock().has_seen_tags).then_some(self.hold / 4)
+        tags(table).is_empty().then_some(self.hold / 4)
     }
 
     /// Reads the table, and if that is worth it, again until a writer has just committed.
