@@ -183,7 +183,7 @@ def lands_under_its_lock(lake, metastore, check_s, swap_s):
 
     def answer_late(request):
         reply = answer(request)
-        checks[request.lockid] += reply.state == LockState.ACQUIRED
+        checks[request.lockid] += reply.state == LockState.ACQUIRED or not checks[request.lockid]
         # The request for the lock and the wait for it come first.
         if checks[request.lockid] == 3:
             slowed.append(request.lockid)
@@ -201,7 +201,7 @@ def lands_under_its_lock(lake, metastore, check_s, swap_s):
         relay.before = slow_down
         service = Service(lake, nodes=0, indexers=0)
         service.start_indexer(0, LAKEPIN_CATALOG=uri)
-        eventually(lambda: checks, timeout=120)
+        eventually(lambda: slowed, timeout=120)
         service.start_indexer(1)
         eventually(lambda: verdicts, timeout=120)
     return verdicts[0]
