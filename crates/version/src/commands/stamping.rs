@@ -12,7 +12,10 @@ use crate::error::{Error, Result};
 use crate::index::Index;
 use crate::index::find::{Standing, indexes_of};
 use crate::index::past::has_had_old_trino;
-use crate::metadata::tags::{OwnTag, guard_of_a_gap, guard_post, guarded_index, may_tag, new_guard, tags};
+use crate::metadata::gaps::SAFE_REMOVAL;
+use crate::metadata::tags::{
+    OwnTag, guard_of_a_gap, guard_post, guarded_index, may_tag, new_guard, tags,
+};
 use crate::rules::properties;
 use crate::storage::registries::registries_of;
 use crate::storage::registry_file::RegistryFile;
@@ -72,7 +75,8 @@ pub(crate) fn stamp_stays<'a>(
     match risk_of_commits(table, indexes).filter(|_| !table.deletes_metadata_files()) {
         Some(risk) => Error::Invalid(format!(
             "{} names another index: if it is a copy or a clone, first remove its properties and tags \
-             whose names start with lakepin, with an engine. lakepin makes no commits to it, since {}",
+             whose names start with lakepin, with an engine. lakepin makes no commits to it, since {}. \
+             If it has such tags, {SAFE_REMOVAL}",
             table.name,
             risk.cause()
         )),
