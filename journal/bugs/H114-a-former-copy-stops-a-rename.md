@@ -1,4 +1,4 @@
-# H114: without commits, a former copy's index stopped a rename
+# H114: without commits, a former copy's index stops a rename (open)
 
 **Found by** a model tester, at 4bd9173f.
 
@@ -6,8 +6,9 @@
 
 **Cause.** An index without a stamp followed no rename if the registry had an index of any other name. That was meant to keep a copy from getting the original's index by dropping its own.
 
-**Fix.** A dropped index now counts only against the table whose name it has. A live one still needs `bind`, since either table may be the renamed one.
+**A fix that was undone.** A dropped index was made to count only against the table whose name it has. A model tester then showed a wrong answer: a table whose index had been dropped got a former copy's by a rename.
 
-**Cost.** A copy that drops its index and is then renamed counts as one that never had an index.
+**Why it seems to be a limit.** Two tables share a metadata file, one has a live index and the other a dropped one. One table is dropped and the other renamed. Without a stamp, every read gets the same reply whichever it was.
+One must get the index and the other must not, so both are refused until `bind`. Nobody else has checked this yet.
 
-**Test.** `test_without_commits_it_follows_a_rename_although_a_copy_has_had_an_index`.
+**Tests.** `test_without_commits_it_follows_a_rename_although_a_copy_has_had_an_index` is expected to fail. `test_without_commits_a_rename_gains_a_table_no_former_copys_index` shows the other run.

@@ -21,7 +21,9 @@ A model that did not write it refuted it for SQL catalogs. A rename keeps the ro
 
 **Fix.** There a table under a new name whose row has none, although its metadata has a log, only borrows the index. It is served and indexed, and the original gets the index back when it returns. Its first commit makes it the renamed table.
 
-**Cost.** A table that is moved by registering and dropping needs `bind` for `keep`, an alter or a drop before its next commit. Its indexers make one more statement at each look until then.
+**Cost.** A table that is moved by registering and dropping has no pins before its next commit, and its indexers make one more statement at each look until then.
+
+At first commands took such a table for a borrower too, and a model tester showed that a repeated `index create` then replaced its index. Now only the indexers do.
 
 **Test.** `test_a_registered_copy_takes_the_index_only_once_it_is_written_to`.
 

@@ -61,4 +61,6 @@ A REST catalog or a Hive metastore that only answers reads gives a clone and the
 
 **Cost.** On those two, and where the indexers read a replica, an alter or a drop without commits needs that flag while an indexer runs.
 
-**Tests.** The last three in `tests/changes/test_clones.py`, and `test_without_commits_an_indexer_vouches_for_its_postgres_server`. What stays is the limit above, of an original whose indexers are down.
+**Tests.** The last four in `tests/changes/test_clones.py`, and `test_without_commits_an_indexer_vouches_for_its_postgres_server`. What stays is the limit above, of an original whose indexers are down.
+
+A model tester found that two catalogs in one database passed for one instance. It now includes the catalog's name, and Glue's endpoint.

@@ -25,3 +25,5 @@ Without such a planner it is refused, unless the user gives `--unwitnessed`. No 
 **Cost.** On a true clone the command takes 30 s, or needs the flag.
 
 **Tests.** `test_a_create_under_the_indexers_login_replaces_no_index` and `test_a_clone_gets_an_index_on_the_word_of_productions_indexer`.
+
+A model tester found that a clone which may not write to the original's folder could not ask at all. That now counts as having no witness.

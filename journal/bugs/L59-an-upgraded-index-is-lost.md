@@ -22,3 +22,5 @@ This also covers a table whose stamp a replace has just removed. There is no nee
 **Cost.** The old command still says that it has declared an index. `index bind --index` gives the table that one, if it was meant.
 
 **Test.** `test_a_create_of_an_older_release_replaces_no_index_without_a_stamp`.
+
+A model tester found that the old release's index still took over after a rename or a drop. It now gives way to one that has ever had its name, dropped or not.

@@ -17,7 +17,7 @@ The footers' `created_by` would name the release, but reading one before each co
 
 Commits began again once the last such snapshot had expired, so a weekly `optimize` was not protected.
 
-**Fix.** The registry notes for good that the table has had such a writer, and a later index inherits the note. `index create` and `index bind` also look in the metadata log.
+**Fix.** The registry notes for good that the table has had such a writer, and a later index inherits the note. `index create` and `index bind` also look in the metadata log. So does `doctor`, whose trial commit a model tester found to be left out.
 
 **Cost.** Those two read up to all of the log's files, unless no snapshot has expired. After Trino's upgrade, such a table needs the setting.
 

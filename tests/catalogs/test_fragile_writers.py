@@ -3,7 +3,7 @@
 from contextlib import suppress
 
 import pytest
-from changes.catalogs import outlast_the_log
+from changes.catalogs import catalog_at, copy_catalog, outlast_the_log
 from changes.checks import index_status, pins
 from harness import Refused, Service, eventually, frames, known_bug
 
@@ -49,6 +49,7 @@ def test_an_old_trino_whose_snapshots_have_expired_meets_no_commit(own_lake):
     table.append(frames(10, 10))
     table.maintenance.expire_snapshots().by_id(trinos).commit()
     written = table.refresh().metadata_location
+    own_lake.lakepin("doctor", NAME)
     own_lake.lakepin("index", "create", NAME, "--filter=frame_id")
     assert table.refresh().metadata_location == written
 
@@ -103,3 +104,15 @@ def test_a_writer_that_has_left_no_trace_meets_no_commit_when_it_merges_manifest
     written = table.metadata_location
     own_lake.lakepin("index", "create", NAME, "--filter=frame_id")
     assert table.refresh().metadata_location == written
+
+
+def test_an_old_trino_in_a_clone_ends_no_commits_to_the_original(own_lake):
+    lake, table = own_lake, own_lake.create_table(NAME, frames(0, 10))
+    with Service(lake, nodes=1) as service:
+        service.index(table, "--filter=frame_id")
+    uri = copy_catalog(lake, "catalog", "clone")
+    clone = catalog_at(lake, uri).load_table(NAME)
+    clone.append(frames(10, 10), snapshot_properties=OLD_TRINO)
+    with Service(lake, nodes=1, LAKEPIN_CATALOG=uri) as service:
+        service.catch_up(clone)
+    assert index_status(lake, table)["commits"]

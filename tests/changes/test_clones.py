@@ -284,3 +284,15 @@ def test_without_commits_the_indexer_tells_its_sqlite_file_from_another(own_lake
         done = lake.lakepin("index", *command, NAME, shared, cwd=clone, check=False)
         assert done.returncode == 2 and "may be a clone" in done.stderr
         lake.lakepin("index", *command, NAME, shared, cwd=real)
+
+
+def test_without_commits_the_indexer_tells_its_catalog_from_another_of_its_database(own_service):
+    service, tidy = own_service(nodes=1), {"write.metadata.delete-after-commit.enabled": "true"}
+    lake, there = service.lake, "--catalog-name=earlier"
+    table = lake.create_table(NAME, frames(0, 10), properties=tidy)
+    service.index(table, *FRAME_INDEX)
+    earlier = type(lake.catalog)("earlier", **lake.catalog.properties)
+    earlier.create_namespace("robots")
+    earlier.register_table(NAME, table.metadata_location)
+    lake.lakepin("index", "bind", NAME, "--add", there)
+    assert "may be a clone" in lake.lakepin("index", "drop", NAME, there, check=False).stderr

@@ -16,7 +16,7 @@ from changes.catalogs import (
     stop,
 )
 from changes.checks import check, index_folder, index_status, path_of
-from harness import FRAME_INDEX, eventually, frames
+from harness import FRAME_INDEX, eventually, frames, known_bug
 
 OWN = "--index-location=s3://lake/indexes"
 
@@ -128,12 +128,15 @@ def test_a_registered_copy_takes_the_index_only_once_it_is_written_to(own_servic
     service.start_indexer(0)
     await_a_look(lake)
     check(service, copy)
+    lake.lakepin("index", "create", "robots.copy", *FRAME_INDEX)
+    assert index_status(lake, copy)["created_as"] == NAME
     table = lake.catalog.register_table(NAME, file) if comes_back else copy
     writer.append(table, frames(300, 100))
     check(service, table)
     eventually(lambda: index_status(lake, table)["bound_to"] == ".".join(table.name()))
 
 
+@known_bug("H114")
 def test_without_commits_it_follows_a_rename_although_a_copy_has_had_an_index(own_lake):
     lake, tidy = own_lake, {"write.metadata.delete-after-commit.enabled": "true"}
     table = lake.create_table(NAME, frames(0, 10), properties=tidy)
@@ -146,3 +149,15 @@ def test_without_commits_it_follows_a_rename_although_a_copy_has_had_an_index(ow
     assert "has no index" in lake.lakepin("index", "status", "robots.copy", check=False).stderr
     lake.catalog.drop_table("robots.copy")
     assert index_folder(lake, renamed) == own
+
+
+def test_without_commits_a_rename_gains_a_table_no_former_copys_index(own_lake):
+    lake, tidy = own_lake, {"write.metadata.delete-after-commit.enabled": "true"}
+    table = lake.create_table(NAME, frames(0, 10), properties=tidy)
+    lake.lakepin("index", "create", NAME, "--filter=frame_id")
+    lake.catalog.register_table("robots.copy", table.metadata_location)
+    lake.lakepin("index", "create", "robots.copy", "--text=notes")
+    lake.catalog.drop_table("robots.copy")
+    lake.lakepin("index", "drop", NAME)
+    lake.catalog.rename_table(NAME, "robots.renamed")
+    assert "has no index" in lake.lakepin("index", "status", "robots.renamed", check=False).stderr

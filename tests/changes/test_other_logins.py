@@ -15,7 +15,7 @@ from changes.catalogs import (
 )
 from changes.checks import check, check_exact, index_status, outcome
 from changes.test_followed_columns import change, expire_schemas
-from harness import eventually, frames
+from harness import eventually, frames, known_bug
 from pyiceberg.types import StringType
 
 OWN_INDEX = ("index", "create", NAME, "--filter=frame_id", "--index-location=s3://lake/own")
@@ -126,6 +126,7 @@ def test_production_does_not_need_the_folder_of_a_clones_index(own_lake, flags):
     assert status_at(lake, other)["id"] == own
     for verb in "bind", "drop", "bind":
         lake.lakepin("index", verb, NAME)
+    lake.lakepin("index", "bind", NAME, "--add", f"--index={own}", other)
     assert index_status(lake, table)["id"] == own
 
 
@@ -156,3 +157,24 @@ def test_a_release_under_another_login_holds_until_the_name_is_kept_again(own_se
     lake.lakepin("keep", NAME, "paper")
     table.refresh().manage_snapshots().remove_tag("paper").commit()
     assert index_status(lake, table)["lost_tags"] == ["paper"]
+
+
+def test_a_clone_that_may_not_write_to_productions_folder_can_get_an_index(own_service):
+    service = own_service(nodes=1)
+    lake, _ = service.lake, indexed(service)
+    clone = f"--catalog={copy_catalog(lake, 'catalog', 'clone')}"
+    lake.store("faults", [{"fault": "forbidden", "key": r"\.question$", "methods": ["PUT"]}])
+    assert "--unwitnessed" in lake.lakepin(*OWN_INDEX, clone, check=False).stderr
+    lake.lakepin(*OWN_INDEX, clone, "--unwitnessed")
+
+
+@known_bug("B165")
+def test_a_clones_repeated_keep_is_not_owed_to_production(own_service):
+    service = own_service(nodes=1)
+    lake, (table, _) = service.lake, indexed(service)
+    stop(service.indexers[0])
+    lake.lakepin("keep", NAME, "paper")
+    clone = f"--catalog={copy_catalog(lake, 'catalog', 'clone')}"
+    lake.lakepin("keep", NAME, "paper", "--release")
+    lake.lakepin("keep", NAME, "paper", clone)
+    assert not index_status(lake, table)["lost_tags"]

@@ -335,3 +335,8 @@ def test_a_create_of_an_older_release_replaces_no_index_without_a_stamp(lake):
     own = index_folder(lake, TABLE)
     table.transaction().set_properties(stamp).commit_transaction()
     assert index_folder(lake, TABLE) == own
+    lake.catalog.rename_table(TABLE, name := "robots.renamed")
+    lake.lakepin("index", "alter", name, "--add-filter=model")
+    assert index_folder(lake, name) == own
+    lake.lakepin("index", "drop", name, "--force")
+    assert "has no index" in lake.lakepin("index", "status", name, check=False).stderr

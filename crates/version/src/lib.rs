@@ -28,6 +28,7 @@ pub use commands::dropping::{DropOptions, Dropped, drop_index};
 pub use commands::keep::{keep, release, require_keepable};
 pub use commands::orphans::{Orphan, orphans, remove_orphans};
 pub use commands::purging::{Remains, tend_drops, withdraw_objections};
+pub use commands::stamping::fears_a_past_writer;
 pub use error::{Error, Result, Unindexed};
 pub use index::Index;
 pub use index::find::{Standing, indexed_tables};

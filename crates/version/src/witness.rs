@@ -106,7 +106,14 @@ pub(crate) async fn require_another_catalog(
     needs_no_witness: bool,
 ) -> Result<()> {
     let (name, format) = (&index.table.name, index.state.earlier_format.unwrap_or(WORK_FORMAT));
-    let testimony = hear(catalog, index, format).await?;
+    let testimony = match hear(catalog, index, format).await {
+        // A clone may have no right to write a question into the original's folder.
+        Err(Error::Lake(error @ (LakeError::Denied(_) | LakeError::Store(_)))) => {
+            tracing::warn!(%error, "cannot ask the indexers");
+            Testimony::Absent
+        }
+        heard => heard?,
+    };
     let Index { state, registration, .. } = Index::load(catalog, name).await?;
     let is_bound = state.planner.is_some_and(|it| registration.binding.has_address(&it));
     let doubt = match testimony {

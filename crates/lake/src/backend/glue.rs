@@ -226,7 +226,7 @@ impl Pointers for Glue {
 
     async fn instance(&self, name: &TableName) -> Result<Option<String>> {
         let named = self.table(name).await?["CatalogId"].as_str().map(str::to_owned);
-        Ok(named.or_else(|| self.catalog_id.clone()))
+        Ok(named.or_else(|| self.catalog_id.clone()).map(|id| format!("{} {id}", self.url)))
     }
 
     async fn list(&self) -> Result<Vec<ListedTable>> {

@@ -116,8 +116,8 @@ pub async fn bind(
     Ok(chosen)
 }
 
-/// The indexes to choose from. The registries of other addresses are read only if the `wanted` index, or
-/// else one of this name and address, is not found without them.
+/// The indexes to choose from. The registries of other addresses are read only if the index that was
+/// asked for, or else one of this name and address, is not found without them.
 async fn candidates(
     catalog: &Catalog,
     table: &Table,

@@ -2,7 +2,6 @@
 //!
 //! The registry is always written first. If a commit then fails or lands late, the decision holds.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use lakepin_lake::{Catalog, Error as LakeError, Risk, Table};
@@ -84,6 +83,13 @@ pub(crate) fn stamp_stays<'a>(
     }
 }
 
+/// Whether a commit to `table` would run [`Risk::OldTrino`], by its metadata log or the notes of any index.
+pub async fn fears_a_past_writer(catalog: &Catalog, table: &Table) -> Result<bool> {
+    Ok(table.fears_old_trino
+        && (indexes_of(catalog, table).await?.iter().any(|it| it.notes.has_had_old_trino)
+            || has_had_old_trino(table).await?))
+}
+
 /// Settles whether `index`, which has just been bound to `table`, will be stamped. Fails if it cannot
 /// be, and the stamp of another index would then hide it.
 pub(crate) async fn prepare(
@@ -93,13 +99,7 @@ pub(crate) async fn prepare(
     allows_commits: bool,
 ) -> Result<()> {
     index.notes.homes.insert(table.metadata.location().to_owned());
-    if table.fears_old_trino && !index.notes.has_had_old_trino {
-        let earlier = indexes_of(catalog, table).await?;
-        let knows =
-            |it: &Arc<Registration>| it.notes.has_had_old_trino && it.binding.has_had(&table.name);
-        index.notes.has_had_old_trino =
-            earlier.iter().any(knows) || has_had_old_trino(table).await?;
-    }
+    index.notes.has_had_old_trino |= fears_a_past_writer(catalog, table).await?;
     index.binding.allows_commits = allows_commits;
     let stamp = properties::stamp(table);
     index.binding.is_stamped = has_consent(catalog, table, [&*index]) || stamp == Some(index.id);

@@ -140,10 +140,7 @@ impl Index {
         for twin in self.twins(catalog).await? {
             twins.push(self.traces_with_lag(catalog, &twin, &source).await?);
         }
-        Ok(match right(&ours, &twins) {
-            Right::Follow { .. } if self.is_idle_copy(catalog).await? => Right::Borrow,
-            right => right,
-        })
+        Ok(right(&ours, &twins))
     }
 
     /// Whether the catalog shows that its table got its name by no rename, and has had no commit since.

@@ -45,7 +45,10 @@ pub(super) fn with_due_notes(
     if !noted.notes.planners.contains(&address) {
         noted.notes.planners.push(address.clone());
     }
-    noted.notes.has_had_old_trino |= shows_old_trino(metadata);
+    // Any other address may be a clone's, whose writers are not the original's.
+    if index.is_bound() || noted.notes.planners.first() == Some(&address) {
+        noted.notes.has_had_old_trino |= shows_old_trino(metadata);
+    }
     noted.notes.settle(&index.table, &address, index.is_bound());
     if noted.notes.confirm(index.state.current, index.state.generation) {
         correct(index, &mut noted.notes, log, None);

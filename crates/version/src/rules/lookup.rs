@@ -10,7 +10,7 @@ use lakepin_blocks::ObjectId;
 use lakepin_lake::TableName;
 
 use crate::metadata::locations::is_same_place;
-use crate::stored::registry::{Registration, Registry};
+use crate::stored::registry::{Life, Registration, Registry};
 
 /// What the rules see of one table.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -46,8 +46,7 @@ pub enum Right {
     /// Nothing: it has another name than the bound one, and may be a copy or a mere spelling.
     Search,
     /// Indexers keep it up to date as they would a clone, but make no commit. It alone is served, but
-    /// lacks the newest indexed snapshot or was merely registered, so it may be a backup whose original will
-    /// return.
+    /// lacks the newest indexed snapshot, so it may be a backup whose original will return.
     Borrow,
     /// Indexers follow it, and it may keep snapshots.
     Follow {
@@ -116,14 +115,11 @@ impl Kin<'_> {
                 && (binding.has_address(self.address) || !binding.is_stamped)
         };
         let may_be_renamed = |index: &Registration| {
-            // A table that has dropped an index of its own must not get its original's for that.
-            let is_harmless = |other: &Registration| {
-                let is_forerunner = other.binding.name.iter().any(|it| index.binding.has_had(it));
-                !other.is_live()
-                    && (is_forerunner
-                        || !other.binding.name.iter().any(|it| it.resembles(&table.name)))
+            let is_forerunner = |Registration { binding, life, .. }: &Registration| {
+                (*life != Life::Live && binding.name.iter().any(|it| index.binding.has_had(it)))
+                    || (binding.addresses.is_empty() && binding.successor == Some(index.id))
             };
-            registry.indexes().iter().all(|other| other.id == index.id || is_harmless(other))
+            registry.indexes().iter().all(|other| other.id == index.id || is_forerunner(other))
                 || index.binding.name.as_ref().is_some_and(|it| it.resembles(&table.name))
         };
         let is_stamped = |index: &&Arc<Registration>| {

@@ -176,7 +176,13 @@ impl Registry {
                 true => !theirs.is_stamped || theirs.has_address(address),
                 false => ours.addresses.iter().any(|it| theirs.has_address(it)),
             };
-            other.is_live() && theirs.name == ours.name && (meets || !ours.is_stamped)
+            // Neither a rename nor a drop of the other may let such an index take over after all.
+            let has_given_way = is_blind
+                && meets
+                && !theirs.addresses.is_empty()
+                && ours.name.iter().any(|it| theirs.has_had(it));
+            has_given_way
+                || (other.is_live() && theirs.name == ours.name && (meets || !ours.is_stamped))
         };
         if let Some(holder) = self.indexes.iter().find(has_its_place).filter(|_| new.is_live()) {
             new.binding.earlier_names.extend(new.binding.name.take());

@@ -158,7 +158,8 @@ impl<D: Dialect> Pointers for Sql<D> {
 
     async fn instance(&self, _: &TableName) -> Result<Option<String>> {
         let rows = self.read(D::SELECT_INSTANCE.to_owned()).await?;
-        Ok(rows.into_iter().find_map(|row| D::instance(row.catalog?)))
+        let database = rows.into_iter().find_map(|row| D::instance(row.catalog?));
+        Ok(database.map(|it| format!("{it} {}", self.name)))
     }
 
     async fn is_first_pointer(&self, name: &TableName) -> Result<bool> {

@@ -3,8 +3,8 @@
 use iceberg::TableUpdate;
 use iceberg::spec::{SnapshotReference, SnapshotRetention};
 use lakepin_blocks::ObjectId;
-use lakepin_lake::{Catalog, Error, Table, is_ignored_in_tables};
-use lakepin_version::{Index, leaves_a_gap, may_tag};
+use lakepin_lake::{Catalog, Error, Risk, Table, is_ignored_in_tables};
+use lakepin_version::{Index, fears_a_past_writer, leaves_a_gap, may_tag};
 
 use super::catalog::{EXPIRY_REMEDY, UNPROTECTED};
 use super::{Check, Finding};
@@ -66,7 +66,12 @@ pub async fn commits(
         _ if table.deletes_metadata_files() => {
             Some(check.ok("not tried, since each gets an old metadata file deleted"))
         }
-        Ok(true) => Some(trial(catalog, table).await),
+        Ok(true) => Some(match fears_a_past_writer(catalog, table).await {
+            Ok(false) => trial(catalog, table).await,
+            Ok(true) => refusal(Error::Denied(Risk::OldTrino.to_string())),
+            Err(error) => check
+                .fault(format!("cannot tell whether a commit is safe: {error}"), "run this again"),
+        }),
     }
 }
 

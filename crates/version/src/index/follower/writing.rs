@@ -60,8 +60,12 @@ impl Follower {
 
     async fn address_to_plan_at(&self, index: &Index) -> Result<Arc<str>> {
         match index.right(&self.catalog).await? {
-            Right::Follow { .. } => Ok(self.catalog.fingerprint().into()),
-            Right::Borrow => Ok(borrowing_address(self.catalog.fingerprint()).into()),
+            Right::Follow { .. } if !index.is_idle_copy(&self.catalog).await? => {
+                Ok(self.catalog.fingerprint().into())
+            }
+            Right::Follow { .. } | Right::Borrow => {
+                Ok(borrowing_address(self.catalog.fingerprint()).into())
+            }
             Right::Search => {
                 self.catalog.pass_over(&index.table);
                 Err(index.gone())

@@ -1,0 +1,13 @@
+# B164: an old Trino in a clone ended the commits to the original
+
+**Found by** a model tester of the fix of [L60](L60-commits-make-old-trino-lose-rows.md), which caused it.
+
+**How it showed.** An old Trino wrote to a clone that shared the index, while the clone's indexer planned. The original then got no pins and no `keep` without `risk-old-trino`.
+
+**Cause.** The note on that writer held at every address.
+
+**Fix.** A planner makes that note only at a bound address, or at the first one that ever planned.
+
+**Cost.** Indexers that have moved to an address that is not bound heed such a writer only while its snapshots last.
+
+**Test.** `test_an_old_trino_in_a_clone_ends_no_commits_to_the_original`.
