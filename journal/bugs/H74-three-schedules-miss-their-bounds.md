@@ -8,4 +8,7 @@ Seed 8169 has 226 nodes with ample disks. After an overload, a line takes 12 s t
 
 **Cause.** None has been traced. In the first, the nodes' lines stay full for six seconds after the dead node has returned empty, and queries read a whole index's worth from the store. So that node probably gets its share too slowly, as in seed 8858 of [H16](H16-simulated-schedules-fail.md#after-the-handovers).
 
-**Tests.** `a_small_cluster_with_small_disks_recovers_in_time` and `most_queries_are_answered_while_small_disks_shrink`, in `crates/serving/tests/simulation`. Both are expected to fail. Seed 8169 takes 19 CPU seconds when optimised, so only the long run has it.
+**They are chances, and not seeds.** Any change of a policy gives a schedule another random stream. Of 100 streams, the cluster and faults of seed 4461 missed a bound in 2, those of 9052 in 5, and those of 181 in 14.
+The last two have disks that shrink without the node's knowledge, and then lose planned copies. Seed 4461 passes since the fix for [H82](H82-refusals-while-the-second-owner-idles.md), also with 200 other streams, but nothing was aimed at it.
+
+**Tests.** `most_queries_are_answered_while_small_disks_shrink`, in `crates/serving/tests/simulation`, tries many streams and is expected to fail. `a_small_cluster_with_small_disks_recovers_in_time` must pass.

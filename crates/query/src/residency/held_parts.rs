@@ -8,7 +8,7 @@ use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 use lakepin_blocks::{ObjectId, ObjectRef};
 use lakepin_cluster::{LifeStage, NodeCache, NodeId};
-use lakepin_serving::residency::{Asked, Holding, Role, Tense, Urgency, Want};
+use lakepin_serving::residency::{Asked, Detours, Holding, Role, Tense, Urgency, Want};
 use lakepin_serving::routing::Routes;
 use lakepin_version::SegmentEntry;
 use strum::VariantArray;
@@ -81,7 +81,7 @@ impl HeldParts {
         newest: &Version,
         leaving: Option<&Version>,
         asked: &HashMap<ObjectId, Asked>,
-        sought: &HashSet<ObjectId>,
+        detours: &Detours<ObjectId>,
         replicates: bool,
     ) -> impl Iterator<Item = Want> {
         let (cache, now) = (&self.objects.ranges.cache, Instant::now().into_std());
@@ -123,7 +123,7 @@ impl HeldParts {
                 |node: &NodeId| self.objects.peers.cluster.suspect_since(*node).is_some();
             let is_next = || route.iter().take(rank).all(is_silent);
             let role = Role::of_receiver(role, tense, is_receiver, is_next);
-            let role = Role::of_sought(role, sought.contains(&id))?;
+            let role = Role::of_sought(role, detours.need(id, now))?;
             Some((part, role, urgency, route))
         });
         let replicated = [newest].into_iter().chain(leaving).filter(|_| replicates);
@@ -137,12 +137,13 @@ impl HeldParts {
         let is_joining = self.objects.peers.cluster.stage() == LifeStage::Joining;
         let objects = self.parts.iter().flat_map(|&(ref part, role, urgency, ref route)| {
             let old_objects = &old_objects;
+            let is_sought = detours.miss(part.id(), now);
             let wanted = move |object: ObjectRef| {
                 // A version waits only for the objects that it adds.
                 let can_wait = old_objects.contains(&object.id);
                 let urgency =
                     if can_wait && urgency == Urgency::Awaited { Urgency::Later } else { urgency };
-                let urgency = urgency.of_copy(role, is_joining);
+                let urgency = urgency.of_copy(role, is_joining, is_sought);
                 let is_shard = matches!(part, Part::Stripe(it) if it.shards.contains(&object));
                 (
                     WantedObject {
@@ -185,6 +186,7 @@ impl HeldParts {
         missing: &mut Vec<Missing>,
     ) -> bool {
         let (mut protected, mut evicted, mut fits) = (Vec::new(), Vec::new(), true);
+        let is_joining = self.objects.peers.cluster.stage() == LifeStage::Joining;
         for (&mut (ref mut wanted, role), (granted, for_peers)) in
             self.wanted.iter_mut().zip(grants.tuples())
         {
@@ -198,7 +200,9 @@ impl HeldParts {
                 *at = (granted == 0).then(Instant::now).or(*at);
                 *at
             });
-            let can_wait = (urgency == Urgency::Spare || role == Role::Replicates)
+            // It waits even if it is sought, or else an overload would copy it again and again.
+            let is_spare = urgency.of_copy(role, is_joining, false) == Urgency::Spare;
+            let can_wait = (is_spare || role == Role::Replicates)
                 && displaced_at.is_some_and(|at| at.elapsed() < DISPLACED_FOR);
             if role == Role::HasCopy {
                 evicted.extend((granted == 0).then_some(object.id));

@@ -8,7 +8,7 @@ use std::time::Duration;
 use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 use lakepin_blocks::{ObjectId, ObjectRef};
-use lakepin_serving::residency::{Asked, Demand};
+use lakepin_serving::residency::{Asked, Demand, Detours};
 use lakepin_serving::routing::Detour;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, watch};
@@ -28,8 +28,7 @@ pub struct NodeShare {
     /// The parts that this node has lately taken calls for. It keeps them even if their owners change.
     asked: Mutex<HashMap<ObjectId, Asked>>,
     pub(super) replica: Mutex<Demand>,
-    /// The same for each part that it lacks, and is asked about since the owners keep stalling.
-    sought: Mutex<HashMap<ObjectId, Demand>>,
+    detours: Mutex<Detours<ObjectId>>,
     /// The newest generation that need not wait for this node any longer.
     pub(super) prepared: watch::Sender<u64>,
     pub(super) is_warm: AtomicBool,
@@ -84,7 +83,7 @@ impl NodeShare {
             versions: Mutex::default(),
             asked: Mutex::default(),
             replica: Mutex::default(),
-            sought: Mutex::default(),
+            detours: Mutex::default(),
             prepared: watch::Sender::new(0),
             is_warm: AtomicBool::new(false),
             can_answer: AtomicBool::new(false),
@@ -131,7 +130,8 @@ impl NodeShare {
     /// Whether queries are being answered from this node's copies.
     pub fn is_relied_on(&self) -> bool {
         let now = Instant::now().into_std();
-        self.asked.lock().values().any(|asked| asked.is_relied_on(now))
+        let relieves_others = self.detours.lock().are_answered(now);
+        relieves_others || self.asked.lock().values().any(|asked| asked.is_relied_on(now))
     }
 
     pub fn stock_of(&self, object: ObjectRef) -> Stock {
@@ -199,8 +199,10 @@ impl NodeShare {
         }
         if may_decline {
             let cold = parts.iter().filter(|(.., is_cold)| *is_cold);
-            for (_, part, ..) in cold.clone().filter(|_| detour == Some(Detour::Stalls)) {
-                self.sought.lock().entry(part.id()).or_default().note_call(at.into_std());
+            for (part, detour) in cold.clone().filter_map(|(_, part, ..)| Some((part, detour?))) {
+                if self.detours.lock().note_declined(part.id(), detour, at.into_std()) {
+                    self.replan.notify_one();
+                }
             }
             let roomless = cold.clone().filter(|(_, part, ..)| self.lacks_room_for(part));
             match roomless.map(|(offset, ..)| *offset).collect_vec() {
@@ -210,6 +212,9 @@ impl NodeShare {
         }
         let is_cold = parts.iter().any(|(.., is_cold)| *is_cold);
         for (offset, part, calls, was_cold) in parts {
+            if detour.is_some() && !was_cold {
+                self.detours.lock().note_answered(part.id(), at.into_std());
+            }
             let (id, mut asked) = (part.id(), self.asked.lock());
             let earlier = asked.get(&id).copied();
             if !Asked::counts(earlier, detour, at.into_std()) {
@@ -285,11 +290,10 @@ impl NodeShare {
         asked.clone()
     }
 
-    /// The parts that queries have kept seeking here in vain.
-    pub(super) fn lately_sought(&self) -> HashSet<ObjectId> {
-        let (mut sought, now) = (self.sought.lock(), Instant::now().into_std());
-        sought.retain(|_, demand| demand.matters(now));
-        sought.iter().filter(|(_, demand)| demand.is_needed(now)).map(|(id, _)| *id).collect()
+    pub(super) fn recent_detours(&self) -> Detours<ObjectId> {
+        let mut detours = self.detours.lock();
+        detours.sweep(Instant::now().into_std());
+        detours.clone()
     }
 
     fn change(self: &Arc<Self>, change: impl FnOnce(&mut Versions)) {

@@ -87,7 +87,7 @@ impl Asked {
 }
 
 /// Whether a node is to hold what it does not own: one part, or its share of a replica.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Demand {
     calls: Option<Asked>,
     /// The last series that lasted.

@@ -68,9 +68,10 @@ impl Urgency {
     }
 
     /// That of a copy for `role`. A node that `is_joining` is not ready without its spare copies,
-    /// since the next node may be stopped as soon as it is.
-    pub fn of_copy(self, role: Role, is_joining: bool) -> Self {
-        if self == Self::Later && role == Role::StandsBy && !is_joining {
+    /// since the next node may be stopped as soon as it is. Nor is a copy spare if it `is_sought` by
+    /// calls that the other owner has no time for.
+    pub fn of_copy(self, role: Role, is_joining: bool, is_sought: bool) -> Self {
+        if self == Self::Later && role == Role::StandsBy && !is_joining && !is_sought {
             Self::Spare
         } else {
             self

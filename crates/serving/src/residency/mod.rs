@@ -6,6 +6,7 @@
 
 mod asked;
 mod backlog;
+mod detours;
 mod pace;
 mod plan;
 mod ration;
@@ -13,6 +14,7 @@ mod settling;
 
 pub use asked::{Asked, Demand};
 pub use backlog::{Backlog, Lane, ResidencyJob, Urgency};
+pub use detours::Detours;
 pub use pace::ReadPace;
 pub use plan::{Budgets, Holding, Role, Tense, Want, plan, room_left};
 pub use ration::{READING_BYTES, Ration};

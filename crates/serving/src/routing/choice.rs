@@ -123,8 +123,20 @@ pub(super) struct Chooser<'a> {
     margin: Duration,
     group: Option<usize>,
     are_cores_to_spare: bool,
-    /// Each node's queue, and its unsteadiness.
-    delays: HashMap<NodeId, (Duration, Duration)>,
+    delays: HashMap<NodeId, Delays>,
+}
+
+/// What a call can expect of one node.
+#[derive(Clone, Copy)]
+struct Delays {
+    /// The queue for a cold call, which costs too much to be sent in the hope that a node is idle.
+    presumed: Duration,
+    /// The queue for a warm call. An owner that nobody asks would otherwise seem as busy as the one
+    /// that gets all calls, and so never be asked.
+    shown: Duration,
+    /// Whether that queue is out of date. It then keeps no call from leaving an earlier node's.
+    may_be_idle: bool,
+    unsteadiness: Duration,
 }
 
 impl<'a> Chooser<'a> {
@@ -149,7 +161,7 @@ impl<'a> Chooser<'a> {
         if let Some(node) = routes.resumed_at(item)
             && limits.to_beat.is_none()
             && !limits.tried.contains(&node)
-            && self.delays_of(node).0 < COLD
+            && self.delays_of(node).presumed < COLD
         {
             return Some(Choice::insisting_on(node));
         }
@@ -182,10 +194,12 @@ impl<'a> Chooser<'a> {
             {
                 continue;
             }
-            let (queue, unsteadiness) = self.delays_of(node);
-            let delay = lack.map_or(queue.max(unsteadiness), |lack| {
-                view.cold_delay(lack, rank) + COLD_WORK * queue
-            });
+            let Delays { presumed, shown, may_be_idle, unsteadiness } = self.delays_of(node);
+            let shown = if may_be_idle && best.is_some() { Duration::ZERO } else { shown };
+            let (delay, queue) = match lack {
+                None => (shown.max(unsteadiness), shown),
+                Some(lack) => (view.cold_delay(lack, rank) + COLD_WORK * presumed, presumed),
+            };
             if to_beat.is_none_or(|to_beat| delay + queue + margin < to_beat) {
                 let (is_alone, detour) =
                     (routes.nodes(item).nth(1).is_none(), detour.filter(|_| !is_cold));
@@ -201,9 +215,17 @@ impl<'a> Chooser<'a> {
         best.or_else(|| self.last_resort(routes, item))
     }
 
-    fn delays_of(&mut self, node: NodeId) -> (Duration, Duration) {
-        let View { router, now, .. } = self.view;
-        let look_up = || (self.view.delay(node), router.unsteadiness(node, *now));
+    fn delays_of(&mut self, node: NodeId) -> Delays {
+        let view @ View { router, now, .. } = self.view;
+        let look_up = || {
+            let (presumed, is_silent) = (view.delay(node), view.is_silent(node));
+            Delays {
+                presumed,
+                shown: if is_silent { presumed } else { router.shown_delay(node, *now) },
+                may_be_idle: !is_silent && router.may_be_idle(node, *now),
+                unsteadiness: router.unsteadiness(node, *now),
+            }
+        };
         *self.delays.entry(node).or_insert_with(look_up)
     }
 

@@ -107,10 +107,19 @@ impl Router {
         }
     }
 
-    /// How long a call to `node` is expected to wait in queues.
+    /// How long a call to `node` waits in queues, if it is no quicker than the peers that were asked.
     pub fn delay(&self, node: NodeId, now: Instant) -> Duration {
-        let own = self.delays.get(&node).map_or(0.0, |delay| delay.at(now, MEMORY));
-        Duration::from_secs_f64(own.max(self.least_delay.at(now, MEMORY)))
+        self.shown_delay(node, now).max(Duration::from_secs_f64(self.least_delay.at(now, MEMORY)))
+    }
+
+    /// The same by its own replies alone, which is nothing if it has not been asked lately.
+    pub(super) fn shown_delay(&self, node: NodeId, now: Instant) -> Duration {
+        Duration::from_secs_f64(self.delays.get(&node).map_or(0.0, |delay| delay.at(now, MEMORY)))
+    }
+
+    /// Whether the queue that `node` last showed has had the time to empty since.
+    pub(super) fn may_be_idle(&self, node: NodeId, now: Instant) -> bool {
+        self.delays.get(&node).is_none_or(|delay| now - delay.since > self.shown_delay(node, now))
     }
 
     /// Notes that a call to `node` waited in queues for so long.

@@ -91,6 +91,23 @@ fn a_queue_moves_calls_only_to_a_node_that_is_much_quicker_and_only_for_a_while(
     assert_eq!(asked_after([120, 2, 0, 0], 3), [1]);
 }
 
+/// H82.
+#[test]
+fn an_owner_relieves_a_busy_one_unless_it_has_just_shown_a_queue_of_its_own() {
+    let only_owners_are_warm =
+        |sent: &Sent| if sent.0 <= 2 { answer(sent) } else { all_cold(sent) };
+    for coordinator in [0, 2] {
+        let mut rig = Rig::new();
+        rig.router = Router::new(node(coordinator), rig.now);
+        (0..60).for_each(|_| rig.router.note_delay(node(1), Duration::from_millis(50), rig.now));
+        assert_eq!(rig.run(LIGHT, only_owners_are_warm).1, [2]);
+        (0..60).for_each(|_| rig.router.note_delay(node(2), Duration::from_millis(40), rig.now));
+        assert_eq!(rig.run(LIGHT, only_owners_are_warm).1, [1]);
+        rig.now += Duration::from_millis(50);
+        assert_eq!(rig.run(LIGHT, only_owners_are_warm).1, [2]);
+    }
+}
+
 #[test]
 fn only_the_cold_items_move_on_and_the_next_round_remembers() {
     let mut rig = Rig::new();

@@ -22,7 +22,7 @@ pub struct Disk {
     protected: BTreeSet<u32>,
     asked: BTreeMap<u32, Asked>,
     replica: Demand,
-    sought: BTreeMap<u32, Demand>,
+    detours: Detours<u32>,
     backlog: Backlog<u32>,
     /// Each copy under way, with its number and the bytes of the chunk that it is reading.
     copies: BTreeMap<u32, Copy>,
@@ -67,7 +67,7 @@ impl Disk {
     }
 
     pub fn is_relied_on(&self, now: Instant) -> bool {
-        self.asked.values().any(|asked| asked.is_relied_on(now))
+        self.detours.are_answered(now) || self.asked.values().any(|asked| asked.is_relied_on(now))
     }
 
     /// Whether a query may read so many `bytes` now.
@@ -112,7 +112,11 @@ impl World {
         was_cold: bool,
         detour: Option<Detour>,
     ) {
-        let (now, asked) = (self.instant(), &mut self.nodes[node].disk.asked);
+        let relieves = detour.is_some() && !was_cold && !self.has_bug(Bug::IgnoresDetours);
+        let (now, Disk { asked, detours, .. }) = (self.instant(), &mut self.nodes[node].disk);
+        if relieves {
+            detours.note_answered(segment, now);
+        }
         let earlier = asked.get(&segment).copied();
         if !Asked::counts(earlier, detour, now) {
             return;
@@ -124,9 +128,11 @@ impl World {
         }
     }
 
-    pub fn note_sought(&mut self, node: usize, segment: u32) {
+    pub fn note_sought(&mut self, node: usize, segment: u32, detour: Detour) {
         let now = self.instant();
-        self.nodes[node].disk.sought.entry(segment).or_default().note_call(now);
+        if self.nodes[node].disk.detours.note_declined(segment, detour, now) {
+            self.after(0, node, NodeEvent::Plan { is_due: false });
+        }
     }
 
     pub fn note_asked_as_replica(&mut self, node: usize) {
@@ -166,9 +172,11 @@ impl World {
                 let is_missed = asked.is_some_and(|asked| asked.was_cold) && !is_starting;
                 let is_new = self.table.new_segment() == Some(segment);
                 let (urgency, holding) = (Urgency::of(is_missed, is_new), Holding::Part);
+                let is_sought = it.disk.detours.miss(segment, now);
                 let want = |role| {
+                    let is_joining = it.stage == LifeStage::Joining;
                     let want = Want { holding, role, bytes, is_in_use, calls_per_second, is_held };
-                    (segment, want, urgency.of_copy(role, it.stage == LifeStage::Joining))
+                    (segment, want, urgency.of_copy(role, is_joining, is_sought))
                 };
                 let tense = match tense == Tense::Current && next.is_some() {
                     true if is_new => Tense::New,
@@ -177,8 +185,7 @@ impl World {
                 };
                 let has_copy = 2 * it.disk.held(segment) > bytes;
                 let role = Role::of(rank, tense, asked.is_some(), has_copy);
-                let is_sought = it.disk.sought.get(&segment).is_some_and(|it| it.is_needed(now));
-                let role = Role::of_sought(role, is_sought);
+                let role = Role::of_sought(role, it.disk.detours.need(segment, now));
                 let is_next = || {
                     let mut before = layout.receivers(segment).take_while(|peer| *peer != id(node));
                     before.all(|peer| it.owed_since.contains_key(&index(peer)))

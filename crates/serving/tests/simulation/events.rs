@@ -28,7 +28,7 @@ fn clusters(event: impl Fn(&mut Schedule)) -> Vec<Schedule> {
 }
 
 /// All `schedules` must pass, and some must not with the `bug`.
-fn check(schedules: &[Schedule], bug: Option<Bug>, passes: impl Fn(&Record) -> bool + Sync) {
+pub fn check(schedules: &[Schedule], bug: Option<Bug>, passes: impl Fn(&Record) -> bool + Sync) {
     let failure = |schedule: &Schedule| {
         let (record, seed) = (run(schedule), schedule.seed);
         if variable("SEED").is_some() {
@@ -80,24 +80,27 @@ fn with_room_for_two_copies_a_lost_zone_sends_no_query_to_the_store_for_the_inde
     check(&schedules, Some(Bug::IgnoresZones), |record| record.cold_reads() == 0.0);
 }
 
+pub fn replace_each(schedule: &mut Schedule) {
+    let nodes = schedule.nodes;
+    let replace = |old| [Start(vec![nodes + old]), AwaitServing, Wait(SECOND), Stop(vec![old])];
+    operate(schedule, 32 * nodes as Time, (0..nodes).flat_map(replace));
+}
+
 #[test]
 fn every_node_is_replaced_in_turn_without_a_slow_second() {
-    let schedules = clusters(|schedule| {
-        let nodes = schedule.nodes;
-        let replace = |old| [Start(vec![nodes + old]), AwaitServing, Wait(SECOND), Stop(vec![old])];
-        operate(schedule, 32 * nodes as Time, (0..nodes).flat_map(replace));
-    });
+    let schedules = clusters(replace_each);
     check(&schedules, Some(Bug::NeverDeclines), |record| record.bad_seconds(TARGET_MS).is_empty());
+}
+
+pub fn double_and_halve(schedule: &mut Schedule) {
+    let all = 0..2 * schedule.nodes;
+    let (new, half) = (all.clone().skip(schedule.nodes).collect(), all.step_by(2).collect_vec());
+    operate(schedule, 60, [Start(new), AwaitServing, Wait(5 * SECOND), Stop(half)]);
 }
 
 #[test]
 fn the_nodes_are_doubled_and_halved_without_a_slow_second() {
-    let schedules = clusters(|schedule| {
-        let all = 0..2 * schedule.nodes;
-        let (new, half) =
-            (all.clone().skip(schedule.nodes).collect(), all.step_by(2).collect_vec());
-        operate(schedule, 60, [Start(new), AwaitServing, Wait(5 * SECOND), Stop(half)]);
-    });
+    let schedules = clusters(double_and_halve);
     check(&schedules, Some(Bug::NeverHandsOver), |record| record.bad_seconds(TARGET_MS).is_empty());
 }
 
@@ -111,13 +114,16 @@ fn is_back_within(record: &Record, time: Time) -> bool {
     record.bad_seconds(Time::MAX).iter().all(|second| *second as Time * SECOND < 2 * SECOND + time)
 }
 
-fn restart_all(copy: Time, bug: Bug) {
-    let schedules = clusters(|schedule| {
+fn restarts(copy: Time) -> Vec<Schedule> {
+    clusters(|schedule| {
         strike(schedule, Trouble::Dies, 1, 2 * SECOND..2 * SECOND + 1);
         slow_the_store(schedule, copy);
         schedule.cloud.lasts = 3 * copy;
-    });
-    check(&schedules, Some(bug), |record| {
+    })
+}
+
+fn restart_all(copy: Time, bug: Bug) {
+    check(&restarts(copy), Some(bug), |record| {
         is_back_within(record, copy * 3 / 2) && record.copies_from_store() < 1.5
     });
 }
@@ -130,6 +136,34 @@ fn after_all_restart_with_empty_disks_queries_fail_for_little_longer_than_one_co
 #[test]
 fn the_same_holds_for_a_restart_on_a_quicker_store() {
     restart_all(6 * SECOND, Bug::NeverAsksPeers);
+}
+
+/// Known bug H120.
+#[test]
+#[should_panic(expected = "is back late")]
+fn such_a_restart_is_over_in_time_with_every_seed() {
+    const COPY: Time = 6 * SECOND;
+    let small = restarts(COPY).into_iter().filter(|it| it.nodes == 6).collect_vec();
+    let is_late = |&seed: &u64| {
+        small.iter().any(|it| !is_back_within(&run(&Schedule { seed, ..it.clone() }), COPY * 3 / 2))
+    };
+    assert_eq!((0..50).find(is_late), None, "this seed is back late");
+}
+
+#[test]
+fn an_overload_copies_nothing_and_its_refusals_end_within_5_s() {
+    let overloaded = clusters(|schedule| {
+        (schedule.load, schedule.disk_shares) = (0.7, 4.0);
+        strike(schedule, Trouble::Crowded, 1, 2 * SECOND..10 * SECOND);
+    });
+    overloaded.into_par_iter().for_each(|mut schedule| {
+        let record = run(&schedule);
+        assert!(record.failed() > 0 && is_back_within(&record, (8 + 5) * SECOND), "{schedule}");
+        schedule.faults[0].nodes.clear();
+        let further = record.copies() - run(&schedule).copies();
+        // Each run ends at another point in the copy of its last commit.
+        assert!(further < 0.5 / schedule.segments as f64, "{schedule}: {further} of the index");
+    });
 }
 
 #[test]

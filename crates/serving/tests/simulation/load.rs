@@ -54,6 +54,7 @@ impl Load {
         let usual = segments.min(USUAL_SEGMENTS) as f64;
         let (in_directory, asked, call_cpu) = match workload {
             Workload::Segments => (0.0, 0.98 * usual + 0.02 * segments as f64, 0),
+            Workload::OneSegment => (0.0, 1.0, 0),
             Workload::Directory => (DIRECTORY_SHARE, 1.5 * usual, CALL_CPU),
         };
         let share_of_work = |share: &Vec<u32>| {
@@ -61,7 +62,10 @@ impl Load {
             in_directory * held.count() as f64 / copies(segments) as f64
                 + (1.0 - in_directory) * share.len() as f64 / segments as f64
         };
-        let busiest = first_shares.iter().map(share_of_work).fold(0.0, f64::max);
+        let busiest = match workload {
+            Workload::OneSegment => 1.0,
+            _ => first_shares.iter().map(share_of_work).fold(0.0, f64::max),
+        };
         let cost =
             schedule.load * (workload.cores() as Time * SECOND) as f64 / per_second / busiest;
         let calls = asked / usual * usual.min(nodes as f64) + (STRIPES + FILES_PER_QUERY) as f64;
@@ -79,7 +83,7 @@ impl Load {
 
     pub fn script(&self, random: &mut Rng) -> Script {
         use Step::*;
-        if self.workload == Workload::Segments {
+        if self.workload != Workload::Directory {
             return Script { steps: &[Rank, Rows], weight: 1.0 };
         }
         let normal = (0..12).map(|_| random.f64()).sum::<f64>() - 6.0;
@@ -92,6 +96,7 @@ impl Load {
     /// What one round asks about.
     pub fn items(&self, step: Step, random: &mut Rng) -> Vec<u32> {
         let count = match step {
+            _ if self.workload == Workload::OneSegment => return vec![0],
             Step::Cells => {
                 let copy =
                     |stripe| stripe + STRIPES * random.usize(..copies(self.segments) / STRIPES);

@@ -4,6 +4,7 @@
 //!
 //! `SCHEDULES=10000` runs that many seeds, and `SEED=7` replays one and prints each second of it.
 
+mod busy_segment;
 mod cores;
 mod disks;
 mod events;
@@ -185,9 +186,16 @@ fn no_query_fails_after_recovery() {
     check_seeds(&[1054, 2255, 8858, 9469]);
 }
 
-/// Known bug H74.
+/// Checks the cluster and the faults of a `seed` with its own random stream, and then with others.
+/// Any change of a policy gives a seed another stream, so one alone may pass by chance.
+fn check_streams_of(seed: u64) {
+    let violations = |stream| run(&Schedule { seed: stream, ..Schedule::new(seed) }).violations();
+    for stream in [seed].into_iter().chain(0..200) {
+        assert_eq!(violations(stream), [""; 0], "stream {stream}");
+    }
+}
+
 #[test]
-#[should_panic(expected = "failed queries after recovery")]
 fn a_small_cluster_with_small_disks_recovers_in_time() {
     check_seeds(&[4461]);
 }
@@ -196,7 +204,7 @@ fn a_small_cluster_with_small_disks_recovers_in_time() {
 #[test]
 #[should_panic(expected = "share failed")]
 fn most_queries_are_answered_while_small_disks_shrink() {
-    check_seeds(&[9052]);
+    check_streams_of(9052);
 }
 
 /// Shows a limit. Any change gives a seed other bursts, so this tries many, on the cluster of seed 9845.

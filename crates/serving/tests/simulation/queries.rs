@@ -130,7 +130,8 @@ impl World {
         let draws = [(); 8].map(|()| self.random.usize(..self.nodes.len()));
         // A load balancer never draws the nodes that its operator has not started, or has stopped.
         let rest = (0..self.nodes.len()).filter(|_| self.schedule.cloud.zones > 0);
-        let Some(node) = draws.into_iter().chain(rest).find(|node| self.is_ready(*node)) else {
+        let mut nodes = self.schedule.cloud.only_coordinator.into_iter().chain(draws).chain(rest);
+        let Some(node) = nodes.find(|node| self.is_ready(*node)) else {
             return self.record.note_query(self.now, Outcome::failure(draws[0]));
         };
         self.sent += 1;
@@ -510,8 +511,8 @@ impl World {
         let would_decline = self.knows_store_is_lost(node)
             || (!cold.is_empty() && !self.has_bug(Bug::NeverDeclines));
         if call.may_decline && would_decline {
-            if call.detour == Some(Detour::Stalls) {
-                cold.iter().for_each(|(_, segment)| self.note_sought(node, *segment));
+            if let Some(detour) = call.detour.filter(|_| !self.has_bug(Bug::IgnoresDetours)) {
+                cold.iter().for_each(|(_, segment)| self.note_sought(node, *segment, detour));
             }
             return Request { phase: Phase::Declining, ..request };
         }

@@ -39,6 +39,8 @@ pub struct Cloud {
     pub further_nodes: usize,
     /// What the store gives all nodes together, if that is limited.
     pub store_bytes_per_us: Option<u64>,
+    /// The node that all queries are sent to, if there is no load balancer.
+    pub only_coordinator: Option<usize>,
     pub steps: Vec<Operation>,
     /// The run lasts at least this long.
     pub lasts: Time,
@@ -60,6 +62,8 @@ pub enum Operation {
 pub enum Workload {
     /// Each ranks in some segments, at one cost, on nodes of one core.
     Segments,
+    /// The same, but all keep to the first segment and its files. The peak is what its first owner bears alone.
+    OneSegment,
     /// As on a billion rows: each asks the directory of cells, and then scans once or twice on most
     /// nodes. Calls cost time of their own, a few queries cost many times the mean, and nodes have four cores.
     Directory,
@@ -136,6 +140,8 @@ pub enum Bug {
     NeverRations,
     /// A router goes by a node's last few calls alone.
     ForgetsStalls,
+    /// A node learns nothing from the calls that flee another's queue.
+    IgnoresDetours,
 }
 
 impl Display for Schedule {
