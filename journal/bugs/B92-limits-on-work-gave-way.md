@@ -13,7 +13,7 @@
 **Fix.** Every table of over 200,000 rows gets a directory, whose marks replace the look. Those stills then take 329 cells in place of 1,586. Smaller tables, and segments that no directory covers yet, still take the look, since only a guess could skip it.
 The old mean counts as six in the last round, which gives 1.042, and the test has its first bound again. Four gave 1.045 and ten 1.041, and founding no groups in the round before changed nothing.
 
-**Tests.** `few_segments_need_no_closer_look`, which has the same table and limit as the dropped assertion, and `a_tree_that_grew_in_parts_fits_about_as_well_as_one_that_was_trained_whole`.
+**Tests.** `few_segments_need_no_closer_look`, which has the same table as the dropped assertion, `near_hits_among_noisy_stills_take_a_bounded_closer_look`, which limits its cells without a directory, and `a_tree_that_grew_in_parts_fits_about_as_well_as_one_that_was_trained_whole`.
 
 ## The limits that are still above their first values
 

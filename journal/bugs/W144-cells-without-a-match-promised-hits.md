@@ -29,6 +29,7 @@ Their residuals recur, as the directory's census shows, so their gaps are not me
 | `scenes:l2` | 83,000 records, 500 cells, 4.0 rounds | 120,000, 770, 4.4 |
 | `scenes:streams` | 4.9 rounds | 6.1 |
 | `scenes:shuffled:deletes` | 6.1 rounds | 6.7 |
+| `glimpses` | 254,000 records, 2,000 cells | 264,000, 2,190 |
 | `blends:256` | 1,860 cells, 5.1 rounds | 2,160, 6.0 |
 
 **Tests.** `near_cells_that_can_hold_no_hit_do_not_excuse_the_rest` and `gaps_that_look_like_a_bell_curve_are_not_trusted_where_residuals_recur` in `crates/nearest/src/stopping.rs`. The corpus's `drifts` is milder than the tester's table, and kept 0.95 before the fix too.

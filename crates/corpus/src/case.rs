@@ -21,7 +21,7 @@ pub const CASES: &[&str] = &[
     "clutter", "concepts", "concepts:dot:shuffled", "conveyor", "pans",
     "resets", "resets:l2", "resets:dot", "glimpses", "glimpses:l2", "rare-glimpses", "drifts",
     "drifts:dot", "rare-drifts", "homes-3", "homes-10", "homes-30", "homes-30:l2", "homes-100",
-    "homes-300",
+    "homes-300", "rare-homes-3", "rare-homes-10:l2", "rare-homes-30",
     "two-models", "activations", "activations:dot", "sensors", "sensors:l2", "switch", "switch:l2",
     "gauge", "gauge:l2:512", "long-noise", "long-noise:dot", "heavy-tails",
     "exposure:l2", "short-exposure:l2", "short-exposure:dot", "rare-exposure:l2", "flicker",

@@ -94,7 +94,7 @@ fn few_segments_need_no_closer_look() {
 #[test]
 fn tight_cells_behind_wide_ones() {
     let flags = "--rows=500000 --seed=101 --queries=18";
-    hold_with(flags, "common-mean:commits", "^opposite of a row$", (615_000, 6500, 6.6));
+    hold_with(flags, "common-mean:commits", "^opposite of a row$", (690_000, 8350, 7.6));
 }
 
 /// W111.
@@ -129,14 +129,14 @@ fn a_closer_look_keeps_cells_whose_signs_err_alike() {
 #[test]
 fn tight_cells_beyond_a_wrong_guess() {
     let flags = "--rows=500000 --seed=202 --queries=6 --stripes=2 --shards=4";
-    hold_with(flags, "common-mean:commits", "^opposite of a row$", (621_000, 6550, 6.1));
+    hold_with(flags, "common-mean:commits", "^opposite of a row$", (738_000, 8770, 7.2));
 }
 
 /// W126.
 #[test]
 fn things_that_are_hardly_stronger_than_the_noise() {
     let flags = "--rows=1000000 --segment-rows=80000 --seed=11 --queries=100";
-    hold_with(flags, "wide-stills", "prompt$", (2_160_000, 1800, 9.7));
+    hold_with(flags, "wide-stills", "prompt$", (2_100_000, 2290, 9.4));
 }
 
 /// W100.
@@ -164,14 +164,14 @@ fn glimpses_of_the_querys_scene_in_others() {
 #[test]
 fn episodes_that_start_alike() {
     let flags = "--rows=1000000 --seed=302 --queries=40";
-    hold_with(flags, "resets", "^(new|mean of 20 rows)$", (410_000, 3400, 5.3));
+    hold_with(flags, "resets", "^(new|mean of 20 rows)$", (510_000, 4600, 5.9));
 }
 
+/// W191.
 #[test]
-#[should_panic(expected = "has a recall of")]
-fn known_bug_w191_cells_behind_the_first_scan_spread_further_than_those_in_it() {
+fn cells_behind_the_first_scan_spread_further_than_those_in_it() {
     let flags = "--rows=3000000 --queries=100 --ranker=cheapest";
-    hold_with(flags, "homes-30", "^sampled", (u32::MAX, u32::MAX, f64::MAX));
+    hold_with(flags, "homes-30", "^sampled", (86_000, 1140, 5.4));
 }
 
 /// Whether the `variable` names some outside data. CI must have all of it.

@@ -16,11 +16,24 @@ const FORESEEN_SCANS: f64 = 2.5;
 /// Nor does it follow more than so many further leads of each kind.
 const FORESEEN_LEADS: usize = 32;
 
-/// A number that has nothing to do with a cell's key. A sample draws the lowest.
+/// A number that has nothing to do with a cell's key.
 fn lot(CellId { segment, cell }: CellId) -> u64 {
     const GOLDEN: u64 = 0x9E37_79B9_7F4A_7C15;
     let spread = (u64::from(segment) << 32 | u64::from(cell)).wrapping_add(1).wrapping_mul(GOLDEN);
     (spread ^ spread >> 32).wrapping_mul(GOLDEN)
+}
+
+/// Some of the cells that lie `behind` so many `earlier` ones. Each doubling of the rank has about as many, since a
+/// miss is likeliest just behind a scan. A cell's claim does not depend on where the scan ends, so it can be foreseen.
+fn sample<'a>(
+    behind: &'a [KeyedCell],
+    earlier: usize,
+    rule: &Rule,
+) -> impl Iterator<Item = &'a KeyedCell> {
+    let claims =
+        behind.iter().zip(earlier..).map(|(it, rank)| (lot(it.1) as f64 * rank as f64, it));
+    let one_in = behind.len() / rule.sampled_cells.max(1) + 1;
+    claims.k_smallest_by(behind.len() / one_in, |a, b| a.0.total_cmp(&b.0)).map(|it| it.1)
 }
 
 /// Who ranks the cells, and by what.
@@ -170,20 +183,11 @@ impl CellRanking {
     /// Hands out its next `count` cells, and a sample of the others.
     pub fn take(&mut self, count: usize, rule: &Rule) -> Vec<CellId> {
         let mut behind = self.rest.split_off(count);
-        let (stride, mut places) = (behind.len() / rule.sampled_cells.max(1) + 1, 1..);
         let plains = behind.iter().map(|it| it.2);
         let bar = plains.k_smallest_by(rule.plainest_cells + 1, f32::total_cmp).last();
-        // Which cells a later sample has must not depend on its `count`, or they could not be foreseen.
-        let lots = behind.iter().map(|it| lot(it.1));
-        let last_lot =
-            (!self.scanned.is_empty()).then(|| lots.k_smallest(behind.len() / stride).last());
-        let is_sampled = |it: &mut KeyedCell| {
-            let is_drawn = match last_lot {
-                None => places.next().is_some_and(|place| place % stride == 0),
-                Some(last) => Some(lot(it.1)) <= last,
-            };
-            is_drawn || Some(it.2) < bar
-        };
+        let drawn = sample(&behind, self.scanned.len() + count, rule);
+        let drawn: HashSet<_> = drawn.map(|it| it.1).collect();
+        let is_sampled = |it: &mut KeyedCell| drawn.contains(&it.1) || Some(it.2) < bar;
         self.rest.extend(behind.extract_if(.., is_sampled));
         let next = std::mem::replace(&mut self.rest, behind);
         self.note(&next);
@@ -200,7 +204,7 @@ impl CellRanking {
     ) -> Vec<CellId> {
         let count = (FORESEEN_SCANS * self.scanned.len() as f64) as usize;
         let (next, behind) = self.rest.split_at(count.min(self.rest.len()));
-        let drawn = behind.iter().k_smallest_by_key(rule.sampled_cells, |it| lot(it.1));
+        let drawn = sample(behind, self.scanned.len() + next.len(), rule);
         let plainest = behind.iter().k_smallest_by(rule.plainest_cells, |a, b| a.2.total_cmp(&b.2));
         let mut cells: HashSet<_> =
             next.iter().chain(drawn).chain(plainest).map(|it| it.1).collect();

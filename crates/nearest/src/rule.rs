@@ -31,8 +31,8 @@ pub struct Rule {
     pub looked_cells: usize,
     /// Where rows differ by mere chance, only so many of the best cells may get the signs' wide margin.
     pub early_cells: usize,
-    /// Each scan also takes so many cells from all over the rest of the ranking. Its first cells may be of
-    /// a kind whose keys promise too much or too little, and would then mislead about the others.
+    /// Each scan also takes up to so many cells from the rest of the ranking, most densely just behind itself. Its first cells
+    /// may be of a kind whose keys promise too much or too little, and would then mislead about the others.
     pub sampled_cells: usize,
     /// It takes so many more by their plain keys, since wide cells' hopes can crowd out a tight, good cell.
     pub plainest_cells: usize,

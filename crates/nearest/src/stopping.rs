@@ -8,8 +8,14 @@
 //! between the cells, later cells are about as good as earlier ones. So the gaps are measured from a line that
 //! is fitted to the scanned cells, and a key counts only for as much as it has shown itself to tell.
 //!
+//! A ranking also begins with cells of one kind, and most scanned cells are of that. So the curve is not taken at its
+//! word. It is credited with no more hits than the scanned cells have shown, and for the unscanned ones it is at least as
+//! wide as the sample just behind the scan.
+//!
 //! The gaps are those of the signs' estimates, which spread further than the rows do. A fit to few cells needs that
 //! slack, as does a table whose residuals recur. Otherwise, the more cells it has, the more of the signs' known noise is taken out of it.
+
+use std::cmp::Ordering;
 
 use itertools::Itertools;
 
@@ -27,6 +33,10 @@ const FEWEST_IN_TAIL: usize = 5;
 const SLOPE_DEVIATION: f64 = 0.15;
 /// A cell surely beats the cut if its signs say so by this many of their deviations.
 const SURE_DEVIATIONS: f64 = 4.0;
+/// So many scored cells stand for the next ones of a ranking.
+const FRONTIER_CELLS: usize = 32;
+/// The deviation that those show counts for this much of itself, which leaves out its standard error.
+const FRONTIER_TRUST: f64 = 0.8;
 /// The chances of a ranking are added up from about so many of its cells.
 const SAMPLED_CELLS: usize = 512;
 
@@ -117,7 +127,7 @@ pub(crate) fn judge(
         };
     };
     let stride = (scanned.len() + rest.len()).div_ceil(SAMPLED_CELLS);
-    let chances = |keys: &[f64], cut: f64| -> Vec<f64> {
+    let chances = |gaps: &Gaps, keys: &[f64], cut: f64| -> Vec<f64> {
         let of_some = |some: &[f64]| some.len() as f64 * gaps.chance(cut, some[some.len() / 2]);
         keys.chunks(stride).map(of_some).collect()
     };
@@ -129,12 +139,19 @@ pub(crate) fn judge(
     let beaten =
         evidence.bests.iter().filter(is_sure).count().saturating_sub(evidence.winners.len());
     // Nor does a cell without a match promise anything, and a filter may leave out just the nearest.
-    let scored =
-        evidence.bests.iter().map(|it| it.0).sorted_unstable_by(f64::total_cmp).collect_vec();
-    let promised =
-        |cut: f64| chances(&scored, cut).iter().sum::<f64>() / gaps.share - beaten as f64;
+    let scored = evidence.bests.iter().copied().sorted_unstable_by(by_key).collect_vec();
+    let keys = scored.iter().map(|it| it.0).collect_vec();
+    let promised = |cut: f64| {
+        let by_curve = chances(&gaps, &keys, cut).iter().sum::<f64>() / gaps.share;
+        // A curve that promises more than the signs have shown does not fit, which is no reason to scan less.
+        // Only in a closer look is it meant to, since the keys there already hold how the rows lean.
+        let shown = scored.iter().filter(|it| it.1 <= cut).count() as f64;
+        let is_look = evidence.causes == Causes::BeyondStretches;
+        by_curve.min(if is_look { f64::INFINITY } else { shown + shown.sqrt() }) - beaten as f64
+    };
     let cut = cuts.take_while(|cut| promised(*cut) >= held).last().unwrap_or(evidence.cut);
-    let (seen, unseen) = (chances(scanned, cut), chances(rest, cut));
+    let next = gaps.at_frontier(rest.first().copied().unwrap_or(f64::INFINITY), &scored, scanned);
+    let (seen, unseen) = (chances(&next, scanned, cut), chances(&next, rest, cut));
     let hits = promised(cut).max(evidence.hit_cells as f64).max(1.0);
     let allowed = hits * rule.missed_in_cells;
     let mut missed = if is_complete { 0.0 } else { beyond(&[seen, unseen.clone()].concat()) };
@@ -185,6 +202,8 @@ pub(crate) struct Gaps {
     slope: f64,
     median: f64,
     deviation: f64,
+    /// The share of the gaps' deviation that was left in it, once the signs' noise was taken out.
+    of_rows: f64,
     /// Beyond two deviations, the curve is stretched so many times.
     tail: f64,
     /// The scanned cells may promise so many times the hits that they held.
@@ -221,7 +240,8 @@ impl Gaps {
         let trust = (1.0 - rule.first_cells as f64 / count as f64).max(0.0);
         let trust = if evidence.causes == Causes::Chance { trust } else { 0.0 };
         let of_signs = (evidence.noise / deviation).powi(2).min(MOST_NOISE);
-        let deviation = deviation * (1.0 - trust * of_signs).sqrt();
+        let of_rows = (1.0 - trust * of_signs).sqrt();
+        let deviation = deviation * of_rows;
         let share_from = |start: f64| {
             let scored = later.iter().filter(|it| it.0 >= start).count();
             let cells = scanned.len() - scanned.partition_point(|key| *key < start);
@@ -231,7 +251,25 @@ impl Gaps {
         let share = share_from(early).max(share_from(last));
         let flattery = rule.promised_hits.powf(1.0 - trust);
         let aim = rule.aim.powf(1.0 - trust / 2.0);
-        Some(Self { share, slope, median, deviation, tail, flattery, aim })
+        Some(Self { share, slope, median, deviation, of_rows, tail, flattery, aim })
+    }
+
+    /// The curve for the unscanned cells, which begin at the key `frontier`. The `scored` cells just behind that may
+    /// only widen it. As far as they are too few, the last ones before it stand in.
+    fn at_frontier(&self, frontier: f64, scored: &[(f64, f64)], scanned: &[f64]) -> Self {
+        let count = FRONTIER_CELLS.min(scored.len());
+        let start = scored.partition_point(|it| it.0 < frontier).min(scored.len() - count);
+        let near = &scored[start..][..count];
+        let below = |(key, best): &(f64, f64)| (best - self.slope * key - self.median).min(0.0);
+        let squares = near.iter().map(|it| below(it).powi(2)).filter(|it| it.is_finite());
+        let deviation = (2.0 * squares.sum::<f64>() / count as f64).sqrt();
+        let cells = scanned.partition_point(|key| *key <= near[count - 1].0)
+            - scanned.partition_point(|key| *key < near[0].0);
+        Self {
+            deviation: self.deviation.max(FRONTIER_TRUST * self.of_rows * deviation),
+            share: self.share.max(count as f64 / cells.max(count) as f64),
+            ..*self
+        }
     }
 
     /// The chance that a cell of this `key` has a row that beats the `cut`.
@@ -248,10 +286,13 @@ impl Gaps {
     }
 }
 
+fn by_key(a: &(f64, f64), b: &(f64, f64)) -> Ordering {
+    a.0.total_cmp(&b.0).then(a.1.total_cmp(&b.1))
+}
+
 /// How much of a difference between the keys of some `cells` shows in their best scores, from none to all.
 /// It is that of the line through the medians of the outer thirds, as far as those lie apart enough to tell.
 fn slope(cells: &mut [(f64, f64)]) -> f64 {
-    let by_key = |a: &(f64, f64), b: &(f64, f64)| a.0.total_cmp(&b.0).then(a.1.total_cmp(&b.1));
     let (count, third) = (cells.len(), cells.len() / 3);
     let (first, _, rest) = cells.select_nth_unstable_by(third, by_key);
     let last = rest.select_nth_unstable_by(count - 2 * third - 2, by_key).2;
@@ -361,6 +402,41 @@ mod tests {
             (256..).step_by(16).find(stops).unwrap()
         });
         assert!(recurring > usual + usual / 4, "{usual} and {recurring} cells");
+    }
+
+    /// W191. The first cells hold rows near their keys. The gaps of the later ones spread five times as far.
+    #[test]
+    fn narrow_gaps_of_the_first_cells_do_not_excuse_wide_ones_behind_them() {
+        let mut rng = fastrand::Rng::with_seed(6);
+        let later = (0..800).map(|it| 1.6 + f64::from(it) / 800.0);
+        let keys = (0..150).map(|it| 0.9 + f64::from(it) / 1000.0).chain(later).collect_vec();
+        let is_scanned = |place: &usize| *place < 150 || place.is_multiple_of(20);
+        let (scanned, rest): (Vec<_>, Vec<_>) = (0..keys.len()).partition(is_scanned);
+        let [scanned, rest] = [scanned, rest].map(|it| it.iter().map(|at| keys[*at]).collect_vec());
+        let mut stops = 0;
+        for _ in 0..200 {
+            let row = |&key: &f64| {
+                let bell = (0..12).map(|_| rng.f64() - 0.5).sum::<f64>();
+                (key, key + if key < 1.6 { 0.15 + 0.1 * bell } else { 0.5 * bell })
+            };
+            let bests = scanned.iter().map(row).collect_vec();
+            let best = bests.iter().k_smallest_by(10, |a, b| a.1.total_cmp(&b.1)).collect_vec();
+            let evidence = Evidence {
+                cut: best[9].1,
+                winners: best.iter().map(|it| it.0).collect(),
+                hit_cells: 10,
+                by_chance: 1.0,
+                noise: 0.0,
+                causes: Causes::Chance,
+                last_in_reach: f64::INFINITY,
+                bests,
+            };
+            let verdict = judge(&scanned, &rest, true, &evidence, &Rule::USUAL);
+            stops += usize::from(verdict == NextMove::Stop);
+        }
+        // A sample can be unlucky.
+        println!("{stops} stops");
+        assert!(stops <= 10);
     }
 
     /// Rows lie about their cells' keys with some `noise`, and only a `share` of the cells have one.

@@ -18,11 +18,14 @@ pub fn resets(size: TableSize) -> CorpusTable {
     stations(size, move |episode| walk.scene_of(size, episode), fill)
 }
 
-/// Each episode starts at the very home view of one of so many `scenes`, and its frames are clean. Some filters keep
-/// only a few frames of each.
-pub fn homes(size: TableSize, scenes: usize) -> CorpusTable {
+/// Some `share` of the episodes start at the very home view of one of so many `scenes`, and all frames are clean.
+/// Some filters keep only a few frames of each episode.
+pub fn homes(size: TableSize, scenes: usize, share: f32) -> CorpusTable {
     let walk = Walk { scenes, scene: 0.3, offset: 0.02, step: 0.04, noise: 0.03 };
-    let fill = move |station, rng: &mut Rng, rows: &mut [f32]| walk.fill(size, station, rng, rows);
+    let fill = move |station, rng: &mut Rng, rows: &mut [f32]| {
+        let offset = if share < 1.0 && rng.share() >= share { 0.2 } else { walk.offset };
+        Walk { offset, ..walk }.fill(size, station, rng, rows);
+    };
     let table = stations(size, move |episode| walk.scene_of(size, episode), fill);
     let shares = [1, 5, 20, 100].map(|share| format!("percent < {share}"));
     shares.into_iter().chain(["frame IN (0, 25, 50, 75)".into()]).fold(table, |table, filter| {

@@ -220,6 +220,23 @@ fn rows_that_hide_in_the_noise_are_found_by_the_closer_look() {
     }
 }
 
+/// B92. Without a directory they take the closer look, and their wide cells rule out few.
+#[test]
+fn near_hits_among_noisy_stills_take_a_bounded_closer_look() {
+    let mut rng = Rng::with_seed(12);
+    let events = (0..10).map(|_| bell(&mut rng, 256, 0.35)).collect_vec();
+    let rows = stills_with(&mut rng, &events, 1, 0.7);
+    let rows = rows.iter().map(|row| plus(row, &[1.5; 256])).collect_vec();
+    let between = plus(&rows[5], &rows[6]).iter().map(|sum| sum / 2.0).collect_vec();
+    let cells = [(Metric::Cosine, &rows[5]), (Metric::Dot, &between)].map(|(metric, query)| {
+        let table = Table::new(metric, &rows, 80_000);
+        let (matches, budget) = (table.filter(|_| true), Budget { looks: true, ..NO_BUDGET });
+        table.search(&Ask { budget, ..table.ask(query, 10) }, &matches).cells
+    });
+    println!("{cells:?} cells");
+    assert!(cells.iter().all(|it| *it <= 1820));
+}
+
 #[test]
 fn near_hits_leave_the_closer_look_few_cells() {
     let rows = walks(&mut Rng::with_seed(22), 120_000, 64);
