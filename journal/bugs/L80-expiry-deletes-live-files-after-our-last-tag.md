@@ -11,9 +11,17 @@ The first two steps were checked against Iceberg's source. The last rests on the
 **Fix.** Our last tag never goes by age, and never by our hand while a snapshot lies behind a gap.
 
 - The guard has an endless age, and is no longer renewed. A planner replaces one that can age. The trial tag of `doctor` is endless too.
-- A commit that would leave no guard sets one of no index on the head, if a snapshot that no other ref holds is older than the head's oldest retained ancestor. So does `keep --release`. An ancestor that inherits no files, as after a replace, needs none.
+- A commit that would leave no guard sets one of no index on the head, if a snapshot that no other ref holds is older than the head's oldest retained ancestor. So does `keep --release`.
   The commands say so. `index drop` later removes that guard, or moves it to the head if there is a gap again.
 - `doctor` fails on a guard that can age, with or without an index. No message or page advises the plain removal of our tags any more.
+
+**Three faults of the first fix,** which a model tester found with Trino. Each cost 75 rows.
+
+| Cause | Fix |
+|---|---|
+| A summary whose totals equalled its additions ruled a gap out, but iceberg-rust 0.6 to 0.9 writes such totals on every append | No summary counts. So a drop also leaves a guard after a replace, until the earlier snapshots have expired |
+| Two releases, or a release and a drop, each counted on the other's tag | Where there is a gap, such a commit asserts the tags that stay, and decides anew if it fails |
+| After a replace there was no `main`, so a kept tag was left as the only ref, with a gap behind it | Without `main`, each ref counts as a head, and the guard goes on one of their snapshots |
 
 **Still open.** An earlier release's guard still ages where lakepin may not commit, or until a new indexer has run. Only a commit can change it, and none may lack consent. Tables whose tags were removed earlier may have a gap already.
 So may one whose tags an engine removes while no indexer can set them again. [L81](L81-the-guard-moves-during-an-expiry.md) has the races.

@@ -11,9 +11,12 @@ On the other catalogs, Java's expiry loses its swap and looks at the refs again.
 
 Leaving that pin always would have been simpler. But it costs a second commit for each of a slow writer's, leaves pins on idle REST tables, and protects only for the hold. Asserting always would let busy writers stop the index.
 
+**Twins,** which a model tester found. `index create` moved an earlier guard on REST with no such care, and now leaves a pin. `doctor` removed its trial tag without a new look for a gap. It now looks, and asserts the head in its first four tries.
+The same tester saw the advice to drop given for a live index on an old Hive metastore. It is now given only for a table without an index. No test shows that.
+
 **Still open.** An expiry's load leaves no trace, so these remain:
 
-- `index drop` or `keep --release` removes the last tag while an expiry runs. Never removing the last tag would close that, but every table that was ever indexed would keep a snapshot for good.
+- `index drop`, `keep --release` or `doctor` removes the last tag while an expiry runs. Never removing the last tag would close that, but every table that was ever indexed would keep a snapshot for good.
 - Beside writers that defeat the assertion, an expiry takes longer than the hold between its load and its commit, and has chosen every snapshot that is tagged by then. A rollback during an expiry can also make a chosen snapshot the head.
 - The indexers stop just after an expiry has taken the guard, and the pin that is left ages out.
 

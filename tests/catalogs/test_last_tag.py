@@ -3,15 +3,19 @@
 Before Iceberg 1.10, it does so if a tag goes during that expiry, or has left a gap in the history.
 """
 
-from threading import Event
+from concurrent.futures import ThreadPoolExecutor
+from threading import Barrier, Event
 
+import pyiceberg.table.update.snapshot
 import pytest
 from changes import writer
 from changes.catalogs import await_record, stop
 from changes.checks import pins
 from harness import FRAME_INDEX, Service, eventually, frames, known_bug
+from harness.relay import Relay
 from harness.rest import RestCatalog
 from pyiceberg.serializers import FromInputFile
+from pyiceberg.table.update import RemoveSnapshotRefUpdate
 
 NAME = "robots.frames"
 ENDLESS = 2**63 - 1
@@ -89,6 +93,80 @@ def test_the_release_of_the_last_tag_leaves_a_guard_if_its_snapshot_lies_behind_
     writer.expire(table)
     own_lake.lakepin("index", "drop", NAME)
     assert not tags(table)
+
+
+def test_a_gap_counts_although_a_writers_totals_hide_the_earlier_files(own_lake, monkeypatch):
+    table = indexed_without_indexers(own_lake)
+    totals = pyiceberg.table.update.snapshot.update_snapshot_summaries
+    monkeypatch.setattr(
+        pyiceberg.table.update.snapshot,
+        "update_snapshot_summaries",
+        lambda summary, **_: totals(summary),
+    )
+    head = leave_a_gap(table)
+    summary = table.current_snapshot().summary
+    assert summary["total-data-files"] == summary["added-data-files"]
+    own_lake.lakepin("index", "drop", NAME)
+    assert pins(table) == {head}
+
+
+def test_two_releases_at_once_do_not_count_on_each_others_tag(own_lake):
+    table, names, both = indexed_without_indexers(own_lake), ["paper", "poster"], Barrier(2)
+    unsent = list(names)
+
+    def send_together(piece):
+        if piece.startswith(b"POST") and unsent:
+            unsent.pop()
+            both.wait(120)
+
+    for name in names:
+        own_lake.lakepin("keep", NAME, name)
+    head = leave_a_gap(table)
+    own_lake.lakepin("index", "drop", NAME, "--force")
+    with (
+        RestCatalog(own_lake.catalog).serving() as far,
+        (relay := Relay(far)).serving() as uri,
+        ThreadPoolExecutor() as pool,
+    ):
+        relay.before, own_lake.environment["LAKEPIN_CATALOG"] = send_together, uri
+        list(pool.map(lambda name: own_lake.lakepin("keep", NAME, name, "--release"), names))
+    assert pins(table) == {head}
+
+
+def test_a_kept_tag_is_not_left_alone_with_a_gap_on_a_table_without_a_head(own_lake):
+    table = indexed_without_indexers(own_lake)
+    kept = leave_a_gap(table)
+    own_lake.lakepin("keep", NAME, "paper", f"--snapshot={kept}")
+    own_lake.catalog.commit_table(table.refresh(), (), (RemoveSnapshotRefUpdate(ref_name="main"),))
+    Service(own_lake, nodes=0, LAKEPIN_HOLD_SECONDS="1")
+    eventually(lambda: all(it == "paper" or "-head-0-" in it for it in tags(table)))
+    assert pins(table) == {kept}
+    assert writer.expire(table)
+    eventually(lambda: not pins(table))
+
+
+def test_on_rest_a_new_index_leaves_the_earlier_guards_snapshot_pinned(own_lake):
+    table = indexed_without_indexers(own_lake)
+    guarded = leave_a_gap(table)
+    own_lake.lakepin("index", "drop", NAME)
+    head = writer.append(table, frames(30, 10))
+    with RestCatalog(own_lake.catalog).serving() as uri:
+        own_lake.lakepin("index", "create", NAME, *FRAME_INDEX, f"--catalog={uri}")
+    assert pins(table) == {guarded, head}
+
+
+def test_doctor_leaves_its_trial_tag_if_that_has_left_a_gap(own_lake):
+    table, heads = own_lake.create_table(NAME, frames(0, 10)), []
+
+    class Late(RestCatalog):
+        def answer(self, method, target, headers, body):
+            if b"remove-snapshot-ref" in body and not heads:
+                heads.append(leave_a_gap(table))
+            return super().answer(method, target, headers, body)
+
+    with Late(own_lake.catalog).serving() as uri:
+        own_lake.lakepin("doctor", NAME, f"--catalog={uri}", check=False)
+    assert ages(table) == [ENDLESS]
 
 
 class Delaying(RestCatalog):

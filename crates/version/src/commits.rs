@@ -4,6 +4,7 @@ use iceberg::spec::SnapshotRetention;
 use iceberg::{TableRequirement, TableUpdate};
 use lakepin_lake::{Catalog, Properties, Table};
 
+use crate::metadata::gaps::leaves_a_gap;
 use crate::metadata::mark::TagMark;
 use crate::metadata::tags::{
     KeptTag, OwnTag, guard_for_a_gap, is_our_name, kept, sets_a_guard, tags,
@@ -31,11 +32,21 @@ pub(crate) async fn commit_guarded_if(
     let guards: Vec<_> = tags(table).into_iter().filter(|tag| tag.is_guard).collect();
     if !tags(table).is_empty() && !updates.iter().any(sets_a_guard) {
         updates.extend(guard_for_a_gap(table, is_our_name));
+        requirements.extend(others_stay(table, is_our_name));
     }
     updates.extend(guards.iter().map(OwnTag::removal));
     let (unchanged, upgrades): (Vec<_>, Vec<_>) = upgrades(table).into_iter().unzip();
     requirements.extend(unchanged.into_iter().chain(guards.iter().map(OwnTag::assertion)));
     catalog.commit(table, requirements, [updates, upgrades].concat()).await
+}
+
+/// What a commit must assert if it counts on the tags that are not `going` to cover a gap. Another command
+/// may be removing those, and counting on ours.
+pub(crate) fn others_stay(table: &Table, going: impl Fn(&str) -> bool) -> Vec<TableRequirement> {
+    let is_tag = |name: &str| !table.refs[name].is_branch();
+    let has_gap = leaves_a_gap(table, is_tag) || table.metadata.current_snapshot().is_none();
+    let staying = table.refs.keys().filter(|name| has_gap && is_tag(name) && !going(name));
+    staying.map(|name| unmoved(table, name)).collect()
 }
 
 /// Removes all our properties and tags, but for a guard that a gap needs.

@@ -6,7 +6,7 @@ use iceberg::TableUpdate;
 use lakepin_lake::{Catalog, Table};
 
 use crate::commands::stamping::{has_consent, is_worth_another_try, no_consent, reloaded};
-use crate::commits::{endless_tag, unmoved, upgrades};
+use crate::commits::{endless_tag, others_stay, unmoved, upgrades};
 use crate::error::{Error, Result};
 use crate::index::Index;
 use crate::index::find::{Standing, indexes_of};
@@ -266,19 +266,21 @@ pub async fn release(catalog: &Catalog, table: &Table, name: &str) -> Result<i64
 
 /// Returns the table without the tag.
 async fn remove_tag(catalog: &Catalog, table: &Table, name: &str) -> Result<Table> {
-    let mut updates = vec![TableUpdate::RemoveSnapshotRef { ref_name: name.to_owned() }];
-    if !tags(table).iter().any(|tag| tag.is_guard) {
-        updates.extend(guard_for_a_gap(table, |it| it == name || is_our_name(it)));
-    }
-    let mut tries = 0;
+    let (mut now, mut tries) = (table.clone(), 0);
     loop {
         tries += 1;
-        match catalog.commit(table, vec![unmoved(table, name)], updates.clone()).await {
+        let mut updates = vec![TableUpdate::RemoveSnapshotRef { ref_name: name.to_owned() }];
+        if !tags(&now).iter().any(|tag| tag.is_guard) {
+            updates.extend(guard_for_a_gap(&now, |it| it == name || is_our_name(it)));
+        }
+        let requirements =
+            [vec![unmoved(table, name)], others_stay(&now, |it| it == name)].concat();
+        match catalog.commit(table, requirements, updates).await {
             Err(error) if is_worth_another_try(&error, tries) => {}
             outcome => return Ok(outcome?),
         }
         // The commit may have landed, although its reply did not say so.
-        let now = catalog.settled(&catalog.load(&table.name).await?).await?;
+        now = catalog.settled(&catalog.load(&table.name).await?).await?;
         if !now.refs.contains_key(name) {
             return Ok(now);
         }

@@ -13,12 +13,13 @@ use crate::index::find::{Standing, indexes_of};
 use crate::index::past::has_had_old_trino;
 use crate::metadata::gaps::SAFE_REMOVAL;
 use crate::metadata::tags::{
-    OwnTag, guard_of_a_gap, guard_post, guarded_index, may_tag, new_guard, tags,
+    OwnTag, guard_of_a_gap, guard_post, guarded_index, may_tag, new_guard, new_pin, tags,
 };
 use crate::rules::properties;
 use crate::storage::registries::registries_of;
 use crate::storage::registry_file::RegistryFile;
 use crate::stored::registry::{Registration, Registry};
+use crate::times::Timing;
 
 /// How often a commit is tried before its caller hears of the failure.
 const MAX_TRIES: u32 = 6;
@@ -195,7 +196,12 @@ async fn try_to_stamp(
         && catalog.checks_commits(&table.name).await?
     {
         let guard = new_guard(index.id, 1, post);
-        match commit_guarded(catalog, table, [updates.clone(), vec![guard]].concat()).await {
+        // A server's expiry that is under way may take the new guard with its snapshot.
+        let may_be_last =
+            |it: &OwnTag| it.is_guard && it.snapshot_id != post && !catalog.has_races();
+        let pin = |it: OwnTag| new_pin(table, 1, it.snapshot_id, Timing::default().hold);
+        let tagging = tags(table).into_iter().filter(may_be_last).map(pin).chain([guard]).collect();
+        match commit_guarded(catalog, table, [updates.clone(), tagging].concat()).await {
             Err(LakeError::Denied(cause)) => tracing::debug!(cause, "a tag was refused"),
             outcome => return outcome.map(drop),
         }

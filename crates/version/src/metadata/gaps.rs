@@ -1,4 +1,4 @@
-//! When a table must not be left with `main` as its only ref.
+//! When a table must not be left with a single ref.
 //!
 //! Before release 1.10, Java's expiry then takes each expired snapshot to which no line of parents leads for
 //! one that was rolled back, and deletes the files that it added. A tag that holds a snapshot through one
@@ -9,22 +9,30 @@ use std::collections::HashSet;
 
 use lakepin_lake::Table;
 
-use crate::metadata::snapshots::{inherits_no_files, line_from, order_of};
+use crate::metadata::snapshots::{line_from, order_of};
 
 /// How a user can remove our tags without that danger.
 pub const SAFE_REMOVAL: &str = "first give the head a tag of your own that never ages, since an expiry by \
     Iceberg before 1.10 can otherwise delete live data files";
 
+/// The snapshots whose ref could be the last one: that of `main`, or without it, of any that is not `going`.
+pub(crate) fn heads(table: &Table, going: impl Fn(&str) -> bool) -> Vec<i64> {
+    let staying = table.refs.iter().filter(|(name, _)| !going(name)).map(|(_, it)| it.snapshot_id);
+    table.metadata.current_snapshot_id().map_or_else(|| staying.collect(), |head| vec![head])
+}
+
 /// Whether a snapshot lies behind a gap, and has no ref but those that are `going`.
 pub fn leaves_a_gap(table: &Table, going: impl Fn(&str) -> bool) -> bool {
     let metadata = &table.metadata;
-    let oldest = line_from(metadata, metadata.current_snapshot_id()).last();
-    let Some(oldest) = oldest.filter(|&id| !inherits_no_files(metadata, id)) else { return false };
+    let oldest = |head| order_of(metadata, line_from(metadata, Some(head)).last()?);
+    let Some(start) = heads(table, &going).into_iter().filter_map(oldest).max() else {
+        return false;
+    };
     let mut held = HashSet::new();
     for (_, staying) in table.refs.iter().filter(|(name, _)| !going(name)) {
         let line = line_from(metadata, Some(staying.snapshot_id));
         held.extend(line.take(if staying.is_branch() { usize::MAX } else { 1 }));
     }
     let mut ids = metadata.snapshots().map(|it| it.snapshot_id());
-    ids.any(|id| !held.contains(&id) && order_of(metadata, id) < order_of(metadata, oldest))
+    ids.any(|id| !held.contains(&id) && order_of(metadata, id) < Some(start))
 }

@@ -23,14 +23,6 @@ pub(crate) fn line_from(table: &TableMetadata, head: Option<i64>) -> impl Iterat
     line.map(|it| it.snapshot_id()).take(table.snapshots().len())
 }
 
-/// Whether its summary shows that the snapshot has added all its files itself.
-pub(crate) fn inherits_no_files(table: &TableMetadata, snapshot_id: i64) -> bool {
-    table.snapshot_by_id(snapshot_id).is_some_and(|it| {
-        count(it, "total-data-files") == Some(count(it, "added-data-files").unwrap_or(0))
-            && count(it, "total-delete-files").unwrap_or(0) == 0
-    })
-}
-
 fn count(snapshot: &SnapshotRef, key: &str) -> Option<u64> {
     snapshot.summary().additional_properties.get(key)?.parse().ok()
 }

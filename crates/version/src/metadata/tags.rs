@@ -8,7 +8,7 @@ use iceberg::{TableRequirement, TableUpdate};
 use lakepin_blocks::ObjectId;
 use lakepin_lake::Table;
 
-use crate::metadata::gaps::leaves_a_gap;
+use crate::metadata::gaps::{heads, leaves_a_gap};
 use crate::metadata::mark::TagMark;
 use crate::metadata::snapshots::oldest_first;
 use crate::times::{LONGEST_READING_HOLDS, wall_clock_ms};
@@ -142,7 +142,7 @@ pub(crate) fn new_guard(index: ObjectId, generation: u64, snapshot_id: i64) -> T
 
 /// A guard of no index on the head, if the refs that are `going` would [leave a gap](leaves_a_gap).
 pub(crate) fn guard_for_a_gap(table: &Table, going: impl Fn(&str) -> bool) -> Option<TableUpdate> {
-    let head = table.metadata.current_snapshot_id().filter(|_| may_tag(table))?;
+    let head = heads(table, &going).pop().filter(|_| may_tag(table))?;
     leaves_a_gap(table, going).then(|| TableUpdate::SetSnapshotRef {
         ref_name: new_name(GUARD_PREFIX, 0),
         reference: TagMark::PLAIN.on(head),

@@ -20,7 +20,7 @@ use crate::index::follower::Follower;
 use crate::metadata::gaps::SAFE_REMOVAL;
 use crate::metadata::lag::precedes;
 use crate::metadata::snapshots::oldest_first;
-use crate::metadata::tags::{guard_post, may_tag, tags};
+use crate::metadata::tags::{guard_of_a_gap, guard_post, may_tag, tags};
 use crate::planner::pace::{CommitNeed, CommitPace};
 use crate::planner::pins::{Pins, unpinned};
 use crate::rules::properties;
@@ -128,7 +128,12 @@ impl Books {
             Some(post) if may_tidy && self.pins.are_overdue(index, post, false) => {
                 Some(CommitNeed::Record)
             }
-            None if is_vacant(index) && !tags(table).is_empty() => Some(CommitNeed::Record),
+            None if is_vacant(index)
+                && !tags(table).is_empty()
+                && guard_of_a_gap(table).is_none() =>
+            {
+                Some(CommitNeed::Record)
+            }
             _ => is_outdated().then_some(CommitNeed::Record),
         }
     }

@@ -23,7 +23,7 @@ pub fn check(
     load_time: Duration,
 ) -> Vec<Finding> {
     let mut findings = vec![kind_and_speed(table, load_time), snapshots(table)];
-    findings.extend(guard(table).or_else(|| tags(catalog, index?)));
+    findings.extend(guard(table, index.is_some()).or_else(|| tags(catalog, index?)));
     findings
 }
 
@@ -54,7 +54,7 @@ fn snapshots(table: &Table) -> Finding {
     )
 }
 
-fn guard(table: &Table) -> Option<Finding> {
+fn guard(table: &Table, is_indexed: bool) -> Option<Finding> {
     let (check, tags) = (Check("tags"), lakepin_version::tags(table));
     let is_endless = |tag: &lakepin_version::KeptTag| tag.expires_at_ms.is_none();
     if let Some(guard) = tags.iter().find(|tag| tag.is_guard && tag.expires_at_ms.is_some())
@@ -68,8 +68,10 @@ fn guard(table: &Table) -> Option<Finding> {
             ),
         ));
     }
-    let finding =
-        format!("{} has outlived its index", lakepin_version::guard_of_a_gap(table)?.name);
+    let finding = format!(
+        "{} has outlived its index",
+        lakepin_version::guard_of_a_gap(table).filter(|_| !is_indexed)?.name
+    );
     Some(check.warning(finding, last_guards_remedy(&table.name)))
 }
 

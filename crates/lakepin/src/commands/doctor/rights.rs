@@ -1,7 +1,7 @@
 //! What the catalog lets us do, found by trying it.
 
-use iceberg::TableUpdate;
-use iceberg::spec::{SnapshotReference, SnapshotRetention};
+use iceberg::spec::{MAIN_BRANCH, SnapshotReference, SnapshotRetention};
+use iceberg::{TableRequirement, TableUpdate};
 use lakepin_blocks::ObjectId;
 use lakepin_lake::{Catalog, Error, Risk, Table, is_ignored_in_tables};
 use lakepin_version::{Index, fears_a_past_writer, leaves_a_gap, may_tag};
@@ -128,14 +128,31 @@ async fn probe(
     let updates = [(PROBE_PROPERTY.to_owned(), String::new())].into();
     let setting = [TableUpdate::SetProperties { updates }].into_iter().chain(tagging);
     let tried = commit(catalog, table, setting.collect()).await?;
-    let mut undoing = vec![TableUpdate::RemoveProperties { removals: vec![PROBE_PROPERTY.into()] }];
-    // An earlier trial may have failed before its end. If its tag has left a gap, ours takes its place.
-    let stays =
-        table.refs.keys().any(|name| is_trial_tag(name)) && leaves_a_gap(&tried, is_trial_tag);
-    let tags = tried.refs.keys().filter(|name| is_trial_tag(name) && !(stays && *name == tag));
-    undoing.extend(tags.map(|name| TableUpdate::RemoveSnapshotRef { ref_name: name.clone() }));
-    commit(catalog, table, undoing).await?;
+    for _ in 1..COMMIT_TRIES {
+        let now = catalog.load(&table.name).await?;
+        let (r#ref, snapshot_id) = (MAIN_BRANCH.to_owned(), now.metadata.current_snapshot_id());
+        let is_head = vec![TableRequirement::RefSnapshotIdMatch { r#ref, snapshot_id }];
+        match catalog.commit(table, is_head, undoing(table, &now, tag)).await {
+            Err(Error::Conflict(_) | Error::CommitUnknown(_)) => {}
+            outcome => return outcome.map(|_| tried.refs.contains_key(tag)),
+        }
+    }
+    commit(catalog, table, undoing(table, &catalog.load(&table.name).await?, tag)).await?;
     Ok(tried.refs.contains_key(tag))
+}
+
+/// Ends this trial, and any that failed before its end. Our `tag` stays if one of them has left a gap.
+fn undoing(before: &Table, now: &Table, tag: &str) -> Vec<TableUpdate> {
+    let is_of_a_trial =
+        before.refs.keys().any(|name| is_trial_tag(name)) || !leaves_a_gap(before, is_trial_tag);
+    let stays = is_of_a_trial && now.refs.contains_key(tag) && leaves_a_gap(now, is_trial_tag);
+    if stays {
+        tracing::warn!(tag, "this tag must outlast the next expiry: run doctor again after that");
+    }
+    let tags = now.refs.keys().filter(|name| is_trial_tag(name) && !(stays && *name == tag));
+    let removals = tags.map(|name| TableUpdate::RemoveSnapshotRef { ref_name: name.clone() });
+    let property = TableUpdate::RemoveProperties { removals: vec![PROBE_PROPERTY.into()] };
+    [property].into_iter().chain(removals).collect()
 }
 
 fn is_trial_tag(name: &str) -> bool {

@@ -3,7 +3,7 @@
 use anyhow::ensure;
 use itertools::Itertools;
 use lakepin_lake::{Catalog, TableName};
-use lakepin_version::{DropOptions, Dropped, SAFE_REMOVAL};
+use lakepin_version::{DropOptions, Dropped, Error, Index, SAFE_REMOVAL};
 
 use crate::commands::{announce, shell_word};
 use crate::exit::usage;
@@ -36,6 +36,7 @@ pub fn last_guards_remedy(table: &TableName) -> String {
 pub async fn announce_a_last_guard(catalog: &Catalog, name: &TableName) {
     if let Ok(table) = catalog.load(name).await
         && let Some(guard) = lakepin_version::guard_of_a_gap(&table)
+        && Index::load(catalog, name).await.is_err_and(|it| matches!(it, Error::NotIndexed(_)))
     {
         announce(format_args!("the tag {} stays: {}", guard.name, last_guards_remedy(name)));
     }
