@@ -15,11 +15,12 @@ The first two steps were checked against Iceberg's source. The last rests on the
   The commands say so. `index drop` later removes that guard, or moves it to the head if there is a gap again.
 - `doctor` fails on a guard that can age, with or without an index. No message or page advises the plain removal of our tags any more.
 
-**Three faults of the first fix,** which a model tester found with Trino. Each cost 75 rows.
+**Four faults of the first fix,** which a model tester found with Trino. Each cost 75 rows.
 
 | Cause | Fix |
 |---|---|
 | A summary whose totals equalled its additions ruled a gap out, but iceberg-rust 0.6 to 0.9 writes such totals on every append | No summary counts. So a drop also leaves a guard after a replace, until the earlier snapshots have expired |
+| On format 1, a writer's fast clock made a snapshot behind a gap seem newer | Only sequence numbers count, so any snapshot without a ref may lie behind a gap there |
 | Two releases, or a release and a drop, each counted on the other's tag | Where there is a gap, such a commit asserts the tags that stay, and decides anew if it fails |
 | After a replace there was no `main`, so a kept tag was left as the only ref, with a gap behind it | Without `main`, each ref counts as a head, and the guard goes on one of their snapshots |
 

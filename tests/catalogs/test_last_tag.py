@@ -3,6 +3,7 @@
 Before Iceberg 1.10, it does so if a tag goes during that expiry, or has left a gap in the history.
 """
 
+import json
 from concurrent.futures import ThreadPoolExecutor
 from threading import Barrier, Event
 
@@ -167,6 +168,20 @@ def test_doctor_leaves_its_trial_tag_if_that_has_left_a_gap(own_lake):
     with Late(own_lake.catalog).serving() as uri:
         own_lake.lakepin("doctor", NAME, f"--catalog={uri}", check=False)
     assert ages(table) == [ENDLESS]
+
+
+def test_a_gap_of_format_1_counts_whatever_the_writers_clocks_say(own_lake):
+    table = own_lake.create_table(NAME, frames(0, 10), properties={"format-version": "1"})
+    own_lake.lakepin("index", "create", NAME, *FRAME_INDEX)
+    head = leave_a_gap(table.refresh())
+    with table.io.new_input(table.metadata_location).open() as file:
+        metadata = json.loads(file.read())
+    (behind,) = [it for it in metadata["snapshots"] if it["snapshot-id"] != head]
+    behind["timestamp-ms"] = table.current_snapshot().timestamp_ms + 1
+    with table.io.new_output(table.metadata_location).create(overwrite=True) as file:
+        file.write(json.dumps(metadata).encode())
+    own_lake.lakepin("index", "drop", NAME)
+    assert metadata["format-version"] == 1 and pins(table) == {head}
 
 
 class Delaying(RestCatalog):

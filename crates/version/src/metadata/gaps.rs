@@ -33,6 +33,8 @@ pub fn leaves_a_gap(table: &Table, going: impl Fn(&str) -> bool) -> bool {
         let line = line_from(metadata, Some(staying.snapshot_id));
         held.extend(line.take(if staying.is_branch() { usize::MAX } else { 1 }));
     }
+    // Format 1 has no sequence numbers, and its writers' clocks prove no order.
+    let may_be_older = |id| order_of(metadata, id).is_some_and(|order| order.0 <= start.0);
     let mut ids = metadata.snapshots().map(|it| it.snapshot_id());
-    ids.any(|id| !held.contains(&id) && order_of(metadata, id) < Some(start))
+    ids.any(|id| !held.contains(&id) && may_be_older(id))
 }
