@@ -11,4 +11,7 @@ Seed 8169 has 226 nodes with ample disks. After an overload, a line takes 12 s t
 **They are chances, and not seeds.** Any change of a policy gives a schedule another random stream. Of 100 streams, the cluster and faults of seed 4461 missed a bound in 2, those of 9052 in 5, and those of 181 in 14.
 The last two have disks that shrink without the node's knowledge, and then lose planned copies. Seed 4461 passes since the fix for [H82](H82-refusals-while-the-second-owner-idles.md), also with 200 other streams, but nothing was aimed at it.
 
+After that fix, four of the 10,000 miss the p99 after recovery: seeds 1336, 4992, 8169 and 9331, with 648, 1,574, 709 and 456 ms. None misses another bound.
+With 40 other streams each, 1336 and 9331 never missed and 4992 missed once, both before and after the fix. A run with only its first half was stopped after about 1,000 seeds, of which 181 had missed.
+
 **Tests.** `most_queries_are_answered_while_small_disks_shrink`, in `crates/serving/tests/simulation`, tries many streams and is expected to fail. `a_small_cluster_with_small_disks_recovers_in_time` must pass.

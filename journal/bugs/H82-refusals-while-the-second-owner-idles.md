@@ -16,7 +16,7 @@ These are runs of the tester's script on real processes, with a switch for each 
 | Build and rows | Refused before | Without the floor | With the whole fix |
 |---|---|---|---|
 | Release, 60,000 | 22 and 16% | 24, 19 and 21% | Not run |
-| Development, 20,000 | 7% | 7% | None in two runs, and none with 24,000 rows |
+| Development, 20,000 | 7% | 7% | 0, 0 and 0.6%, and none with 24,000 rows |
 | Development, 12,000 | 4% | 0.5% | 1% |
 
 **Other ways.** In the simulation, counting a second owner's short queue once and not twice also helped. But four overloaded nodes then answered up to a tenth less. Taking a queue's age off its length cost them up to 5%.
