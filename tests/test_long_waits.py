@@ -173,3 +173,18 @@ def test_long_texts_that_can_never_fit_say_so(service):
     firsts = {f"first_{n}": "min(task)" for n in range(4)}
     with pytest.raises(Refused, match="^413 .* ask for fewer"):
         service.search(table, group_by=["id"], aggregates=firsts, limit=0)
+
+
+def test_every_node_proves_a_bound_with_no_staleness(tmp_path):
+    with Lake(tmp_path) as lake:
+        service, table = Service(lake, nodes=5), lake.create_table("db.t", ids(0, 10))
+        service.index(table, "--filter=id")
+        strict = {
+            "snapshot": {"at_least": str(table.current_snapshot().snapshot_id)},
+            "max_staleness_ms": 0,
+        }
+        for url in service.urls * 3:
+            reply = service.http.post(
+                f"{url}/v1/tables/db.t/search", json=strict | {"deadline_ms": 8000}
+            )
+            assert reply.ok, reply.text

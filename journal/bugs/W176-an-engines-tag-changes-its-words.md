@@ -1,4 +1,4 @@
-# W176: an engine's tag changed its words with a new index
+# W176: an engine's tag changed its words with a new index (partly open)
 
 **Found by** a model tester, at 3157ef9e.
 
@@ -11,7 +11,8 @@ Refusing every tag on an index's first snapshot would have been shorter. But it 
 
 **Twins.** These are covered too: a tag on an older snapshot that a rollback makes the head, a chain of several new indexes, a clone that gets its own index, and an earlier index that `bind` brings back.
 
-**What cannot be known.** Where lakepin makes no commits, it writes nothing outside the `--index-location`. A `create` with another location then finds the same bytes as on a table that never had an index. `docs/queries.md` says so.
+**Still open.** A `create` cannot find an earlier index that has left no trace. That is so where lakepin makes no commits and it had another `--index-location`. A model tester showed the same if 0.4.0 dropped it, or if bfd5146d dropped one with an `--index-location`.
+Refusing every tag that is older than its index would close this, so it is no limit. `test_nor_if_the_earlier_index_has_left_no_trace` is expected to fail.
 
 **Cost.** The registry and the table's record hold the earlier definitions that tags have had. A tag that was set between the drop and the create counts as served by the earlier index.
 

@@ -6,6 +6,7 @@ from changes.catalogs import NAME, await_a_look, copy_catalog, point_at, stop
 from changes.checks import outcome
 from formats.histories import towels
 from harness import eventually
+from harness.known_bugs import known_bug
 
 
 @pytest.mark.parametrize("past", ["none", "released", "a clone's"])
@@ -72,3 +73,19 @@ def test_an_engines_tag_does_not_take_the_words_of_a_new_index(own_service, plac
     assert outcome(service, table, snapshot=paper) == "not_found"
     lake.lakepin("keep", NAME, "paper")
     assert towels(service, **paper) == 2
+
+
+@known_bug("W176")
+def test_nor_if_the_earlier_index_has_left_no_trace(own_service):
+    service = own_service(nodes=1, LAKEPIN_INDEX_LOCATION="s3://lake/first")
+    lake, paper = service.lake, {"ref": "paper"}
+    no_commits = {"write.metadata.delete-after-commit.enabled": "true"}
+    table = lake.create_table(NAME, pa.table({"notes": ["towel", "towels"]}), properties=no_commits)
+    service.index(table, "--text=notes", "--index-location=s3://lake/first")
+    table.manage_snapshots().create_tag(table.metadata.current_snapshot_id, "paper").commit()
+    eventually(lambda: outcome(service, table, snapshot=paper) == "ok")
+    service.close()
+    lake.lakepin("index", "drop", NAME, "--force", "--index-location=s3://lake/first")
+    service = own_service(nodes=1)
+    service.index(table, "--text=notes", "--stem=notes")
+    assert outcome(service, table, snapshot=paper) != "ok" or towels(service, **paper) == 1

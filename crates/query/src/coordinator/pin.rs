@@ -47,16 +47,10 @@ impl Node {
     ) -> Result<Pinned> {
         table.observer.uses.note();
         let wanted = match choice {
-            None if freshness.is_strict() => {
-                return tokio::select! {
-                    biased;
-                    pinned = fresh(table, freshness, deadline) => pinned,
-                    never = Box::pin(self.keep_reading(table)) => match never {},
-                };
-            }
-            None => return fresh(table, freshness, deadline).await,
+            None => return self.proving(table, freshness, fresh(table, freshness, deadline)).await,
             Some(SnapshotChoice::AtLeast(id)) => {
-                return Box::pin(self.at_least(table, id.0, freshness, deadline)).await;
+                let pinned = Box::pin(self.at_least(table, id.0, freshness, deadline));
+                return self.proving(table, freshness, pinned).await;
             }
             Some(SnapshotChoice::Exact(id)) => WantedSnapshot::Exact(id.0),
             Some(SnapshotChoice::Ref(name)) => WantedSnapshot::Ref(name.clone()),
@@ -101,6 +95,23 @@ impl Node {
         };
         let found = Box::pin(or_mounted(table, named, mounted, deadline));
         Ok((timeout_at(deadline, found).await.map_err(late)??, Staleness::default()))
+    }
+
+    /// Waits until a version is `pinned`. The usual reads are too rare to prove a strict `freshness`.
+    async fn proving(
+        &self,
+        table: &FollowedTable,
+        freshness: Freshness,
+        pinned: impl Future<Output = Result<Pinned>>,
+    ) -> Result<Pinned> {
+        if !freshness.is_strict() {
+            return pinned.await;
+        }
+        tokio::select! {
+            biased;
+            pinned = pinned => pinned,
+            never = Box::pin(self.keep_reading(table)) => match never {},
+        }
     }
 
     /// Has the catalog read again and again, which renews the proof of the served version.
