@@ -349,7 +349,7 @@ class Table:
         if seen and not is_of(result.snapshot, seen):
             probe = PROBE | _staleness(request)
             seen = self._not_going_back(attempt, probe).snapshot
-            if _may_be_older(result, seen):
+            if seen and not is_of(result.snapshot, seen):
                 # Look for a snapshot that is known to meet both bounds.
                 later = self._post(attempt, probe | {"snapshot": choice})
                 if _may_be_older(later, seen):
