@@ -12,8 +12,16 @@ All testers here are models. Each bug has its own entry in [bugs/](bugs).
 | The fixes of `--keep`, subqueries, commits, the policy and TLS | W174, W175, H109, H110, B158 and B159 |
 | The fixes of the indexer and of definitions | W176, B162, and a rest of W150 |
 | The fixes of identity and of the recipes | L73, a rest of L55, H112, H113, B160 and B161 |
+| Upgrades of clusters, Hive, Glue and Trino, at 4bd9173f | L80, L81, H114, B163 and B180. None of 35,876 answers was wrong |
+| A record of 76,000 requests under cuts and restores, and upserts on 34M rows | W180, W181 and W187 |
+| Recall at 3M to 15M rows under all metrics, and W154's fix | W191. Other tables had at least 0.957 |
+| The fixes of sums, memory, `mine` and the client | A rest of L73, W195, W196, H130, H131 and B181 |
+| The fixes of W145, W176, B156 and B179 | H132, and a rest of W176 |
+| The witnesses of d9e99e2c | Eight faults. c9ed847a fixes seven, and B165 is open |
+| The fixes of L80, L81 and the pins | Five more ways to lose rows, and wrong advice. 0086c123 and 67d76dd5 fix them |
+| The fixes of H81, H107, H108, W195, H130 and H131 | A rest of W195, H91 again, H133, H134, B182 and B183 |
 
-No tester has yet tried to break the fixes of W142 to W144, W153, W154, W174, H80, H84, H91, H109, L73, B123, B124, B128 and B131 to B134.
+No tester has yet tried to break c9ed847a, 0086c123 or 67d76dd5, or the fixes of L73's rest, W144, W180, W181, W191, H82, H83, H132, B4, B79, B131 and B162.
 
 ## Tests that were changed
 
@@ -22,7 +30,11 @@ Testers read the changed tests of the commits that they attacked. These findings
 - `RecordOutlivesRegistry` gained an exemption with S30's fix, since a record no longer outranks a restored registry's other owner.
 - The older tests of Glue, old Hive and Trino now accept the risk of commits, so only a few small tests cover the defaults there.
 - The checker of the promises permits the refusal of an engine's tag, but never requires it.
-- The limits on cost in `crates/corpus/tests/small.rs` and for stills rose with the fixes of recall. Nobody else has checked them.
+- The limits on cost in `crates/corpus/tests/small.rs` and for stills rose with the fixes of recall. A checker found no bound on recall eased, but no gain behind the rises for `switch`, shuffled rows, events and tight cells (T5). W191's fix raised four more, two without a gain, and set T4's limit at 1,820 cells where it was 336. Those are unchecked.
+- Two tests of nodes that are cut off now demand a refusal (W145), and two tests and the simulation no longer demand progress while commits lose (B2). Those are the fixes' costs.
+- The expected failures of B4, B5, B19, B87, H29, H49 and parts of B2 and H7 now assert the limit. Models that had not written those proofs checked them.
+- Several tests gained `--unwitnessed`, and the simulation's alters skip the check of the catalog's instance.
+- Unchecked: B171's change to the history's checker, the two changed tests of small disks in the serving simulation, and the proofs of B157 and H114.
 
 ## Full runs that failed
 
@@ -40,17 +52,23 @@ Its record had 533 refusals for overload in all, spread over the whole minute. T
 So its nodes lacked cores, which its judge assumes that they have. `scripts/test` now runs it after the others, with its limits, load and seed unchanged, which adds two minutes.
 A model that checked this change judges it weaker, since it could hide H82 or costlier queries. Both binaries still have to be compared under equal load.
 
-At 07bdf6b3 only `test_a_planner_with_less_memory_goes_on_with_a_first_indexing` failed. Its planner met the stalled file again every 20 s, and its progress never showed the other segment. Why has not been traced, and the test is unchanged.
+Two tests that failed now and then were faults of the product, B178 and B179.
 
-Two more tests each failed once under such load, and their causes are unproven. `test_a_planner_with_less_memory_goes_on_with_a_first_indexing` timed out, and `test_format_4_gains_columns_without_being_built_again` supplemented each segment twice.
+A run at 163d7f14 was stopped after a third of the Python tests, since it kept the fixes from being built at a load of 280. Five had failed, and their names were lost with it.
+Beside such load, `test_a_greedy_client`, the short history, that of a large table and `test_groups_at_the_limits_are_answered_and_what_can_never_fit_says_so` each failed once in runs of their own. Their causes are unproven.
+
+## Other runs
+
+- On a release build of 4bd9173f, 107 of 113 reproductions held, without those of `stress`. The six others showed B126, B87, H89, L59 and W145. Later fixes ran on debug builds only.
+- L80's scripts `pins` and `drop`, and B121's `guard_race`, hold only with an adapted set-up.
+- Of the serving simulation's 10,000 schedules, four miss the p99 (H74).
+- [The cost in CPU time](cost-of-the-fixes.md) was measured before the fixes of W145, W191, H81 and H82.
 
 ## What is left
 
-- The reproductions passed on debug builds, and have not been run on a release build of these fixes.
-- The CPU time of the mix against bfd5146d at 10M and 40M rows, and the cost of exact sums and of S31's check, are not measured.
-- Release builds have no overflow checks yet.
-- The long history, `tests/audit` and the serving simulation's 10,000 schedules have not been run on these fixes.
-- T1, T5, T7, T8 and T9 of the audit of the tests are not restored.
-- H81, H82, H83, B102, B129 and B157 have no test that is expected to fail.
-- The archives of format 5 were not written by bfd5146d, and there are none of format 6.
-- B121 may close if `Holds::supersede` lists every superseded snapshot, which would also make `Pins::moves` needless.
+- Run all reproductions on a release build, above all H82's.
+- The costs of exact sums and of S31's check are not measured.
+- The long history and `tests/audit` have not been run on these fixes.
+- H133, H134 and B183 have no test that is expected to fail.
+- There are no archives of format 6. A worn index that bfd5146d wrote answered rightly, but the indexer read its data files four times where the test allows no read. That is untraced, and the archive was not added.
+- Leads: `index create --wait` once waited over 500 s at a load of 390. An older snapshot once stayed refused for 100 s after a large loss of index files. A killed `doctor` leaves an endless tag. A rollback behind a gap, a drop and a roll forward may show L80.

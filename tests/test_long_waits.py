@@ -1,5 +1,7 @@
 """Batches and `mine` wait as long as their deadlines say, and clients outlast what they can."""
 
+import pickle
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
@@ -8,6 +10,7 @@ import pyarrow as pa
 import pytest
 from changes import writer
 from harness import Lake, Refused, Service, eventually, mining
+from harness.known_bugs import known_bug
 
 import lakepin
 
@@ -137,6 +140,43 @@ def test_a_client_takes_no_rolled_back_snapshot_for_a_later_one(service, table, 
     with pytest.raises(lakepin.CatalogUnavailable):
         handle.search(count=True, max_staleness_ms=600_000)
 
+    def catching_up(attempt, path, request):
+        return answers.pop() if answers else post(attempt, path, request)
+
+    monkeypatch.setattr(lakepin.nodes.Attempt, "post", catching_up)
+    assert handle.search(count=True, at_least=first).count == 11
+
+
+def test_a_pickled_memory_knows_how_long_it_has_had_its_snapshots(monkeypatch):
+    with monkeypatch.context() as patched:
+        patched.setattr(time, "monotonic", lambda: now)
+        now = 1000.0
+        seen = lakepin.snapshots.Seen()
+        now = 1070.0
+        saved = pickle.dumps(seen)
+        now = 5.0
+        assert pickle.loads(saved).known_for_ms() == 70_000
+
+
+@known_bug("H91")
+def test_a_later_snapshot_passes_in_the_first_minute_of_an_outage(service, table, monkeypatch):
+    handle = lakepin.Client(service.urls, timeout_s=5).table("db.t")
+    handle.search()
+    writer.append(table, ids(10, 20))
+    service.catch_up(table)
+    post = lakepin.nodes.Attempt.post
+
+    def unable_to_trace(attempt, path, request):
+        if "snapshot" in request:
+            raise lakepin.CatalogUnavailable("it cannot trace it")
+        return post(attempt, path, request)
+
+    monkeypatch.setattr(lakepin.nodes.Attempt, "post", unable_to_trace)
+    try:
+        assert handle.search(count=True, max_staleness_ms=600_000).count == 20
+    except lakepin.CatalogUnavailable:
+        pytest.fail("a new client would have been answered")
+
 
 def test_large_mines_wait_for_each_other(service):
     count = 1_000_000
@@ -188,3 +228,13 @@ def test_every_node_proves_a_bound_with_no_staleness(tmp_path):
                 f"{url}/v1/tables/db.t/search", json=strict | {"deadline_ms": 8000}
             )
             assert reply.ok, reply.text
+
+
+@known_bug("B182")
+def test_many_names_for_a_number_do_not_multiply_the_keys(service):
+    rows = ids(0, 2000).append_column("task", pa.array(["move the cup. " * 570] * 2000))
+    table = service.lake.create_table("db.tasks", rows)
+    service.index(table, "--filter=id,task")
+    firsts = {f"first_{n}": "min(id)" for n in range(32)}
+    answer = service.search(table, group_by=["id", "task"], aggregates=firsts, limit=0)
+    assert len(answer["aggregates"]) == 2000

@@ -1,4 +1,4 @@
-# H91: Python's own `at_least` failed queries in outages
+# H91: Python's own `at_least` failed queries in outages (partly open)
 
 **Found by** a model tester.
 
@@ -6,8 +6,10 @@
 
 **Cause.** The client sends its last snapshot as a bound, and in an outage a node may be unable to trace that. `_has_left` let its probe's 410 out.
 
-**Fix.** If the bound cannot be proved, the client asks without it, and takes an answer whose sequence number shows that it does not go back. With `max_staleness_ms` it tries that first, also for a batch and `mine`. The probe's refusal no longer escapes.
+**Fix.** If the bound cannot be proved, the client asks without it, and takes an answer that shows by itself that it does not go back, as W195 describes. With `max_staleness_ms` it tries that first, also for a batch and `mine`. The probe's refusal no longer escapes.
 
-**Cost.** A query on a lagging node may run twice. Format 1 has no sequence numbers, so there only the very same snapshot passes without the node's proof.
+**Cost.** A query on a lagging node may run twice.
+
+**Still open.** W195's fix brought a part back, and one of the tester's scripts fails again. An answer tells its staleness only beyond 60 s, so until then a later snapshot proves nothing. Answers that always told it would close this. `test_a_later_snapshot_passes_in_the_first_minute_of_an_outage` is expected to fail.
 
 **Tests.** `test_a_clients_own_bound_fails_nothing_while_the_indexers_are_down` and `test_a_clients_own_bound_needs_neither_the_catalog_nor_its_snapshot` in `tests/test_long_waits.py`.

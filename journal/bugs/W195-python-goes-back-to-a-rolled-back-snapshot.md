@@ -8,6 +8,8 @@
 
 **Fix.** Without a node's proof, an answer passes only if it has the very same snapshot, or if its staleness shows that it was the head after the client had seen the other.
 
+A second tester found one use of the old test left, beside a caller's own bound, and that a pickled client forgot when it had seen its snapshot. Both are fixed.
+
 **Cost.** A call with a subquery or an `at_least` makes one more small request whenever that table has moved on. If a node cannot trace the client's snapshot, a later one passes only a minute after that was first seen.
 
 **Test.** `test_a_client_takes_no_rolled_back_snapshot_for_a_later_one`.

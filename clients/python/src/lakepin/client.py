@@ -390,7 +390,7 @@ class Table:
         """
         if not (seen := self._seen.newest()):
             return None
-        known_for_ms = self._seen.known_for_ms(seen)
+        known_for_ms = self._seen.known_for_ms()
         try:
             result = self._post(attempt, request)
         except Unreachable:

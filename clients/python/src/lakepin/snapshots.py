@@ -97,8 +97,14 @@ class Seen:
         self._lock = PerProcess(new_lock)
         self.index_id: str | None = None
         """That of the newest."""
-        # Since when each has been the newest, by this process's clock.
-        self._since = PerProcess(dict[Snapshot, float])
+        self._added_at = time.monotonic()
+
+    def __getstate__(self) -> dict[str, Any]:
+        # Another machine's clock has another origin.
+        return vars(self) | {"_added_at": self._added_at - time.monotonic()}
+
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        vars(self).update(state, _added_at=state["_added_at"] + time.monotonic())
 
     def newest(self) -> Snapshot | None:
         with self._lock.get():
@@ -113,13 +119,11 @@ class Seen:
             if not known or known[-1] == after or not snapshot.is_older_than(known[-1]):
                 known.append(snapshot)
                 self.index_id = index_id
-                self._since.get().clear()
-                self._since.get()[snapshot] = time.monotonic()
+                self._added_at = time.monotonic()
 
-    def known_for_ms(self, snapshot: Snapshot) -> float:
-        """At least this long ago it had been the head. Whatever was the head since is no older."""
-        now = time.monotonic()
-        return 1000 * (now - self._since.get().setdefault(snapshot, now))
+    def known_for_ms(self) -> float:
+        """At least this long ago each had been the head, so any head since is no older."""
+        return 1000 * (time.monotonic() - self._added_at)
 
     def discard(self, snapshot: Snapshot) -> None:
         with self._lock.get():
