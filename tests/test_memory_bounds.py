@@ -196,7 +196,7 @@ def test_groups_in_the_order_of_a_column_take_no_more_memory_on_many_segments(se
 
 @pytest.mark.parametrize(
     ("query", "status"),
-    [({"select": ["config"]}, 413), ({"select": [], "order_by": "config"}, 429)],
+    [({"select": ["config"]}, 413), ({"select": [], "order_by": "config"}, 413)],
 )
 def test_a_long_text_that_repeats_is_refused_before_it_is_written_out(service, query, status):
     texts = pa.array([random.Random(0).randbytes(250_000).hex()] * 50)
