@@ -101,7 +101,7 @@ Only Linux gives threads a niceness. Each of those two lanes has up to 48 thread
 
 Each lane has a window, which is the number of queries that may run at once. Every reply between nodes says how long its call waited for a
 core, beyond the time that it worked. Time on the network or waiting for a disk does not count. A query's *queue* is the mean of its calls' waits, or
-its coordinator's own wait if that is longer. A queue of over 25 ms narrows the window, and a shorter one widens it. So a few nodes that stall or
+its coordinator's own wait if that is longer ([H120](bugs/H120-simulated-events-miss-their-bounds.md) has since limited what its node's searches add to that). A queue of over 25 ms narrows the window, and a shorter one widens it. So a few nodes that stall or
 are slow refuse nothing: [routing](serving.md#routing) moves their work, and admission acts only if it cannot.
 
 Queries beyond the window wait in line on the node that received them. The client that takes the least CPU time goes first, as counted by

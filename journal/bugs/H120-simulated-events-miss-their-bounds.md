@@ -1,8 +1,8 @@
-# H120: with more seeds, some simulated events miss their bounds (open)
+# H120: with more seeds, some simulated events miss their bounds (partly open)
 
 **Found by** a model that ran the serving simulation's events with eight seeds, after an audit had noted that the tests run one. It has not been tried on real processes.
 
-**How it shows.** Each event has 32 schedules. No lost zone misses a bound.
+**How it showed.** Each event has 32 schedules. No lost zone misses a bound.
 
 | Event | Schedules that miss | How |
 |---|---|---|
@@ -10,8 +10,34 @@
 | All restart, and a copy takes 20 s | 1 | They fail for 31 s, where 30 are |
 | The nodes are doubled and halved | 2 | One second has a p99 over 400 ms, and no query fails |
 | Each node is replaced | 1 | The same |
-| An overload | At least 2 | Up to about one more segment is copied, probably because the run has room for one more commit |
+| An overload | At least 2 | Up to about one more segment is copied |
 
-**Cause.** None has been traced. Before the fixes for H82 and H83, the first four events missed in 2, 1, 1 and 1 schedules.
+## The restarts, which are fixed
 
-**Test.** `such_a_restart_is_over_in_time_with_every_seed` in `crates/serving/tests/simulation/events.rs`, which is expected to fail. `SCHEDULES=8` shows the others.
+In the traced runs, the first owners had their copies in time. Queries failed afterwards, while the lines that had formed meanwhile were being emptied.
+
+| Cause | Fix |
+|---|---|
+| That rush made warm owners seem away, so calls were forced on cold nodes. While all start, those may read only a sixteenth of what they copy, so the calls waited for seconds and filled their memory | While all nodes start, a node is not made to read the store unless the earlier ones on the route are lost, have failed or lack room |
+| The busiest node counted its whole backlog of searches against its own queries. Other nodes took the room that it made, so its window fell to two, and it refused queries beside idle cores | That backlog counts for at most twice the mean wait of the query's calls. The waits of a coordinator's own work still count in full |
+
+The model gave a coordinator's backlog to admission as the node does, and was changed with it. The judge, the workload and the seeds are as they were.
+With a copy of 6 s, a prototype with the second fix alone missed in 3 of 64 schedules, and with both in none of 128. The final code misses in none of the 32 of either restart, or of the replacement of each node, whose miss was not traced.
+
+**Other ways.** Letting second owners read more moved the failures to full memory. Counting a line as stuck only while the cores are full changed nothing.
+
+**Cost.** While all nodes start, a stalled read of the store is not repeated on another cold node, and a paused owner holds its calls up for a second.
+A node that has been cut off empties its line faster. At half of the peak, that lifted the others' p99 from 238 to 287 ms on average.
+
+## What is left
+
+- **Doubling and halving.** Two of 32 schedules still have one slow second, and no failure. In both, a commit came within half a second of the stop of twelve nodes, and its version went ahead before the new segment's new owner had it.
+  Queries read the store meanwhile. In one, the two nodes that had copied it before the stop were not on its route. Why the placement had lost them was not traced.
+- **An overload.** In the two worst of 24 schedules, one and two of 72 segments were copied because queries had missed them on a further node. Before these fixes, the worst copied about one more. This has no test that is expected to fail.
+
+**Tests.** `such_a_restart_is_over_in_time_with_every_seed` in `crates/serving/tests/simulation/events.rs` failed before. `the_nodes_are_doubled_and_halved_without_one_with_every_seed` is expected to fail.
+`a_nodes_backlog_narrows_its_window_only_if_its_calls_meet_queues_too` is in `crates/serving/src/admission/tests.rs`.
+
+Two planted bugs did too little harm after these fixes and that for H121, and so were no longer caught.
+Without replicas, queries became slow but none failed, so `groups_of_replicas_bear_twice_the_load_of_the_nodes_that_a_table_needs` now forbids a slow second as well as a failure.
+`ForgetsStalls` gave a p99 of 263 ms, where the test wants over 265. It stands for a router that goes by its last few calls alone, so it now overlooks the node's own queue too.

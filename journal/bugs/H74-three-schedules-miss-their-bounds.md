@@ -6,7 +6,7 @@
 Seed 9052 has twelve nodes with such disks, some of which shrink further. In the worst 3 s, 51% of the queries fail, where half may.
 Seed 8169 has 226 nodes with ample disks. After an overload, a line takes 12 s to empty, so the p99 after recovery is 631 ms. By the record of release 0.4.0, all three seeds passed then.
 
-**Cause.** None has been traced. In the first, the nodes' lines stay full for six seconds after the dead node has returned empty, and queries read a whole index's worth from the store. So that node probably gets its share too slowly, as in seed 8858 of [H16](H16-simulated-schedules-fail.md#after-the-handovers).
+**Cause.** In the first, the nodes' lines stay full for six seconds after the dead node has returned empty, and queries read a whole index's worth from the store. So that node probably gets its share too slowly, as in seed 8858 of [H16](H16-simulated-schedules-fail.md#after-the-handovers).
 
 **They are chances, and not seeds.** Any change of a policy gives a schedule another random stream. Of 100 streams, the cluster and faults of seed 4461 missed a bound in 2, those of 9052 in 5, and those of 181 in 14.
 The last two have disks that shrink without the node's knowledge, and then lose planned copies. Seed 4461 passes since the fix for [H82](H82-refusals-while-the-second-owner-idles.md), also with 200 other streams, but nothing was aimed at it.
@@ -14,4 +14,22 @@ The last two have disks that shrink without the node's knowledge, and then lose 
 After that fix, four of the 10,000 miss the p99 after recovery: seeds 1336, 4992, 8169 and 9331, with 648, 1,574, 709 and 456 ms. None misses another bound.
 With 40 other streams each, 1336 and 9331 never missed and 4992 missed once, both before and after the fix. A run with only its first half was stopped after about 1,000 seeds, of which 181 had missed.
 
-**Tests.** `most_queries_are_answered_while_small_disks_shrink`, in `crates/serving/tests/simulation`, tries many streams and is expected to fail. `a_small_cluster_with_small_disks_recovers_in_time` must pass.
+## Those four, traced
+
+| Seeds | Cause | State |
+|---|---|---|
+| 1336, 4992 | One node's own backlog kept its window at two to five queries, and its line full, while the others emptied theirs. In 1336 it was the busiest node, and in 4992 one abandoned call held its core for 14 s | Fixed with [H120](H120-simulated-events-miss-their-bounds.md) |
+| 9331 | Eight queries were under way when their version was replaced. The small disks at once gave its last segment's room to other copies, so those queries read the store, and took 450 to 635 ms | Open. A plan would have to keep a part while queries on an earlier version still ask for it |
+| 8169 | When the overload ended, lines held 10 to 30 queries, which cost 0.2 s of CPU time each. The nodes that were traced then had full cores for 12 s | Open, and perhaps a limit |
+
+To rule out chance, the fix was also switched on only when the last fault had ended, which keeps the random stream until then. The p99 of 1336 fell from 648 to 217 ms, and that of 4992 from 1,574 to 136 ms.
+In 243 other schedules of up to 16 nodes, the seconds with a failure or a p99 over 500 ms after the last fault fell from 0.79 to 0.45 on average, with the fixes for H83, H120 and H121 together.
+
+**Why 8169 may be a limit.** Nobody else has checked this yet. A line refuses nothing until it holds 16 queries, so that a few threads that take turns never fail, and a node cannot tell those from an overload.
+Where 16 queries are over 2.5 s of a node's work, the line thus holds as much as half of the deadline allows, which is 2.5 s of arrivals or more. At 80% of the peak, the spare fifth needs at least 2.5 times 0.8 / 0.2, or 10 s, for that.
+Only refusing queries that could be answered in time would shorten it.
+
+Seed 9052 still misses with some streams, and has not been traced.
+
+**Tests.** In `crates/serving/tests/simulation`, `most_queries_are_answered_while_small_disks_shrink` tries many streams and is expected to fail. Seeds 8169 and 9331 have no such test.
+`a_small_cluster_with_small_disks_recovers_in_time` and `no_node_is_left_with_a_line_long_after_the_others` must pass. Both seeds of the latter failed without the fix.

@@ -33,10 +33,37 @@ The simulation had no such load. With one that needs 1.4 nodes, refusals lasted 
 
 **Cost.** Sought copies take four times the bandwidth, for a quarter of the time. On busy nodes, a stop can take longer.
 
-## What is left
+## The sudden loss of an owner
 
-If one owner cannot bear a segment's queries, the sudden loss of the other gets some refused for about 10 s, in the simulation and on real processes. Four of those pass before the lost node is dropped.
-A node that began to copy at the first silence could shorten that. Only a third copy that is made ahead of time could end it, and neither was built.
-Two real survivors at three quarters of their cores also refused 20 and 88 queries in later bursts, in two runs on a busy machine. That was not traced.
+If one owner could not bear a segment's queries, the loss of the other got some refused for about 10 s, in the simulation and on real processes.
 
-**Tests.** In `crates/serving/tests/simulation`: `an_overload_copies_nothing_and_its_refusals_end_within_5_s`, and the last three in `busy_segment.rs`. Of those, `the_loss_of_an_owner_fails_no_query` is expected to fail.
+**Cause.** No node began a copy until the lost one was dropped, after 4 s. The new owner then waited for the members to settle, and for 2 s of calls that sought the segment.
+
+**Fix.** When an owner is lost and the other has a queue of over 25 ms, calls turn to the next node on the route, unless that has shown a queue too. It declines them, and at once copies the segment as a second owner would.
+It need not be the later owner, so a router goes on using it for as long as it answers. A node counts as lost if it cannot be reached, or has been silent for a second.
+With routing's usual, quicker test for absence, swamped nodes passed for lost, and an overload copied two thirds of the index.
+
+| Eight simulated losses of an owner, at 1.3 times what one node bears | Before | After |
+|---|---|---|
+| Refusals end after | 10 or 11 s | 3 or 4 s |
+| Queries refused | 370 to 531 | 23 to 154 |
+
+**Cost.** Some of those copies are of no lasting use. In 243 schedules with faults, nodes copied about 12% more.
+
+## What is left, and why it may be a limit
+
+Nobody else has checked this yet.
+
+Let a segment's queries need L nodes, with L over 1, and let a copy take T. Until the copy is there, one warm node does at most T of the L times T of work that comes.
+In the simulation L is 1.3, and T is 2.2 s for 140 MB on a node of one core, so 0.65 s of work, or 100 queries, is left over. That is what is refused, with 429 and at once.
+
+- A cold node could take little of it. A cold search costs six times the CPU time there, so the spare 0.3 would need 1.8 cores, and three nodes have one left.
+- The line could hold it only if T is short. But no node knows T, and a line that outlasts every such overload would add seconds to all queries in a lasting one.
+- A third copy that is made ahead of time would end it, but only on disks with room for one, and overload alone is to copy nothing ([H70](H70-overload-breeds-copies.md)).
+
+This does not show that T is as short as it could be. The copy is held to 64 MB a second for each core, so that it does not starve the node's own queries.
+
+Before these fixes, two real survivors at three quarters of their cores also refused 20 and 88 queries in later bursts, in two runs on a busy machine. That was not traced. Both were owners that coordinate, as in [H121](H121-an-owner-that-coordinates-all-queries.md).
+
+**Tests.** In `crates/serving/tests/simulation`: `an_overload_copies_nothing_and_its_refusals_end_within_5_s`, and the last three in `busy_segment.rs`.
+`refusals_end_within_5_s_of_the_loss_of_an_owner` allowed 12 s before, and its schedules took 10 or 11 s without the fix. `the_loss_of_an_owner_fails_no_query` is expected to fail.

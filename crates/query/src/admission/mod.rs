@@ -284,8 +284,9 @@ impl Drop for Ticket {
         bill.took = now - self.began.unwrap_or(now);
         (bill.is_answered, bill.found_no_room) =
             (self.ending == Ending::Answered, self.ending == Ending::Full);
-        let queued = own.queued + admission.wait_for_core();
+        let queued = own.queued + admission.lag.at(now);
         bill.add_own(Timing { queued, ..own });
+        bill.note_backlog(admission.cores.backlog().saturating_sub(own.worked));
         let has_outgrown = self.ending == Ending::Outgrown;
         let is_costly = has_outgrown || own.worked >= overtime::COSTLY;
         let piece = if is_costly { overtime::COSTLY } else { longest_piece };

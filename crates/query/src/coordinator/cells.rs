@@ -148,7 +148,7 @@ impl CellSearcher<'_> {
     ) -> Result<Vec<StripeReport>> {
         let placement = self.dispatch.version.placement(PartKind::Stripe);
         let me = self.dispatch.node.cluster.me();
-        let routes = with_view(&self.dispatch.node.peers, &self.dispatch.node.router, |view| {
+        let routes = with_view(self.dispatch.node, |view| {
             StripeRoutes::new(placement, &directory.copies, view, me)
         });
         let only =

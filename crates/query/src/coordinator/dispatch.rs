@@ -182,7 +182,7 @@ impl<'a> Dispatch<'a> {
         call: impl Fn(&[u32], bool) -> Call,
         skip: impl Fn(u32, String) -> Skipped,
     ) -> Result<Vec<(Vec<u32>, T)>> {
-        let (started, Node { peers, router, .. }) = (Instant::now(), self.node);
+        let started = Instant::now();
         let has_time = stage.until - started >= self.least_wait;
         let stage = match stage.partial && !has_time {
             true => StagePlan { until: self.deadline, yields_from: None, ..stage },
@@ -191,8 +191,7 @@ impl<'a> Dispatch<'a> {
         let readers = self.readers.lock().get(&stage.seed).cloned().unwrap_or_default();
         let (routes, _stage) = (Resuming { routes, readers }, meter::enter(stage.name));
         let memory = self.node.admission.allowance(Use::Replies);
-        let (outcomes, traffic) =
-            scatter((peers, router), memory, stage, routes, items, call).await;
+        let (outcomes, traffic) = scatter(self.node, memory, stage, routes, items, call).await;
         if outcomes.iter().any(|it| matches!(it.reply, Err(Failure::NotWarm))) {
             return Err(Failure::NotWarm);
         }

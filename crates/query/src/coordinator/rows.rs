@@ -174,6 +174,10 @@ impl Routes for FileRoutes {
         self.placement.nodes(self.files[file as usize])
     }
 
+    fn is_starting(&self) -> bool {
+        self.placement.is_starting()
+    }
+
     fn has_owned(&self, file: u32, node: NodeId) -> bool {
         self.placement.has_owned(self.files[file as usize], node)
     }

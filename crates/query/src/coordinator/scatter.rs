@@ -6,17 +6,17 @@ use foldhash::HashMap;
 use futures::future::OptionFuture;
 use lakepin_blocks::ObjectId;
 use lakepin_cluster::NodeId;
-use lakepin_serving::routing::{CHECK_EVERY, CallEnd, Round, RoundWork, Router, Routes, View};
+use lakepin_serving::routing::{CHECK_EVERY, CallEnd, Round, RoundWork, Routes, View};
 use lakepin_serving::spread::Spread;
-use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep_until};
 
 use super::lateness::{Inquiry, await_stall, late};
 use crate::admission::{Allowance, Lane, meter};
 use crate::api::{ErrorCode, QueryError};
-use crate::calls::{Ended, Peers, Traffic};
+use crate::calls::{Ended, Traffic};
 use crate::failure::{Failure, Result};
+use crate::node::Node;
 use crate::protocol::{Call, Reply};
 
 /// One stage of a query.
@@ -51,6 +51,10 @@ impl<R: Routes> Routes for Resuming<R> {
 
     fn nodes(&self, item: u32) -> impl Iterator<Item = NodeId> {
         self.routes.nodes(item)
+    }
+
+    fn is_starting(&self) -> bool {
+        self.routes.is_starting()
     }
 
     fn has_owned(&self, item: u32, node: NodeId) -> bool {
@@ -91,19 +95,19 @@ pub struct Outcome<T> {
 /// be answered, and the items that were still under way then fail with it. So they do
 /// when the replies outgrow `memory`.
 pub async fn scatter<T: DeserializeOwned>(
-    (peers, router): (&Peers, &Mutex<Router>),
+    coordinator: &Node,
     mut memory: Allowance,
     stage: StagePlan,
     routes: impl Routes,
     items: &[u32],
     call: impl Fn(&[u32], bool) -> Call,
 ) -> (Vec<Outcome<T>>, Traffic) {
-    let began = Instant::now();
+    let (began, peers) = (Instant::now(), &coordinator.peers);
     let half_time = began + (stage.yields_from.unwrap_or(stage.until) - began) / 2;
     let isolate_from = stage.partial.then_some(half_time.into_std());
     let work = RoundWork { light: stage.light, isolate_from, seed: stage.seed };
     let table = routes.spread().map(Spread::table);
-    let mut round = with_view(peers, router, |view| Round::start(routes, items, work, view));
+    let mut round = with_view(coordinator, |view| Round::start(routes, items, work, view));
     let mut under_way = peers.calls(Some(stage.until));
     let mut replies: Vec<Option<Result<Reply<T>>>> = Vec::new();
     let mut check = pin!(sleep_until(stage.until.min(began + work.first_check_after())));
@@ -127,7 +131,7 @@ pub async fn scatter<T: DeserializeOwned>(
                 if !memory.covers(held_bytes) {
                     break;
                 }
-                with_view(peers, router, |view| {
+                with_view(coordinator, |view| {
                     if let Some((table, timing)) = table.zip(timing) {
                         view.router.note_work(table, timing, view.now);
                     }
@@ -153,7 +157,7 @@ pub async fn scatter<T: DeserializeOwned>(
                 if stall.is_none() && stage.yields_from.is_some_and(|it| check.deadline() >= it) {
                     stall = Some(Box::pin(await_stall(peers, open.collect(), began)));
                 }
-                with_view(peers, router, |view| round.check(view));
+                with_view(coordinator, |view| round.check(view));
                 check.as_mut().reset(stage.until.min(Instant::now() + CHECK_EVERY));
             }
         }
@@ -183,9 +187,10 @@ pub async fn scatter<T: DeserializeOwned>(
     (outcomes.collect(), under_way.traffic)
 }
 
-pub fn with_view<T>(peers: &Peers, router: &Mutex<Router>, act: impl FnOnce(&mut View) -> T) -> T {
-    let silent_since = &|node| peers.cluster.suspect_since(node);
-    act(&mut View { router: &mut router.lock(), silent_since, now: Instant::now().into_std() })
+pub fn with_view<T>(node: &Node, act: impl FnOnce(&mut View) -> T) -> T {
+    let silent_since = &|peer| node.peers.cluster.suspect_since(peer);
+    let (own_queue, router) = (&|| node.admission.wait_for_core(), &mut *node.router.lock());
+    act(&mut View { router, silent_since, own_queue, now: Instant::now().into_std() })
 }
 
 fn verdict<T>(reply: &Result<T>) -> CallEnd {

@@ -73,6 +73,10 @@ impl Routes for StripeRoutes {
         self.stripes[stripe as usize].1.iter().copied()
     }
 
+    fn is_starting(&self) -> bool {
+        self.placement.is_starting()
+    }
+
     fn has_owned(&self, stripe: u32, node: NodeId) -> bool {
         self.placement.has_owned(self.first_copy(stripe), node)
     }

@@ -6,6 +6,9 @@ use std::time::Duration;
 const SMOOTHING: u32 = 8;
 /// The least queue that a lack of memory counts as.
 const FULL: Duration = Duration::from_millis(100);
+/// A node's own backlog tells of an overload sooner than replies do. Beyond this, it tells only that the node
+/// is the busiest, and other nodes' queries would take whatever room it made.
+const MOST_BACKLOG_PER_MEAN: u32 = 2;
 
 /// The time of one piece of a query.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -45,6 +48,7 @@ pub struct Bill {
     calls: u32,
     queues_of_calls: Duration,
     own_queue: Duration,
+    own_backlog: Duration,
 }
 
 impl Bill {
@@ -59,6 +63,11 @@ impl Bill {
     pub fn add_own(&mut self, timing: Timing) {
         self.cpu += timing.worked;
         self.own_queue = self.own_queue.max(timing.queue());
+    }
+
+    /// Notes how long searches wait on the coordinator's node as the query ends. Its own work does not wait for them.
+    pub fn note_backlog(&mut self, backlog: Duration) {
+        self.own_backlog = backlog;
     }
 
     /// A `mean` CPU time of earlier queries, with this one's taken in.
@@ -78,9 +87,10 @@ impl Bill {
     /// just then, and that one is for routing to avoid. If routing cannot, its queue grows until it
     /// shows in the mean.
     pub fn queue(&self) -> Duration {
+        let mean = self.queues_of_calls / self.calls.max(1);
         match self.found_no_room {
             true => self.took.max(FULL),
-            false => self.own_queue.max(self.queues_of_calls / self.calls.max(1)),
+            false => self.own_queue.max(self.own_backlog.clamp(mean, MOST_BACKLOG_PER_MEAN * mean)),
         }
     }
 }

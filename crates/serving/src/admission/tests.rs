@@ -193,6 +193,25 @@ fn a_queue_that_never_goes_leaves_a_window_too_small_to_have_caused_it() {
     assert_eq!(gate.occupancy(Lane::Light).window, 10);
 }
 
+/// H120.
+#[test]
+fn a_nodes_backlog_narrows_its_window_only_if_its_calls_meet_queues_too() {
+    let window_after = |queued_ms| {
+        let (mut gate, mut bill) = (Gate::new(1), Bill::default());
+        let [queued, worked, took, backlog] = [queued_ms, 1, 200, 100].map(Duration::from_millis);
+        bill.add_call(Timing { queued, worked, ..Timing::default() });
+        bill.note_backlog(backlog);
+        (bill.took, bill.is_answered) = (took, true);
+        for id in 0..200 {
+            gate.arrive(id, Priority::default()).unwrap();
+            assert_eq!(gate.admit(), Some(id));
+            gate.leave(id, &bill);
+        }
+        gate.occupancy(Lane::Light).window
+    };
+    assert!(matches!([5, 20].map(window_after), [32, ..8]));
+}
+
 #[test]
 fn a_line_that_does_not_move_is_bounded_and_empties_when_its_queries_leave() {
     let mut gate = Gate::new(1);

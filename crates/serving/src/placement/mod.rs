@@ -43,6 +43,7 @@ pub struct Placement {
     parts: Vec<Placed>,
     /// The parts on the seats of a group, if there are groups.
     on_seats: Option<Box<Self>>,
+    is_starting: bool,
 }
 
 struct Placed {
@@ -161,6 +162,7 @@ impl Placement {
             members: members.clone(),
             parts: parts.iter().enumerate().map(place).collect(),
             on_seats,
+            is_starting: !spread.members().is_serving(),
             spread,
         }
     }
@@ -239,6 +241,10 @@ impl Routes for Placement {
         let Placed { route, ranking, .. } = &self.parts[item as usize];
         let mut agreed = route.iter().take(OWNERS).chain(ranking.iter().take(STAND_INS));
         agreed.any(|other| self.members.node(*other as usize) == node)
+    }
+
+    fn is_starting(&self) -> bool {
+        self.is_starting
     }
 
     fn spread(&self) -> Option<&Spread> {

@@ -106,7 +106,12 @@ impl Demand {
 
     /// Whether it is worth remembering.
     pub fn matters(&self, now: Instant) -> bool {
-        self.is_needed(now) || self.calls.is_some_and(|calls| calls.is_recent(now))
+        self.is_needed(now) || self.is_recent(now)
+    }
+
+    /// Whether calls are still coming.
+    pub(super) fn is_recent(&self, now: Instant) -> bool {
+        self.calls.is_some_and(|calls| calls.is_recent(now))
     }
 
     /// Whether it is to.

@@ -8,7 +8,7 @@ use lakepin_cluster::NodeId;
 use serde::{Deserialize, Serialize};
 
 use super::Routes;
-use super::router::{ABSENT, Lack, Router};
+use super::router::{ABSENT, CROWDED, Lack, Router};
 use crate::owners::{LONGEST_ROUTE, OWNERS};
 
 /// The delay that is expected of a node that has to read an item from the store: two waves.
@@ -18,10 +18,15 @@ pub(super) const COLD_WORK: u32 = 8;
 /// A node whose queue was this long when it last replied may be silent only because it is busy,
 /// though not for longer than another takes to read the store.
 const BUSY: Duration = Duration::from_millis(25);
+/// Admission keeps queues far shorter than this, so no overload makes a node silent for so long.
+const LOST_AFTER: Duration = Duration::from_secs(1);
 /// How much quicker a node must be to take over from one that is earlier on a route. Each round draws
 /// its margin from this range, so a node sheds more rounds the longer its queue is. It sheds whole
 /// rounds and not some items of each, since a query is as slow as its slowest call.
 const MARGIN_US: Range<u64> = 10_000..30_000;
+/// Admission counts a node's own queue against all its queries, wherever their calls go. So rounds must
+/// leave that queue before it reaches admission's target, which is less than the widest margin.
+const OWN_QUEUE_WEIGHT: u32 = 2;
 
 /// What is known of the nodes at one moment.
 pub struct View<'a> {
@@ -29,6 +34,8 @@ pub struct View<'a> {
     pub router: &'a mut Router,
     /// When a node stopped answering even pings, if it has.
     pub silent_since: &'a dyn Fn(NodeId) -> Option<Instant>,
+    /// How long a call to this node itself would wait for a core. No reply has to tell that.
+    pub own_queue: &'a dyn Fn() -> Duration,
     /// The moment.
     pub now: Instant,
 }
@@ -72,6 +79,12 @@ impl View<'_> {
     pub(super) fn is_away(&self, node: NodeId) -> bool {
         self.router.was_absent(node, self.now) || self.delay(node) >= ABSENT
     }
+
+    /// Whether it is surely away, and not just swamped.
+    fn is_lost(&self, node: NodeId) -> bool {
+        self.router.was_absent(node, self.now)
+            || (self.silent_since)(node).is_some_and(|since| self.now > since + LOST_AFTER)
+    }
 }
 
 /// Why a call passes over a node that is up and warm. Such a call must cost no more where it goes, and
@@ -82,6 +95,8 @@ pub enum Detour {
     Stalls,
     /// Some such node only has a queue, or all nodes have.
     Queue,
+    /// One owner is away, and the other cannot keep up. This node is to copy the item at once.
+    Loss,
 }
 
 /// A node to ask about an item.
@@ -134,9 +149,10 @@ struct Delays {
     /// The queue for a warm call. An owner that nobody asks would otherwise seem as busy as the one
     /// that gets all calls, and so never be asked.
     shown: Duration,
-    /// Whether that queue is out of date. It then keeps no call from leaving an earlier node's.
-    may_be_idle: bool,
+    /// The same without what is out of date, which must keep no call from leaving an earlier node's queue.
+    least: Duration,
     unsteadiness: Duration,
+    is_lost: bool,
 }
 
 impl<'a> Chooser<'a> {
@@ -166,15 +182,24 @@ impl<'a> Chooser<'a> {
             return Some(Choice::insisting_on(node));
         }
         let (mut best, mut to_beat, mut detour) = (None, limits.to_beat, None);
-        let mut stalls = self.are_cores_to_spare;
+        let (mut stalls, mut has_deputy) = (self.are_cores_to_spare, false);
         let replica = self.group.and_then(|group| Some((0, routes.replica(item, group)?)));
         for (rank, node) in replica.into_iter().chain(routes.nodes(item).enumerate()) {
             if to_beat.is_some_and(|delay| delay <= margin) {
                 break;
             }
-            // It would probably decline, and busy nodes can least afford a wasted call.
-            if detour == Some(Detour::Queue) && rank >= OWNERS && !routes.has_owned(item, node) {
-                continue;
+            let mut reason = detour;
+            if detour == Some(Detour::Queue) && rank >= OWNERS {
+                let is_deputy = !has_deputy && self.could_deputise(routes, item, node);
+                has_deputy |= is_deputy;
+                if is_deputy && to_beat > Some(BUSY) && self.delays_of(node).shown < CROWDED {
+                    reason = Some(Detour::Loss);
+                } else if !routes.has_owned(item, node)
+                    && !view.router.is_relieving(node, routes.id(item), view.now)
+                {
+                    // It would probably decline, and busy nodes can least afford a wasted call.
+                    continue;
+                }
             }
             let lack_of = |node| view.router.lack(node, routes.id(item), view.now);
             let lack = lack_of(node);
@@ -189,20 +214,21 @@ impl<'a> Chooser<'a> {
             // Without room it would need a wave more than an owner, for this query and every later one.
             let stays_colder = lack == Some(Lack::Room) && limits.tried.is_empty();
             if limits.tried.contains(&node)
+                || (is_cold && self.is_left_to_earlier(routes, item, rank))
                 || (is_cold && !routes.may_read(item, node))
                 || (stands_in && (limits.without_stand_ins || stays_colder))
             {
                 continue;
             }
-            let Delays { presumed, shown, may_be_idle, unsteadiness } = self.delays_of(node);
-            let shown = if may_be_idle && best.is_some() { Duration::ZERO } else { shown };
+            let Delays { presumed, shown, least, unsteadiness, .. } = self.delays_of(node);
+            let shown = if best.is_some() { least } else { shown };
             let (delay, queue) = match lack {
                 None => (shown.max(unsteadiness), shown),
                 Some(lack) => (view.cold_delay(lack, rank) + COLD_WORK * presumed, presumed),
             };
             if to_beat.is_none_or(|to_beat| delay + queue + margin < to_beat) {
                 let (is_alone, detour) =
-                    (routes.nodes(item).nth(1).is_none(), detour.filter(|_| !is_cold));
+                    (routes.nodes(item).nth(1).is_none(), reason.filter(|_| !is_cold));
                 let insist =
                     is_cold || is_alone || detour.is_none() && limits.declined.contains(&node);
                 (best, to_beat) =
@@ -215,15 +241,38 @@ impl<'a> Chooser<'a> {
         best.or_else(|| self.last_resort(routes, item))
     }
 
+    /// Whether an owner of the item is lost, and all coordinators could turn to `node` in its place.
+    fn could_deputise(&mut self, routes: &impl Routes, item: u32, node: NodeId) -> bool {
+        routes.nodes(item).take(OWNERS).any(|owner| self.delays_of(owner).is_lost)
+            && routes.may_read(item, node)
+            && !self.delays_of(node).is_lost
+    }
+
+    /// Whether the node at `rank` must not be made to read the store, however busy the earlier ones are.
+    /// While all nodes start, most reads wait for their node's copy, and the first owner's comes first.
+    fn is_left_to_earlier(&self, routes: &impl Routes, item: u32, rank: usize) -> bool {
+        let (view, limits) = (self.view, self.limits);
+        let will_answer = |node| {
+            let has_failed = limits.to_beat.is_none() && limits.tried.contains(&node);
+            let has_room = view.router.lack(node, routes.id(item), view.now) != Some(Lack::Room);
+            routes.may_read(item, node) && has_room && !has_failed && !view.is_lost(node)
+        };
+        routes.is_starting() && routes.nodes(item).take(rank).any(will_answer)
+    }
+
     fn delays_of(&mut self, node: NodeId) -> Delays {
         let view @ View { router, now, .. } = self.view;
         let look_up = || {
             let (presumed, is_silent) = (view.delay(node), view.is_silent(node));
+            let known = if node == router.me { (view.own_queue)() } else { Duration::ZERO };
+            let shown = if is_silent { presumed } else { router.shown_delay(node, *now) };
+            let is_outdated = !is_silent && router.may_be_idle(node, *now);
             Delays {
                 presumed,
-                shown: if is_silent { presumed } else { router.shown_delay(node, *now) },
-                may_be_idle: !is_silent && router.may_be_idle(node, *now),
+                shown: shown.max(OWN_QUEUE_WEIGHT * known),
+                least: if is_outdated { known } else { shown.max(known) },
                 unsteadiness: router.unsteadiness(node, *now),
+                is_lost: view.is_lost(node),
             }
         };
         *self.delays.entry(node).or_insert_with(look_up)

@@ -39,6 +39,11 @@ pub trait Routes {
         true
     }
 
+    /// Whether all nodes are making their first copies.
+    fn is_starting(&self) -> bool {
+        false
+    }
+
     /// The nodes to go on with when all of those have failed, in an order that every node agrees on.
     fn further_nodes(&self, _item: u32) -> Vec<NodeId> {
         Vec::new()
@@ -75,6 +80,10 @@ impl<R: Routes + ?Sized> Routes for &R {
 
     fn has_owned(&self, item: u32, node: NodeId) -> bool {
         R::has_owned(self, item, node)
+    }
+
+    fn is_starting(&self) -> bool {
+        R::is_starting(self)
     }
 
     fn further_nodes(&self, item: u32) -> Vec<NodeId> {

@@ -176,6 +176,11 @@ impl<R: Routes> Round<R> {
                     view.router.note_lack(node, self.routes.id(*item), lack, view.now);
                 }
             }
+            CallEnd::Answered if attempt.choice.detour.is_some() => {
+                for item in attempt.items.iter().filter(|it| !self.routes.has_owned(**it, node)) {
+                    view.router.note_relief(node, self.routes.id(*item), view.now);
+                }
+            }
             CallEnd::NoStore | CallEnd::Unreachable => view.router.note_absence(node, view.now),
             // A quick refusal shows no queue, but other nodes should now take what this one is cold for.
             CallEnd::Full => view.router.note_delay(node, COLD, view.now),

@@ -22,7 +22,7 @@ const QUICKLY: f64 = 0.5;
 const SLOWLY: f64 = 0.1;
 
 /// Where the mean call waits so long, the cluster has no cores to spare.
-const CROWDED: Duration = Duration::from_millis(10);
+pub(super) const CROWDED: Duration = Duration::from_millis(10);
 
 /// A host that stops its node in bursts keeps doing so, and a lucky call says nothing of that.
 const HOLD_UP_MEMORY: Duration = Duration::from_secs(10);
@@ -61,6 +61,8 @@ pub struct Router {
     absent: HashMap<NodeId, Instant>,
     /// When each node said that it lacks a copy of an item.
     cold: HashMap<(NodeId, ObjectId), (Instant, Lack)>,
+    /// When each node last answered a detour about an item that it has never owned.
+    relieving: HashMap<(NodeId, ObjectId), Instant>,
     /// How much longer than usual the calls that read the store have lately taken, in seconds.
     store_lateness: Fading,
     /// The cores that this node's queries keep busy, for each table that has groups for replicas.
@@ -100,6 +102,7 @@ impl Router {
             usual_hold_up: FadingMean::new(now),
             absent,
             cold,
+            relieving: HashMap::default(),
             store_lateness: nothing,
             loads,
             swept_at: now,
@@ -190,6 +193,15 @@ impl Router {
         self.cold.insert((node, item), (now, lack));
     }
 
+    /// Whether `node` has just shown that it has a copy of an `item` which it has never owned.
+    pub(super) fn is_relieving(&self, node: NodeId, item: ObjectId, now: Instant) -> bool {
+        self.relieving.get(&(node, item)).is_some_and(|since| now.duration_since(*since) < MEMORY)
+    }
+
+    pub(super) fn note_relief(&mut self, node: NodeId, item: ObjectId, now: Instant) {
+        self.relieving.insert((node, item), now);
+    }
+
     pub(super) fn store_lateness(&self, now: Instant) -> Duration {
         Duration::from_secs_f64(self.store_lateness.at(now, STORE_MEMORY))
     }
@@ -208,6 +220,7 @@ impl Router {
             self.swept_at = now;
             self.absent.retain(|_, since| now.duration_since(*since) < ABSENT);
             self.cold.retain(|_, (since, _)| now.duration_since(*since) < MEMORY);
+            self.relieving.retain(|_, since| now.duration_since(*since) < MEMORY);
             self.loads.retain(|_, load| now.duration_since(load.since) < 10 * LOAD_LASTS);
             self.hold_ups.retain(|_, it| now.duration_since(it.count.since) < 10 * HOLD_UP_MEMORY);
             self.delays.retain(|_, delay| now.duration_since(delay.since) < 10 * MEMORY);

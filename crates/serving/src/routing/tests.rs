@@ -36,7 +36,12 @@ impl Rig {
         let silent_since = &|node: NodeId| {
             self.silent.contains(&node.0.port()).then(|| self.now - self.silent_for)
         };
-        act(&mut View { router: &mut self.router, silent_since, now: self.now })
+        act(&mut View {
+            router: &mut self.router,
+            silent_since,
+            own_queue: &|| Duration::ZERO,
+            now: self.now,
+        })
     }
 
     /// Runs a round of two items for up to 2 s. Gives its calls, and the nodes of its outcomes.

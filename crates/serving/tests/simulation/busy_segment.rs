@@ -23,25 +23,24 @@ fn no_query_is_refused_while_the_second_owner_idles() {
 }
 
 /// Three nodes, of which node 1 is the first owner and node 2 the second.
-fn check_coordinator(node: usize) {
+fn check_coordinator(node: usize, bug: Option<Bug>) {
     let mut schedules = Vec::from_iter((0..10).map(|seed| cluster(3, seed, 1.4)));
     for schedule in &mut schedules {
         schedule.cloud = Cloud { only_coordinator: Some(node), ..Cloud::default() };
     }
-    check(&schedules, None, |record| record.failed() == 0);
+    check(&schedules, bug, |record| record.failed() == 0);
 }
 
 /// H82.
 #[test]
 fn the_same_holds_if_a_third_node_coordinates_all_queries() {
-    check_coordinator(0);
+    check_coordinator(0, None);
 }
 
-/// Known bug H121.
+/// H121.
 #[test]
-#[should_panic(expected = " failed, ")]
 fn the_same_holds_if_an_owner_coordinates_all_queries() {
-    [1, 2].into_iter().for_each(check_coordinator);
+    (1..=2).for_each(|owner| check_coordinator(owner, Some(Bug::OverlooksOwnQueue)));
 }
 
 /// H83.
@@ -68,11 +67,11 @@ fn after_lost_zones(bug: Option<Bug>) -> impl Iterator<Item = Record> {
     })
 }
 
-/// H83. The lost nodes are members for 4 of those seconds.
+/// H83. The copy takes two of those seconds.
 #[test]
-fn refusals_end_within_12_s_of_the_loss_of_an_owner() {
+fn refusals_end_within_5_s_of_the_loss_of_an_owner() {
     let is_back = |record: Record| {
-        record.bad_seconds(Time::MAX).iter().all(|it| *it as Time * SECOND < LOST_AT + 12 * SECOND)
+        record.bad_seconds(Time::MAX).iter().all(|it| *it as Time * SECOND < LOST_AT + 5 * SECOND)
     };
     assert!(after_lost_zones(None).all(is_back));
     assert!(!after_lost_zones(Some(Bug::IgnoresDetours)).all(is_back));

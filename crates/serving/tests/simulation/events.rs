@@ -104,6 +104,18 @@ fn the_nodes_are_doubled_and_halved_without_a_slow_second() {
     check(&schedules, Some(Bug::NeverHandsOver), |record| record.bad_seconds(TARGET_MS).is_empty());
 }
 
+/// Known bug H120. A change of a policy gives each seed another run, so this tries many.
+#[test]
+#[should_panic(expected = "has a slow second")]
+fn the_nodes_are_doubled_and_halved_without_one_with_every_seed() {
+    let large = clusters(double_and_halve).into_iter().filter(|it| it.nodes == 12).collect_vec();
+    let is_slow = |&seed: &u64| {
+        let mut records = large.iter().map(|it| run(&Schedule { seed, ..it.clone() }));
+        records.any(|record| !record.bad_seconds(TARGET_MS).is_empty())
+    };
+    assert_eq!((6..50).find(is_slow), None, "this seed has a slow second");
+}
+
 /// The store takes so long to give one copy of the index.
 fn slow_the_store(schedule: &mut Schedule, copy: Time) {
     schedule.cloud.store_bytes_per_us = Some(SHARE_BYTES * schedule.nodes as u64 / copy);
@@ -138,9 +150,8 @@ fn the_same_holds_for_a_restart_on_a_quicker_store() {
     restart_all(6 * SECOND, Bug::NeverAsksPeers);
 }
 
-/// Known bug H120.
+/// H120.
 #[test]
-#[should_panic(expected = "is back late")]
 fn such_a_restart_is_over_in_time_with_every_seed() {
     const COPY: Time = 6 * SECOND;
     let small = restarts(COPY).into_iter().filter(|it| it.nodes == 6).collect_vec();
@@ -189,5 +200,7 @@ fn groups_of_replicas_bear_twice_the_load_of_the_nodes_that_a_table_needs() {
         schedule
     };
     let schedules = [Workload::Segments, Workload::Directory].map(cluster);
-    check(&schedules, Some(Bug::NeverReplicates), |record| record.failed() == 0);
+    check(&schedules, Some(Bug::NeverReplicates), |record| {
+        record.bad_seconds(TARGET_MS).is_empty()
+    });
 }

@@ -180,6 +180,12 @@ fn the_p99_after_recovery_is_within_its_bound() {
     check_seeds(&[2763, 9845]);
 }
 
+/// H74. The busiest node kept a window of two queries, while the others emptied their lines.
+#[test]
+fn no_node_is_left_with_a_line_long_after_the_others() {
+    check_seeds(&[1336, 4992]);
+}
+
 #[test]
 fn no_query_fails_after_recovery() {
     // The first three have a restarted node that its peers need soon, and the last has declined hedges.

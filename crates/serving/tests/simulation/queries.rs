@@ -108,6 +108,10 @@ impl Routes for QueryRoutes {
         self.stand_in == Some(node) || self.layout.placement.may_read(item, node)
     }
 
+    fn is_starting(&self) -> bool {
+        self.layout.placement.is_starting()
+    }
+
     fn spread(&self) -> Option<&Spread> {
         self.layout.placement.spread()
     }
@@ -264,8 +268,7 @@ impl World {
         self.record.note_query(due, Outcome { node, waited, latency });
         (bill.took, bill.is_answered) =
             (Duration::from_micros(self.now - due - waited), is_answered);
-        let queued = Duration::from_micros(self.nodes[node].cores.lag());
-        bill.add_own(Timing { queued, ..Timing::default() });
+        bill.note_backlog(Duration::from_micros(self.nodes[node].cores.lag()));
         self.nodes[node].gate.leave(number, &bill);
         self.admit(node);
     }
@@ -301,7 +304,10 @@ impl World {
             let silent_for = silent_for.or(swamped_for).filter(|_| peer != node)?;
             Some(now - Duration::from_micros(silent_for))
         };
-        let outcome = act(&mut View { router: &mut router, silent_since, now });
+        let is_blind = self.has_bug(Bug::OverlooksOwnQueue) || self.has_bug(Bug::ForgetsStalls);
+        let lag = if is_blind { 0 } else { self.nodes[node].cores.lag() };
+        let own_queue = &|| Duration::from_micros(lag);
+        let outcome = act(&mut View { router: &mut router, silent_since, own_queue, now });
         self.nodes[node].router = router;
         outcome
     }

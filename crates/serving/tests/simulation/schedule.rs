@@ -142,6 +142,8 @@ pub enum Bug {
     ForgetsStalls,
     /// A node learns nothing from the calls that flee another's queue.
     IgnoresDetours,
+    /// A router learns of its own node's queue only from replies.
+    OverlooksOwnQueue,
 }
 
 impl Display for Schedule {
