@@ -1,7 +1,5 @@
 """Batches and `mine` wait as long as their deadlines say, and clients outlast what they can."""
 
-import pickle
-import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
@@ -145,17 +143,6 @@ def test_a_client_takes_no_rolled_back_snapshot_for_a_later_one(service, table, 
 
     monkeypatch.setattr(lakepin.nodes.Attempt, "post", catching_up)
     assert handle.search(count=True, at_least=first).count == 11
-
-
-def test_a_pickled_memory_knows_how_long_it_has_had_its_snapshots(monkeypatch):
-    with monkeypatch.context() as patched:
-        patched.setattr(time, "monotonic", lambda: now)
-        now = 1000.0
-        seen = lakepin.snapshots.Seen()
-        now = 1070.0
-        saved = pickle.dumps(seen)
-        now = 5.0
-        assert pickle.loads(saved).known_for_ms() == 70_000
 
 
 @known_bug("H91")

@@ -547,6 +547,26 @@ def test_as_of_finds_a_kept_snapshot_by_a_time_that_an_earlier_release_recorded(
     assert outcome(service, table, **as_of(ended - 1)) == "ok"
 
 
+def test_as_of_finds_a_tagged_snapshot_whose_successor_expired_right_after_a_rollback(own_service):
+    """B205."""
+    service = own_service(nodes=1, LAKEPIN_HOLD_SECONDS="1")
+    table = service.lake.create_table("robots.frames", frames(0, 10))
+    service.index(table, "--filter=frame_id")
+    first = table.metadata.current_snapshot_id
+    tagged, undone = (writer.append(table, frames(start, 10)) for start in (10, 20))
+    table.refresh().manage_snapshots().create_tag(tagged, "release").commit()
+    service.catch_up(table)
+    then = as_of(table.history()[-1].timestamp_ms - 1)
+    roll_back(table, first)
+    state = index_folder(service.lake, table) / "state.json"
+    eventually(lambda: f'{undone},"from_ms"' in state.read_text())
+    forget(service, table, [undone])
+    writer.append(table, frames(30, 10))
+    service.catch_up(table)
+    forget(service, table, [first])
+    assert service.search(table, **then)["snapshot"]["id"] == str(tagged)
+
+
 def test_as_of_finds_a_tagged_snapshot_whose_successors_have_expired(own_service):
     service = own_service(nodes=1, LAKEPIN_HOLD_SECONDS="1")
     table = service.lake.create_table("robots.frames", frames(0, 10))

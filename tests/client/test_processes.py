@@ -44,5 +44,5 @@ def test_a_fork_does_not_inherit_a_held_lock(handle):
 def test_a_pickled_table_is_searched_and_remembers_its_snapshot(handle):
     seen = handle.search().snapshot
     copy = pickle.loads(pickle.dumps(handle))
-    assert copy._seen.newest() == seen
+    assert copy._seen.floor.newest == seen
     fetch_each(copy, range(3))

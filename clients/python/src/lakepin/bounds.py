@@ -1,17 +1,19 @@
-"""Keeps one call and its subqueries from reading older snapshots than the client has seen.
+"""Keeps one call, of any kind, from going back in the searched table or in that of a subquery.
 
-Only an answer tells which tables its subqueries read. If one of those may be older, the call starts
-again with a lower bound for it.
+An answer passes if its request held the client's floor, or if it has the floor's very snapshot.
+Otherwise probes raise the floor. If that does not come to the answer's snapshot, the call starts
+again with the floor as its bound.
 """
 
-from collections.abc import Callable, Mapping
-from dataclasses import dataclass
-from typing import Any, TypeVar
+from collections.abc import Callable, Iterable, Mapping
+from typing import Any, NamedTuple, TypeVar
 
-from .errors import SnapshotAbandoned, SnapshotExpired
-from .query import Query
+from .errors import Error
+from .memory import Floor, Memory
+from .probes import CUT_OFF
+from .query import SNAPSHOT_NAMES, Query, request_for
 from .result import Result
-from .snapshots import Memory, Snapshot, id_of
+from .snapshots import Snapshot, at_least, id_of
 
 T = TypeVar("T")
 
@@ -20,63 +22,89 @@ class WentBack(Exception):
     """An answer may be older than one before it, so its call must start again."""
 
 
-def at_least(snapshot: Snapshot | None) -> dict[str, Any]:
-    return {"snapshot": {"at_least": str(snapshot.snapshot_id)}} if snapshot else {}
+class Read(NamedTuple):
+    """A call's use of a table's newest snapshot."""
 
-
-def is_of(answered: Snapshot | None, seen: Snapshot) -> bool:
-    """Whether both are one snapshot. Of two, the one with the higher number may be rolled back."""
-    return id_of(answered) == id_of(seen)
-
-
-@dataclass
-class Start:
-    """The `snapshot` of a batch or a `mine`, which must not go back from the `newest` answer."""
-
-    choice: dict[str, Any] | None
-    """None for a call that expects an outage, in which a node may be unable to prove a bound."""
-    newest: Result | None = None
-
-    def check(self, result: Result) -> None:
-        if self.choice or self.newest is None or not (seen := self.newest.snapshot):
-            return
-        is_same_table = result.index_id == self.newest.index_id
-        if not (is_same_table and is_of(result.snapshot, seen)):
-            self.choice = at_least(seen)["snapshot"]
-            raise WentBack
+    table: str
+    own: str | None
+    """The caller's own lower bound."""
+    is_side: bool = False
 
 
 class Bounds:
-    """The lower bounds for the tables that a call's subqueries read."""
+    """The lower bounds that the client adds to one call."""
 
     def __init__(
-        self, searched: str, memory: Memory, probe: Callable[[str, str | None], Snapshot | None]
+        self,
+        table: str,
+        query: Query,
+        memory: Memory,
+        settle: Callable[[Read, Snapshot | None], Floor],
     ) -> None:
-        """`probe` gives a snapshot of a table that does not go back, and is at least this one."""
-        self._searched, self._memory, self._probe = searched, memory, probe
-        self._seen = memory.newest()
-        # By table, and by the caller's own bound.
-        self._bounds: dict[tuple[str, str | None], Snapshot | None] = {}
+        """`settle` is a `Prober`'s, and takes the snapshot that the call has read."""
+        named: Any = {it: query.get(it) for it in [*SNAPSHOT_NAMES, "max_staleness_ms"]}
+        self._asked, self._memory, self._settle = request_for(named), memory, settle
+        choice = self._asked.get("snapshot", {"at_least": None})
+        self._searched = Read(table, choice.get("at_least"))
+        self._takes_newest = "at_least" in choice and not query.get("cursor")
+        floors = memory.floors().items()
+        self._before = {
+            name: it for name, it in floors if it.snapshots or it.staleness(self._asked)
+        }
+        # The floors that meet the caller's bounds too, and those of them that the request holds.
+        self._settled: dict[Read, Floor] = {}
+        self._sent: dict[Read, Floor] = {}
+        # Those that a request held when it was refused for good, and all such refusals.
+        self._refused: dict[Read, Floor] = {}
+        self._refusals: set[str] = set()
 
-    def around(self, call: Callable[[], T]) -> T:
-        """Runs `call`, which must `apply` and `check` these bounds, until no answer goes back."""
-        may_drop = True
+    def start_from_memory(self) -> None:
+        """Bounds the first request, if that takes no probe and asks no more of the nodes."""
+        floor = self._before.get(self._searched.table, Floor())
+        is_plain = self._takes_newest and not self._asked and not floor.staleness(self._asked)
+        if is_plain and len(floor.snapshots) == 1:
+            self._settled[self._searched] = self._sent[self._searched] = floor
+
+    def start_from_probe(self) -> None:
+        """For a long call. One that expects an outage gets no bound, which might not be proved."""
+        if self._takes_newest:
+            self._settled[self._searched] = self._settle(self._searched, None)
+            if self._searched.own or "max_staleness_ms" not in self._asked:
+                self._sent = dict(self._settled)
+
+    def around(self, call: Callable[[], T], unproved: tuple[type[Error], ...] = ()) -> T:
+        """Runs `call`, which must hold and `check` these bounds, until no answer goes back.
+
+        The caller did not ask for them, so it runs without them if they may be why it is refused.
+        It does so only once for the errors that leave them `unproved`.
+        """
         while True:
             try:
                 return call()
             except WentBack:
-                pass
-            except (SnapshotAbandoned, SnapshotExpired):
-                # The caller did not ask for these bounds, and a rollback may just have undone one.
-                if not (may_drop and self._bounds):
+                self._sent = dict(self._settled)
+            except CUT_OFF:
+                if not self._sent:
                     raise
-                self._bounds, may_drop = {}, False
+                self._refused, self._sent, self._settled = self._sent, {}, {}
+            except unproved:
+                if not self._sent:
+                    raise
+                unproved, self._sent, self._settled = (), {}, {}
+
+    def of_call(self) -> dict[str, Any]:
+        """The request's `snapshot` and `max_staleness_ms`."""
+        fields = self._asked | at_least(self._sent.get(self._searched, Floor()).newest)
+        for floor in self._sent.values():
+            fields |= floor.staleness(fields)
+        return fields
 
     def apply(self, query: Query) -> Query:
+        """`query` with the bounds of its subqueries."""
         raised = {
-            table: {"at_least": bound}
-            for (table, own), bound in self._bounds.items()
-            if bound and _takes_newest(query, table) and _own_bound(query, table) == own
+            read.table: {"at_least": floor.newest}
+            for read, floor in self._sent.items()
+            if floor.newest and read == _side_read(query, read.table)
         }
         if not raised:
             return query
@@ -84,28 +112,40 @@ class Bounds:
         return query | bounded
 
     def check(self, query: Query, result: Result) -> None:
-        """Raises `WentBack`, or remembers what the subqueries of the caller's `query` have read."""
-        for table, read in result._other_sides(self._searched).items():
-            if not _takes_newest(query, table):
-                continue
-            seen, key = self._seen.get(table), (table, _own_bound(query, table))
-            if seen and key not in self._bounds and not is_of(read, seen):
-                self._bounds[key] = self._probe(*key)
-                if id_of(self._bounds[key]) != id_of(read):
-                    raise WentBack
-            known = self._memory.of(table)
-            known.add(read, known.index_id, after=self._bounds.get(key, seen))
+        """Raises `WentBack`, or remembers what the caller's `query` has read."""
+        if self._takes_newest:
+            self._check(self._searched, result.snapshot, result.index_id)
+        for table, snapshot in result._other_sides(self._searched.table).items():
+            if read := _side_read(query, table):
+                self._check(read, snapshot, None)
+
+    def check_skipped(self, errors: Iterable[Error]) -> None:
+        """Raises one of a batch's skipped errors, if a subquery's bound may be its cause."""
+        new = [it for it in errors if isinstance(it, CUT_OFF) and str(it) not in self._refusals]
+        self._refusals.update(map(str, new))
+        if new and any(read.is_side for read in self._sent):
+            raise new[0]
+
+    def _check(self, read: Read, snapshot: Snapshot | None, index_id: str | None) -> None:
+        seen = self._memory.of(read.table)
+        floor = self._settled.get(read) or self._before.get(read.table)
+        if floor and read not in self._sent and not (snapshot and floor.is_at(snapshot)):
+            # A probe might reach a node that has not heard of the rollback.
+            if refused := self._refused.pop(read, None):
+                seen.cut_off(refused)
+            floor = self._settled[read] = self._settle(read, snapshot)
+            if not floor.is_at(snapshot):
+                raise WentBack
+        seen.add(snapshot, index_id, after=floor or Floor())
 
 
-def _takes_newest(query: Query, table: str) -> bool:
+def _side_read(query: Query, table: str) -> Read | None:
+    """None if the query chooses another snapshot of `table` than the newest."""
     chosen = query.get("side_snapshots") or {}
     if query.get("cursor"):
-        return False
+        return None
     if table not in chosen:
-        return query.get("as_of") is None
-    return isinstance(choice := chosen[table], Mapping) and "at_least" in choice
-
-
-def _own_bound(query: Query, table: str) -> str | None:
-    choice: Any = (query.get("side_snapshots") or {}).get(table)
-    return id_of(choice["at_least"]) if choice else None
+        return Read(table, None, is_side=True) if query.get("as_of") is None else None
+    if isinstance(choice := chosen[table], Mapping) and "at_least" in choice:
+        return Read(table, id_of(choice["at_least"]), is_side=True)
+    return None

@@ -1,5 +1,6 @@
 """The client, and its handle on one table."""
 
+import itertools
 import math
 import os
 from collections.abc import Callable, Iterator, Sequence
@@ -12,34 +13,21 @@ import pyarrow as pa
 from . import export, groups, mined, snapshots
 from .batch import Batch, Sender
 from .bearer import Token
-from .bounds import Bounds, Start, at_least, is_of
-from .errors import (
-    BadRequest,
-    CatalogUnavailable,
-    Error,
-    IndexBehind,
-    NotFound,
-    SnapshotAbandoned,
-    SnapshotExpired,
-    TooLarge,
-    Truncated,
-    Unreachable,
-)
+from .bounds import Bounds, Read
+from .errors import BadRequest, Error, NotFound, TooLarge, Truncated, Unreachable
 from .examples import Queries, queries_in
 from .export import Export, FilePath
+from .memory import Floor, Memory
 from .mined import Mined, Window
 from .nodes import END_OF_STREAM, ENDED_EARLY, Attempt, Node, Nodes
+from .probes import UNPROVED, Prober
 from .query import NO_COUNTS, SNAPSHOT_NAMES, Query, request_for, with_fixed_sides, within
 from .result import Result
-from .snapshots import Snapshot, SnapshotLike
+from .snapshots import Snapshot
 
 DEFAULT_URL = "http://127.0.0.1:7470"
 MAX_PAGE_ROWS = 10_000
 EXPORT_DEADLINE_MS = 20_000
-# An answer that tells of no staleness was the head within this time.
-FRESH_MS = 60_000
-# Asks only which snapshot answers.
-PROBE: dict[str, Any] = {"limit": 0, "select": []}
 # Beside the snapshot, these decide the columns of a result.
 _COLUMN_ARGUMENTS = ["select", "reading", "max_staleness_ms"]
 
@@ -69,7 +57,7 @@ class Client:
         bearer = Token(token or os.environ.get("LAKEPIN_TOKEN"))
         self._nodes = Nodes([Node(url, bearer, ca_file) for url in urls], timeout_s)
         self._tables: dict[str, Table] = {}
-        self._memory = snapshots.Memory()
+        self._memory = Memory()
 
     def table(self, name: str) -> "Table":
         """The table `namespace.table`. Nothing is sent until it is used."""
@@ -97,7 +85,7 @@ class Table:
     was, except after a rollback that abandoned that one.
     """
 
-    def __init__(self, name: str, nodes: Nodes, memory: snapshots.Memory) -> None:
+    def __init__(self, name: str, nodes: Nodes, memory: Memory) -> None:
         self.name = name
         self._nodes, self._memory, self._seen = nodes, memory, memory.of(name)
         self._path = f"/v1/tables/{quote(name, safe='')}"
@@ -198,21 +186,22 @@ class Table:
         default a terminal or a notebook shows the `progress`. With `all_pages`, each result holds
         all its query's hits, and `limit` is the size of the first page.
         """
-        start, bounds = self._start_for(shared), self._bounds_for(shared)
+        bounds = self._bounds_for(shared)
+        bounds.start_from_probe()
         unnamed: Any = {name: part for name, part in shared.items() if name not in SNAPSHOT_NAMES}
         unnamed.pop("max_staleness_ms", None)
         whole = [with_fixed_sides(within(unnamed, query)) for query in queries_in(queries)]
         timed: Query = {"as_of": shared.get("as_of")}
 
         def complete(index: int, first: Result) -> Result:
-            start.check(first)
             bounds.check(timed | whole[index], first)
             return self._completed(whole[index], first) if all_pages else first
 
         def run() -> Batch:
-            of_all = {"snapshot": start.choice} | _staleness(request_for(shared))
-            sender = Sender(f"{self._path}/batch", of_all, skip_errors, complete)
-            return sender.run([bounds.apply(query) for query in whole], self._nodes, progress)
+            sender = Sender(f"{self._path}/batch", bounds.of_call(), skip_errors, complete)
+            batch = sender.run([bounds.apply(query) for query in whole], self._nodes, progress)
+            bounds.check_skipped(batch.errors.values())
+            return batch
 
         batch = bounds.around(run)
         if not batch.results:
@@ -220,8 +209,6 @@ class Table:
             # What is wrong with these has been listed for each query.
             with suppress(*[Error] * bool(batch.errors)):
                 batch._no_hits = self.search(**named, limit=0)
-        if start.newest is not None:
-            self._seen.add(batch.snapshot, start.newest.index_id, after=start.newest.snapshot)
         return batch
 
     def mine(
@@ -239,43 +226,37 @@ class Table:
         another starts again. By default a terminal or a notebook shows the `progress`.
         """
         mining, query = mined.mining_for(min_separation, window), with_fixed_sides(query)
-        start, bounds = self._start_for(query), self._bounds_for(query)
+        bounds = self._bounds_for(query)
+        bounds.start_from_probe()
 
         def run() -> Mined:
-            request = request_for(bounds.apply(query)) | mining | {"snapshot": start.choice}
+            path, request = f"{self._path}/mine", request_for(bounds.apply(query)) | mining
             rows, notes = self._nodes.retrying(
-                lambda it: mined.receive(it.node, f"{self._path}/mine", request, progress),
+                lambda it: mined.receive(it.node, path, request | bounds.of_call(), progress),
                 tries_all=True,
             )
             result = Mined(rows, self.name, query, mining)
             result.explain = notes.get("explain")
-            start.check(result)
             bounds.check(query, result)
             return result
 
-        result = bounds.around(run)
-        if start.newest is not None:
-            self._seen.add(result.snapshot, result.index_id, after=start.newest.snapshot)
-        return result
+        return bounds.around(run)
 
-    def _start_for(self, query: Query) -> Start:
-        choice = request_for(query).get("snapshot")
-        if choice and "at_least" not in choice:
-            return Start(choice)
-        newest = self._probe(query, query.get("at_least"))
-        is_stale_enough = query.get("max_staleness_ms") is not None and not choice
-        return Start(None if is_stale_enough else at_least(newest.snapshot).get("snapshot"), newest)
+    def _bounds_for(self, query: Query, attempt: Attempt | None = None) -> Bounds:
+        """Their probes belong to `attempt`, or else go to any node."""
+        given: Any = query
+        waits = {
+            it: given[it] for it in ("max_staleness_ms", "deadline_ms") if given.get(it) is not None
+        }
 
-    def _bounds_for(self, query: Query) -> Bounds:
-        def probe(table: str, bound: str | None) -> Snapshot | None:
-            return Table(table, self._nodes, self._memory)._probe(query, bound).snapshot
+        def settle(read: Read, snapshot: Snapshot | None) -> Floor:
+            table = Table(read.table, self._nodes, self._memory)
+            prober = Prober(table._seen, table._path, table._post, waits)
+            if attempt:
+                return prober.settle(attempt.prolonged(), read.own, snapshot)
+            return self._nodes.retrying(lambda it: prober.settle(it, read.own, snapshot))
 
-        return Bounds(self.name, self._memory, probe)
-
-    def _probe(self, query: Query, bound: SnapshotLike | None) -> Result:
-        """Which snapshot answers now, after as long a wait as `query` allows."""
-        waits: Any = {name: query.get(name) for name in ("max_staleness_ms", "deadline_ms")}
-        return self.search(limit=0, select=[], at_least=bound, **waits)
+        return Bounds(self.name, query, self._memory, settle)
 
     def _completed(self, query: Query, first: Result) -> Result:
         """No argument sets the size of the later pages, so they shrink until they fit."""
@@ -302,17 +283,9 @@ class Table:
             return None
 
     def _page(self, query: Query, first: Node | None) -> tuple[Result, Node]:
-        query, bounds = with_fixed_sides(query), self._bounds_for(query)
-
-        def run() -> tuple[Result, Node]:
-            request = request_for(bounds.apply(query))
-            page, node = self._nodes.retrying(
-                lambda attempt: (self._search(attempt, request), attempt.node), first
-            )
-            bounds.check(query, page)
-            return page, node
-
-        return bounds.around(run)
+        query = with_fixed_sides(query)
+        request = request_for(query)
+        return self._nodes.retrying(lambda it: (self._search(it, query, request), it.node), first)
 
     def _pages(self, query: Query, left: int | None) -> Iterator[Result]:
         """They end once they have held the hits that are `left`."""
@@ -338,99 +311,19 @@ class Table:
         page_rows = page_rows if limit is None else min(page_rows, limit)
         return self._pages(paged | {"limit": page_rows, "allow_partial": False}, limit)
 
-    def _search(self, attempt: Attempt, request: dict[str, Any]) -> Result:
-        choice = request.get("snapshot")
-        if "cursor" in request or (choice and "at_least" not in choice):
-            return self._post(attempt, request)
-        if not choice:
-            return self._not_going_back(attempt, request)
-        # A request holds one lower bound. The caller's is most often the later one.
-        seen, result = self._seen.newest(), self._post(attempt, request)
-        if seen and not is_of(result.snapshot, seen):
-            probe = PROBE | _staleness(request)
-            seen = self._not_going_back(attempt, probe).snapshot
-            if seen and not is_of(result.snapshot, seen):
-                # Look for a snapshot that is known to meet both bounds.
-                later = self._post(attempt, probe | {"snapshot": choice})
-                if _may_be_older(later, seen):
-                    raise IndexBehind(f"{attempt.node.url} may be behind an earlier answer")
-                result = self._post(attempt, request | at_least(later.snapshot))
-        self._seen.add(result.snapshot, result.index_id, after=seen)
-        return result
+    def _search(self, attempt: Attempt, query: Query, request: dict[str, Any]) -> Result:
+        bounds, runs = self._bounds_for(query, attempt), itertools.count()
+        bounds.start_from_memory()
 
-    def _not_going_back(self, attempt: Attempt, request: dict[str, Any]) -> Result:
-        """The caller asked for no bound, so one that can never be met is dropped."""
-        while True:
-            seen, expects_outage = self._seen.newest(), "max_staleness_ms" in request
-            if expects_outage and (result := self._without_bound(attempt, request)) is not None:
-                return result
-            try:
-                result = self._post(attempt, request | at_least(seen))
-            except (SnapshotAbandoned, SnapshotExpired):
-                if not seen or ("side_snapshots" in request and self._serves(attempt, seen)):
-                    raise
-                self._seen.discard(seen)
-            except (IndexBehind, CatalogUnavailable) as error:
-                # The wait for `seen` may have taken all the time, and would in every later call.
-                attempt = attempt.prolonged()
-                may_be_ours = not (expects_outage or "side_snapshots" in request)
-                if may_be_ours and (result := self._without_bound(attempt, request)) is not None:
-                    return result
-                if not (seen and isinstance(error, IndexBehind) and self._has_left(attempt, seen)):
-                    raise
-                self._seen.clear()
-            else:
-                self._seen.add(result.snapshot, result.index_id, after=seen)
-                return result
+        def run() -> Result:
+            sides = request_for({"side_snapshots": bounds.apply(query).get("side_snapshots")})
+            # The wait for a bound may have taken all the time, and would in every later call.
+            turn = attempt.prolonged() if next(runs) else attempt
+            result = self._post(turn, request | sides | bounds.of_call())
+            bounds.check(query, result)
+            return result
 
-    def _without_bound(self, attempt: Attempt, request: dict[str, Any]) -> Result | None:
-        """The answer, if it shows by itself that it does not go back.
-
-        In an outage, a node may be unable to trace its snapshot to the one that was seen.
-        """
-        if not (seen := self._seen.newest()):
-            return None
-        known_for_ms = self._seen.known_for_ms()
-        try:
-            result = self._post(attempt, request)
-        except Unreachable:
-            raise
-        except Error:
-            return None
-        is_same_table = self._seen.index_id in (None, result.index_id)
-        was_head_since = (result.staleness_ms or FRESH_MS) < known_for_ms
-        if not (is_same_table and (was_head_since or is_of(result.snapshot, seen))):
-            return None
-        self._seen.add(result.snapshot, result.index_id, after=seen)
-        return result
-
-    def _serves(self, attempt: Attempt, bound: Snapshot) -> bool:
-        """Whether a refusal was about another table's snapshot than this `bound`."""
-        try:
-            self._post(attempt, PROBE | at_least(bound))
-        except (SnapshotAbandoned, SnapshotExpired):
-            return False
-        return True
-
-    def _has_left(self, attempt: Attempt, seen: Snapshot) -> bool:
-        """Whether a node that has not come to `seen` never will.
-
-        Another table has taken the name, or the catalog was restored and the table has gone on.
-        """
-        status = attempt.get(self._path)
-        served = snapshots.parse(status["snapshot"])
-        has_gone_on = served is not None and served.committed_at > seen.committed_at
-        is_another = status.get("index_id") not in (None, self._seen.index_id)
-        if not (is_another or has_gone_on):
-            return False
-        # A node that only lags may show either. Its catalog must also say that it lacks `seen`.
-        try:
-            self._post(attempt, PROBE | {"snapshot": {"exact": str(seen.snapshot_id)}})
-        except NotFound:
-            return True
-        except (SnapshotAbandoned, SnapshotExpired):
-            pass
-        return False
+        return bounds.around(run, UNPROVED)
 
     def _post(self, attempt: Attempt, request: dict[str, Any]) -> Result:
         answer = attempt.post(f"{self._path}/search", request)
@@ -444,11 +337,3 @@ class Table:
         if not answer.endswith(END_OF_STREAM):
             raise Unreachable(f"{attempt.node.url}: {ENDED_EARLY}")
         return Result(hits)
-
-
-def _staleness(request: dict[str, Any]) -> dict[str, Any]:
-    return {name: ms for name, ms in request.items() if name == "max_staleness_ms"}
-
-
-def _may_be_older(result: Result, seen: Snapshot | None) -> bool:
-    return bool(seen and result.snapshot and not result.snapshot.surely_follows(seen))

@@ -28,6 +28,7 @@ class Result:
         """The same for each table that a subquery read."""
         self.staleness_ms: int | None = about.get("staleness_ms")
         """How long ago the snapshot was last known to be the head, if that may be over 60 s."""
+        self._head_age_ms: int | None = about.get("head_age_ms", self.staleness_ms)
         self.index_id: str | None = about.get("index_id")
         """Differs after every `index create`."""
         self.skipped: list[dict[str, str]] = about["skipped"]

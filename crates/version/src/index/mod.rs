@@ -113,6 +113,11 @@ impl Index {
         self.state.holds.served(self.state.current, &self.table.metadata)
     }
 
+    /// The highest sequence number that the table is known to have given out.
+    pub fn last_sequence_number(&self) -> i64 {
+        self.table.metadata.last_sequence_number().max(self.state.table_sequence_number)
+    }
+
     /// The address of the table's catalog.
     pub fn address(&self) -> &str {
         &self.address

@@ -59,3 +59,10 @@ pub enum Resolution {
     /// For `Ref`: nothing shows which definition the tag has.
     UnknownDefinition,
 }
+
+impl Resolution {
+    /// Whether `main` has left the snapshot, or has gone on without it.
+    pub fn is_off_main(&self) -> bool {
+        matches!(self, Self::Abandoned | Self::Stranded | Self::CherryPicked(_))
+    }
+}

@@ -30,8 +30,7 @@ pub async fn resolve(index: &Index, wanted: &WantedSnapshot) -> Result<Resolutio
         wanted => wanted,
     };
     if let WantedSnapshot::AtLeast(id) | WantedSnapshot::Exact(id) = wanted
-        && index.has_older_table()
-        && table.metadata.snapshot_by_id(*id).is_none()
+        && index.may_yet_show(*id)
     {
         return Ok(Resolution::Unknown);
     }
@@ -48,6 +47,19 @@ pub async fn resolve(index: &Index, wanted: &WantedSnapshot) -> Result<Resolutio
         }
         (found @ Resolution::NotIndexedYet(_), WantedSnapshot::AtLeast(_)) => Ok(found),
         _ => Ok(answer(index, &Versions::load(state, store).await?, wanted)),
+    }
+}
+
+impl Index {
+    /// Whether the table and the state show that `main` has left snapshot `id`. It reads nothing.
+    pub fn has_left(&self, id: i64) -> bool {
+        let recent = Versions::recent(&self.state.log);
+        !self.may_yet_show(id) && answer(self, &recent, &WantedSnapshot::AtLeast(id)).is_off_main()
+    }
+
+    /// Whether the table may lack snapshot `id` only because it is older than the state.
+    fn may_yet_show(&self, id: i64) -> bool {
+        self.has_older_table() && self.table.metadata.snapshot_by_id(id).is_none()
     }
 }
 

@@ -48,10 +48,12 @@ fn plain_reigns(Table { metadata, .. }: &Table, log: &Versions) -> Vec<Reign> {
     let mut known: HashSet<_> = log.reigns().filter(|it| it.sequel.is_some()).map(span).collect();
     let plain = (metadata.history().iter().tuple_windows())
         .filter(|(before, after)| are_plainly_neighbours(metadata, before, after))
+        .filter(|(before, _)| metadata.snapshot_by_id(before.snapshot_id).is_some())
         .map(|(before, after)| Reign::between(before, after));
+    // That of an expired snapshot counts too, since the reigns before it rest on it.
     let open = log.reigns().filter(|it| it.sequel.is_none() && has_moved_at(metadata, it.until_ms));
     (plain.chain(open.copied()))
-        .filter(|it| metadata.snapshot_by_id(it.snapshot_id).is_some() && known.insert(span(it)))
+        .filter(|it| known.insert(span(it)))
         .map(|it| it.in_history_of(metadata))
         .filter(|it| it.sequel.is_some())
         .collect()

@@ -29,7 +29,7 @@ pub struct Indexed {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sighting {
     pub head: Head,
-    /// The highest sequence number that the table had given out.
+    /// The highest sequence number that was known by then. A catalog may show a lower one for a while.
     pub last_sequence_number: i64,
 }
 
@@ -46,31 +46,41 @@ impl Sighting {
 
 /// What the recent catalog reads showed.
 #[derive(Debug, Default)]
-pub struct Heads(VecDeque<Proof>);
+pub struct Heads {
+    reads: VecDeque<Proof>,
+    last_sequence_number: i64,
+}
 
 impl Heads {
+    /// Notes that a commit has been made, so that no later read counts as one from before it.
+    pub fn note_commit(&mut self, sequence_number: i64) {
+        self.last_sequence_number = self.last_sequence_number.max(sequence_number);
+    }
+
     /// Notes a read that began `at`, after those noted before.
     pub fn note(&mut self, sighting: Sighting, at: Instant) {
-        self.0.pop_back_if(|(last, _)| *last == sighting);
-        self.0.push_back((sighting, at));
-        while self.0.pop_front_if(|(_, first_at)| at - *first_at > STALENESS).is_some() {}
+        self.note_commit(sighting.last_sequence_number);
+        let sighting = Sighting { last_sequence_number: self.last_sequence_number, ..sighting };
+        self.reads.pop_back_if(|(last, _)| *last == sighting);
+        self.reads.push_back((sighting, at));
+        while self.reads.pop_front_if(|(_, first_at)| at - *first_at > STALENESS).is_some() {}
     }
 
     /// Forgets the stale reads before the one that proves the newest version. Those after it will
     /// prove the versions of a backlog.
     pub fn forget_before(&mut self, proved_at: Instant) {
         let is_useless = |(_, at): &mut Proof| *at < proved_at && at.elapsed() > FRESH_FOR;
-        while self.0.pop_front_if(is_useless).is_some() {}
+        while self.reads.pop_front_if(is_useless).is_some() {}
     }
 
     /// What the latest read showed.
     pub fn last(&self) -> Option<Proof> {
-        self.0.back().copied()
+        self.reads.back().copied()
     }
 
     /// The latest read at or after which `indexed` was the head.
     pub fn proof(&self, indexed: Indexed) -> Option<Proof> {
-        self.0.iter().rfind(|(sighting, _)| sighting.proves(indexed)).copied()
+        self.reads.iter().rfind(|(sighting, _)| sighting.proves(indexed)).copied()
     }
 }
 

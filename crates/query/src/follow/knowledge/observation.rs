@@ -63,6 +63,11 @@ impl Facts {
         self.indexed.is_some_and(|indexed| indexed.head == self.head)
     }
 
+    /// Whether snapshot `id` is among the newest of `main`.
+    pub fn is_on_main(&self, id: i64) -> bool {
+        self.snapshots.iter().any(|snapshot| snapshot.id.0 == id)
+    }
+
     /// Whether a rollback has abandoned the newest version's snapshot.
     pub fn is_rolled_back(&self) -> bool {
         let id = self.indexed.and_then(|indexed| indexed.head.snapshot_id);

@@ -3,7 +3,9 @@
 //! A clone, or a server that a failover has left behind, shows the same table with the same index, and
 //! may do so at the same address. So a node believes a peer only if that has seen the metadata file of
 //! the node's own last read. The two catalogs may have parted right afterwards, so the peer's word proves
-//! nothing for a later time than that read.
+//! nothing for a later time than that read. They may also have parted long before, if the node's catalog
+//! has lost the commits that follow the file. So those count only as of a time at which the peer saw that
+//! they were yet to come.
 //!
 //! Another address is more likely a clone's. It counts only once a commit has appeared at both addresses
 //! while nodes were watching them.
@@ -38,8 +40,9 @@ struct OwnReads {
     files: VecDeque<StateFileRead<Instant>>,
     /// When the last read began. It showed the last of those.
     read_at: Instant,
-    /// The latest file of a peer that has agreed with that read. On a busy table, peers soon forget ours.
-    sequel: Option<ObjectId>,
+    /// The latest file of a peer that has gone on from that read, and until when the peer was trusted.
+    /// On a busy table, peers soon forget ours.
+    sequel: Option<(ObjectId, Instant)>,
 }
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -47,6 +50,8 @@ struct StateFileRead<Time> {
     id: ObjectId,
     /// Whether it appeared while the node was watching.
     is_commit: bool,
+    /// When the last read began that showed this file or an earlier one.
+    unreplaced: Option<Time>,
     /// When the node knew that another had taken its place.
     replaced: Option<Time>,
 }
@@ -91,19 +96,25 @@ impl KnowledgeSource {
             }
             new.push(id);
         }
+        let unreplaced = files.back().and_then(|file| file.unreplaced);
         for id in new.into_iter().rev() {
             files.back_mut().into_iter().for_each(|file| file.replaced = Some(Instant::now()));
-            files.push_back(StateFileRead { id, is_commit, replaced: None });
+            files.push_back(StateFileRead { id, is_commit, unreplaced, replaced: None });
         }
+        files.back_mut().into_iter().for_each(|file| file.unreplaced = Some(began));
         files.drain(..files.len().saturating_sub(KEPT_FILES));
         if std::mem::replace(read_at, began) != began || files.back().map(|it| it.id) != last {
             *sequel = None;
         }
     }
 
-    pub fn describe(&self) -> Described {
-        let aged = |&StateFileRead { id, is_commit, replaced }: &StateFileRead<Instant>| {
-            StateFileRead { id, is_commit, replaced: replaced.map(|at| at.elapsed()) }
+    /// For the reply to a call that arrived at `asked_at`.
+    pub fn describe(&self, asked_at: Instant) -> Described {
+        let aged = |file: &StateFileRead<Instant>| StateFileRead {
+            id: file.id,
+            is_commit: file.is_commit,
+            unreplaced: file.unreplaced.map(|at| asked_at - at),
+            replaced: file.replaced.map(|at| at.elapsed()),
         };
         let own = self.own.lock();
         let files = own.files.iter().map(aged).collect();
@@ -120,7 +131,8 @@ impl KnowledgeSource {
         self.own.lock().files.back().map(|it| it.id) == peer.files.last().map(|it| it.id)
     }
 
-    pub fn trust_in(&self, peer: &Described) -> Trust {
+    /// The trust in the reply to a call that left at `sent_at`.
+    pub fn trust_in(&self, peer: &Described, sent_at: Instant) -> Trust {
         let (mut own, mut joined) = (self.own.lock(), self.joined.lock());
         let theirs = |id| peer.files.iter().find(|file| file.id == id);
         if self.address != peer.address && !joined.contains(&peer.address) {
@@ -131,12 +143,19 @@ impl KnowledgeSource {
             joined.insert(peer.address.clone());
         }
         let own_age = own.read_at.elapsed();
-        match own.files.back().and_then(|last| theirs(last.id)).or(own.sequel.and_then(theirs)) {
+        let unreplaced = match own.files.back().and_then(|last| theirs(last.id)) {
+            Some(StateFileRead { replaced: None, .. }) => return Trust::Until(own.read_at),
             // One catalog cannot show us a file after it has shown them the next.
-            Some(file) if file.replaced.is_some_and(|age| age > own_age) => Trust::None,
-            Some(_) => {
-                own.sequel = peer.files.last().map(|it| it.id);
-                Trust::Until(own.read_at)
+            Some(file) if file.replaced > Some(own_age) => return Trust::None,
+            file => file.and_then(|file| sent_at.checked_sub(file.unreplaced?)),
+        };
+        let by_sequel = own.sequel.and_then(|(id, until)| theirs(id).and(Some(until)));
+        // An old time would soon keep nothing fresh, so the node had better read the table itself.
+        match unreplaced.max(by_sequel).filter(|at| own.read_at - *at < OWN_READ_EVERY) {
+            Some(at) => {
+                let until = at.min(own.read_at);
+                own.sequel = peer.files.last().map(|it| (it.id, until));
+                Trust::Until(until)
             }
             None if peer.read > own_age => Trust::Behind,
             None => Trust::None,
@@ -157,8 +176,12 @@ mod tests {
         source.note_own_read(files.into_iter().rev().map(ObjectId::derived), Instant::now());
     }
 
+    fn trust(ours: &KnowledgeSource, theirs: &KnowledgeSource) -> Trust {
+        ours.trust_in(&theirs.describe(Instant::now()), Instant::now())
+    }
+
     fn believes(ours: &KnowledgeSource, theirs: &KnowledgeSource) -> bool {
-        ours.trust_in(&theirs.describe()) == Trust::Until(ours.read_at())
+        trust(ours, theirs) == Trust::Until(ours.read_at())
     }
 
     async fn source(address: &str, files: &[u8]) -> KnowledgeSource {
@@ -197,11 +220,25 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_peer_that_lacks_our_file_is_behind_until_it_has_read_again() {
         let (theirs, ours) = (source("a", &[1]).await, source("a", &[1, 2]).await);
-        assert_eq!(ours.trust_in(&theirs.describe()), Trust::Behind);
+        assert_eq!(trust(&ours, &theirs), Trust::Behind);
         read(&theirs, [1, 2]).await;
         assert!(believes(&ours, &theirs));
         read(&theirs, [1]).await;
-        assert_eq!(ours.trust_in(&theirs.describe()), Trust::None);
+        assert_eq!(trust(&ours, &theirs), Trust::None);
+    }
+
+    /// W210.
+    #[tokio::test(start_paused = true)]
+    async fn a_peers_later_commits_count_only_as_of_a_read_that_lacked_them() {
+        let (paused, restarted) = (source("a", &[1]).await, source("a", &[]).await);
+        tokio::time::advance(OWN_READ_EVERY).await;
+        let (watching, ours) = (source("a", &[1]).await, source("a", &[2]).await);
+        let watched_at = watching.read_at();
+        for theirs in [&paused, &restarted, &watching] {
+            read(theirs, 1..=3).await;
+        }
+        let found = [&paused, &restarted, &watching].map(|theirs| trust(&ours, theirs));
+        assert_eq!(found, [Trust::None, Trust::None, Trust::Until(watched_at)]);
     }
 
     #[tokio::test(start_paused = true)]

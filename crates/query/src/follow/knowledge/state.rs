@@ -19,6 +19,8 @@ pub const CATALOG_SILENT_AFTER: Duration = Duration::from_secs(10);
 pub struct TableState {
     pub(in crate::follow) observation: Observation,
     pub(in crate::follow) served: Option<Served>,
+    /// The served snapshot, if a rollback has abandoned it. Observations tell that only for a while.
+    abandoned: Option<i64>,
     /// Why the last catalog read failed.
     pub(in crate::follow) read_error: Option<QueryError>,
     /// When this node's own last good read of the table began.
@@ -60,6 +62,7 @@ impl TableState {
         Self {
             observation,
             served,
+            abandoned: None,
             read_error,
             own_read_at,
             own_error,
@@ -84,18 +87,39 @@ impl TableState {
             .then(|| (version.clone(), Staleness(is_named.then_some(proved_at))))
     }
 
+    pub(in crate::follow) fn served_snapshot(&self) -> Option<i64> {
+        self.served.as_ref()?.version.snapshot_id()
+    }
+
+    /// Takes in an observation. The served snapshot stays abandoned until `main` has it again.
+    pub(in crate::follow) fn merge(&mut self, observation: Observation) {
+        self.abandoned = self.served_snapshot().filter(|_| self.is_rolled_back());
+        self.observation.merge(observation);
+        self.abandoned.take_if(|id| self.observation.facts.is_on_main(*id));
+    }
+
+    /// Notes that the catalog has shown snapshot `id` to be off `main`.
+    pub(in crate::follow) fn note_abandoned(&mut self, id: i64) {
+        if self.served_snapshot() == Some(id) {
+            self.abandoned = Some(id);
+        }
+    }
+
     fn is_rolled_back(&self) -> bool {
-        let id = self.served.as_ref().and_then(|served| served.version.snapshot_id());
-        id.is_some_and(|id| self.observation.facts.abandoned.contains(&id))
+        let is_abandoned =
+            |id| self.abandoned == Some(id) || self.observation.facts.abandoned.contains(&id);
+        self.served_snapshot().is_some_and(is_abandoned)
+    }
+
+    fn is_newest_rolled_back(&self) -> bool {
+        let facts = &self.observation.facts;
+        let newest = facts.indexed.and_then(|it| it.head.snapshot_id);
+        facts.is_rolled_back() || (newest.is_some() && newest == self.abandoned)
     }
 
     /// Whether the latest observation shows that no rollback has abandoned `version`.
     pub fn is_on_main(&self, version: &Version) -> bool {
-        self.observation
-            .facts
-            .snapshots
-            .iter()
-            .any(|snapshot| Some(snapshot.id.0) == version.snapshot_id())
+        version.snapshot_id().is_some_and(|id| self.observation.facts.is_on_main(id))
     }
 
     /// When the table last changed, by its writers' clocks.
@@ -106,7 +130,7 @@ impl TableState {
     /// Whether the newest version, once mounted, can be served.
     pub fn has_fresh_observation(&self, freshness: Freshness) -> bool {
         self.observation.proved_at().is_some_and(|at| freshness.allows(at))
-            && !(freshness.is_named() && self.observation.facts.is_rolled_back())
+            && !(freshness.is_named() && self.is_newest_rolled_back())
             && self.mount_error.is_none()
             && !self.gone
     }

@@ -141,9 +141,15 @@ impl Observer {
         self.state.borrow().observation.facts.indexed.map(|it| it.head)
     }
 
+    async fn read_table(&self, reader: &mut CatalogReader) -> Result<Observation> {
+        let heard = self.state.borrow().observation.facts.indexed;
+        let served = self.state.borrow().served_snapshot();
+        reader.read_table(heard, served).await
+    }
+
     async fn read_beside_peers(&self) {
         let mut reader = self.reader.lock().await;
-        match reader.read_table(self.newest_head().and_then(|it| it.snapshot_id)).await {
+        match self.read_table(&mut reader).await {
             Err(failure) if !failure.ends_table() => {
                 self.state.send_modify(|state| state.own_error = Some(failure.for_client(false)));
             }
@@ -254,7 +260,7 @@ impl Observer {
         if let Some(failure) = reader.failure_since(since) {
             return Err(failure);
         }
-        let read = reader.read_table(self.newest_head().and_then(|it| it.snapshot_id)).await;
+        let read = self.read_table(&mut reader).await;
         // The store's trouble is still to be told, if it is what keeps the observation old.
         let has_state = reader.state_known_at.elapsed() < WATCHER_BEHIND;
         self.take_read(read, has_state)
@@ -296,7 +302,7 @@ impl Observer {
             if !same {
                 return false;
             }
-            state.observation.merge(observation);
+            state.merge(observation);
             if state.own_read_at < own_read_at {
                 (state.own_read_at, state.own_error) = (own_read_at, None);
             }
@@ -329,6 +335,6 @@ impl Observer {
     }
 
     fn report(&self, asked_at: Instant) -> SharedObservation {
-        self.state.borrow().observation.clone().report(asked_at, self.source.describe())
+        self.state.borrow().observation.clone().report(asked_at, self.source.describe(asked_at))
     }
 }

@@ -119,8 +119,13 @@ impl CatalogReader {
         self.failure.clone().filter(|_| self.tried_at >= since)
     }
 
-    /// It also looks for a rollback of the snapshot whose version this node has `heard` of.
-    pub async fn read_table(&mut self, heard: Option<i64>) -> Result<Observation> {
+    /// It also looks for a rollback of the newest version that this node has `heard` of, and of the
+    /// `served` snapshot.
+    pub async fn read_table(
+        &mut self,
+        heard: Option<Indexed>,
+        served: Option<i64>,
+    ) -> Result<Observation> {
         let spacing = if self.tried_at > self.table_read_at { RETRY_SPACING } else { READ_SPACING };
         sleep_until(self.tried_at.max(self.table_read_at) + spacing).await;
         let began = Instant::now();
@@ -143,7 +148,9 @@ impl CatalogReader {
             self.changed_at = began;
         }
         self.table_read_at = began;
-        self.rollbacks.note(&self.follower.latest().table.metadata, false, heard);
+        self.heads.note_commit(heard.and_then(|it| it.sequence_number).unwrap_or_default());
+        let in_use = [served, heard.and_then(|it| it.head.snapshot_id)];
+        self.rollbacks.note(&self.follower.latest(), false, in_use.into_iter().flatten());
         Ok(self.observation())
     }
 
@@ -169,7 +176,10 @@ impl CatalogReader {
     fn observation(&mut self) -> Observation {
         let index = self.follower.latest();
         self.is_caught_up = index.state.is_caught_up(&index.table) && index.pending().is_none();
-        let (current, Index { table, registration, state, .. }) = (index.current(), index);
+        let (current, last_sequence_number) = (index.current(), index.last_sequence_number());
+        let has_changed = index.table.metadata_location != self.table.metadata_location;
+        self.rollbacks.note(&index, has_changed, current.and_then(|entry| entry.snapshot_id));
+        let Index { table, registration, state, .. } = index;
         let metadata = &table.metadata;
         let earlier = metadata.metadata_log().iter().rev().map(|it| it.metadata_file.as_str());
         let lineage = [&*table.metadata_location].into_iter().chain(earlier);
@@ -181,7 +191,6 @@ impl CatalogReader {
             schema_id: metadata.current_schema_id(),
             columns: ColumnsDigest::current(&table),
         };
-        let last_sequence_number = metadata.last_sequence_number();
         self.heads.note(Sighting { head, last_sequence_number }, self.table_read_at);
         let indexed = current.map(|entry| {
             let snapshot = entry.snapshot_id.and_then(|id| metadata.snapshot_by_id(id));
@@ -196,8 +205,6 @@ impl CatalogReader {
         });
         let proof = indexed.and_then(|indexed| self.heads.proof(indexed));
         proof.into_iter().for_each(|(_, at)| self.heads.forget_before(at));
-        let has_changed = table.metadata_location != self.table.metadata_location;
-        self.rollbacks.note(metadata, has_changed, current.and_then(|entry| entry.snapshot_id));
         let parent =
             |snapshot: &&SnapshotRef| metadata.snapshot_by_id(snapshot.parent_snapshot_id()?);
         let name_of = |snapshot: &SnapshotRef| {

@@ -25,7 +25,11 @@ impl Observer {
     /// What the catalog now says of a snapshot.
     pub async fn resolve(&self, wanted: &WantedSnapshot) -> Result<Resolution> {
         let generation = self.state.borrow().observation.facts.generation;
-        self.resolve_by(wanted, generation).await
+        let resolution = self.resolve_by(wanted, generation).await?;
+        if let (WantedSnapshot::AtLeast(id), true) = (wanted, resolution.is_off_main()) {
+            self.state.send_modify(|state| state.note_abandoned(*id));
+        }
+        Ok(resolution)
     }
 
     /// The same by a new read of the state, since a file of the version that it named is gone.
@@ -59,7 +63,7 @@ impl Observer {
             if !is_by_id {
                 self.read_since(asked_at).await.map_err(Some)?;
             }
-            let observation = match self.source.trust_in(&report.source) {
+            let observation = match self.source.trust_in(&report.source, sent_at) {
                 Trust::Until(at) if is_by_id || self.source.is_level_with(&report.source) => {
                     report.observation(sent_at, at).ok_or(None)?
                 }
