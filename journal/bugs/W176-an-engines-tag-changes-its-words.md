@@ -1,4 +1,4 @@
-# W176: an engine's tag changed its words with a new index (partly open)
+# W176: an engine's tag changed its words with a new index
 
 **Found by** a model tester, at 3157ef9e.
 
@@ -6,14 +6,17 @@
 
 **Cause.** An index knew only its own definitions. W151 was fixed for kept names alone, whose marks show that they are older.
 
-**Fix.** `create` and `bind` copy into the index's notes what each tag was searched with by the index whose place it takes (`commands/inheriting.rs`). The rule for an alter then applies unchanged: the tag is served if all those definitions answer alike, and refused otherwise.
-Refusing every tag on an index's first snapshot would have been shorter. But it would refuse the tags of a table that never had an index, and miss the twins.
+**A first fix** copied what each tag had been searched with from the index that went before. That missed an index which has left no trace: one with another `--index-location` where lakepin makes no commits, or one that an earlier release had dropped.
 
-**Twins.** These are covered too: a tag on an older snapshot that a rollback makes the head, a chain of several new indexes, a clone that gets its own index, and an earlier index that `bind` brings back.
+**Fix.** Such an index writes nothing that `create` can find, so no table can be proved never to have had one. `create` therefore notes each tag that the table has without a definition (`commands/inheriting.rs`), and names those on the head.
+Such a tag is refused until `keep` marks it. The copied definitions are gone. The notes are written only by `create` and `bind`, so the indexes of earlier releases serve their tags as before.
 
-**Still open.** A `create` cannot find an earlier index that has left no trace. That is so where lakepin makes no commits and it had another `--index-location`. A model tester showed the same if 0.4.0 dropped it, or if bfd5146d dropped one with an `--index-location`.
-Refusing every tag that is older than its index would close this, so it is no limit. `test_nor_if_the_earlier_index_has_left_no_trace` is expected to fail.
+**Twins.** These are covered too: a tag on an older snapshot that a rollback makes the head, a chain of several new indexes, a clone that gets its own index, and a tag that a known earlier index had noted and a restore brings back.
+An index that `bind` brings back goes on serving only the tags that it had noted, and that no known successor has served.
 
-**Cost.** The registry and the table's record hold the earlier definitions that tags have had. A tag that was set between the drop and the create counts as served by the earlier index.
+Two indexes that serve one table at the same time, from two locations and without commits, each give a later tag their own definition. Neither changes its answer.
 
-**Tests.** `test_an_engines_tag_does_not_take_the_words_of_a_new_index` in `tests/changes/test_reused_tags.py`, and two in `scenarios/retagging.rs`.
+**Cost.** A tag that was set before a table's first index needs one `keep`, which makes it endless. Where lakepin makes no commits, it needs a new name or `exact`. The registry and the table's record hold a short note for each such tag.
+
+**Tests.** The last three of `tests/changes/test_reused_tags.py`, of which two fail on the code before, and two in `scenarios/retagging.rs`.
+The first of those expected a tag to be served by a new index that answers alike, and now expects the refusal. The second now lets a planner see the tag before the drop.

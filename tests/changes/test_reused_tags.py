@@ -6,7 +6,6 @@ from changes.catalogs import NAME, await_a_look, copy_catalog, point_at, stop
 from changes.checks import outcome
 from formats.histories import towels
 from harness import eventually
-from harness.known_bugs import known_bug
 
 
 @pytest.mark.parametrize("past", ["none", "released", "a clone's"])
@@ -75,7 +74,6 @@ def test_an_engines_tag_does_not_take_the_words_of_a_new_index(own_service, plac
     assert towels(service, **paper) == 2
 
 
-@known_bug("W176")
 def test_nor_if_the_earlier_index_has_left_no_trace(own_service):
     service = own_service(nodes=1, LAKEPIN_INDEX_LOCATION="s3://lake/first")
     lake, paper = service.lake, {"ref": "paper"}
@@ -88,4 +86,18 @@ def test_nor_if_the_earlier_index_has_left_no_trace(own_service):
     lake.lakepin("index", "drop", NAME, "--force", "--index-location=s3://lake/first")
     service = own_service(nodes=1)
     service.index(table, "--text=notes", "--stem=notes")
-    assert outcome(service, table, snapshot=paper) != "ok" or towels(service, **paper) == 1
+    assert outcome(service, table, snapshot=paper) == "not_found"
+    table.manage_snapshots().create_tag(table.metadata.current_snapshot_id, "poster").commit()
+    assert towels(service, ref="poster") == 2
+
+
+def test_a_tag_that_is_older_than_the_first_index_is_named_and_served_once_it_is_kept(own_service):
+    service = own_service(nodes=1)
+    lake, paper = service.lake, {"ref": "paper"}
+    table = lake.create_table(NAME, pa.table({"notes": ["towel", "towels"]}))
+    table.manage_snapshots().create_tag(table.metadata.current_snapshot_id, "paper").commit()
+    assert "paper" in lake.lakepin("index", "create", NAME, "--text=notes", "--wait").stdout
+    service.catch_up(table)
+    assert outcome(service, table, snapshot=paper) == "not_found"
+    lake.lakepin("keep", NAME, "paper")
+    assert towels(service, **paper) == 1

@@ -340,9 +340,10 @@ fn refusal(table: &FollowedTable, wanted: &WantedSnapshot, resolution: Resolutio
             ErrorCode::SnapshotExpired.because(format!("{name} has expired"))
         }
         (Resolution::UnknownDefinition, _) => ErrorCode::NotFound.because(format!(
-            "nothing shows which metric, words and default columns {name} has, since an alter or a new \
-             index came while it was the head: `lakepin keep` with that name gives it the snapshot's \
-             present ones, and so does asking for the snapshot with `exact`"
+            "nothing shows which metric, words and default columns {name} has, since it is older than the \
+             index, or an alter came while it was the head: `lakepin keep` with that name and its \
+             --snapshot gives it the snapshot's present ones, and so does asking for the snapshot with \
+             `exact`"
         )),
         (Resolution::BeforeIndex, _) => {
             ErrorCode::NotFound.because(format!("{name} is older than the index"))

@@ -90,6 +90,16 @@ impl Index {
         kept(table).into_iter().filter(is_ended).map(|tag| tag.name).collect()
     }
 
+    /// The tags on the head that are refused since they are older than the index.
+    pub fn inherited_tags(&self) -> Vec<String> {
+        let is_inherited = |tag: &KeptTag| {
+            let notes = self.registration.notes.tags_on(&tag.name, tag.snapshot_id);
+            Some(tag.snapshot_id) == self.table.metadata.current_snapshot_id()
+                && notes.map(|it| it.definition).all_equal_value() == Ok(None)
+        };
+        kept(&self.table).into_iter().filter(is_inherited).map(|tag| tag.name).collect()
+    }
+
     /// The versions that retained snapshots and their tags lack. A snapshot gets its own first.
     pub fn lacking(&self, log: &Versions) -> Vec<Lacking<'_>> {
         let tags = TagReader::new(self, log).all();

@@ -4,8 +4,8 @@
 //!    of this index's. Once an engine has moved it, its mark no longer counts.
 //! 2. A tag that an earlier release has noted has the definition of its note.
 //! 3. Any other tag is searched like its snapshot. A table does not show when a tag was set, so the tag
-//!    is refused if that snapshot has had definitions that give one query different answers. Those
-//!    that [an earlier index](crate::commands::inheriting) gave the tag count too.
+//!    is refused if that snapshot has had definitions that give one query different answers.
+//!    It is also refused if it is [older than the index](crate::commands::inheriting).
 
 use std::sync::OnceLock;
 
@@ -88,10 +88,7 @@ impl<'a> TagReader<'a> {
         if mark.is_some() || notes.iter().any(is_earlier) {
             // Only a restore brings back a tag that a planner has seen go.
             let may_be_back = mark.is_some() || !self.index.state.is_continued_by(table);
-            let mut own = notes.iter().filter(|it| {
-                (may_be_back || it.gone_at_ms.is_none())
-                    && it.definition.is_none_or(|id| registration.notes.inherited(id).is_none())
-            });
+            let mut own = notes.iter().filter(|it| may_be_back || it.gone_at_ms.is_none());
             // Those releases gave all kept tags one mark, so it tells nothing where the notes disagree.
             match own.clone().min_by_key(|it| (it.mark != mark, !is_earlier(it))) {
                 Some(note) if own.all(|it| it.definition == note.definition) => {
@@ -123,8 +120,7 @@ impl<'a> TagReader<'a> {
         definitions: impl Iterator<Item = Option<ObjectId>>,
         snapshot: &Snapshot,
     ) -> bool {
-        let find = |id| self.index.known(id).or(self.index.registration.notes.inherited(id));
-        let known: Option<Vec<_>> = definitions.unique().map(|id| find(id?)).collect();
+        let known: Option<Vec<_>> = definitions.unique().map(|id| self.index.known(id?)).collect();
         let metadata = &self.index.table.metadata;
         known.is_some_and(|known| {
             known.iter().tuple_combinations().all(|(a, b)| a.answers_like(b, metadata, snapshot))

@@ -23,9 +23,6 @@ pub struct Notes {
     /// By name, the tags that the table has or has had.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub tags: BTreeMap<String, Vec<TagNote>>,
-    /// The definitions of the table's earlier indexes that those notes name.
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub(crate) inherited: Vec<Arc<Definition>>,
     /// When each definition began to serve, the first one included, oldest first.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub takeovers: Vec<Takeover>,
@@ -137,23 +134,6 @@ impl Notes {
         let at = at.unwrap_or(notes.len() - 1);
         notes[at].schema_id = notes[at].schema_id.or(note.schema_id);
         &mut notes[at]
-    }
-
-    /// Adds `definitions` of earlier indexes.
-    pub(crate) fn inherit<'a>(
-        &mut self,
-        definitions: impl IntoIterator<Item = &'a Arc<Definition>>,
-    ) {
-        for definition in definitions {
-            if self.inherited(definition.id).is_none() {
-                self.inherited.push(definition.clone());
-            }
-        }
-    }
-
-    /// One of those.
-    pub(crate) fn inherited(&self, id: ObjectId) -> Option<&Definition> {
-        self.inherited.iter().find(|it| it.id == id).map(|it| &**it)
     }
 
     /// Keeps the tags' notes for which `stays` holds, which may also change them.
@@ -282,7 +262,6 @@ impl Notes {
             all.announced.clone_from(&other.announced);
             all.least_generation = other.least_generation;
         }
-        all.inherit(&other.inherited);
         all.has_had_old_trino |= other.has_had_old_trino;
         all.homes.extend(other.homes.iter().cloned());
         all.planners

@@ -12,7 +12,7 @@ use crate::metadata::mark::TagMark;
 pub struct TagNote {
     /// The snapshot.
     pub snapshot_id: i64,
-    /// Its definition, unless an earlier format has left no trace of that.
+    /// Its definition, unless an earlier format has left no trace of that, or it may be another index's.
     pub definition: Option<ObjectId>,
     /// The schema of its version, once that must stay. It can be read with this one and its snapshot's.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -35,14 +35,19 @@ pub struct TagNote {
 impl TagNote {
     /// The note of a tag that has just been seen.
     pub fn new(snapshot_id: i64, definition: ObjectId) -> Self {
+        Self { definition: Some(definition), gives_way: false, ..Self::in_doubt(snapshot_id) }
+    }
+
+    /// The note of a tag that another index may have served.
+    pub(crate) fn in_doubt(snapshot_id: i64) -> Self {
         Self {
             snapshot_id,
-            definition: Some(definition),
+            definition: None,
             schema_id: None,
             is_kept: false,
             gone_at_ms: None,
             mark: None,
-            gives_way: false,
+            gives_way: true,
         }
     }
 

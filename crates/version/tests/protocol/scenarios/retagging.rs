@@ -96,7 +96,7 @@ async fn with_a_new_index(scene: Scene) -> Scene {
 
 /// W176.
 #[tokio::test(start_paused = true)]
-async fn an_engines_tag_outlasts_its_index_only_if_the_next_ones_answer_alike() {
+async fn an_engines_tag_that_is_older_than_the_index_is_refused_until_it_is_kept() {
     for (is_changed, new_indexes) in iproduct!([false, true], 1..=2) {
         let mut scene = Scene::indexed(timed_world()).await;
         if is_changed {
@@ -111,7 +111,7 @@ async fn an_engines_tag_outlasts_its_index_only_if_the_next_ones_answer_alike() 
         scene.world.tag("later", head);
         let of = |scene: &Scene, tag: &str| scene.entry(Ref(tag.into())).map(|it| it.definition);
         let new = scene.definition().id;
-        let expected = if is_changed { Err(UnknownDefinition) } else { Ok(new) };
+        let expected = Err(UnknownDefinition);
         assert_eq!([of(&scene, "paper"), of(&scene, "later")], [expected.clone(), Ok(new)]);
         scene.world.move_main(older);
         scene.planner.step(false).await.unwrap();
@@ -129,6 +129,7 @@ async fn an_index_that_comes_back_refuses_only_the_tags_that_its_successor_has_s
     let own = scene.change_metric(Metric::L2).await.id;
     let (older, _) = (scene.publish_append().await, scene.publish_append().await);
     scene.world.tag("older", older);
+    scene.idle(2).await;
     let mut scene = with_a_new_index(scene).await;
     let head = scene.publish_append().await;
     scene.world.tag("paper", head);
