@@ -16,7 +16,7 @@ from harness import FRAME_INDEX, Service, eventually, frames, known_bug
 from harness.relay import Relay
 from harness.rest import RestCatalog
 from pyiceberg.serializers import FromInputFile
-from pyiceberg.table.update import RemoveSnapshotRefUpdate
+from pyiceberg.table.update import RemoveSnapshotRefUpdate, SetSnapshotRefUpdate
 
 NAME = "robots.frames"
 ENDLESS = 2**63 - 1
@@ -46,6 +46,17 @@ def leave_a_gap(table):
     return head
 
 
+def set_head(table, snapshot):
+    update = SetSnapshotRefUpdate(ref_name="main", type="branch", snapshot_id=snapshot)
+    table.catalog.commit_table(table.refresh(), (), (update,))
+
+
+def states(table):
+    """The metadata that the table has had."""
+    log = [entry.metadata_file for entry in table.refresh().metadata.metadata_log]
+    return [FromInputFile.table_metadata(table.io.new_input(it)) for it in log] + [table.metadata]
+
+
 def test_a_guard_never_ages_and_one_that_does_is_reported_and_replaced(own_lake):
     table = indexed_without_indexers(own_lake)
     assert ages(table) == [ENDLESS]
@@ -57,19 +68,45 @@ def test_a_guard_never_ages_and_one_that_does_is_reported_and_replaced(own_lake)
     eventually(lambda: ages(table) == [ENDLESS])
 
 
+def remove_guard(lake):
+    return lake.lakepin("index", "drop", NAME, "--remove-guard", check=False).returncode
+
+
 @pytest.mark.parametrize("flags", [[], ["--purge", "--unwitnessed"]], ids=["drop", "purge"])
 def test_a_drop_leaves_a_guard_until_no_snapshot_lies_behind_a_gap(own_lake, flags):
     table = indexed_without_indexers(own_lake)
-    for _ in range(2):
-        head = leave_a_gap(table)
-        assert "stays" in own_lake.lakepin("index", "drop", NAME, *flags).stdout
-        assert (pins(table), ages(table)) == ({head}, [ENDLESS])
+    head = leave_a_gap(table)
+    assert "--remove-guard" in own_lake.lakepin("index", "drop", NAME, *flags).stdout
+    assert (pins(table), ages(table)) == ({head}, [ENDLESS])
+    head = leave_a_gap(table)
+    assert remove_guard(own_lake) == 2
+    assert (pins(table), ages(table)) == ({head}, [ENDLESS])
     assert not any(key.startswith("lakepin") for key in table.properties)
     assert own_lake.lakepin("index", "status", NAME, check=False).returncode == 3
     assert "outlived its index" in own_lake.lakepin("doctor", NAME, "--json").stdout
     assert writer.expire(table)
-    assert "the tag" not in own_lake.lakepin("index", "drop", NAME).stdout
-    assert not tags(table)
+    assert own_lake.lakepin("index", "drop", NAME, check=False).returncode == 3 and tags(table)
+    assert remove_guard(own_lake) == 0 and not tags(table)
+
+
+def test_a_rollback_behind_a_gap_does_not_hide_it(own_lake):
+    table = indexed_without_indexers(own_lake)
+    first = table.metadata.current_snapshot_id
+    leave_a_gap(table)
+    set_head(table, first)
+    own_lake.lakepin("index", "drop", NAME)
+    assert tags(table)
+    assert remove_guard(own_lake) == 2 and tags(table)
+
+
+def test_nobody_is_advised_to_drop_a_live_index_for_the_sake_of_a_last_guard(own_lake):
+    table = indexed_without_indexers(own_lake)
+    own_lake.lakepin("keep", NAME, "paper")
+    (guard,) = set(tags(table)) - {"paper"}
+    head = leave_a_gap(table)
+    table.manage_snapshots().create_tag(head, "lakepin-head-0-1", ENDLESS).remove_tag(guard).commit()
+    assert "index drop" not in own_lake.lakepin("keep", NAME, "paper", "--release").stdout
+    assert "outlived" not in own_lake.lakepin("doctor", NAME, "--json", check=False).stdout
 
 
 def test_a_new_index_takes_over_the_guard_that_a_drop_has_left(own_lake):
@@ -87,13 +124,12 @@ def test_the_release_of_the_last_tag_leaves_a_guard_if_its_snapshot_lies_behind_
     table = indexed_without_indexers(own_lake)
     own_lake.lakepin("keep", NAME, "paper")
     head = leave_a_gap(table)
-    own_lake.lakepin("index", "drop", NAME, "--force")
+    own_lake.lakepin("index", "drop", NAME, "--force", "--remove-guard")
     assert list(tags(table)) == ["paper"]
     assert "stays" in own_lake.lakepin("keep", NAME, "paper", "--release").stdout
     assert (pins(table), ages(table)) == ({head}, [ENDLESS])
     writer.expire(table)
-    own_lake.lakepin("index", "drop", NAME)
-    assert not tags(table)
+    assert remove_guard(own_lake) == 0 and not tags(table)
 
 
 def test_a_gap_counts_although_a_writers_totals_hide_the_earlier_files(own_lake, monkeypatch):
@@ -123,7 +159,7 @@ def test_two_releases_at_once_do_not_count_on_each_others_tag(own_lake):
     for name in names:
         own_lake.lakepin("keep", NAME, name)
     head = leave_a_gap(table)
-    own_lake.lakepin("index", "drop", NAME, "--force")
+    own_lake.lakepin("index", "drop", NAME, "--force", "--remove-guard")
     with (
         RestCatalog(own_lake.catalog).serving() as far,
         (relay := Relay(far)).serving() as uri,
@@ -143,31 +179,32 @@ def test_a_kept_tag_is_not_left_alone_with_a_gap_on_a_table_without_a_head(own_l
     eventually(lambda: all(it == "paper" or "-head-0-" in it for it in tags(table)))
     assert pins(table) == {kept}
     assert writer.expire(table)
+    own_lake.lakepin("keep", NAME, "paper", "--release")
     eventually(lambda: not pins(table))
 
 
-def test_on_rest_a_new_index_leaves_the_earlier_guards_snapshot_pinned(own_lake):
-    table = indexed_without_indexers(own_lake)
-    guarded = leave_a_gap(table)
-    own_lake.lakepin("index", "drop", NAME)
-    head = writer.append(table, frames(30, 10))
-    with RestCatalog(own_lake.catalog).serving() as uri:
-        own_lake.lakepin("index", "create", NAME, *FRAME_INDEX, f"--catalog={uri}")
-    assert pins(table) == {guarded, head}
+@pytest.mark.parametrize("command", [["create", NAME, *FRAME_INDEX], ["drop", NAME]])
+def test_on_rest_a_command_that_misses_the_head_leaves_the_guards_snapshot_tagged(own_lake, command):
+    table, catalog = indexed_without_indexers(own_lake), Delaying(own_lake.catalog)
+    guarded = table.metadata.current_snapshot_id
+    if "create" in command:
+        own_lake.lakepin("index", "drop", NAME)
+    victim = writer.append(table, frames(10, 10))
+    catalog.before_tags = lambda: writer.append(table, frames(20, 10))
+    with catalog.serving() as uri:
+        if "drop" in command:
+            before, catalog.before_tags = catalog.before_tags, None
+            own_lake.lakepin("index", "bind", NAME, f"--catalog={uri}")
+            catalog.before_tags = before
+        own_lake.lakepin("index", *command, f"--catalog={uri}")
+    assert (pins(table), ages(table)) == ({guarded, victim}, [ENDLESS] * 2)
 
 
-def test_doctor_leaves_its_trial_tag_if_that_has_left_a_gap(own_lake):
-    table, heads = own_lake.create_table(NAME, frames(0, 10)), []
-
-    class Late(RestCatalog):
-        def answer(self, method, target, headers, body):
-            if b"remove-snapshot-ref" in body and not heads:
-                heads.append(leave_a_gap(table))
-            return super().answer(method, target, headers, body)
-
-    with Late(own_lake.catalog).serving() as uri:
-        own_lake.lakepin("doctor", NAME, f"--catalog={uri}", check=False)
-    assert ages(table) == [ENDLESS]
+def test_doctor_never_has_a_tag_on_the_table(own_lake):
+    table = own_lake.create_table(NAME, frames(0, 10))
+    own_lake.lakepin("doctor", NAME)
+    assert any("lakepin-doctor" in state.properties for state in states(table))
+    assert all(set(state.refs) <= {"main"} for state in states(table))
 
 
 def test_a_gap_of_format_1_counts_whatever_the_writers_clocks_say(own_lake):
@@ -212,10 +249,33 @@ def test_an_expiry_that_takes_the_guards_new_snapshot_leaves_another_tag(own_lak
         # The expiry chooses its victim here.
         may_land.set()
         eventually(lambda: head in pins(table))
-    for entry in table.metadata.metadata_log:
-        state = FromInputFile.table_metadata(table.io.new_input(entry.metadata_file))
+    for state in states(table):
         tagged = {ref.snapshot_id for name, ref in state.refs.items() if name != "main"}
         assert state.current_snapshot_id in (None, first) or tagged - {victim}
+
+
+def test_an_expiry_of_any_length_spares_a_tag_beside_writers_that_never_pause(own_lake):
+    table, is_busy = own_lake.create_table(NAME, frames(0, 10)), Event()
+    written, heads = own_lake.catalog.load_table(NAME), []
+
+    class Busy(RestCatalog):
+        def answer(self, method, target, headers, body):
+            if is_busy.is_set() and b"set-snapshot-ref" in body:
+                heads.append(writer.append(written.refresh(), frames(20 + len(heads), 1)))
+            return super().answer(method, target, headers, body)
+
+    with Busy(own_lake.catalog).serving() as own_lake.environment["LAKEPIN_CATALOG"]:
+        Service(own_lake, nodes=0, LAKEPIN_HOLD_SECONDS="1")
+        own_lake.lakepin("index", "create", NAME, *FRAME_INDEX, "--wait")
+        await_record(own_lake, table)
+        first = table.metadata.current_snapshot_id
+        is_busy.set()
+        writer.append(table, frames(10, 10))
+        # Each later snapshot has been without a ref, so an expiry may have chosen it.
+        eventually(lambda: len(heads) > 6)
+        assert (first, ENDLESS) in [(it.snapshot_id, it.max_ref_age_ms) for it in tags(table).values()]
+        is_busy.clear()
+        eventually(lambda: first not in pins(table))
 
 
 @known_bug("L80")
@@ -228,12 +288,31 @@ def test_the_guard_of_an_earlier_release_does_not_age_where_commits_are_withheld
     assert ENDLESS in ages(table)
 
 
-@known_bug("L81")
-def test_a_drop_during_an_expiry_leaves_a_tag(own_lake):
-    table = indexed_without_indexers(own_lake)
+@pytest.mark.parametrize("command", [["index", "drop", NAME], ["keep", NAME, "paper", "--release"]])
+def test_a_command_during_an_expiry_leaves_a_tag(own_lake, command):
+    if "drop" in command:
+        table = indexed_without_indexers(own_lake)
+    else:
+        table = own_lake.create_table(NAME, frames(0, 10))
+        table.manage_snapshots().create_tag(table.metadata.current_snapshot_id, "paper").commit()
     victim = writer.append(table, frames(10, 10))
     writer.append(table, frames(20, 10))
     expiry = table.refresh().maintenance.expire_snapshots().by_id(victim)
-    own_lake.lakepin("index", "drop", NAME)
+    own_lake.lakepin(*command)
     expiry.commit()
     assert tags(table)
+
+
+def test_a_release_that_meets_a_drop_succeeds(own_lake):
+    table, dropped = indexed_without_indexers(own_lake), []
+    own_lake.lakepin("keep", NAME, "paper")
+
+    class Late(RestCatalog):
+        def answer(self, method, target, headers, body):
+            if b"remove-snapshot-ref" in body and not dropped:
+                dropped.append(own_lake.lakepin("index", "drop", NAME, "--force"))
+            return super().answer(method, target, headers, body)
+
+    with Late(own_lake.catalog).serving() as uri:
+        own_lake.lakepin("keep", NAME, "paper", "--release", f"--catalog={uri}")
+    assert dropped and "paper" not in tags(table) and pins(table)

@@ -1,59 +1,76 @@
 //! What the commits of planners and commands have in common.
 
-use iceberg::spec::SnapshotRetention;
+use iceberg::spec::{MAIN_BRANCH, SnapshotRetention};
 use iceberg::{TableRequirement, TableUpdate};
-use lakepin_lake::{Catalog, Properties, Table};
+use itertools::Itertools;
+use lakepin_lake::{Catalog, Error as LakeError, Properties, Table};
 
-use crate::metadata::gaps::leaves_a_gap;
+use crate::metadata::gaps::is_a_new_head;
 use crate::metadata::mark::TagMark;
 use crate::metadata::tags::{
-    KeptTag, OwnTag, guard_for_a_gap, is_our_name, kept, sets_a_guard, tags,
+    KeptTag, OwnTag, guarded_by, is_our_name, kept, last_post, new_anchor, new_last_guard, tags,
 };
 use crate::rules::properties;
 
 /// Commits `updates`, and asserts and removes every guard that `table` has. A catalog can assert a
 /// tag but not a property, so this is what makes the later of two overlapping commits fail.
-/// The table is left without a guard only if that [is safe](crate::metadata::gaps).
+/// A table that has a tag of ours [keeps a guard](crate::metadata::gaps).
+///
+/// A server applies an expiry whatever was tagged since that chose its victims. So one of our tags always
+/// stays on a snapshot that has never been without a ref. That is the new guard if it lands on
+/// [a new head](is_a_new_head). Otherwise it is an anchor where the last such guard was.
 pub(crate) async fn commit_guarded(
     catalog: &Catalog,
     table: &Table,
-    updates: Vec<TableUpdate>,
-) -> lakepin_lake::Result<Table> {
-    commit_guarded_if(catalog, table, Vec::new(), updates).await
-}
-
-/// The same with further `requirements`.
-pub(crate) async fn commit_guarded_if(
-    catalog: &Catalog,
-    table: &Table,
-    mut requirements: Vec<TableRequirement>,
     mut updates: Vec<TableUpdate>,
 ) -> lakepin_lake::Result<Table> {
-    let guards: Vec<_> = tags(table).into_iter().filter(|tag| tag.is_guard).collect();
-    if !tags(table).is_empty() && !updates.iter().any(sets_a_guard) {
-        updates.extend(guard_for_a_gap(table, is_our_name));
-        requirements.extend(others_stay(table, is_our_name));
+    let ours = tags(table);
+    let mut post = updates.iter().find_map(guarded_by);
+    let is_last = post.is_none();
+    if is_last && !ours.is_empty() {
+        post = last_post(table, is_our_name);
+        updates.extend(post.map(new_last_guard));
     }
-    updates.extend(guards.iter().map(OwnTag::removal));
-    let (unchanged, upgrades): (Vec<_>, Vec<_>) = upgrades(table).into_iter().unzip();
-    requirements.extend(unchanged.into_iter().chain(guards.iter().map(OwnTag::assertion)));
-    catalog.commit(table, requirements, [updates, upgrades].concat()).await
+    let guards = ours.iter().filter(|tag| tag.is_guard).collect_vec();
+    let anchors = ours.iter().filter(|tag| tag.is_anchor()).map(OwnTag::removal).collect_vec();
+    let (mut requirements, upgrades): (Vec<_>, Vec<_>) = upgrades(table).into_iter().unzip();
+    requirements.extend(guards.iter().map(|it| it.assertion()));
+    updates.extend(guards.iter().map(|it| it.removal()).chain(upgrades));
+    let commit = |more: &[TableRequirement], anchoring: &[TableUpdate]| {
+        catalog.commit(table, [&requirements, more].concat(), [&updates, anchoring].concat())
+    };
+    if catalog.has_races() || (is_last && ours.is_empty()) {
+        return commit(&[], &anchors).await;
+    }
+    // Without `main`, the last guard goes only together with the other ref on its snapshot.
+    let is_safe = post.is_none_or(|id| is_a_new_head(table, id))
+        || (is_last && table.metadata.current_snapshot().is_none());
+    if guards.iter().any(|it| Some(it.snapshot_id) == post) {
+        return commit(&[], if is_safe { &anchors } else { &[] }).await;
+    }
+    if is_safe {
+        match commit(&[unmoved(table, MAIN_BRANCH)], &anchors).await {
+            Err(LakeError::Conflict(_)) if !ours.is_empty() && post.is_some() => {}
+            outcome => return outcome,
+        }
+    }
+    let last = ours.iter().filter(|tag| anchors.is_empty() && (tag.is_guard || guards.is_empty()));
+    let anchoring = last.map(|tag| tag.snapshot_id).unique().map(new_anchor).collect_vec();
+    commit(&[], &anchoring).await
 }
 
-/// What a commit must assert if it counts on the tags that are not `going` to cover a gap. Another command
-/// may be removing those, and counting on ours.
-pub(crate) fn others_stay(table: &Table, going: impl Fn(&str) -> bool) -> Vec<TableRequirement> {
-    let is_tag = |name: &str| !table.refs[name].is_branch();
-    let has_gap = leaves_a_gap(table, is_tag) || table.metadata.current_snapshot().is_none();
-    let staying = table.refs.keys().filter(|name| has_gap && is_tag(name) && !going(name));
-    staying.map(|name| unmoved(table, name)).collect()
-}
-
-/// Removes all our properties and tags, but for a guard that a gap needs.
+/// Removes all our properties and tags, but for a last guard.
 pub(crate) async fn erase(catalog: &Catalog, table: &Table) -> lakepin_lake::Result<Table> {
-    let mut updates = properties::replacing(table, Properties::new());
-    updates.extend(tags(table).iter().filter(|tag| !tag.is_guard).map(OwnTag::removal));
+    let updates = [properties::replacing(table, Properties::new()), unpinning(table)].concat();
     commit_guarded(catalog, table, updates).await
+}
+
+pub(crate) fn unpinning(table: &Table) -> Vec<TableUpdate> {
+    tags(table)
+        .iter()
+        .filter(|tag| !tag.is_guard && !tag.is_anchor())
+        .map(OwnTag::removal)
+        .collect()
 }
 
 /// The changes that keep the tags of releases up to 0.3.0 from ageing out. Those had no age of their

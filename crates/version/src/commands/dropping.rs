@@ -9,14 +9,16 @@ use tokio::time::{Instant, sleep};
 
 use crate::commands::deciding::require_decision;
 use crate::commands::purging::purge_all;
-use crate::commands::stamping::{has_consent, has_traces, reloaded, stamp_stays, strip};
+use crate::commands::stamping::{
+    has_consent, has_traces, reloaded, remove_last_guard, stamp_stays, strip,
+};
 use crate::error::{Error, Result};
 use crate::index::Index;
 use crate::index::find::{Standing, indexes_of};
 use crate::index::resolution::{Resolution, WantedSnapshot};
 use crate::index::resolve::resolve;
 use crate::metadata::locations::parent_of;
-use crate::metadata::tags::kept;
+use crate::metadata::tags::{kept, last_guard};
 use crate::rules::properties;
 use crate::stored::registry::{Life, Registration};
 use crate::times::{LEASE_LIFE, wall_clock_ms};
@@ -35,6 +37,8 @@ pub struct DropOptions {
     pub forces: bool,
     /// Whether the catalog's index location was given for this command, so that it means no index elsewhere.
     pub names_location: bool,
+    /// Whether the last guard goes too, since the operator knows that no expiry is running.
+    pub removes_guard: bool,
 }
 
 /// What [`drop_index`] has done.
@@ -46,8 +50,8 @@ pub struct Dropped {
     pub leaves_traces: bool,
 }
 
-/// Drops the index of the table `name`, and removes its properties and tags. A copy of a table loses
-/// only those that it has inherited. If the call is interrupted, another finishes it.
+/// Drops the index of the table `name`, and removes its properties and tags, but for a last guard. A copy
+/// of a table loses only those that it has inherited. If the call is interrupted, another finishes it.
 ///
 /// A purge takes the index that this call drops, or else the one that was dropped last. It leaves one
 /// that an indexer holds on to, or whose drop may have been a clone's.
@@ -56,8 +60,9 @@ pub async fn drop_index(
     name: &TableName,
     options: DropOptions,
 ) -> Result<Dropped> {
-    let DropOptions { purges, needs_no_witness, .. } = options;
+    let DropOptions { purges, needs_no_witness, removes_guard, .. } = options;
     let table = catalog.load(name).await?;
+    let has_leftovers = has_traces(&table) || (removes_guard && last_guard(&table).is_some());
     let standing = Index::find(catalog, table.clone()).await?;
     let mut stamp = properties::stamp(&table);
     let home = catalog.index_location_of(table.metadata.location());
@@ -108,21 +113,25 @@ pub async fn drop_index(
         Standing::Owns(_) => true,
         Standing::CopyOf(_) => false,
         // An earlier call has made the decision.
-        Standing::Unindexed => !dropped.is_empty() && (purges || has_traces(&table)),
+        Standing::Unindexed => !dropped.is_empty() && (purges || has_leftovers),
     };
     let may_commit = !is_another
         && has_consent(catalog, &table, dropped.iter().filter(|_| is_own).map(|it| &**it));
-    if !is_own && !has_traces(&table) {
+    if !is_own && !has_leftovers {
         return Err(Error::NotIndexed(table.name.into()));
     } else if !is_own && !may_commit {
         return Err(stamp_stays(&table, [], "turn that property off first"));
     }
+    let clear = async || {
+        strip(catalog, &table, stamp).await?;
+        if removes_guard { remove_last_guard(catalog, &table).await } else { Ok(()) }
+    };
     let unstamp = async || match may_commit {
-        true => match strip(catalog, &table, stamp).await {
+        true => match clear().await {
             Err(Error::Lake(LakeError::Denied(_))) if is_own => Ok(false),
             outcome => outcome.map(|()| true),
         },
-        false => Ok(is_another || !has_traces(&table)),
+        false => Ok(is_another || !has_leftovers),
     };
     let leaves_traces = !unstamp().await?;
     let may_go =

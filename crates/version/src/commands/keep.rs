@@ -3,18 +3,22 @@
 use std::sync::Arc;
 
 use iceberg::TableUpdate;
+use iceberg::spec::MAIN_BRANCH;
 use lakepin_lake::{Catalog, Table};
 
 use crate::commands::stamping::{has_consent, is_worth_another_try, no_consent, reloaded};
-use crate::commits::{endless_tag, others_stay, unmoved, upgrades};
+use crate::commits::{endless_tag, unmoved, upgrades};
 use crate::error::{Error, Result};
 use crate::index::Index;
 use crate::index::find::{Standing, indexes_of};
 use crate::index::resolution::{Resolution, WantedSnapshot};
 use crate::index::resolve::resolve;
 use crate::index::tags::TagReader;
+use crate::metadata::gaps::is_a_new_head;
 use crate::metadata::mark::TagMark;
-use crate::metadata::tags::{guard_for_a_gap, is_our_name, kept, may_tag, tags};
+use crate::metadata::tags::{
+    is_our_name, kept, last_guard, last_post, may_tag, new_last_guard, tags,
+};
 use crate::rules::properties;
 use crate::stored::log::versions::Versions;
 use crate::stored::notes::DoneElsewhere;
@@ -30,7 +34,7 @@ pub async fn keep(
     name: &str,
     snapshot_id: Option<i64>,
 ) -> Result<i64> {
-    if name.is_empty() || name == iceberg::spec::MAIN_BRANCH || is_our_name(name) {
+    if name.is_empty() || name == MAIN_BRANCH || is_our_name(name) {
         return Err(Error::Invalid(format!("{name:?} cannot name a kept snapshot")));
     }
     // A name that has outlived its index can still be given its endless age.
@@ -254,7 +258,11 @@ pub async fn release(catalog: &Catalog, table: &Table, name: &str) -> Result<i64
             stored.notes.forget_idle_releases();
             Ok(())
         };
-        index.amend(catalog, forgive).await?;
+        match index.amend(catalog, forgive).await {
+            // The tag has gone, and an index that was dropped meanwhile owes nothing.
+            Err(Error::NotIndexed(_)) if after.is_some() => return Ok(snapshot_id),
+            outcome => outcome?,
+        };
         // Another command may have kept the name again in between.
         let now = reloaded(catalog, table).await?;
         if let Some(tag) = now.refs.get(name).filter(|it| !it.is_branch()) {
@@ -270,11 +278,19 @@ async fn remove_tag(catalog: &Catalog, table: &Table, name: &str) -> Result<Tabl
     loop {
         tries += 1;
         let mut updates = vec![TableUpdate::RemoveSnapshotRef { ref_name: name.to_owned() }];
-        if !tags(&now).iter().any(|tag| tag.is_guard) {
-            updates.extend(guard_for_a_gap(&now, |it| it == name || is_our_name(it)));
+        let mut requirements = vec![unmoved(table, name)];
+        if let Some(guard) = last_guard(&now) {
+            requirements.push(guard.assertion());
+        } else if tags(&now).iter().all(|tag| tag.expires_at_ms.is_some())
+            && let Some(post) = last_post(&now, |it| it == name || is_our_name(it))
+        {
+            // Where the head may be a running expiry's victim, the guard takes the tag's own snapshot.
+            let is_safe = now.metadata.current_snapshot().is_none() || is_a_new_head(&now, post);
+            let asserts = !catalog.has_races() && is_safe && tries == 1;
+            requirements.extend(asserts.then(|| unmoved(&now, MAIN_BRANCH)));
+            let moves = asserts || catalog.has_races();
+            updates.push(new_last_guard(if moves { post } else { table.refs[name].snapshot_id }));
         }
-        let requirements =
-            [vec![unmoved(table, name)], others_stay(&now, |it| it == name)].concat();
         match catalog.commit(table, requirements, updates).await {
             Err(error) if is_worth_another_try(&error, tries) => {}
             outcome => return Ok(outcome?),

@@ -6,20 +6,19 @@ use std::time::Duration;
 
 use lakepin_lake::{Catalog, Error as LakeError, Risk, Table};
 
-use crate::commits::{commit_guarded, erase};
+use crate::commits::{commit_guarded, erase, unmoved};
 use crate::error::{Error, Result};
 use crate::index::Index;
 use crate::index::find::{Standing, indexes_of};
 use crate::index::past::has_had_old_trino;
-use crate::metadata::gaps::SAFE_REMOVAL;
+use crate::metadata::gaps::{SAFE_REMOVAL, leaves_a_gap};
 use crate::metadata::tags::{
-    OwnTag, guard_of_a_gap, guard_post, guarded_index, may_tag, new_guard, new_pin, tags,
+    OwnTag, guard_post, guarded_index, is_our_name, last_guard, last_post, may_tag, new_guard, tags,
 };
 use crate::rules::properties;
 use crate::storage::registries::registries_of;
 use crate::storage::registry_file::RegistryFile;
 use crate::stored::registry::{Registration, Registry};
-use crate::times::Timing;
 
 /// How often a commit is tried before its caller hears of the failure.
 const MAX_TRIES: u32 = 6;
@@ -167,7 +166,8 @@ pub(crate) async fn stamp(
     let mut tries = 0;
     loop {
         tries += 1;
-        match try_to_stamp(catalog, &base_of_try(catalog, table, tries).await?, index).await {
+        let base = base_of_try(catalog, table, tries).await?;
+        match try_to_stamp(catalog, &base, index, tries > MAX_TRIES / 2).await {
             Err(error) if is_worth_another_try(&error, tries) => {}
             outcome => return outcome,
         }
@@ -178,6 +178,7 @@ async fn try_to_stamp(
     catalog: &Catalog,
     table: &Table,
     index: &Registration,
+    is_late: bool,
 ) -> lakepin_lake::Result<()> {
     let record = properties::record(table).ok().flatten();
     let updates = properties::stamping(table, index);
@@ -196,12 +197,10 @@ async fn try_to_stamp(
         && catalog.checks_commits(&table.name).await?
     {
         let guard = new_guard(index.id, 1, post);
-        // A server's expiry that is under way may take the new guard with its snapshot.
-        let may_be_last =
-            |it: &OwnTag| it.is_guard && it.snapshot_id != post && !catalog.has_races();
-        let pin = |it: OwnTag| new_pin(table, 1, it.snapshot_id, Timing::default().hold);
-        let tagging = tags(table).into_iter().filter(may_be_last).map(pin).chain([guard]).collect();
-        match commit_guarded(catalog, table, [updates.clone(), tagging].concat()).await {
+        match commit_guarded(catalog, table, [updates.clone(), vec![guard]].concat()).await {
+            // Busy writers can keep a first guard from landing on the head. An indexer goes on trying.
+            Err(LakeError::Conflict(_))
+                if is_late && !catalog.has_races() && tags(table).is_empty() => {}
             Err(LakeError::Denied(cause)) => tracing::debug!(cause, "a tag was refused"),
             outcome => return outcome.map(drop),
         }
@@ -211,15 +210,14 @@ async fn try_to_stamp(
 
 /// Whether `table` has any property or tag of an index.
 pub(crate) fn has_traces(table: &Table) -> bool {
-    has_properties(table) || !tags(table).is_empty()
+    has_properties(table) || (!tags(table).is_empty() && last_guard(table).is_none())
 }
 
 fn has_properties(table: &Table) -> bool {
     table.metadata.properties().keys().any(|key| key.starts_with(properties::PREFIX))
 }
 
-/// Removes those, unless `table` has got the stamp of another index than `of` by now. A guard that a gap
-/// needs moves to the head instead, so that the next expiry can close the gap.
+/// Removes those, unless `table` has got the stamp of another index than `of` by now.
 pub(crate) async fn strip(
     catalog: &Catalog,
     table: &Table,
@@ -230,16 +228,39 @@ pub(crate) async fn strip(
         if !has_traces(&table) || properties::stamp(&table).is_some_and(|it| Some(it) != of) {
             return Ok(());
         }
-        let has_moved = |it: OwnTag| tries > 1 || Some(it.snapshot_id) == guard_post(&table);
-        if !has_properties(&table) && guard_of_a_gap(&table).is_some_and(has_moved) {
-            return Ok(());
-        }
         match erase(catalog, &table).await {
             Err(error) if !is_worth_another_try(&error, tries) => return Err(error.into()),
             _ => {}
         }
     }
     Err(LakeError::Conflict("the index's properties keep coming back".into()).into())
+}
+
+/// Removes the [last guard](last_guard) of a table without an index, on which no expiry may be running. One
+/// that a gap needs moves to the head instead, so that the next expiry can close the gap.
+pub(crate) async fn remove_last_guard(catalog: &Catalog, table: &Table) -> Result<()> {
+    let mut tries = 0;
+    loop {
+        tries += 1;
+        let table = &base_of_try(catalog, table, tries).await?;
+        let (ours, post) = (tags(table), last_post(table, is_our_name));
+        let has_gap = leaves_a_gap(table, is_our_name);
+        if has_traces(table) || ours.iter().all(|it| has_gap && Some(it.snapshot_id) == post) {
+            return Ok(());
+        }
+        let outcome = if has_gap {
+            commit_guarded(catalog, table, Vec::new()).await
+        } else {
+            // The other tags may cover a gap, and a release of one may count on this guard.
+            let tags = table.refs.iter().filter(|(_, it)| !it.is_branch());
+            let requirements = tags.map(|(name, _)| unmoved(table, name)).collect();
+            catalog.commit(table, requirements, ours.iter().map(OwnTag::removal).collect()).await
+        };
+        match outcome {
+            Err(error) if is_worth_another_try(&error, tries) => {}
+            outcome => return Ok(outcome.map(drop)?),
+        }
+    }
 }
 
 /// A try after the first may find an earlier one's commit, which counts only once it is settled.

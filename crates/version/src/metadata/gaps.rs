@@ -3,10 +3,13 @@
 //! Before release 1.10, Java's expiry then takes each expired snapshot to which no line of parents leads for
 //! one that was rolled back, and deletes the files that it added. A tag that holds a snapshot through one
 //! expiry leaves such a *gap* for the next. The line starts at any of the refs that the expiry began with,
-//! so our last tag must not go during an expiry either.
+//! so our last tag must not go during an expiry either. An expiry's start leaves no trace, so only an operator
+//! can tell when that tag may go.
 
 use std::collections::HashSet;
 
+use iceberg::spec::SnapshotRef;
+use itertools::Itertools;
 use lakepin_lake::Table;
 
 use crate::metadata::snapshots::{line_from, order_of};
@@ -21,20 +24,38 @@ pub(crate) fn heads(table: &Table, going: impl Fn(&str) -> bool) -> Vec<i64> {
     table.metadata.current_snapshot_id().map_or_else(|| staying.collect(), |head| vec![head])
 }
 
-/// Whether a snapshot lies behind a gap, and has no ref but those that are `going`.
-pub fn leaves_a_gap(table: &Table, going: impl Fn(&str) -> bool) -> bool {
+/// Whether a snapshot lies behind a gap, and has no ref but those that are `going`. A gap behind such a
+/// snapshot counts too, since `main` can be set to it.
+pub(crate) fn leaves_a_gap(table: &Table, going: impl Fn(&str) -> bool) -> bool {
     let metadata = &table.metadata;
-    let oldest = |head| order_of(metadata, line_from(metadata, Some(head)).last()?);
-    let Some(start) = heads(table, &going).into_iter().filter_map(oldest).max() else {
-        return false;
-    };
     let mut held = HashSet::new();
     for (_, staying) in table.refs.iter().filter(|(name, _)| !going(name)) {
         let line = line_from(metadata, Some(staying.snapshot_id));
         held.extend(line.take(if staying.is_branch() { usize::MAX } else { 1 }));
     }
+    let is_loose = |it: &&SnapshotRef| !held.contains(&it.snapshot_id());
+    let is_root = |it: &&SnapshotRef| {
+        it.parent_snapshot_id().is_none_or(|id| metadata.snapshot_by_id(id).is_none())
+    };
+    let roots = metadata.snapshots().filter(is_root).collect_vec();
     // Format 1 has no sequence numbers, and its writers' clocks prove no order.
-    let may_be_older = |id| order_of(metadata, id).is_some_and(|order| order.0 <= start.0);
-    let mut ids = metadata.snapshots().map(|it| it.snapshot_id());
-    ids.any(|id| !held.contains(&id) && may_be_older(id))
+    let has_an_older = |root: &SnapshotRef| {
+        roots.iter().filter(|it| it.sequence_number() <= root.sequence_number()).nth(1).is_some()
+    };
+    let oldest = |head| order_of(metadata, line_from(metadata, Some(head)).last()?);
+    let start = heads(table, &going).into_iter().filter_map(oldest).max();
+    let is_behind = |it: &SnapshotRef| start.is_some_and(|start| it.sequence_number() <= start.0);
+    metadata.snapshots().filter(is_loose).any(is_behind)
+        || roots.iter().copied().filter(is_loose).any(has_an_older)
+}
+
+/// Whether this snapshot is the head, and has had a ref ever since it was made, so that no expiry can have
+/// chosen it. One that `main` went back to, or that was staged, has been without.
+pub(crate) fn is_a_new_head(table: &Table, id: i64) -> bool {
+    let metadata = &table.metadata;
+    let is_later = |other| order_of(metadata, other) > order_of(metadata, id);
+    let log = metadata.history().iter().rev().map(|it| it.snapshot_id);
+    let head = metadata.current_snapshot().filter(|it| it.snapshot_id() == id);
+    head.is_some_and(|it| !it.summary().additional_properties.contains_key("wap.id"))
+        && !log.skip_while(|&it| it == id).any(|it| it == id || is_later(it))
 }

@@ -1,5 +1,5 @@
-//! A table's tags. Ours are the guard, which keeps the head and orders our commits, and the pins, which
-//! keep superseded snapshots.
+//! A table's tags. Ours are the guard, which keeps the head and orders our commits, the pins, which
+//! keep superseded snapshots, and the anchor, which outlasts an expiry that takes the guard.
 
 use std::time::Duration;
 
@@ -16,6 +16,8 @@ use crate::times::{LONGEST_READING_HOLDS, wall_clock_ms};
 const GUARD_PREFIX: &str = "lakepin-head-";
 const PIN_PREFIX: &str = "lakepin-pin-";
 const READERS_PIN_PREFIX: &str = "lakepin-pin-read-";
+const ANCHOR_PREFIX: &str = "lakepin-pin-anchor-";
+const TRIAL_PREFIX: &str = "lakepin-doctor-";
 /// How long an engine's expiry honours a pin that no indexer is left to remove. The guard
 /// [never ages out](super::gaps).
 const PIN_LEASE_MS: i64 = 600_000;
@@ -46,6 +48,15 @@ impl OwnTag {
     /// Whether it is a pin that nodes have asked for.
     pub(crate) fn is_for_readers(&self) -> bool {
         self.name.starts_with(READERS_PIN_PREFIX)
+    }
+
+    /// Whether the `doctor` of an earlier release has left it.
+    pub fn is_of_a_trial(&self) -> bool {
+        self.name.starts_with(TRIAL_PREFIX)
+    }
+
+    pub(crate) fn is_anchor(&self) -> bool {
+        self.name.starts_with(ANCHOR_PREFIX)
     }
 
     /// Whether it is a guard that can age out, or a pin that has long been due to go.
@@ -120,7 +131,9 @@ pub(crate) fn tagged_snapshot(table: &Table, name: &str) -> Option<i64> {
 }
 
 pub(crate) fn is_our_name(name: &str) -> bool {
-    name.starts_with(GUARD_PREFIX) || name.starts_with(PIN_PREFIX)
+    name.starts_with(GUARD_PREFIX)
+        || name.starts_with(PIN_PREFIX)
+        || name.strip_prefix(TRIAL_PREFIX).is_some_and(|id| id.parse::<ObjectId>().is_ok())
 }
 
 /// Whether tags do no harm. In S3 Tables, any tag stops the expiry of all snapshots.
@@ -140,24 +153,37 @@ pub(crate) fn new_guard(index: ObjectId, generation: u64, snapshot_id: i64) -> T
     TableUpdate::SetSnapshotRef { ref_name, reference: TagMark::PLAIN.on(snapshot_id) }
 }
 
-/// A guard of no index on the head, if the refs that are `going` would [leave a gap](leaves_a_gap).
-pub(crate) fn guard_for_a_gap(table: &Table, going: impl Fn(&str) -> bool) -> Option<TableUpdate> {
-    let head = heads(table, &going).pop().filter(|_| may_tag(table))?;
-    leaves_a_gap(table, going).then(|| TableUpdate::SetSnapshotRef {
-        ref_name: new_name(GUARD_PREFIX, 0),
-        reference: TagMark::PLAIN.on(head),
-    })
+/// The snapshot for a guard that takes the place of the refs that are `going`. A table without another ref
+/// needs one only for [a gap](leaves_a_gap).
+pub(crate) fn last_post(table: &Table, going: impl Fn(&str) -> bool) -> Option<i64> {
+    let head = heads(table, &going).into_iter().max();
+    let post = head.or_else(|| guard_post(table).filter(|_| leaves_a_gap(table, going)));
+    post.filter(|_| may_tag(table))
 }
 
-/// Our only tag on `table`, if that is a guard of no index which a gap still needs.
-pub fn guard_of_a_gap(table: &Table) -> Option<OwnTag> {
-    let [guard]: [OwnTag; 1] = tags(table).try_into().ok()?;
-    let is_such = guard.is_guard && guard.expires_at_ms.is_none() && guarded_index(table).is_none();
-    (is_such && leaves_a_gap(table, is_our_name)).then_some(guard)
+/// A guard of no index.
+pub(crate) fn new_last_guard(snapshot_id: i64) -> TableUpdate {
+    let ref_name = new_name(GUARD_PREFIX, 0);
+    TableUpdate::SetSnapshotRef { ref_name, reference: TagMark::PLAIN.on(snapshot_id) }
 }
 
-pub(crate) fn sets_a_guard(update: &TableUpdate) -> bool {
-    matches!(update, TableUpdate::SetSnapshotRef { ref_name, .. } if ref_name.starts_with(GUARD_PREFIX))
+pub(crate) fn new_anchor(snapshot_id: i64) -> TableUpdate {
+    let ref_name = new_name(ANCHOR_PREFIX, 0);
+    TableUpdate::SetSnapshotRef { ref_name, reference: TagMark::PLAIN.on(snapshot_id) }
+}
+
+/// A guard of no index, if `table` has no tags of ours but such guards and anchors.
+pub fn last_guard(table: &Table) -> Option<OwnTag> {
+    let ours = tags(table);
+    let are_such = guarded_index(table).is_none()
+        && ours.iter().all(|it| it.is_anchor() || (it.is_guard && it.expires_at_ms.is_none()));
+    ours.into_iter().find(|it| are_such && it.is_guard)
+}
+
+/// The snapshot on which `update` sets a guard, if it does.
+pub(crate) fn guarded_by(update: &TableUpdate) -> Option<i64> {
+    let TableUpdate::SetSnapshotRef { ref_name, reference } = update else { return None };
+    ref_name.starts_with(GUARD_PREFIX).then_some(reference.snapshot_id)
 }
 
 /// The index that the guard of `table` was set for. Those of formats 1 to 3 do not say.

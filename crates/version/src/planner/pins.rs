@@ -15,8 +15,9 @@ use tokio::time::Instant;
 
 use crate::index::Index;
 use crate::index::ages::HoldAges;
+use crate::metadata::gaps::is_a_new_head;
 use crate::metadata::snapshots::needs_pin;
-use crate::metadata::tags::{OwnTag, guard_post, new_guard, new_pin, new_readers_pin, tags};
+use crate::metadata::tags::{self, OwnTag, guard_post, new_guard, new_pin, new_readers_pin};
 use crate::stored::holds::ReadSnapshot;
 use crate::times::overdue;
 
@@ -109,25 +110,14 @@ impl Pins {
     ///
     /// Ages count until `began`, before `index` was read. So whoever relied on a pin while it was
     /// young has published in time for `index` to show it, or has been paused for half a hold.
-    ///
-    /// If `post` `may_be_chosen` by an expiry that is under way, the new guard can go with it. The old one
-    /// then stays as a pin, so that `main` is [not left alone](crate::metadata::gaps).
-    pub fn updates(
-        &self,
-        index: &Index,
-        post: i64,
-        may_be_chosen: bool,
-        began: Instant,
-    ) -> Vec<TableUpdate> {
+    pub fn updates(&self, index: &Index, post: i64, began: Instant) -> Vec<TableUpdate> {
         let (table, metadata, all) = (&index.table, &index.table.metadata, tags(&index.table));
         let (guards, pins): (Vec<_>, Vec<_>) = all.into_iter().partition(|tag| tag.is_guard);
-        let are_last = may_be_chosen && guards.is_empty();
         let (mut released, staying): (Vec<_>, Vec<_>) =
-            pins.into_iter().partition(|pin| !are_last && self.has_served(index, post, pin, began));
+            pins.into_iter().partition(|pin| self.has_served(index, post, pin, began));
         let guarded = guards.iter().map(|guard| guard.snapshot_id);
-        let mut new: BTreeSet<_> = guarded
-            .filter(|&id| (may_be_chosen && id != post) || needs_pin(metadata, id, Some(post)))
-            .collect();
+        let mut new: BTreeSet<_> =
+            guarded.filter(|&id| needs_pin(metadata, id, Some(post))).collect();
         let mut keep = |id, others: &[i64]| {
             if !is_kept(metadata, id, new.iter().chain(others).chain([&post])) {
                 new.insert(id);
@@ -171,6 +161,19 @@ impl Pins {
         (age >= self.hold * LONGEST_PIN_HOLDS || (age >= self.hold && !is_needed()))
             && !index.state.holds.readings().iter().any(needs_it)
     }
+}
+
+/// Our tags but the anchors, which any commit may remove.
+fn tags(table: &Table) -> Vec<OwnTag> {
+    tags::tags(table).into_iter().filter(|tag| !tag.is_anchor()).collect()
+}
+
+/// Whether the guard has reached `post`, and so has made an anchor needless.
+pub(crate) fn has_a_needless_anchor(table: &Table, post: i64) -> bool {
+    let ours = tags::tags(table);
+    ours.iter().any(OwnTag::is_anchor)
+        && ours.iter().any(|tag| tag.is_guard && tag.snapshot_id == post)
+        && is_a_new_head(table, post)
 }
 
 /// The retained snapshots that nodes are reading, and that neither their own pin keeps nor a guard

@@ -8,21 +8,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use iceberg::TableUpdate;
-use iceberg::spec::MAIN_BRANCH;
 use lakepin_lake::{Catalog, Error as LakeError, Table};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use crate::commits::{commit_guarded, commit_guarded_if, erase, unmoved};
+use crate::commits::{commit_guarded, erase, unpinning};
 use crate::error::{Error, Result};
 use crate::index::Index;
 use crate::index::follower::Follower;
 use crate::metadata::gaps::SAFE_REMOVAL;
 use crate::metadata::lag::precedes;
-use crate::metadata::snapshots::oldest_first;
-use crate::metadata::tags::{guard_of_a_gap, guard_post, may_tag, tags};
+use crate::metadata::tags::{guard_post, is_our_name, last_guard, last_post, may_tag, tags};
 use crate::planner::pace::{CommitNeed, CommitPace};
-use crate::planner::pins::{Pins, unpinned};
+use crate::planner::pins::{Pins, has_a_needless_anchor, unpinned};
 use crate::rules::properties;
 use crate::times::{LONGEST_CATALOG_LAG, Timing, wall_clock_ms};
 
@@ -128,12 +126,10 @@ impl Books {
             Some(post) if may_tidy && self.pins.are_overdue(index, post, false) => {
                 Some(CommitNeed::Record)
             }
-            None if is_vacant(index)
-                && !tags(table).is_empty()
-                && guard_of_a_gap(table).is_none() =>
-            {
+            Some(post) if may_tidy && has_a_needless_anchor(table, post) => {
                 Some(CommitNeed::Record)
             }
+            None if is_vacant(index) && has_needless_tags(table) => Some(CommitNeed::Record),
             _ => is_outdated().then_some(CommitNeed::Record),
         }
     }
@@ -337,9 +333,6 @@ impl Recorder {
     }
 
     /// Commits the `record` and moves the guard to `post`, if there is one.
-    ///
-    /// A server applies an expiry whatever was tagged since that chose its victims. No expiry has chosen the
-    /// newest snapshot while it is the head, so the first try asserts that. Busy writers can defeat only that one.
     async fn send_with_tags(
         &self,
         index: &Index,
@@ -347,28 +340,12 @@ impl Recorder {
         record: &[TableUpdate],
         began: Instant,
     ) -> lakepin_lake::Result<Table> {
-        let (catalog, table) = (&self.follower.catalog, &index.table);
-        let with_record = |tagging: Vec<_>| [record.to_vec(), tagging].concat();
-        let Some(post) = post else {
-            let pins = tags(table).into_iter().filter(|tag| !tag.is_guard && is_vacant(index));
-            let updates = with_record(pins.map(|pin| pin.removal()).collect());
-            return commit_guarded(catalog, table, updates).await;
+        let tagging = match post {
+            Some(post) => self.books.lock().pins.updates(index, post, began),
+            None if is_vacant(index) => unpinning(&index.table),
+            None => Vec::new(),
         };
-        let updates = |may_be_chosen| {
-            with_record(self.books.lock().pins.updates(index, post, may_be_chosen, began))
-        };
-        let ours = tags(table);
-        let stays = ours.iter().any(|tag| tag.is_guard && tag.snapshot_id == post);
-        let may_be_chosen = !(catalog.has_races() || ours.is_empty() || stays);
-        let head = table.metadata.current_snapshot_id();
-        if may_be_chosen && head == oldest_first(table).pop() {
-            let is_head = vec![unmoved(table, MAIN_BRANCH)];
-            match commit_guarded_if(catalog, table, is_head, updates(false)).await {
-                Err(LakeError::Conflict(_)) => {}
-                outcome => return outcome,
-            }
-        }
-        commit_guarded(catalog, table, updates(may_be_chosen)).await
+        commit_guarded(&self.follower.catalog, &index.table, [record, &tagging].concat()).await
     }
 
     /// Commits what `index` calls for. It was read after `began`.
@@ -391,6 +368,12 @@ impl Recorder {
         self.books.lock().refuses_tags = post.is_some() && tags(&after).is_empty();
         Ok(after)
     }
+}
+
+/// Whether a table that serves no snapshot has more tags of ours than a last guard at its post.
+fn has_needless_tags(table: &Table) -> bool {
+    let post = last_guard(table).and(last_post(table, is_our_name));
+    tags(table).iter().any(|tag| Some(tag.snapshot_id) != post)
 }
 
 fn guard_of(table: &Table) -> Option<String> {

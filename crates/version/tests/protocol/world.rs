@@ -24,8 +24,13 @@ pub const CLONE_COMMITS: usize = 100_000;
 
 /// A drop and a purge with every safeguard waived that a user can waive.
 pub const DROP: DropOptions = DropOptions { purges: false, ..PURGE };
-pub const PURGE: DropOptions =
-    DropOptions { purges: true, needs_no_witness: true, forces: true, names_location: false };
+pub const PURGE: DropOptions = DropOptions {
+    purges: true,
+    needs_no_witness: true,
+    forces: true,
+    names_location: false,
+    removes_guard: true,
+};
 
 pub fn name() -> TableName {
     "robots.frames".parse().unwrap()

@@ -68,10 +68,9 @@ fn guard(table: &Table, is_indexed: bool) -> Option<Finding> {
             ),
         ));
     }
-    let finding = format!(
-        "{} has outlived its index",
-        lakepin_version::guard_of_a_gap(table).filter(|_| !is_indexed)?.name
-    );
+    // A copy's guard names its original's index, and has a finding of its own.
+    let left = lakepin_version::last_guard(table).or(tags.into_iter().find(OwnTag::is_of_a_trial));
+    let finding = format!("{} has outlived its index or trial", left.filter(|_| !is_indexed)?.name);
     Some(check.warning(finding, last_guards_remedy(&table.name)))
 }
 

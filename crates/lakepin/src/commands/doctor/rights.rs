@@ -1,10 +1,10 @@
 //! What the catalog lets us do, found by trying it.
 
-use iceberg::spec::{MAIN_BRANCH, SnapshotReference, SnapshotRetention};
-use iceberg::{TableRequirement, TableUpdate};
+use iceberg::TableUpdate;
+use iceberg::spec::{SnapshotReference, SnapshotRetention};
 use lakepin_blocks::ObjectId;
 use lakepin_lake::{Catalog, Error, Risk, Table, is_ignored_in_tables};
-use lakepin_version::{Index, fears_a_past_writer, leaves_a_gap, may_tag};
+use lakepin_version::{Index, fears_a_past_writer, may_tag};
 
 use super::catalog::{EXPIRY_REMEDY, UNPROTECTED};
 use super::{Check, Finding};
@@ -75,22 +75,24 @@ pub async fn commits(
     }
 }
 
-/// Sets a property and a tag as `index create` would, and removes them again.
+/// Sets a property and a tag as `index create` would. The tag goes within the same commit, since a table's
+/// last tag must not go during an expiry.
 async fn trial(catalog: &Catalog, table: &Table) -> Finding {
     let check = Check("commits");
-    let tag = format!("{PROBE_PROPERTY}-{}", ObjectId::random());
-    let tagging = tag_update(table, &tag).filter(|_| may_tag(table));
-    let mut outcome = probe(catalog, table, &tag, tagging.clone()).await;
-    if tagging.is_some() && matches!(outcome, Err(Error::Denied(_))) {
-        outcome = probe(catalog, table, &tag, None).await;
-    }
-    match outcome {
-        Ok(true) => check.ok("the catalog takes our properties and tags"),
-        Ok(false) if tagging.is_none() => check.ok("the catalog takes our properties"),
-        Ok(false) => check.warning(
-            format!("the catalog takes our properties but no tags, {UNPROTECTED}"),
-            format!("an index works without tags: {EXPIRY_REMEDY}. `lakepin keep` needs them"),
-        ),
+    let tagging = table.metadata.current_snapshot_id().filter(|_| may_tag(table)).map(passing_tag);
+    match probe(catalog, table, tagging.clone().unwrap_or_default()).await {
+        Ok(()) if tagging.is_some() => {
+            check.ok("the catalog takes our properties, and refuses no tag")
+        }
+        Ok(()) => check.ok("the catalog takes our properties"),
+        Err(Error::Denied(_)) if tagging.is_some() => match probe(catalog, table, Vec::new()).await
+        {
+            Ok(()) => check.warning(
+                format!("the catalog takes our properties but no tags, {UNPROTECTED}"),
+                format!("an index works without tags: {EXPIRY_REMEDY}. `lakepin keep` needs them"),
+            ),
+            Err(error) => refusal(error),
+        },
         Err(error) => refusal(error),
     }
 }
@@ -109,55 +111,20 @@ fn refusal(error: Error) -> Finding {
     }
 }
 
-fn tag_update(table: &Table, name: &str) -> Option<TableUpdate> {
-    let head = table.metadata.current_snapshot()?;
-    // If the trial is cut short, no expiry may remove the table's last tag.
-    let max_ref_age_ms = Some(i64::MAX);
-    let reference =
-        SnapshotReference::new(head.snapshot_id(), SnapshotRetention::Tag { max_ref_age_ms });
-    Some(TableUpdate::SetSnapshotRef { ref_name: name.to_owned(), reference })
+fn passing_tag(snapshot_id: i64) -> Vec<TableUpdate> {
+    let ref_name = format!("{PROBE_PROPERTY}-{}", ObjectId::random());
+    let retention = SnapshotRetention::Tag { max_ref_age_ms: Some(i64::MAX) };
+    let reference = SnapshotReference::new(snapshot_id, retention);
+    let setting = TableUpdate::SetSnapshotRef { ref_name: ref_name.clone(), reference };
+    vec![setting, TableUpdate::RemoveSnapshotRef { ref_name }]
 }
 
-/// Returns whether the catalog kept the `tag`.
-async fn probe(
-    catalog: &Catalog,
-    table: &Table,
-    tag: &str,
-    tagging: Option<TableUpdate>,
-) -> Result<bool, Error> {
+async fn probe(catalog: &Catalog, table: &Table, tagging: Vec<TableUpdate>) -> Result<(), Error> {
     let updates = [(PROBE_PROPERTY.to_owned(), String::new())].into();
-    let setting = [TableUpdate::SetProperties { updates }].into_iter().chain(tagging);
-    let tried = commit(catalog, table, setting.collect()).await?;
-    for _ in 1..COMMIT_TRIES {
-        let now = catalog.load(&table.name).await?;
-        let (r#ref, snapshot_id) = (MAIN_BRANCH.to_owned(), now.metadata.current_snapshot_id());
-        let is_head = vec![TableRequirement::RefSnapshotIdMatch { r#ref, snapshot_id }];
-        match catalog.commit(table, is_head, undoing(table, &now, tag)).await {
-            Err(Error::Conflict(_) | Error::CommitUnknown(_)) => {}
-            outcome => return outcome.map(|_| tried.refs.contains_key(tag)),
-        }
-    }
-    commit(catalog, table, undoing(table, &catalog.load(&table.name).await?, tag)).await?;
-    Ok(tried.refs.contains_key(tag))
-}
-
-/// Ends this trial, and any that failed before its end. Our `tag` stays if one of them has left a gap.
-fn undoing(before: &Table, now: &Table, tag: &str) -> Vec<TableUpdate> {
-    let is_of_a_trial =
-        before.refs.keys().any(|name| is_trial_tag(name)) || !leaves_a_gap(before, is_trial_tag);
-    let stays = is_of_a_trial && now.refs.contains_key(tag) && leaves_a_gap(now, is_trial_tag);
-    if stays {
-        tracing::warn!(tag, "this tag must outlast the next expiry: run doctor again after that");
-    }
-    let tags = now.refs.keys().filter(|name| is_trial_tag(name) && !(stays && *name == tag));
-    let removals = tags.map(|name| TableUpdate::RemoveSnapshotRef { ref_name: name.clone() });
-    let property = TableUpdate::RemoveProperties { removals: vec![PROBE_PROPERTY.into()] };
-    [property].into_iter().chain(removals).collect()
-}
-
-fn is_trial_tag(name: &str) -> bool {
-    let id = name.strip_prefix(PROBE_PROPERTY).and_then(|rest| rest.strip_prefix('-'));
-    id.is_some_and(|id| id.parse::<ObjectId>().is_ok())
+    commit(catalog, table, [vec![TableUpdate::SetProperties { updates }], tagging].concat())
+        .await?;
+    let removal = TableUpdate::RemoveProperties { removals: vec![PROBE_PROPERTY.into()] };
+    commit(catalog, table, vec![removal]).await.map(drop)
 }
 
 async fn commit(

@@ -1,6 +1,6 @@
 //! `lakepin index drop`.
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use itertools::Itertools;
 use lakepin_lake::{Catalog, TableName};
 use lakepin_version::{DropOptions, Dropped, Error, Index, SAFE_REMOVAL};
@@ -21,13 +21,16 @@ pub struct Args {
     /// Drop or purge it although no indexer can confirm that this catalog is no clone
     #[arg(long)]
     unwitnessed: bool,
+    /// Remove lakepin's last tag too. Give this only while no expiry of the table is running
+    #[arg(long)]
+    remove_guard: bool,
 }
 
 /// What to do about the guard that stays on a table without an index.
 pub fn last_guards_remedy(table: &TableName) -> String {
     format!(
-        "it keeps an expiry by Iceberg before 1.10 from deleting live data files. Expire the table's old \
-         snapshots, and then run `lakepin index drop {}`, which removes it once that is safe",
+        "it keeps one snapshot, so that an expiry by Iceberg before 1.10 deletes no live data files. \
+         While no expiry is running, `lakepin index drop {} --remove-guard` removes it",
         shell_word(&table.to_string())
     )
 }
@@ -35,7 +38,7 @@ pub fn last_guards_remedy(table: &TableName) -> String {
 /// Says so if a command has had to leave a guard on a table that has no index.
 pub async fn announce_a_last_guard(catalog: &Catalog, name: &TableName) {
     if let Ok(table) = catalog.load(name).await
-        && let Some(guard) = lakepin_version::guard_of_a_gap(&table)
+        && let Some(guard) = lakepin_version::last_guard(&table)
         && Index::load(catalog, name).await.is_err_and(|it| matches!(it, Error::NotIndexed(_)))
     {
         announce(format_args!("the tag {} stays: {}", guard.name, last_guards_remedy(name)));
@@ -43,9 +46,14 @@ pub async fn announce_a_last_guard(catalog: &Catalog, name: &TableName) {
 }
 
 pub async fn run(args: Args, catalog: &Catalog, names_location: bool) -> anyhow::Result<()> {
-    let Args { table, purge, force, unwitnessed } = args;
-    let options =
-        DropOptions { purges: purge, needs_no_witness: unwitnessed, forces: force, names_location };
+    let Args { table, purge, force, unwitnessed, remove_guard } = args;
+    let options = DropOptions {
+        purges: purge,
+        needs_no_witness: unwitnessed,
+        forces: force,
+        names_location,
+        removes_guard: remove_guard,
+    };
     let Dropped { staying, leaves_traces } =
         lakepin_version::drop_index(catalog, &table, options).await?;
     announce(format_args!("dropped the index of {table}"));
@@ -54,7 +62,7 @@ pub async fn run(args: Args, catalog: &Catalog, names_location: bool) -> anyhow:
             "lakepin may not commit to the table, so remove its properties and tags, whose names \
              start with lakepin, with an engine. If it has such tags, {SAFE_REMOVAL}"
         ));
-    } else {
+    } else if !remove_guard {
         announce_a_last_guard(catalog, &table).await;
     }
     let bind = format!("`lakepin index bind {}` undoes the drop", shell_word(&table.to_string()));
@@ -75,6 +83,16 @@ pub async fn run(args: Args, catalog: &Catalog, names_location: bool) -> anyhow:
     );
     if !staying.is_empty() {
         announce(format_args!("its files stay for seven days, or until --purge is given: {bind}"));
+    }
+    if remove_guard && let Some(guard) = lakepin_version::last_guard(&catalog.load(&table).await?) {
+        let cause = match leaves_traces {
+            true => "lakepin may not commit to the table",
+            false => {
+                "the table's history has a gap, behind which an expiry by Iceberg before 1.10 would \
+                 delete live data files. Expire the snapshots behind it, and run this again"
+            }
+        };
+        bail!(usage(format!("the tag {} stays, since {cause}", guard.name)));
     }
     Ok(())
 }
