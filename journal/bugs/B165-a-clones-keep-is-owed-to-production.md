@@ -1,4 +1,4 @@
-# B165: a clone's repeated keep is owed to production (open)
+# B165: a clone's repeated keep is owed to production
 
 **Found by** a model tester, at d9e99e2c.
 
@@ -6,6 +6,8 @@
 
 **Cause.** That `keep` makes no commit, so `confirm` notes a metadata file that both catalogs have had.
 
-**Fix.** None was tried. A `keep` without a commit could note no file, but must then leave an earlier note of its address as it is.
+**Fix.** A `keep` that finds its tag in place notes no metadata file, so it is owed only at its own address. It leaves an earlier note of that address as it is.
 
-**Test.** `test_a_clones_repeated_keep_is_not_owed_to_production` is expected to fail.
+**Cost.** If a `keep` at an unbound address of the same catalog is killed after its commit and run again, only that address reports a later loss of the name.
+
+**Test.** `test_a_clones_repeated_keep_is_not_owed_to_production`, which fails on the code before.

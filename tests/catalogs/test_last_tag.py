@@ -104,7 +104,9 @@ def test_nobody_is_advised_to_drop_a_live_index_for_the_sake_of_a_last_guard(own
     own_lake.lakepin("keep", NAME, "paper")
     (guard,) = set(tags(table)) - {"paper"}
     head = leave_a_gap(table)
-    table.manage_snapshots().create_tag(head, "lakepin-head-0-1", ENDLESS).remove_tag(guard).commit()
+    table.manage_snapshots().create_tag(head, "lakepin-head-0-1", ENDLESS).remove_tag(
+        guard
+    ).commit()
     assert "index drop" not in own_lake.lakepin("keep", NAME, "paper", "--release").stdout
     assert "outlived" not in own_lake.lakepin("doctor", NAME, "--json", check=False).stdout
 
@@ -184,7 +186,9 @@ def test_a_kept_tag_is_not_left_alone_with_a_gap_on_a_table_without_a_head(own_l
 
 
 @pytest.mark.parametrize("command", [["create", NAME, *FRAME_INDEX], ["drop", NAME]])
-def test_on_rest_a_command_that_misses_the_head_leaves_the_guards_snapshot_tagged(own_lake, command):
+def test_on_rest_a_command_that_misses_the_head_leaves_the_guards_snapshot_tagged(
+    own_lake, command
+):
     table, catalog = indexed_without_indexers(own_lake), Delaying(own_lake.catalog)
     guarded = table.metadata.current_snapshot_id
     if "create" in command:
@@ -273,7 +277,9 @@ def test_an_expiry_of_any_length_spares_a_tag_beside_writers_that_never_pause(ow
         writer.append(table, frames(10, 10))
         # Each later snapshot has been without a ref, so an expiry may have chosen it.
         eventually(lambda: len(heads) > 6)
-        assert (first, ENDLESS) in [(it.snapshot_id, it.max_ref_age_ms) for it in tags(table).values()]
+        assert (first, ENDLESS) in [
+            (it.snapshot_id, it.max_ref_age_ms) for it in tags(table).values()
+        ]
         is_busy.clear()
         eventually(lambda: first not in pins(table))
 

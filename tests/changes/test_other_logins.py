@@ -15,7 +15,7 @@ from changes.catalogs import (
 )
 from changes.checks import check, check_exact, index_status, outcome
 from changes.test_followed_columns import change, expire_schemas
-from harness import eventually, frames, known_bug
+from harness import eventually, frames
 from pyiceberg.types import StringType
 
 OWN_INDEX = ("index", "create", NAME, "--filter=frame_id", "--index-location=s3://lake/own")
@@ -168,7 +168,6 @@ def test_a_clone_that_may_not_write_to_productions_folder_can_get_an_index(own_s
     lake.lakepin(*OWN_INDEX, clone, "--unwitnessed")
 
 
-@known_bug("B165")
 def test_a_clones_repeated_keep_is_not_owed_to_production(own_service):
     service = own_service(nodes=1)
     lake, (table, _) = service.lake, indexed(service)

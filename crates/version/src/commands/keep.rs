@@ -64,30 +64,43 @@ pub async fn keep(
     owe(&mut noted, name, mark.map(|mark| (snapshot_id, mark)));
     let record = index.may_commit().then_some(&noted);
     let tagged = set_tag(catalog, table, record, name, snapshot_id, mark).await?;
-    confirm(catalog, &index, &tagged, name, snapshot_id, mark).await?;
+    let is_new = mark_in(table, name) != mark_in(&tagged, name);
+    confirm(catalog, &index, &tagged, is_new, name, snapshot_id, mark).await?;
     Ok(snapshot_id)
 }
 
-/// Notes that the tag `name`, which the table has had when it was `tagged`, is owed to the user.
+/// Notes that the tag `name`, which the table has had when it was `tagged`, is owed to the user. Unless
+/// the tag `is_new`, a clone may share that state of the table with its original.
 async fn confirm(
     catalog: &Catalog,
     index: &Index,
     tagged: &Table,
+    is_new: bool,
     name: &str,
     snapshot_id: i64,
     mark: Option<TagMark>,
 ) -> Result<()> {
     let note = |stored: &mut Registration| {
-        forget_elsewhere(stored, index, name);
-        stored
-            .notes
-            .released_elsewhere
-            .retain(|it| !(it.is_of(name, snapshot_id) && it.holds_for(tagged, index.address())));
+        let is_its = |it: &DoneElsewhere| {
+            it.is_of(name, snapshot_id) && it.holds_for(tagged, index.address())
+        };
+        let is_repeated = !is_new
+            && !index.is_bound()
+            && stored
+                .notes
+                .kept_elsewhere
+                .iter()
+                .any(|it| is_its(it) && it.addresses.iter().eq([index.address()]));
+        if !is_repeated {
+            forget_elsewhere(stored, index, name);
+        }
+        stored.notes.released_elsewhere.retain(|it| !is_its(it));
         if index.is_bound() {
             owe(stored, name, mark_in(tagged, name).or(mark).map(|mark| (snapshot_id, mark)));
-        } else {
+        } else if !is_repeated {
             // The real table would seem to have lost a tag that only a clone has had.
-            let kept = DoneElsewhere::new(name, snapshot_id, Some(tagged), index.address());
+            let kept =
+                DoneElsewhere::new(name, snapshot_id, is_new.then_some(tagged), index.address());
             stored.notes.kept_elsewhere.push(kept);
         }
         stored.notes.forget_idle_releases();
@@ -266,7 +279,7 @@ pub async fn release(catalog: &Catalog, table: &Table, name: &str) -> Result<i64
         // Another command may have kept the name again in between.
         let now = reloaded(catalog, table).await?;
         if let Some(tag) = now.refs.get(name).filter(|it| !it.is_branch()) {
-            confirm(catalog, index, &now, name, tag.snapshot_id, None).await?;
+            confirm(catalog, index, &now, true, name, tag.snapshot_id, None).await?;
         }
     }
     Ok(snapshot_id)
