@@ -1,6 +1,6 @@
 # H7: lakepin stopped the lake's writers
 
-**What users can still meet.** Indexers look for abandoned Hive locks only on the tables that they follow, so a killed `index create` or `index drop` leaves writers waiting until its lock lapses. A look at all locks of the metastore would close that, and was not tried. The marked test in `test_locks.py` shows it.
+**What users can still meet.** A killed command's Hive lock stays until it lapses if no indexer runs, or if the command had `risk-late-commits`.
 
 **The limit.** A commit of lakepin's can fail a writer's commit that is not retried, such as Spark's `ALTER TABLE`, or on REST a transaction that stays open for over a minute. The writer gets an error, and must run it again.
 
@@ -37,6 +37,12 @@ On REST, some commits cannot wait: the release of a pin that is 12 hours overdue
 A killed command's Hive lock cannot be told from a paused one's. But since [B79](B79-a-live-indexer-loses-its-hive-lock.md) no command confirms a swap that has outlived its lock, so commands now renew their locks, and indexers free them too
 (`test_an_indexer_frees_the_hive_lock_of_a_command_that_was_killed`). The lock of a command with `risk-late-commits` is never freed, since nothing else holds its swap back. Readers' pins (B3) get no commit of their own on REST outside the 45 s.
 The last two tests of `test_writers.py` show the limit. A pause of the whole container also stops the child, and [H49](H49-pause-inside-a-sqlite-statement.md) is about pauses inside other statements.
+
+**A killed `index create` or `index drop`** left its lock on a table that no indexer follows. Each indexer now also asks for the locks of all tables every 10 s, and frees those of lakepin by the same rule.
+The case `create` of `test_an_indexer_frees_the_hive_lock_of_a_command_that_was_killed` fails on the code before.
+
+**Why the lock of `risk-late-commits` must stay.** Nobody else has checked this yet. Take two runs in which such a command holds the lock and then falls silent. In one it is killed before its swap, and in the other its swap is still on its way.
+The metastore shows the same in both. If the lock is freed in the second, a writer can commit and the unchecked swap then undoes that commit. So it is freed in neither. The refusal is the default, since only that setting allows such a swap.
 
 **Cost.** On REST, a pin on an idle table stays until the next snapshot, or until an expiry that honours its maximum age. A locked retry on SQLite starts a process.
 Hive gets one `show_locks` every 2 s for each indexed table and each indexer. Looks by every indexer caused [B79](B79-a-live-indexer-loses-its-hive-lock.md). The parts are new in format 4.

@@ -11,7 +11,7 @@ from threading import Barrier, Event, Lock
 
 import pytest
 import sqlalchemy
-from harness import FRAME_INDEX, LAKEPIN, Lake, Service, eventually, frames, known_bug
+from harness import FRAME_INDEX, LAKEPIN, Lake, Service, eventually, frames
 from harness.outside import postgres
 from harness.processes import free_ports
 from harness.relay import Cut, Relay
@@ -120,9 +120,7 @@ def test_a_command_that_is_ended_in_a_commit_leaves_no_hive_lock(
     assert metastore.locks == others
 
 
-@pytest.mark.parametrize(
-    "is_indexed", [pytest.param(False, marks=known_bug("H7")), True], ids=["create", "keep"]
-)
+@pytest.mark.parametrize("is_indexed", [False, True], ids=["create", "keep"])
 def test_an_indexer_frees_the_hive_lock_of_a_command_that_was_killed(
     own_lake, metastore, is_indexed
 ):

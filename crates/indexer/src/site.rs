@@ -168,7 +168,7 @@ impl Site {
     pub async fn follow(&self) {
         let read_table = || async {
             // Every indexer does, since the lock may be the planner's.
-            self.catalog.free_abandoned_locks(&self.table());
+            self.catalog.free_abandoned_locks(Some(&self.table()));
             self.follower.refresh_table().await?;
             *self.heard_catalog_at.lock() = Instant::now();
             Ok(true)

@@ -61,7 +61,15 @@ pub async fn run(
             sleep(DISCOVERY_INTERVAL).await;
         }
     };
+    // A command that was killed may have left its lock on a table without an index.
+    let free_locks = async {
+        loop {
+            catalog.free_abandoned_locks(None);
+            sleep(DISCOVERY_INTERVAL).await;
+        }
+    };
     tokio::select! {
+        () = free_locks => {}
         () = shutdown => stop.cancel(),
         () = discover => {}
     }

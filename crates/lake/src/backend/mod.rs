@@ -67,7 +67,7 @@ pub trait Backend: Send + Sync {
     }
 
     /// See [`Catalog::free_abandoned_locks`](crate::Catalog::free_abandoned_locks).
-    fn free_abandoned_locks(&self, _: &Table) {}
+    fn free_abandoned_locks(&self, _: Option<&Table>) {}
 
     /// See [`Catalog::hang_up`](crate::Catalog::hang_up).
     async fn hang_up(&self) {}

@@ -111,7 +111,7 @@ pub(super) trait Pointers: Send + Sync + 'static {
     }
 
     /// As [`Backend::free_abandoned_locks`].
-    fn free_abandoned_locks(&self, _: &Table) {}
+    fn free_abandoned_locks(&self, _: Option<&Table>) {}
 
     /// Locks the table's pointer, if the catalog can do so although writers ask for no lock.
     async fn take_turn(&self, _: &TableName) -> Result<Option<Box<dyn PointerLock>>> {
@@ -322,7 +322,7 @@ impl<P: Pointers> Backend for PointerCatalog<P> {
         self.writers_waits.lock().remove(name).unwrap_or_default()
     }
 
-    fn free_abandoned_locks(&self, table: &Table) {
+    fn free_abandoned_locks(&self, table: Option<&Table>) {
         self.pointers.free_abandoned_locks(table);
     }
 

@@ -149,9 +149,9 @@ impl Catalog {
         self.loader.backend.stamps_commits()
     }
 
-    /// Frees the locks on `table` that dead or paused indexers have left, in the background.
-    /// It is meant to be called often, and makes a request only now and then.
-    pub fn free_abandoned_locks(&self, table: &Table) {
+    /// Frees the locks on `table` that dead or paused indexers have left, in the background. Without
+    /// a table, it looks at all of them. It is meant to be called often, and makes a request only now and then.
+    pub fn free_abandoned_locks(&self, table: Option<&Table>) {
         self.loader.backend.free_abandoned_locks(table);
     }
 

@@ -19,12 +19,14 @@ use super::thrift::SILENCE_LIMIT;
 use crate::Result;
 
 const LOOK_GAP: Duration = Duration::from_secs(2);
+/// The locks of all tables can be many, and only those of commands need that look.
+const WIDE_LOOK_GAP: Duration = Duration::from_secs(10);
 const RENEWAL_PAUSE: Duration = Duration::from_secs(2);
 /// A lock whose holder has shown no sign of life for this long is abandoned.
 const ABANDONED_AFTER: Duration = SILENCE_LIMIT.saturating_add(RENEWAL_PAUSE);
 
-/// A database, and a table in it.
-type HiveTable = (String, String);
+/// A database and a table in it, or else all tables.
+type HiveTable = Option<(String, String)>;
 
 /// Shows that the holder of `lock` is alive, until the result is dropped.
 pub fn renew(pool: Arc<Pool>, lock: i64) -> Sender<()> {
@@ -58,7 +60,7 @@ impl Looks {
         let mut looks = self.0.lock();
         let first = || Some(Look { ended: Instant::now(), found: Vec::new() });
         let due = looks.entry(table.clone()).or_insert_with(first).take_if(|last| {
-            last.ended.elapsed() >= LOOK_GAP
+            last.ended.elapsed() >= if table.is_some() { LOOK_GAP } else { WIDE_LOOK_GAP }
                 || last.found.iter().any(|seen| seen.since.elapsed() >= ABANDONED_AFTER)
         });
         due.map(|last| last.found)
@@ -78,12 +80,13 @@ impl Looks {
 /// Returns those that may yet be abandoned.
 fn free_abandoned(
     pool: &Pool,
-    (database, name): &HiveTable,
+    table: &HiveTable,
     before: &[SilentLock],
 ) -> Result<Vec<SilentLock>> {
     // The wait for the reply must not count as a holder's silence.
     let asked = Instant::now();
-    let locks = pool.repeatable(|hive| hive.locks(database, name))?;
+    let table = table.as_ref().map(|(database, name)| (&**database, &**name));
+    let locks = pool.repeatable(|hive| hive.locks(table))?;
     let mut left = Vec::new();
     let may_go =
         |lock: &Lock| [INDEXER, CHECKED_COMMAND].iter().any(|it| lock.agent.starts_with(it));
@@ -92,7 +95,7 @@ fn free_abandoned(
         let since = unchanged.map_or_else(Instant::now, |seen| seen.since);
         if asked.saturating_duration_since(since) >= ABANDONED_AFTER {
             pool.repeatable(|hive| hive.unlock(lock.id))?;
-            tracing::warn!(database, name, lock.id, "freed a lock that lakepin had left");
+            tracing::warn!(?table, lock.id, "freed a lock that lakepin had left");
         } else {
             left.push(SilentLock { lock, since });
         }

@@ -245,10 +245,14 @@ impl Connection {
         }
     }
 
-    pub fn locks(&mut self, database: &str, name: &str) -> Result<Vec<Lock>> {
+    /// Those of one `table` in its database, or else all.
+    pub fn locks(&mut self, table: Option<(&str, &str)>) -> Result<Vec<Lock>> {
         const LAST_HEARTBEAT: i16 = 8;
         const AGENT: i16 = 13;
-        let request = ThriftValue::fields([(1, database.into()), (2, name.into())]);
+        let request = match table {
+            Some((database, name)) => ThriftValue::fields([(1, database.into()), (2, name.into())]),
+            None => ThriftValue::fields([]),
+        };
         let shown = self.demand("show_locks", vec![request])?;
         let read = |lock: &ThriftValue| match (lock.field(1)?, lock.field(LAST_HEARTBEAT)?) {
             (&ThriftValue::I64(id), &ThriftValue::I64(last_heartbeat_ms)) => {

@@ -183,11 +183,11 @@ impl Pointers for Hive {
         self.own_locks.close().await;
     }
 
-    fn free_abandoned_locks(&self, table: &Table) {
-        let properties = table.metadata.properties().get_key_value(TAKES_LOCKS);
+    fn free_abandoned_locks(&self, table: Option<&Table>) {
+        let properties = table.and_then(|it| it.metadata.properties().get_key_value(TAKES_LOCKS));
         let properties = properties.into_iter().map(|(key, value)| (key.clone(), value.clone()));
         if flag(&properties.collect(), TAKES_LOCKS).unwrap_or(self.takes_locks)
-            && let Ok(table) = parts(&table.name)
+            && let Ok(table) = table.map(|it| parts(&it.name)).transpose()
             && let Some(before) = self.looks.take_if_due(&table)
         {
             let (looks, pool) = (self.looks.clone(), self.pool.clone());

@@ -104,7 +104,7 @@ impl Pool {
         asked.inspect(|_| self.give_back(borrowed)).or_else(|error| {
             let search = |pause_s| {
                 std::thread::sleep(Duration::from_secs(pause_s));
-                let locks = self.repeatable(|hive| hive.locks(database, name)).ok()?;
+                let locks = self.repeatable(|hive| hive.locks(Some((database, name)))).ok()?;
                 Some(locks.iter().find(|lock| lock.agent == agent)?.id)
             };
             let may_exist = error.is_transient();
