@@ -3,7 +3,7 @@
 from contextlib import suppress
 
 import pytest
-from changes.catalogs import catalog_at, copy_catalog, outlast_the_log
+from changes.catalogs import await_record, catalog_at, copy_catalog, outlast_the_log
 from changes.checks import index_status, pins
 from harness import Refused, Service, eventually, frames, known_bug
 
@@ -95,6 +95,39 @@ def test_an_old_trino_is_remembered_when_the_table_has_forgotten_it(own_lake):
     for verb, *flags in [["alter", "--text=notes"], ["bind"], ["drop"], ["create", "--text=notes"]]:
         lake.lakepin("index", verb, NAME, *flags)
     assert table.refresh().metadata_location == written
+
+
+def append_like_java(table, rows, **summary):
+    """Its manifest list has the key that Java writes into the header."""
+    with table.refresh().transaction() as change:
+        change.append(rows, snapshot_properties={"changed-partition-count": "1"} | summary)
+        location = change.table_metadata.current_snapshot().manifest_list
+        with table.io.new_input(location).open() as file:
+            content = file.read()
+        with table.io.new_output(location).create(overwrite=True) as file:
+            file.write(content[:4] + b"\x02\x1ciceberg.schema\x04{}" + content[4:])
+
+
+@pytest.mark.parametrize("key", ["other", "iceberg-version", "spark.app.id"])
+def test_an_old_java_writer_that_names_no_engine_meets_no_commands_commit(own_lake, key):
+    table = own_lake.create_table(NAME, frames(0, 10))
+    append_like_java(table, frames(10, 10), **{key: "1"})
+    table.append(frames(20, 10), snapshot_properties={"changed-partition-count": "1"})
+    written = table.metadata_location
+    own_lake.lakepin("doctor", NAME)
+    own_lake.lakepin("index", "create", NAME, "--filter=frame_id")
+    assert (table.refresh().metadata_location == written) == (key == "other")
+
+
+def test_nor_an_indexers(own_lake):
+    table, service = own_lake.create_table(NAME, frames(0, 10)), Service(own_lake, nodes=1)
+    service.index(table, "--filter=frame_id")
+    await_record(own_lake, table)
+    append_like_java(table, frames(10, 10))
+    written = table.metadata_location
+    service.catch_up(table)
+    assert table.refresh().metadata_location == written
+    assert not index_status(own_lake, table)["commits"]
 
 
 @known_bug("L60")

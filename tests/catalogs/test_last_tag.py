@@ -284,14 +284,41 @@ def test_an_expiry_of_any_length_spares_a_tag_beside_writers_that_never_pause(ow
         eventually(lambda: first not in pins(table))
 
 
-@known_bug("L80")
-def test_the_guard_of_an_earlier_release_does_not_age_where_commits_are_withheld(own_lake):
-    table = indexed_without_indexers(own_lake)
+def with_an_ageing_guard(lake, properties, summary):
+    table = indexed_without_indexers(lake)
     ((name, guard),) = tags(table).items()
     table.manage_snapshots().create_tag(guard.snapshot_id, name, 24 * 3_600_000).commit()
-    table.append(frames(10, 10), snapshot_properties={"trino_query_id": "1"})
+    with table.transaction() as change:
+        change.set_properties(properties).append(frames(10, 10), snapshot_properties=summary)
+    return table
+
+
+@pytest.mark.parametrize(
+    "properties",
+    [
+        {"owner": "trino"},
+        pytest.param(
+            {"write.metadata.delete-after-commit.enabled": "true"}, marks=known_bug("L80")
+        ),
+    ],
+    ids=["old trino", "no consent"],
+)
+def test_the_guard_of_an_earlier_release_does_not_age_where_commits_are_withheld(
+    own_lake, properties
+):
+    table = with_an_ageing_guard(own_lake, properties, {"trino_query_id": "1"})
     Service(own_lake, nodes=1).catch_up(table)
-    assert ENDLESS in ages(table)
+    eventually(lambda: ages(table) == [ENDLESS], timeout=20 if "owner" not in properties else 120)
+
+
+def test_but_not_while_an_old_writer_may_be_merging_manifests(own_lake):
+    merges = {"commit.manifest.min-count-to-merge": "3"}
+    table = with_an_ageing_guard(own_lake, merges, {"trino_query_id": "1"})
+    service = Service(own_lake, nodes=1)
+    service.catch_up(table)
+    writer.append(table, frames(20, 10))
+    service.catch_up(table)
+    assert ENDLESS not in ages(table)
 
 
 @pytest.mark.parametrize("command", [["index", "drop", NAME], ["keep", NAME, "paper", "--release"]])

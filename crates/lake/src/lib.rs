@@ -13,6 +13,7 @@ mod defaults;
 mod discovery;
 mod loader;
 mod metadata;
+mod old_writers;
 mod parsed;
 mod risks;
 mod snapshot;

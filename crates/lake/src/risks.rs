@@ -46,8 +46,8 @@ impl Risk {
                  a writer's"
             }
             Self::OldTrino => {
-                "a Trino that may use Iceberg 1.4.0 to 1.4.2 has written to the table, and those \
-                 can lose a statement's rows when they meet another commit"
+                "a Trino or another Java program that may use Iceberg 1.4.0 to 1.4.2 has written to \
+                 the table, and those can lose a statement's rows when they meet another commit"
             }
             Self::Clone => {
                 "the table has write.metadata.delete-after-commit.enabled, so the server deletes a \
@@ -61,7 +61,7 @@ impl Risk {
         let condition = match self {
             Self::LateCommit => "to accept that risk",
             Self::OldTrino => {
-                "set the table's commit.manifest-merge.enabled to false. Or, if no such Trino \
+                "set the table's commit.manifest-merge.enabled to false. Or, if no such program \
                  writes to it"
             }
             Self::Clone => "if it is no clone",

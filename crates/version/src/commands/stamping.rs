@@ -83,11 +83,14 @@ pub(crate) fn stamp_stays<'a>(
     }
 }
 
-/// Whether a commit to `table` would run [`Risk::OldTrino`], by its metadata log or the notes of any index.
+/// Whether a commit to `table` would run [`Risk::OldTrino`], by its metadata log, its manifest lists or the
+/// notes of any index.
 pub async fn fears_a_past_writer(catalog: &Catalog, table: &Table) -> Result<bool> {
+    let snapshots = table.metadata.snapshots().cloned().collect();
     Ok(table.fears_old_trino
         && (indexes_of(catalog, table).await?.iter().any(|it| it.notes.has_had_old_trino)
-            || has_had_old_trino(table).await?))
+            || has_had_old_trino(table).await?
+            || table.shows_old_java(snapshots).await?))
 }
 
 /// Settles whether `index`, which has just been bound to `table`, will be stamped. Fails if it cannot

@@ -45,8 +45,7 @@ pub(super) fn with_due_notes(
     if !noted.notes.planners.contains(&address) {
         noted.notes.planners.push(address.clone());
     }
-    // Any other address may be a clone's, whose writers are not the original's.
-    if index.is_bound() || noted.notes.planners.first() == Some(&address) {
+    if index.has_the_originals_writers(&noted.notes) {
         noted.notes.has_had_old_trino |= shows_old_trino(metadata);
     }
     noted.notes.settle(&index.table, &address, index.is_bound());

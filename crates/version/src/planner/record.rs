@@ -19,6 +19,7 @@ use crate::index::follower::Follower;
 use crate::metadata::gaps::SAFE_REMOVAL;
 use crate::metadata::lag::precedes;
 use crate::metadata::tags::{guard_post, is_our_name, last_guard, last_post, may_tag, tags};
+use crate::planner::old_writers::OldWriters;
 use crate::planner::pace::{CommitNeed, CommitPace};
 use crate::planner::pins::{Pins, has_a_needless_anchor, unpinned};
 use crate::rules::properties;
@@ -39,6 +40,7 @@ pub(crate) struct Recorder {
     /// Held during each commit.
     turn: Arc<tokio::sync::Mutex<()>>,
     books: Mutex<Books>,
+    old_writers: tokio::sync::Mutex<OldWriters>,
 }
 
 struct Books {
@@ -48,6 +50,8 @@ struct Books {
     refuses_tags: bool,
     /// Whether the table has had a tag of ours. No denial then shows that the catalog takes none.
     has_seen_tags: bool,
+    /// Whether a manifest list has shown a writer that must meet no commit.
+    has_seen_old_writer: bool,
     catalog: Catalog,
     /// Whether the last try found the index gone. A version then fails, and must not wait.
     is_dropped: bool,
@@ -76,8 +80,12 @@ impl Books {
         }
     }
 
+    fn may_commit(&self, index: &Index) -> bool {
+        index.may_commit() && !(self.has_seen_old_writer && index.table.fears_old_trino)
+    }
+
     fn takes_tags(&self, index: &Index) -> bool {
-        index.may_commit() && !self.refuses_tags && may_tag(&index.table)
+        self.may_commit(index) && !self.refuses_tags && may_tag(&index.table)
     }
 
     fn waits_for_tags(&self, index: &Index) -> bool {
@@ -108,7 +116,9 @@ impl Books {
         let is_unseen = |(after, at): &(Table, Instant)| {
             precedes(table, after) && at.elapsed() < LONGEST_CATALOG_LAG
         };
-        if !index.may_commit() || index.may_lag() || self.committed.as_ref().is_some_and(is_unseen)
+        if !self.may_commit(index)
+            || index.may_lag()
+            || self.committed.as_ref().is_some_and(is_unseen)
         {
             return None;
         }
@@ -172,13 +182,20 @@ impl Recorder {
             pins,
             refuses_tags: false,
             has_seen_tags: false,
+            has_seen_old_writer: false,
             catalog: follower.catalog.clone(),
             is_dropped: false,
             complaint: String::new(),
             committed: None,
             settled_guard: None,
         });
-        Self { follower, hold: timing.hold, turn: Arc::default(), books }
+        Self {
+            follower,
+            hold: timing.hold,
+            turn: Arc::default(),
+            books,
+            old_writers: Default::default(),
+        }
     }
 
     /// Whether a version of the snapshot `next` would have to wait for tags before it is served.
@@ -253,6 +270,10 @@ impl Recorder {
     /// Commits if there is something to commit, and it is time. Otherwise it makes no request.
     pub async fn tend(&self) -> Result<()> {
         let _turn = self.turn.lock().await;
+        let (catalog, index) = (&self.follower.catalog, self.follower.latest());
+        if let Err(error) = self.old_writers.lock().await.rescue_guard(catalog, &index).await {
+            tracing::warn!(%error, "cannot replace a guard that can age out: run `lakepin doctor`");
+        }
         self.commit_if_due().await
     }
 
@@ -270,6 +291,16 @@ impl Recorder {
     async fn commit(&self) -> Result<()> {
         let began = Instant::now();
         self.follower.refresh_state().await?;
+        // It takes too long to come between our last read of the table and the commit.
+        if self
+            .old_writers
+            .lock()
+            .await
+            .show(&self.follower.catalog, &self.follower.latest())
+            .await?
+        {
+            self.books.lock().has_seen_old_writer = true;
+        }
         self.await_opening().await?;
         let index = self.follower.latest();
         let Some(need) = self.books.lock().need(&index) else { return Ok(()) };

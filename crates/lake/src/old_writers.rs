@@ -1,0 +1,59 @@
+//! What a table's manifest lists tell of [the writers that mishandle a conflict](crate::Risk::OldTrino).
+
+use futures::{StreamExt, stream};
+use iceberg::spec::{Snapshot, SnapshotRef};
+
+use crate::metadata::manifests_without_list;
+use crate::{Result, Table};
+
+const PARALLEL_READS: usize = 32;
+/// The header of a manifest list is shorter.
+const HEADER_BYTES: u64 = 32 << 10;
+/// Only Iceberg's Java library writes this key into that header. Its length comes first.
+const JAVAS_KEY: &[u8] = b"\x1ciceberg.schema";
+/// Iceberg began to name its version only after the fix, and the writes that name a job use no transaction.
+const HARMLESS_KEYS: [&str; 3] = ["iceberg-version", "spark.app.id", "flink.job-id"];
+const DEFAULT_COUNT_TO_MERGE: usize = 100;
+/// How many manifests a transaction is taken to add at most.
+const NEW_MANIFESTS: usize = 10;
+
+impl Table {
+    /// Whether one of these `snapshots` may come from a transaction of Iceberg 1.4.0 to 1.4.2.
+    pub async fn shows_old_java(&self, snapshots: Vec<SnapshotRef>) -> Result<bool> {
+        let suspects = snapshots.iter().filter(|it| may_be_of_old_java(it));
+        let reads: Vec<_> = suspects
+            .map(|it| self.storage.get_range(it.manifest_list(), 0..HEADER_BYTES))
+            .collect();
+        let mut headers = stream::iter(reads).buffer_unordered(PARALLEL_READS);
+        while let Some(header) = headers.next().await {
+            match header {
+                Ok(bytes) if is_of_java(&bytes) => return Ok(true),
+                Err(error) if error.is_transient() && !error.is_out_of_reach() => {
+                    return Err(error);
+                }
+                _ => {}
+            }
+        }
+        Ok(false)
+    }
+
+    /// Whether a transaction that began at the head would merge no manifests. It then survives a conflict.
+    pub async fn is_far_from_a_merge(&self) -> Result<bool> {
+        let Some(head) = self.metadata.current_snapshot_id() else { return Ok(true) };
+        let set = self.metadata.properties().get("commit.manifest.min-count-to-merge");
+        let least = set.map_or(DEFAULT_COUNT_TO_MERGE, |it| it.trim().parse().unwrap_or(0));
+        Ok(self.manifests(head).await?.len() + NEW_MANIFESTS < least)
+    }
+}
+
+/// Java counts the changed partitions even of a table that has none.
+fn may_be_of_old_java(snapshot: &Snapshot) -> bool {
+    let summary = &snapshot.summary().additional_properties;
+    summary.contains_key("changed-partition-count")
+        && !HARMLESS_KEYS.iter().any(|key| summary.contains_key(*key))
+        && manifests_without_list(snapshot.manifest_list()).is_none()
+}
+
+fn is_of_java(header: &[u8]) -> bool {
+    header.windows(JAVAS_KEY.len()).any(|it| it == JAVAS_KEY)
+}
