@@ -99,6 +99,16 @@ def test_a_rollback_behind_a_gap_does_not_hide_it(own_lake):
     assert remove_guard(own_lake) == 2 and tags(table)
 
 
+def test_nor_does_a_branch_that_starts_behind_it(own_lake):
+    table = indexed_without_indexers(own_lake)
+    table.manage_snapshots().create_branch(table.metadata.current_snapshot_id, "audit").commit()
+    table.append(frames(50, 10), branch="audit")
+    leave_a_gap(table)
+    own_lake.lakepin("index", "drop", NAME)
+    assert pins(table)
+    assert remove_guard(own_lake) == 2 and pins(table)
+
+
 def test_nobody_is_advised_to_drop_a_live_index_for_the_sake_of_a_last_guard(own_lake):
     table = indexed_without_indexers(own_lake)
     own_lake.lakepin("keep", NAME, "paper")

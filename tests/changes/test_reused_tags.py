@@ -2,6 +2,7 @@
 
 import pyarrow as pa
 import pytest
+from changes import writer
 from changes.catalogs import NAME, await_a_look, copy_catalog, point_at, stop
 from changes.checks import outcome
 from formats.histories import towels
@@ -52,6 +53,21 @@ def test_only_a_restore_brings_back_a_released_tags_definition(own_service, even
         assert towels(service, ref="paper") == 1
     else:
         assert eventually(lambda: outcome(service, table, snapshot={"ref": "paper"})) == "not_found"
+
+
+def test_a_lost_name_is_kept_again_only_on_its_own_snapshot(own_service):
+    """W200."""
+    service = own_service(nodes=1)
+    lake = service.lake
+    table = lake.create_table(NAME, pa.table({"notes": ["towel"]}))
+    service.index(table, "--text=notes")
+    lake.lakepin("keep", NAME, "paper")
+    table.refresh().manage_snapshots().remove_tag("paper").commit()
+    head = writer.append(table, pa.table({"notes": ["towel"]}))
+    service.catch_up(table)
+    assert lake.lakepin("keep", NAME, "paper", f"--snapshot={head}", check=False).returncode == 2
+    lake.lakepin("keep", NAME, "paper")
+    assert towels(service, ref="paper") == 1
 
 
 @pytest.mark.parametrize("place", [[], ["--index-location=s3://lake/own"]])

@@ -53,7 +53,7 @@ pub async fn keep(
     require_consent(catalog, table, Some(&index)).await?;
     let snapshot_id = match named(table) {
         Some(named) => named,
-        None => servable(&index, snapshot_id).await?,
+        None => servable(&index, meant_by(&index, name, snapshot_id)?).await?,
     };
     require_free(table, name, snapshot_id)?;
     let note = note_for(catalog, &index, name, snapshot_id).await?;
@@ -183,7 +183,22 @@ pub async fn require_keepable(
         Standing::Unindexed | Standing::CopyOf(_) => None,
     };
     require_consent(catalog, table, index.as_deref()).await?;
+    index.map(|index| meant_by(&index, name, Some(snapshot_id))).transpose()?;
     require_free(table, name, snapshot_id)
+}
+
+/// The `wanted` snapshot. A `name` whose tag was [lost](Index::lost_tags) can get only its own back.
+fn meant_by(index: &Index, name: &str, wanted: Option<i64>) -> Result<Option<i64>> {
+    let lost = index.lost_tags().into_iter().filter(|it| it.0 == name).map(|it| it.1);
+    let Some(own) = lost.max_by_key(|&id| Some(id) == wanted) else { return Ok(wanted) };
+    let is_retained = index.table.metadata.snapshot_by_id(own).is_some();
+    if is_retained && wanted.is_none_or(|id| id == own) {
+        return Ok(Some(own));
+    }
+    Err(Error::Invalid(format!(
+        "`{name}` was kept for snapshot {own}{}: to use the name for another, first give --release",
+        if is_retained { "" } else { ", which the table no longer has" }
+    )))
 }
 
 /// Fails unless `table` can get a tag of this `name` on that snapshot, or has it.
@@ -253,6 +268,10 @@ pub async fn release(catalog: &Catalog, table: &Table, name: &str) -> Result<i64
     let mut after = None;
     if tagged.is_some() {
         require_consent(catalog, table, index.as_ref()).await?;
+        if let Some(index) = index.as_ref().filter(|_| noted.is_some()) {
+            // Earlier indexers can make this fail, and a release that is refused must leave the tag.
+            index.store_upgrade(catalog).await?;
+        }
         // The name is owed for as long as its tag may be there.
         after = Some(remove_tag(catalog, table, name).await?);
     }

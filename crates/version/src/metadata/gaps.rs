@@ -28,11 +28,10 @@ pub(crate) fn heads(table: &Table, going: impl Fn(&str) -> bool) -> Vec<i64> {
 /// snapshot counts too, since `main` can be set to it.
 pub(crate) fn leaves_a_gap(table: &Table, going: impl Fn(&str) -> bool) -> bool {
     let metadata = &table.metadata;
-    let mut held = HashSet::new();
-    for (_, staying) in table.refs.iter().filter(|(name, _)| !going(name)) {
-        let line = line_from(metadata, Some(staying.snapshot_id));
-        held.extend(line.take(if staying.is_branch() { usize::MAX } else { 1 }));
-    }
+    // Another branch may owe its older snapshots to a tag of ours, and can be dropped.
+    let staying = table.refs.iter().filter(|(name, _)| !going(name)).map(|(_, it)| it.snapshot_id);
+    let held: HashSet<_> =
+        staying.chain(line_from(metadata, metadata.current_snapshot_id())).collect();
     let is_loose = |it: &&SnapshotRef| !held.contains(&it.snapshot_id());
     let is_root = |it: &&SnapshotRef| {
         it.parent_snapshot_id().is_none_or(|id| metadata.snapshot_by_id(id).is_none())
