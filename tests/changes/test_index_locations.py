@@ -151,6 +151,18 @@ def test_without_commits_it_follows_a_rename_although_a_copy_has_had_an_index(ow
     assert index_folder(lake, renamed) == own
 
 
+def test_without_commits_it_follows_a_rename_although_it_had_an_index_under_another_name(own_lake):
+    """H140."""
+    lake, tidy = own_lake, {"write.metadata.delete-after-commit.enabled": "true"}
+    lake.create_table(NAME, frames(0, 10), properties=tidy)
+    lake.lakepin("index", "create", NAME, "--filter=frame_id")
+    lake.lakepin("index", "drop", NAME)
+    table = lake.catalog.rename_table(NAME, "robots.second")
+    lake.lakepin("index", "create", "robots.second", "--text=notes")
+    own = index_folder(lake, table)
+    assert index_folder(lake, lake.catalog.rename_table("robots.second", "robots.third")) == own
+
+
 def test_without_commits_a_rename_gains_a_table_no_former_copys_index(own_lake):
     lake, tidy = own_lake, {"write.metadata.delete-after-commit.enabled": "true"}
     table = lake.create_table(NAME, frames(0, 10), properties=tidy)

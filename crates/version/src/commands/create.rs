@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use lakepin_lake::{Catalog, Table, TableName};
+use lakepin_lake::{Catalog, Error as LakeError, Table, TableName};
 
 use crate::commands::bind::{BindOptions, bind, load_as_listed};
 use crate::commands::inheriting::inheritance;
@@ -10,7 +10,7 @@ use crate::commands::purging::purge;
 use crate::commands::stamping::{attach, has_consent, prepare};
 use crate::error::{Error, Result};
 use crate::index::Index;
-use crate::index::find::Standing;
+use crate::index::find::{Standing, indexes_of, twins_of};
 use crate::metadata::locations::{homes_of, parent_of};
 use crate::rules::lookup::is_at_home;
 use crate::rules::properties;
@@ -71,6 +71,9 @@ pub async fn create_with(
     prepare(catalog, &table, &mut new, allows_commits).await?;
     let file = RegistryFile::beside(&table, &new.location);
     upgrade::store(catalog, &table, &file, Occasion::Create).await?;
+    if !new.binding.is_stamped {
+        new.binding.earlier_names.extend(earlier_names(catalog, &table).await?);
+    }
     new.notes = new.notes.with_those_of(&inheritance(catalog, &table, &new).await?);
     let index = file.update(|registry| register(catalog, &table, registry, &new)).await?;
     if attach(catalog, &table, &index).await? {
@@ -86,6 +89,23 @@ pub async fn create_with(
          with the right to commit, or remove the table's lakepin properties and tags with an engine",
         table.name
     )))
+}
+
+/// The other names under which indexes of its UUID were dropped, if no table but `table` has that UUID now.
+/// None of those can then be a copy's, whose rename might pass for its own.
+async fn earlier_names(catalog: &Catalog, table: &Table) -> Result<Vec<TableName>> {
+    let mut dropped = indexes_of(catalog, table).await?;
+    dropped.retain(|it| !it.is_live() && it.binding.has_address(catalog.fingerprint()));
+    let names = dropped.iter().filter_map(|it| it.binding.name.clone());
+    let names: Vec<_> = names.filter(|name| *name != table.name).collect();
+    for name in &names {
+        if !matches!(catalog.load(name).await, Err(LakeError::NoSuchTable(_))) {
+            return Ok(Vec::new());
+        }
+    }
+    let is_alone =
+        names.is_empty() || twins_of(catalog, table, None).await.is_ok_and(|it| it.is_empty());
+    Ok(if is_alone { names } else { Vec::new() })
 }
 
 /// Whether its table does more than borrow the `index` that serves it.

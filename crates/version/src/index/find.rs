@@ -137,7 +137,7 @@ impl Index {
             return Ok(alone);
         }
         let mut twins = Vec::new();
-        for twin in self.twins(catalog).await? {
+        for twin in twins_of(catalog, &self.table, registration.binding.name.clone()).await? {
             twins.push(self.traces_with_lag(catalog, &twin, &source).await?);
         }
         Ok(right(&ours, &twins))
@@ -160,33 +160,36 @@ impl Index {
         let lags = (!is_waived && !state.has_its_newest_in(table)).then_some(registration.id);
         Ok(Traces { lags: lags.into_iter().collect(), ..traces_of(catalog, table, source).await? })
     }
+}
 
-    /// The other tables with its table's UUID. An indexer goes by those that can be read, so that no
-    /// stranger holds up a rename.
-    async fn twins(&self, catalog: &Catalog) -> Result<Vec<Table>> {
-        let (table, (mut names, mut gaps)) = (&self.table, catalog.list_with_gaps().await?);
-        // A spelling of its own name that the catalog no longer lists has been renamed.
-        let is_respelled = |bound: &TableName| {
-            bound.folded() == table.name.folded() && names.contains(&table.name)
-        };
-        names.extend(self.registration.binding.name.clone().filter(|it| !is_respelled(it)));
-        let others = names.into_iter().filter(|name| *name != table.name).unique().collect_vec();
-        let loads = stream::iter(others).map(|name| async move { catalog.load(&name).await });
-        let (mut loads, mut twins) = (loads.buffered(PARALLEL_LOADS), Vec::new());
-        while let Some(loaded) = loads.next().await {
-            match loaded {
-                Ok(other) if other.metadata.uuid() == table.metadata.uuid() => twins.push(other),
-                Ok(_) => {}
-                Err(error) => gaps.push(error),
-            }
+/// The other tables with the UUID of `table`, whose index has this `bound` name.
+/// An indexer goes by those that can be read, so that no stranger holds up a rename.
+pub(crate) async fn twins_of(
+    catalog: &Catalog,
+    table: &Table,
+    bound: Option<TableName>,
+) -> Result<Vec<Table>> {
+    let (mut names, mut gaps) = catalog.list_with_gaps().await?;
+    // A spelling of its own name that the catalog no longer lists has been renamed.
+    let is_respelled =
+        |bound: &TableName| bound.folded() == table.name.folded() && names.contains(&table.name);
+    names.extend(bound.filter(|it| !is_respelled(it)));
+    let others = names.into_iter().filter(|name| *name != table.name).unique().collect_vec();
+    let loads = stream::iter(others).map(|name| async move { catalog.load(&name).await });
+    let (mut loads, mut twins) = (loads.buffered(PARALLEL_LOADS), Vec::new());
+    while let Some(loaded) = loads.next().await {
+        match loaded {
+            Ok(other) if other.metadata.uuid() == table.metadata.uuid() => twins.push(other),
+            Ok(_) => {}
+            Err(error) => gaps.push(error),
         }
-        match gaps.iter().find(|gap| gap.is_transient() && catalog.is_command()) {
-            Some(gap) => {
-                let doubt = format!("cannot tell whether {} has a copy: {gap}", table.name);
-                Err(LakeError::Catalog(doubt).into())
-            }
-            None => Ok(twins),
+    }
+    match gaps.iter().find(|gap| gap.is_transient() && catalog.is_command()) {
+        Some(gap) => {
+            let doubt = format!("cannot tell whether {} has a copy: {gap}", table.name);
+            Err(LakeError::Catalog(doubt).into())
         }
+        None => Ok(twins),
     }
 }
 
