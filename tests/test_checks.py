@@ -111,7 +111,6 @@ def test_doctor_tells_what_a_rest_catalog_refuses(lake, monkeypatch):
     with behind_rest(lake):
         for call, instead, exit_code, check, finding in [
             ("commit_table", refuse_tags, 0, "commits", "but no tags"),
-            ("commit_table", drop_tags, 0, "commits", "but no tags"),
             ("commit_table", forbid, 0, "commits", "not for this principal"),
             ("list_tables", forbid, 7, "listing", "does not list the table"),
         ]:
@@ -120,6 +119,12 @@ def test_doctor_tells_what_a_rest_catalog_refuses(lake, monkeypatch):
                 code, odd = doctor(lake, "robots.frames")
             assert code == exit_code and finding in odd[check], instead
             assert "lakepin-doctor" not in table.refresh().properties
+        # Only a tag that stays can show that the catalog ignores it.
+        monkeypatch.setattr(lake.catalog, "commit_table", drop_tags)
+        with Service(lake, nodes=0):
+            lake.lakepin("index", "create", "robots.frames", "--filter=frame_id", "--wait")
+            code, odd = doctor(lake, "robots.frames")
+        assert code == 0 and "tag is gone" in odd["tags"]
 
 
 def test_doctor_finds_a_store_that_ignores_conditional_writes(lake):

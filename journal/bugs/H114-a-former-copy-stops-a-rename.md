@@ -8,7 +8,8 @@
 
 **A fix that was undone.** A dropped index was made to count only against the table whose name it has. A model tester then showed a wrong answer: a table whose index had been dropped got a former copy's by a rename.
 
-**Why it seems to be a limit.** Two tables share a metadata file, one has a live index and the other a dropped one. One table is dropped and the other renamed. Without a stamp, every read gets the same reply whichever it was.
-One must get the index and the other must not, so both are refused until `bind`. Nobody else has checked this yet.
+**Why it is a limit.** Two tables share a metadata file, one has a live index and the other a dropped one. One table is dropped and the other renamed. Without a stamp, every read gets the same reply whichever it was.
+One must get the index and the other must not, so both are refused until `bind`. A second model has checked this, and found one part that a look during `create` can tell apart: [H140](H140-a-second-rename-loses-the-index.md).
+The proof holds while both tables have the same snapshots. Where only the indexed one has had the newest indexed snapshot, a rule could follow it, and none was built.
 
 **Tests.** `test_without_commits_it_follows_a_rename_although_a_copy_has_had_an_index` is expected to fail. `test_without_commits_a_rename_gains_a_table_no_former_copys_index` shows the other run.

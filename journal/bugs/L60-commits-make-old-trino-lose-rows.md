@@ -23,9 +23,18 @@ Commits began again once the last such snapshot had expired, so a weekly `optimi
 
 **Tests.** `test_an_old_trino_whose_snapshots_have_expired_meets_no_commit` and `test_an_old_trino_is_remembered_when_the_table_has_forgotten_it`.
 
+## A writer that names no engine
+
+**Fix.** Java writes the key `iceberg.schema` into the header of each manifest list. A snapshot counts like an old Trino's if it has that and no `iceberg-version` (`crates/lake/src/old_writers.rs`).
+Those with `spark.app.id` or `flink.job-id` do not, since those writes are taken to use no transaction that is applied again. That was not checked against their source. Commands look at all retained snapshots, and a planner looks at the new ones before each commit.
+
+**Cost.** Every other Java writer before Iceberg 1.6 counts too, such as Spark's compaction, and its table has no pins and no `keep` until the setting is given. Each snapshot of another writer that counts its changed partitions costs a planner one more `GET` before its commit, and again after a restart.
+
+**Tests.** `test_an_old_java_writer_that_names_no_engine_meets_no_commands_commit` and `test_nor_an_indexers` fail on the code before. The test on the real Trino checks the key.
+
 ## What is open
 
-An open transaction leaves no trace in the table. So lakepin cannot know of a writer whose first statement is running, or whose summaries name no engine. It also misses one whose snapshots came and went while no indexer ran.
+An open transaction leaves no trace in the table. So lakepin cannot know of a writer whose first statement is running, or has ended between the planner's look and its commit. It also misses one whose snapshots came and went while no indexer ran.
 They lose rows in the same way at any other writer's commit. These ways were weighed, and none was built:
 
 | Way | Why not |

@@ -10,9 +10,8 @@ The first two steps were checked against Iceberg's source. The last rests on the
 
 **Fix.** Our last tag never goes by age, and never by our hand while a snapshot lies behind a gap.
 
-- The guard has an endless age, and is no longer renewed. A planner replaces one that can age. The trial tag of `doctor` is endless too.
-- A commit that would leave no guard sets one of no index on the head, if a snapshot that no other ref holds is older than the head's oldest retained ancestor. So does `keep --release`.
-  The commands say so. `index drop` later removes that guard, or moves it to the head if there is a gap again.
+- The guard has an endless age, and is no longer renewed. A planner replaces one that can age.
+- A commit that would leave no guard sets one of no index on the head. So does `keep --release`. `index drop --remove-guard` removes it, unless a snapshot that no other ref holds is older than the head's oldest retained ancestor.
 - `doctor` fails on a guard that can age, with or without an index. No message or page advises the plain removal of our tags any more.
 
 **Four faults of the first fix,** which a model tester found with Trino. Each cost 75 rows.
@@ -24,8 +23,13 @@ The first two steps were checked against Iceberg's source. The last rests on the
 | Two releases, or a release and a drop, each counted on the other's tag | Where there is a gap, such a commit asserts the tags that stay, and decides anew if it fails |
 | After a replace there was no `main`, so a kept tag was left as the only ref, with a gap behind it | Without `main`, each ref counts as a head, and the guard goes on one of their snapshots |
 
-**Still open.** An earlier release's guard still ages where lakepin may not commit, or until a new indexer has run. Only a commit can change it, and none may lack consent. Tables whose tags were removed earlier may have a gap already.
-So may one whose tags an engine removes while no indexer can set them again. [L81](L81-the-guard-moves-during-an-expiry.md) has the races.
+**An earlier release's guard, where commits are withheld.** Beside an [old Java writer](L60-commits-make-old-trino-lose-rows.md), a planner now replaces it by one commit (`planner/old_writers.rs`). That asserts the head, and waits until the head has over ten manifests fewer than a merge needs.
+A transaction that began at that head then merges nothing, unless it writes over 8 MB of manifests. One that began earlier has met another commit already.
+
+**Why the rest is a limit.** Nobody else has checked this yet. The tag's age is in the table's metadata, and the expiry reads nothing else, so only a commit changes the outcome. No refusal does, since the loss needs no process of ours.
+On Glue, on an old Hive metastore, on a table that deletes its metadata files and on one that is about to merge, no read tells a harmless commit from one that costs rows or files. Where the catalog denies commits, there is none.
+So either choice loses data in some run that lakepin cannot recognise. Only the operator can, by stopping the writers or knowing that there is no copy. `doctor` fails until then, and the changelog has the step.
+Tables whose tags were removed earlier, or by an engine, may have a gap already.
 
 **Cost.** An abandoned index, or a table that no longer gets commits, keeps one snapshot under every engine's expiry. A drop may have to be repeated. On a busy table whose expiry retains nothing, that succeeds only while the writers pause.
 A pin on an idle REST table used to go with the guard's renewal. It now gets a commit of its own, 12 hours after its maximum age.

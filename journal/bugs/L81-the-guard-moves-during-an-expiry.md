@@ -1,4 +1,4 @@
-# L81: the guard moves during an expiry, which then deletes live files (partly open)
+# L81: the guard moves during an expiry, which then deletes live files
 
 **Found by** a model tester, at 4bd9173f, with Trino 434 on Iceberg's REST catalog.
 
@@ -7,19 +7,23 @@
 **Cause.** The guard moved to a snapshot that was no longer the head, and that a running expiry had chosen. A REST server removes such a snapshot with its new tags. That left `main` alone, and [L80](L80-expiry-deletes-live-files-after-our-last-tag.md) followed.
 On the other catalogs, Java's expiry loses its swap and looks at the refs again.
 
-**Fix.** A REST commit that moves the guard asserts that its snapshot, which is the newest, is still the head. No expiry can have chosen it then. If that fails, the commit is sent again at once without the assertion, and leaves the old guard's snapshot pinned for the hold.
+**A first fix** asserted that the guard's snapshot was still the head, and otherwise left the old one pinned for the hold. A slower expiry outlasted that pin. A model tester also lost rows through `index create` and `doctor`, and `index drop` and `keep --release` still removed the last tag during an expiry.
 
-Leaving that pin always would have been simpler. But it costs a second commit for each of a slow writer's, leaves pins on idle REST tables, and protects only for the hold. Asserting always would let busy writers stop the index.
+**Fix.** An expiry's load leaves no trace, so nothing now depends on how long ago it was.
 
-**Twins,** which a model tester found. `index create` moved an earlier guard on REST with no such care, and now leaves a pin. `doctor` removed its trial tag without a new look for a gap. It now looks, and asserts the head in its first four tries.
-The same tester saw the advice to drop given for a live index on an old Hive metastore. It is now given only for a table without an index. No test shows that.
+- On REST, one endless tag always stays on a snapshot that has had a ref ever since it was made, so that no expiry can have chosen it. The guard is that tag if its commit asserts a head that `main` did not go back to, and that was not staged.
+  Any other move leaves an *anchor* on the last such snapshot, until one of that kind lands. A first guard on such a head is set only with the assertion. `commit_guarded` does this for planners and commands alike.
+- `index drop` and `keep --release` always leave a guard of no index. Only `index drop --remove-guard` removes it, by which the operator says that no expiry runs. That refuses while there is a gap, also one that a rollback hides.
+- `doctor` sets and removes its tag within one commit, so neither an expiry nor a kill can meet it. A trial tag of an earlier release counts as one of ours, so indexers and `index drop` replace it.
+- A table with no `main`, no other ref and no gap still loses our tags, or it would keep replaced rows for good.
 
-**Still open.** An expiry's load leaves no trace, so these remain:
+The advice to drop is given only for a table without an index. A `keep --release` that meets a drop no longer exits with 3 after it has removed the tag.
 
-- `index drop`, `keep --release` or `doctor` removes the last tag while an expiry runs. Never removing the last tag would close that, but every table that was ever indexed would keep a snapshot for good.
-- Beside writers that defeat the assertion, an expiry takes longer than the hold between its load and its commit, and has chosen every snapshot that is tagged by then. A rollback during an expiry can also make a chosen snapshot the head.
-- The indexers stop just after an expiry has taken the guard, and the pin that is left ages out.
+**What it rests on.** A rollback is known by the snapshot log, and a staged snapshot by its `wap.id`. A second, overlapping expiry can cut the rollback from that log.
+A table's very first guard, and one that takes a released tag's snapshot, may have no such snapshot to go on. In these cases an engine or a user has given a ref to a snapshot that a running expiry had chosen.
 
-**Cost.** On a busy REST table, a commit can take a second request and leave one more pin.
+**Cost.** A table that was indexed keeps one snapshot until `--remove-guard`. A REST table keeps one more while its writers defeat every assertion, after a rollback until its next write, and while it gets only staged snapshots.
+Before there is an index, `doctor` no longer finds a catalog that silently ignores tags.
 
-**Tests.** `test_an_expiry_that_takes_the_guards_new_snapshot_leaves_another_tag` in `tests/catalogs/test_last_tag.py`. The one that is marked for L81 shows the drop.
+**Tests.** `tests/catalogs/test_last_tag.py` and `test_doctor.py`. Those that fail on the code before include `test_a_command_during_an_expiry_leaves_a_tag`, `test_an_expiry_of_any_length_spares_a_tag_beside_writers_that_never_pause`, `test_a_rollback_behind_a_gap_does_not_hide_it`,
+`test_doctor_never_has_a_tag_on_the_table` and `test_a_release_that_meets_a_drop_succeeds`. Tests that expect a bare table after a drop now give the flag.

@@ -321,7 +321,14 @@ def test_the_guard_of_an_earlier_release_does_not_age_where_commits_are_withheld
     eventually(lambda: ages(table) == [ENDLESS], timeout=20 if "owner" not in properties else 120)
 
 
-def test_but_not_while_an_old_writer_may_be_merging_manifests(own_lake):
+def test_a_release_does_not_count_on_a_guard_that_ages(own_lake):
+    table = with_an_ageing_guard(own_lake, {"owner": "robots"}, {})
+    own_lake.lakepin("keep", NAME, "paper")
+    own_lake.lakepin("keep", NAME, "paper", "--release")
+    assert ENDLESS in ages(table)
+
+
+def test_such_a_guard_stays_while_an_old_writer_may_be_merging_manifests(own_lake):
     merges = {"commit.manifest.min-count-to-merge": "3"}
     table = with_an_ageing_guard(own_lake, merges, {"trino_query_id": "1"})
     service = Service(own_lake, nodes=1)

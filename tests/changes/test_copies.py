@@ -69,7 +69,7 @@ def test_a_drop_on_a_copy_removes_only_what_it_inherited(lake, service, name):
     table, yesterday = indexed(lake, service, name)
     objects = index_objects(index_folder(lake, table))
     copy = lake.catalog.register_table(f"{name}_copy", yesterday)
-    lake.lakepin("index", "drop", f"{name}_copy", "--purge")
+    lake.lakepin("index", "drop", f"{name}_copy", "--purge", "--remove-guard")
     assert (copy.refresh().properties, list(copy.refs())) == ({}, ["main"])
     assert all(path.exists() for path in objects)
     check(service, table)

@@ -29,7 +29,7 @@ def test_bind_undoes_a_drop_without_a_rebuild(own_service):
     lake.lakepin("keep", NAME, "paper")
     writer.append(table, frames(300, 100))
     lake.lakepin("index", "alter", NAME, "--metric=l2", "--wait")
-    said = lake.lakepin("index", "drop", NAME, "--force").stdout
+    said = lake.lakepin("index", "drop", NAME, "--force", "--remove-guard").stdout
     assert "seven days" in said and "lakepin index bind" in said
     eventually(lambda: outcome(service, table) == "not_found")
     assert (table.refresh().properties, set(table.refs())) == ({}, {"main", "paper"})

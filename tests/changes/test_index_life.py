@@ -79,7 +79,7 @@ def test_dropping_an_index_leaves_the_table_as_it_was(lake, service, name):
     folder = index_folder(lake, table)
     for first in range(300, 600, 30):
         writer.append(table, frames(first, 30))
-    lake.lakepin("index", "drop", name, "--purge")
+    lake.lakepin("index", "drop", name, "--purge", "--remove-guard")
     eventually(lambda: all(outcome(service, table) == "not_found" for _ in service.urls))
     eventually(lambda: not index_files(folder.parent))
     assert (table.refresh().properties, list(table.refs())) == (properties, ["main"])

@@ -161,7 +161,7 @@ def test_a_drop_that_was_under_way_holds_and_can_be_finished(lake):
     resume(lake, "dropping")
     (objects,) = lake.objects.rglob("frames-*/*/objects")
     assert has_no_index(lake, TABLE) and index_files(objects.parent)
-    lake.lakepin("index", "drop", TABLE, "--purge")
+    lake.lakepin("index", "drop", TABLE, "--purge", "--remove-guard")
     table = lake.catalog.load_table(TABLE)
     assert not index_files(objects.parent) and table.refs().keys() == {"main", "paper"}
     assert not [key for key in table.properties if key.startswith("lakepin.")]
@@ -239,7 +239,13 @@ def test_nothing_is_stored_while_an_old_planner_has_its_lease(lake):
     service.start_indexer(0)
     eventually(lambda: "earlier release" in (service.folder / "indexer-0.log").read_text())
     drop, bind = ["index", "drop", TABLE, "--force", "--purge"], ["index", "bind", TABLE]
-    for command in (ALTER, drop, bind, ["keep", TABLE, "other"]):
+    for command in (
+        ALTER,
+        drop,
+        bind,
+        ["keep", TABLE, "other"],
+        ["keep", TABLE, "paper", "--release"],
+    ):
         lease.touch()
         assert "upgrade or stop them" in lake.lakepin(*command, check=False).stderr
     assert head_and_paper(service) == [2, 1] and stored(lake) == before

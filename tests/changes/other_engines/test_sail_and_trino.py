@@ -80,5 +80,9 @@ def test_by_default_a_table_that_trino_434_writes_gets_no_commit(tmp_path):
         table = lake.create_table("robots.frames", frames(0, 0))
         Trino(lake).sql("INSERT INTO robots.frames (frame_id) VALUES (1)")
         written = table.refresh().metadata_location
+        # By these two, lakepin knows a Java writer that names no engine.
+        assert table.current_snapshot().summary["changed-partition-count"]
+        with table.io.new_input(table.current_snapshot().manifest_list).open() as file:
+            assert b"\x1ciceberg.schema" in file.read(32 << 10)
         Service(lake, nodes=1).index(table, "--filter=frame_id")
         assert table.refresh().metadata_location == written
