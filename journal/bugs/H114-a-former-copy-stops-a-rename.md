@@ -8,8 +8,10 @@
 
 **A fix that was undone.** A dropped index was made to count only against the table whose name it has. A model tester then showed a wrong answer: a table whose index had been dropped got a former copy's by a rename.
 
-**Why it is a limit.** Two tables share a metadata file, one has a live index and the other a dropped one. One table is dropped and the other renamed. Without a stamp, every read gets the same reply whichever it was.
-One must get the index and the other must not, so both are refused until `bind`. A second model has checked this, and found one part that a look during `create` can tell apart: [H140](H140-a-second-rename-loses-the-index.md).
-The proof holds while both tables have the same snapshots. Where only the indexed one has had the newest indexed snapshot, a rule could follow it, and none was built.
+**Where it is a limit.** An original has a live index, and its copy a dropped one. In one run the copy is dropped and the original renamed, and in its twin the original is dropped and the copy renamed. Only the first must get the index.
+Every read gets the same reply in both, if both have the newest indexed snapshot and the catalog does not show which was registered. So both are refused until `bind`.
 
-**Tests.** `test_without_commits_it_follows_a_rename_although_a_copy_has_had_an_index` is expected to fail. `test_without_commits_a_rename_gains_a_table_no_former_copys_index` shows the other run.
+A model that checked this found that a SQL catalog does show it, by `previous_metadata_location`. There the limit holds only if both tables were registered, or the survivor has committed since.
+A rule could follow the rename of an original that has not yet committed, or of one that alone has had the newest indexed snapshot. Neither was built. [H140](H140-a-second-rename-loses-the-index.md), which needs no copy, is fixed.
+
+**Tests.** `test_without_commits_only_the_original_keeps_its_index_through_a_rename` has both runs, and the original's is expected to fail. `test_without_commits_a_rename_gains_a_table_no_former_copys_index` shows what the undone fix broke.

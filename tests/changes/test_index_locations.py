@@ -136,8 +136,11 @@ def test_a_registered_copy_takes_the_index_only_once_it_is_written_to(own_servic
     eventually(lambda: index_status(lake, table)["bound_to"] == ".".join(table.name()))
 
 
-@known_bug("H114")
-def test_without_commits_it_follows_a_rename_although_a_copy_has_had_an_index(own_lake):
+@pytest.mark.parametrize("survivor", [pytest.param(NAME, marks=known_bug("H114")), "robots.copy"])
+@pytest.mark.parametrize("has_committed", [False, True])
+def test_without_commits_only_the_original_keeps_its_index_through_a_rename(
+    own_lake, survivor, has_committed
+):
     lake, tidy = own_lake, {"write.metadata.delete-after-commit.enabled": "true"}
     table = lake.create_table(NAME, frames(0, 10), properties=tidy)
     lake.lakepin("index", "create", NAME, "--filter=frame_id")
@@ -145,10 +148,16 @@ def test_without_commits_it_follows_a_rename_although_a_copy_has_had_an_index(ow
     lake.catalog.register_table("robots.copy", table.metadata_location)
     lake.lakepin("index", "create", "robots.copy", "--text=notes")
     lake.lakepin("index", "drop", "robots.copy")
-    renamed = lake.catalog.rename_table(NAME, "robots.renamed")
-    assert "has no index" in lake.lakepin("index", "status", "robots.copy", check=False).stderr
-    lake.catalog.drop_table("robots.copy")
-    assert index_folder(lake, renamed) == own
+    renamed = lake.catalog.rename_table(survivor, "robots.renamed")
+    copy = "robots.copy" if survivor == NAME else "robots.renamed"
+    assert "has no index" in lake.lakepin("index", "status", copy, check=False).stderr
+    lake.catalog.drop_table("robots.copy" if survivor == NAME else NAME)
+    if has_committed:
+        renamed.transaction().set_properties(owner="robots").commit_transaction()
+    if survivor == NAME:
+        assert index_folder(lake, renamed) == own
+    else:
+        assert "has no index" in lake.lakepin("index", "status", copy, check=False).stderr
 
 
 def test_without_commits_it_follows_a_rename_although_it_had_an_index_under_another_name(own_lake):

@@ -26,7 +26,8 @@ def status_at(lake, catalog):
 
 
 @pytest.mark.parametrize("is_attended", [True, False])
-def test_a_create_there_replaces_no_index(own_service, is_attended):
+@pytest.mark.parametrize("waiver", [[], ["--unwitnessed"]], ids=["default", "unwitnessed"])
+def test_a_create_there_replaces_no_index(own_service, is_attended, waiver):
     service = own_service(nodes=1)
     lake, (table, _) = service.lake, indexed(service)
     kept, before = table.metadata.current_snapshot_id, index_status(lake, table)["id"]
@@ -34,10 +35,11 @@ def test_a_create_there_replaces_no_index(own_service, is_attended):
     if not is_attended:
         stop(service.indexers[0])
     flags = ["--text=notes", "--index-location=s3://lake/own", f"--catalog={second_address(lake)}"]
-    done = lake.lakepin("index", "create", NAME, *flags, "--unwitnessed", check=False)
+    done = lake.lakepin("index", "create", NAME, *flags, *waiver, check=False)
     if is_attended:
         assert "is no clone" in done.stderr
     else:
+        assert waiver or (done.returncode and "--unwitnessed" in done.stderr)
         service.start_indexer(0)
     assert index_status(lake, table)["id"] == before
     writer.append(table, frames(300, 100))
