@@ -23,6 +23,7 @@ The advice to drop is given only for a table without an index. A `keep --release
 A table's very first guard, and one that takes a released tag's snapshot, may have no such snapshot to go on. In these cases an engine or a user has given a ref to a snapshot that a running expiry had chosen.
 
 **Cost.** A table that was indexed keeps one snapshot until `--remove-guard`. A REST table keeps one more while its writers defeat every assertion, after a rollback until its next write, and while it gets only staged snapshots.
+On REST, an index's first version waits until one commit has won against the writers, as each of theirs must.
 Before there is an index, `doctor` no longer finds a catalog that silently ignores tags.
 
 **Tests.** `tests/catalogs/test_last_tag.py` and `test_doctor.py`. Those that fail on the code before include `test_a_command_during_an_expiry_leaves_a_tag`, `test_an_expiry_of_any_length_spares_a_tag_beside_writers_that_never_pause`, `test_a_rollback_behind_a_gap_does_not_hide_it`,

@@ -59,11 +59,11 @@ def test_a_lost_name_is_kept_again_only_on_its_own_snapshot(own_service):
     """W200."""
     service = own_service(nodes=1)
     lake = service.lake
-    table = lake.create_table(NAME, pa.table({"notes": ["towel"]}))
+    table = lake.create_table(NAME, pa.table({"notes": ["towels"]}))
     service.index(table, "--text=notes")
     lake.lakepin("keep", NAME, "paper")
     table.refresh().manage_snapshots().remove_tag("paper").commit()
-    head = writer.append(table, pa.table({"notes": ["towel"]}))
+    head = writer.append(table, pa.table({"notes": ["towels"]}))
     service.catch_up(table)
     assert lake.lakepin("keep", NAME, "paper", f"--snapshot={head}", check=False).returncode == 2
     lake.lakepin("keep", NAME, "paper")
