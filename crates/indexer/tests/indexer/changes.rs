@@ -177,6 +177,7 @@ async fn a_table_or_an_index_may_be_dropped_and_made_again() {
         needs_no_witness: true,
         forces: true,
         names_location: false,
+        removes_guard: true,
     };
     lakepin_version::drop_index(&lake.catalog, &writer.name, purge).await.unwrap();
     lakepin_version::create(&lake.catalog, &writer.name, &spec(), false).await.unwrap();
