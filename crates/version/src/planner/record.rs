@@ -125,7 +125,7 @@ impl Books {
         let post = guard_post(table).filter(|_| self.takes_tags(index) && !is_vacant(index));
         let may_tidy = self.may_tidy(table);
         let is_outdated = || {
-            !properties::recording(table, &index.registration, &index.state).is_empty()
+            !recording(index).is_empty()
                 && (may_tidy
                     || !properties::record_the_gist(table, &index.registration, &index.state))
         };
@@ -383,7 +383,7 @@ impl Recorder {
     async fn send(&self, index: &Index, began: Instant) -> lakepin_lake::Result<Table> {
         let (catalog, table) = (&self.follower.catalog, &index.table);
         let is_guarded = tags(table).iter().any(|tag| tag.is_guard);
-        let record = properties::recording(table, &index.registration, &index.state);
+        let record = recording(index);
         let post = guard_post(table).filter(|_| may_tag(table) && !is_vacant(index));
         let suspects_tags = post.is_some() && !is_guarded && self.books.lock().suspects_tags();
         let after = match self.send_with_tags(index, post, &record, began).await {
@@ -399,6 +399,15 @@ impl Recorder {
         self.books.lock().refuses_tags = post.is_some() && tags(&after).is_empty();
         Ok(after)
     }
+}
+
+/// The updates that bring the table's record up to date. A generation that is only presumed stays out of
+/// it, since it would void a state file that is there after all.
+fn recording(index: &Index) -> Vec<TableUpdate> {
+    let Index { table, registration, state, .. } = index;
+    let recorded = || properties::versions_of(table, registration).unwrap_or_default();
+    let recorded = index.presumes_a_takeover().then(recorded);
+    properties::recording(table, registration, recorded.as_ref().unwrap_or(state))
 }
 
 /// Whether a table that serves no snapshot has more tags of ours than a last guard at its post.
