@@ -18,6 +18,10 @@ So the window closed before enough calls had moved. As the second owner, the nod
 | 1.65 cores, sent to the second | 17,032 | 0 | 0 |
 | 1.8 cores, sent to the first | 44,462 | 16,588 | 402 |
 
+These are single runs on real processes, with H82's script changed to send all queries to the first owner. They used development builds with 20,000 rows, on cores that other programs shared.
+At 1.4 cores, 22% were refused before, while the second owner was 10% busy. None was after, nor when the second owner coordinated.
+At 1.65 cores, 15% were refused before. After, 10% were in one run, in which the busier node got only 0.81 of its core, and 1.6% in another.
+
 **Another way.** Leaving the node's own searches out of admission also worked. But an overload then made longer queues, and in one run 0.85 of the index was copied again.
 
 **Cost.** A round takes two more locks if its node is on a route. A busy coordinator sends calls to second owners sooner, and those have less in memory.

@@ -23,6 +23,6 @@ These are runs of the tester's script on real processes, with a switch for each 
 
 **Cost.** A slow second owner is tried again sooner while the first has a queue. Overloaded clusters of three or four simulated nodes answer from 5% less to 10% more than before, over eight seeds each.
 
-**What is left.** The first owner still does most of the work, so bursts can get a few queries refused from about four fifths of what both can do. [H121](H121-an-owner-that-coordinates-all-queries.md) is open.
+**What is left.** The first owner still does most of the work, so bursts can get a few queries refused from about four fifths of what both can do. That is [H150](H150-one-coordinator-swamps-the-owners-in-turn.md).
 
 **Tests.** `an_owner_relieves_a_busy_one_unless_it_has_just_shown_a_queue_of_its_own` in `crates/serving/src/routing/tests.rs`, and the first two in `crates/serving/tests/simulation/busy_segment.rs`. The simulation had missed the bug because each of its queries asked most nodes.

@@ -48,6 +48,8 @@ With routing's usual, quicker test for absence, swamped nodes passed for lost, a
 | Refusals end after | 10 or 11 s | 3 or 4 s |
 | Queries refused | 370 to 531 | 23 to 154 |
 
+On real processes, with a segment of 26 MB and one run each, killing an owner got 133 queries refused before and none after.
+
 **Cost.** Some of those copies are of no lasting use. In 243 schedules with faults, nodes copied about 12% more.
 
 ## What is left, and why it may be a limit

@@ -23,8 +23,8 @@ fn no_query_is_refused_while_the_second_owner_idles() {
 }
 
 /// Three nodes, of which node 1 is the first owner and node 2 the second.
-fn check_coordinator(node: usize, bug: Option<Bug>) {
-    let mut schedules = Vec::from_iter((0..10).map(|seed| cluster(3, seed, 1.4)));
+fn check_coordinator(node: usize, load: f64, bug: Option<Bug>) {
+    let mut schedules = Vec::from_iter((0..10).map(|seed| cluster(3, seed, load)));
     for schedule in &mut schedules {
         schedule.cloud = Cloud { only_coordinator: Some(node), ..Cloud::default() };
     }
@@ -34,13 +34,20 @@ fn check_coordinator(node: usize, bug: Option<Bug>) {
 /// H82.
 #[test]
 fn the_same_holds_if_a_third_node_coordinates_all_queries() {
-    check_coordinator(0, None);
+    check_coordinator(0, 1.4, None);
+}
+
+/// Known bug H150.
+#[test]
+#[should_panic(expected = " failed, ")]
+fn a_third_node_can_use_over_four_fifths_of_both_owners() {
+    check_coordinator(0, 1.65, None);
 }
 
 /// H121.
 #[test]
 fn the_same_holds_if_an_owner_coordinates_all_queries() {
-    (1..=2).for_each(|owner| check_coordinator(owner, Some(Bug::OverlooksOwnQueue)));
+    (1..=2).for_each(|owner| check_coordinator(owner, 1.4, Some(Bug::OverlooksOwnQueue)));
 }
 
 /// H83.
