@@ -12,9 +12,12 @@ from changes.checks import EVERY_ROW, check, check_exact, index_status, outcome,
 from changes.stages import where
 from harness import eventually
 from harness.trips import BY_BIN, TRIP_INDEX, sorted_anew, trips
-from pyiceberg.types import StringType
+from pyiceberg.manifest import DataFile, DataFileContent, FileFormat
+from pyiceberg.typedef import Record
+from pyiceberg.types import FloatType, ListType, StringType
 
 MAPPING = "schema.name-mapping.default"
+POSE = pa.list_(pa.field("element", pa.float32(), metadata={"PARQUET:field_id": "4"}))
 
 
 def labelled(labels):
@@ -178,3 +181,73 @@ def test_a_reading_outlasts_a_rename_but_not_the_loss_of_an_imported_name(lake, 
     table.update_schema().add_column("label", StringType()).commit()
     service.catch_up(table)
     assert "name mapping" in refusal(service, table, **again).message
+
+
+def with_ids(rows, *ids):
+    """`rows` with these field ids. A column with `None` gets none."""
+    fields = [
+        field.with_metadata({"PARQUET:field_id": str(id)}) if id else field
+        for field, id in zip(rows.schema, ids, strict=True)
+    ]
+    return rows.cast(pa.schema(fields))
+
+
+def import_file(lake, table, rows):
+    """As Spark's `add_files` does, which takes any file."""
+    location = write_plain(lake, table, rows)
+    size = path_of(lake, location).stat().st_size
+    about = {"file_format": FileFormat.PARQUET, "partition": Record(), "record_count": len(rows)}
+    file = DataFile.from_args(
+        content=DataFileContent.DATA, file_path=location, file_size_in_bytes=size, **about
+    )
+    file.spec_id = 0
+    writer.commit(table.refresh(), [file])
+
+
+def set_mapping(table, *names):
+    mapping = [{"field-id": id, "names": it} for id, it in enumerate(names, 1)]
+    table.refresh().transaction().set_properties(
+        {MAPPING: json.dumps(mapping)}
+    ).commit_transaction()
+
+
+def test_equality_deletes_reach_a_key_that_a_new_mapping_finds(lake, service, name):
+    """W198. The key is not indexed."""
+    rows = labelled(["a", "b", "c"])
+    table = lake.create_table(name, rows[:0])
+    set_mapping(table, ["frame_id"], ["label"])
+    import_file(lake, table, rows.rename_columns(["ID", "label"]))
+    writer.commit(table, [writer.equality_deletes(table, frame_id=[0, 1])])
+    service.index(table, "--filter=label")
+    assert service.search(table, count=True)["count"] == 3
+    set_mapping(table, ["frame_id", "ID"], ["label"])
+    writer.append(table, labelled(["d"]))
+    service.catch_up(table)
+    assert sorted(hit["row"]["label"] for hit in service.search(table)["hits"]) == ["c", "d"]
+
+
+def test_a_first_mapping_finds_a_column_without_an_id_beside_others_with_one(lake, service, name):
+    """W198's twin."""
+    rows = labelled(["a", "b"])
+    table = lake.create_table(name, rows[:0])
+    import_file(lake, table, with_ids(rows, 1, None))
+    service.index(table, "--filter=label")
+    set_mapping(table, ["frame_id"], ["label"])
+    writer.append(table, labelled(["a"]))
+    service.catch_up(table)
+    assert service.search(table, filter="label = 'a'", count=True)["count"] == 2
+
+
+def test_a_new_column_is_not_taken_for_null_where_an_imported_file_has_its_id(lake, service, name):
+    """W199."""
+    rows = labelled(["a", "b"]).append_column("pose", pa.array([[1, 2], [3, 4]], POSE))
+    table = lake.create_table(name, labelled(["a"])[:0])
+    import_file(lake, table, with_ids(rows, 1, 2, 3))
+    service.index(table, "--filter=label")
+    writer.append(table, labelled(["c"]))
+    service.catch_up(table)
+    table.refresh().update_schema().add_column("pose", ListType(4, FloatType(), False)).commit()
+    lake.lakepin("index", "alter", name, "--add-vector=pose", "--wait")
+    nearest = {"vector": {"values": [1, 1]}, "exact": True}
+    eventually(lambda: outcome(service, table, node=0, **nearest) == "ok")
+    assert len(service.search(table, node=0, **nearest)["hits"]) == 2

@@ -29,8 +29,22 @@ def rows_built(service):
     return sum(map(int, re.findall(r'task done job="build" rows=(\d+)', log)))
 
 
-@known_bug("B126")
-def test_a_branch_is_not_built_again_after_a_column_was_added(own_lake, service, name):
+def fast_forward(table):
+    table.manage_snapshots().set_current_snapshot(ref_name="backfill").commit()
+
+
+def cherry_pick(table):
+    staged = table.snapshot_by_name("backfill").snapshot_id
+    files = [task.file for task in table.scan(snapshot_id=staged).plan_files()]
+    with (
+        table.transaction() as change,
+        change.update_snapshot({"source-snapshot-id": str(staged)}).fast_append() as append,
+    ):
+        append.append_data_file(max(files, key=lambda file: file.record_count))
+
+
+@pytest.mark.parametrize("publish", [fast_forward, cherry_pick])
+def test_a_branch_is_not_built_again_after_a_column_was_added(own_lake, service, name, publish):
     table = own_lake.create_table(name, rows(10))
     service.index(table, "--filter=id")
     head = table.refresh().current_snapshot().snapshot_id
@@ -39,9 +53,11 @@ def test_a_branch_is_not_built_again_after_a_column_was_added(own_lake, service,
     eventually(lambda: outcome(service, table, snapshot={"ref": "backfill"}, limit=0) == "ok")
     own_lake.lakepin("index", "alter", name, "--add-filter=site", "--wait")
     before = rows_built(service)
-    table.refresh().manage_snapshots().set_current_snapshot(ref_name="backfill").commit()
+    publish(table.refresh())
     service.catch_up(table)
     assert rows_built(service) == before
+    assert service.search(table, filter="site = 3", count=True)["count"] == (LARGE + 10) // 5
+    own_lake.lakepin("verify", name)
 
 
 @known_bug("B126")

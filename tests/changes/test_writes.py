@@ -171,6 +171,26 @@ def test_the_properties_of_a_table_change_no_answer(lake, service, name, propert
     check(service, table)
 
 
+@pytest.mark.parametrize(
+    ("deleted", "new", "length", "found"), [("id < 100", 50, 16, 50), ("id >= 800", 90, 8, 100)]
+)
+def test_only_live_vectors_decide_a_columns_length(
+    lake, service, name, deleted, new, length, found
+):
+    """W197."""
+
+    def rows(first, poses):
+        ids = range(first, first + len(poses))
+        return pa.table({"id": ids, "pose": pa.array(poses, pa.list_(pa.float32()))})
+
+    table = lake.create_table(name, rows(0, [[1] * 8] * 100 + [None] * 900))
+    service.index(table, "--vector=pose", "--filter=id")
+    table.refresh().delete(deleted)
+    writer.append(table, rows(1000, [[1] * 16] * new))
+    service.catch_up(table)
+    assert service.search(table, vector={"values": [1] * length}, count=True)["count"] == found
+
+
 def test_several_vector_and_text_columns_with_every_metric(lake, service, name):
     def rows(first):
         wrist, depth = frames(first, 700, 48, seed=1), frames(first, 700, 5, seed=2)

@@ -3,10 +3,12 @@
 use std::cmp::Reverse;
 use std::collections::HashMap;
 
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use itertools::Itertools;
 use lakepin_blocks::ObjectId;
 use lakepin_version::{SegmentEntry, SegmentVectors, Strays};
 
+use super::PARALLEL_READS;
 use super::tasks::Tasks;
 use crate::Result;
 use crate::plan::contents::Contents;
@@ -26,10 +28,13 @@ impl Tasks {
         }
         for field in self.shape.columns.vectors.iter().map(|column| column.field) {
             let counts = known.iter().filter_map(|(id, columns)| {
-                let vectors = columns.get(&field)?;
-                Some((vectors.dimensions, vectors.live_in(segments[id])))
+                let vectors = *columns.get(&field)?;
+                let live = self.segments.live_vectors(segments[id], field, vectors);
+                Some(live.map_ok(move |live| (vectors.dimensions, live)))
             });
-            let mut counts = counts.into_grouping_map().sum();
+            let counts = stream::iter(counts.collect_vec()).buffer_unordered(PARALLEL_READS);
+            let counts: Vec<_> = counts.try_collect().await?;
+            let mut counts = counts.into_iter().into_grouping_map().sum();
             let present = contents.dimensions.0.get(&field).copied();
             let mut present_count = present.and_then(|length| counts.remove(&length)).unwrap_or(0);
             let rival = counts.into_iter().max_by_key(|&(length, count)| (count, Reverse(length)));
@@ -42,7 +47,9 @@ impl Tasks {
                     break;
                 }
                 let columns = self.segments.vectors_of(entry).await?;
-                present_count += columns.get(&field).map_or(0, |vectors| vectors.live_in(entry));
+                if let Some(&vectors) = columns.get(&field) {
+                    present_count += self.segments.live_vectors(entry, field, vectors).await?;
+                }
                 known.insert(entry.segment.id, columns);
             }
             if present_count < rival_count {

@@ -132,13 +132,12 @@ impl Pipeline {
             {
                 let mut way = Way::between(&inventory, &table, &manifests, machine).await?;
                 if way.rows_to_read() > FRESH_TASK_ROWS {
+                    let built = versions_of(self.loader.site(), &passed_ids).await?;
                     // A new pipeline starts from the version that was built on a branch.
-                    if is_following
-                        && !versions_of(self.loader.site(), &passed_ids).await?.is_empty()
-                    {
+                    if is_following && !built.is_empty() {
                         return Ok(End::AfterQueue);
                     }
-                    way.borrow_from(Lender::new(self.loader.clone(), &passed));
+                    way.borrow_from(Lender::new(self.loader.clone(), &passed, &built));
                 }
                 let needed = if way.touches_old_rows() { SLOW_TRANSITION_SLOTS } else { 1 };
                 let has_room =

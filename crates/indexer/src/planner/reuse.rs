@@ -3,7 +3,7 @@
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use lakepin_blocks::all;
-use lakepin_pages::Projection;
+use lakepin_pages::{PageMap, Projection, Signature};
 use lakepin_version::{PageMapRef, SegmentEntry};
 
 use super::PARALLEL_READS;
@@ -21,28 +21,88 @@ pub async fn can_reuse(
     shape: &AppliedDefinition,
     version: &PlannedVersion,
 ) -> Result<bool> {
-    let root = &version.root;
-    if !shape.has_columns_of(root) {
+    Ok(shape.has_columns_of(&version.root)
+        && lacks_only_nulls(site, shape, version).await?
+        && finds_same_columns(site, shape, version).await?
+        && reads_same_keys(site, shape, version).await?)
+}
+
+/// Whether no file of `version` holds a column of `shape` that is newer than it. One that was imported
+/// from another table may have any field id.
+async fn lacks_only_nulls(
+    site: &Site,
+    shape: &AppliedDefinition,
+    version: &PlannedVersion,
+) -> Result<bool> {
+    let newer = shape.columns.without(&version.root.columns_in(&shape.schema)).fields();
+    if newer.is_empty() {
+        return Ok(true);
+    }
+    let newer = Projection::new(&shape.schema, &newer, shape.name_mapping.as_ref())?;
+    holds_for_all_files(site, version, &|file| newer.finds_none_in(file)).await
+}
+
+/// Whether the equality deletes of `version` still remove the rows that its masks have.
+async fn reads_same_keys(
+    site: &Site,
+    shape: &AppliedDefinition,
+    version: &PlannedVersion,
+) -> Result<bool> {
+    let (root, table) = (&version.root, site.table());
+    if shape.reads_like(&root.schema, &root.name_mapping) {
+        return Ok(true);
+    }
+    let schema = table.with_dropped_columns(&shape.schema)?;
+    let has_other_values = |field: &i32| {
+        let [old, new] = [&*root.schema, &schema].map(|schema| Signature::of(schema, *field));
+        old.zip(new).is_some_and(|(old, new)| old != new)
+    };
+    if shape.name_mapping == root.name_mapping
+        && !root.schema.field_id_to_fields().keys().any(has_other_values)
+    {
+        return Ok(true);
+    }
+    let mut keys = version.contents.inventory.key_fields(&table).await?;
+    keys.retain(|field| Signature::of(&schema, *field).is_some());
+    if keys.iter().any(has_other_values) {
         return Ok(false);
     }
-    // Without a mapping, no file that lacks field ids could have been indexed.
-    let Some(old_mapping) = &root.name_mapping else { return Ok(true) };
+    Ok(keys.is_empty()
+        || finds_same_columns(site, &shape.of_keys(&table, keys)?.1, version).await?)
+}
+
+/// Whether `shape` finds its fields in the same columns of each file as the mapping of `version` did.
+async fn finds_same_columns(
+    site: &Site,
+    shape: &AppliedDefinition,
+    version: &PlannedVersion,
+) -> Result<bool> {
+    let old_mapping = version.root.name_mapping.as_ref();
+    if old_mapping == shape.name_mapping.as_ref() {
+        return Ok(true);
+    }
     let new = shape.projection()?;
-    let old = Projection::new(&shape.schema, &shape.columns.fields(), Some(old_mapping))?;
+    let old = Projection::new(&shape.schema, &shape.columns.fields(), old_mapping)?;
     if old.has_names_of(&new) {
         return Ok(true);
     }
     // Only the files can tell whether any has a column by a name that has come or gone.
+    holds_for_all_files(site, version, &|file| old.reads_like(&new, file)).await
+}
+
+type FileTest<'a> = &'a (dyn Fn(&PageMap) -> bool + Sync);
+
+async fn holds_for_all_files(
+    site: &Site,
+    version: &PlannedVersion,
+    test: FileTest<'_>,
+) -> Result<bool> {
     let segments = version.contents.segments.iter();
-    let verdicts = segments.map(|entry| is_read_alike(site, entry, [&old, &new])).collect_vec();
+    let verdicts = segments.map(|entry| holds_for_files_of(site, entry, test)).collect_vec();
     stream::iter(verdicts).buffer_unordered(PARALLEL_SEGMENTS).try_all(std::future::ready).await
 }
 
-async fn is_read_alike(
-    site: &Site,
-    entry: &SegmentEntry,
-    [old, new]: [&Projection; 2],
-) -> Result<bool> {
+async fn holds_for_files_of(site: &Site, entry: &SegmentEntry, test: FileTest<'_>) -> Result<bool> {
     let mut maps: Vec<PageMapRef> =
         site.files_of(entry).await?.iter().map(|it| it.page_map).collect();
     // A file whose page map is damaged is indexed again anyway.
@@ -51,7 +111,7 @@ async fn is_read_alike(
     for maps in maps.chunk_by(|a, b| a.pack == b.pack).flat_map(|it| it.chunks(MAPS_PER_READ)) {
         verdicts.push(site.read(maps[0].pack, move |reads| {
             let opened = all(maps.iter().map(|map| map.open(reads)))?;
-            Ok(opened.iter().all(|map| old.reads_like(new, map)))
+            Ok(opened.iter().all(test))
         }));
     }
     stream::iter(verdicts).buffer_unordered(PARALLEL_READS).try_all(std::future::ready).await

@@ -22,12 +22,21 @@ pub struct SegmentReader {
     row_finders: Mutex<HashMap<ObjectId, Arc<RowFinder>>>,
     /// The vectors, by column, of the few segments whose headers had to be read.
     vectors: Mutex<HashMap<ObjectId, BTreeMap<i32, SegmentVectors>>>,
+    /// By segment and field, the last count that took a read.
+    live_vectors: Mutex<HashMap<(ObjectId, i32), LiveVectors>>,
+}
+
+/// How many vectors a `mask` leaves.
+struct LiveVectors {
+    mask: Option<ObjectRef>,
+    count: u32,
 }
 
 impl SegmentReader {
     /// One that has read nothing.
     pub fn new(site: Arc<Site>) -> Self {
-        Self { site, row_finders: Mutex::default(), vectors: Mutex::default() }
+        let (row_finders, vectors, live_vectors) = Default::default();
+        Self { site, row_finders, vectors, live_vectors }
     }
 
     /// The way from addresses to the rows of a `row_map`.
@@ -62,6 +71,25 @@ impl SegmentReader {
         let vectors = self.site.read(entry.segment, read).await?;
         self.vectors.lock().insert(id, vectors.clone());
         Ok(vectors)
+    }
+
+    /// How many of the `vectors` that a segment has in `field` are live.
+    pub async fn live_vectors(
+        &self,
+        entry: &SegmentEntry,
+        field: i32,
+        vectors: SegmentVectors,
+    ) -> Result<u64> {
+        let (key, mask) = ((entry.segment.id, field), entry.mask);
+        let known = || Some(self.live_vectors.lock().get(&key).filter(|it| it.mask == mask)?.count);
+        if let Some(count) = vectors.live_in(entry).or_else(known) {
+            return Ok(count.into());
+        }
+        let objects = Vec::from_iter([entry.segment].into_iter().chain(mask));
+        let count =
+            self.site.read_among(&objects, |reads| entry.live_vectors(reads, field)).await?;
+        self.live_vectors.lock().insert(key, LiveVectors { mask, count });
+        Ok(count.into())
     }
 
     /// Where a segment's live rows lie.

@@ -2,8 +2,9 @@
 //!
 //! A snapshot on another branch gets its version in the background, like any that `main` skipped.
 //! When `main` is moved to it, the planner goes on from that version. When it is cherry-picked,
-//! the segments that hold its files are borrowed from there. No other commit borrows, since a file
-//! that merely has the name of a staged one may have been written anew.
+//! or the version lacks a column that an alter has added, the segments that hold its files are
+//! borrowed from there. No other commit borrows, since a file that merely has the name of a staged
+//! one may have been written anew.
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
@@ -15,8 +16,10 @@ use lakepin_blocks::ObjectId;
 use lakepin_lake::LiveFile;
 use lakepin_version::{SegmentEntry, VersionEntry, Versions};
 
+use super::base::Base;
 use super::load::VersionLoader;
 use super::reuse::can_reuse;
+use super::supplementer::{Gain, Supplementer};
 use super::tasks::Tasks;
 use crate::Result;
 use crate::jobs::Built;
@@ -37,32 +40,54 @@ pub async fn versions_of(site: &Site, snapshots: &[i64]) -> Result<Vec<VersionEn
     Ok(snapshots.iter().filter_map(|id| versions.entry(*id)).collect())
 }
 
-/// A snapshot that was cherry-picked from another.
+/// A snapshot whose files have reached `main`.
 #[derive(Clone, Copy)]
-struct Pick {
+struct Staged {
     source: i64,
-    copy: i64,
+    /// Its cherry-pick, unless `main` has the snapshot itself.
+    copy: Option<i64>,
 }
 
-impl Pick {
-    /// What the summary of `snapshot` says, if it is such a one.
-    fn of(snapshot: &SnapshotRef) -> Option<Self> {
+impl Staged {
+    /// The one that the summary of `snapshot` names, if that is a cherry-pick.
+    fn picked_by(snapshot: &SnapshotRef) -> Option<Self> {
         let source = snapshot.summary().additional_properties.get(SOURCE_SNAPSHOT)?.parse().ok()?;
-        Some(Self { source, copy: snapshot.snapshot_id() })
+        Some(Self { source, copy: Some(snapshot.snapshot_id()) })
+    }
+
+    fn may_have(self, file: &LiveFile) -> bool {
+        self.copy.is_none() || file.added_by == self.copy
+    }
+
+    /// Whether its `own` file has the rows of a `file` of `main`.
+    fn is_same(self, own: &LiveFile, file: &LiveFile) -> bool {
+        let mut as_staged = file.clone();
+        if self.copy.is_some() {
+            as_staged.added_by = Some(self.source);
+            as_staged.facts.sequence_number = own.facts.sequence_number;
+        }
+        own.has_rows_of(&as_staged)
     }
 }
 
-/// The versions of the sources of some cherry-picks.
+/// The versions of some staged snapshots.
 #[derive(Clone)]
 pub struct Lender {
     loader: Arc<VersionLoader>,
-    picks: Vec<Pick>,
+    staged: Vec<Staged>,
 }
 
 impl Lender {
-    /// That for the cherry-picks among `snapshots`.
-    pub fn new(loader: Arc<VersionLoader>, snapshots: &[SnapshotRef]) -> Self {
-        Self { loader, picks: snapshots.iter().filter_map(Pick::of).collect() }
+    /// That for the cherry-picks among `snapshots`, and for the last of their own `versions`.
+    pub fn new(
+        loader: Arc<VersionLoader>,
+        snapshots: &[SnapshotRef],
+        versions: &[VersionEntry],
+    ) -> Self {
+        let reached = versions.last().and_then(|entry| entry.snapshot_id);
+        let reached = reached.map(|source| Staged { source, copy: None });
+        let picked = snapshots.iter().filter_map(Staged::picked_by);
+        Self { loader, staged: picked.chain(reached).collect() }
     }
 
     /// What those versions have built of `files`, which have no deletes. The segments that `main`
@@ -74,20 +99,35 @@ impl Lender {
         tasks: &Tasks,
     ) -> Result<Vec<Built>> {
         let (mut borrowed, mut in_main) = (Vec::<Built>::new(), HashSet::new());
-        for &Pick { source, copy } in &self.picks {
-            let picked = files.iter().filter(|file| file.added_by == Some(copy));
-            let wanted: HashMap<_, _> = picked.map(|file| (&*file.location, *file)).collect();
+        let mut found = HashSet::new();
+        for &staged in &self.staged {
+            let wanted =
+                files.iter().filter(|it| staged.may_have(it) && !found.contains(&it.location));
+            let wanted: HashMap<_, _> = wanted.map(|file| (&*file.location, *file)).collect();
             if !wanted.is_empty()
-                && let Some(entry) = versions_of(&tasks.site, &[source]).await?.pop()
-                && let Some(staged) = self.loader.load(entry.root).await?
-                && can_reuse(&tasks.site, &tasks.shape, &staged.version).await?
+                && let Some(entry) = versions_of(&tasks.site, &[staged.source]).await?.pop()
+                && let Some(Base { version, .. }) = self.loader.load(entry.root).await?
+                && can_reuse(&tasks.site, &tasks.shape.narrowed_to(&version.root), &version).await?
             {
-                let staged = (source, &*staged.version.contents);
-                match borrowed.last() {
-                    None => in_main.extend(has.parts()),
-                    Some(last) => in_main.extend(last.segments.iter().map(|it| it.segment.id)),
+                let gain = Gain::of(&version.root, &tasks.shape);
+                // The pipeline could have started from this version, and chose another.
+                if staged.copy.is_none() && gain.columns.is_empty() {
+                    continue;
                 }
-                borrowed.push(borrow_from(staged, &wanted, &in_main, tasks).await?);
+                if in_main.is_empty() {
+                    in_main.extend(has.parts());
+                }
+                let mut built =
+                    borrow_from((staged, &version.contents), &wanted, &in_main, tasks).await?;
+                if !gain.columns.is_empty() {
+                    let supplementer = Supplementer::new(gain, tasks.clone());
+                    let wide = supplementer.supplement_uncovered(built.segments).await?;
+                    let Some(wide) = wide else { continue };
+                    built.segments = wide;
+                }
+                in_main.extend(built.segments.iter().map(|it| it.segment.id));
+                found.extend(built.pieces.iter().map(|(location, ..)| location.clone()));
+                borrowed.push(built);
             }
         }
         borrowed.retain(|built| !built.pieces.is_empty());
@@ -97,7 +137,7 @@ impl Lender {
 
 /// The segments of `staged` that hold only `wanted` files, and between them all rows of those.
 async fn borrow_from(
-    (source, staged): (i64, &Contents),
+    (snapshot, staged): (Staged, &Contents),
     wanted: &HashMap<&str, &LiveFile>,
     in_main: &HashSet<ObjectId>,
     tasks: &Tasks,
@@ -105,11 +145,9 @@ async fn borrow_from(
     let locations = wanted.values().map(|file| file.location.clone()).collect();
     let records = staged.files().find(locations).await?;
     let is_whole = |file: &&LiveFile| {
-        records.get(&file.location).is_some_and(|one| {
-            let mut as_staged = LiveFile { added_by: Some(source), ..LiveFile::clone(file) };
-            as_staged.facts.sequence_number = one.file.facts.sequence_number;
-            one.file.has_rows_of(&as_staged) && one.live == file.rows
-        }) && !staged.inventory.distrusts(&file.location)
+        let record = records.get(&file.location);
+        record.is_some_and(|one| snapshot.is_same(&one.file, file) && one.live == file.rows)
+            && !staged.inventory.distrusts(&file.location)
     };
     let mut files: HashSet<&str> =
         wanted.values().copied().filter(is_whole).map(|file| &*file.location).collect();

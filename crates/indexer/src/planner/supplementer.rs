@@ -13,7 +13,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use lakepin_blocks::{ObjectId, ObjectRef};
 use lakepin_segment::{Columns, Mask, RowSet};
-use lakepin_version::{Level, RunEntry, SegmentEntry, Supplement};
+use lakepin_version::{Level, Root, RunEntry, SegmentEntry, Supplement};
 use serde::de::DeserializeOwned;
 
 use super::PARALLEL_READS;
@@ -118,6 +118,26 @@ impl Supplementer {
         Ok(Some(base))
     }
 
+    /// The same for `segments` that no run or level covers yet.
+    pub async fn supplement_uncovered(
+        mut self,
+        segments: Vec<SegmentEntry>,
+    ) -> Result<Option<Vec<SegmentEntry>>> {
+        let mut contents = Contents::default();
+        contents.segments = segments;
+        self.make_for_segments(&contents).await?;
+        if self.has_outgrown {
+            return Ok(None);
+        }
+        self.check_coverage(&contents).await?;
+        contents.keep_only(&self.whole.shape.columns);
+        for entry in &mut contents.segments {
+            let made = &self.segments[&ObjectId::derived(self.gain.task_for(entry, &[]))];
+            self.gain.add_to(entry, made);
+        }
+        Ok(Some(contents.segments))
+    }
+
     /// Fails unless every row that a supplement has left unread is dead in `contents`.
     async fn check_coverage(&mut self, contents: &Contents) -> Result<()> {
         let (site, directories) = (&self.tasks.site, directories_of(contents));
@@ -180,6 +200,13 @@ impl Supplementer {
 }
 
 impl Gain {
+    /// What the version with `root` lacks of `shape`.
+    pub fn of(root: &Root, shape: &AppliedDefinition) -> Self {
+        let (columns, indexed) = (shape.lacking_in(root), root.columns_in(&shape.schema).fields());
+        let new_fields = columns.only(|field| !indexed.contains(&field)).fields();
+        Self { columns, new_fields }
+    }
+
     /// The task for a segment, which has yet to be given memory.
     fn task_for(&self, entry: &SegmentEntry, directories: &[i32]) -> SupplementSegment {
         let SegmentEntry { segment, row_map, fingerprints, files, rows, .. } = *entry;

@@ -62,9 +62,7 @@ impl<'a> Widener<'a> {
             base = base.derive(&loader.dispatcher, &target, self.urgency).await?;
         }
         let PlannedVersion { root, contents, keys } = &base.version;
-        let (columns, indexed) = (shape.lacking_in(root), root.columns_in(&shape.schema).fields());
-        let new_fields = columns.only(|field| !indexed.contains(&field)).fields();
-        let gain = Gain { columns, new_fields };
+        let gain = Gain::of(root, shape);
         self.supplementer.take_if(|it| !it.is_for(&gain, shape));
         let tasks = || loader.dispatcher.tasks(shape, self.urgency, root, (contents, keys));
         let supplementer =

@@ -18,6 +18,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use futures::{StreamExt, TryStreamExt, stream};
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use super::diff::InventoryChange;
@@ -332,6 +333,25 @@ impl Inventory {
     /// Whether it has equality deletes in any manifest but those `listed`.
     pub fn loses_equalities_to(&self, listed: &[Manifest]) -> bool {
         !self.equalities_outside(listed.iter().collect()).is_empty()
+    }
+
+    /// The fields that its equality deletes name, ascending. A manifest that is gone is in no snapshot
+    /// that it could lead to, and its deletes are undone on the way.
+    pub async fn key_fields(&self, table: &Table) -> Result<Vec<i32>> {
+        let of_manifest = |manifest| async move {
+            let entries = match table.entries_once(manifest).await {
+                Err(Error::Missing(_)) => return Ok(HashSet::new()),
+                entries => entries?,
+            };
+            Ok::<_, Error>(
+                entries.equalities().filter_map(|it| it.key_fields()).flatten().copied().collect(),
+            )
+        };
+        let manifests = self.manifests().filter(|(_, outline)| outline.equalities.is_some());
+        let reads = manifests.map(|(manifest, _)| of_manifest(manifest)).collect_vec();
+        let fields: Vec<HashSet<i32>> =
+            stream::iter(reads).buffered(MANIFESTS_AT_ONCE).try_collect().await?;
+        Ok(fields.into_iter().flatten().sorted().dedup().collect())
     }
 
     fn equalities_outside(&self, listed: HashSet<&Manifest>) -> Vec<&Equalities> {

@@ -5,7 +5,6 @@ use std::fmt;
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::HumanCount;
 use lakepin_blocks::{Reads, all};
-use lakepin_segment::{Mask, RowSet, Segment};
 use lakepin_version::{IndexStore, Root, SegmentEntry};
 use serde::Serialize;
 
@@ -62,16 +61,9 @@ fn in_segment(
     entry: &SegmentEntry,
     fields: &[i32],
 ) -> lakepin_blocks::Result<Vec<u32>> {
-    let mask = entry.mask.map(|mask| Mask::open(reads, mask)).transpose();
-    let (segment, mask) = (Segment::open(reads, entry.segment)?, mask?);
-    all(fields.iter().map(|field| {
-        let with_vector = match segment.vector(*field) {
-            Some(part) => part.rankable(reads, segment.id())?,
-            None => RowSet::empty(),
-        };
-        let dead = mask.as_ref().map_or(0, |mask| with_vector.and_len(mask.dead()));
-        Ok(entry.live.saturating_sub(with_vector.len() - dead))
-    }))
+    all(fields
+        .iter()
+        .map(|field| Ok(entry.live.saturating_sub(entry.live_vectors(reads, *field)?))))
 }
 
 impl fmt::Display for Vectorless {

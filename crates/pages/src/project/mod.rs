@@ -108,6 +108,12 @@ impl Projection {
         }
     }
 
+    /// Whether a file is known to store none of these columns.
+    pub fn finds_none_in(&self, file: &PageMap) -> bool {
+        let plan = self.plan(&file.layout.schema, file.schema_id);
+        plan.is_ok_and(|plan| plan.origins().all(|(is_stored, _)| !is_stored))
+    }
+
     /// Whether a file stores these columns with a codec whose pages can be read in part.
     pub fn has_seekable_codec(&self, file: &PageMap) -> bool {
         let Ok(plan) = self.plan(&file.layout.schema, file.schema_id) else { return false };

@@ -3,11 +3,34 @@
 //! A segment's vectors of one column all have one length, so such rows lie in segments of their own.
 //! They match text and filters like any other, and a vector search passes over them.
 
-use lakepin_segment::RowMap;
+use futures::{StreamExt, TryStreamExt, stream};
+use itertools::Itertools;
+use lakepin_blocks::Reads;
+use lakepin_segment::{Mask, RowMap, Segment};
 
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::storage::store::IndexStore;
-use crate::stored::root::Root;
+use crate::stored::root::{Root, SegmentEntry, SegmentVectors};
+
+const SEGMENTS_AT_ONCE: usize = 64;
+
+impl SegmentEntry {
+    /// How many of its live rows have a usable vector in `field`.
+    pub fn live_vectors(&self, reads: &Reads, field: i32) -> lakepin_blocks::Result<u32> {
+        let mask = self.mask.map(|mask| Mask::open(reads, mask)).transpose();
+        let (segment, mask) = (Segment::open(reads, self.segment)?, mask?);
+        let Some(part) = segment.vector(field) else { return Ok(0) };
+        let with_vector = part.rankable(reads, segment.id())?;
+        Ok(with_vector.len() - mask.map_or(0, |mask| with_vector.and_len(mask.dead())))
+    }
+}
+
+impl SegmentVectors {
+    /// How many of them are live in `segment`, if that is known without reading it.
+    pub fn live_in(self, segment: &SegmentEntry) -> Option<u32> {
+        [self.count, segment.live].contains(&segment.rows).then(|| self.count.min(segment.live))
+    }
+}
 
 impl Root {
     /// For each column that has vectors of another length, a sentence that counts them and names a
@@ -19,11 +42,19 @@ impl Root {
                 let vectors = *self.strays.get(&entry.segment.id)?.get(field)?;
                 (vectors.dimensions != usual).then_some((entry, vectors))
             });
-            let name = self.schema.name_by_field_id(*field);
-            let (Some((first, example)), Some(name)) = (strays.clone().next(), name) else {
-                continue;
+            let count = |(entry, vectors): (_, SegmentVectors)| async move {
+                let live = match vectors.live_in(entry) {
+                    Some(live) => live,
+                    None => store.run(|reads| entry.live_vectors(reads, *field)).await?,
+                };
+                Ok::<_, Error>((entry, vectors, u64::from(live)))
             };
-            let rows: u64 = strays.map(|(entry, vectors)| vectors.live_in(entry)).sum();
+            let counts = stream::iter(strays.map(count).collect_vec()).buffered(SEGMENTS_AT_ONCE);
+            let strays: Vec<_> = counts.try_collect().await?;
+            let name = self.schema.name_by_field_id(*field);
+            let first = strays.iter().find(|(.., live)| *live > 0);
+            let (Some((first, example, _)), Some(name)) = (first, name) else { continue };
+            let rows: u64 = strays.iter().map(|(.., live)| live).sum();
             let row_map = store.run(|reads| RowMap::open(reads, first.row_map)).await?;
             let file = row_map.files().first().map_or("", |file| file);
             sentences.push(format!(

@@ -175,13 +175,6 @@ pub struct SegmentVectors {
     pub count: u32,
 }
 
-impl SegmentVectors {
-    /// How many of them are live in `segment`, if rows with and without a vector die alike.
-    pub fn live_in(self, segment: &SegmentEntry) -> u64 {
-        (u64::from(self.count) * u64::from(segment.live)).div_ceil(segment.rows.into())
-    }
-}
-
 /// The segments that have vectors of another length than their version's, with all their vectors by
 /// column.
 pub type Strays = BTreeMap<ObjectId, BTreeMap<i32, SegmentVectors>>;
