@@ -114,6 +114,24 @@ def test_random_queries_equal_duckdb(service, table, seed):
         check(database, f"robots.typed WHERE {request['filter']}", request, answer)
 
 
+def test_a_long_chain_in_an_aggregate_ends_no_node(service, table):
+    """H135."""
+    chain = " OR ".join(["flag"] * 10_000)
+    sums = {"long": f"sum(CASE WHEN {chain} THEN 1 ELSE 0 END)", "short": "sum(flag)"}
+    found = service.search(table, aggregates=sums, limit=0)["aggregates"][0]["values"]
+    assert found["long"] == found["short"] > 0
+    with pytest.raises(Refused, match="not supported as an aggregate"):
+        service.search(table, aggregates={"n": f"count(DISTINCT id{'+1' * 3000})"}, limit=0)
+
+
+def test_a_page_that_does_not_use_now_passes_it_on(service, table):
+    """W221."""
+    past = {"aggregates": {"past": "sum(day < now())"}}
+    first = service.search(table, **past)
+    second = service.search(table, cursor=first["next_cursor"])
+    assert service.search(table, cursor=second["next_cursor"], **past)["now"] == first["now"]
+
+
 def test_each_expression_groups_and_is_measured_as_in_duckdb(service, table):
     database, where = database_of(table), "id % 10 = 0 OR id < 2000"
     for sql in COARSE + FINE:

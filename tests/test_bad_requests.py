@@ -101,6 +101,11 @@ def test_what_does_not_exist_is_a_404(service, table, name, request_, named):
     assert (refused.status, refused.code) == (404, "not_found") and named in refused.message
 
 
+@pytest.mark.parametrize("query", ['cup -"???" slipped', "cup NOT 🙂 slipped"])
+def test_an_exclusion_of_punctuation_does_not_exclude_the_next_word(service, table, query):
+    assert "cannot be excluded" in refusal(service.search, table, text={"query": query}).message
+
+
 def test_a_table_without_an_index_names_the_remedy(lake, service):
     refused = refusal(service.search, lake.create_table("robots.plain", frames(0, 1)))
     assert refused.status == 404 and "index create" in refused.message

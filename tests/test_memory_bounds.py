@@ -342,6 +342,23 @@ def test_extremes_of_long_texts_are_refused_before_they_are_copied(service):
     assert [group["values"]["max(task)"] for group in groups] == tasks
 
 
+def test_nested_subqueries_hold_a_long_list_once(service):
+    """H136."""
+    table = service.lake.create_table("robots.nested", pa.table({"id": range(10)}))
+    service.index(table, "--filter=id")
+
+    def growth_mib(depth):
+        sql = f"id IN ({','.join(f'-{n}' for n in range(100_000))})"
+        for _ in range(depth):
+            sql = f"id IN (SELECT id FROM robots.nested WHERE {sql})"
+        before = peak_mib(service)
+        assert len(mine(service, table, filter=sql, deadline_ms=60_000)) == 1
+        return peak_mib(service) - before
+
+    growth_mib(1)
+    assert growth_mib(16) < 150
+
+
 def test_windows_by_a_long_text_hold_each_text_once(service):
     table, _ = table_of_long_tasks(service, 50_000, 8000)
     before, window = peak_mib(service), {"by": "task", "order": "id", "around": "10"}

@@ -350,3 +350,14 @@ def test_a_window_of_any_width_keeps_its_order(lake, service, around):
     window = {"by": "episode", "order": "frame", "around": around}
     mined = mine(service, table, filter="frame IN (10, 50)", limit=20, window=window)
     assert mined["frame"].to_pylist() == list(range(100)) * 10
+
+
+def test_a_filter_that_is_slow_to_bind_ends_at_the_deadline(lake, service):
+    """B123. Binding all of it would take many minutes."""
+    table = lake.create_table("robots.slow", pa.table({"id": range(10)}))
+    service.index(table, "--filter=id")
+    slow = "id IN (" + ",".join(["'0e32000'"] * 700_000) + ")"
+    for sql in slow, f"id IN (SELECT id FROM robots.slow WHERE {slow})":
+        url, request = f"{service.urls[0]}/v1/tables/robots.slow/mine", {"filter": sql}
+        reply = service.http.post(url, json=request | {"deadline_ms": 3000}, timeout=60)
+        assert b"deadline_exceeded" in reply.content

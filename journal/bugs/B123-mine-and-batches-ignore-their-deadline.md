@@ -11,3 +11,8 @@
 **Cost.** A batch has no progress to show, so Python still gives a silent one 62 s.
 
 **Tests.** The first three tests in `tests/test_long_waits.py`.
+
+## Planning
+
+At b7e88470, another model tester showed that `mine` still bound its filter without a deadline, and so in silence. Every query bound its subqueries so, and batches looked for their tables so. All three now stop at the deadline.
+`test_a_filter_that_is_slow_to_bind_ends_at_the_deadline` fails without the fix.

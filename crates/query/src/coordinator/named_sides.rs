@@ -12,6 +12,7 @@ use tokio::time::Instant;
 
 use super::DEFAULT_DEADLINE_MS;
 use super::origin::Searched;
+use super::query::planned_by;
 use super::sides::Sides;
 use crate::api::{QueryError, SearchRequest, parse_body};
 use crate::limits::SIDE_TABLES;
@@ -29,7 +30,7 @@ pub async fn pin_for_batch(
     let mut named = Named::default();
     for query in among(queries) {
         _ = sides.of_query(node, &query, prolonged(deadline)).await;
-        named.add(node, &query).await;
+        named.add(node, &query, deadline).await?;
     }
     named.pin(node, searched, sides, deadline).await
 }
@@ -43,7 +44,7 @@ pub async fn pin_for_one(
     deadline: Instant,
 ) -> Result<(), QueryError> {
     let mut named = Named::default();
-    named.add(node, request).await;
+    named.add(node, request, deadline).await?;
     named.pin(node, searched, sides, deadline).await
 }
 
@@ -56,11 +57,17 @@ struct Named {
 }
 
 impl Named {
-    async fn add(&mut self, node: &Node, request: &SearchRequest) {
+    async fn add(
+        &mut self,
+        node: &Node,
+        request: &SearchRequest,
+        deadline: Instant,
+    ) -> Result<(), QueryError> {
         for sql in request.conditions().filter(|sql| may_read_a_table(sql)).collect_vec() {
             if !self.read.contains_key(sql) {
                 let _memory = node.admission.reserve_to_plan(request).await;
-                self.read.insert(sql.to_owned(), block_in_place(|| tables_of_subqueries(sql)));
+                let read = || planned_by(prolonged(deadline), || tables_of_subqueries(sql));
+                self.read.insert(sql.to_owned(), block_in_place(read)?);
             }
             for table in &self.read[sql] {
                 let is_new = !self.tables.contains(table) && self.tables.len() < 2 * SIDE_TABLES;
@@ -69,6 +76,7 @@ impl Named {
                 }
             }
         }
+        Ok(())
     }
 
     async fn pin(

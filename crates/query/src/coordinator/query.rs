@@ -74,6 +74,21 @@ impl Subqueried {
     }
 }
 
+/// What `plan` gives, unless the `deadline` stops it.
+pub fn planned_by<T>(
+    deadline: Instant,
+    plan: impl FnOnce() -> T,
+) -> std::result::Result<T, QueryError> {
+    let patience = Patience::current().until(Some(deadline.into_std()));
+    let planned = patience.watch(plan);
+    if patience.is_over() {
+        return Err(
+            ErrorCode::DeadlineExceeded.because("the deadline passed before the query was planned")
+        );
+    }
+    Ok(planned)
+}
+
 impl<'a> Query<'a> {
     /// It refuses a request that has a subquery.
     pub fn new(
@@ -99,13 +114,7 @@ impl<'a> Query<'a> {
         time: Range<Instant>,
     ) -> std::result::Result<Self, QueryError> {
         let as_written = is_as_written(request, version, as_written)?;
-        let patience = Patience::current().until(Some(time.end.into_std()));
-        let plan = patience.watch(|| Plan::new(request, version, as_written, context));
-        if patience.is_over() {
-            return Err(ErrorCode::DeadlineExceeded
-                .because("the deadline passed before the query was planned"));
-        }
-        let plan = plan?;
+        let plan = planned_by(time.end, || Plan::new(request, version, as_written, context))??;
         let reading = reading_of(&plan, request, version, as_written)?;
         let rules = DispatchRules {
             is_short: is_short(request),
@@ -153,7 +162,8 @@ impl<'a> Query<'a> {
         let cursor = |progress: PagingProgress| {
             let snapshot = lakepin_blocks::to_bytes(&request.snapshot);
             let staleness = progress.staleness.into_iter().chain(of_sides).max();
-            let progress = PagingProgress { now: self.plan.now, staleness, ..progress };
+            let now = self.plan.now.or(self.progress.now);
+            let progress = PagingProgress { now, staleness, ..progress };
             let origin = Origin::new(version, as_written, self.tag.clone());
             let sides = self.subqueried.for_next_page().map(|side| side.origin.clone()).collect();
             let cursor =

@@ -18,7 +18,7 @@ use tokio::time::{Instant, timeout_at};
 use super::cursor::PagingProgress;
 use super::origin::Searched;
 use super::plan::{bad, context_of, is_short};
-use super::query::{Query, Subqueried};
+use super::query::{Query, Subqueried, planned_by};
 use super::reading::is_as_written;
 use super::sides::{Side, Sides, late, of_side};
 use super::trace::Trace;
@@ -111,8 +111,8 @@ impl Runner<'_> {
             let (version, as_written) = (&side.version, side.as_written());
             let (schema, indexed) =
                 (version.schema(as_written), &version.columns(as_written).filters);
-            let bind = || subquery.bind(schema, indexed, context);
-            match (node.compute(is_brief, bind).await, context.take_open()) {
+            let bind = || planned_by(deadline, || subquery.bind(schema, indexed, context));
+            match (node.compute(is_brief, bind).await?, context.take_open()) {
                 (Ok(bound), _) => break bound,
                 (Err(FilterError(cause)), open) if open.is_empty() => {
                     return Err(bad(&format!("subquery of {table}"), cause));

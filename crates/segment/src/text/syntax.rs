@@ -99,6 +99,9 @@ fn items<L>(
             };
             (item, after)
         };
+        if item.is_none() && matches!(items.last(), Some((_, SyntaxItem::Not))) {
+            return Err(refuse("this has no letter or number, so it cannot be excluded"));
+        }
         items.extend(item.map(|item| (at, item)));
         rest = after.trim_start_matches(is_blank);
     }

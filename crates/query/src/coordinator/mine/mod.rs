@@ -219,13 +219,13 @@ impl MiningJob {
         // The reply may have begun under an earlier policy than the one that has judged the files.
         self.sides.lock().check_right(&self.table.name)?;
         let Self { node, search, .. } = self;
-        let (progress, time) =
-            (PagingProgress::default(), Instant::now()..Instant::now() + NO_DEADLINE);
         let planning = node.admission.reserve_to_plan(search).await;
+        let (progress, deadline) = (PagingProgress::default(), Instant::now() + self.patience());
+        let time = Instant::now()..deadline;
         let mut sides = self.sides.lock().clone();
         let planned = subqueries::planned(node, searched, search, &progress, time, &mut sides);
-        let mut query =
-            timeout_at(Instant::now() + self.patience(), planned).await.map_err(late)??;
+        let mut query = timeout_at(deadline, planned).await.map_err(late)??;
+        query.dispatch.deadline = Instant::now() + NO_DEADLINE;
         *self.sides.lock() = sides;
         (query.plan.limit, query.dispatch.rules.has_origin) = (self.limit, true);
         let plan = MinePlan::new(&self.mining, &query)?;

@@ -1,13 +1,13 @@
 //! `count`, `sum`, `avg`, `min` and `max`.
 
 use iceberg::spec::{PrimitiveType, Schema};
-use sqlparser::ast::{self, DataType, Expr, FunctionArg, FunctionArgExpr, FunctionArguments};
+use sqlparser::ast::{self, DataType, Expr, FunctionArg, FunctionArgExpr};
 
 use super::binder::{Binder, Purpose};
 use super::context::Context;
 use super::literal::ComparedType;
 use super::operand::{FilterColumn, Operand};
-use super::syntax::{bare, is_condition, plain_arguments};
+use super::syntax::{any_arguments, bare, is_condition, plain_arguments};
 use super::{parsed, tokenize};
 use crate::filter::predicate::{Condition, Join, Predicate};
 use crate::filter::totals::{Aggregate, AggregateForm, Fold, Grouping, Measure};
@@ -49,14 +49,16 @@ impl Grouping {
             _ => return Err(refused(call, AGGREGATES)),
         };
         let of_case = condition_of_case(argument, &name);
-        let argument = of_case.as_ref().unwrap_or(argument);
-        let is_flag = is_condition(argument)
+        let argument = of_case.unwrap_or(argument);
+        let is_flag = of_case.is_some()
+            || is_condition(argument)
             || binder.scalar(argument).is_ok_and(|it| it.kind() == Some(ComparedType::Boolean));
         let column = || match binder.scalar(argument)? {
             Operand::Column(column) => Ok(column),
             Operand::Literal(_) => Err(refused(call, AGGREGATES)),
         };
         let is_known = || match is_flag {
+            true if of_case.is_some() => Ok(Condition::Constant(true)),
             true => {
                 let outcomes = [binder.when(argument, true, 0)?, binder.when(argument, false, 0)?];
                 Ok(Condition::joined(Join::Any, outcomes))
@@ -133,8 +135,8 @@ fn without_cast(expr: &Expr) -> &Expr {
     }
 }
 
-/// `CASE WHEN a = b THEN 1 ELSE 0 END` as a condition, if the `function` makes the same of that.
-fn condition_of_case(expr: &Expr, function: &str) -> Option<Expr> {
+/// The condition of `CASE WHEN a = b THEN 1 ELSE 0 END`, if the `function` only counts where it holds.
+fn condition_of_case<'a>(expr: &'a Expr, function: &str) -> Option<&'a Expr> {
     let Expr::Case { operand: None, conditions, else_result: Some(otherwise), .. } = expr else {
         return None;
     };
@@ -144,16 +146,12 @@ fn condition_of_case(expr: &Expr, function: &str) -> Option<Expr> {
         _ => false,
     };
     let [when] = &conditions[..] else { return None };
-    (is(&when.result, "1") && is(otherwise, "0"))
-        .then(|| Expr::IsTrue(Box::new(when.condition.clone())))
+    (is(&when.result, "1") && is(otherwise, "0")).then_some(&when.condition)
 }
 
 /// Whether its argument is `*`, and it has nothing else.
 fn is_of_all_rows(call: &ast::Function) -> bool {
-    let mut bare_call = call.clone();
-    let FunctionArguments::List(list) = &mut bare_call.args else { return false };
-    list.args.pop_if(|last| *last == FunctionArg::Unnamed(FunctionArgExpr::Wildcard));
-    plain_arguments(&bare_call).is_some_and(|arguments| arguments.is_empty())
+    matches!(any_arguments(call), Some([FunctionArg::Unnamed(FunctionArgExpr::Wildcard)]))
 }
 
 fn refused(part: impl std::fmt::Display, remedy: &str) -> FilterError {

@@ -44,6 +44,7 @@ pub use subquery::tables_of_subqueries;
 const MAX_DEPTH: usize = 200;
 
 /// A chain of operators is a tree as deep as the chain is long, and is dropped by recursion.
+/// Cloning it would take far more.
 const STACK_BYTES_PER_TOKEN: usize = 256;
 const STACK_BYTES_PER_LEVEL: usize = 8 << 10;
 

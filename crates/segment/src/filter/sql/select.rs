@@ -38,6 +38,8 @@ pub(super) fn fold(tokens: &mut Vec<TokenWithSpan>, sql: &str) -> Result<(), Fil
         tokens[start].token = Token::Placeholder(sql[from..to].to_owned());
         tokens.drain(start + 1..start + length);
     }
+    // Each level of nested subqueries would otherwise hold room for all below it.
+    tokens.shrink_to_fit();
     Ok(())
 }
 

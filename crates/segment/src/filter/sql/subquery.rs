@@ -40,9 +40,12 @@ impl Subquery {
     }
 }
 
-/// The tables of the subqueries of `sql`, at any depth, as far as it can be read.
+/// The tables of the subqueries of `sql`, at any depth, as far as it can be read in time.
 pub fn tables_of_subqueries(sql: &str) -> Vec<String> {
-    let (tokens, _) = tokenize(sql).unwrap_or_default();
+    if lakepin_blocks::go_on(sql.len()).is_err() {
+        return Vec::new();
+    }
+    let tokens = tokenize(sql).unwrap_or_default().0;
     let tables_of = |inner| table_of(inner).into_iter().chain(tables_of_subqueries(inner));
     tokens.iter().filter_map(|token| select::text_of(&token.token)).flat_map(tables_of).collect()
 }

@@ -63,8 +63,17 @@ impl ListTest {
 
 /// The arguments of a call that has nothing else.
 pub(super) fn plain_arguments(function: &Function) -> Option<Vec<&Expr>> {
+    let arguments = any_arguments(function)?.iter().map(|argument| match argument {
+        FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) => Some(expr),
+        _ => None,
+    });
+    arguments.collect()
+}
+
+/// The same, also if they have names or are `*`.
+pub(super) fn any_arguments(function: &Function) -> Option<&[FunctionArg]> {
     let list = match &function.args {
-        FunctionArguments::None => return Some(Vec::new()),
+        FunctionArguments::None => return Some(&[]),
         FunctionArguments::List(list) => list,
         FunctionArguments::Subquery(_) => return None,
     };
@@ -72,9 +81,5 @@ pub(super) fn plain_arguments(function: &Function) -> Option<Vec<&Expr>> {
         && (function.filter.is_none() && function.over.is_none())
         && (function.null_treatment.is_none() && function.within_group.is_empty())
         && (list.duplicate_treatment.is_none() && list.clauses.is_empty());
-    let arguments = list.args.iter().map(|argument| match argument {
-        FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) => Some(expr),
-        _ => None,
-    });
-    arguments.collect::<Option<_>>().filter(|_| plain)
+    plain.then_some(&list.args)
 }
