@@ -207,11 +207,24 @@ def test_a_repeat_at_a_time_reads_the_labels_of_that_time(tables):
     assert t.written(f"--repeat={file}", f"--as-of={then}") == [2, 12]
 
 
-def test_a_repeat_at_another_snapshot_keeps_the_labels_of_its_export(tables):
-    t, file = tables, tables.file()
-    t.shell(f"--filter={t.filter}", f"--snapshot={t.old}", "-o", file)
+@pytest.mark.parametrize("is_chosen", [True, False])
+@pytest.mark.parametrize("writer", ["shell", "python"])
+def test_a_repeat_at_another_snapshot_keeps_only_the_labels_that_were_chosen(
+    tables, writer, is_chosen
+):
+    t, file, again = tables, tables.file(), tables.file()
+    if writer == "shell":
+        side = [f"--side-snapshot={t.side}={t.old_side}"] * is_chosen
+        t.shell(f"--filter={t.filter}", f"--snapshot={t.old}", *side, "--keep=paper", "-o", file)
+        t.shell(f"--repeat={file}", "-o", again)
+    else:
+        sides = {t.side: t.old_side} if is_chosen else {}
+        t.handle().export(file, filter=t.filter, snapshot=t.old, side_snapshots=sides)
+        t.handle().repeat(file, again)
     t.replace(t.labels, [5])
-    assert t.written(f"--repeat={file}", f"--snapshot={t.new}") == [2, 12]
+    for export in file, again:
+        found = t.written(f"--repeat={export}", f"--snapshot={t.new}")
+        assert found == ([1, 11] if is_chosen else [5])
 
 
 @pytest.mark.parametrize("blank", ["", " \n"])

@@ -8,6 +8,8 @@
 
 **Fix.** A click keeps the encoded vector, and a tick the running search's snapshot. A picture is scaled on white. A large request is piped to curl. A picture drops an order by a column. The texts are corrected, and without an encoder the tooltip of Similar to says why Looks like is missing.
 
+**The rest.** Another model tester found that on a tag, a click after a second sentence still called the encoder, and that a click after an alter gave other rows than were counted. A click now sends its result's whole reading, and only a link's reading outlasts a new search.
+
 **Cost.** After a click, the page's address holds the vector. Scaled pictures were not tried with a real model, and the download's text and the tooltip have no test.
 
-**Tests.** Four tests in `tests/web/test_prompts_and_clicks.py`, from `test_a_click_on_a_facet_keeps_the_sentences_vector` on.
+**Tests.** Six tests in `tests/web/test_prompts_and_clicks.py`, from `test_a_click_on_a_facet_keeps_the_sentences_vector` on.

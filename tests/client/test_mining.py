@@ -113,6 +113,34 @@ def test_a_saved_set_has_no_bounds_that_leave_out_rows(lake, service, monkeypatc
     assert not saved.scan("id > 3").plan_files()
 
 
+def test_a_saved_set_has_no_bounds_that_leave_out_nan(lake, service):
+    """L83. Java's library would take all rows for matches of `force < 100`."""
+    rows = pa.table({"id": range(3), "force": [1.0, float("nan"), 2.0]})
+    service.index(lake.create_table("db.unscored", rows), "--filter=id")
+    mined = lakepin.Client(service.urls).table("db.unscored").mine(select=["*"])
+    saved = mined.to_iceberg("sets.unscored", lake.catalog)
+    [task], force = saved.scan().plan_files(), saved.schema().find_field("force").field_id
+    assert task.file.upper_bounds and force not in task.file.upper_bounds
+
+
+def test_a_saved_set_keeps_a_null_struct_with_required_fields(lake, service):
+    """B185."""
+    pose = pa.struct([pa.field("x", pa.float64(), nullable=False)])
+    columns = {
+        "pose": pa.array([{"x": 1}, None], pose),
+        "path": pa.array([[None, {"x": 2}], None], pa.list_(pose)),
+        "named": pa.array([[("a", None), ("b", {"x": 3})], None], pa.map_(pa.string(), pose)),
+    }
+    rows = pa.table({"id": range(2)} | columns)
+    table = lake.create_table("db.poses", rows.slice(0, 0))
+    writer.commit(table, [writer.data_file(table, rows)])
+    service.index(table, "--filter=id")
+    mined = lakepin.Client(service.urls).table("db.poses").mine(select=["*"])
+    [task] = mined.to_iceberg("sets.poses", lake.catalog).scan().plan_files()
+    with table.io.new_input(task.file.file_path).open() as file:
+        assert pq.read_table(file, columns=rows.column_names).to_pylist() == rows.to_pylist()
+
+
 def test_a_saved_set_keeps_infinite_times(lake, service):
     """B130."""
     times = [1 - 2**63, 0, 2**63 - 1]

@@ -95,6 +95,42 @@ def test_a_click_on_a_facet_keeps_the_sentences_vector(page, service, table, sta
         stand_in.reset()
 
 
+def test_on_a_tag_a_click_keeps_the_vector_of_the_latest_sentence(
+    page, lake, service, table, stand_in
+):
+    lake.lakepin("keep", ".".join(table.name()), "paper")
+    eventually(lambda: service.status(table)["tags"])
+    visit(page, service, prompt="a mug", snapshot="paper")
+    expect_hits(page, service, table, vector={"prompt": "a mug"})
+    facet = page.locator("#facets .value", has_text="v7")
+    facet.click()
+    expect_hits(page, service, table, vector={"prompt": "a mug"}, filter="model = 'v7'")
+    page.get_by_label("Looks like").fill("a pan")
+    page.get_by_label("Looks like").press("Enter")
+    expect_hits(page, service, table, vector={"prompt": "a pan"}, filter="model = 'v7'")
+    stand_in.reply = lambda _: (500, {})
+    try:
+        facet.click()
+        expect_hits(page, service, table, vector={"values": vector_of("a pan")})
+    finally:
+        stand_in.reset()
+
+
+def test_a_click_after_an_alter_gives_no_other_rows_than_the_facet_counted(page, lake, service):
+    table = lake.create_table("robots.altered", frames(0, 300))
+    service.index(table, *FRAME_INDEX)
+    visit(page, service, "robots.altered", text="slipped")
+    expect_hits(page, service, table, text={"query": "slipped"})
+    facet = page.locator("#facets .value", has_text="v7")
+    expect(facet).to_be_visible()
+    lake.lakepin("index", "alter", "robots.altered", "--stem=notes", "--wait")
+    head = {"exact": str(table.current_snapshot().snapshot_id)}
+    stemmed = {"text": {"query": "slipping"}, "snapshot": head}
+    eventually(lambda: service.search(table, node=0, **stemmed)["hits"])
+    facet.click()
+    expect(page.locator("#problem")).to_contain_text("stem")
+
+
 def test_a_large_transparent_picture_is_searched_on_white_and_copied(
     page, service, table, stand_in
 ):

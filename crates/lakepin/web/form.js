@@ -46,7 +46,7 @@ export function fromForm() {
   // A tag keeps the index of its time, so what a link says of that holds while the tag is chosen.
   const { snapshot, index, reading } = filled.query;
   const isTag = filled.table.tags.some(({ name }) => name === snapshot);
-  const linked = isTag && query.snapshot === snapshot && { index, reading };
+  const linked = index && isTag && query.snapshot === snapshot && { index, reading };
   return { table: filled.table, query: { ...query, ...linked, ...displaced(query) } };
 }
 

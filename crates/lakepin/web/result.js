@@ -110,18 +110,12 @@ export class Result {
     });
   }
 
-  /** The query with some parts replaced, on the same snapshot. */
+  /** The query with some parts replaced, on the same snapshot and with the same meaning. */
   changed(parts = {}) {
     const [on, schema] = [this.snapshot?.id ?? "", String(this.snapshot?.schema_id ?? "")];
     const sides = JSON.stringify(this.request.side_snapshots) ?? "";
-    const reading = this.query.reading || this.#encodedReading;
+    const reading = JSON.stringify(this.reading) ?? "";
     return { ...this.query, on, schema, now: this.now ?? "", sides, reading, ...parts };
-  }
-
-  /** A reading that holds only the schema and the vector of the sentence or picture, as JSON. */
-  get #encodedReading() {
-    const text = this.reading?.text?.filter(({ field, by }) => field < 0 && /^encoded /.test(by));
-    return text?.length > 0 ? JSON.stringify({ schema_id: this.reading.schema_id, text }) : "";
   }
 
   /** The answer to another request on the same snapshot. It is asked for only once. */

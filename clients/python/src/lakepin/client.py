@@ -121,7 +121,8 @@ class Table:
         query and the snapshot.
         """
         pages = self._export_pages(query, page_rows)
-        return export.write(path, self.name, query, page_rows, next(pages), pages)
+        sides = tuple(query.get("side_snapshots") or ())
+        return export.write(path, self.name, query, page_rows, next(pages), pages, sides)
 
     def repeat(self, source: FilePath, path: FilePath, *, page_rows: int = MAX_PAGE_ROWS) -> Export:
         """Writes the rows of the export `source` to `path` again, by the query that it records.
@@ -136,14 +137,14 @@ class Table:
             query = {"reading": {"schema_id": snapshot.schema_id}, **query}
         digest = export.Digest.of_file(source, has_scores=query.get("rank") == "fusion")
 
-        size = recorded.page_rows or page_rows
+        size, sides = recorded.page_rows or page_rows, recorded.chosen_sides
 
         def write(query: Query) -> Export:
             pages = self._export_pages(query, size)
             try:
                 scores = export.Scores(source)
                 return export.write(
-                    path, self.name, query, size, next(pages), pages, digest, scores
+                    path, self.name, query, size, next(pages), pages, sides, digest, scores
                 )
             except export.OtherHits:
                 if not export.is_approximate(query) or query.get("rank") or query.get("cursor"):
@@ -151,7 +152,7 @@ class Table:
             chosen, scores = export.Chosen(source), export.Scores(source)
             pages = self._export_pages(chosen.widened(query), page_rows)
             return export.write(
-                path, self.name, query, size, next(pages), pages, digest, scores, chosen
+                path, self.name, query, size, next(pages), pages, sides, digest, scores, chosen
             )
 
         ref = recorded.ref

@@ -5,7 +5,7 @@ import math
 import os
 from collections.abc import Generator, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any, TypeAlias
 
@@ -52,6 +52,8 @@ class Export:
     """The size of its pages, if the hits of its ranking depend on that."""
     ref: str | None = None
     """The tag or branch that named the snapshot, which may have moved since."""
+    chosen_sides: tuple[str, ...] = ()
+    """The tables whose snapshots in `query` the caller chose. The others merely answered."""
 
     @classmethod
     def read(cls, path: FilePath) -> "Export":
@@ -63,7 +65,9 @@ class Export:
             raise BadRequest(f"{os.fspath(path)} records no query")
         snapshot, request = (json.loads(file.metadata[key]) for key in (b"snapshot", b"query"))
         page_rows = json.loads(file.metadata.get(b"page_rows", "null"))
-        return cls._of(file.num_rows, snapshots.parse(snapshot), request, page_rows)
+        export = cls._of(file.num_rows, snapshots.parse(snapshot), request, page_rows)
+        sides = json.loads(file.metadata.get(b"chosen_sides", "[]"))
+        return replace(export, chosen_sides=tuple(sides))
 
     @classmethod
     def _of(
@@ -186,6 +190,7 @@ def write(
     page_rows: int,
     first: Result,
     later: Iterator[Result],
+    chosen_sides: tuple[str, ...],
     expected: Digest | None = None,
     scores: Scores | None = None,
     chosen: Chosen | None = None,
@@ -200,6 +205,8 @@ def write(
     limit, schema = query.get("limit"), first.to_arrow().schema
     request = repeatable(table, query, first)
     metadata = {"snapshot": schema.metadata[b"snapshot"], "query": encode(request)}
+    if chosen_sides:
+        metadata["chosen_sides"] = json.dumps(chosen_sides)
     size = None
     if is_approximate(query):
         size = min(page_rows, limit or page_rows)
@@ -233,7 +240,10 @@ def write(
             )
         if scores:
             scores.check()
-    return Export._of(rows, first.snapshot, json.loads(metadata["query"]), size)
+    return replace(
+        Export._of(rows, first.snapshot, json.loads(metadata["query"]), size),
+        chosen_sides=chosen_sides,
+    )
 
 
 def repeatable(table: str, query: Query, first: Result) -> dict[str, Any]:

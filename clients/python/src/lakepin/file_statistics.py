@@ -19,6 +19,9 @@ def true_statistics(
 ) -> DataFileStatistics:
     """As PyIceberg's, but a column has bounds only if all its row groups do. PyIceberg passes over
     a group without any, such as one with a text of over 4 kB, so engines would skip its rows.
+
+    Floats get none. Theirs leave out NaN, which a footer does not count, so a `DELETE` that all
+    other values match would drop the whole file.
     """
     plan = dict(stats_columns)
     for group in map(parquet_metadata.row_group, range(parquet_metadata.num_row_groups)):
@@ -32,7 +35,7 @@ def true_statistics(
 
 
 def _is_bounded(chunk: ColumnChunkMetaData) -> bool:
-    if (known := chunk.statistics) is None:
+    if (known := chunk.statistics) is None or chunk.physical_type in ("FLOAT", "DOUBLE"):
         return False
     if known.null_count == chunk.num_values:
         return True

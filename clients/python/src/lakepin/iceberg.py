@@ -47,12 +47,30 @@ def create(
             pyarrow.parquet.ParquetWriter(file, schema, compression="zstd", **options) as writer,
         ):
             for start in range(0, len(part), group_rows):
-                writer.write_table(part.slice(start, group_rows).cast(schema))
+                writer.write_table(_cast(part.slice(start, group_rows), schema))
     with creation.update_snapshot(properties).fast_append() as snapshot:
         for location in locations:
             snapshot.append_data_file(_data_file(table, location))
     creation.commit_transaction()
     return catalog.load_table(name)
+
+
+def _cast(rows: pa.Table, schema: pa.Schema) -> pa.Table:
+    """Arrow's cast refuses the nulls that a required field has where its struct is null."""
+    batches = rows.cast(pa.schema(map(_optional, schema))).to_batches()
+    strict = [pa.ipc.read_record_batch(batch.serialize(), schema) for batch in batches]
+    return pa.Table.from_batches(strict, schema)
+
+
+def _optional(field: pa.Field) -> pa.Field:
+    kind = field.type
+    if pa.types.is_struct(kind):
+        kind = pa.struct(map(_optional, kind))
+    elif pa.types.is_map(kind):
+        kind = pa.map_(kind.key_field, _optional(kind.item_field))
+    elif pa.types.is_large_list(kind):
+        kind = pa.large_list(_optional(kind.value_field))
+    return field.with_type(kind).with_nullable(True)
 
 
 def _data_file(table: "Table", location: str) -> "DataFile":

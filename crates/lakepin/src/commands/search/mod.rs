@@ -95,9 +95,13 @@ pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
         let (columns, is_kept) = (args.query.columns(), args.keep.is_some());
         return batch::run(queries, args.all, is_kept, columns, client, output).await;
     }
-    let (mut request, recorded) = match &args.repeat {
+    let (mut request, recorded, chosen_sides) = match &args.repeat {
         Some(file) => repeat::repeated(file, &args.query, &args.table, &mut client).await?,
-        None => (args.query.request(&args.table)?, None),
+        None => {
+            let request = args.query.request(&args.table)?;
+            let chosen_sides = request.side_snapshots.keys().cloned().collect();
+            (request, None, chosen_sides)
+        }
     };
     let mut extent = match args.repeat {
         Some(_) => request.limit.map_or(OutputExtent::All, OutputExtent::Best),
@@ -136,7 +140,8 @@ pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
     if extent != OutputExtent::Page {
         request.limit.get_or_insert(page_hits);
     }
-    output.record(args.table, SearchRequest { limit, ..request.clone() }, request.limit.or(limit));
+    let query = SearchRequest { limit, ..request.clone() };
+    output.record(args.table, query, request.limit.or(limit), chosen_sides);
     // Only a bulk query within a distance is sure to find what its repeat will.
     if extent != OutputExtent::Page || (output.is_repeatable() && request.has_max_distance()) {
         request.deadline_ms.get_or_insert(EXPORT_DEADLINE_MS);

@@ -62,6 +62,8 @@ pub struct Output {
     columns: Option<SchemaRef>,
     query: Option<(TableName, SearchRequest)>,
     page_rows: Option<u64>,
+    /// As in an [`ExportRecord`].
+    chosen_sides: Vec<String>,
     /// The rows that a repeat must give, and those that it has given.
     repeat: Option<(Digest, Digest, Scores)>,
     chosen: Option<Chosen>,
@@ -97,6 +99,7 @@ impl Output {
             columns: None,
             query: None,
             page_rows: None,
+            chosen_sides: Vec::new(),
             repeat: None,
             chosen: None,
             parquet: None,
@@ -138,7 +141,14 @@ impl Output {
 
     /// Makes a Parquet file record `query`, which stands for all hits if it has no `limit`,
     /// and the size of its pages.
-    pub fn record(&mut self, table: TableName, query: SearchRequest, page_rows: Option<u64>) {
+    pub fn record(
+        &mut self,
+        table: TableName,
+        query: SearchRequest,
+        page_rows: Option<u64>,
+        chosen_sides: Vec<String>,
+    ) {
+        self.chosen_sides = chosen_sides;
         (self.query, self.page_rows) = (Some((table, query)), page_rows);
     }
 
@@ -234,6 +244,12 @@ impl Output {
                     let record = ExportRecord::new(table, query, self.page_rows, answer);
                     about.push(("query".into(), serde_json::to_string(&record.query)?));
                     about.extend(record.page_rows.map(|it| ("page_rows".into(), it.to_string())));
+                    if !self.chosen_sides.is_empty() {
+                        about.push((
+                            "chosen_sides".into(),
+                            serde_json::to_string(&self.chosen_sides)?,
+                        ));
+                    }
                 }
                 self.parquet.insert(parquet_writer(Vec::new(), &hits.schema(), about)?)
             }

@@ -18,6 +18,8 @@ pub struct ExportRecord {
     pub snapshot: Option<SnapshotName>,
     /// The size of its pages, if the hits depend on it.
     pub page_rows: Option<u64>,
+    /// The tables whose snapshots in `query` the user chose. The others merely answered.
+    pub chosen_sides: Vec<String>,
 }
 
 impl ExportRecord {
@@ -43,7 +45,7 @@ impl ExportRecord {
             ..query.clone().without_counts()
         };
         let page_rows = page_rows.filter(|rows| *rows > 0 && is_approximate(&query));
-        Self { query, snapshot: first.snapshot.clone(), page_rows }
+        Self { query, snapshot: first.snapshot.clone(), page_rows, chosen_sides: Vec::new() }
     }
 
     pub fn read(path: &Path) -> anyhow::Result<Self> {
@@ -57,7 +59,17 @@ impl ExportRecord {
             query: serde_json::from_str(json("query")?)?,
             snapshot: serde_json::from_str(json("snapshot")?)?,
             page_rows: json("page_rows").ok().map(str::parse).transpose()?,
+            chosen_sides: serde_json::from_str(json("chosen_sides").unwrap_or("[]"))?,
         })
+    }
+
+    /// Its query for another snapshot, without what only its own answer fixed.
+    pub fn unfixed(&self) -> SearchRequest {
+        let mut query = SearchRequest { reading: None, ..self.query.clone() };
+        let is_chosen =
+            |table: &str| self.chosen_sides.iter().any(|it| it.eq_ignore_ascii_case(table));
+        query.side_snapshots.retain(|table, _| is_chosen(table));
+        query
     }
 }
 

@@ -36,16 +36,17 @@ pub struct Recorded {
 }
 
 /// The query that an export records, with the `flags` applied. Unless they ask for another snapshot,
-/// it comes with what it must agree with.
+/// it comes with what it must agree with. Last come the tables whose snapshots a user has chosen.
 pub async fn repeated(
     file: &Path,
     flags: &QueryArgs,
     table: &TableName,
     client: &mut ApiClient,
-) -> anyhow::Result<(SearchRequest, Option<Recorded>)> {
+) -> anyhow::Result<(SearchRequest, Option<Recorded>, Vec<String>)> {
     let unreadable = || exit::usage(format!("cannot repeat {}", file.display()));
-    let ExportRecord { mut query, snapshot, page_rows } =
-        ExportRecord::read(file).with_context(unreadable)?;
+    let record = ExportRecord::read(file).with_context(unreadable)?;
+    let (mut unfixed, ExportRecord { mut query, snapshot, page_rows, .. }) =
+        (record.unfixed(), record);
     let mut request = flags.applied_to(query.clone(), table)?;
     if request.snapshot != query.snapshot {
         let named = named_by(request.snapshot.clone(), client).await?;
@@ -53,9 +54,10 @@ pub async fn repeated(
         let chooses_sides = matches!(request.snapshot, Some(SnapshotChoice::AsOf(_)))
             && !query.side_snapshots.is_empty();
         if chooses_sides || named.is_none() || named != snapshot.as_ref().map(|it| it.id) {
-            query.side_snapshots.retain(|_, _| !chooses_sides);
-            let unfixed = SearchRequest { reading: None, ..query };
-            return Ok((flags.applied_to(unfixed, table)?, None));
+            unfixed.side_snapshots.retain(|_, _| !chooses_sides);
+            let request = flags.applied_to(unfixed, table)?;
+            let chosen_sides = request.side_snapshots.keys().cloned().collect();
+            return Ok((request, None, chosen_sides));
         }
         // The flags name the export's own snapshot. Of those names, the file's is the one that
         // surely stays on it, and only another ref is worth recording.
@@ -85,7 +87,9 @@ pub async fn repeated(
         leave_moved_ref(&mut request, recorded.id, client).await?;
     }
     let page_rows = page_rows.filter(|_| is_same);
-    Ok((request, Some(Recorded { snapshot: snapshot.map(|it| it.id), rows, page_rows })))
+    let chosen_sides = flags.applied_to(unfixed, table)?.side_snapshots.into_keys().collect();
+    let recorded = Recorded { snapshot: snapshot.map(|it| it.id), rows, page_rows };
+    Ok((request, Some(recorded), chosen_sides))
 }
 
 /// The snapshot that answers for `snapshot`, if there is one.
