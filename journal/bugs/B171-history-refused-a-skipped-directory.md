@@ -6,6 +6,6 @@
 
 **Cause.** The checker was older than [the rule](../../docs/queries.md#deadlines-and-partial-answers) that such an entry has only a reason. The answer was right.
 
-**Fix.** It accepts such an entry for a vector search, and for no other query.
+**Fix.** It accepts such an entry for a vector search, and for no other query. At first it then checked nothing more, as a second model noticed. It now still checks the number of hits, the cursor and an exact search's order.
 
-**Test.** The record of that run passes now.
+**Test.** The record of that run passes now, and `a_short_answer_that_blames_a_directory` is caught.

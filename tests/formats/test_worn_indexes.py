@@ -4,6 +4,8 @@ It has what format 5 added: the registry, marks, supplements, file lists, and th
 ledger and of the keys. The archive is written with the release's own binary:
 
     PYTHONPATH=tests python tests/formats/test_worn_indexes.py tests/formats/worn/format-N.tar.gz
+
+That of bfd5146d has no runs of the ledger, since that release makes none for so few files.
 """
 
 import re
@@ -132,7 +134,8 @@ def write_archive(path):
             file = files[commit % len(files)]
             writer.commit(table, [writer.position_deletes(table, file, [10 + commit])])
             service.catch_up(table)
-        writer.commit(table, [writer.equality_deletes(table, frame_id=[5, 500])])
+        # Only the files within a delete's bounds get their keys indexed.
+        writer.commit(table, [writer.equality_deletes(table, frame_id=[5, 900])])
         wait_until_covered(service, table)
         lake.lakepin("keep", TABLE, "after")
         supplements = {"supplement a segment", "supplement a run", "supplement shards"}

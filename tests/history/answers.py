@@ -67,7 +67,10 @@ def check_ranking(scan, field_ids, exchange, keys, scores):
     if groups is not None:
         require(len(set(groups[found])) == len(found), EXACT, "a group repeats")
     if answer["skipped"]:
-        return check_partial(scan, request, answer["skipped"], found, best)
+        check_partial(scan, request, answer["skipped"], found, best)
+    # A search that did without a directory has still looked at every segment.
+    if any(entry.keys() != {"reason"} for entry in answer["skipped"]):
+        return None
     require(len(found) == len(best), WHOLE, f"{len(found)} hits of {len(best)}")
     require(("next_cursor" in answer) == more, WHOLE, "`next_cursor` does not say what remains")
     if "vector" not in request:
@@ -75,7 +78,7 @@ def check_ranking(scan, field_ids, exchange, keys, scores):
         return None
     recall = float(np.mean(keys[found] <= keys[best[-1]] + ROUNDING)) if best else None
     require(recall in (1, None) or not request.get("exact"), EXACT, "a nearer row is missing")
-    return recall
+    return None if answer["skipped"] else recall
 
 
 def rows_of(scan, field_ids, request, hits):

@@ -208,6 +208,13 @@ def a_silently_short_answer(plot):
     plot.hits.pop()
 
 
+@bug("far", WHOLE, "9 hits of 10")
+def a_short_answer_that_blames_a_directory(plot):
+    plot.request["allow_partial"] = True
+    plot.answer["skipped"] = [{"reason": "the directory was not read"}]
+    plot.hits.pop()
+
+
 @bug("text", WHOLE, "`next_cursor` does not say what remains")
 def a_ranking_that_ends_early(plot):
     del plot.answer["next_cursor"]
