@@ -149,3 +149,35 @@ def test_an_old_trino_in_a_clone_ends_no_commits_to_the_original(own_lake):
     with Service(lake, nodes=1, LAKEPIN_CATALOG=uri) as service:
         service.catch_up(clone)
     assert index_status(lake, table)["commits"]
+
+
+def test_an_old_trino_in_a_copy_with_its_own_index_ends_no_commits_to_the_original(own_lake):
+    lake, table = own_lake, own_lake.create_table(NAME, frames(0, 10))
+    lake.lakepin("index", "create", NAME, "--filter=frame_id")
+    copy = lake.catalog.register_table("robots.copy", table.refresh().metadata_location)
+    with Service(lake, nodes=1) as service:
+        service.index(copy, "--filter=frame_id")
+        copy.refresh().append(frames(10, 10), snapshot_properties=OLD_TRINO)
+        service.catch_up(copy)
+    assert not index_status(lake, copy)["commits"]
+    for verb, *flags in [["bind"], ["drop"], ["create", "--text=notes"]]:
+        lake.lakepin("index", verb, NAME, *flags)
+    assert index_status(lake, table)["commits"]
+
+
+def test_an_old_trino_is_remembered_from_a_time_when_the_table_had_another_name(own_lake):
+    lake, other = own_lake, "robots.renamed"
+    lake.create_table(NAME, frames(0, 10))
+    for verb, *flags in [["create", "--text=notes"], ["drop"]]:
+        lake.lakepin("index", verb, NAME, *flags)
+    table = lake.catalog.rename_table(NAME, other)
+    table.append(frames(10, 10), snapshot_properties=OLD_TRINO)
+    trinos = table.metadata.current_snapshot_id
+    for verb, *flags in [["create", "--text=notes"], ["drop"]]:
+        lake.lakepin("index", verb, other, *flags)
+    table = lake.catalog.rename_table(other, NAME)
+    table.append(frames(20, 10))
+    table.maintenance.expire_snapshots().by_id(trinos).commit()
+    outlast_the_log(table)
+    lake.lakepin("index", "create", NAME, "--filter=frame_id")
+    assert not index_status(lake, table)["commits"]

@@ -10,7 +10,7 @@ import pytest
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import padding
-from harness import FRAME_INDEX, Lake, Service, eventually, frames, known_bug
+from harness import FRAME_INDEX, Lake, Service, eventually, frames
 from harness.outside import postgres, program
 
 NAME = "robots.frames"
@@ -290,14 +290,31 @@ def test_a_certificate_that_is_only_for_clients_proves_no_server(database, signe
         assert "certificate" in refusal if is_refused else refusal == ""
 
 
-@known_bug("B158")
-def test_a_certificate_of_version_1_may_lie_below_an_intermediate_authority(database):
-    folder = database.folder
-    words = "-subj /CN=middle -addext basicConstraints=CA:TRUE -CA root.crt -CAkey root.key"
-    openssl(folder, f"req -x509 -nodes {words} -keyout middle.key -out middle.crt")
-    issue(folder, "below", "localhost", by="middle")
-    chain = (folder / "below.crt").read_text() + (folder / "middle.crt").read_text()
-    (folder / "below.crt").write_text(chain)
+@pytest.mark.parametrize(
+    ("constraints", "is_refused"),
+    [
+        (["CA:TRUE"], False),
+        (["CA:TRUE,pathlen:1", "CA:TRUE,pathlen:0"], False),
+        (["CA:TRUE,pathlen:0", "CA:TRUE"], True),
+        (["CA:FALSE"], True),
+        (["CA:FALSE", "CA:TRUE"], True),
+        (["CA:TRUE -addext extendedKeyUsage=clientAuth"], True),
+        (["CA:TRUE -addext keyUsage=digitalSignature"], True),
+    ],
+)
+def test_a_certificate_of_version_1_may_lie_below_intermediate_authorities(
+    database, constraints, is_refused
+):
+    folder, above, chain = database.folder, "root", ""
+    for depth, constraint in enumerate(constraints):
+        words = f"-addext basicConstraints={constraint} -CA {above}.crt -CAkey {above}.key"
+        above = f"middle{depth}"
+        words += f" -subj /CN={above} -keyout {above}.key -out {above}.crt"
+        openssl(folder, f"req -x509 -nodes {words}")
+        chain = (folder / f"{above}.crt").read_text() + chain
+    issue(folder, "below", "localhost", by=above)
+    (folder / "below.crt").write_text((folder / "below.crt").read_text() + chain)
     database.serve("below")
-    psycopg2.connect(database.uri("require", rootcert="root.crt")).close()
-    assert database.refusal("require", rootcert="root.crt") == ""
+    assert is_refused_by_libpq(database.uri("require", rootcert="root.crt")) == is_refused
+    refusal = database.refusal("require", rootcert="root.crt")
+    assert "certificate" in refusal if is_refused else refusal == ""

@@ -168,9 +168,11 @@ def test_a_purge_of_an_old_location_takes_the_index_there(own_lake, way, is_drop
 
 
 @pytest.mark.parametrize("command", ["drop", "drop --purge --unwitnessed", "bind"])
-def test_a_command_with_a_mistyped_location_changes_no_index(own_lake, command):
+@pytest.mark.parametrize("variable", ["", "s3://lake/trail"])
+def test_a_command_with_a_mistyped_location_changes_no_index(own_lake, command, variable):
     lake, table = own_lake, own_lake.create_table(NAME, frames(0, 10))
     lake.lakepin("index", "create", NAME, "--filter=model")
+    lake.environment["LAKEPIN_INDEX_LOCATION"] = variable
     flags = [*command.split(), NAME, "--index-location=s3://lake/trail"]
     assert lake.lakepin("index", *flags, check=False).returncode == 2
     assert index_status(lake, table)["revision"] == 1

@@ -18,7 +18,7 @@ from changes.checks import (
     path_of,
     refusal,
 )
-from harness import FRAME_INDEX, eventually, frames, known_bug
+from harness import FRAME_INDEX, eventually, frames
 from harness.relay import Relay, Trickle
 from harness.rest import RestCatalog
 from pyiceberg.types import StringType
@@ -535,7 +535,6 @@ def test_as_of_finds_a_kept_snapshot_whose_successors_were_rolled_back(own_servi
     assert service.search(table, **as_of(ended - 1))["snapshot"]["id"] == str(kept)
 
 
-@known_bug("B157")
 def test_as_of_finds_a_kept_snapshot_by_a_time_that_an_earlier_release_recorded(own_service):
     service = own_service(nodes=1, LAKEPIN_HOLD_SECONDS="1")
     table, _, later, ended = kept_and_superseded(service)

@@ -5,6 +5,7 @@ use std::ffi::OsString;
 use anyhow::Context;
 use clap::builder::BoolishValueParser;
 use clap::error::{ContextKind, ContextValue};
+use clap::parser::ValueSource;
 use clap::{Arg, ArgAction, Args, CommandFactory, FromArgMatches};
 
 use crate::commands::Command;
@@ -40,7 +41,10 @@ pub fn parse() -> anyhow::Result<(Command, Settings)> {
 
 fn parse_from(words: Vec<OsString>) -> Result<(Command, Settings), clap::Error> {
     let matches = definition().try_get_matches_from(words).map_err(without_secrets)?;
-    Ok((Command::from_arg_matches(&matches)?, Settings::from_arg_matches(&matches)?))
+    let mut settings = Settings::from_arg_matches(&matches)?;
+    settings.names_index_location =
+        matches.value_source("index-location") == Some(ValueSource::CommandLine);
+    Ok((Command::from_arg_matches(&matches)?, settings))
 }
 
 /// A catalog property may be a secret, and so may the part of one that follows a comma.

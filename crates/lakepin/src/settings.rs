@@ -16,6 +16,9 @@ use crate::oidc_settings::OidcSettings;
 pub struct Settings {
     #[command(flatten)]
     pub catalog: CatalogConfig,
+    /// Whether `--index-location` is on the command line. Its variable is only a default for new indexes.
+    #[arg(skip)]
+    pub names_index_location: bool,
 
     /// The bearer token that clients send to query nodes
     #[arg(long, value_name = "SECRET")]

@@ -84,13 +84,23 @@ pub(crate) fn stamp_stays<'a>(
 }
 
 /// Whether a commit to `table` would run [`Risk::OldTrino`], by its metadata log, its manifest lists or the
-/// notes of any index.
+/// notes of its indexes.
 pub async fn fears_a_past_writer(catalog: &Catalog, table: &Table) -> Result<bool> {
-    let snapshots = table.metadata.snapshots().cloned().collect();
-    Ok(table.fears_old_trino
-        && (indexes_of(catalog, table).await?.iter().any(|it| it.notes.has_had_old_trino)
-            || has_had_old_trino(table).await?
-            || table.shows_old_java(snapshots).await?))
+    if !table.fears_old_trino {
+        return Ok(false);
+    }
+    let indexes = indexes_of(catalog, table).await?;
+    let (own, mut others): (Vec<_>, Vec<_>) = indexes.iter().partition(|it| {
+        it.binding.has_had(&table.name) && it.binding.has_address(catalog.fingerprint())
+    });
+    // One that was dropped after all of those may have been this table's, under another name.
+    // The rest are copies', or have passed their note on.
+    if let Some(last_end) = own.iter().map(|it| it.ended_at_ms().unwrap_or(i64::MAX)).max() {
+        others.retain(|it| it.ended_at_ms().is_some_and(|end| end >= last_end));
+    }
+    Ok(own.iter().chain(&others).any(|it| it.notes.has_had_old_trino)
+        || has_had_old_trino(table).await?
+        || table.shows_old_java(table.metadata.snapshots().cloned().collect()).await?)
 }
 
 /// Settles whether `index`, which has just been bound to `table`, will be stamped. Fails if it cannot

@@ -45,14 +45,20 @@ impl Lineage<'_> {
         let is_then = |it: &Reign| (it.from_ms..it.until_ms).contains(&at_ms);
         self.log.reigns().find(|it| is_then(it))?;
         let mut had: HashSet<_> = self.line(self.table.current_snapshot_id()).collect();
+        let mut moves = HashSet::new();
         let later = self.log.reigns().filter(|it| it.until_ms > at_ms);
         // Those of that time come last, and keep their order.
         for reign in later.sorted_by_key(|it| Reverse((!is_then(it)).then_some(it.until_ms))) {
             let has_had = |id| self.table.snapshot_by_id(id).is_some() || had.contains(&id);
-            if has_moved_at(self.table, reign.until_ms) || reign.sequel.is_some_and(has_had) {
+            if has_moved_at(self.table, reign.until_ms)
+                || moves.contains(&reign.until_ms)
+                || reign.sequel.is_some_and(has_had)
+            {
                 if is_then(reign) {
                     return Some(reign.snapshot_id);
                 }
+                // A reign is taken from one table's log, which had its start too.
+                moves.insert(reign.from_ms);
                 // So the table has also had what a rollback took from `main`.
                 self.line(Some(reign.snapshot_id)).take_while(|id| had.insert(*id)).for_each(drop);
             }

@@ -13,6 +13,10 @@ const COMMON_NAME: &[u8] = &[6, 3, 0x55, 4, 3];
 const EXTENSIONS_TAG: u8 = 0xa3;
 /// The identifier 2.5.29.19.
 const BASIC_CONSTRAINTS: &[u8] = &[6, 3, 0x55, 0x1d, 0x13];
+/// The identifier 2.5.29.15.
+const KEY_USAGE: &[u8] = &[6, 3, 0x55, 0x1d, 0x0f];
+/// The bit `keyCertSign` of that.
+const SIGNS_CERTIFICATES: usize = 5;
 /// The identifier 2.5.29.17.
 const OTHER_NAMES: &[u8] = &[6, 3, 0x55, 0x1d, 0x11];
 /// The identifier 2.5.29.37.
@@ -22,6 +26,7 @@ const SERVER_PURPOSE: &[u8] = &[6, 8, 0x2b, 6, 1, 5, 5, 7, 3, 1];
 const TRUE: &[u8] = &[1, 1, 0xff];
 
 /// Its names and its key are in DER.
+#[derive(Clone)]
 pub struct Certificate<'a> {
     pub is_version_1: bool,
     pub issuer: &'a [u8],
@@ -53,6 +58,22 @@ impl<'a> Certificate<'a> {
         Ok(match self.extension(BASIC_CONSTRAINTS)? {
             Some(value) => parts_of(AnyRef::from_der(value)?.value())?.first() == Some(&TRUE),
             None => self.subject == self.issuer,
+        })
+    }
+
+    /// Whether its key is meant to sign others. One that lists no uses is good for all.
+    pub fn has_signing_key(&self) -> der::Result<bool> {
+        let Some(value) = self.extension(KEY_USAGE)? else { return Ok(true) };
+        let uses = BitStringRef::from_der(AnyRef::from_der(value)?.value())?;
+        Ok(uses.bits().nth(SIGNS_CERTIFICATES) == Some(true))
+    }
+
+    /// Whether so many `authorities` may lie between it and a server's certificate.
+    pub fn allows_below(&self, authorities: usize) -> der::Result<bool> {
+        let Some(value) = self.extension(BASIC_CONSTRAINTS)? else { return Ok(true) };
+        Ok(match parts_of(AnyRef::from_der(value)?.value())?.get(1) {
+            Some(most) => authorities as u64 <= u64::from_der(most)?,
+            None => true,
         })
     }
 

@@ -1,8 +1,7 @@
 //! Checks a PostgreSQL server's certificate as `sslmode` asks, also if it is of X.509 version 1.
 //!
 //! Later versions are left to `webpki`, unless they are pinned or are authorities. Version 1 has no
-//! extensions, so all there is to check is its dates, its issuer's signature and its common name.
-//! No chain is built for any of these.
+//! extensions, so all there is to check is its dates, its issuers and its common name.
 
 use std::io;
 use std::sync::Arc;
@@ -24,6 +23,9 @@ use tokio_rustls::rustls::{
 use webpki::{RawPublicKeyEntity, anchor_from_trusted_cert};
 
 use super::certificate::Certificate;
+
+/// As in `webpki`.
+const MOST_INTERMEDIATES: usize = 6;
 
 #[derive(Debug)]
 pub struct Verifier {
@@ -78,36 +80,49 @@ impl Verifier {
         Ok(Self { trust: Some(trust), algorithms })
     }
 
-    /// Whether one of the `authorities` has itself signed the `certificate`, and may do so for any name.
+    /// Whether one of the `authorities` has signed the `certificate`, itself or through some of `chain`.
+    /// Each of them must be allowed to do so for any name.
     fn is_issued_by_one_of(
         &self,
         authorities: &[CertificateDer],
-        certificate: &Certificate,
+        (certificate, chain): (&Certificate, &[CertificateDer]),
         now: UnixTime,
     ) -> bool {
-        let has_issued = |der: &CertificateDer| {
-            let Ok(authority) = parse(der) else { return false };
-            let Certificate { issuer, signed, signature, .. } = *certificate;
-            authority.subject == issuer
-                && authority.is_authority() == Ok(true)
-                && authority.validity.contains(&now.as_secs())
-                && anchor_from_trusted_cert(der).is_ok_and(|it| it.name_constraints.is_none())
-                && has_signed(&authority, signed, signature, self.algorithms.all)
-        };
-        authorities.iter().any(has_issued)
+        let mut below = certificate.clone();
+        for between in 0..=MOST_INTERMEDIATES {
+            let has_issued = |der: &&CertificateDer| {
+                let Ok(authority) = parse(der) else { return false };
+                authority.subject == below.issuer
+                    && authority.is_authority() == Ok(true)
+                    && authority.has_signing_key() == Ok(true)
+                    && authority.allows_below(between) == Ok(true)
+                    && authority.is_for_servers() == Ok(true)
+                    && authority.validity.contains(&now.as_secs())
+                    && anchor_from_trusted_cert(der).is_ok_and(|it| it.name_constraints.is_none())
+                    && has_signed(&authority, below.signed, below.signature, self.algorithms.all)
+            };
+            if authorities.iter().any(|der| has_issued(&der)) {
+                return true;
+            }
+            // One that names itself as its issuer passes for a root without saying that it may sign.
+            let mut issuers = chain.iter().filter(has_issued).filter_map(|der| parse(der).ok());
+            let Some(issuer) = issuers.find(|it| it.subject != it.issuer) else { break };
+            below = issuer;
+        }
+        false
     }
 
     fn check_version_1(
         &self,
         trust: &Trust,
-        certificate: &Certificate,
+        (certificate, chain): (&Certificate, &[CertificateDer]),
         host: &ServerName,
         now: UnixTime,
     ) -> Result<(), Error> {
         let cause = if !certificate.validity.contains(&now.as_secs()) {
             "it has expired, or is not valid yet"
-        } else if !self.is_issued_by_one_of(&trust.authorities, certificate, now) {
-            "`sslrootcert` must hold the very authority that signed it"
+        } else if !self.is_issued_by_one_of(&trust.authorities, (certificate, chain), now) {
+            "no authority in `sslrootcert` vouches for it"
         } else if trust.checks_name && !is_named(certificate, &host.to_str()) {
             "its common name is not the host's"
         } else {
@@ -130,14 +145,14 @@ impl ServerCertVerifier for Verifier {
         let Some(trust) = &self.trust else { return Ok(ServerCertVerified::assertion()) };
         let certificate = parse(der)?;
         if certificate.is_version_1 {
-            self.check_version_1(trust, &certificate, host, now)?;
+            self.check_version_1(trust, (&certificate, chain), host, now)?;
             return Ok(ServerCertVerified::assertion());
         }
         let is_pinned =
             certificate.subject == certificate.issuer && trust.authorities.contains(der);
         // `webpki` takes no authority for a server, and `openssl req -x509` makes one by default.
         let is_vouched_for = certificate.is_authority() == Ok(true)
-            && self.is_issued_by_one_of(&trust.authorities, &certificate, now);
+            && self.is_issued_by_one_of(&trust.authorities, (&certificate, chain), now);
         let outcome = match is_pinned || is_vouched_for {
             true => verify_pinned_certificate(der, host, now),
             false => trust.verifier_of(der)?.verify_server_cert(der, chain, host, ocsp, now),

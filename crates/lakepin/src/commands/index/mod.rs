@@ -14,7 +14,7 @@ use lakepin_version::{CreateOptions, Definition, Error, Follower, Index, IndexSp
 
 use super::announce;
 use crate::exit::usage;
-use crate::settings::{Settings, variable_for};
+use crate::settings::Settings;
 pub use binding::{bind_command, obstacle_to_commits};
 use columns::{ColumnFlags, EditFlags};
 pub use dropping::{announce_a_last_guard, last_guards_remedy};
@@ -124,8 +124,12 @@ pub async fn run(command: IndexCommand, settings: &Settings) -> anyhow::Result<(
         }
         IndexCommand::Status { table, json } => status::print(&catalog, table, json).await,
         IndexCommand::Orphans(args) => orphans::run(args, &catalog, settings).await,
-        IndexCommand::Bind(args) => binding::run(args, &catalog, names_location(settings)).await,
-        IndexCommand::Drop(args) => dropping::run(args, &catalog, names_location(settings)).await,
+        IndexCommand::Bind(args) => {
+            binding::run(args, &catalog, settings.names_index_location).await
+        }
+        IndexCommand::Drop(args) => {
+            dropping::run(args, &catalog, settings.names_index_location).await
+        }
     }
 }
 
@@ -143,17 +147,11 @@ async fn refuse_to_move(
     let stays = format!("the index stays in {}", definition.location);
     let remedy = "drop it, and create it with that --index-location";
     ensure!(
-        !names_location(settings),
+        !settings.names_index_location,
         usage(format!("{stays}, since `alter` cannot move it: {remedy}"))
     );
     announce(format_args!("{stays}"));
     Ok(())
-}
-
-/// Whether `--index-location` was given for this command. Its variable is only a default for new indexes.
-fn names_location(settings: &Settings) -> bool {
-    let variable = std::env::var(variable_for("index-location"));
-    settings.catalog.index_location.as_ref().is_some_and(|it| variable.as_ref() != Ok(it))
 }
 
 impl Declaration {
