@@ -11,3 +11,4 @@
 **Cost.** A lost name whose snapshot has gone needs `--release` before it is used again.
 
 **Test.** `test_a_lost_name_is_kept_again_only_on_its_own_snapshot` fails on the code before.
+`test_a_tag_that_an_earlier_expiry_takes_is_reported_as_lost` used the name again at once, and now expects the refusal first.

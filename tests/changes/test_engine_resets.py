@@ -55,6 +55,8 @@ def test_a_tag_that_an_earlier_expiry_takes_is_reported_as_lost(own_service):
     eventually(lambda: outcome(service, table, snapshot={"ref": "paper"}) == "snapshot_expired")
     assert "paper" in refusal(service, table, snapshot={"ref": "paper"}).message
 
+    assert "--release" in lake.lakepin("keep", NAME, "paper", check=False).stderr
+    lake.lakepin("keep", NAME, "paper", "--release")
     lake.lakepin("keep", NAME, "paper")
     check_exact(service, table, table.metadata.current_snapshot_id, ref="paper")
     lake.lakepin("keep", NAME, "paper", "--release")
