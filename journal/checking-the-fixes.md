@@ -55,7 +55,7 @@ A model that checked this change judges it weaker, since it could hide H82 or co
 Two tests that failed now and then were faults of the product, B178 and B179.
 
 A run at 163d7f14 was stopped after a third of the Python tests, since it kept the fixes from being built at a load of 280. Five had failed, and their names were lost with it.
-Beside such load, `test_a_greedy_client`, the short history, that of a large table and `test_groups_at_the_limits_are_answered_and_what_can_never_fit_says_so` each failed once in runs of their own. Their causes are unproven.
+Beside such load, `test_a_greedy_client`, the short history, that of a large table and `test_groups_at_the_limits_are_answered_and_what_can_never_fit_says_so` each failed once in runs of their own. The first was B195 and the last is H145. The causes of the others are unproven.
 
 At 5cc6e465, on a quiet machine, two tests failed. The page of recipes lacked a change to their code. And a test expected 429 for sort keys that can never fit, which is B181. It now expects 413, and nobody else has checked that.
 

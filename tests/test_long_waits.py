@@ -8,7 +8,6 @@ import pyarrow as pa
 import pytest
 from changes import writer
 from harness import Lake, Refused, Service, eventually, mining
-from harness.known_bugs import known_bug
 
 import lakepin
 
@@ -145,7 +144,6 @@ def test_a_client_takes_no_rolled_back_snapshot_for_a_later_one(service, table, 
     assert handle.search(count=True, at_least=first).count == 11
 
 
-@known_bug("H91")
 def test_a_later_snapshot_passes_in_the_first_minute_of_an_outage(service, table, monkeypatch):
     handle = lakepin.Client(service.urls, timeout_s=5).table("db.t")
     handle.search()
@@ -178,6 +176,33 @@ def test_large_mines_wait_for_each_other(service):
 
     with ThreadPoolExecutor(12) as pool:
         assert list(pool.map(mine, range(12))) == [count - 1] * 12
+
+
+def test_a_large_mine_starts_beside_a_stream_of_smaller_ones(tmp_path):
+    with Lake(tmp_path) as lake, ThreadPoolExecutor(17) as pool:
+        service, ended, large = Service(lake, nodes=1, memory="0", disk="0"), [], []
+        values = np.random.default_rng(0).normal(size=(20_000, 64)).astype(np.float32)
+        table = lake.create_table("db.t", ids(0, 20_000).append_column("v", [list(values)]))
+        service.index(table, "--filter=id", "--vector=v")
+        lake.store("config", min_ms=30, max_ms=120)
+
+        def mine(client, **request):
+            headers = {"X-Lakepin-Client": client}
+            request |= {"vector": {"like": "id = 5"}, "filter": "id < 200", "select": []}
+            return mining.mine(service, table, headers=headers, **request)
+
+        def keep_mining():
+            while len(ended) < 300 and not any(it.done() for it in large):
+                ended.append(mine("steady", limit=300_000))
+
+        steady = [pool.submit(keep_mining) for _ in range(16)]
+        eventually(lambda: len(ended) > 16)
+        window = {"by": "id", "order": "id", "around": 1}
+        large.append(
+            pool.submit(mine, "large", limit=1_000_000, min_separation=0.001, window=window)
+        )
+        assert len(large[0].result()) and len(ended) < 300
+        assert not any(it.exception() for it in steady)
 
 
 def test_groups_at_the_limits_are_answered_and_what_can_never_fit_says_so(service):
@@ -217,7 +242,6 @@ def test_every_node_proves_a_bound_with_no_staleness(tmp_path):
             assert reply.ok, reply.text
 
 
-@known_bug("B182")
 def test_many_names_for_a_number_do_not_multiply_the_keys(service):
     rows = ids(0, 2000).append_column("task", pa.array(["move the cup. " * 570] * 2000))
     table = service.lake.create_table("db.tasks", rows)

@@ -170,3 +170,21 @@ def test_a_task_that_gave_way_is_run_again(tmp_path):
 
 def log_of(service):
     return (service.folder / "indexer-0.log").read_text()
+
+
+def test_the_client_that_fills_the_line_is_listed_first(tmp_path):
+    with Lake(tmp_path) as lake:
+        service = Service(lake, nodes=1, memory="0", disk="0", LAKEPIN_THREADS="1")
+        logs = lake.create_table("robots.logs", pa.table({"log": ["x " * 2_000_000]}))
+        service.index(logs, "--filter=log")
+
+        def clients():
+            return service.http.get(f"{service.urls[0]}/v1/queries").json()["clients"]
+
+        eventually(
+            lambda: service.search(logs, filter="log LIKE '%x_y%'") and clients()[0]["cpu_ms"] > 300
+        )
+        lake.store("faults", [{"fault": "stall", "stall_ms": 60_000}])
+        send_greedily(service, [{"exact": True}] * 40)
+        first = clients()[0]
+        assert first["client"] == "name greedy" and first["waiting"] > 16

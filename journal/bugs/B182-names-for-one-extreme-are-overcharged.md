@@ -1,4 +1,4 @@
-# B182: Names for one extreme are overcharged (open)
+# B182: Names for one extreme are overcharged
 
 **Found by** a model tester, at 163d7f14. H130's fix caused it.
 
@@ -6,6 +6,6 @@
 
 **Cause.** `json_bytes` multiplies all texts, keys too, by the most names of any extreme.
 
-**Next step.** No fix was tried yet. Charge each total by its own names.
+**Fix.** A key's text is charged once, and a total's as often as that total is named. It costs nothing.
 
-**Test.** `test_many_names_for_a_number_do_not_multiply_the_keys` is expected to fail.
+**Test.** `test_many_names_for_a_number_do_not_multiply_the_keys`, which fails on the earlier build. The tester's script passes, and so do H130's script and test.

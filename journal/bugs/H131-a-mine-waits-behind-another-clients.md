@@ -8,6 +8,6 @@
 
 **Fix.** The estimated peaks are shared by the rule of the memory itself, so no client can take the last of the room, and a request that fits never waits.
 
-**Cost.** Smaller requests can overtake a large one without end, which is H133. A request whose `limit` alone is too large for what is left still waits, however few rows match.
+**Cost.** Smaller requests could overtake a large one without end, which was H133. A request whose `limit` alone is too large for what is left still waits, however few rows match.
 
-**Test.** `large_work_waits_until_its_peak_fits_and_small_work_never` in `admission/memory.rs`.
+**Test.** `large_work_waits_until_its_peak_fits_and_small_work_never` in `admission/peaks.rs`.

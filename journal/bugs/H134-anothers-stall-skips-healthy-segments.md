@@ -1,4 +1,4 @@
-# H134: Another query's stall gets healthy segments skipped (open)
+# H134: Another query's stall gets healthy segments skipped
 
 **Found by** a model tester, at 163d7f14. H108's fix caused it.
 
@@ -6,6 +6,10 @@
 
 **Cause.** `await_stall` asks for the oldest read of the whole node.
 
-**Next step.** No fix was tried yet. Ask for the waits of this query alone. H108's fix stays, since that hit queries of any cost. Its test should also demand that only the stalled segment is skipped.
+**Fix.** A node knows the searches of each stage, and for how long each has waited for reads without getting one. A stage yields only once all its searches on all nodes have stalled or are silent.
+So neither another query's stall nor its own ends a search that is computing, and a paused node whose backup has answered ends nothing. A search that only computes no longer blames the store in its error.
 
-**Test.** None yet. The tester's script depends on timing.
+**Cost.** Later stages have less time if healthy segments take long. Nodes tell each other more, so their protocol has a new number.
+Reads are shared between queries, so the node does not know whose read has stalled. Searches that get not one read for half of a stage's time count as stalled if any read has been unanswered for that long, or for a second.
+
+**Tests.** `test_another_querys_stalled_read_gets_no_segment_skipped_early`, which fails on the earlier build. H108's test now demands a full page, and that only the stalled segment is skipped. The tester's script passes.

@@ -1,4 +1,4 @@
-# H91: Python's own `at_least` failed queries in outages (partly open)
+# H91: Python's own `at_least` failed queries in outages
 
 **Found by** a model tester.
 
@@ -10,6 +10,9 @@
 
 **Cost.** A query on a lagging node may run twice.
 
-**Still open.** W195's fix brought a part back, and one of the tester's scripts fails again. An answer tells its staleness only beyond 60 s, so until then a later snapshot proves nothing. Answers that always told it would close this. `test_a_later_snapshot_passes_in_the_first_minute_of_an_outage` is expected to fail.
+**The first minute.** W195's fix brought a part back. An answer told its staleness only beyond 60 s, so until then a later snapshot proved nothing.
+A search that names `max_staleness_ms` now always gets `head_age_ms`, and the client names the default when it asks without its bound. `staleness_ms` is unchanged, since programs may take its presence for a warning.
+A snapshot that was last proved to be the head before the client saw its own is still refused, since it may be W195's. The time that a client spends pickled does not count as time since then.
+The scripts of both testers pass, and so does the second one's for W195.
 
-**Tests.** `test_a_clients_own_bound_fails_nothing_while_the_indexers_are_down` and `test_a_clients_own_bound_needs_neither_the_catalog_nor_its_snapshot` in `tests/test_long_waits.py`.
+**Tests.** `test_a_later_snapshot_passes_in_the_first_minute_of_an_outage`, which fails on the earlier build, `test_a_clients_own_bound_fails_nothing_while_the_indexers_are_down` and `test_a_clients_own_bound_needs_neither_the_catalog_nor_its_snapshot` in `tests/test_long_waits.py`.

@@ -7,6 +7,7 @@ from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
+import pytest
 from changes import writer
 from changes.checks import index_folder, index_status, refusal
 from harness import Lake, Service, eventually
@@ -100,11 +101,15 @@ def test_an_idle_member_of_a_crowd_seldom_lists_between_two_steps(own_lake: Lake
     assert pages() <= 4 * 10
 
 
-@known_bug("H73")
-def test_an_indexer_sends_less_to_a_store_that_answers_too_late(own_lake: Lake) -> None:
+@pytest.mark.parametrize("late", ["parquet$", pytest.param("deletes-", marks=known_bug("H73"))])
+def test_an_indexer_sends_less_to_a_store_that_answers_too_late(own_lake: Lake, late: str) -> None:
     table = own_lake.create_table("robots.frames", pa.table({"id": [0]}))
-    writer.commit(table, [writer.data_file(table, pa.table({"id": [it]})) for it in range(200)])
-    reads = {"client": "^indexer$", "key": "parquet$"}
+    files = [writer.data_file(table, pa.table({"id": [it]})) for it in range(200)]
+    writer.commit(table, files)
+    if late == "deletes-":
+        names = [(it.file_path, it.file_path.replace("/data/", "/data/deletes-")) for it in files]
+        writer.commit(table, [writer.position_deletes(table, of, [0], at) for of, at in names])
+    reads = {"client": "^indexer$", "key": late}
     own_lake.store("faults", [{"fault": "stall", "stall_ms": 6000, **reads}])
     Service(own_lake, nodes=0, AWS_ACCESS_KEY_ID="indexer")
     own_lake.lakepin("index", "create", "robots.frames", "--filter=id")

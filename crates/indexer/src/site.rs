@@ -9,6 +9,7 @@ use bytes::Bytes;
 use lakepin_blocks::{Block, ObjectId, ObjectRef, Reads, all};
 use lakepin_cells::Tree;
 use lakepin_lake::{Catalog, Error as LakeError, Table, TableName};
+use lakepin_pages::ReadLimit;
 use lakepin_version::{
     Error as VersionError, FileEntry, FileList, Follower, Index, IndexState, IndexStore,
     Registration, SegmentEntry, Timing,
@@ -56,6 +57,8 @@ pub struct Site {
     pub store: IndexStore,
     /// Watches the uploads of those objects.
     pub uploads: Uploads,
+    /// How many reads of data files a task may have under way.
+    pub read_limit: Arc<ReadLimit>,
     /// The index's tasks and lease.
     pub folder: WorkFolder,
     /// The table and the index's state.
@@ -112,6 +115,7 @@ impl Site {
             folder: WorkFolder::of(&store),
             store,
             uploads: Uploads::default(),
+            read_limit: Arc::default(),
             table: watch::Sender::new(table),
             listing: watch::Sender::default(),
             look_now: Notify::new(),

@@ -18,6 +18,7 @@ mod project;
 pub mod racing;
 mod scan;
 mod source;
+mod window;
 
 pub use error::{Error, Result};
 pub use fetch::{BackgroundThreads, FetchCost, Fetched, Fetcher, MappedFile, Warmed};
@@ -26,3 +27,4 @@ pub use map::PageMap;
 pub use project::{Constant, FileFacts, Projection, Signature, UUID_EXTENSION};
 pub use scan::{PlannedScan, Scan, ScanOptions, has_partial_ids};
 pub use source::{FileSource, FindStore};
+pub use window::{ReadLimit, ReadWindow, Timeouts};

@@ -1,5 +1,6 @@
 //! A query node, and its answers to other nodes.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -16,7 +17,7 @@ use parking_lot::Mutex;
 
 use crate::activity::Books;
 use crate::activity::outcomes::start_outcome_counts;
-use crate::admission::Admission;
+use crate::admission::{Admission, meter};
 use crate::api::{ErrorCode, QueryError};
 use crate::calls::{self, Peers, reply};
 use crate::encoder::Encoders;
@@ -116,7 +117,7 @@ impl Node {
     async fn answer(self: &Arc<Self>, call: Call, detour: Option<Detour>) -> Result<Bytes> {
         let need = |may_decline| Need { may_decline, detour };
         match call {
-            Call::StoreWait => Ok(reply(lakepin_lake::longest_store_wait())),
+            Call::StoreWait { session } => Ok(reply(self.searcher.waits.of(session))),
             Call::Activity => Ok(reply(self.books.activity(self.cluster.me()))),
             Call::Cancel { id } => Ok(reply(self.books.cancel(&id))),
             Call::Tables => Ok(reply(self.tables.listed_tables()?)),
@@ -168,7 +169,9 @@ impl Node {
                 Ok(reply(()))
             }
             Call::Search { version, segments, step, may_decline } => {
-                let (table, version) = self.tables.version_named(&version, may_decline).await?;
+                let _listed = self.searcher.waits.list(step.session);
+                let (table, version) =
+                    meter::reading(pin!(self.tables.version_named(&version, may_decline))).await?;
                 if table.share.take_parts(
                     &version,
                     PartKind::Segment,

@@ -95,12 +95,21 @@ pub enum Call {
     },
     /// A `KeyPage` of the result of a subquery that the node has run.
     KeyPage { list: ObjectId, number: u32 },
-    /// How long the node's oldest read of a store has been waiting.
-    StoreWait,
+    /// The [`StoreWait`] of the stage that has this `session`.
+    StoreWait { session: u64 },
     /// The node's part of the `Activity`.
     Activity,
     /// How many queries with this `id` the node had, which are now cancelled.
     Cancel { id: String },
+}
+
+/// How long a node's part in a stage has been waiting for the store.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct StoreWait {
+    /// The wait of the node's oldest read, which may be another query's. Zero if the stage only computes.
+    pub oldest_read: Duration,
+    /// For so long, each of the stage's searches has waited for reads and got none.
+    pub idle: Duration,
 }
 
 /// The stored bytes of an object.

@@ -64,10 +64,18 @@ fn tables(Activity { queries, clients, silent_nodes }: Activity) -> String {
         ]
     }));
     let mut costliest = plain_table();
-    costliest.set_header(["client, in the last minute", "queries", "failed", "CPU", "read"]);
+    costliest.set_header([
+        "client, in the last minute",
+        "queries",
+        "failed",
+        "CPU",
+        "read",
+        "in line",
+    ]);
     costliest.add_rows(clients.into_iter().map(|it| {
-        let [queries, failed] = [it.queries, it.failed].map(|count| count.to_string());
-        [name(it.client), queries, failed, seconds(it.cpu_ms), bytes(it.store_bytes)]
+        let [queries, failed, waiting] =
+            [it.queries, it.failed, it.waiting].map(|count| count.to_string());
+        [name(it.client), queries, failed, seconds(it.cpu_ms), bytes(it.store_bytes), waiting]
     }));
     let silent = silent_nodes.iter().map(|node| format!("\n\nNode {node} did not answer."));
     format!("{running}\n\n{costliest}{}", silent.collect::<String>())

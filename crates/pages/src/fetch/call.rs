@@ -279,6 +279,7 @@ impl<'a> FetchCall<'a> {
         tab: &mut Tab<'_>,
     ) -> Parsed<Vec<oneshot::Receiver<KeptPages>>> {
         let Fetcher { limits, shelf, page_loads, joining, races, .. } = self.fetcher;
+        let urgent_loads = self.fetcher.urgent_loads.as_ref().filter(|_| purpose == Purpose::Rows);
         let reserved = limits.reserve(bytes).await;
         // Nothing may wait between taking on a load and spawning it, or a cancelled fetch would fail
         // the others that joined.
@@ -289,7 +290,9 @@ impl<'a> FetchCall<'a> {
                 coming.push(Delivery::Excerpt(excerpt));
                 continue;
             }
-            let (flight, pilot) = page_loads.join(want.column.page_id(want.page));
+            let id = want.column.page_id(want.page);
+            let urgent = urgent_loads.and_then(|loads| loads.get(id));
+            let (flight, pilot) = urgent.map_or_else(|| page_loads.join(id), |it| (it, None));
             pilot
                 .into_iter()
                 .for_each(|pilot| PageLoad::add(&mut loads, &want.column, want.page, pilot));

@@ -50,6 +50,11 @@ impl<T> Default for Flights<T> {
 }
 
 impl<T: Clone> Flights<T> {
+    /// The load of `id`, if it is under way.
+    pub fn get(&self, id: ObjectId) -> Option<Flight<T>> {
+        self.0.lock().get(&id).cloned()
+    }
+
     /// The load of `id`, and the duty to do it if nobody has that yet.
     pub fn join(&self, id: ObjectId) -> (Flight<T>, Option<Pilot<T>>) {
         let mut flights = self.0.lock();

@@ -90,8 +90,26 @@ pub struct Fetcher {
     reads_store: bool,
     keeps_rows: bool,
     page_loads: Arc<Flights<LoadedPage>>,
+    /// Those of more urgent work, which a fetch of rows joins too.
+    urgent_loads: Option<Arc<Flights<LoadedPage>>>,
     sifts: Arc<Sifts>,
     chunk_maps: Arc<Flights<Arc<ChunkPages>>>,
+}
+
+impl MappedFile<'_> {
+    /// About what the rows at `positions` take in the file, by the mean of their row groups.
+    pub fn stored_bytes(&self, projection: &Projection, positions: &[u64]) -> u64 {
+        let layout = &self.map.layout;
+        let Ok(plan) = projection.plan(&layout.schema, self.map.schema_id) else { return 0 };
+        let group_of = |row: &u64| layout.groups.partition_point(|it| it.positions().end <= *row);
+        let of_group = |rows: &[u64]| {
+            let group = layout.groups.get(group_of(&rows[0]))?;
+            let chunks = plan.leaves.iter().map(|&leaf| &group.chunks[leaf].range);
+            let bytes: u64 = chunks.map(|range| range.end - range.start).sum();
+            Some(bytes / u64::from(group.rows.max(1)) * rows.len() as u64)
+        };
+        positions.chunk_by(|a, b| group_of(a) == group_of(b)).filter_map(of_group).sum()
+    }
 }
 
 impl Fetcher {
@@ -106,6 +124,7 @@ impl Fetcher {
             reads_store: true,
             keeps_rows: true,
             page_loads: Arc::default(),
+            urgent_loads: None,
             sifts: Arc::default(),
             chunk_maps: Arc::default(),
         }
@@ -117,6 +136,7 @@ impl Fetcher {
         Self {
             limits: Arc::new(WaveLimits::new(Some(background))),
             page_loads: Arc::default(),
+            urgent_loads: Some(self.page_loads.clone()),
             sifts: Arc::default(),
             ..self.clone()
         }

@@ -7,9 +7,9 @@ use arrow::array::{ArrayRef, Int64Array, LargeBinaryArray, ListArray, RecordBatc
 use arrow::buffer::OffsetBuffer;
 use arrow::datatypes::DataType;
 use fastrand::Rng;
-use futures::future::join_all;
+use futures::future::{BoxFuture, join_all};
 use iceberg::spec::Schema;
-use lakepin_pages::{FetchCost, Fetcher, Projection, Scan, ScanOptions};
+use lakepin_pages::{BackgroundThreads, FetchCost, Fetcher, Projection, Scan, ScanOptions};
 use parquet::file::metadata::ParquetMetaDataReader;
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
 
@@ -262,6 +262,28 @@ async fn concurrent_fetches_share_a_load_even_if_its_starter_gives_up() {
     let positions: Vec<u64> = (0..20).collect();
     join_all(positions.chunks(1).map(|row| file.check_fetch(&fetcher, &map, key, row))).await;
     assert_eq!(file.store.reads.lock().len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fetch_that_moves_to_the_background_takes_over_its_loads() {
+    struct Unused;
+    impl BackgroundThreads for Unused {
+        fn spawn(&self, _: BoxFuture<'static, ()>) {
+            panic!("the page is loaded again");
+        }
+
+        fn blocking_threads(&self) -> &tokio::runtime::Handle {
+            unreachable!()
+        }
+    }
+    let (schema, batch) = frames();
+    let file = TestFile::write(&batch, small_pages(false)).await;
+    let key = (&Projection::new(&schema, &[1], None).unwrap(), &batch.columns()[..1]);
+    let ((_, map), fetcher) = (file.scan(key.0, None).await.unwrap(), uncached());
+    file.store.mishaps.lock().push(Mishap::Stall(Duration::from_millis(100)));
+    let urgent = fetcher.fetch(file.mapped(&map), key.0, &[0]);
+    assert!(tokio::time::timeout(Duration::from_millis(1), urgent).await.is_err());
+    file.check_fetch(&fetcher.in_background(&Unused), &map, key, &[0]).await;
 }
 
 #[tokio::test]

@@ -14,7 +14,7 @@ use lakepin_cluster::NodeId;
 use metrics::{SharedString, counter};
 use parking_lot::Mutex;
 
-use crate::admission::Lane;
+use crate::admission::{IN_LINE, Lane};
 use crate::api::{Activity, ClientUsage, RunningQuery};
 use log::{Ending, Floods, OTHERS};
 pub use record::{Asks, QueryRecord};
@@ -25,6 +25,8 @@ const PERIODS: usize = 12;
 /// In one period, any further clients count as one.
 const MOST_CLIENTS: usize = 1024;
 const MOST_LISTED: usize = 200;
+/// The alert `LakepinGreedyClient` is about a client with more in line. That may have had little CPU time yet.
+const MOST_WAITING_OF_MODEST: u64 = 16;
 
 /// A node's books.
 #[derive(Default)]
@@ -77,7 +79,8 @@ impl Books {
         };
         let describe = |record: Arc<QueryRecord>| {
             let spent = record.spent();
-            clients.push(named(&record.client, spent.usage(false)));
+            let waiting = (spent.stage == Some(IN_LINE)).into();
+            clients.push(named(&record.client, ClientUsage { waiting, ..spent.usage(false) }));
             RunningQuery {
                 id: record.id.clone(),
                 node: node.to_string(),
@@ -158,7 +161,9 @@ pub fn merged(parts: impl IntoIterator<Item = Activity>) -> Activity {
     all.queries.sort_by_key(|query| std::cmp::Reverse(query.elapsed_ms));
     all.queries.truncate(MOST_LISTED);
     let clients = clients.into_iter().map(|(client, usage)| named(&client, usage));
-    all.clients = clients.k_largest_by(MOST_LISTED, |a, b| a.cpu_ms.total_cmp(&b.cpu_ms)).collect();
+    let rank =
+        |it: &ClientUsage| (it.waiting.max(MOST_WAITING_OF_MODEST), (it.cpu_ms * 1e6) as u64);
+    all.clients = clients.k_largest_by_key(MOST_LISTED, rank).collect();
     all
 }
 
@@ -174,6 +179,7 @@ fn named(client: &str, usage: ClientUsage) -> ClientUsage {
 fn add(sum: &mut ClientUsage, more: &ClientUsage) {
     sum.queries += more.queries;
     sum.failed += more.failed;
+    sum.waiting += more.waiting;
     sum.cpu_ms += more.cpu_ms;
     sum.store_bytes += more.store_bytes;
 }

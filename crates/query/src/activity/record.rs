@@ -130,7 +130,7 @@ impl Spent {
     pub fn usage(&self, has_failed: bool) -> ClientUsage {
         let (cpu_ms, store_bytes) = (self.cpu.as_secs_f64() * 1e3, self.store_bytes);
         let failed = has_failed.into();
-        ClientUsage { client: String::new(), queries: 1, failed, cpu_ms, store_bytes }
+        ClientUsage { client: String::new(), queries: 1, failed, waiting: 0, cpu_ms, store_bytes }
     }
 }
 

@@ -21,8 +21,6 @@ pub const SMALL_REQUEST_BYTES: usize = 64 << 10;
 /// bulk queries stop a little earlier, so that they leave room for its light ones.
 const HELD_PER_FREE: f64 = 3.0;
 const HELD_PER_FREE_BY_LARGE_QUERIES: f64 = 2.75;
-/// Work is small if this many such peaks fit.
-const SMALL_PEAKS: u64 = 32;
 const MIB: u64 = 1 << 20;
 
 /// What the queries on a node may hold together.
@@ -36,9 +34,6 @@ struct Pool {
     freed: Notify,
     gauge: Gauge,
 }
-
-/// What long work will come to need of a [`Memory`]. Clients share it by the same rule.
-pub struct Peaks(Memory);
 
 #[derive(Debug)]
 struct MemoryLedger {
@@ -109,30 +104,10 @@ pub struct Allowance {
     held: Result<Vec<Reservation>, QueryError>,
 }
 
-impl Peaks {
-    /// For a pool of this size.
-    pub fn new(bytes: u64) -> Self {
-        Self(Memory::shown_by(Gauge::noop(), bytes))
-    }
-
-    /// Waits until work that will come to need so many `bytes` fits beside all other such work. It
-    /// reserves no memory, and only work that holds none may wait. Small work never does.
-    pub async fn await_turn(&self, holder: Priority, bytes: u64) -> Option<Reservation> {
-        let most = most_held(self.0.0.bytes);
-        if bytes <= most / SMALL_PEAKS {
-            return None;
-        }
-        Some(self.0.await_take(holder, bytes.min(most), |_| true).await)
-    }
-}
-
 impl Memory {
     /// A pool of this size.
     pub fn new(bytes: u64) -> Self {
-        Self::shown_by(metrics::gauge!("lakepin_query_memory_bytes"), bytes)
-    }
-
-    fn shown_by(gauge: Gauge, bytes: u64) -> Self {
+        let gauge = metrics::gauge!("lakepin_query_memory_bytes");
         let ledger = Mutex::new(MemoryLedger { free: bytes, held: HashMap::default() });
         Self(Arc::new(Pool { bytes, ledger, freed: Notify::new(), gauge }))
     }
@@ -140,19 +115,10 @@ impl Memory {
     /// Waits for memory, which only a query that holds none may do. Its lane takes no more than is left
     /// free, so that the queries that are under way can go on. So it gets half of the pool at most.
     pub async fn reserve_first(&self, holder: Priority, bytes: u64) -> Reservation {
-        self.await_take(holder, bytes.min(self.0.bytes / 2), |after| after.in_lane <= after.free)
-            .await
-    }
-
-    async fn await_take(
-        &self,
-        holder: Priority,
-        bytes: u64,
-        fits: fn(&After) -> bool,
-    ) -> Reservation {
+        let bytes = bytes.min(self.0.bytes / 2);
         loop {
             let freed = self.0.freed.notified();
-            match self.take(holder, bytes, fits) {
+            match self.take(holder, bytes, |after| after.in_lane <= after.free) {
                 Some(reservation) => return reservation,
                 None => freed.await,
             }
@@ -202,7 +168,7 @@ impl Memory {
 }
 
 /// What one client's large queries may hold of a pool of so many `bytes`.
-fn most_held(bytes: u64) -> u64 {
+pub(super) fn most_held(bytes: u64) -> u64 {
     (bytes as f64 * HELD_PER_FREE_BY_LARGE_QUERIES / (1.0 + HELD_PER_FREE_BY_LARGE_QUERIES)) as u64
 }
 
@@ -301,20 +267,6 @@ mod tests {
         let first = |lane, bytes| memory.reserve_first(of(lane), bytes).now_or_never();
         assert!(first(Lane::Light, 100).is_some() && first(Lane::Heavy, 100).is_some());
         assert!(first(Lane::Bulk, 100).is_none() && first(Lane::Light, 600).is_none());
-    }
-
-    #[test]
-    fn large_work_waits_until_its_peak_fits_and_small_work_never() {
-        let peaks = Peaks::new(1500 * MIB);
-        let of = |client| Priority { client: ClientId(client), lane: Lane::Bulk };
-        let turn = |mebibytes| peaks.await_turn(of(1), mebibytes * MIB).now_or_never();
-        let first = turn(700).unwrap();
-        assert!(turn(700).is_none() && turn(300).is_some() && turn(10).is_some());
-        drop(first);
-        let _all = turn(10_000).unwrap();
-        let mut waiting = Box::pin(peaks.await_turn(of(1), 700 * MIB));
-        assert!((&mut waiting).now_or_never().is_none());
-        assert!(peaks.await_turn(of(2), 200 * MIB).now_or_never().is_some(), "another's fits");
     }
 
     #[test]

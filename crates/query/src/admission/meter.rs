@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
+use futures::FutureExt;
 use futures::future::BoxFuture;
 use lakepin_blocks::Patience;
 use lakepin_serving::admission::{Bill, Priority, Timing};
@@ -44,6 +45,8 @@ pub struct MeterTotals {
     pub calls: Bill,
     /// What those read from the store.
     pub store_bytes: u64,
+    /// While the task is [`reading`], when it last got something.
+    pub reading_since: Option<Instant>,
     /// The latest stage, and when it began, unless it has ended.
     pub stage: Option<(&'static str, Instant)>,
     /// Of those that have ended.
@@ -110,7 +113,24 @@ impl Drop for InStage {
 
 /// Begins a stage of the running query.
 pub fn enter(name: &'static str) -> Option<InStage> {
-    METER.try_with(|meter| meter.clone().enter(name)).ok()
+    current().map(|meter| meter.enter(name))
+}
+
+/// That of the running task.
+pub fn current() -> Option<Arc<Meter>> {
+    METER.try_with(Arc::clone).ok()
+}
+
+/// Has the running task wait for `work` that may need the store, and notes how long that makes no progress.
+pub fn reading<F: Future + Unpin>(mut work: F) -> impl Future<Output = F::Output> {
+    std::future::poll_fn(move |context| {
+        update(|totals| totals.reading_since = None);
+        let outcome = work.poll_unpin(context);
+        if outcome.is_pending() {
+            update(|totals| totals.reading_since = Some(Instant::now()));
+        }
+        outcome
+    })
 }
 
 /// Charges the running task for what a call read from the store.

@@ -12,6 +12,7 @@ mod lanes;
 mod memory;
 pub mod meter;
 pub mod overtime;
+mod peaks;
 mod slices;
 mod thread_clock;
 mod thread_shares;
@@ -37,12 +38,14 @@ use gauges::Gauges;
 use lag::Lag;
 use lakepin_segment::filter::parsing_bytes;
 use lanes::{Lanes, RequestShape, expression_bytes, expressions};
-use memory::Peaks;
 pub use memory::{Allowance, Charged, Memory, Reservation, SMALL_REQUEST_BYTES, Use};
 use meter::{Meter, MeterTotals};
+use peaks::{PeakTurn, Peaks};
 
 /// What the queries on a node may hold together.
 const MEMORY_BYTES: u64 = 1536 << 20;
+/// The stage of a query that waits for its turn.
+pub const IN_LINE: &str = "line";
 
 /// What a node's queries share.
 pub struct Admission {
@@ -139,7 +142,7 @@ impl Admission {
             let cause = "this node is full, and this client already has its share of the line";
             ErrorCode::Overloaded.because(cause)
         })?;
-        let (admission, _stage) = (self.clone(), meter.clone().enter("line"));
+        let (admission, _stage) = (self.clone(), meter.clone().enter(IN_LINE));
         let mut ticket = Ticket { admission, id, shape, meter, began: None, ending: Ending::Other };
         if timeout_at(until, admitted).await.is_err() {
             gauges.gave_up_in_line.increment(1);
@@ -190,8 +193,8 @@ impl Admission {
     }
 
     /// Waits for the turn of long work that will come to need so many `bytes`.
-    pub async fn await_peak(&self, bytes: usize) -> Option<Reservation> {
-        self.peaks.await_turn(meter::priority(), bytes as u64).await
+    pub async fn await_peak(&self, bytes: usize) -> Option<PeakTurn> {
+        self.peaks.await_turn(meter::priority().client, bytes as u64).await
     }
 
     /// Brings the gauges of the lanes up to date.

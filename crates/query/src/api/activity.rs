@@ -8,7 +8,7 @@ use utoipa::ToSchema;
 pub struct Activity {
     /// The oldest first, and at most 200.
     pub queries: Vec<RunningQuery>,
-    /// Over about the last minute. The costliest first, and at most 200.
+    /// Over about the last minute. First those with over 16 queries in line, then the costliest, and at most 200.
     pub clients: Vec<ClientUsage>,
     /// The nodes that did not answer, whose queries are missing here.
     pub silent_nodes: Vec<String>,
@@ -48,6 +48,9 @@ pub struct ClientUsage {
     pub queries: u64,
     /// Its queries that got no answer.
     pub failed: u64,
+    /// Its queries that are in line now.
+    #[serde(default)]
+    pub waiting: u64,
     /// Its CPU time on all nodes together.
     pub cpu_ms: f64,
     /// What its queries read from the store.

@@ -26,6 +26,10 @@ pub struct AnswerBody {
     /// `max_staleness_ms` allows.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub staleness_ms: Option<u64>,
+    /// The snapshot was the head at most this long before the request arrived, however short that is.
+    /// Present on the first page of a search of the head that has `max_staleness_ms`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub head_age_ms: Option<u64>,
     /// Differs after every `index create`, so it tells when another table has taken the name.
     #[serde(default)]
     pub index_id: String,

@@ -93,9 +93,11 @@ impl Aggregates {
         };
         // Equal aggregates share their total, which is written for each.
         let extremes = self.named.iter().filter_map(|(_, it)| it.place_of_extreme());
-        let copies = extremes.counts().into_values().max().unwrap_or(1);
-        3 * (totals.count() * a_group
-            + copies * totals.texts().map(as_string_or_base64).sum::<usize>())
+        let copies = extremes.counts();
+        let written = |(place, text): (Option<usize>, _)| {
+            place.and_then(|place| copies.get(&place)).unwrap_or(&1) * as_string_or_base64(text)
+        };
+        3 * (totals.count() * a_group + totals.texts().map(written).sum::<usize>())
     }
 }
 

@@ -3,18 +3,20 @@
 use std::time::Duration;
 
 use foldhash::HashSet;
-use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
+use futures::FutureExt;
+use futures::future::join_all;
 use itertools::Itertools;
 use lakepin_cluster::NodeId;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 
 use crate::api::{ErrorCode, QueryError};
 use crate::calls::{Calls, Ended, Peers};
-use crate::protocol::Call;
+use crate::protocol::{Call, StoreWait};
 
 /// The store is to blame if one read has taken at least one part in this many of a stage's time.
 const BLAMED_SHARE: u32 = 4;
+/// A read that the store has not begun to answer by now has stalled. It is sent anew a little later.
+const STALLED_READ: Duration = Duration::from_secs(1);
 
 /// Asks the nodes that a stage is waiting for whether they are waiting for the store.
 pub struct Inquiry<'a> {
@@ -24,31 +26,44 @@ pub struct Inquiry<'a> {
 }
 
 impl<'a> Inquiry<'a> {
-    /// For a stage that `began` then, and still waits for these `nodes`.
-    pub fn begin(peers: &'a Peers, nodes: impl Iterator<Item = NodeId>, began: Instant) -> Self {
-        let mut calls = peers.calls(None);
-        let asked = nodes.unique().map(|node| calls.send(node, &Call::StoreWait, None)).count();
+    /// For a stage of `session` that `began` then, and still waits for these `nodes`.
+    pub fn begin(
+        peers: &'a Peers,
+        nodes: impl Iterator<Item = NodeId>,
+        session: u64,
+        began: Instant,
+    ) -> Self {
+        let (mut calls, call) = (peers.calls(None), Call::StoreWait { session });
+        let asked = nodes.unique().map(|node| calls.send(node, &call, None)).count();
         Self { calls, asked, long_wait: began.elapsed() / BLAMED_SHARE }
     }
 
     /// The nodes that have told of a long wait by now, and how long it was.
     pub fn store_waits(mut self) -> Vec<(NodeId, Duration)> {
-        let replies = (0..self.asked).map_while(|_| self.calls.next().now_or_never());
-        let waits = replies.filter_map(|Ended { node, reply, .. }| Some((node, reply.ok()?)));
+        let replies = (0..self.asked).map_while(|_| self.calls.next::<StoreWait>().now_or_never());
+        let waits =
+            replies.filter_map(|Ended { node, reply, .. }| Some((node, reply.ok()?.oldest_read)));
         waits.filter(|(_, wait)| *wait >= self.long_wait).collect()
     }
 }
 
-/// Ends once one of the `nodes` does not answer, or has waited for one read for half as long as a stage
-/// that `began` then has lasted. Nodes that are only computing, or reading much, have not stalled.
-pub async fn await_stall(peers: &Peers, nodes: HashSet<NodeId>, began: Instant) {
-    let of_node = async |node| {
-        let ask = || timeout(began.elapsed() / 4, peers.call::<Duration>(node, &Call::StoreWait));
-        while matches!(ask().await, Ok(Ok(wait)) if wait < began.elapsed() / 2) {
-            sleep(began.elapsed() / 16).await;
+/// Whether all of the `nodes` have stalled on a stage of `session` that `began` then. One has if it does
+/// not answer, or if the store has given its searches nothing for half of the stage's time. Nodes that are
+/// computing, or reading much, have not.
+pub async fn have_stalled(
+    peers: &Peers,
+    nodes: HashSet<NodeId>,
+    session: u64,
+    began: Instant,
+) -> bool {
+    let (half, call) = (began.elapsed() / 2, Call::StoreWait { session });
+    let has_stalled = async |node| match timeout(half / 2, peers.call(node, &call)).await {
+        Ok(Ok(StoreWait { oldest_read, idle })) => {
+            idle >= half && oldest_read >= half.min(STALLED_READ)
         }
+        _ => true,
     };
-    FuturesUnordered::from_iter(nodes.into_iter().map(of_node)).next().await;
+    !join_all(nodes.into_iter().map(has_stalled)).await.contains(&false)
 }
 
 /// The error of a stage whose deadline has passed. A `node` that answers pings is not at fault by that alone.

@@ -305,7 +305,7 @@ impl Attempt {
     ) -> Result<(T, Option<Vec<Side>>), Failure> {
         let Self { node, version, staleness, request, as_written, tag, progress, mut sides, time } =
             self;
-        let earlier_ms = progress.staleness_ms();
+        let (earlier_ms, head_age_ms) = (progress.staleness_ms(), staleness.ms_at(time.start));
         let progress = progress.with_staleness(staleness.ms());
         let memory = node.admission.reserve_to_plan(&request).await;
         let searched = Searched { version: &version, as_written, tag: tag.as_deref() };
@@ -316,6 +316,7 @@ impl Attempt {
         let _memory = memory.map(|memory| memory.keep_share(PLAN_SHARE));
         let mut answer = query.answer().await?;
         answer.body.staleness_ms = answer.body.staleness_ms.max(staleness.ms()).max(earlier_ms);
+        answer.body.head_age_ms = head_age_ms;
         node.recall.offer(&version, &request, as_written, &answer.body);
         let has_cursor = answer.body.next_cursor.is_some() && !answer.body.hits.is_empty();
         let encoded = node.compute(answer.body.hits.len() <= BRIEF_HITS, || encode(answer)).await?;

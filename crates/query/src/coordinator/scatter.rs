@@ -11,7 +11,7 @@ use lakepin_serving::spread::Spread;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep_until};
 
-use super::lateness::{Inquiry, await_stall, late};
+use super::lateness::{Inquiry, have_stalled, late};
 use crate::admission::{Allowance, Lane, meter};
 use crate::api::{ErrorCode, QueryError};
 use crate::calls::{Ended, Traffic};
@@ -31,9 +31,9 @@ pub struct StagePlan {
     /// Whether to find out which items fail, and to go on without them.
     pub partial: bool,
     pub until: Instant,
-    /// From when it ends as soon as something has stalled, so that later stages have time.
+    /// From when it ends as soon as all that is left has stalled, so that later stages have time.
     pub yields_from: Option<Instant>,
-    /// Stages with the same seed tend to go to the same nodes.
+    /// Stages with the same seed tend to go to the same nodes. That of a search is its session.
     pub seed: u64,
 }
 
@@ -112,13 +112,14 @@ pub async fn scatter<T: DeserializeOwned>(
     let mut replies: Vec<Option<Result<Reply<T>>>> = Vec::new();
     let mut check = pin!(sleep_until(stage.until.min(began + work.first_check_after())));
     let (mut callees, mut inquiry, mut held_bytes) = (Vec::new(), None, 0);
-    let mut stall = None;
+    let (mut stall, mut stall_check_at) = (None, stage.yields_from);
     while !round.is_done() {
         let is_first = replies.is_empty();
         while let Some(next) = round.next_call() {
             under_way.send(next.node, &call(next.items, next.may_decline), next.detour);
             replies.push(None);
             callees.push(next.node);
+            stall = None;
         }
         if is_first {
             // Until a call has a backup, the round needs every reply.
@@ -144,7 +145,12 @@ pub async fn scatter<T: DeserializeOwned>(
                 });
                 replies[id] = Some(reply);
             }
-            Some(()) = OptionFuture::from(stall.as_mut()) => break,
+            Some(has_stalled) = OptionFuture::from(stall.as_mut()) => {
+                if has_stalled {
+                    break;
+                }
+                (stall, stall_check_at) = (None, Some(Instant::now() + began.elapsed() / 16));
+            }
             () = &mut check => {
                 if check.deadline() >= stage.until {
                     break;
@@ -152,10 +158,10 @@ pub async fn scatter<T: DeserializeOwned>(
                 let open = callees.iter().zip(&replies).filter(|(_, reply)| reply.is_none());
                 let open = open.map(|(node, _)| *node);
                 if inquiry.is_none() && check.deadline() >= half_time {
-                    inquiry = Some(Inquiry::begin(peers, open.clone(), began));
+                    inquiry = Some(Inquiry::begin(peers, open.clone(), stage.seed, began));
                 }
-                if stall.is_none() && stage.yields_from.is_some_and(|it| check.deadline() >= it) {
-                    stall = Some(Box::pin(await_stall(peers, open.collect(), began)));
+                if stall.is_none() && stall_check_at.is_some_and(|it| check.deadline() >= it) {
+                    stall = Some(Box::pin(have_stalled(peers, open.collect(), stage.seed, began)));
                 }
                 with_view(coordinator, |view| round.check(view));
                 check.as_mut().reset(stage.until.min(Instant::now() + CHECK_EVERY));

@@ -12,9 +12,11 @@ mod select;
 mod session;
 mod tally;
 mod ties;
+mod waits;
 mod within;
 mod words;
 
+use std::pin::pin;
 use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
@@ -26,12 +28,13 @@ use lakepin_segment::RowSet;
 use lakepin_segment::text::Statistics;
 use serde::Serialize;
 
-use crate::admission::{Admission, Lane, cores};
+use crate::admission::{Admission, Lane, cores, meter};
 use crate::calls::reply;
 use crate::failure::Result;
 use crate::mount::{MountedSegment, Objects, Version};
 use crate::protocol::{Cost, Matching, Reply, RowId, SegmentTask, Step};
 use session::{Session, Sessions};
+use waits::SearchWaits;
 
 /// However little it asks of each, a step over more segments than this is not light.
 const LIGHT_SEGMENTS: usize = 100;
@@ -68,6 +71,7 @@ pub struct Searcher {
     /// One for each [`Lane`].
     fetchers: [Fetcher; 3],
     sessions: Arc<Sessions>,
+    pub waits: SearchWaits,
 }
 
 impl Searcher {
@@ -79,7 +83,8 @@ impl Searcher {
             Some(threads) => fetcher.in_background(threads),
             None => fetcher.clone(),
         };
-        Self { cache, admission, fetchers: Lane::ALL.map(fetcher_of), sessions: Sessions::start() }
+        let (sessions, waits) = (Sessions::start(), SearchWaits::default());
+        Self { cache, admission, fetchers: Lane::ALL.map(fetcher_of), sessions, waits }
     }
 
     /// Runs `step` on some `segments` of `version`, and encodes its reply.
@@ -90,7 +95,7 @@ impl Searcher {
         step: &Step,
     ) -> Result<Bytes> {
         segments.sort_unstable();
-        let segments = version.segments(&segments).await?;
+        let segments = meter::reading(pin!(version.segments(&segments))).await?;
         let Matching { filter, text, vector, either, unread, except: _, among: _ } = &step.matching;
         // A session keeps the matching rows, from before the lists of rows narrow them.
         let session_key = ObjectId::derived((
@@ -240,7 +245,7 @@ impl Leaf<'_> {
         let (reads, objects) = (&session.reads, self.objects);
         let is_light = self.step.is_light() && self.segments.len() <= LIGHT_SEGMENTS;
         let in_turn = || self.searcher.admission.cores.search(is_light, || session.timed(&compute));
-        let fetch = |wave| Box::pin(self.fetch(session, wave, arrived));
+        let fetch = |wave| meter::reading(Box::pin(self.fetch(session, wave, arrived)));
         // Any other step reads all that it needs in the same wave as the keys.
         if matches!(self.step.task, SegmentTask::Example { .. } | SegmentTask::Nearest { .. }) {
             objects.first_blocks.supply(reads, self.segments.iter().map(|(_, it)| it.id()));

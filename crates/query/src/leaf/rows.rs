@@ -72,9 +72,18 @@ impl Searcher {
             }
             Ok(())
         };
-        let fetched = try_join_all(files.iter().map(async |rows| {
+        let opened = try_join_all(files.iter().map(async |rows| {
             let waves = version.waves_to_file(rows.segment, &rows.file);
-            let file = version.file(rows.segment, &rows.file).await?;
+            version.file(rows.segment, &rows.file).await.map(|file| (rows, file, waves))
+        }))
+        .await?;
+        // A query that must change its lane does so before it reads.
+        let mut stored_bytes = 0;
+        for (rows, file, _) in &opened {
+            stored_bytes += file.mapped().stored_bytes(&projection, &rows.positions);
+        }
+        overtime::check_rows(stored_bytes as usize)?;
+        let fetched = try_join_all(opened.iter().map(async |(rows, file, waves)| {
             let fetching =
                 fetcher.fetch_metered(file.mapped(), &projection, &rows.positions, &meter);
             fetching.await.map(|mut fetched| {

@@ -185,14 +185,16 @@ impl Totals {
         2 * cells * size_of::<Total>()
     }
 
-    /// Each group's values that are bytes, in its key and in its totals.
-    pub fn texts(&self) -> impl Iterator<Item = &[u8]> {
-        let of_totals = self.totals.iter().filter_map(|total| match total {
-            Total::Least(key) | Total::Greatest(key) => Some(key),
+    /// Each group's values that are bytes: those of its key, and those of its totals with their places.
+    pub fn texts(&self) -> impl Iterator<Item = (Option<usize>, &[u8])> {
+        let places = (0..self.totals.len() / self.count().max(1)).cycle();
+        let of_totals = izip!(places, &self.totals).filter_map(|(place, total)| match total {
+            Total::Least(key) | Total::Greatest(key) => Some((Some(place), key)),
             Total::Sum(_) | Total::SumOfFloats(_) => None,
         });
-        values_of(&self.values, self.keys.items()).chain(of_totals).filter_map(|key| match key {
-            Some(Key::Bytes(text)) => Some(&text[..]),
+        let of_keys = values_of(&self.values, self.keys.items()).map(|key| (None, key));
+        of_keys.chain(of_totals).filter_map(|(place, key)| match key {
+            Some(Key::Bytes(text)) => Some((place, &text[..])),
             _ => None,
         })
     }

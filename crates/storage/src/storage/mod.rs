@@ -166,7 +166,7 @@ impl Storage {
             storage.store(&located, &file)
         };
         let store: FindStore = Arc::new(move || find().map_err(|error| error.to_string()));
-        Ok(FileSource { store, path, location: location.clone(), size })
+        Ok(FileSource { store, path, location: location.clone(), size, window: None })
     }
 
     /// A whole file.

@@ -43,6 +43,11 @@ impl Freshness {
 pub struct Staleness(pub(super) Option<Instant>);
 
 impl Staleness {
+    /// The age when a request `arrived`, rounded up.
+    pub fn ms_at(self, arrived: Instant) -> Option<u64> {
+        Some((arrived - self.0?).as_micros().div_ceil(1000) as u64)
+    }
+
     /// The age, once an answer may be older than the promise by the time that it is read.
     pub fn ms(self) -> Option<u64> {
         let age = self.0?.elapsed();

@@ -13,10 +13,11 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use futures::stream::{self, BoxStream, StreamExt};
+use lakepin_pages::Timeouts;
 use object_store::aws::AmazonS3;
 use object_store::path::Path;
 use object_store::{
-    CopyOptions, Error, GetOptions, GetRange, GetResult, GetResultPayload, ListResult,
+    CopyOptions, Error, Extensions, GetOptions, GetRange, GetResult, GetResultPayload, ListResult,
     MultipartUpload, ObjectMeta, ObjectStore, PutMultipartOptions, PutOptions, PutPayload,
     PutResult, Result,
 };
@@ -43,10 +44,15 @@ pub(super) struct PacedConnections {
 }
 
 impl DirectS3 {
-    async fn get_range(&self, path: &Path, range: Range<u64>) -> Result<GetResult> {
+    async fn get_range(
+        &self,
+        path: &Path,
+        range: Range<u64>,
+        extensions: Extensions,
+    ) -> Result<GetResult> {
         let ordinary = || {
             let options = GetOptions::new().with_range(Some(range.clone()));
-            self.client.get_opts(path, options)
+            self.client.get_opts(path, GetOptions { extensions: extensions.clone(), ..options })
         };
         let keys = self.client.credentials().get_credential().await?;
         let Some(request) = self.signer.get(&keys, path, &range) else { return ordinary().await };
@@ -70,6 +76,11 @@ impl DirectS3 {
                     let hopeless = |cause| Error::Generic { store: "S3", source: Box::new(cause) };
                     pace.back_off(None).await.map_err(hopeless)?;
                 }
+                if cause.kind() == ErrorKind::TimedOut
+                    && let Some(timeouts) = extensions.get::<Timeouts>()
+                {
+                    timeouts.tell().await;
+                }
                 ordinary().await
             }
         }
@@ -89,9 +100,9 @@ impl ObjectStore for DirectS3 {
                 if_unmodified_since: None,
                 version: None,
                 head: false,
-                extensions: _,
+                extensions,
             } if !range.is_empty() && range.end - range.start <= MAX_BYTES => {
-                self.get_range(path, range).await
+                self.get_range(path, range, extensions).await
             }
             options => self.client.get_opts(path, options).await,
         }

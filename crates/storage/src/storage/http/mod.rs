@@ -12,6 +12,7 @@ use async_trait::async_trait;
 use futures::TryStreamExt;
 use hyper::{HeaderMap, Method, StatusCode, Uri};
 use hyper_util::client::proxy::matcher::Matcher;
+use lakepin_pages::Timeouts;
 use object_store::ClientOptions;
 use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
@@ -90,7 +91,13 @@ impl Transport {
     }
 
     async fn read(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        self.pace.hedged(|| HttpService::call(&self.reads, request.clone())).await
+        let reply = self.pace.hedged(|| HttpService::call(&self.reads, request.clone())).await;
+        if reply.as_ref().is_err_and(|error| error.kind() == HttpErrorKind::Timeout)
+            && let Some(timeouts) = request.extensions().get::<Timeouts>()
+        {
+            timeouts.tell().await;
+        }
+        reply
     }
 
     async fn write(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
