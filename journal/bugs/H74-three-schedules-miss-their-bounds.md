@@ -31,5 +31,7 @@ Only refusing queries that could be answered in time would shorten it.
 
 Seed 9052 still misses with some streams, and has not been traced.
 
+After these fixes, only about the first 3,500 of the 10,000 were run. Seed 2708 missed, which had passed before: one node held 2,174 calls, where 2,000 may be held. Its disks are small and one shrinks, as in 9052. It has not been traced.
+
 **Tests.** In `crates/serving/tests/simulation`, `most_queries_are_answered_while_small_disks_shrink` tries many streams and is expected to fail. Seeds 8169 and 9331 have no such test.
 `a_small_cluster_with_small_disks_recovers_in_time` and `no_node_is_left_with_a_line_long_after_the_others` must pass. Both seeds of the latter failed without the fix.
