@@ -179,7 +179,7 @@ class Checker:
             query = {
                 "kind": batch["kinds"][line["index"]],
                 "request": queries[line["index"]] | shared,
-                "pinned": True,
+                "pinned": named[0]["id"] if named and named[0] else None,
             }
             self.judge(self.reply, batch | query | {"status": status, "answer": line}, report)
         return "whole batch"

@@ -126,11 +126,23 @@ class Choices:
                 lacked_pin = any(self.went_unpinned(id, began, exchange["done"]) for id in ids)
                 raise Violation(LASTS, UNPINNED_WORK_ENDED if lacked_pin else NAMED_WORK_ENDED)
             return True
-        require("pinned" not in exchange, LASTS, "a batch ended early")
+        if "pinned" in exchange:
+            require(self.began_after_its_hold(exchange), LASTS, "a batch ended early")
+            return True
         if "earlier" not in exchange and exchange["kind"] != "export":
             return False
         require(may_end, LASTS, "a cursor ended early")
         return self.has_lost(exchange) or self.has_other_columns(exchange)
+
+    def began_after_its_hold(self, batch):
+        """Whether its snapshot had expired before it began, and rightly. A node without its
+        catalog serves one for a minute, which only a shortened hold does not cover."""
+        snapshot, timeline = batch["pinned"], self.timeline
+        if not (self.is_hurried and timeline.has_expired(snapshot, batch["sent"])):
+            return False
+        expired_at = timeline.expired_at[snapshot]
+        states = timeline.between(expired_at - self.hold_seconds, expired_at)
+        return all(state["head"] != snapshot for state in states)
 
     def went_unpinned(self, snapshot, began, done):
         """Whether it expired in a way that is left of known bug B3: with no reader's pin of under a

@@ -324,6 +324,12 @@ def a_batch_that_expiry_ends(plot):
 
 
 @bug("batch", LASTS, "a batch ended early")
+def a_batch_that_expiry_ends_under_a_short_hold(plot):
+    plot.checker.choices.is_hurried = True
+    plot.answer[1] |= {"error": {"code": "snapshot_expired", "message": "no"}}
+
+
+@bug("batch", LASTS, "a batch ended early")
 def a_long_batch_that_expiry_ends(plot):
     plot.exchange["done"] += 3600
     plot.answer[1] |= {"error": {"code": "snapshot_expired", "message": "no"}}
