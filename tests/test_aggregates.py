@@ -124,6 +124,11 @@ def test_a_long_chain_in_an_aggregate_ends_no_node(service, table):
         service.search(table, aggregates={"n": f"count(DISTINCT id{'+1' * 3000})"}, limit=0)
 
 
+def test_a_count_needs_no_star(service, table):
+    [found] = service.search(table, aggregates={"a": "count()", "b": "count(*)"})["aggregates"]
+    assert found["values"]["a"] == found["values"]["b"] > 0
+
+
 def test_a_page_that_does_not_use_now_passes_it_on(service, table):
     """W221."""
     past = {"aggregates": {"past": "sum(day < now())"}}

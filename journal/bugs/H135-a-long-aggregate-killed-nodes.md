@@ -6,6 +6,6 @@
 
 **Cause.** Both forms cloned the parsed tree, which recurses with more stack than is set aside for dropping it.
 
-**Fix.** They only borrow it. No other code of the filters clones a tree. It costs nothing.
+**Fix.** They only borrow it. No other code of the filters clones a tree. It costs nothing. At first it also refused `count()`, as a model tester found.
 
 **Test.** `test_a_long_chain_in_an_aggregate_ends_no_node`, which fails without the fix.

@@ -8,9 +8,10 @@
 
 **Fix.** Those keys are compared too, by their names, defaults and scales.
 
-**Twin.** The comparison was skipped when a table got its first mapping. That missed a file in which only some columns have field ids.
+**Twins.** Another model tester found that it missed a file whose rows were all deleted, since no segment lists that. Such files are now read again when the mapping changes.
+The comparison was skipped when a table got its first mapping. That missed a file in which only some columns have field ids.
 
 **Cost.** After a change of the mapping, the planner reads the manifests of equality deletes, and after a first mapping every page map. If a key's values have changed, the index is built again.
 An index that is wrong already stays so. `verify` reports it.
 
-**Tests.** Two in `tests/changes/test_lookalikes.py`, which fail without the fix. None changes a key's default or scale.
+**Tests.** Three in `tests/changes/test_lookalikes.py`, which fail without the fix. None changes a key's default or scale.

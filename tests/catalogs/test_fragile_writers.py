@@ -165,7 +165,8 @@ def test_an_old_trino_in_a_copy_with_its_own_index_ends_no_commits_to_the_origin
     assert index_status(lake, table)["commits"]
 
 
-def test_an_old_trino_is_remembered_from_a_time_when_the_table_had_another_name(own_lake):
+@pytest.mark.parametrize("drops", [True, False])
+def test_an_old_trino_is_remembered_from_a_time_when_the_table_had_another_name(own_lake, drops):
     lake, other = own_lake, "robots.renamed"
     lake.create_table(NAME, frames(0, 10))
     for verb, *flags in [["create", "--text=notes"], ["drop"]]:
@@ -173,11 +174,11 @@ def test_an_old_trino_is_remembered_from_a_time_when_the_table_had_another_name(
     table = lake.catalog.rename_table(NAME, other)
     table.append(frames(10, 10), snapshot_properties=OLD_TRINO)
     trinos = table.metadata.current_snapshot_id
-    for verb, *flags in [["create", "--text=notes"], ["drop"]]:
+    for verb, *flags in [["create", "--text=notes"], ["drop"]][: 1 + drops]:
         lake.lakepin("index", verb, other, *flags)
     table = lake.catalog.rename_table(other, NAME)
     table.append(frames(20, 10))
     table.maintenance.expire_snapshots().by_id(trinos).commit()
     outlast_the_log(table)
-    lake.lakepin("index", "create", NAME, "--filter=frame_id")
+    lake.lakepin("index", "create", NAME, "--text=notes")
     assert not index_status(lake, table)["commits"]

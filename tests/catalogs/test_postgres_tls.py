@@ -300,6 +300,7 @@ def test_a_certificate_that_is_only_for_clients_proves_no_server(database, signe
         (["CA:FALSE", "CA:TRUE"], True),
         (["CA:TRUE -addext extendedKeyUsage=clientAuth"], True),
         (["CA:TRUE -addext keyUsage=digitalSignature"], True),
+        (["CA:TRUE -addext 1.2.3.4=critical,ASN1:NULL"], True),
     ],
 )
 def test_a_certificate_of_version_1_may_lie_below_intermediate_authorities(
@@ -318,3 +319,24 @@ def test_a_certificate_of_version_1_may_lie_below_intermediate_authorities(
     assert is_refused_by_libpq(database.uri("require", rootcert="root.crt")) == is_refused
     refusal = database.refusal("require", rootcert="root.crt")
     assert "certificate" in refusal if is_refused else refusal == ""
+
+
+@pytest.mark.parametrize("fault", ["has expired", "allows no intermediate", None])
+def test_a_root_must_itself_be_fit_for_the_chain(database, fault):
+    """S44."""
+    folder, most = database.folder, int(fault != "allows no intermediate")
+    (folder / "top.cnf").write_text(f"basicConstraints=CA:TRUE,pathlen:{most}")
+    openssl(folder, "req -new -nodes -subj /CN=top -keyout top.key -out top.csr")
+    days = -1 if fault == "has expired" else 9
+    openssl(
+        folder, f"x509 -req -in top.csr -key top.key -extfile top.cnf -days {days} -out top.crt"
+    )
+    words = "-subj /CN=middle -addext basicConstraints=CA:TRUE -CA top.crt -CAkey top.key"
+    openssl(folder, f"req -x509 -nodes {words} -keyout middle.key -out middle.crt")
+    issue_version_3(folder, "below", by="middle")
+    chain = (folder / "below.crt").read_text() + (folder / "middle.crt").read_text()
+    (folder / "below.crt").write_text(chain)
+    database.serve("below")
+    assert is_refused_by_libpq(database.uri("require", rootcert="top.crt")) == bool(fault)
+    refusal = database.refusal("require", rootcert="top.crt")
+    assert "certificate" in refusal if fault else refusal == ""

@@ -226,6 +226,21 @@ def test_equality_deletes_reach_a_key_that_a_new_mapping_finds(lake, service, na
     assert sorted(hit["row"]["label"] for hit in service.search(table)["hits"]) == ["c", "d"]
 
 
+def test_a_file_that_a_wrong_mapping_had_emptied_gets_its_rows_back(lake, service, name):
+    """W198's twin."""
+    rows = labelled(["a", "b", "c"])
+    table = lake.create_table(name, rows[:0])
+    set_mapping(table, ["episode"], ["label"])
+    import_file(lake, table, rows.append_column("episode", [[1, 1, 1]]))
+    writer.commit(table, [writer.equality_deletes(table, frame_id=[1])])
+    service.index(table, "--filter=label")
+    assert not service.search(table)["hits"]
+    set_mapping(table, ["frame_id"], ["label"])
+    writer.append(table, labelled(["d"]))
+    service.catch_up(table)
+    assert sorted(hit["row"]["label"] for hit in service.search(table)["hits"]) == ["a", "c", "d"]
+
+
 def test_a_first_mapping_finds_a_column_without_an_id_beside_others_with_one(lake, service, name):
     """W198's twin."""
     rows = labelled(["a", "b"])

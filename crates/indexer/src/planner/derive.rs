@@ -3,6 +3,7 @@
 use lakepin_version::Root;
 
 use super::base::{Base, VersionTarget};
+use super::reuse::distrust_emptied_files;
 use super::tasks::Dispatcher;
 use crate::Result;
 use crate::demand::Urgency;
@@ -16,6 +17,7 @@ impl Base {
         urgency: Urgency,
     ) -> Result<Self> {
         let Self { mut version, mut batches } = self;
+        distrust_emptied_files(&target.shape, &mut version).await?;
         let way = target.way_from(&version, &dispatcher.site.machine).await?;
         let (table, definition) = (target.table, target.definition);
         let mut root = Root::new(table, definition, target.snapshot.map(|s| s.snapshot_id()))?;

@@ -26,6 +26,7 @@ use super::keys::{KeyIndex, KeyMerger, KeyReader};
 use super::load::VersionLoader;
 use super::merger::Merger;
 use super::registrar::Registrar;
+use super::reuse::distrust_emptied_files;
 use super::staged::{Lender, versions_of};
 use super::tasks::Tasks;
 use super::tidier::Tidier;
@@ -88,7 +89,8 @@ enum Ready {
 
 impl Pipeline {
     /// Runs until the schema changes or the head leaves the line of snapshots that was followed.
-    pub async fn run(self, base: Base) -> Result<()> {
+    pub async fn run(self, mut base: Base) -> Result<()> {
+        distrust_emptied_files(&self.shape, &mut base.version).await?;
         let (queue, queued) = unbounded();
         let latest = watch::Sender::new(base.version.contents.clone());
         let course = Course::new(base.version.root.snapshot, self.resumes);

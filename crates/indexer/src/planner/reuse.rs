@@ -1,5 +1,7 @@
 //! Decides whether a version's segments still hold what a scan would read now.
 
+use std::sync::Arc;
+
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use lakepin_blocks::all;
@@ -9,6 +11,7 @@ use lakepin_version::{PageMapRef, SegmentEntry};
 use super::PARALLEL_READS;
 use super::version::PlannedVersion;
 use crate::Result;
+use crate::ledger_run::Filed;
 use crate::plan::shape::AppliedDefinition;
 use crate::site::Site;
 
@@ -25,6 +28,23 @@ pub async fn can_reuse(
         && lacks_only_nulls(site, shape, version).await?
         && finds_same_columns(site, shape, version).await?
         && reads_same_keys(site, shape, version).await?)
+}
+
+/// Has `version` read again the files that equality deletes may have emptied, if `shape` has another
+/// mapping. No segment lists them, so [`can_reuse`] has not compared their keys.
+pub async fn distrust_emptied_files(
+    shape: &AppliedDefinition,
+    version: &mut PlannedVersion,
+) -> Result<()> {
+    let has_equalities = || version.contents.inventory.loses_equalities_to(&[]);
+    if shape.name_mapping != version.root.name_mapping && has_equalities() {
+        let is_empty = |it: &Filed| it.record.as_ref().is_some_and(|record| record.live == 0);
+        let emptied = version.contents.files().scan(is_empty).await?;
+        for record in emptied.into_values().filter_map(|it| it.record) {
+            Arc::make_mut(&mut version.contents).inventory.distrust(&record.file.location);
+        }
+    }
+    Ok(())
 }
 
 /// Whether no file of `version` holds a column of `shape` that is newer than it. One that was imported

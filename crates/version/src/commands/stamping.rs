@@ -90,17 +90,34 @@ pub async fn fears_a_past_writer(catalog: &Catalog, table: &Table) -> Result<boo
         return Ok(false);
     }
     let indexes = indexes_of(catalog, table).await?;
-    let (own, mut others): (Vec<_>, Vec<_>) = indexes.iter().partition(|it| {
-        it.binding.has_had(&table.name) && it.binding.has_address(catalog.fingerprint())
-    });
-    // One that was dropped after all of those may have been this table's, under another name.
-    // The rest are copies', or have passed their note on.
-    if let Some(last_end) = own.iter().map(|it| it.ended_at_ms().unwrap_or(i64::MAX)).max() {
-        others.retain(|it| it.ended_at_ms().is_some_and(|end| end >= last_end));
+    let is_own = |index: &Registration| {
+        index.binding.has_had(&table.name) && index.binding.has_address(catalog.fingerprint())
+    };
+    let end_of = |index: &Registration| index.ended_at_ms().unwrap_or(i64::MAX);
+    let last_end = indexes.iter().filter(|it| is_own(it)).map(|it| end_of(it)).max();
+    for index in indexes.iter().filter(|it| it.notes.has_had_old_trino) {
+        // Any other may have been this table's under another name, and have passed its note to none.
+        let is_a_copys = match last_end.filter(|_| !is_own(index)) {
+            Some(last_end) => {
+                end_of(index) < last_end || serves_a_twin(catalog, table, index).await
+            }
+            None => false,
+        };
+        if !is_a_copys {
+            return Ok(true);
+        }
     }
-    Ok(own.iter().chain(&others).any(|it| it.notes.has_had_old_trino)
-        || has_had_old_trino(table).await?
+    Ok(has_had_old_trino(table).await?
         || table.shows_old_java(table.metadata.snapshots().cloned().collect()).await?)
+}
+
+/// Whether `index` is known to belong to another table that exists beside this one.
+async fn serves_a_twin(catalog: &Catalog, table: &Table, index: &Registration) -> bool {
+    let Some(name) = index.binding.name.as_ref().filter(|_| !index.binding.has_had(&table.name))
+    else {
+        return false;
+    };
+    catalog.load(name).await.is_ok_and(|it| it.metadata.uuid() == table.metadata.uuid())
 }
 
 /// Settles whether `index`, which has just been bound to `table`, will be stamped. Fails if it cannot

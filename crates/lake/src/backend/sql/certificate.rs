@@ -90,10 +90,23 @@ impl<'a> Certificate<'a> {
         Ok(self.extension(OTHER_NAMES)?.is_some())
     }
 
-    fn extension(&self, identifier: &[u8]) -> der::Result<Option<&'a [u8]>> {
+    /// Whether it has a critical extension that nothing here checks.
+    pub fn has_unknown_demands(&self) -> der::Result<bool> {
+        let known = [BASIC_CONSTRAINTS, KEY_USAGE, OTHER_NAMES, PURPOSES];
+        let is_unknown =
+            |it: &Vec<&[u8]>| matches!(it[..], [name, TRUE, _] if !known.contains(&name));
+        Ok(self.extensions()?.iter().any(is_unknown))
+    }
+
+    /// The parts of each.
+    fn extensions(&self) -> der::Result<Vec<Vec<&'a [u8]>>> {
         let list = self.extensions.map(|field| parts_of(AnyRef::from_der(field)?.value()));
-        for extension in list.transpose()?.unwrap_or_default() {
-            if let [found, .., value] = parts_of(extension)?[..]
+        list.transpose()?.unwrap_or_default().into_iter().map(parts_of).collect()
+    }
+
+    fn extension(&self, identifier: &[u8]) -> der::Result<Option<&'a [u8]>> {
+        for extension in self.extensions()? {
+            if let [found, .., value] = extension[..]
                 && found == identifier
             {
                 return Ok(Some(value));

@@ -44,10 +44,24 @@ struct Trust {
 }
 
 impl Trust {
-    /// `webpki` takes any root for an authority, so it gets no leaf but the server's `own`.
-    fn verifier_of(&self, own: &CertificateDer) -> Result<Arc<WebPkiServerVerifier>, Error> {
-        let is_leaf = |der: &[u8]| parse(der).is_ok_and(|it| it.is_authority() == Ok(false));
-        let may_vouch = self.of_later_versions.iter().filter(|&der| der == own || !is_leaf(der));
+    /// `webpki` checks nothing of a root, so it gets only those that may vouch for `chain` now, and the
+    /// server's `own`.
+    fn verifier_of(
+        &self,
+        own: &CertificateDer,
+        chain: &[CertificateDer],
+        now: UnixTime,
+    ) -> Result<Arc<WebPkiServerVerifier>, Error> {
+        let between = chain.iter().filter_map(|der| parse(der).ok()).collect::<Vec<_>>();
+        let is_unfit = |der: &[u8]| {
+            parse(der).is_ok_and(|root| {
+                let below = between.iter().take_while(|it| it.subject != root.subject).count();
+                root.is_authority() == Ok(false)
+                    || root.allows_below(below) == Ok(false)
+                    || !root.validity.contains(&now.as_secs())
+            })
+        };
+        let may_vouch = self.of_later_versions.iter().filter(|&der| der == own || !is_unfit(der));
         let mut roots = RootCertStore::empty();
         roots.add_parsable_certificates(may_vouch.cloned());
         WebPkiServerVerifier::builder_with_provider(roots.into(), self.provider.clone())
@@ -94,6 +108,7 @@ impl Verifier {
                 let Ok(authority) = parse(der) else { return false };
                 authority.subject == below.issuer
                     && authority.is_authority() == Ok(true)
+                    && authority.has_unknown_demands() == Ok(false)
                     && authority.has_signing_key() == Ok(true)
                     && authority.allows_below(between) == Ok(true)
                     && authority.is_for_servers() == Ok(true)
@@ -155,7 +170,9 @@ impl ServerCertVerifier for Verifier {
             && self.is_issued_by_one_of(&trust.authorities, (&certificate, chain), now);
         let outcome = match is_pinned || is_vouched_for {
             true => verify_pinned_certificate(der, host, now),
-            false => trust.verifier_of(der)?.verify_server_cert(der, chain, host, ocsp, now),
+            false => {
+                trust.verifier_of(der, chain, now)?.verify_server_cert(der, chain, host, ocsp, now)
+            }
         };
         // The name is checked last.
         match outcome {

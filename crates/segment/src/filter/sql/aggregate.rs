@@ -149,9 +149,9 @@ fn condition_of_case<'a>(expr: &'a Expr, function: &str) -> Option<&'a Expr> {
     (is(&when.result, "1") && is(otherwise, "0")).then_some(&when.condition)
 }
 
-/// Whether its argument is `*`, and it has nothing else.
+/// Whether its argument is `*` or left out, and it has nothing else.
 fn is_of_all_rows(call: &ast::Function) -> bool {
-    matches!(any_arguments(call), Some([FunctionArg::Unnamed(FunctionArgExpr::Wildcard)]))
+    matches!(any_arguments(call), Some([] | [FunctionArg::Unnamed(FunctionArgExpr::Wildcard)]))
 }
 
 fn refused(part: impl std::fmt::Display, remedy: &str) -> FilterError {
