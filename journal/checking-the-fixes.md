@@ -20,8 +20,16 @@ All testers here are models. Each bug has its own entry in [bugs/](bugs).
 | The witnesses of d9e99e2c | Eight faults. c9ed847a fixes seven, and B165 is open |
 | The fixes of L80, L81 and the pins | Five more ways to lose rows, and wrong advice. 0086c123 and 67d76dd5 fix them |
 | The fixes of H81, H107, H108, W195, H130 and H131 | A rest of W195, H91 again, H133, H134, B182 and B183 |
+| The operator's commands on five catalogs and two upgrades, at b7e88470 | Three more ways to L80, L82, W200, B184 and three smaller faults. None of 7,874 answers in the upgrades was wrong |
+| A record of 22,000 requests under 142 faults, and the fixes of W180, W195, H132 and B4 | No wrong answer in the record. W210 to W214, H155 and B205 by reading |
+| The clients, 6,800 queries against DuckDB, and recall on 3M rows of 128 to 768 dimensions | L83, B185, B186, and rests of W196 and B131. Recall was at least 0.985, also under l2 and fusion |
+| How the index follows alters and imports, with 50,000 answers | W197, W198 and W199 |
+| The policy, secrets, paging and deep SQL | No leak. H135, H136, W220, W221 and a rest of B123 |
+| The fixes of W210 to W214 | Six faults that they had brought into the client, and an older one of the nodes |
+| The fixes of W176, L60, L80 and L81 | Six faults. The worst was a new commit for L80 that could undo half of a Trino's `DELETE` |
+| The fixes of W197 to W199, H135, B126, B158 and B184 | S44, a rest of W198, and three faults that they had brought |
 
-No tester has yet tried to break c9ed847a, 0086c123 or 67d76dd5, or the fixes of L73's rest, W144, W180, W181, W191, H82, H83, H132, B4, B79, B131 and B162.
+No tester has tried H82's and H83's fixes on idle cores, or B162's in an upgrade.
 
 ## Tests that were changed
 
@@ -30,11 +38,14 @@ Testers read the changed tests of the commits that they attacked. These findings
 - `RecordOutlivesRegistry` gained an exemption with S30's fix, since a record no longer outranks a restored registry's other owner.
 - The older tests of Glue, old Hive and Trino now accept the risk of commits, so only a few small tests cover the defaults there.
 - The checker of the promises permits the refusal of an engine's tag, but never requires it.
-- The limits on cost in `crates/corpus/tests/small.rs` and for stills rose with the fixes of recall. A checker found no bound on recall eased, but no gain behind the rises for `switch`, shuffled rows, events and tight cells (T5). W191's fix raised four more, two without a gain, and set T4's limit at 1,820 cells where it was 336. Those are unchecked.
+- The limits on cost in `crates/corpus/tests/small.rs` and for stills rose with the fixes of recall. A checker found no bound on recall eased, but no gain behind the rises for `switch`, shuffled rows, events and tight cells (T5). W191's fix raised four more, two without a gain, and set T4's limit at 1,820 cells where it was 336. Another checker found each rise recorded, and again no bound on recall eased.
 - Two tests of nodes that are cut off now demand a refusal (W145), and two tests and the simulation no longer demand progress while commits lose (B2). Those are the fixes' costs.
 - The expected failures of B4, B5, B19, B87, H29, H49 and parts of B2 and H7 now assert the limit. Models that had not written those proofs checked them.
 - Several tests gained `--unwitnessed`, and the simulation's alters skip the check of the catalog's instance.
-- Unchecked: B171's change to the history's checker, the two changed tests of small disks in the serving simulation, and the proofs of B157 and H114.
+- B171's change to the history's checker was weaker than it had to be, and has been mended. The two changed tests of small disks and B181's are as strict as before. The proofs of B157 and H114 claimed too much.
+- B2's fix gave the protocol's simulation lulls, and no seeds check safety without them.
+- Since L81's and W176's fixes, tests of drops give `--remove-guard`, tags that are older than their index are refused, and `doctor` tries no tag on a table without an index.
+- The tests of H112, H113, B160, B180, B181 and W195 were later seen to fail without their fixes. That is not shown for H131, nor for most of c9ed847a.
 
 ## Full runs that failed
 
@@ -57,11 +68,15 @@ Two tests that failed now and then were faults of the product, B178 and B179.
 A run at 163d7f14 was stopped after a third of the Python tests, since it kept the fixes from being built at a load of 280. Five had failed, and their names were lost with it.
 Beside such load, `test_a_greedy_client`, the short history, that of a large table and `test_groups_at_the_limits_are_answered_and_what_can_never_fit_says_so` each failed once in runs of their own. The first was B195 and the last is H145. The causes of the others are unproven.
 
-At 5cc6e465, on a quiet machine, two tests failed. The page of recipes lacked a change to their code. And a test expected 429 for sort keys that can never fit, which is B181. It now expects 413, and nobody else has checked that.
+At 5cc6e465, on a quiet machine, two tests failed. The page of recipes lacked a change to their code. And a test expected 429 for sort keys that can never fit, which is B181. It now expects 413.
 
 ## Other runs
 
 - On a release build of 4bd9173f, 107 of 113 reproductions held, without those of `stress`. The six others showed B126, B87, H89, L59 and W145. Later fixes ran on debug builds only.
+- On a release build of b7e88470, seven of the eight in `stress` held on ten cores of their own. H82's had 3% refused where it allows 2%, which is H150.
+- The long history ran on that build: 1,255,553 queries under 520 faults, with no wrong answer and a recall of at least 0.998 for each kind. It failed, since two batches ended with `snapshot_expired`.
+  Their node had lost the catalog, and began them on a snapshot that had been replaced 53 s before. That run shortens the hold to 15 s, so the snapshot had rightly expired. The checker already excused cursors under a short hold, and now excuses a batch in just this case.
+- `tests/audit` found no violation in 20,323 answers of that build.
 - L80's scripts `pins` and `drop`, and B121's `guard_race`, hold only with an adapted set-up.
 - Of the serving simulation's 10,000 schedules, four miss the p99 (H74).
 - [The cost in CPU time](cost-of-the-fixes.md) was measured before the fixes of W145, W191, H81 and H82.
@@ -70,7 +85,6 @@ At 5cc6e465, on a quiet machine, two tests failed. The page of recipes lacked a 
 
 - Run all reproductions on a release build, above all H82's.
 - The costs of exact sums and of S31's check are not measured.
-- The long history and `tests/audit` have not been run on these fixes.
-- H133, H134 and B183 have no test that is expected to fail.
-- There are no archives of format 6. A worn index that bfd5146d wrote answered rightly, but the indexer read its data files four times where the test allows no read. That is untraced, and the archive was not added.
+- The long history and `tests/audit` have not been run after b7e88470, and `tests/promises` not at all in its long form.
+- There are no archives of format 6.
 - Leads: `index create --wait` once waited over 500 s at a load of 390. An older snapshot once stayed refused for 100 s after a large loss of index files. A killed `doctor` leaves an endless tag. A rollback behind a gap, a drop and a roll forward may show L80.
