@@ -10,6 +10,6 @@
 
 **Cost.** A node reads the table itself once if all its watchers have restarted or been away over a commit. The peers' protocol has a new field.
 
-**What stays.** A watcher whose address leads first to the new server and then to the old one sees the lost commit as a new one. That is the case under [W145](W145-failover-of-rest-or-hive.md)'s "What stays".
+**What stays.** A watcher whose address leads first to the new server and then to the old one sees the lost commit as a new one. That is [W218](W218-a-watcher-turns-to-the-old-catalog.md).
 
 **Tests.** `test_watchers_that_restart_on_the_old_catalog_bring_back_no_lost_commit` in `tests/changes/test_undone_commits.py`, which failed without the fix, and `a_peers_later_commits_count_only_as_of_a_read_that_lacked_them`.

@@ -8,7 +8,7 @@
 
 **Fix.** It also asks the rule of `at_least` (`Index::has_left`), with what the index's state knows of ancestry.
 
-**What stays.** PyIceberg's expiry also removes the parent's id from its children. The table's metadata then shows no rollback, so none is known until an indexer has traced the history.
+**What stays.** PyIceberg's expiry also removes the parent's id from its children. That is [W216](W216-a-rollback-behind-erased-parents.md).
 
 **Cost.** None to speak of.
 

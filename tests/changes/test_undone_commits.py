@@ -1,5 +1,6 @@
 """What a rollback or a failover has undone does not come back into a node's answers."""
 
+import itertools
 import json
 import time
 from contextlib import suppress
@@ -9,6 +10,7 @@ from changes import writer
 from changes.catalogs import catalog_at, copy_catalog, point_at, stop
 from changes.checks import index_folder, outcome, path_of
 from harness import Refused, eventually, frames
+from harness.known_bugs import known_bug
 
 HOUR = {"max_staleness_ms": 3_600_000, "limit": 0, "deadline_ms": 2000}
 
@@ -75,6 +77,37 @@ def test_a_rollback_is_known_although_its_target_has_expired(own_service):
     assert outcome(service, table, **HOUR) == "index_behind"
 
 
+@pytest.mark.parametrize("appends", [1, pytest.param(2, marks=known_bug("W217"))])
+def test_a_rollback_is_known_although_an_expiry_has_erased_the_parents(own_service, appends):
+    """W216."""
+    service = own_service(nodes=1)
+    table, good, _ = three_commits(service)
+    stop(service.indexers[0])
+    # The node sees all these commits as one.
+    uri = copy_catalog(service.lake, "catalog", "copy")
+    copy = catalog_at(service.lake, uri).load_table(table.name())
+    roll_back(copy, good)
+    later = [writer.append(copy.refresh(), frames(30 + number, 1)) for number in range(appends)]
+    copy.refresh().maintenance.expire_snapshots().by_ids([good, *later[:-1]]).commit()
+    point_at(table, copy.refresh().metadata_location)
+    await_read(service, table, "read")
+    assert outcome(service, table, **HOUR) == "index_behind"
+
+
+def test_a_snapshot_serves_again_however_far_back_main_has_it(own_service):
+    """B206."""
+    service = own_service(nodes=1)
+    table, good, _ = three_commits(service)
+    stop(service.indexers[0])
+    later = [writer.append(table.refresh(), frames(30 + number, 1)) for number in range(25)]
+    roll_back(table, good)
+    await_read(service, table, "back")
+    assert outcome(service, table, **HOUR) == "index_behind"
+    table.refresh().manage_snapshots().set_current_snapshot(snapshot_id=later[-1]).commit()
+    await_read(service, table, "forward")
+    assert outcome(service, table, **HOUR) == "ok"
+
+
 def test_a_catalog_that_shows_an_older_state_for_a_while_makes_nothing_fresh(own_service):
     """W214."""
     service = own_service(nodes=1)
@@ -139,3 +172,70 @@ def test_watchers_that_restart_on_the_old_catalog_bring_back_no_lost_commit(
         for node in range(1, 5):
             eventually(lambda it=table, node=node: outcome(service, it, node=node) == "ok")
             assert 20 not in counts()
+
+
+class TwoServers:
+    """Five nodes, whose one address leads each to the writers' catalog or to an older replica."""
+
+    def __init__(self, own_service):
+        self.service = own_service(nodes=5)
+        self.lake = self.service.lake
+        self.tables = [self.lake.create_table(f"robots.t{it}", frames(0, 10)) for it in range(24)]
+        for table in self.tables:
+            self.service.index(table, "--filter=frame_id")
+        copy_catalog(self.lake, "catalog", "replica")
+
+    def lead(self, nodes, catalog):
+        for node in nodes:
+            (folder := self.lake.folder / f"of-{node}").mkdir(exist_ok=True)
+            (folder / "link").symlink_to(f"../{catalog}.db")
+            (folder / "link").replace(folder / "catalog.db")
+
+    def restart_on_the_replica(self, monkeypatch):
+        self.lead(range(5), "replica")
+        for node in range(5):
+            monkeypatch.chdir(self.lake.folder / f"of-{node}")
+            self.service.restart_node(node, LAKEPIN_CATALOG="sqlite:////proc/self/cwd/catalog.db")
+        for table, node in itertools.product(self.tables, range(5)):
+            eventually(lambda it=table, node=node: self.service.status(it, node)["nodes"] == 5)
+
+    def count(self, table, node):
+        with suppress(Refused):
+            return self.service.search(table, node, count=True, deadline_ms=300)["count"]
+
+    def check_that_only_node_0_lacks(self, rows):
+        for table, node in itertools.product(self.tables, range(1, 5)):
+            eventually(lambda it=table, node=node: self.service.status(it, node)["rows"] == rows)
+        assert rows not in {self.count(table, 0) for table in self.tables}
+
+
+def test_watchers_that_turn_to_the_old_catalog_bring_back_no_lost_commit(own_service, monkeypatch):
+    """W218."""
+    servers = TwoServers(own_service)
+    for table in servers.tables:
+        writer.append(table.refresh(), frames(10, 10))
+    for table in servers.tables:
+        servers.service.catch_up(table)
+    servers.restart_on_the_replica(monkeypatch)
+    servers.lead(range(1, 5), "catalog")
+    servers.check_that_only_node_0_lacks(20)
+
+
+@known_bug("W219")
+def test_no_lost_commit_comes_back_that_is_indexed_only_after_the_watchers_turn(
+    own_service, monkeypatch
+):
+    servers = TwoServers(own_service)
+    servers.restart_on_the_replica(monkeypatch)
+    # One of node 0's own reads may save it in one round.
+    for rows in (20, 30, 40):
+        stop(servers.service.indexers[0])
+        for table in servers.tables:
+            writer.append(table.refresh(), frames(rows - 10, 10))
+        servers.lead(range(1, 5), "catalog")
+        servers.service.start_indexer(0)
+        servers.check_that_only_node_0_lacks(rows)
+        copy_catalog(servers.lake, "catalog", f"replica-{rows}")
+        servers.lead(range(5), f"replica-{rows}")
+        for table in servers.tables:
+            eventually(lambda it=table, rows=rows: servers.service.status(it, 0)["rows"] == rows)

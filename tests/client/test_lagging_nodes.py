@@ -39,9 +39,9 @@ class Order:
             self.earliest = heads.index(new, start)
 
 
-def call_at_random(cluster, client, orders):
+def call_at_random(cluster, client, orders, options=({}, {}, HOUR)):
     choose = cluster.random.choice
-    table, query, own = choose([SEARCHED, SEARCHED, SIDE]), dict(choose([{}, {}, HOUR])), []
+    table, query, own = choose([SEARCHED, SEARCHED, SIDE]), dict(choose(options)), []
 
     def bound(table):
         snapshot = choose([1, choose(cluster.tables[table].heads)[1]])
@@ -91,6 +91,104 @@ def test_no_call_goes_back_or_fails_for_a_bound_of_the_clients(monkeypatch, seed
         cluster.heal()
         for _ in range(5):
             call_at_random(cluster, client, orders)
+
+
+@pytest.mark.parametrize("tells_ages", [True, False])
+@pytest.mark.parametrize("has_faults", [True, False])
+def test_slow_nodes_answer_within_the_callers_limits(monkeypatch, tells_ages, has_faults):
+    """H156, H158."""
+    options = [{}, HOUR, {"max_staleness_ms": 0}, {"deadline_ms": 3000}, {"deadline_ms": 20_000}]
+    for seed in range(40):
+        print("seed", seed)
+        cluster, client = modelled(monkeypatch, seed)
+        choose = cluster.random.choice
+        orders = {name: Order(history) for name, history in cluster.tables.items()}
+        cluster.moves_per_request, cluster.waits = choose([0, 0.1]), True
+        slow = {"catalog_s": choose([0, 1.2]), "answer_s": choose([0, 0.3])}
+        lags = choose([[2], [0, 0.05, 2]])
+        cluster.nodes = [View(lag_s, tells_ages=tells_ages, **slow) for lag_s in lags]
+        for _ in range(100):
+            for _ in range(choose([0, 0, 1, 3])):
+                cluster.move()
+            cluster.sleep(choose([0] * 10 + [1] * 5 + [10, 70]))
+            if has_faults and choose([True, False, False]):
+                choose(cluster.nodes).stuck_at = choose([None, cluster.now])
+            try:
+                call_at_random(cluster, client, orders, options)
+            except lakepin.TemporaryError:
+                assert any(node.stuck_at for node in cluster.nodes)
+
+
+class Story:
+    """One client, and one node that is well until a test says otherwise."""
+
+    def __init__(self, monkeypatch, kind):
+        self.cluster, client = modelled(monkeypatch)
+        self.cluster.nodes = [View()]
+        self.handle, self.history = client.table(SEARCHED), self.cluster.tables[SEARCHED]
+        self.kind = kind
+
+    def heads(self, *snapshots):
+        """A new one is appended to the head before it."""
+        for snapshot in snapshots:
+            self.cluster.sleep(1)
+            self.history.parents.setdefault(snapshot, self.history.heads[-1][1])
+            self.history.heads.append((self.cluster.now, snapshot))
+            self.cluster.sleep(1)
+
+    def sees(self, *snapshots):
+        for snapshot in snapshots:
+            self.heads(snapshot)
+            assert self.ask() == snapshot
+
+    def ask(self, **query):
+        call = getattr(self.handle, self.kind)
+        return (call([{}], **query) if self.kind == "batch" else call(**query)).snapshot.snapshot_id
+
+
+@pytest.fixture(params=["search", "batch", "mine"])
+def story(monkeypatch, request):
+    return Story(monkeypatch, request.param)
+
+
+def test_a_client_goes_back_no_further_than_the_newest_snapshot_that_stands(story):
+    """W215."""
+    story.sees(2, 3, 4)
+    story.heads(2)
+    saved = pickle.dumps(story.handle)
+    story.cluster.nodes.append(View(old_catalog_at=50))
+    for _ in range(30):
+        story.handle = pickle.loads(saved)
+        assert story.ask() == 2
+
+
+def test_an_old_rollback_ends_no_stale_queries(story):
+    """H157. The indexers stop, and then work through their backlog."""
+    story.sees(2)
+    story.heads(1, 3, 4, 5, 6)
+    for since, snapshot in story.history.heads[-4:]:
+        story.history.indexed_until = since + 1
+        assert story.ask() == story.ask(**HOUR) == snapshot
+
+
+def test_a_rollback_asks_nothing_of_another_table(story):
+    """H159."""
+    story.sees(2)
+    story.cluster.tables[SIDE].indexed_until = story.cluster.now - 5
+    for snapshot in (1, 3):
+        story.heads(snapshot)
+        assert story.ask(filter=f"id IN (SELECT id FROM {SIDE})") == snapshot
+
+
+@pytest.mark.parametrize("tells_ages", [True, False])
+def test_an_idle_client_is_answered_early_in_an_outage_of_the_catalog(story, tells_ages):
+    """H159."""
+    story.sees(2)
+    story.heads(3)
+    story.cluster.sleep(70)
+    stuck = View(stuck_at=story.cluster.now - 2, traces=False, tells_ages=tells_ages)
+    story.cluster.nodes = [stuck]
+    assert story.ask() == story.ask() == 3
 
 
 def test_both_of_two_calls_that_overlap_bound_the_next(monkeypatch):

@@ -66,13 +66,13 @@ class Sender:
     def __init__(
         self,
         path: str,
-        shared: dict[str, Any],
+        shared: Callable[[], dict[str, Any]],
         skips_errors: bool,
         complete: Callable[[int, Result], Result],
     ) -> None:
         """`complete` makes a query's result of its first page."""
         self._path, self._skips_errors, self._complete = path, skips_errors, complete
-        self._shared = dict(shared)
+        self._shared, self._resume = shared, dict[str, Any]()
         self._pending: dict[int, str] = {}
         # The last error of each pending query that has had one.
         self._setbacks: dict[int, Error] = {}
@@ -102,7 +102,8 @@ class Sender:
         """Fails only if it settles no query, so that the time for retries counts from the last."""
         indexes, unsettled = self._next_indexes(), len(self._pending)
         queries = ",".join(self._pending[index] for index in indexes)
-        fields = [f'"{name}":{encode(value)}' for name, value in self._shared.items()]
+        shared = self._shared() | self._resume
+        fields = [f'"{name}":{encode(value)}' for name, value in shared.items()]
         body = "{" + ",".join([*fields, f'"queries":[{queries}]']) + "}"
         failure: Error = TemporaryError(f"{attempt.node.url} left queries unanswered")
         try:
@@ -110,7 +111,7 @@ class Sender:
                 index = indexes[int(answer.schema.metadata[b"index"])]
                 try:
                     self._keep(index, self._complete(index, _result_in(answer, attempt.node.url)))
-                    self._shared["resume"] = json.loads(answer.schema.metadata[b"resume"])
+                    self._resume["resume"] = json.loads(answer.schema.metadata[b"resume"])
                 except TemporaryError as error:
                     self._setbacks[index], failure = error, _of_query(index, error)
                     continue

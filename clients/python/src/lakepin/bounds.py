@@ -3,14 +3,17 @@
 An answer passes if its request held the client's floor, or if it has the floor's very snapshot.
 Otherwise probes raise the floor. If that does not come to the answer's snapshot, the call starts
 again with the floor as its bound.
+
+A request has one `max_staleness_ms` for all its tables. So it holds a floor's cut only as a last
+resort, when that table moves too fast for probes.
 """
 
 from collections.abc import Callable, Iterable, Mapping
 from typing import Any, NamedTuple, TypeVar
 
 from .errors import Error
-from .memory import Floor, Memory
-from .probes import CUT_OFF
+from .memory import Floor, Memory, leniency
+from .probes import CUT_OFF, UNPROVED
 from .query import SNAPSHOT_NAMES, Query, request_for
 from .result import Result
 from .snapshots import Snapshot, at_least, id_of
@@ -49,54 +52,64 @@ class Bounds:
         self._takes_newest = "at_least" in choice and not query.get("cursor")
         floors = memory.floors().items()
         self._before = {
-            name: it for name, it in floors if it.snapshots or it.staleness(self._asked)
+            name: it for name, it in floors if not it.is_at(None) or it.staleness(self._asked)
         }
         # The floors that meet the caller's bounds too, and those of them that the request holds.
         self._settled: dict[Read, Floor] = {}
         self._sent: dict[Read, Floor] = {}
-        # Those that a request held when it was refused for good, and all such refusals.
-        self._refused: dict[Read, Floor] = {}
+        # Of those that have a recent cut, the ones whose cut the request holds too, and the others.
+        self._dated: set[Read] = set()
+        self._undated: set[Read] = set()
+        # The refusals that a batch got without any bound of the client's on a subquery.
         self._refusals: set[str] = set()
 
     def start_from_memory(self) -> None:
-        """Bounds the first request, if that takes no probe and asks no more of the nodes."""
+        """Bounds the first request, if that takes no probe and the caller expects no outage."""
         floor = self._before.get(self._searched.table, Floor())
-        is_plain = self._takes_newest and not self._asked and not floor.staleness(self._asked)
-        if is_plain and len(floor.snapshots) == 1:
-            self._settled[self._searched] = self._sent[self._searched] = floor
+        is_plain = self._takes_newest and not self._searched.own and not leniency(self._asked)
+        if is_plain and floor.newest and floor.is_at(floor.newest):
+            self._settled[self._searched] = floor
+            self._hold()
 
     def start_from_probe(self) -> None:
         """For a long call. One that expects an outage gets no bound, which might not be proved."""
         if self._takes_newest:
             self._settled[self._searched] = self._settle(self._searched, None)
-            if self._searched.own or "max_staleness_ms" not in self._asked:
-                self._sent = dict(self._settled)
+            if self._searched.own or not leniency(self._asked):
+                self._hold()
 
-    def around(self, call: Callable[[], T], unproved: tuple[type[Error], ...] = ()) -> T:
+    def around(self, call: Callable[[], T], *, is_short: bool = False) -> T:
         """Runs `call`, which must hold and `check` these bounds, until no answer goes back.
 
         The caller did not ask for them, so it runs without them if they may be why it is refused.
-        It does so only once for the errors that leave them `unproved`.
+        For bounds that are merely unproved it does so once, if it `is_short` or held a cut.
         """
+        may_retry = True
         while True:
             try:
                 return call()
             except WentBack:
-                self._sent = dict(self._settled)
+                pass
             except CUT_OFF:
                 if not self._sent:
                     raise
-                self._refused, self._sent, self._settled = self._sent, {}, {}
-            except unproved:
-                if not self._sent:
+                self._settled, self._dated = {}, set()
+            except UNPROVED:
+                if not (may_retry and self._sent and (is_short or self._dated)):
                     raise
-                unproved, self._sent, self._settled = (), {}, {}
+                may_retry, self._settled, self._dated = False, {}, set()
+            self._hold()
+
+    def _hold(self) -> None:
+        self._sent = dict(self._settled)
+        cut = {read for read, floor in self._sent.items() if floor.staleness(self._asked)}
+        self._undated = cut - self._dated
 
     def of_call(self) -> dict[str, Any]:
-        """The request's `snapshot` and `max_staleness_ms`."""
+        """The `snapshot` and `max_staleness_ms` of a request that is sent now."""
         fields = self._asked | at_least(self._sent.get(self._searched, Floor()).newest)
-        for floor in self._sent.values():
-            fields |= floor.staleness(fields)
+        for read in self._dated:
+            fields |= self._sent[read].staleness(fields)
         return fields
 
     def apply(self, query: Query) -> Query:
@@ -122,21 +135,19 @@ class Bounds:
     def check_skipped(self, errors: Iterable[Error]) -> None:
         """Raises one of a batch's skipped errors, if a subquery's bound may be its cause."""
         new = [it for it in errors if isinstance(it, CUT_OFF) and str(it) not in self._refusals]
-        self._refusals.update(map(str, new))
         if new and any(read.is_side for read in self._sent):
             raise new[0]
+        self._refusals.update(map(str, new))
 
     def _check(self, read: Read, snapshot: Snapshot | None, index_id: str | None) -> None:
-        seen = self._memory.of(read.table)
         floor = self._settled.get(read) or self._before.get(read.table)
-        if floor and read not in self._sent and not (snapshot and floor.is_at(snapshot)):
-            # A probe might reach a node that has not heard of the rollback.
-            if refused := self._refused.pop(read, None):
-                seen.cut_off(refused)
+        is_held = read in self._sent and read not in self._undated
+        if floor and not is_held and not floor.is_at(snapshot):
             floor = self._settled[read] = self._settle(read, snapshot)
             if not floor.is_at(snapshot):
+                self._dated |= {read} & self._undated
                 raise WentBack
-        seen.add(snapshot, index_id, after=floor or Floor())
+        self._memory.of(read.table).add(snapshot, index_id, after=floor or Floor())
 
 
 def _side_read(query: Query, table: str) -> Read | None:

@@ -17,10 +17,10 @@ from .bounds import Bounds, Read
 from .errors import BadRequest, Error, NotFound, TooLarge, Truncated, Unreachable
 from .examples import Queries, queries_in
 from .export import Export, FilePath
-from .memory import Floor, Memory
+from .memory import Floor, Memory, leniency
 from .mined import Mined, Window
 from .nodes import END_OF_STREAM, ENDED_EARLY, Attempt, Node, Nodes
-from .probes import UNPROVED, Prober
+from .probes import Prober
 from .query import NO_COUNTS, SNAPSHOT_NAMES, Query, request_for, with_fixed_sides, within
 from .result import Result
 from .snapshots import Snapshot
@@ -199,7 +199,7 @@ class Table:
             return self._completed(whole[index], first) if all_pages else first
 
         def run() -> Batch:
-            sender = Sender(f"{self._path}/batch", bounds.of_call(), skip_errors, complete)
+            sender = Sender(f"{self._path}/batch", bounds.of_call, skip_errors, complete)
             batch = sender.run([bounds.apply(query) for query in whole], self._nodes, progress)
             bounds.check_skipped(batch.errors.values())
             return batch
@@ -245,17 +245,18 @@ class Table:
 
     def _bounds_for(self, query: Query, attempt: Attempt | None = None) -> Bounds:
         """Their probes belong to `attempt`, or else go to any node."""
-        given: Any = query
-        waits = {
-            it: given[it] for it in ("max_staleness_ms", "deadline_ms") if given.get(it) is not None
-        }
+        waits = leniency(query)
+        if (deadline_ms := query.get("deadline_ms")) is not None:
+            waits["deadline_ms"] = deadline_ms
 
         def settle(read: Read, snapshot: Snapshot | None) -> Floor:
             table = Table(read.table, self._nodes, self._memory)
             prober = Prober(table._seen, table._path, table._post, waits)
             if attempt:
                 return prober.settle(attempt.prolonged(), read.own, snapshot)
-            return self._nodes.retrying(lambda it: prober.settle(it, read.own, snapshot))
+            # In turn, the probes of a call that starts again might always meet one lagging node.
+            first = self._nodes.at_random() if snapshot else None
+            return self._nodes.retrying(lambda it: prober.settle(it, read.own, snapshot), first)
 
         return Bounds(self.name, query, self._memory, settle)
 
@@ -324,7 +325,7 @@ class Table:
             bounds.check(query, result)
             return result
 
-        return bounds.around(run, UNPROVED)
+        return bounds.around(run, is_short=True)
 
     def _post(self, attempt: Attempt, request: dict[str, Any]) -> Result:
         answer = attempt.post(f"{self._path}/search", request)

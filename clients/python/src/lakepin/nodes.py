@@ -213,6 +213,9 @@ class Nodes:
             time.sleep(max(0, min(random.uniform(0.5, 1) * pause_s, ends_at - time.monotonic())))
             pause_s, tries_all = min(2 * pause_s, LONGEST_PAUSE_S), False
 
+    def at_random(self) -> Node:
+        return random.choice(self._nodes)
+
     def close(self) -> None:
         for node in self._nodes:
             node.pool.close()

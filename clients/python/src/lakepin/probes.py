@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any
 
 from . import snapshots
@@ -15,7 +15,7 @@ from .snapshots import Snapshot, SnapshotLike, at_least, id_of
 # The refusals of a lower bound that no node will meet, and of one that this node cannot prove now.
 CUT_OFF = (SnapshotAbandoned, SnapshotExpired)
 UNPROVED = (IndexBehind, CatalogUnavailable)
-# The caller did not ask for the client's bound, so a probe does not wait long for it.
+# The caller did not ask for the client's bound, so a probe soon looks for other proof.
 TRACE_DEADLINE_MS = 1_000
 # The table may move between two requests, and a balancer may give them to different nodes.
 TRIES = 2
@@ -29,7 +29,7 @@ class Prober:
     path: str
     post: Callable[[Attempt, dict[str, Any]], Result]
     waits: dict[str, Any]
-    """The caller's `max_staleness_ms` and `deadline_ms`, if it gave them."""
+    """The caller's `deadline_ms` and `leniency`. A strict staleness is for its call to prove."""
 
     def settle(self, attempt: Attempt, own: str | None, read: Snapshot | None) -> Floor:
         """A floor of one snapshot at most, which also meets the caller's `own` bound.
@@ -44,43 +44,45 @@ class Prober:
         raise _behind(attempt)
 
     def _advance(self, attempt: Attempt) -> Floor:
+        whole_ms = self.waits.get("deadline_ms", DEFAULT_DEADLINE_MS)
+        wait_ms = min(whole_ms, TRACE_DEADLINE_MS)
         while (floor := self.seen.floor).snapshots:
             try:
-                return self._trace(attempt, floor)
+                return self._trace(attempt, floor, wait_ms)
             except CUT_OFF:
-                pass
+                attempt = attempt.prolonged()
             except UNPROVED:
                 # The wait may have taken all the time, and would in every later call.
                 attempt = attempt.prolonged()
                 if by_age := self._by_age(attempt, floor):
                     return by_age
-                if not self._has_left(attempt, floor):
+                if self._has_left(attempt, floor):
+                    self.seen.cut_off(*floor.snapshots, *floor.earlier)
+                elif wait_ms < whole_ms:
+                    wait_ms = whole_ms
+                else:
                     raise
-            self.seen.cut_off(floor)
-        return self._trace(attempt, floor)
+        return self._trace(attempt, floor, whole_ms)
 
-    def _trace(self, attempt: Attempt, floor: Floor) -> Floor:
+    def _trace(self, attempt: Attempt, floor: Floor, wait_ms: int) -> Floor:
         """By the nodes' proof that a snapshot descends from each of the floor's."""
-        waits = self.waits | floor.staleness(self.waits)
-        if floor.snapshots:
-            asked_ms = waits.get("deadline_ms", DEFAULT_DEADLINE_MS)
-            waits["deadline_ms"] = min(asked_ms, TRACE_DEADLINE_MS)
-        found = self._ask(attempt, waits | at_least(floor.newest))
+        waits = self.waits | floor.staleness(self.waits) | {"deadline_ms": wait_ms}
+        found = self._ask_from(attempt, waits, floor.newest)
         if not all(
             self._leads_to(attempt, waits, it, found.snapshot) for it in floor.snapshots[:-1]
         ):
             raise _behind(attempt)
-        return self.seen.add(found.snapshot, found.index_id, after=floor)
+        return self._add(found, floor)
 
     def _leads_to(
         self, attempt: Attempt, waits: dict[str, Any], bound: SnapshotLike, found: Snapshot | None
     ) -> bool:
-        answers = (self._ask(attempt, waits | at_least(bound)).snapshot for _ in range(TRIES))
+        answers = (self._ask_from(attempt, waits, bound).snapshot for _ in range(TRIES))
         return id_of(found) == id_of(bound) or id_of(found) in map(id_of, answers)
 
     def _by_age(self, attempt: Attempt, floor: Floor) -> Floor | None:
         """By a later snapshot that has been the head since, which needs no catalog."""
-        known_for_ms = floor.known_for_ms()
+        known_for_ms = floor.known_since().age_ms()
         # Only a request that names its bound is told the snapshot's age.
         found = self._ask(attempt, {"max_staleness_ms": FRESH_MS} | self.waits)
         age_ms = FRESH_MS if found._head_age_ms is None else found._head_age_ms
@@ -91,7 +93,10 @@ class Prober:
         if not (is_later and age_ms < known_for_ms and floor.index_id in (None, found.index_id)):
             return None
         # Nothing shows that no rollback lies between the two.
-        return self.seen.add(snapshot, found.index_id, after=self.seen.cut_off(floor))
+        return self._add(found, replace(floor, undone=floor.undone or floor.newest))
+
+    def _add(self, found: Result, after: Floor) -> Floor:
+        return self.seen.add(found.snapshot, found.index_id, after, found._head_age_ms or 0)
 
     def _has_left(self, attempt: Attempt, floor: Floor) -> bool:
         """Whether a node that has not come to the floor never will.
@@ -110,6 +115,17 @@ class Prober:
         except NotFound:
             return True
         return False
+
+    def _ask_from(
+        self, attempt: Attempt, waits: dict[str, Any], bound: SnapshotLike | None
+    ) -> Result:
+        """The client gives up a bound of its own that is refused for good, and no other."""
+        try:
+            return self._ask(attempt, waits | at_least(bound))
+        except CUT_OFF:
+            if isinstance(bound, Snapshot):
+                self.seen.cut_off(bound)
+            raise
 
     def _ask(self, attempt: Attempt, request: dict[str, Any]) -> Result:
         return self.post(attempt, {"limit": 0, "select": []} | request)

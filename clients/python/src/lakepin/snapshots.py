@@ -16,9 +16,12 @@ class Snapshot:
     committed_at: datetime
 
     def is_older_than(self, other: "Snapshot") -> bool:
-        # In format version 1, every sequence number is 0.
-        mine, theirs = ((s.sequence_number, s.committed_at) for s in (self, other))
-        return mine < theirs
+        return commit_order(self) < commit_order(other)
+
+
+def commit_order(snapshot: Snapshot) -> tuple[int, datetime]:
+    # In format version 1, every sequence number is 0.
+    return snapshot.sequence_number, snapshot.committed_at
 
 
 class HasSnapshotId(Protocol):

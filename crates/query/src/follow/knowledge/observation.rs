@@ -39,6 +39,8 @@ pub struct Facts {
     pub before_index: Vec<i64>,
     /// Those of the latest versions' snapshots that a rollback has abandoned.
     pub abandoned: Vec<i64>,
+    /// Those that `main` has, however far back.
+    pub standing: Vec<i64>,
     /// The users' newest tags and branches.
     pub tags: Vec<TagStatus>,
     /// Why the indexer cannot go on.
@@ -55,6 +57,7 @@ impl Facts {
         swap(&mut self.snapshots, &mut other.snapshots);
         swap(&mut self.before_index, &mut other.before_index);
         swap(&mut self.abandoned, &mut other.abandoned);
+        swap(&mut self.standing, &mut other.standing);
         swap(&mut self.tags, &mut other.tags);
     }
 
@@ -63,9 +66,9 @@ impl Facts {
         self.indexed.is_some_and(|indexed| indexed.head == self.head)
     }
 
-    /// Whether snapshot `id` is among the newest of `main`.
+    /// Whether snapshot `id` is known to be on `main`.
     pub fn is_on_main(&self, id: i64) -> bool {
-        self.snapshots.iter().any(|snapshot| snapshot.id.0 == id)
+        self.standing.contains(&id) || self.snapshots.iter().any(|snapshot| snapshot.id.0 == id)
     }
 
     /// Whether a rollback has abandoned the newest version's snapshot.
@@ -135,14 +138,15 @@ impl Observation {
             self.facts.swap_table(&mut other.facts);
         }
         self.claimed_at = self.claimed_at.max(other.claimed_at);
-        let Facts { indexed, snapshots, abandoned, .. } = &mut self.facts;
+        let indexed = self.facts.indexed;
         // An expiry may have removed the signs of a rollback before the later reader began.
         let is_news = |id: &i64| {
             other.facts.abandoned.contains(id)
-                && !abandoned.contains(id)
-                && snapshots.iter().all(|on_main| on_main.id.0 != *id)
+                && !self.facts.abandoned.contains(id)
+                && !self.facts.is_on_main(*id)
         };
-        abandoned.extend(indexed.and_then(|it| it.head.snapshot_id).filter(is_news));
+        let news = indexed.and_then(|it| it.head.snapshot_id).filter(is_news);
+        self.facts.abandoned.extend(news);
         let proves = |(sighting, _): &Proof| indexed.is_some_and(|it| sighting.proves(it));
         // A read that follows these facts and lacks their snapshot shows a restore, and not an earlier time.
         let is_in_order = |(sighting, at): &Proof| {
@@ -201,6 +205,7 @@ mod tests {
             snapshots: Vec::new(),
             before_index: Vec::new(),
             abandoned: Vec::new(),
+            standing: Vec::new(),
             tags: Vec::new(),
             indexer_error: None,
             progress: None,

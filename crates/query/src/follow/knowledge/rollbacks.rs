@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use iceberg::spec::SnapshotRef;
+use iceberg::spec::{SnapshotRef, TableMetadata};
 use lakepin_version::Index;
 
 /// Peers most often serve the newest version, or one shortly before it while that is mounted.
@@ -16,12 +16,28 @@ struct Watched {
     id: i64,
     /// Known once a read has shown the snapshot.
     order: Option<(i64, i64)>,
-    is_abandoned: bool,
+    place: Place,
+}
+
+/// Where a snapshot is known to be.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Place {
+    OnMain,
+    Abandoned,
+    Unknown,
 }
 
 /// A table of format 1 has no sequence numbers.
 fn order_of(snapshot: &SnapshotRef) -> (i64, i64) {
     (snapshot.sequence_number(), snapshot.timestamp_ms())
+}
+
+/// Whether `from` and all that was committed between it and `to` is retained. No line between them
+/// can then be hidden, although an expiry may erase the ids of parents.
+fn is_whole_between(table: &TableMetadata, from: &SnapshotRef, to: &SnapshotRef) -> bool {
+    let numbers = from.sequence_number()..to.sequence_number();
+    let retained = table.snapshots().filter(|it| numbers.contains(&it.sequence_number()));
+    numbers.start > 0 && retained.count() as i64 == numbers.end - numbers.start
 }
 
 impl Rollbacks {
@@ -36,27 +52,35 @@ impl Rollbacks {
         for id in in_use {
             let known = self.0.iter().position(|it| it.id == id).and_then(|at| self.0.remove(at));
             has_changed |= known.is_none();
-            self.0.push_front(known.unwrap_or(Watched { id, order: None, is_abandoned: false }));
+            self.0.push_front(known.unwrap_or(Watched { id, order: None, place: Place::Unknown }));
         }
         self.0.truncate(WATCHED);
         if !has_changed {
             return;
         }
         let parent = |snapshot: &&SnapshotRef| table.snapshot_by_id(snapshot.parent_snapshot_id()?);
-        for Watched { id, order, is_abandoned } in &mut self.0 {
+        for Watched { id, order, place } in &mut self.0 {
             *order = order.or_else(|| table.snapshot_by_id(*id).map(order_of));
             let leads_to_it =
                 |it: &SnapshotRef| it.snapshot_id() == *id || it.parent_snapshot_id() == Some(*id);
             let main = || std::iter::successors(table.current_snapshot(), parent);
-            *is_abandoned = !main().any(leads_to_it)
-                && (*is_abandoned
-                    || main().any(|snapshot| Some(order_of(snapshot)) < *order)
-                    || index.has_left(*id));
+            let ends = || table.snapshot_by_id(*id).zip(main().last());
+            *place = if main().any(leads_to_it) {
+                Place::OnMain
+            } else if *place == Place::Abandoned
+                || main().any(|snapshot| Some(order_of(snapshot)) < *order)
+                || ends().is_some_and(|(it, oldest)| is_whole_between(table, it, oldest))
+                || index.has_left(*id)
+            {
+                Place::Abandoned
+            } else {
+                Place::Unknown
+            };
         }
     }
 
-    /// Those that a rollback is known to have abandoned.
-    pub fn abandoned(&self) -> Vec<i64> {
-        self.0.iter().filter(|watched| watched.is_abandoned).map(|watched| watched.id).collect()
+    /// The watched snapshots in that `place`.
+    pub fn ids_in(&self, place: Place) -> Vec<i64> {
+        self.0.iter().filter(|watched| watched.place == place).map(|watched| watched.id).collect()
     }
 }

@@ -108,6 +108,11 @@ impl KnowledgeSource {
         }
     }
 
+    /// Notes that the last read lacked commits which had been made, so they were not yet to come.
+    pub fn note_loss(&self) {
+        self.own.lock().files.iter_mut().for_each(|file| file.unreplaced = None);
+    }
+
     /// For the reply to a call that arrived at `asked_at`.
     pub fn describe(&self, asked_at: Instant) -> Described {
         let aged = |file: &StateFileRead<Instant>| StateFileRead {

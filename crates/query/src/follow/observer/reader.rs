@@ -14,7 +14,7 @@ use crate::api::{ErrorCode, SnapshotName, TagStatus};
 use crate::failure::{Failure, Result};
 use crate::follow::knowledge::heads::{Head, Heads, Indexed, Sighting};
 use crate::follow::knowledge::observation::{Facts, Observation};
-use crate::follow::knowledge::rollbacks::Rollbacks;
+use crate::follow::knowledge::rollbacks::{Place, Rollbacks};
 use crate::follow::knowledge::source::KnowledgeSource;
 use crate::follow::links::Links;
 
@@ -186,6 +186,9 @@ impl CatalogReader {
         // Some catalogs spell a file's folder in two ways.
         let names = lineage.map(|file| file.rsplit('/').next());
         self.source.note_own_read(names.map(ObjectId::derived), self.table_read_at);
+        if metadata.last_sequence_number() < last_sequence_number {
+            self.source.note_loss();
+        }
         let head = Head {
             snapshot_id: metadata.current_snapshot_id(),
             schema_id: metadata.current_schema_id(),
@@ -236,7 +239,8 @@ impl CatalogReader {
             head,
             snapshots: snapshots.map(name_of).collect(),
             before_index,
-            abandoned: self.rollbacks.abandoned(),
+            abandoned: self.rollbacks.ids_in(Place::Abandoned),
+            standing: self.rollbacks.ids_in(Place::OnMain),
             tags: tags.collect(),
             indexer_error: state.error.map(|error| Confines::for_readers(error.message)),
             progress: self.progress,
