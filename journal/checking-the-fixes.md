@@ -79,7 +79,7 @@ At 5cc6e465, on a quiet machine, two tests failed. The page of recipes lacked a 
 - `tests/audit` found no violation in 20,323 answers of that build.
 - L80's scripts `pins` and `drop`, and B121's `guard_race`, hold only with an adapted set-up.
 - Of the serving simulation's 10,000 schedules, four miss the p99 (H74).
-- [The cost in CPU time](cost-of-the-fixes.md) was measured before the fixes of W145, W191, H81 and H82.
+- [The cost in CPU time](cost-of-the-fixes.md) was measured before the fixes of W145, W191, H81 and H82, and after them only at 10M rows.
 
 ## What is left
 

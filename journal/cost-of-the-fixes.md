@@ -18,3 +18,17 @@ In the third turn the machine's CPUs waited 133 to 176 s for their host, against
 By the means of the first two, the mix costs 12% more at 10M rows and 16% more at 40M. Overflow checks account for 5% at 10M. One binary's runs differ by up to 23%, so these are rough figures. The index has 237 bytes a row in all five cases.
 
 The mix has no sum and runs without an access policy, so the costs of exact sums and of S31's check are not in these figures.
+
+## Again at c1974d9a
+
+Commits bfd5146d and c1974d9a took turns three times at 10M rows, with the same command on the same kind of machine. They shared one table, and each binary built its own index in its first run. No query of the mix failed, and no answer was checked. 40M rows were not measured again.
+
+| In each run | The mix, CPU ms | Typical | Prompt | Seconds that the CPUs waited for their host | Rows indexed a CPU second |
+|---|---|---|---|---|---|
+| 10M, bfd5146d | 11.21, 8.98, 8.73 | 11.48, 8.97, 9.40 | 26.9, 21.2, 21.7 | 499, 10, 16 | 44,173 |
+| 10M, c1974d9a | 9.93, 10.40, 8.96 | 9.77, 10.13, 10.25 | 21.3, 21.8, 22.1 | 355, 17, 4 | 41,041 |
+
+By the medians, the mix costs 11% more, the typical query 8% and a prompt 1%. Each median lies within the range of bfd5146d's runs, so these runs do not establish a difference.
+The host disturbed the first turn, which includes the indexing. By the means of the other two, the mix costs 9% more.
+
+That is close to the 12% of 7704d081, so the later fixes show no further cost, though the spread would hide a small one. Commit bfd5146d itself took more than in its undisturbed runs above, so only the ratios compare. Both indexes still have 237 bytes a row.
