@@ -11,7 +11,7 @@ import pyarrow.csv
 import pyarrow.parquet as pq
 import pytest
 from changes import writer
-from harness import FRAME_INDEX, Oracle, Refused, frames
+from harness import FRAME_INDEX, Oracle, Refused, frames, known_bug
 from harness.oracle import same
 from harness.typed import FLAGS, database_of, typed_rows
 from pyiceberg.types import DoubleType
@@ -122,6 +122,24 @@ def test_a_long_chain_in_an_aggregate_ends_no_node(service, table):
     assert found["long"] == found["short"] > 0
     with pytest.raises(Refused, match="not supported as an aggregate"):
         service.search(table, aggregates={"n": f"count(DISTINCT id{'+1' * 3000})"}, limit=0)
+
+
+def test_an_aggregate_may_have_as_many_patterns_as_a_filter(service, clips):
+    """B188."""
+    likes = " OR ".join(f"model LIKE '%{n}%'" for n in range(7, 157))
+    [found] = service.search(clips, aggregates={"n": f"sum({likes})"})["aggregates"]
+    assert found["values"]["n"] == service.search(clips, filter=likes, count=True)["count"] > 0
+
+
+@known_bug("B211")
+def test_groups_by_two_lists_cost_no_more_than_their_rows(lake, service):
+    tags = pa.array([[n] for n in range(60_000)])
+    table = lake.create_table(
+        "robots.tagged", pa.table({"a": tags, "b": tags, "id": range(60_000)})
+    )
+    service.index(table, "--filter=a,b,id")
+    request = {"filter": "id < 10000", "group_by": ["a", "b"], "aggregates": {"n": "min(id)"}}
+    assert len(service.search(table, **request, deadline_ms=2000)["aggregates"]) == 10_000
 
 
 def test_a_count_needs_no_star(service, table):

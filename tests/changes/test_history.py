@@ -44,6 +44,24 @@ def stop_indexer(service):
     service.indexers[0].wait()
 
 
+def test_at_least_outlasts_more_unseen_commits_than_a_metadata_log_holds(own_service):
+    """B187."""
+    service, short_log = own_service(nodes=1), {"write.metadata.previous-versions-max": "5"}
+    table = service.lake.create_table("robots.frames", frames(0, 10), properties=short_log)
+    service.index(table, "--filter=frame_id")
+    seen = writer.append(table, frames(10, 10))
+    service.catch_up(table)
+    stop_indexer(service)
+    unseen = [writer.append(table, frames(first, 1)) for first in range(20, 24)]
+    writer.expire(table, *unseen[:-1])
+    for first in range(24, 32):
+        writer.append(table, frames(first, 1))
+    service.start_indexer(0)
+    service.catch_up(table)
+    for ancestor in seen, unseen[0]:
+        assert service.search(table, **at_least(ancestor), count=True)["count"] == 32
+
+
 def test_at_least_reads_its_own_write(service, table):
     for first in range(300, 400, 20):
         snapshot = writer.append(table, frames(first, 20))

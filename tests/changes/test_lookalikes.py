@@ -10,7 +10,7 @@ import pytest
 from changes import writer
 from changes.checks import EVERY_ROW, check, check_exact, index_status, outcome, path_of, refusal
 from changes.stages import where
-from harness import eventually
+from harness import eventually, known_bug
 from harness.trips import BY_BIN, TRIP_INDEX, sorted_anew, trips
 from pyiceberg.manifest import DataFile, DataFileContent, FileFormat
 from pyiceberg.typedef import Record
@@ -266,3 +266,21 @@ def test_a_new_column_is_not_taken_for_null_where_an_imported_file_has_its_id(la
     nearest = {"vector": {"values": [1, 1]}, "exact": True}
     eventually(lambda: outcome(service, table, node=0, **nearest) == "ok")
     assert len(service.search(table, node=0, **nearest)["hits"]) == 2
+
+
+@known_bug("H137")
+def test_an_imported_column_that_comes_back_with_another_type_stops_nothing_else(own_service):
+    service, rows = own_service(nodes=1), labelled(["a", "b"])
+    table = service.lake.create_table("robots.frames", rows[:0])
+    table.add_files([write_plain(service.lake, table, rows)])
+    service.index(table, "--filter=frame_id,label")
+    table.refresh().update_schema().delete_column("label").commit()
+    table.update_schema().add_column("label", FloatType()).commit()
+    head = {
+        "at_least": str(
+            writer.append(
+                table, pa.table({"frame_id": [2], "label": [None]}, table.schema().as_arrow())
+            )
+        )
+    }
+    assert outcome(service, table, select=["frame_id"], snapshot=head, deadline_ms=10_000) == "ok"

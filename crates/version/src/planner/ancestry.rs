@@ -110,20 +110,35 @@ impl<'a, F: Fn(i64) -> bool> LinkSearch<'a, F> {
         more: fn(&TableMetadata) -> Vec<i64>,
     ) -> Result<Vec<SnapshotLink>> {
         self.add(&table.metadata, more(&table.metadata));
-        let files = table.metadata.metadata_log().iter().rev();
-        let reads: Vec<_> = files.map(|file| table.earlier_metadata(&file.metadata_file)).collect();
-        let mut earlier = stream::iter(reads).buffered(PARALLEL_METADATA_READS);
-        while !self.wanted.is_empty() {
-            match earlier.next().await {
-                Some(Ok(metadata)) => self.add(&metadata, more(&metadata)),
-                Some(Err(error)) if error.is_transient() => return Err(error.into()),
-                Some(Err(error)) => tracing::debug!(%error, "cannot read earlier metadata"),
-                None => break,
+        // A file lists only the latest ones before it, and the indexers may have missed more.
+        let mut was_seen = self.log.has_no_links() || self.knows_head_of(&table.metadata);
+        let (mut files, mut read) = (table.metadata.metadata_log().to_vec(), HashSet::new());
+        while !files.is_empty() {
+            let unread = std::mem::take(&mut files).into_iter().rev().map(|it| it.metadata_file);
+            let unread: Vec<_> = unread.filter(|file| read.insert(file.clone())).collect();
+            let reads: Vec<_> = unread.iter().map(|file| table.earlier_metadata(file)).collect();
+            let mut earlier = stream::iter(reads).buffered(PARALLEL_METADATA_READS);
+            while !self.wanted.is_empty() {
+                match earlier.next().await {
+                    Some(Ok(metadata)) => {
+                        self.add(&metadata, more(&metadata));
+                        was_seen |= self.knows_head_of(&metadata);
+                        files =
+                            if was_seen { Vec::new() } else { metadata.metadata_log().to_vec() };
+                    }
+                    Some(Err(error)) if error.is_transient() => return Err(error.into()),
+                    Some(Err(error)) => tracing::debug!(%error, "cannot read earlier metadata"),
+                    None => break,
+                }
             }
         }
         let mut found: Vec<_> = self.found.into_values().collect();
         found.sort_unstable_by_key(|(at_ms, link)| (link.sequence_number, *at_ms, link.id));
         Ok(found.into_iter().map(|(_, link)| link).collect())
+    }
+
+    fn knows_head_of(&self, metadata: &TableMetadata) -> bool {
+        metadata.current_snapshot_id().is_some_and(|head| self.log.link(head).is_some())
     }
 
     fn add(&mut self, metadata: &TableMetadata, more: Vec<i64>) {

@@ -114,15 +114,20 @@ impl Provider {
         let token = Token::parse(text)
             .ok_or_else(|| refuse("the bearer token is wrong, or is not a signed JWT".into()))?;
         let (arrived, mut published) = (Instant::now(), self.published().await?);
-        if !published.keys.iter().any(|key| token.names(key)) {
+        let claims_by = |published: &Published| {
+            published.verified.get_or_insert_with(text, || {
+                let mut keys = published.keys.iter().filter(|key| token.names(key));
+                let claims = keys.find_map(|key| token.verified_by(key)).map(Arc::new);
+                claims.ok_or_else(|| refuse(format!("the token was not issued by {}", self.issuer)))
+            })
+        };
+        let mut claims = claims_by(&published);
+        if claims.is_err() && !published.keys.iter().any(|key| token.names_only(key)) {
             let ProviderState { failure, known, .. } = self.state_since(arrived).await;
             published = failure.map_or(Ok(known), |(_, error)| Err(error))?.unwrap_or(published);
+            claims = claims_by(&published);
         }
-        let claims = published.verified.get_or_insert_with(text, || {
-            let mut keys = published.keys.iter().filter(|key| token.names(key));
-            let claims = keys.find_map(|key| token.verified_by(key)).map(Arc::new);
-            claims.ok_or_else(|| refuse(format!("the token was not issued by {}", self.issuer)))
-        })?;
+        let claims = claims?;
         let now_s = get_current_timestamp() as f64;
         token::check(&claims, &published.discovery.issuer, &self.audiences, now_s)
             .map_err(refuse)?;
@@ -248,8 +253,10 @@ mod tests {
         BASE64_URL_SAFE_NO_PAD.encode(bytes)
     }
 
-    fn key() -> SigningKey {
-        SigningKey::from_slice(&[1; 66]).unwrap()
+    fn key(id: &str) -> SigningKey {
+        let mut secret = [1; 66];
+        secret[65] = id.as_bytes()[0];
+        SigningKey::from_slice(&secret).unwrap()
     }
 
     impl Rig {
@@ -262,8 +269,8 @@ mod tests {
                 if shown.lock().is_hung {
                     std::future::pending::<()>().await;
                 }
-                let (mut server, point) =
-                    (shown.lock(), key().verifying_key().to_sec1_point(false));
+                let mut server = shown.lock();
+                let point = key(server.key_id).verifying_key().to_sec1_point(false);
                 if server.failures > 0 {
                     server.failures -= 1;
                     return Err(StatusCode::SERVICE_UNAVAILABLE);
@@ -283,11 +290,15 @@ mod tests {
         }
 
         async fn verify(&self, key_id: &str) -> Result<(), ErrorCode> {
+            self.verify_with(key_id, json!({"alg": "ES512", "kid": key_id})).await
+        }
+
+        async fn verify_with(&self, key_id: &str, header: Value) -> Result<(), ErrorCode> {
             let (issuer, expiry) = (&self.provider.issuer, get_current_timestamp() + 3600);
             let claims = json!({"iss": issuer, "aud": "search", "exp": expiry});
-            let parts = [json!({"alg": "ES512", "kid": key_id}), claims];
+            let parts = [header, claims];
             let signed = parts.map(|part| encode(part.to_string())).join(".");
-            let signature: Signature = key().sign(signed.as_bytes());
+            let signature: Signature = key(key_id).sign(signed.as_bytes());
             let token = format!("{signed}.{}", encode(signature.to_bytes()));
             self.provider.verify(&token).await.map(drop).map_err(|error| error.code)
         }
@@ -311,6 +322,15 @@ mod tests {
         tokio::time::advance(KEYS_LIFE).await;
         tokio::time::resume();
         assert_eq!(rig.verify("first").await, Err(ErrorCode::Unauthorized));
+    }
+
+    #[tokio::test]
+    async fn a_token_that_names_no_key_passes_at_once_after_a_rotation() {
+        let rig = Rig::start().await;
+        rig.server.lock().key_id = "second";
+        assert_eq!(rig.verify_with("second", json!({"alg": "ES512"})).await, Ok(()));
+        let withdrawn = rig.verify_with("first", json!({"alg": "ES512"})).await;
+        assert_eq!(withdrawn, Err(ErrorCode::Unauthorized));
     }
 
     #[tokio::test]

@@ -84,6 +84,11 @@ impl<'a> Token<'a> {
         self.header.kid.is_none() || key.id == self.header.kid
     }
 
+    /// Whether it names `key` by its id.
+    pub fn names_only(&self, key: &ProviderKey) -> bool {
+        self.header.kid.is_some() && self.names(key)
+    }
+
     /// Its claims, if `key` has signed them.
     pub fn verified_by(&self, key: &ProviderKey) -> Option<Value> {
         let (message, algorithm) = (self.signed.as_bytes(), &self.header.alg);

@@ -57,10 +57,15 @@ impl Grouping {
             Operand::Column(column) => Ok(column),
             Operand::Literal(_) => Err(refused(call, AGGREGATES)),
         };
+        // Its patterns count once, however often it is bound.
+        let when = |outcome| {
+            binder.patterns.set(0);
+            binder.when(argument, outcome, 0)
+        };
         let is_known = || match is_flag {
             true if of_case.is_some() => Ok(Condition::Constant(true)),
             true => {
-                let outcomes = [binder.when(argument, true, 0)?, binder.when(argument, false, 0)?];
+                let outcomes = [when(true)?, when(false)?];
                 Ok(Condition::joined(Join::Any, outcomes))
             }
             false => Ok::<_, FilterError>(binder.null(argument)?.is(false)),
@@ -70,7 +75,7 @@ impl Grouping {
             "min" | "max" => self.extreme(column()?, name == "min"),
             "sum" | "avg" => {
                 let (measure, decimal_scale) = match is_flag {
-                    true => (counting(binder.when(argument, true, 0)?)?, None),
+                    true => (counting(when(true)?)?, None),
                     false => summing(column()?)?,
                 };
                 let (measure, known) =

@@ -161,6 +161,10 @@ impl Versions {
             .collect()
     }
 
+    pub(crate) fn has_no_links(&self) -> bool {
+        self.chunks.iter().all(|chunk| chunk.links.is_empty())
+    }
+
     pub(crate) fn link(&self, snapshot_id: i64) -> Option<SnapshotLink> {
         self.chunks.iter().find_map(|chunk| chunk.link_of.get(&snapshot_id)).copied()
     }
