@@ -35,3 +35,5 @@ After these fixes, only about the first 3,500 of the 10,000 were run. Seed 2708 
 
 **Tests.** In `crates/serving/tests/simulation`, `most_queries_are_answered_while_small_disks_shrink` tries many streams and is expected to fail. Seeds 8169 and 9331 have no such test.
 `a_small_cluster_with_small_disks_recovers_in_time` and `no_node_is_left_with_a_line_long_after_the_others` must pass. Both seeds of the latter failed without the fix.
+
+A model that checked this entry does not accept seed 8169 as a limit, since its arithmetic rests on a chosen floor of 16 queries. It also found the planted bug `ForgetsStalls` weaker than before, as that now includes another.

@@ -69,3 +69,5 @@ Before these fixes, two real survivors at three quarters of their cores also ref
 
 **Tests.** In `crates/serving/tests/simulation`: `an_overload_copies_nothing_and_its_refusals_end_within_5_s`, and the last three in `busy_segment.rs`.
 `refusals_end_within_5_s_of_the_loss_of_an_owner` allowed 12 s before, and its schedules took 10 or 11 s without the fix. `the_loss_of_an_owner_fails_no_query` is expected to fail.
+
+A model that checked this entry does not accept the rest as a limit. The work that is left over could wait in line, and the pace of a copy is a choice. So it stays a known issue.

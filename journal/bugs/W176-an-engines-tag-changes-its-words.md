@@ -1,4 +1,4 @@
-# W176: an engine's tag changed its words with a new index
+# W176: an engine's tag changed its words with a new index (partly open)
 
 **Found by** a model tester, at 3157ef9e.
 
@@ -11,12 +11,17 @@
 **Fix.** Such an index writes nothing that `create` can find, so no table can be proved never to have had one. `create` therefore notes each tag that the table has without a definition (`commands/inheriting.rs`), and names those on the head.
 Such a tag is refused until `keep` marks it. The copied definitions are gone. The notes are written only by `create` and `bind`, so the indexes of earlier releases serve their tags as before.
 
+**Narrowed.** Refusing every such tag broke the plainest use, which is to index a tagged table for the first time. Seven of the project's own tests did that, and failed unchanged.
+So a tag is served if the table takes our commits, no other index is known, and the metadata log shows no property of ours since the tag's snapshot was committed.
+
+**Still open.** An earlier index in another `--index-location` that made no commits, on a table that takes them now. Only that refusal would close it. `test_nor_if_the_table_takes_commits_only_since_then` is expected to fail.
+
 **Twins.** These are covered too: a tag on an older snapshot that a rollback makes the head, a chain of several new indexes, a clone that gets its own index, and a tag that a known earlier index had noted and a restore brings back.
 An index that `bind` brings back goes on serving only the tags that it had noted, and that no known successor has served.
 
 Two indexes that serve one table at the same time, from two locations and without commits, each give a later tag their own definition. Neither changes its answer.
 
-**Cost.** A tag that was set before a table's first index needs one `keep`, which makes it endless. Where lakepin makes no commits, it needs a new name or `exact`. The registry and the table's record hold a short note for each such tag.
+**Cost.** Any other tag that is older than its index needs one `keep`, which makes it endless. Where lakepin makes no commits, it needs a new name or `exact`. The registry and the table's record hold a short note for each such tag.
 
-**Tests.** The last three of `tests/changes/test_reused_tags.py`, of which two fail on the code before, and two in `scenarios/retagging.rs`.
+**Tests.** The last five of `tests/changes/test_reused_tags.py`, of which two fail on the code before, and two in `scenarios/retagging.rs`.
 The first of those expected a tag to be served by a new index that answers alike, and now expects the refusal. The second now lets a planner see the tag before the drop.

@@ -6,7 +6,7 @@ from changes import writer
 from changes.catalogs import NAME, await_a_look, copy_catalog, point_at, stop
 from changes.checks import outcome
 from formats.histories import towels
-from harness import eventually
+from harness import eventually, known_bug
 
 
 @pytest.mark.parametrize("past", ["none", "released", "a clone's"])
@@ -107,11 +107,33 @@ def test_nor_if_the_earlier_index_has_left_no_trace(own_service):
     assert towels(service, ref="poster") == 2
 
 
-def test_a_tag_that_is_older_than_the_first_index_is_named_and_served_once_it_is_kept(own_service):
+@known_bug("W176")
+def test_nor_if_the_table_takes_commits_only_since_then(own_service):
+    service, first = own_service(nodes=1), "--index-location=s3://lake/first"
+    lake, setting = service.lake, "write.metadata.delete-after-commit.enabled"
+    table = lake.create_table(NAME, pa.table({"notes": ["towel"]}), properties={setting: "true"})
+    lake.lakepin("index", "create", NAME, "--text=notes", first)
+    table.manage_snapshots().create_tag(table.metadata.current_snapshot_id, "paper").commit()
+    lake.lakepin("index", "drop", NAME, "--force", first)
+    table.transaction().remove_properties(setting).commit_transaction()
+    service.index(table, "--text=notes", "--stem=notes")
+    assert outcome(service, table, snapshot={"ref": "paper"}) == "not_found"
+
+
+def test_a_first_index_serves_the_tags_whose_time_the_metadata_log_covers(own_service):
+    service = own_service(nodes=1)
+    table = service.lake.create_table(NAME, pa.table({"notes": ["towel", "towels"]}))
+    table.manage_snapshots().create_tag(table.metadata.current_snapshot_id, "paper").commit()
+    service.index(table, "--text=notes")
+    assert towels(service, ref="paper") == 1
+
+
+def test_an_older_tag_is_named_and_served_once_it_is_kept(own_service):
     service = own_service(nodes=1)
     lake, paper = service.lake, {"ref": "paper"}
     table = lake.create_table(NAME, pa.table({"notes": ["towel", "towels"]}))
     table.manage_snapshots().create_tag(table.metadata.current_snapshot_id, "paper").commit()
+    table.io.delete(table.metadata.metadata_log[-1].metadata_file)
     assert "paper" in lake.lakepin("index", "create", NAME, "--text=notes", "--wait").stdout
     service.catch_up(table)
     assert outcome(service, table, snapshot=paper) == "not_found"

@@ -18,7 +18,7 @@ use crate::error::{Error, Result};
 const FIRST_READS: f64 = 16.0;
 /// No task sends so many.
 const MOST_READS: f64 = 1024.0;
-/// A store that answers within this time could take twice as many reads before one times out.
+/// A store whose line adds no more than this to a read could take twice as many reads before one times out.
 const PROMPT_READ: Duration = Duration::from_secs(1);
 
 /// In a request's extensions, it hears of each try that times out.
@@ -26,7 +26,11 @@ const PROMPT_READ: Duration = Duration::from_secs(1);
 pub struct Timeouts(Arc<Notify>);
 
 /// How many reads each task of a table may have under way. A new task starts with what the others have learned.
-pub struct ReadLimit(Mutex<f64>);
+pub struct ReadLimit {
+    reads: Mutex<f64>,
+    /// What a read takes without a line.
+    quickest: Mutex<Duration>,
+}
 
 /// The reads of one task. Each task has its own, so that none waits for another's stalled files.
 pub struct ReadWindow {
@@ -52,17 +56,23 @@ impl Timeouts {
 
 impl Default for ReadLimit {
     fn default() -> Self {
-        Self(Mutex::new(FIRST_READS))
+        Self { reads: Mutex::new(FIRST_READS), quickest: Mutex::new(Duration::MAX) }
     }
 }
 
 impl ReadLimit {
     fn reads(&self) -> usize {
-        *self.0.lock() as usize
+        *self.reads.lock() as usize
+    }
+
+    fn is_prompt(&self, took: Duration) -> bool {
+        let mut quickest = self.quickest.lock();
+        *quickest = took.min(*quickest);
+        took <= PROMPT_READ + PROMPT_READ.min(*quickest)
     }
 
     fn change(&self, change: impl FnOnce(f64) -> f64) {
-        let mut reads = self.0.lock();
+        let mut reads = self.reads.lock();
         *reads = change(*reads).clamp(1.0, MOST_READS);
     }
 }
@@ -93,7 +103,9 @@ impl ReadWindow {
                 }
             };
             match &outcome {
-                Ok(_) if began.elapsed() <= PROMPT_READ => self.limit.change(|reads| reads + 1.0),
+                Ok(_) if self.limit.is_prompt(began.elapsed()) => {
+                    self.limit.change(|reads| reads + 1.0)
+                }
                 Ok(_) => self.limit.change(|reads| reads + 1.0 / reads),
                 Err(error @ Error::Unavailable { .. }) => self.fail_waiting(error),
                 Err(_) => {}

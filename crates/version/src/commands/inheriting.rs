@@ -1,15 +1,17 @@
 //! The tags that an index finds when it begins to serve a table. Another index may have served them with
-//! other words or another metric, and need have left no trace. So they are refused until they are kept.
+//! other words or another metric, and need have left no trace. So they are refused until they are kept,
+//! unless the table takes our commits and shows that it has had none in their time.
 
 use std::sync::Arc;
 
 use itertools::Itertools;
 use lakepin_lake::{Catalog, Table};
 
-use crate::commands::stamping::reloaded;
+use crate::commands::stamping::{has_consent, reloaded};
 use crate::error::Result;
 use crate::index::Index;
 use crate::index::find::{Standing, indexes_of};
+use crate::index::past::unindexed_since;
 use crate::metadata::tags::kept;
 use crate::stored::notes::Notes;
 use crate::stored::registry::Registration;
@@ -27,7 +29,16 @@ pub(crate) async fn inheritance(
         Standing::Owns(index) => vec![index.registration],
         _ => dropped_before(catalog, table, heir).await?,
     };
-    let present = kept(table);
+    let mut present = kept(table);
+    if !present.is_empty()
+        && has_consent(catalog, table, [heir])
+        && indexes_of(catalog, table).await?.iter().all(|it| it.id == heir.id)
+        && let Some(then) = unindexed_since(table).await?
+    {
+        // A tag is no older than its snapshot.
+        let is_first = then.metadata_log().is_empty();
+        present.retain(|tag| !is_first && then.snapshot_by_id(tag.snapshot_id).is_some());
+    }
     let present = present.iter().map(|tag| (&*tag.name, tag.snapshot_id, false));
     // A restore can bring back a tag that has gone.
     let noted = formers.iter().flat_map(|it| it.notes.all_tags());

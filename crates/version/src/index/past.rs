@@ -1,6 +1,7 @@
 //! Reads what a table no longer shows, but its metadata log still leads to.
 
 use futures::{StreamExt, stream};
+use iceberg::spec::TableMetadata;
 use lakepin_blocks::ObjectId;
 use lakepin_lake::{Table, shows_old_trino};
 
@@ -21,6 +22,24 @@ pub(crate) async fn has_had_old_trino(table: &Table) -> Result<bool> {
         return Ok(shows_old_trino(metadata));
     }
     Ok(last_shown(table, |it| shows_old_trino(&it.metadata).then_some(())).await?.is_some())
+}
+
+/// The oldest state of `table` since which its metadata log shows no property of an index.
+pub(crate) async fn unindexed_since(table: &Table) -> Result<Option<TableMetadata>> {
+    let mut files = table.metadata.metadata_log().iter().rev();
+    let (mut oldest, mut next) = (None, TableMetadata::clone(&table.metadata));
+    while !next.properties().keys().any(|key| key.starts_with(properties::PREFIX)) {
+        oldest = Some(next);
+        let Some(file) = files.next() else { break };
+        next = match table.earlier_metadata(&file.metadata_file).await {
+            Ok(metadata) => metadata,
+            Err(error) if error.is_transient() && !error.is_out_of_reach() => {
+                return Err(error.into());
+            }
+            Err(_) => break,
+        };
+    }
+    Ok(oldest)
 }
 
 /// What `look` finds in `table`, or else in the newest of its earlier metadata files where it finds anything.
