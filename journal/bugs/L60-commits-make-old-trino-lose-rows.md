@@ -26,7 +26,8 @@ Commits began again once the last such snapshot had expired, so a weekly `optimi
 ## A writer that names no engine
 
 **Fix.** Java writes the key `iceberg.schema` into the header of each manifest list. A snapshot counts like an old Trino's if it has that and no `iceberg-version` (`crates/lake/src/old_writers.rs`).
-Those with `spark.app.id` or `flink.job-id` do not, since those writes are taken to use no transaction that is applied again. That was not checked against their source. Commands look at all retained snapshots, and a planner looks at the new ones before each commit.
+Those with `spark.app.id` or `flink.job-id` do not, since those writes are taken to use no transaction that is applied again. That was not checked against their source. A planner looks at the new snapshots before each commit.
+At first only `create`, `bind` and `doctor` looked, and a model tester lost rows through `keep` and `index drop`. `Catalog::commit` now looks for every command (`test_nor_that_of_a_command_on_an_index_that_has_not_noted_it`).
 
 **Cost.** Every other Java writer before Iceberg 1.6 counts too, such as Spark's compaction, and its table has no pins and no `keep` until the setting is given. Each snapshot of another writer that counts its changed partitions costs a planner one more `GET` before its commit, and again after a restart.
 

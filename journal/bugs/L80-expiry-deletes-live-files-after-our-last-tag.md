@@ -23,11 +23,11 @@ The first two steps were checked against Iceberg's source. The last rests on the
 | Two releases, or a release and a drop, each counted on the other's tag | Where there is a gap, such a commit asserts the tags that stay, and decides anew if it fails |
 | After a replace there was no `main`, so a kept tag was left as the only ref, with a gap behind it | Without `main`, each ref counts as a head, and the guard goes on one of their snapshots |
 
-**An earlier release's guard, where commits are withheld.** Beside an [old Java writer](L60-commits-make-old-trino-lose-rows.md), a planner now replaces it by one commit (`planner/old_writers.rs`). That asserts the head, and waits until the head has over ten manifests fewer than a merge needs.
-A transaction that began at that head then merges nothing, unless it writes over 8 MB of manifests. One that began earlier has met another commit already.
+**An attempt that was undone.** Beside an [old Java writer](L60-commits-make-old-trino-lose-rows.md), a planner replaced an earlier release's guard by one commit, while the head had too few manifests for a merge.
+A model tester showed that this commit undid half of a `DELETE` of Trino 434, on a table with four manifests and two partition specs. So the count of manifests proves no commit harmless. `test_such_a_guard_gets_no_commit_beside_an_old_writer` guards against it.
 
 **Why the rest is a limit.** Nobody else has checked this yet. The tag's age is in the table's metadata, and the expiry reads nothing else, so only a commit changes the outcome. No refusal does, since the loss needs no process of ours.
-On Glue, on an old Hive metastore, on a table that deletes its metadata files and on one that is about to merge, no read tells a harmless commit from one that costs rows or files. Where the catalog denies commits, there is none.
+On Glue, on an old Hive metastore, on a table that deletes its metadata files and beside an old Java writer, no read tells a harmless commit from one that costs rows or files. Where the catalog denies commits, there is none.
 So either choice loses data in some run that lakepin cannot recognise. Only the operator can, by stopping the writers or knowing that there is no copy. `doctor` fails until then, and the changelog has the step.
 Tables whose tags were removed earlier, or by an engine, may have a gap already.
 

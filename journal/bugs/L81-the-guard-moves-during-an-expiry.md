@@ -1,4 +1,4 @@
-# L81: the guard moves during an expiry, which then deletes live files
+# L81: the guard moves during an expiry, which then deletes live files (partly open)
 
 **Found by** a model tester, at 4bd9173f, with Trino 434 on Iceberg's REST catalog.
 
@@ -12,18 +12,19 @@ On the other catalogs, Java's expiry loses its swap and looks at the refs again.
 **Fix.** An expiry's load leaves no trace, so nothing now depends on how long ago it was.
 
 - On REST, one endless tag always stays on a snapshot that has had a ref ever since it was made, so that no expiry can have chosen it. The guard is that tag if its commit asserts a head that `main` did not go back to, and that was not staged.
-  Any other move leaves an *anchor* on the last such snapshot, until one of that kind lands. A first guard on such a head is set only with the assertion. `commit_guarded` does this for planners and commands alike.
+  Any other move leaves an *anchor* on the last such snapshot, until one of that kind lands. `commit_guarded` does this for planners and commands alike.
 - `index drop` and `keep --release` always leave a guard of no index. Only `index drop --remove-guard` removes it, by which the operator says that no expiry runs. That refuses while there is a gap, also one that a rollback hides.
+  It then moves the guard with no anchor. At first it left one, which a model tester found to stay for ever on a table of staged snapshots.
 - `doctor` sets and removes its tag within one commit, so neither an expiry nor a kill can meet it. A trial tag of an earlier release counts as one of ours, so indexers and `index drop` replace it.
 - A table with no `main`, no other ref and no gap still loses our tags, or it would keep replaced rows for good.
 
 The advice to drop is given only for a table without an index. A `keep --release` that meets a drop no longer exits with 3 after it has removed the tag.
 
-**What it rests on.** A rollback is known by the snapshot log, and a staged snapshot by its `wap.id`. A second, overlapping expiry can cut the rollback from that log.
+**Still open.** A rollback is known by the snapshot log, and a staged snapshot by its `wap.id`. A second, overlapping expiry can cut the rollback from that log.
 A table's very first guard, and one that takes a released tag's snapshot, may have no such snapshot to go on. In these cases an engine or a user has given a ref to a snapshot that a running expiry had chosen.
+A first guard that misses the head can go with its snapshot too, which harms only a second expiry that has seen it. Making it wait for the head was undone, since a model tester's busy table behind a slow catalog was then never served. The test that is marked for L81 shows it.
 
 **Cost.** A table that was indexed keeps one snapshot until `--remove-guard`. A REST table keeps one more while its writers defeat every assertion, after a rollback until its next write, and while it gets only staged snapshots.
-On REST, an index's first version waits until one commit has won against the writers, as each of theirs must.
 Before there is an index, `doctor` no longer finds a catalog that silently ignores tags.
 
 **Tests.** `tests/catalogs/test_last_tag.py` and `test_doctor.py`. Those that fail on the code before include `test_a_command_during_an_expiry_leaves_a_tag`, `test_an_expiry_of_any_length_spares_a_tag_beside_writers_that_never_pause`, `test_a_rollback_behind_a_gap_does_not_hide_it`,

@@ -119,6 +119,20 @@ def test_an_old_java_writer_that_names_no_engine_meets_no_commands_commit(own_la
     assert (table.refresh().metadata_location == written) == (key == "other")
 
 
+def test_nor_that_of_a_command_on_an_index_that_has_not_noted_it(own_lake):
+    table = own_lake.create_table(NAME, frames(0, 10))
+    with Service(own_lake, nodes=0):
+        own_lake.lakepin("index", "create", NAME, "--filter=frame_id", "--wait")
+    own_lake.lakepin("keep", NAME, "paper")
+    append_like_java(table, frames(10, 10))
+    written = table.metadata_location
+    for flags in ["poster"], ["paper", "--release"]:
+        assert "risk-old-trino" in own_lake.lakepin("keep", NAME, *flags, check=False).stderr
+    own_lake.lakepin("index", "alter", NAME, "--add-filter=model", "--unwitnessed")
+    own_lake.lakepin("index", "drop", NAME, "--force", "--unwitnessed", "--remove-guard")
+    assert table.refresh().metadata_location == written
+
+
 def test_nor_an_indexers(own_lake):
     table, service = own_lake.create_table(NAME, frames(0, 10)), Service(own_lake, nodes=1)
     service.index(table, "--filter=frame_id")

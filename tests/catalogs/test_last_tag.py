@@ -11,7 +11,7 @@ import pyiceberg.table.update.snapshot
 import pytest
 from changes import writer
 from changes.catalogs import await_record, stop
-from changes.checks import pins
+from changes.checks import index_status, pins
 from harness import FRAME_INDEX, Service, eventually, frames, known_bug
 from harness.relay import Relay
 from harness.rest import RestCatalog
@@ -294,6 +294,42 @@ def test_an_expiry_of_any_length_spares_a_tag_beside_writers_that_never_pause(ow
         eventually(lambda: first not in pins(table))
 
 
+def test_a_first_guard_does_not_wait_for_writers_that_never_pause(own_lake):
+    table = own_lake.create_table(NAME, frames(0, 10))
+
+    class Busy(RestCatalog):
+        def answer(self, method, target, headers, body):
+            if b"set-snapshot-ref" in body:
+                writer.append(table.refresh(), frames(20, 1))
+            return super().answer(method, target, headers, body)
+
+    with Busy(own_lake.catalog).serving() as own_lake.environment["LAKEPIN_CATALOG"]:
+        own_lake.lakepin("index", "create", NAME, *FRAME_INDEX)
+        with Service(own_lake, nodes=0):
+            eventually(lambda: index_status(own_lake, NAME)["indexed_snapshot"])
+
+
+@known_bug("L81")
+def test_a_first_guard_is_not_alone_on_a_snapshot_that_an_expiry_may_have_chosen(own_lake):
+    table, catalog = own_lake.create_table(NAME, frames(0, 10)), Delaying(own_lake.catalog)
+    victim = table.metadata.current_snapshot_id
+    catalog.before_tags = lambda: writer.append(table, frames(10, 10))
+    with catalog.serving() as uri:
+        own_lake.lakepin("index", "create", NAME, *FRAME_INDEX, f"--catalog={uri}")
+    assert pins(table) != {victim}
+
+
+def test_an_anchor_does_not_stop_the_removal_of_the_guard(own_lake):
+    table = own_lake.create_table(NAME, frames(0, 10))
+    with RestCatalog(own_lake.catalog).serving() as own_lake.environment["LAKEPIN_CATALOG"]:
+        own_lake.lakepin("index", "create", NAME, *FRAME_INDEX)
+        for first in 10, 20:
+            table.refresh().append(frames(first, 10), snapshot_properties={"wap.id": str(first)})
+        assert writer.expire(table) and remove_guard(own_lake) == 2
+        assert writer.expire(table.refresh())
+        assert remove_guard(own_lake) == 0 and not tags(table)
+
+
 def with_an_ageing_guard(lake, properties, summary):
     table = indexed_without_indexers(lake)
     ((name, guard),) = tags(table).items()
@@ -306,7 +342,7 @@ def with_an_ageing_guard(lake, properties, summary):
 @pytest.mark.parametrize(
     "properties",
     [
-        {"owner": "trino"},
+        pytest.param({"owner": "trino"}, marks=known_bug("L80")),
         pytest.param(
             {"write.metadata.delete-after-commit.enabled": "true"}, marks=known_bug("L80")
         ),
@@ -318,7 +354,7 @@ def test_the_guard_of_an_earlier_release_does_not_age_where_commits_are_withheld
 ):
     table = with_an_ageing_guard(own_lake, properties, {"trino_query_id": "1"})
     Service(own_lake, nodes=1).catch_up(table)
-    eventually(lambda: ages(table) == [ENDLESS], timeout=20 if "owner" not in properties else 120)
+    eventually(lambda: ages(table) == [ENDLESS], timeout=20)
 
 
 def test_a_release_does_not_count_on_a_guard_that_ages(own_lake):
@@ -328,9 +364,8 @@ def test_a_release_does_not_count_on_a_guard_that_ages(own_lake):
     assert ENDLESS in ages(table)
 
 
-def test_such_a_guard_stays_while_an_old_writer_may_be_merging_manifests(own_lake):
-    merges = {"commit.manifest.min-count-to-merge": "3"}
-    table = with_an_ageing_guard(own_lake, merges, {"trino_query_id": "1"})
+def test_such_a_guard_gets_no_commit_beside_an_old_writer(own_lake):
+    table = with_an_ageing_guard(own_lake, {"owner": "trino"}, {"trino_query_id": "1"})
     service = Service(own_lake, nodes=1)
     service.catch_up(table)
     writer.append(table, frames(20, 10))

@@ -70,6 +70,24 @@ def test_a_lost_name_is_kept_again_only_on_its_own_snapshot(own_service):
     assert towels(service, ref="paper") == 1
 
 
+@known_bug("W201")
+def test_a_lost_name_is_kept_again_with_its_own_words(own_service):
+    service = own_service(nodes=1)
+    lake = service.lake
+    table = lake.create_table(NAME, pa.table({"notes": ["towel", "towels"]}))
+    service.index(table, "--text=notes")
+    lake.lakepin("keep", NAME, "paper")
+    lake.lakepin("index", "alter", NAME, "--stem=notes", "--wait")
+    eventually(lambda: towels(service) == 2)
+    stop(service.indexers[0])
+    table.refresh().manage_snapshots().remove_tag("paper").commit()
+    service.start_indexer(0)
+    await_a_look(lake)
+    lake.lakepin("keep", NAME, "paper")
+    eventually(lambda: outcome(service, table, snapshot={"ref": "paper"}) == "ok")
+    assert towels(service, ref="paper") == 1
+
+
 @pytest.mark.parametrize("place", [[], ["--index-location=s3://lake/own"]])
 def test_an_engines_tag_does_not_take_the_words_of_a_new_index(own_service, place):
     """W176."""

@@ -13,9 +13,6 @@ const HEADER_BYTES: u64 = 32 << 10;
 const JAVAS_KEY: &[u8] = b"\x1ciceberg.schema";
 /// Iceberg began to name its version only after the fix, and the writes that name a job use no transaction.
 const HARMLESS_KEYS: [&str; 3] = ["iceberg-version", "spark.app.id", "flink.job-id"];
-const DEFAULT_COUNT_TO_MERGE: usize = 100;
-/// How many manifests a transaction is taken to add at most.
-const NEW_MANIFESTS: usize = 10;
 
 impl Table {
     /// Whether one of these `snapshots` may come from a transaction of Iceberg 1.4.0 to 1.4.2.
@@ -35,14 +32,6 @@ impl Table {
             }
         }
         Ok(false)
-    }
-
-    /// Whether a transaction that began at the head would merge no manifests. It then survives a conflict.
-    pub async fn is_far_from_a_merge(&self) -> Result<bool> {
-        let Some(head) = self.metadata.current_snapshot_id() else { return Ok(true) };
-        let set = self.metadata.properties().get("commit.manifest.min-count-to-merge");
-        let least = set.map_or(DEFAULT_COUNT_TO_MERGE, |it| it.trim().parse().unwrap_or(0));
-        Ok(self.manifests(head).await?.len() + NEW_MANIFESTS < least)
     }
 }
 

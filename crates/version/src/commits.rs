@@ -50,7 +50,7 @@ pub(crate) async fn commit_guarded(
     }
     if is_safe {
         match commit(&[unmoved(table, MAIN_BRANCH)], &anchors).await {
-            Err(LakeError::Conflict(_)) if !ours.is_empty() && post.is_some() => {}
+            Err(LakeError::Conflict(_)) if post.is_some() => {}
             outcome => return outcome,
         }
     }

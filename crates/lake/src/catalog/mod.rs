@@ -2,17 +2,19 @@
 
 mod spellings;
 
+use std::collections::HashSet;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use iceberg::{TableCreation, TableRequirement, TableUpdate};
 use lakepin_storage::{Allowed, TableStorages};
+use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::backend::{self, Backend, CatalogConfig, limited, listing};
 use crate::discovery::{Discovery, Homes, TableSearch};
 use crate::loader::Loader;
-use crate::{Error, Result, Table, TableName};
+use crate::{Error, Result, Risk, Table, TableName};
 
 /// A connection to a catalog. It is cheap to clone, and every request has a time limit.
 #[derive(Clone)]
@@ -22,6 +24,8 @@ pub struct Catalog {
     homes: Arc<Homes>,
     fingerprint: Arc<str>,
     is_command: bool,
+    /// The snapshots in which a command has found no old Java writer.
+    cleared: Arc<Mutex<HashSet<i64>>>,
 }
 
 impl Catalog {
@@ -50,7 +54,14 @@ impl Catalog {
         let loader = Arc::new(loader);
         let discovery = Arc::new(Discovery::new(loader.clone()));
         let homes = Arc::new(Homes::new(discovery.clone()));
-        Self { loader, discovery, homes, fingerprint: Arc::default(), is_command: false }
+        Self {
+            loader,
+            discovery,
+            homes,
+            fingerprint: Arc::default(),
+            is_command: false,
+            cleared: Arc::default(),
+        }
     }
 
     /// This catalog, as a [command](CatalogConfig::is_command) uses it, or else as other processes do.
@@ -248,7 +259,7 @@ impl Catalog {
         mut requirements: Vec<TableRequirement>,
         updates: Vec<TableUpdate>,
     ) -> Result<Table> {
-        if let Some(risk) = table.risk_of_commits {
+        if let Some(risk) = self.risk_of_a_commit(table).await? {
             return Err(Error::Denied(risk.to_string()));
         }
         requirements.push(TableRequirement::UuidMatch { uuid: table.metadata.uuid() });
@@ -261,6 +272,20 @@ impl Catalog {
             false => limited(commit, Error::CommitUnknown).await,
         };
         self.discovery.remember(name, loaded?).await
+    }
+
+    /// An indexer looks for old writers by itself, where that does not delay its commit.
+    async fn risk_of_a_commit(&self, table: &Table) -> Result<Option<Risk>> {
+        if table.risk_of_commits.is_none() && self.is_command && table.fears_old_trino {
+            let snapshots = || table.metadata.snapshots();
+            let mut new: Vec<_> = snapshots().cloned().collect();
+            new.retain(|it| !self.cleared.lock().contains(&it.snapshot_id()));
+            if table.shows_old_java(new).await? {
+                return Ok(Some(Risk::OldTrino));
+            }
+            self.cleared.lock().extend(snapshots().map(|it| it.snapshot_id()));
+        }
+        Ok(table.risk_of_commits)
     }
 
     /// `table`, or another state of it, such that no writer can still overwrite the commits that it shows.

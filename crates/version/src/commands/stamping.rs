@@ -13,7 +13,8 @@ use crate::index::find::{Standing, indexes_of};
 use crate::index::past::has_had_old_trino;
 use crate::metadata::gaps::{SAFE_REMOVAL, leaves_a_gap};
 use crate::metadata::tags::{
-    OwnTag, guard_post, guarded_index, is_our_name, last_guard, last_post, may_tag, new_guard, tags,
+    OwnTag, guard_post, guarded_index, is_our_name, last_guard, last_post, may_tag, new_guard,
+    new_last_guard, tags,
 };
 use crate::rules::properties;
 use crate::storage::registries::registries_of;
@@ -197,7 +198,7 @@ pub(crate) async fn stamp(
     loop {
         tries += 1;
         let base = base_of_try(catalog, table, tries).await?;
-        match try_to_stamp(catalog, &base, index, tries > MAX_TRIES / 2).await {
+        match try_to_stamp(catalog, &base, index).await {
             Err(error) if is_worth_another_try(&error, tries) => {}
             outcome => return outcome,
         }
@@ -208,7 +209,6 @@ async fn try_to_stamp(
     catalog: &Catalog,
     table: &Table,
     index: &Registration,
-    is_late: bool,
 ) -> lakepin_lake::Result<()> {
     let record = properties::record(table).ok().flatten();
     let updates = properties::stamping(table, index);
@@ -228,9 +228,6 @@ async fn try_to_stamp(
     {
         let guard = new_guard(index.id, 1, post);
         match commit_guarded(catalog, table, [updates.clone(), vec![guard]].concat()).await {
-            // Busy writers can keep a first guard from landing on the head. An indexer goes on trying.
-            Err(LakeError::Conflict(_))
-                if is_late && !catalog.has_races() && tags(table).is_empty() => {}
             Err(LakeError::Denied(cause)) => tracing::debug!(cause, "a tag was refused"),
             outcome => return outcome.map(drop),
         }
@@ -278,15 +275,12 @@ pub(crate) async fn remove_last_guard(catalog: &Catalog, table: &Table) -> Resul
         if has_traces(table) || ours.iter().all(|it| has_gap && Some(it.snapshot_id) == post) {
             return Ok(());
         }
-        let outcome = if has_gap {
-            commit_guarded(catalog, table, Vec::new()).await
-        } else {
-            // The other tags may cover a gap, and a release of one may count on this guard.
-            let tags = table.refs.iter().filter(|(_, it)| !it.is_branch());
-            let requirements = tags.map(|(name, _)| unmoved(table, name)).collect();
-            catalog.commit(table, requirements, ours.iter().map(OwnTag::removal).collect()).await
-        };
-        match outcome {
+        // The other tags may cover a gap, and a release of one may count on this guard.
+        let tags = table.refs.iter().filter(|(_, it)| !it.is_branch());
+        let requirements = tags.map(|(name, _)| unmoved(table, name)).collect();
+        let moved = post.filter(|_| has_gap).map(new_last_guard);
+        let updates = moved.into_iter().chain(ours.iter().map(OwnTag::removal)).collect();
+        match catalog.commit(table, requirements, updates).await {
             Err(error) if is_worth_another_try(&error, tries) => {}
             outcome => return Ok(outcome.map(drop)?),
         }

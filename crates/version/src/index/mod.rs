@@ -132,20 +132,17 @@ impl Index {
     /// Whether lakepin may commit to the table. Where that deletes old metadata files, which a copy
     /// shares with its original, it takes the user's consent.
     pub fn may_commit(&self) -> bool {
-        self.registration.risk_of_commits(&self.table).is_none() && self.may_commit_but_for_risks()
+        let (binding, table) = (&self.registration.binding, &self.table);
+        binding.is_stamped
+            && self.registration.risk_of_commits(table).is_none()
+            && !is_borrowing(&self.address)
+            && !self.is_displaced()
+            && (!table.deletes_metadata_files() || binding.has_consent(&table.name, &self.address))
     }
 
     /// Whether its address is bound, or was the first planner's by these `notes`. Any other may be a clone's.
     pub(crate) fn has_the_originals_writers(&self, notes: &Notes) -> bool {
         self.is_bound() || notes.planners.first().is_some_and(|it| it == self.address())
-    }
-
-    pub(crate) fn may_commit_but_for_risks(&self) -> bool {
-        let (binding, table) = (&self.registration.binding, &self.table);
-        binding.is_stamped
-            && !is_borrowing(&self.address)
-            && !self.is_displaced()
-            && (!table.deletes_metadata_files() || binding.has_consent(&table.name, &self.address))
     }
 
     /// Whether another index of this very table has taken the stamp from it, as where each of two

@@ -270,10 +270,6 @@ impl Recorder {
     /// Commits if there is something to commit, and it is time. Otherwise it makes no request.
     pub async fn tend(&self) -> Result<()> {
         let _turn = self.turn.lock().await;
-        let (catalog, index) = (&self.follower.catalog, self.follower.latest());
-        if let Err(error) = self.old_writers.lock().await.rescue_guard(catalog, &index).await {
-            tracing::warn!(%error, "cannot replace a guard that can age out: run `lakepin doctor`");
-        }
         self.commit_if_due().await
     }
 

@@ -97,7 +97,7 @@ pub async fn run(command: IndexCommand, settings: &Settings) -> anyhow::Result<(
             for tag in follower.latest().inherited_tags() {
                 announce(format_args!(
                     "the tag {} is older than the index, so it is searched only once `lakepin keep` \
-                     has named it",
+                     has named it, with its --snapshot",
                     tag.escape_debug()
                 ));
             }
