@@ -45,6 +45,7 @@ Testers read the changed tests of the commits that they attacked. These findings
 - B171's change to the history's checker was weaker than it had to be, and has been mended. The two changed tests of small disks and B181's are as strict as before. The proofs of B157 and H114 claimed too much.
 - B2's fix gave the protocol's simulation lulls, and no seeds check safety without them.
 - Since L81's and W176's fixes, tests of drops give `--remove-guard`, tags that are older than their index are refused, and `doctor` tries no tag on a table without an index.
+- Unchecked: the tests that 755ad501 replaced.
 - The tests of H112, H113, B160, B180, B181 and W195 were later seen to fail without their fixes. That is not shown for H131, nor for most of c9ed847a.
 
 ## Full runs that failed
@@ -70,6 +71,9 @@ Beside such load, `test_a_greedy_client`, the short history, that of a large tab
 
 At 5cc6e465, on a quiet machine, two tests failed. The page of recipes lacked a change to their code. And a test expected 429 for sort keys that can never fit, which is B181. It now expects 413.
 
+At 85d34572, beside builds and testers, all Rust tests passed and eight Python tests failed. Each searched a tag that was older than its index, which W176's fix refused. The fix was narrowed, and the tests are unchanged.
+The failures of `test_a_greedy_client` and of the groups at the limits were traced to B195 and H145. `test_a_query_that_no_pin_protects_waits_for_the_next_version` failed once on a busy machine, as did six Rust tests of the indexer and the bulk test of `test_sharing.py`. Those are untraced.
+
 ## Other runs
 
 - On a release build of 4bd9173f, 107 of 113 reproductions held, without those of `stress`. The six others showed B126, B87, H89, L59 and W145. Later fixes ran on debug builds only.
@@ -78,7 +82,7 @@ At 5cc6e465, on a quiet machine, two tests failed. The page of recipes lacked a 
   Their node had lost the catalog, and began them on a snapshot that had been replaced 53 s before. That run shortens the hold to 15 s, so the snapshot had rightly expired. The checker already excused cursors under a short hold, and now excuses a batch in just this case.
 - `tests/audit` found no violation in 20,323 answers of that build.
 - L80's scripts `pins` and `drop`, and B121's `guard_race`, hold only with an adapted set-up.
-- Of the serving simulation's 10,000 schedules, four miss the p99 (H74).
+- Of the serving simulation's 10,000 schedules, four missed the p99 (H74). After 2cfdcbb6 only 3,500 were run, and seed 2708 newly misses.
 - [The cost in CPU time](cost-of-the-fixes.md) was measured before the fixes of W145, W191, H81 and H82, and after them only at 10M rows.
 
 ## What is left

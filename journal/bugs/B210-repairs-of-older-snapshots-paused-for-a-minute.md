@@ -1,11 +1,11 @@
-# B210: repairs of older snapshots paused for a minute
+# B210: repairs of older snapshots pause for a minute (open)
 
 **Found by** a model tester, at e6a7a131.
 
-**How it showed.** After a fifth of an index's files were lost, older snapshots were refused for a minute while the indexer idled.
+**How it shows.** After a fifth of an index's files were lost, older snapshots are refused for about 55 s while the indexer idles.
 
-**Cause.** A try that only found another lost file counted as a failure, after which a snapshot is left alone.
+**Cause.** It is unknown. The tester suspected the backfill's pause after a failed try.
 
-**Fix.** Such a try is followed by no pause.
+**A failed attempt.** That pause was left out after a try that had found another lost file. The tester's script still took 54 and 55 s, so the change was undone.
 
-**Test.** There is none, since only the time differs. The tester's script shows it.
+**Test.** There is none. Which files are lost is random, so it would not fail every time.

@@ -141,7 +141,6 @@ impl<'a> Backfiller<'a> {
             });
             let later = whole.get(later).copied().unwrap_or(current);
             let neighbours = (last.clone(), later, &versions);
-            let damaged = self.site.damaged.borrow().len();
             match self.backfill_one(table, wanted, neighbours).await {
                 Ok(mut base) => {
                     tracing::debug!(snapshot = snapshot.snapshot_id(), "built a skipped snapshot");
@@ -152,10 +151,7 @@ impl<'a> Backfiller<'a> {
                 Err(error) => {
                     let snapshot = snapshot.snapshot_id();
                     tracing::warn!(snapshot, %error, "cannot index a snapshot");
-                    // A try that has found a lost object leaves the next one better off.
-                    if self.site.damaged.borrow().len() <= damaged {
-                        self.failed_at.insert(snapshot, Instant::now());
-                    }
+                    self.failed_at.insert(snapshot, Instant::now());
                 }
             }
         }
