@@ -28,8 +28,10 @@ All testers here are models. Each bug has its own entry in [bugs/](bugs).
 | The fixes of W210 to W214 | Six faults that they had brought into the client, and an older one of the nodes |
 | The fixes of W176, L60, L80 and L81 | Six faults. The worst was a new commit for L80 that could undo half of a Trino's `DELETE` |
 | The fixes of W197 to W199, H135, B126, B158 and B184 | S44, a rest of W198, and three faults that they had brought |
+| The suspicions that other testers had left | B187 to B189, B210, B211 and H137 |
+| The second fixes of the client, and S44's | B212, B213, and a fault in counting certificates |
 
-No tester has tried H82's and H83's fixes on idle cores, or B162's in an upgrade.
+No tester has tried 755ad501, or the fixes of B187 to B189 and W218. Nor has one tried H82's and H83's fixes on idle cores, or B162's in an upgrade.
 
 ## Tests that were changed
 

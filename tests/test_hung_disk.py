@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 from harness import FRAME_INDEX, Lake, Refused, Service, eventually, frames
 
-PTRACE_SEIZE, PTRACE_INTERRUPT, ANY_THREAD = 0x4206, 0x4207, 0x40000000
+PTRACE_CONT, PTRACE_SEIZE, PTRACE_INTERRUPT, ANY_THREAD = 7, 0x4206, 0x4207, 0x40000000
 
 
 @contextmanager
@@ -20,6 +20,12 @@ def hung_disk(node):
     for request in PTRACE_SEIZE, PTRACE_INTERRUPT:
         assert libc.ptrace(request, writer, None, None) == 0, os.strerror(ctypes.get_errno())
     os.waitpid(writer, ANY_THREAD)
+    # A disk stops it only in a system call. Elsewhere it may hold a lock that every thread needs.
+    while Path(f"/proc/{node.pid}/task/{writer}/syscall").read_text().startswith("-1"):
+        libc.ptrace(PTRACE_CONT, writer, None, None)
+        os.sched_yield()
+        libc.ptrace(PTRACE_INTERRUPT, writer, None, None)
+        os.waitpid(writer, ANY_THREAD)
 
     def has_ended():
         # A traced thread that has ended stays until its tracer has seen that.

@@ -9,3 +9,5 @@
 **Fix.** It is given only the roots whose dates and path length fit. It costs nothing.
 
 **Test.** `test_a_root_must_itself_be_fit_for_the_chain`, which fails without the fix.
+
+The first fix counted the certificates that the server sent, and not those on the path, as a model tester found. Only that tester's script shows it.

@@ -94,6 +94,21 @@ def test_a_rollback_is_known_although_an_expiry_has_erased_the_parents(own_servi
     assert outcome(service, table, **HOUR) == "index_behind"
 
 
+@known_bug("B212")
+def test_a_replace_is_no_rollback(own_service):
+    service = own_service(nodes=1)
+    table, *_ = three_commits(service)
+    stop(service.indexers[0])
+    change = table.refresh().transaction()
+    change.append(frames(30, 1))
+    for update in change._updates:
+        if hasattr(update, "snapshot"):
+            update.snapshot.__dict__["parent_snapshot_id"] = None
+    change.commit_transaction()
+    await_read(service, table, "read")
+    assert outcome(service, table, **HOUR) == "ok"
+
+
 def test_a_snapshot_serves_again_however_far_back_main_has_it(own_service):
     """B206."""
     service = own_service(nodes=1)

@@ -68,7 +68,7 @@ impl ReadLimit {
     fn is_prompt(&self, took: Duration) -> bool {
         let mut quickest = self.quickest.lock();
         *quickest = took.min(*quickest);
-        took <= PROMPT_READ + PROMPT_READ.min(*quickest)
+        took <= PROMPT_READ + *quickest
     }
 
     fn change(&self, change: impl FnOnce(f64) -> f64) {

@@ -52,10 +52,14 @@ impl Trust {
         chain: &[CertificateDer],
         now: UnixTime,
     ) -> Result<Arc<WebPkiServerVerifier>, Error> {
-        let between = chain.iter().filter_map(|der| parse(der).ok()).collect::<Vec<_>>();
+        let issuer_of = |below: &Certificate| {
+            chain.iter().filter_map(|der| parse(der).ok()).find(|it| it.subject == below.issuer)
+        };
+        let path = std::iter::successors(parse(own).ok(), issuer_of).take(chain.len() + 1);
+        let path: Vec<_> = path.collect();
         let is_unfit = |der: &[u8]| {
             parse(der).is_ok_and(|root| {
-                let below = between.iter().take_while(|it| it.subject != root.subject).count();
+                let below = path.iter().take_while(|it| it.issuer != root.subject).count();
                 root.is_authority() == Ok(false)
                     || root.allows_below(below) == Ok(false)
                     || !root.validity.contains(&now.as_secs())

@@ -100,7 +100,7 @@ async fn a_staged_snapshot_is_awaited_while_main_can_still_move_to_it() {
 
 #[tokio::test(start_paused = true)]
 async fn history_that_expired_while_no_indexer_ran_is_recovered_or_admitted_lost() {
-    for (metadata_files, is_recovered) in [(9, true), (1, false)] {
+    for (metadata_files, is_recovered) in [(9, true), (1, true), (1, false)] {
         let mut scene = Scene::indexed(World::new(metadata_files)).await;
         let s1 = scene.publish_append().await;
         let [s2, _, s4] = [(); 3].map(|()| scene.world.append());
@@ -110,6 +110,9 @@ async fn history_that_expired_while_no_indexer_ran_is_recovered_or_admitted_lost
         let mut scene = Scene::new(&scene.world);
         assert_eq!(scene.ask(AtLeast(s1)), Err(Resolution::Untraced));
         scene.world.add_column();
+        if !is_recovered {
+            scene.world.delete_unlogged_metadata();
+        }
         scene.planner.step(false).await.unwrap();
         assert_eq!(scene.ask(AtLeast(s4)), Ok(s4));
         let expected = if is_recovered { [Ok(s4), Ok(s4)] } else { [Err(Expired), Err(Unknown)] };
