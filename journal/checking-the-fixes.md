@@ -76,6 +76,16 @@ At 5cc6e465, on a quiet machine, two tests failed. The page of recipes lacked a 
 At 85d34572, beside builds and testers, all Rust tests passed and eight Python tests failed. Each searched a tag that was older than its index, which W176's fix refused. The fix was narrowed, and the tests are unchanged.
 The failures of `test_a_greedy_client` and of the groups at the limits were traced to B195 and H145. `test_a_query_that_no_pin_protects_waits_for_the_next_version` failed once on a busy machine, as did six Rust tests of the indexer and the bulk test of `test_sharing.py`. Those are untraced.
 
+At 755ad501, beside a release build and a tester, these failed. Nobody else has checked the three changes of tests.
+
+| Test | Cause |
+|---|---|
+| The short history, and two tests that use its record | Nodes refused 30 of 887 owed queries as `overloaded`. That is untraced, and the test is unchanged |
+| `test_clean_up_spares_what_a_long_task_has_written` | H73's fix kept too few reads under way on a store that takes 2 s. That is fixed |
+| `test_named_snapshots_are_found_while_the_catalog_hangs_for_one_watcher` | It failed in five of eight runs, three of them on b7e88470. The watcher of the round before still waited for its hung read. The test now lets that node recover between rounds |
+| A hung disk with two nodes | The node froze at once. Probably the test stopped its thread inside a lock, so it now stops it only in a system call. Eight further runs did not repeat it |
+| `history_that_expired_while_no_indexer_ran_is_recovered_or_admitted_lost` | It expected B187. Its lost case now deletes the files, and a new case keeps them |
+
 ## Other runs
 
 - On a release build of 4bd9173f, 107 of 113 reproductions held, without those of `stress`. The six others showed B126, B87, H89, L59 and W145. Later fixes ran on debug builds only.
