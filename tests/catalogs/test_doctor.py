@@ -27,4 +27,7 @@ def test_a_trial_that_is_cut_short_leaves_no_tag(own_lake):
     catalog.refusal, catalog.word = ForbiddenError, b"remove-properties"
     with catalog.serving() as own_lake.environment["LAKEPIN_CATALOG"]:
         own_lake.lakepin("doctor", "robots.frames", check=False)
-    assert set(table.refresh().refs()) == {"main"}
+        assert set(table.refresh().refs()) == {"main"} and "lakepin-doctor" in table.properties
+        catalog.refusal = None
+        own_lake.lakepin("doctor", "robots.frames", check=False)
+    assert set(table.refresh().refs()) == {"main"} and "lakepin-doctor" not in table.properties

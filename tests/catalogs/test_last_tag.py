@@ -221,6 +221,16 @@ def test_doctor_never_has_a_tag_on_the_table(own_lake):
     assert all(set(state.refs) <= {"main"} for state in states(table))
 
 
+def test_an_earlier_releases_trial_tag_does_not_go_while_it_has_left_a_gap(own_lake):
+    table, trial = own_lake.create_table(NAME, frames(0, 10)), f"lakepin-doctor-{'ab' * 16}"
+    table.manage_snapshots().create_tag(table.metadata.current_snapshot_id, trial).commit()
+    head = leave_a_gap(table)
+    own_lake.lakepin("doctor", NAME, check=False)
+    assert list(tags(table)) == [trial]
+    assert remove_guard(own_lake) == 2
+    assert (pins(table), ages(table)) == ({head}, [ENDLESS])
+
+
 def test_a_gap_of_format_1_counts_whatever_the_writers_clocks_say(own_lake):
     table = own_lake.create_table(NAME, frames(0, 10), properties={"format-version": "1"})
     own_lake.lakepin("index", "create", NAME, *FRAME_INDEX)
@@ -364,13 +374,15 @@ def test_a_release_does_not_count_on_a_guard_that_ages(own_lake):
     assert ENDLESS in ages(table)
 
 
-def test_such_a_guard_gets_no_commit_beside_an_old_writer(own_lake):
-    table = with_an_ageing_guard(own_lake, {"owner": "trino"}, {"trino_query_id": "1"})
-    service = Service(own_lake, nodes=1)
+@pytest.mark.parametrize("manifests", ["3", "100"])
+def test_such_a_guard_gets_no_commit_beside_an_old_writer(own_lake, manifests):
+    merges = {"commit.manifest.min-count-to-merge": manifests}
+    table = with_an_ageing_guard(own_lake, merges, {"trino_query_id": "1"})
+    commits, service = len(states(table)), Service(own_lake, nodes=1)
     service.catch_up(table)
     writer.append(table, frames(20, 10))
     service.catch_up(table)
-    assert ENDLESS not in ages(table)
+    assert ENDLESS not in ages(table) and len(states(table)) == commits + 1
 
 
 @pytest.mark.parametrize("command", [["index", "drop", NAME], ["keep", NAME, "paper", "--release"]])

@@ -340,3 +340,25 @@ def test_a_root_must_itself_be_fit_for_the_chain(database, fault):
     assert is_refused_by_libpq(database.uri("require", rootcert="top.crt")) == bool(fault)
     refusal = database.refusal("require", rootcert="top.crt")
     assert "certificate" in refusal if fault else refusal == ""
+
+
+@pytest.mark.parametrize(
+    ("most", "sent", "is_refused"),
+    [(0, ["apex", "inner"], True), (1, ["inner", "root"], False), (1, ["apex", "inner"], False)],
+)
+def test_only_the_certificates_on_the_path_count_against_a_roots_limit(
+    database, most, sent, is_refused
+):
+    """S44. A server may send them in any order, and others beside them."""
+    folder = database.folder
+    for name, more in ("apex", f",pathlen:{most}"), ("inner", " -CA apex.crt -CAkey apex.key"):
+        words = f"-subj /CN={name} -addext basicConstraints=CA:TRUE{more}"
+        openssl(folder, f"req -x509 -nodes {words} -keyout {name}.key -out {name}.crt")
+    own = "-".join(["before", *sent, str(most)])
+    issue_version_3(folder, own, by="inner")
+    chain = "".join((folder / f"{name}.crt").read_text() for name in [own, *sent])
+    (folder / f"{own}.crt").write_text(chain)
+    database.serve(own)
+    assert is_refused_by_libpq(database.uri("verify-full", rootcert="apex.crt")) == is_refused
+    refusal = database.refusal("verify-full", rootcert="apex.crt")
+    assert "certificate" in refusal if is_refused else refusal == ""

@@ -150,8 +150,8 @@ def test_named_snapshots_are_found_while_the_catalog_hangs_for_one_watcher(rig: 
             assert codes.pop(watcher) in ("catalog_unavailable", "deadline_exceeded")
             assert set(codes.values()) == {None}
             assert [rig.error_code(node, **by_id) for node in range(5)] == [None] * 5
-        # A read that hangs already does so until it times out, which would make two faulty nodes.
-        eventually(lambda: not any(rig.error_code(node, **request) for node in range(5)))
+        # A read that hangs already does so for its 10 s, which would make two faulty nodes.
+        eventually(lambda: not any(rig.error_code(at, **request) for at in range(5)), timeout=30)
 
 
 def test_no_node_takes_the_end_of_an_outage_of_the_store_for_a_fault_of_its_own(rig: Rig) -> None:

@@ -135,10 +135,13 @@ class Choices:
         return self.has_lost(exchange) or self.has_other_columns(exchange)
 
     def began_after_its_hold(self, batch):
-        """Whether its snapshot had expired before it began, and rightly. A node without its
-        catalog serves one for a minute, which only a shortened hold does not cover."""
+        """Whether its snapshot had expired before it began, and rightly. A node that a fault keeps
+        from the news serves one for a minute, which only a shortened hold does not cover."""
         snapshot, timeline = batch["pinned"], self.timeline
         if not (self.is_hurried and timeline.has_expired(snapshot, batch["sent"])):
+            return False
+        faults = overlapping(self.felt, batch | {"done": batch["sent"]})
+        if not {fault["target"] for fault in faults} & {None, "store", f"node-{batch['node']}"}:
             return False
         expired_at = timeline.expired_at[snapshot]
         states = timeline.between(expired_at - self.hold_seconds, expired_at)

@@ -403,6 +403,30 @@ def test_a_planted_bug_is_caught(checker, exchanges, kind, plant, violation):
     assert list(plot.checker.exchanges([plot.exchange]).violations) == [violation]
 
 
+@pytest.mark.parametrize(
+    ("other_fault", "hold_seconds", "is_excused"),
+    [
+        ({}, 15, True),
+        ({"target": None}, 15, True),
+        ({"target": "node-1"}, 15, False),
+        ({"target": "indexer-0"}, 15, False),
+        ({"end": 49}, 15, False),
+        ({"start": 51}, 15, False),
+        ({}, 35, False),
+    ],
+)
+def test_a_batch_may_begin_on_an_expired_snapshot_only_after_its_hold_and_under_a_fault(
+    checker, other_fault, hold_seconds, is_excused
+):
+    timeline = copy.copy(checker.timeline)
+    timeline.times, timeline.states = [0, 10], [{"head": "old"}, {"head": "new"}]
+    timeline.expired_at = {"old": 40}
+    fault = {"target": "node-0", "start": 5, "end": 60} | other_fault
+    choices = Choices(timeline, checker.archive, hold_seconds, [fault])
+    batch = {"pinned": "old", "node": 0, "sent": 50, "done": 55}
+    assert choices.began_after_its_hold(batch) == is_excused
+
+
 @pytest.mark.parametrize("answers", [RECALL_SAMPLE // 2, RECALL_SAMPLE])
 def test_low_recall_in_one_kind_is_caught(checker, exchanges, answers):
     plot = Plot(checker, exchanges, "far")
