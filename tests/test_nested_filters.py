@@ -2,6 +2,7 @@
 
 import random
 import re
+from datetime import datetime
 
 import pyarrow as pa
 import pytest
@@ -129,3 +130,27 @@ def test_what_has_no_meaning_is_refused(lake, service, table):
             service.search(table, filter=sql)
     done = lake.lakepin("index", "alter", "robots.nested", "--text=detections.label", check=False)
     assert "a text column is a string" in done.stderr
+
+
+def test_a_list_of_values_has_one_type_before_it_meets_the_column(lake, service):
+    """W224."""
+    times = [[datetime(2025, 3, 1, hour)] for hour in (3, 12, 0)]
+    rows = {
+        "frame_id": [0, 1, 2],
+        "doubles": [[0.25], [0.3], [0.3, 0.5]],
+        "floats": pa.array([[0.1, 1], [0.5, 1], None], pa.list_(pa.float32())),
+        "times": pa.array(times, pa.list_(pa.timestamp("us", "UTC"))),
+    }
+    table = lake.create_table("robots.mixed", pa.table(rows))
+    service.index(table, "--filter=doubles,floats,times")
+    lists = [
+        "doubles, [0.5, '0.25']",
+        "doubles, ['0.5', '0.25']",
+        "floats, [0.1, 1e0]",
+        "floats, [0.1, 1]",
+        "times, [TIMESTAMP '2025-01-01', '2025-03-01 12:00:00+09']",
+        "times, [DATE '2025-01-01', '2025-03-01 12:00:00']",
+    ]
+    check(service, table, [f"list_has_{test}({it})" for it in lists for test in ("any", "all")])
+    with pytest.raises(Refused, match="one type"):
+        service.search(table, filter="list_has_any(doubles, [1, 'NaN'])")

@@ -251,6 +251,16 @@ def test_a_cursor_on_an_older_snapshot_outlasts_an_expiry(own_service, way):
     assert rows_through_expiry(service, table, named(older, way)) == 300
 
 
+@known_bug("B219")
+def test_so_does_the_cursor_of_a_page_without_hits(own_service):
+    service = own_service(**SHORT_LIVED)
+    table, older = with_older_snapshot(service)
+    request = {"snapshot": named(older, "exact"), "deadline_ms": 20_000}
+    cursor = service.search(table, **request, limit=0)["next_cursor"]
+    writer.expire(table)
+    assert len(ids(service.search(table, **request, limit=300, cursor=cursor))) == 300
+
+
 def test_a_batch_on_an_older_snapshot_outlasts_an_expiry(own_service):
     service = own_service(**SHORT_LIVED)
     table, older = with_older_snapshot(service)

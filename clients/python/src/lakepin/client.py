@@ -21,7 +21,7 @@ from .memory import Floor, Memory, leniency
 from .mined import Mined, Window
 from .nodes import END_OF_STREAM, ENDED_EARLY, Attempt, Node, Nodes
 from .probes import Prober
-from .query import NO_COUNTS, SNAPSHOT_NAMES, Query, request_for, with_fixed_sides, within
+from .query import NO_COUNTS, SNAPSHOT_NAMES, Query, all_fixed, fixed, request_for, within
 from .result import Result
 from .snapshots import Snapshot
 
@@ -96,7 +96,7 @@ class Table:
 
     def search(self, **query: Unpack[Query]) -> Result:
         """The best `limit` hits. `Query` describes the arguments."""
-        return self._page(query, None)[0]
+        return self._page(fixed(query), None)[0]
 
     def aggregate(self, **query: Unpack[Query]) -> Result:
         """The result of `group_by` and `aggregates`, with a row for each group in place of hits."""
@@ -110,7 +110,7 @@ class Table:
 
         Only the first page has `count`, `facets` and `aggregates`.
         """
-        return self._pages(query, None)
+        return self._pages(fixed(query), None)
 
     def export(
         self, path: FilePath, *, page_rows: int = MAX_PAGE_ROWS, **query: Unpack[Query]
@@ -120,6 +120,7 @@ class Table:
         Two pages are in memory at a time. The file appears only when it is whole, and records the
         query and the snapshot.
         """
+        query = fixed(query)
         pages = self._export_pages(query, page_rows)
         sides = tuple(query.get("side_snapshots") or ())
         return export.write(path, self.name, query, page_rows, next(pages), pages, sides)
@@ -187,11 +188,12 @@ class Table:
         default a terminal or a notebook shows the `progress`. With `all_pages`, each result holds
         all its query's hits, and `limit` is the size of the first page.
         """
+        shared, *own = all_fixed([shared, *queries_in(queries)])
         bounds = self._bounds_for(shared)
         bounds.start_from_probe()
         unnamed: Any = {name: part for name, part in shared.items() if name not in SNAPSHOT_NAMES}
         unnamed.pop("max_staleness_ms", None)
-        whole = [with_fixed_sides(within(unnamed, query)) for query in queries_in(queries)]
+        whole = [within(unnamed, query) for query in own]
         timed: Query = {"as_of": shared.get("as_of")}
 
         def complete(index: int, first: Result) -> Result:
@@ -226,7 +228,7 @@ class Table:
         hit that was kept. With a `window`, the result is every row around a hit. If a node fails,
         another starts again. By default a terminal or a notebook shows the `progress`.
         """
-        mining, query = mined.mining_for(min_separation, window), with_fixed_sides(query)
+        mining, query = mined.mining_for(min_separation, window), fixed(query)
         bounds = self._bounds_for(query)
         bounds.start_from_probe()
 
@@ -285,7 +287,6 @@ class Table:
             return None
 
     def _page(self, query: Query, first: Node | None) -> tuple[Result, Node]:
-        query = with_fixed_sides(query)
         request = request_for(query)
         return self._nodes.retrying(lambda it: (self._search(it, query, request), it.node), first)
 

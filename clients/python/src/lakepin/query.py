@@ -117,7 +117,7 @@ SNAPSHOT_NAMES = [name for name, (field, _) in _PARTS.items() if field == "snaps
 def request_for(query: Query) -> dict[str, Any]:
     """The body of a search. The service checks it."""
     request: dict[str, Any] = {}
-    for name, value in query.items():
+    for name, value in fixed(query).items():
         if name not in Query.__optional_keys__:
             raise TypeError(f"unexpected keyword argument {name!r}")
         if name in ("at_least", "snapshot") and value is not None:
@@ -127,12 +127,8 @@ def request_for(query: Query) -> dict[str, Any]:
         if value is None:
             continue
         value = as_text(value)
-        if name == "side_snapshots":
-            value = {table: side_choice(it) for table, it in cast(Any, value).items()}
         if name == "vector":
             value = _one_vector(value)
-        if name in ("like", "unlike") and is_frame(value):
-            value = examples_in(cast(Frame, value))
         if name == "image":
             value = in_base64(value)
         if name in _PARTS:
@@ -145,12 +141,25 @@ def request_for(query: Query) -> dict[str, Any]:
     return request
 
 
-def with_fixed_sides(query: Query) -> Query:
-    """A PyIceberg table in `side_snapshots` stands for its head, which may move during the call."""
-    if not (chosen := query.get("side_snapshots")):
-        return query
-    fixed: Query = {"side_snapshots": {table: side_choice(it) for table, it in chosen.items()}}
-    return query | fixed
+def fixed(query: Query) -> Query:
+    return all_fixed([query])[0]
+
+
+def all_fixed(queries: list[Query]) -> list[Query]:
+    """The `queries` with what their tables stand for now. A call reads each once, since a table of
+    examples may be a stream or a sample, and the head of one in `side_snapshots` may move."""
+    examples: dict[int, list[str]] = {}
+
+    def read(name: str, value: Any) -> Any:
+        if name == "side_snapshots" and value is not None:
+            return {table: side_choice(it) for table, it in value.items()}
+        if name not in ("like", "unlike") or not is_frame(value):
+            return value
+        if id(value) not in examples:
+            examples[id(value)] = examples_in(value)
+        return examples[id(value)]
+
+    return [cast(Query, {name: read(name, value) for name, value in it.items()}) for it in queries]
 
 
 def within(shared: Query, own: Query) -> Query:

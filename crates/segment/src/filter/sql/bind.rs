@@ -20,7 +20,7 @@ const GRAMMAR: &str = "use comparisons of a column with a literal, BETWEEN, IN, 
                        LIKE, ILIKE, list_contains(column, value), AND, OR and NOT";
 
 impl Binder<'_> {
-    fn equal_ranges(
+    pub fn equal_ranges(
         &self,
         operand: &Operand,
         literals: &[Literal],
@@ -185,16 +185,23 @@ impl Binder<'_> {
 
     pub fn among(&self, subject: &Operand, literals: &[Literal], outcome: bool) -> Bound {
         let (subject, equal) = self.equal_ranges(subject, literals)?;
+        Ok(subject.among(equal, outcome))
+    }
+}
+
+impl Subject {
+    pub fn among(&self, equal: EqualRanges, outcome: bool) -> Condition {
+        let has_null = equal.contains(&None);
         let keys = KeyRanges::new(equal.into_iter().flatten().map(closed));
-        Ok(match subject {
-            _ if outcome => subject.within(keys),
-            _ if literals.contains(&Literal::Null) => Condition::Constant(false),
-            Subject::List(field) => Condition::joined(
+        match *self {
+            _ if outcome => self.within(keys),
+            _ if has_null => Condition::Constant(false),
+            Self::List(field) => Condition::joined(
                 Join::All,
-                [Condition::Null(field).is(false), subject.within(keys).is(false)],
+                [Condition::Null(field).is(false), self.within(keys).is(false)],
             ),
-            _ => subject.within(keys.complement()),
-        })
+            _ => self.within(keys.complement()),
+        }
     }
 }
 

@@ -6,7 +6,7 @@ use sqlparser::ast::{Expr, Function};
 
 use super::binder::{Binder, Bound, join_for};
 use super::function::FUNCTIONS;
-use super::literal::Literal;
+use super::literal::{ComparedType, Literal};
 use super::operand::{FilterColumn, Operand, OperandShape};
 use super::syntax::{ListTest, bare, path_of, plain_arguments};
 use super::unsupported;
@@ -14,6 +14,8 @@ use crate::filter::FilterError;
 use crate::filter::columns::{name_of, resolve_path};
 use crate::filter::nesting::{fields_in, up_to_list};
 use crate::filter::predicate::{Condition, Join};
+
+const ONE_TYPE: &str = "give the list's values one type";
 
 impl Binder<'_> {
     pub fn list_test(&self, function: &Function, test: ListTest, outcome: bool) -> Bound {
@@ -24,7 +26,7 @@ impl Binder<'_> {
             (ListTest::One, &[list, value]) => (list, vec![self.literal(value)?]),
             (ListTest::One, _) => return Err(refused("write list_contains(column, value)")),
             (_, &[list, Expr::Array(values)]) | (ListTest::Any, &[Expr::Array(values), list]) => {
-                (list, self.literals(&values.elem)?)
+                (list, as_one_list(self.literals(&values.elem)?).ok_or_else(|| refused(ONE_TYPE))?)
             }
             _ => return Err(refused("give a list column and then values, as in ['a', 'b']")),
         };
@@ -40,8 +42,9 @@ impl Binder<'_> {
         if test != ListTest::All {
             return self.among(&column, &values, outcome);
         }
-        let each = values.chunks(1).map(|value| self.among(&column, value, outcome));
-        let all = each.process_results(|each| Condition::joined(join_for(true, outcome), each))?;
+        let (subject, equal) = self.equal_ranges(&column, &values)?;
+        let each = equal.into_iter().map(|keys| subject.among(vec![keys], outcome));
+        let all = Condition::joined(join_for(true, outcome), each);
         Ok(Condition::joined(Join::All, [expression.is_null().is(false), all]))
     }
 
@@ -96,4 +99,16 @@ impl Binder<'_> {
         }
         Ok(FilterColumn { name: format!("len({name})"), ..self.column_of(-field)? })
     }
+}
+
+/// In a list, unlike after `IN`, quoted text takes the type of the other values before the column's.
+fn as_one_list(values: Vec<Literal>) -> Option<Vec<Literal>> {
+    let mut kinds = values.iter().filter_map(Literal::kind);
+    let Some(first) = kinds.next() else { return Some(values) };
+    let common = kinds.try_fold(first, ComparedType::common_with)?;
+    let typed = |value| match value {
+        Literal::Quoted(text) => Some(Literal::Typed(common, common.parse(&text)?)),
+        value => Some(value),
+    };
+    values.into_iter().map(typed).collect()
 }
