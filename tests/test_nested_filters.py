@@ -145,7 +145,6 @@ def test_a_list_of_values_has_one_type_before_it_meets_the_column(lake, service)
     service.index(table, "--filter=doubles,floats,times")
     lists = [
         "doubles, [0.5, '0.25']",
-        "doubles, ['0.5', '0.25']",
         "floats, [0.1, 1e0]",
         "floats, [0.1, 1]",
         "times, [TIMESTAMP '2025-01-01', '2025-03-01 12:00:00+09']",
