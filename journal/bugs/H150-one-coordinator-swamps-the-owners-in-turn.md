@@ -16,4 +16,7 @@ The simulation refuses 2% at that load, and none at 1.4 cores. The fix for H121 
 
 **A likely fix.** The last row is of a prototype that takes every node to have one core. Larger nodes would seem ever busier to it, so it was not kept. It needs each peer's cores, or a count of the calls that are still open.
 
+**A second attempt** counted each peer's open calls, and took each to cost what replies had lately shown, which needs no number of cores. In the test's ten runs, refusals fell from 694 to 14, or to 42 with the means taken at each reply.
+They ended only with a factor of 1.5 that nothing but this test justifies. Even without that factor, two other tests of the simulation no longer caught their planted bugs. It was not tried on real processes, and was not kept.
+
 **Test.** `a_third_node_can_use_over_four_fifths_of_both_owners` in `crates/serving/tests/simulation/busy_segment.rs`, which is expected to fail.
