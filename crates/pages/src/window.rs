@@ -198,6 +198,19 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn the_window_doubles_with_each_round_trip_however_distant_the_store_is() {
+        for round_trip in [10, 1500, 2500].map(Duration::from_millis) {
+            let (window, began) = (ReadWindow::new(Arc::default()), Instant::now());
+            let send = |_| async {
+                tokio::time::sleep(round_trip).await;
+                Ok(())
+            };
+            join_all((0..16 + 32 + 64 + 128).map(|_| window.read(send))).await;
+            assert_eq!(began.elapsed(), 4 * round_trip);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn a_silent_store_fails_a_task_as_soon_as_one_read() {
         let (store, began) = (SlowStore::new(Duration::from_secs(600)), Instant::now());
         assert_eq!(store.failures_of_task(Arc::default()).await, 128);

@@ -161,20 +161,36 @@ fn such_a_restart_is_over_in_time_with_every_seed() {
     assert_eq!((0..50).find(is_late), None, "this seed is back late");
 }
 
+fn overload(schedule: &mut Schedule) {
+    (schedule.load, schedule.disk_shares) = (0.7, 4.0);
+    strike(schedule, Trouble::Crowded, 1, 2 * SECOND..10 * SECOND);
+}
+
+fn check_copies_of_overload(mut schedule: Schedule, record: &Record) {
+    schedule.faults[0].nodes.clear();
+    let (further, seed) = (record.copies() - run(&schedule).copies(), schedule.seed);
+    // Each run ends at another point in the copy of its last commit.
+    let most = 0.5 / schedule.segments as f64;
+    assert!(further < most, "seed {seed}, {schedule}: {further} of the index was copied in vain");
+}
+
 #[test]
 fn an_overload_copies_nothing_and_its_refusals_end_within_5_s() {
-    let overloaded = clusters(|schedule| {
-        (schedule.load, schedule.disk_shares) = (0.7, 4.0);
-        strike(schedule, Trouble::Crowded, 1, 2 * SECOND..10 * SECOND);
-    });
-    overloaded.into_par_iter().for_each(|mut schedule| {
+    clusters(overload).into_par_iter().for_each(|schedule| {
         let record = run(&schedule);
         assert!(record.failed() > 0 && is_back_within(&record, (8 + 5) * SECOND), "{schedule}");
-        schedule.faults[0].nodes.clear();
-        let further = record.copies() - run(&schedule).copies();
-        // Each run ends at another point in the copy of its last commit.
-        assert!(further < 0.5 / schedule.segments as f64, "{schedule}: {further} of the index");
+        check_copies_of_overload(schedule, &record);
     });
+}
+
+/// Known bug H120.
+#[test]
+#[should_panic(expected = "was copied in vain")]
+fn an_overload_copies_nothing_with_every_seed() {
+    for (seed, cluster) in iproduct!(1..50, clusters(overload)) {
+        let schedule = Schedule { seed, ..cluster };
+        check_copies_of_overload(schedule.clone(), &run(&schedule));
+    }
 }
 
 #[test]

@@ -132,7 +132,7 @@ fn nodes_that_stall_or_are_slow_refuse_nothing_while_the_others_have_cores_to_sp
 #[test]
 fn nodes_that_lose_two_fifths_of_their_time_in_bursts_are_avoided() {
     use Trouble::*;
-    let cases = [(IsHaltedOften, 3, 200), (IsHaltedLong, 3, 240), (IsHaltedOften, 8, 265)];
+    let cases = [(IsHaltedOften, 3, 200), (IsHaltedLong, 3, 240), (IsHaltedOften, 8, 240)];
     cases.into_par_iter().for_each(|(trouble, nodes, bound_ms)| {
         let halted = Schedule { load: 0.35, ..Schedule::of_a_billion_rows(&[(trouble, 0..nodes)]) };
         let [sound, forgetful] =
@@ -194,9 +194,9 @@ fn no_query_fails_after_recovery() {
 
 /// Checks the cluster and the faults of a `seed` with its own random stream, and then with others.
 /// Any change of a policy gives a seed another stream, so one alone may pass by chance.
-fn check_streams_of(seed: u64) {
+fn check_streams_of(seed: u64, others: Range<u64>) {
     let violations = |stream| run(&Schedule { seed: stream, ..Schedule::new(seed) }).violations();
-    for stream in [seed].into_iter().chain(0..200) {
+    for stream in [seed].into_iter().chain(others) {
         assert_eq!(violations(stream), [""; 0], "stream {stream}");
     }
 }
@@ -210,7 +210,21 @@ fn a_small_cluster_with_small_disks_recovers_in_time() {
 #[test]
 #[should_panic(expected = "share failed")]
 fn most_queries_are_answered_while_small_disks_shrink() {
-    check_streams_of(9052);
+    check_streams_of(9052, 0..200);
+}
+
+/// Known bug H74. One stream in six misses.
+#[test]
+#[should_panic(expected = "calls that one node held")]
+fn no_node_holds_too_many_calls_while_a_small_disk_shrinks() {
+    check_streams_of(2708, 0..200);
+}
+
+/// Known bug H74. Six streams in a thousand miss, so this begins with the first of them.
+#[test]
+#[should_panic(expected = "p99 after recovery")]
+fn the_p99_after_recovery_is_within_its_bound_on_small_disks() {
+    check_streams_of(9331, 137..1500);
 }
 
 /// Shows a limit. Any change gives a seed other bursts, so this tries many, on the cluster of seed 9845.

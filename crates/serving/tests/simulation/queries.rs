@@ -304,7 +304,7 @@ impl World {
             let silent_for = silent_for.or(swamped_for).filter(|_| peer != node)?;
             Some(now - Duration::from_micros(silent_for))
         };
-        let is_blind = self.has_bug(Bug::OverlooksOwnQueue) || self.has_bug(Bug::ForgetsStalls);
+        let is_blind = self.has_bug(Bug::OverlooksOwnQueue);
         let lag = if is_blind { 0 } else { self.nodes[node].cores.lag() };
         let own_queue = &|| Duration::from_micros(lag);
         let outcome = act(&mut View { router: &mut router, silent_since, own_queue, now });

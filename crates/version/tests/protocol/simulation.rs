@@ -35,6 +35,13 @@ struct Schedule {
     forced: Option<(usize, Fault)>,
 }
 
+/// When the indexers lose their races, in the seeds that have a crowded catalog.
+#[derive(Clone, Copy, PartialEq)]
+enum Crowd {
+    WithLulls,
+    UnbrokenAfter(Duration),
+}
+
 #[derive(Debug, PartialEq)]
 struct Outcome {
     violations: Vec<String>,
@@ -172,6 +179,13 @@ impl Run {
         }
     }
 
+    async fn crowd(self, crowd: Crowd) {
+        let Crowd::UnbrokenAfter(calm) = crowd else { return self.lulls().await };
+        self.world.lake.lock().manner = Manner::Willing;
+        sleep(calm).await;
+        self.world.lake.lock().manner = Manner::Crowded;
+    }
+
     /// Lets the indexers win their races now and then, on a table where they lose for minutes.
     async fn lulls(self) {
         let mut random = self.random();
@@ -217,7 +231,7 @@ impl Run {
     }
 }
 
-async fn play(schedule: Schedule, bug: Option<Bug>) -> Outcome {
+async fn play(schedule: Schedule, bug: Option<Bug>, crowd: Crowd) -> Outcome {
     let started = Instant::now();
     let world = World::new(6);
     // Whether two commits fall into one millisecond of the real clock must not decide anything.
@@ -241,7 +255,7 @@ async fn play(schedule: Schedule, bug: Option<Bug>) -> Outcome {
     tokio::spawn(run.clone().restarted_planner());
     tokio::spawn(run.clone().restarted_planner());
     if schedule.seed % 8 == 1 {
-        tokio::spawn(run.clone().lulls());
+        tokio::spawn(run.clone().crowd(crowd));
     }
     if schedule.seed % 8 == 2 {
         tokio::spawn(run.clone().outages());
@@ -249,6 +263,9 @@ async fn play(schedule: Schedule, bug: Option<Bug>) -> Outcome {
     run.engines(true).await;
     let busy_steps = run.fates.lock().steps;
     run.fates.lock().rate = 0.0;
+    if crowd != Crowd::WithLulls {
+        sleep(RECOVERY).await;
+    }
     if schedule.seed % 8 == 1 {
         run.world.lake.lock().manner = Manner::Willing;
     }
@@ -265,7 +282,7 @@ async fn play(schedule: Schedule, bug: Option<Bug>) -> Outcome {
 }
 
 fn run(schedule: Schedule, bug: Option<Bug>) -> Outcome {
-    on_virtual_clock(play(schedule, bug))
+    on_virtual_clock(play(schedule, bug, Crowd::WithLulls))
 }
 
 fn on_virtual_clock<T>(play: impl Future<Output = T>) -> T {
@@ -325,6 +342,15 @@ fn every_schedule_keeps_the_invariants() {
     println!("{} schedules, {steps} steps under faults, {commits} commits", outcomes.len());
     let failures: Vec<_> = outcomes.into_iter().filter_map(|outcome| outcome.0).collect();
     assert!(failures.is_empty(), "{} failed:\n{}", failures.len(), failures.join("\n"));
+}
+
+/// B2. Lulls could hide a planner that gives up on its tags only after some minutes.
+#[test]
+fn indexers_that_lose_every_race_for_half_an_hour_keep_the_invariants() {
+    check_seeds("LAKEPIN_CROWDED", "0 48", async |seed| {
+        let crowd = Crowd::UnbrokenAfter(Duration::from_secs(seed % 3 * 150));
+        play(Schedule { seed: 8 * seed + 1, forced: None }, None, crowd).await.violations
+    });
 }
 
 #[test]

@@ -124,12 +124,23 @@ async fn an_engines_tag_that_is_older_than_the_index_is_refused_until_it_is_kept
 /// W176.
 #[tokio::test(start_paused = true)]
 async fn an_index_that_comes_back_refuses_only_the_tags_that_its_successor_has_served() {
+    check_tags_of_an_index_that_comes_back(true).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn it_also_refuses_those_that_its_planner_had_not_seen() {
+    check_tags_of_an_index_that_comes_back(false).await;
+}
+
+async fn check_tags_of_an_index_that_comes_back(was_seen: bool) {
     let mut scene = Scene::indexed(timed_world()).await;
     let index = Some(scene.definition().id);
     let own = scene.change_metric(Metric::L2).await.id;
     let (older, _) = (scene.publish_append().await, scene.publish_append().await);
     scene.world.tag("older", older);
-    scene.idle(2).await;
+    if was_seen {
+        scene.idle(2).await;
+    }
     let mut scene = with_a_new_index(scene).await;
     let head = scene.publish_append().await;
     scene.world.tag("paper", head);
@@ -138,7 +149,8 @@ async fn an_index_that_comes_back_refuses_only_the_tags_that_its_successor_has_s
     let mut scene = Scene::claiming(&scene.world, "").await;
     while scene.planner.step(false).await.unwrap() {}
     let answers = ["older", "paper"].map(|it| scene.entry(Ref(it.into())).map(|it| it.definition));
-    assert_eq!(answers, [Ok(own), Err(UnknownDefinition)]);
+    let older = if was_seen { Ok(own) } else { Err(UnknownDefinition) };
+    assert_eq!(answers, [older, Err(UnknownDefinition)]);
 }
 
 /// B162.
