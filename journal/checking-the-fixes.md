@@ -45,10 +45,25 @@ Testers read the changed tests of the commits that they attacked. These findings
 - The expected failures of B4, B5, B19, B87, H29, H49 and parts of B2 and H7 now assert the limit. Models that had not written those proofs checked them.
 - Several tests gained `--unwitnessed`, and the simulation's alters skip the check of the catalog's instance.
 - B171's change to the history's checker was weaker than it had to be, and has been mended. The two changed tests of small disks and B181's are as strict as before. The proofs of B157 and H114 claimed too much.
-- B2's fix gave the protocol's simulation lulls, and no seeds check safety without them.
 - Since L81's and W176's fixes, tests of drops give `--remove-guard`, tags that are older than their index are refused, and `doctor` tries no tag on a table without an index.
-- Unchecked: the tests that 755ad501 replaced.
 - The tests of H112, H113, B160, B180, B181 and W195 were later seen to fail without their fixes. That is not shown for H131, nor for most of c9ed847a.
+
+A model that had written none of them checked these changes:
+
+| Change | Verdict |
+|---|---|
+| A watcher may recover between rounds | The wait is right, since its hung read lasts 10 s. Twelve recoveries took at most 9.7 s. But it allowed 120 s, and now allows 30 |
+| A hung disk stops its thread only in a system call | As strict, since a disk can stop it nowhere else. Neither form makes sure that the call is a write |
+| B187's scenario | Stricter. The old case must now be recovered, and the loss is still checked |
+| `test_last_tag.py`, in ea230dd5 and 755ad501 | Stricter for drops. Two cases were lost and are back: a trial tag behind a gap, and an old writer that is about to merge. The latter now counts the commits too. One passing case became an expected failure, with the undoing of its fix |
+| The tests of `doctor` | That of a trial which is cut short no longer showed the cut, or the next run's clean-up. It does again. A catalog that silently drops tags is now noticed only on a table with an index, which is a cost of L81's fix |
+| `retagging.rs` | The refusal is W176's cost. A tag that no planner had seen was left out, and has its own test now |
+| H114's test and `test_engine_resets.py` | Stricter. Each keeps its assertions and gains some |
+| The history's `began_after_its_hold` | Too wide, since it excused a healthy node. It now needs a fault of that node, of the store or of all, when the batch began. It does not ask for one of the catalog, since a pause can leave a node as stale |
+| The planted bug `ForgetsStalls` | Weaker, since it included `OverlooksOwnQueue`. It is one bug again, and the bound of its third case fell from 265 to 240 ms. The p99 is 210 ms without it and 263 with it |
+| The lulls of B2's simulation | Weaker. In 48 further seeds the indexers now lose every race for half an hour. A planner that was made to give up after five minutes failed 44 of them |
+
+The test of B189, and new ones for the last changes for S44 and H73, were seen to fail with those fixes taken out.
 
 ## Full runs that failed
 

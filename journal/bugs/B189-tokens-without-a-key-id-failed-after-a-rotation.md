@@ -8,4 +8,4 @@
 
 **Fix.** They are also fetched for one that names none and that no key verifies. Such a token, if forged, now waits for that fetch, as one with an unknown key does.
 
-**Test.** `a_token_that_names_no_key_passes_at_once_after_a_rotation`. It was not run without the fix, but the tester's script was.
+**Test.** `a_token_that_names_no_key_passes_at_once_after_a_rotation`. It fails without the fix.

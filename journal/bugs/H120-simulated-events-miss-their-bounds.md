@@ -33,11 +33,11 @@ A node that has been cut off empties its line faster. At half of the peak, that 
 
 - **Doubling and halving.** Two of 32 schedules still have one slow second, and no failure. In both, a commit came within half a second of the stop of twelve nodes, and its version went ahead before the new segment's new owner had it.
   Queries read the store meanwhile. In one, the two nodes that had copied it before the stop were not on its route. Why the placement had lost them was not traced.
-- **An overload.** In the two worst of 24 schedules, one and two of 72 segments were copied because queries had missed them on a further node. Before these fixes, the worst copied about one more. This has no test that is expected to fail.
+- **An overload.** In the two worst of 24 schedules, one and two of 72 segments were copied because queries had missed them on a further node. Before these fixes, the worst copied about one more. `an_overload_copies_nothing_with_every_seed` is expected to fail.
 
 **Tests.** `such_a_restart_is_over_in_time_with_every_seed` in `crates/serving/tests/simulation/events.rs` failed before. `the_nodes_are_doubled_and_halved_without_one_with_every_seed` is expected to fail.
 `a_nodes_backlog_narrows_its_window_only_if_its_calls_meet_queues_too` is in `crates/serving/src/admission/tests.rs`.
 
 Two planted bugs did too little harm after these fixes and that for H121, and so were no longer caught.
 Without replicas, queries became slow but none failed, so `groups_of_replicas_bear_twice_the_load_of_the_nodes_that_a_table_needs` now forbids a slow second as well as a failure.
-`ForgetsStalls` gave a p99 of 263 ms, where the test wants over 265. It stands for a router that goes by its last few calls alone, so it now overlooks the node's own queue too.
+`ForgetsStalls` gave a p99 of 263 ms, where the test's bound was 265. That bound is now 240 ms, which the sound router must keep too.

@@ -20,4 +20,4 @@ With a window that began wide open, five tasks still failed in the first burst. 
 
 **Tests.** `test_an_indexer_sends_less_to_a_store_that_answers_too_late`, which was an expected failure before, and the unit tests of the window. Its case of delete files is still expected to fail.
 
-A model tester found that the first fix widened slowly wherever a read takes over a second, so that a commit took 70 s instead of 20. What the store's quickest read takes no longer counts as a wait. The same fault could make `test_clean_up_spares_what_a_long_task_has_written` time out.
+A model tester found that the first fix widened slowly wherever a read takes over a second, so that a commit took 70 s instead of 20. What the store's quickest read takes no longer counts as a wait. The same fault could make `test_clean_up_spares_what_a_long_task_has_written` time out. `the_window_doubles_with_each_round_trip_however_distant_the_store_is` shows it.

@@ -33,7 +33,9 @@ Seed 9052 still misses with some streams, and has not been traced.
 
 After these fixes, only about the first 3,500 of the 10,000 were run. Seed 2708 missed, which had passed before: one node held 2,174 calls, where 2,000 may be held. Its disks are small and one shrinks, as in 9052. It has not been traced.
 
-**Tests.** In `crates/serving/tests/simulation`, `most_queries_are_answered_while_small_disks_shrink` tries many streams and is expected to fail. Seeds 8169 and 9331 have no such test.
+**Tests.** In `crates/serving/tests/simulation`, `most_queries_are_answered_while_small_disks_shrink` tries many streams and is expected to fail. So are `no_node_holds_too_many_calls_while_a_small_disk_shrinks` and `the_p99_after_recovery_is_within_its_bound_on_small_disks`.
+The first of those has the cluster of seed 2708, which also misses with 11 of 60 other streams, by up to 3,368 calls. The second has that of 9331, which now passes with its own stream and misses with 6 of 1,000 others. Those were not traced.
+Seed 8169 has no such test. It now keeps its bounds, also with 21 other streams, though its p99 stays over 400 ms for 9 s after the overload.
 `a_small_cluster_with_small_disks_recovers_in_time` and `no_node_is_left_with_a_line_long_after_the_others` must pass. Both seeds of the latter failed without the fix.
 
-A model that checked this entry does not accept seed 8169 as a limit, since its arithmetic rests on a chosen floor of 16 queries. It also found the planted bug `ForgetsStalls` weaker than before, as that now includes another.
+A model that checked this entry does not accept seed 8169 as a limit, since its arithmetic rests on a chosen floor of 16 queries.

@@ -10,4 +10,4 @@
 
 **Test.** `test_a_root_must_itself_be_fit_for_the_chain`, which fails without the fix.
 
-The first fix counted the certificates that the server sent, and not those on the path, as a model tester found. Only that tester's script shows it.
+The first fix counted the certificates that the server sent, and not those on the path, as a model tester found. Two cases of `test_only_the_certificates_on_the_path_count_against_a_roots_limit` fail with that first fix.
