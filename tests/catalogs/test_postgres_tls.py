@@ -3,6 +3,7 @@
 import os
 import ssl
 import subprocess
+import uuid
 from pathlib import Path
 
 import psycopg2
@@ -362,3 +363,48 @@ def test_only_the_certificates_on_the_path_count_against_a_roots_limit(
     assert is_refused_by_libpq(database.uri("verify-full", rootcert="apex.crt")) == is_refused
     refusal = database.refusal("verify-full", rootcert="apex.crt")
     assert "certificate" in refusal if is_refused else refusal == ""
+
+
+UNSIGNING, CA = "keyUsage=digitalSignature", "basicConstraints=critical,CA:TRUE"
+
+
+@pytest.mark.parametrize(
+    ("root", "days", "middle", "trusted", "is_refused"),
+    [
+        (CA, 9, CA, "head mid", False),
+        (CA, 9, CA, "mid head", False),
+        (CA, 9, CA, "mid", True),
+        (CA, -1, CA, "head mid", True),
+        (f"{CA},pathlen:0", 9, CA, "head mid", True),
+        (f"{CA} {UNSIGNING}", 9, CA, "head", True),
+        (CA, 9, f"{CA} {UNSIGNING}", "head", True),
+        (CA, 9, f"{CA} {UNSIGNING}", "head mid", True),
+        (f"{CA} extendedKeyUsage=clientAuth", 9, CA, "head", True),
+        (f"{CA} 1.2.3.4=critical,ASN1:NULL", 9, CA, "head", True),
+        (f"{CA} certificatePolicies=critical,1.2.3.4", 9, CA, "head", False),
+        (f"{CA} nameConstraints=critical,permitted;DNS:localhost", 9, CA, "head mid", False),
+        (f"{CA} nameConstraints=critical,permitted;DNS:other", 9, CA, "head mid", True),
+    ],
+)
+def test_only_a_fit_root_ends_a_chain(database, root, days, middle, trusted, is_refused):
+    """S45. The server sends the intermediate unless the file has it beside its root."""
+    folder = database.folder
+    for name, extensions, signer in [
+        ("head", root, f"-key head.key -days {days}"),
+        ("mid", middle, "-CA head.crt -CAkey head.key"),
+    ]:
+        (folder / f"{name}.cnf").write_text(extensions.replace(" ", "\n"))
+        openssl(folder, f"req -new -nodes -subj /CN={name} -keyout {name}.key -out {name}.csr")
+        openssl(folder, f"x509 -req -in {name}.csr {signer} -extfile {name}.cnf -out {name}.crt")
+
+    def joined(*names):
+        return "".join((folder / f"{name}.crt").read_text() for name in names)
+
+    (folder / "bundle.crt").write_text(joined(*trusted.split()))
+    for issuing in [issue_version_3] if "nameConstraints" in root else [issue_version_3, issue]:
+        issuing(folder, own := uuid.uuid4().hex, "localhost", by="mid")
+        (folder / f"{own}.crt").write_text(joined(own) if " " in trusted else joined(own, "mid"))
+        database.serve(own)
+        assert is_refused_by_libpq(database.uri("verify-full", rootcert="bundle.crt")) == is_refused
+        refusal = database.refusal("verify-full", rootcert="bundle.crt")
+        assert "certificate" in refusal if is_refused else refusal == ""

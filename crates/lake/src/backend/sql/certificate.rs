@@ -23,6 +23,17 @@ const OTHER_NAMES: &[u8] = &[6, 3, 0x55, 0x1d, 0x11];
 const PURPOSES: &[u8] = &[6, 3, 0x55, 0x1d, 0x25];
 /// The identifier 1.3.6.1.5.5.7.3.1.
 const SERVER_PURPOSE: &[u8] = &[6, 8, 0x2b, 6, 1, 5, 5, 7, 3, 1];
+/// The identifier 2.5.29.30.
+const NAME_CONSTRAINTS: &[u8] = &[6, 3, 0x55, 0x1d, 0x1e];
+/// The identifiers 2.5.29.31 to 33, 36 and 54. libpq knows them, but checks no policies, nor lists of
+/// revoked certificates that it was not given.
+const IGNORED: [&[u8]; 5] = [
+    &[6, 3, 0x55, 0x1d, 31],
+    &[6, 3, 0x55, 0x1d, 32],
+    &[6, 3, 0x55, 0x1d, 33],
+    &[6, 3, 0x55, 0x1d, 36],
+    &[6, 3, 0x55, 0x1d, 54],
+];
 const TRUE: &[u8] = &[1, 1, 0xff];
 
 /// Its names and its key are in DER.
@@ -90,9 +101,10 @@ impl<'a> Certificate<'a> {
         Ok(self.extension(OTHER_NAMES)?.is_some())
     }
 
-    /// Whether it has a critical extension that nothing here checks.
+    /// Whether it has a critical extension that nothing here checks. The caller sees to name constraints.
     pub fn has_unknown_demands(&self) -> der::Result<bool> {
-        let known = [BASIC_CONSTRAINTS, KEY_USAGE, OTHER_NAMES, PURPOSES];
+        let known = [BASIC_CONSTRAINTS, KEY_USAGE, OTHER_NAMES, PURPOSES, NAME_CONSTRAINTS];
+        let known = [known, IGNORED].concat();
         let is_unknown =
             |it: &Vec<&[u8]>| matches!(it[..], [name, TRUE, _] if !known.contains(&name));
         Ok(self.extensions()?.iter().any(is_unknown))

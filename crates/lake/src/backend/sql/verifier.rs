@@ -36,9 +36,11 @@ pub struct Verifier {
 
 #[derive(Debug)]
 struct Trust {
-    /// Those of `sslrootcert`. The system's vouch for no certificate of version 1.
+    /// The roots of `sslrootcert`. The system's vouch for no certificate of version 1.
     authorities: Vec<CertificateDer<'static>>,
     of_later_versions: Vec<CertificateDer<'static>>,
+    /// The certificates that came with the roots. As in libpq, they count only as if the server had sent them.
+    intermediates: Vec<CertificateDer<'static>>,
     provider: Arc<CryptoProvider>,
     checks_name: bool,
 }
@@ -60,14 +62,12 @@ impl Trust {
         let is_unfit = |der: &[u8]| {
             parse(der).is_ok_and(|root| {
                 let below = path.iter().take_while(|it| it.issuer != root.subject).count();
-                root.is_authority() == Ok(false)
-                    || root.allows_below(below) == Ok(false)
-                    || !root.validity.contains(&now.as_secs())
+                !may_vouch(&root, below, now)
             })
         };
-        let may_vouch = self.of_later_versions.iter().filter(|&der| der == own || !is_unfit(der));
+        let fit = self.of_later_versions.iter().filter(|&der| der == own || !is_unfit(der));
         let mut roots = RootCertStore::empty();
-        roots.add_parsable_certificates(may_vouch.cloned());
+        roots.add_parsable_certificates(fit.cloned());
         WebPkiServerVerifier::builder_with_provider(roots.into(), self.provider.clone())
             .build()
             .map_err(|_| CertificateError::UnknownIssuer.into())
@@ -93,8 +93,14 @@ impl Verifier {
         if trusted.is_empty() {
             return Err(io::Error::other("no authority is trusted: `sslrootcert` must hold one"));
         }
-        let (authorities, provider) = (authorities.unwrap_or_default(), provider.clone());
-        let trust = Trust { authorities, of_later_versions: trusted, provider, checks_name };
+        let is_intermediate =
+            |der: &CertificateDer| parse(der).is_ok_and(|it| it.subject != it.issuer);
+        let (intermediates, roots): (Vec<_>, Vec<_>) =
+            trusted.into_iter().partition(is_intermediate);
+        let authorities = authorities.map(|_| roots.clone()).unwrap_or_default();
+        let provider = provider.clone();
+        let trust =
+            Trust { authorities, of_later_versions: roots, intermediates, provider, checks_name };
         Ok(Self { trust: Some(trust), algorithms })
     }
 
@@ -111,12 +117,7 @@ impl Verifier {
             let has_issued = |der: &&CertificateDer| {
                 let Ok(authority) = parse(der) else { return false };
                 authority.subject == below.issuer
-                    && authority.is_authority() == Ok(true)
-                    && authority.has_unknown_demands() == Ok(false)
-                    && authority.has_signing_key() == Ok(true)
-                    && authority.allows_below(between) == Ok(true)
-                    && authority.is_for_servers() == Ok(true)
-                    && authority.validity.contains(&now.as_secs())
+                    && may_vouch(&authority, between, now)
                     && anchor_from_trusted_cert(der).is_ok_and(|it| it.name_constraints.is_none())
                     && has_signed(&authority, below.signed, below.signature, self.algorithms.all)
             };
@@ -163,6 +164,12 @@ impl ServerCertVerifier for Verifier {
         use CertificateError::{NotValidForName, NotValidForNameContext};
         let Some(trust) = &self.trust else { return Ok(ServerCertVerified::assertion()) };
         let certificate = parse(der)?;
+        // `webpki` ignores the uses of keys.
+        let may_sign =
+            |der: &&CertificateDer| parse(der).is_ok_and(|it| it.has_signing_key() == Ok(true));
+        let chain: Vec<_> =
+            chain.iter().chain(&trust.intermediates).filter(may_sign).cloned().collect();
+        let chain = &chain[..];
         if certificate.is_version_1 {
             self.check_version_1(trust, (&certificate, chain), host, now)?;
             return Ok(ServerCertVerified::assertion());
@@ -239,6 +246,16 @@ pub fn verify_pinned_certificate(
         return Ok(ServerCertVerified::assertion());
     }
     verify_server_name(&der.try_into()?, host).map(|()| ServerCertVerified::assertion())
+}
+
+/// Whether an `authority` may vouch for a server now, with so many others `between` them.
+fn may_vouch(authority: &Certificate, between: usize, now: UnixTime) -> bool {
+    authority.is_authority() == Ok(true)
+        && authority.has_unknown_demands() == Ok(false)
+        && authority.has_signing_key() == Ok(true)
+        && authority.allows_below(between) == Ok(true)
+        && authority.is_for_servers() == Ok(true)
+        && authority.validity.contains(&now.as_secs())
 }
 
 fn parse(der: &[u8]) -> Result<Certificate<'_>, Error> {
