@@ -1,6 +1,7 @@
 """A bucket that is gone stops only what needs its files."""
 
 import pytest
+from changes import writer
 from harness import Lake, Refused, Service, eventually, frames
 from pyiceberg.table.update import SetLocationUpdate
 from test_confinement import with_policy
@@ -47,6 +48,21 @@ def test_an_index_is_dropped_although_the_tables_earlier_bucket_is_gone(lake):
         eventually(lambda: "not_found" in str(count(service)))
     lake.lakepin("index", "drop", NAME, "--purge")
     assert not list(lake.objects.rglob("_lakepin/*/*/objects/*"))
+
+
+def test_a_table_is_indexed_although_its_expired_history_lay_in_a_deleted_bucket(lake):
+    """H165."""
+    lake.environment["LAKEPIN_ALLOW_LOCATION"] = "s3://old"
+    table = lake.create_table(NAME, frames(0, 10), location="s3://old/frames")
+    table.append(frames(10, 10))
+    writer.expire(table)
+    lake.catalog.commit_table(table, (), (SetLocationUpdate(location="s3://lake/tables/frames"),))
+    table.refresh().overwrite(frames(0, 30))
+    writer.expire(table)
+    delete_the_old_bucket(lake)
+    with Service(lake, nodes=1) as service:
+        service.index(table, "--filter=frame_id")
+        assert count(service) == 30
 
 
 def test_an_index_in_a_missing_bucket_does_not_pass_for_none(lake):

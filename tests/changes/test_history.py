@@ -62,6 +62,48 @@ def test_at_least_outlasts_more_unseen_commits_than_a_metadata_log_holds(own_ser
         assert service.search(table, **at_least(ancestor), count=True)["count"] == 32
 
 
+@pytest.mark.parametrize("case", ["no version", "empty", "branch", "rollback"])
+def test_at_least_outlasts_many_unseen_commits_of_any_history(own_service, case):
+    """B218."""
+    service, short_log = own_service(nodes=1), {"write.metadata.previous-versions-max": "5"}
+    rows = frames(0, 10)[: 0 if case == "empty" else 10]
+    table = service.lake.create_table("robots.frames", rows, properties=short_log)
+    base, branch = table.metadata.current_snapshot_id, "side" if case == "branch" else "main"
+    if case != "no version":
+        service.index(table, "--filter=frame_id")
+    stop_indexer(service)
+    if case == "no version":
+        service.lake.lakepin("index", "create", "robots.frames", "--filter=frame_id")
+    if case == "branch":
+        table.refresh().manage_snapshots().create_branch(base, branch).commit()
+
+    def append(first):
+        table.refresh().append(frames(first, 1), branch=branch)
+        return table.refs()[branch].snapshot_id
+
+    retained, *expired, _ = map(append, range(20, 24))
+    writer.expire(table, *expired)
+    *_, last = map(append, range(24, 32))
+    for head in {"branch": [last], "rollback": [base, last]}.get(case, []):
+        roll_back(table, head)
+    service.start_indexer(0)
+    service.catch_up(table)
+    for ancestor in retained, expired[0]:
+        assert service.search(table, **at_least(ancestor), count=True)["count"] == len(rows) + 12
+
+
+def test_a_new_index_does_not_trace_the_history_from_before_it(own_service):
+    service, short_log = own_service(nodes=1), {"write.metadata.previous-versions-max": "5"}
+    table = service.lake.create_table("robots.frames", frames(0, 10), properties=short_log)
+    oldest = table.metadata_location.rpartition("/")[2]
+    for first in range(10, 20):
+        writer.append(table, frames(first, 1))
+        writer.expire(table)
+    service.lake.store("reset")
+    service.index(table, "--filter=frame_id")
+    assert not service.lake.store_stats(client="^indexer$", key=oldest)["requests"]
+
+
 def test_at_least_reads_its_own_write(service, table):
     for first in range(300, 400, 20):
         snapshot = writer.append(table, frames(first, 20))

@@ -84,10 +84,21 @@ impl Table {
         self.storage.preferring_own_credentials()
     }
 
-    /// An earlier state of this table, from a file that its metadata log names.
+    /// An earlier state of this table, from a file that its metadata log names. The file is missing
+    /// if the table has left its bucket, and that is gone.
     pub async fn earlier_metadata(&self, location: &str) -> Result<TableMetadata> {
-        Ok(parse(location, &self.storage.get_json(location).await?)?.0)
+        let has_left = bucket_of(location) != bucket_of(&self.metadata_location);
+        match self.storage.get_json(location).await {
+            Err(error @ Error::Store(_)) if has_left && error.is_out_of_reach() => {
+                Err(Error::Missing(location.to_owned()))
+            }
+            read => Ok(parse(location, &read?)?.0),
+        }
     }
+}
+
+fn bucket_of(location: &str) -> Option<&str> {
+    location.split_once("://")?.1.split('/').next()
 }
 
 /// Leaves out the metadata, whose properties may hold credentials.

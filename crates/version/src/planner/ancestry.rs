@@ -8,6 +8,7 @@ use itertools::Itertools;
 use lakepin_lake::Table;
 
 use crate::error::Result;
+use crate::index::Index;
 use crate::metadata::heads::{are_plainly_neighbours, has_moved_at};
 use crate::rules::lineage::Lineage;
 use crate::stored::history::{Reign, SnapshotLink};
@@ -16,13 +17,15 @@ use crate::stored::log::versions::Versions;
 
 const PARALLEL_METADATA_READS: usize = 8;
 
-/// Adds what `table` shows and `log` lacks to that, and to its `head`.
+/// Adds what `table` shows and `log` lacks to that, and to its `head`. The `index` is from before
+/// anything was noted for this publication.
 pub(crate) async fn record_ancestry(
     log: &mut Versions,
     head: &mut LogHead,
     table: &Table,
+    index: &Index,
 ) -> Result<()> {
-    let links = new_links(table, log).await?;
+    let links = new_links(index, table, log).await?;
     let side_links = new_side_links(table, log, &links);
     head.add_history(links, side_links, plain_reigns(table, log));
     log.follow(head);
@@ -60,13 +63,13 @@ fn plain_reigns(Table { metadata, .. }: &Table, log: &Versions) -> Vec<Reign> {
 }
 
 /// The snapshots that `main` has held and that `log` lacks, oldest first.
-async fn new_links(table: &Table, log: &Versions) -> Result<Vec<SnapshotLink>> {
+async fn new_links(index: &Index, table: &Table, log: &Versions) -> Result<Vec<SnapshotLink>> {
     let heads = |metadata: &TableMetadata| {
         let heads = metadata.history().iter().map(|entry| entry.snapshot_id);
         let heads = heads.chain(metadata.current_snapshot_id());
         heads.filter(|&id| metadata.snapshot_by_id(id).is_some()).collect()
     };
-    LinkSearch::new(log, |id| log.link(id).is_some()).run(table, heads).await
+    LinkSearch::new(index, log, |id| log.link(id).is_some()).run(table, heads).await
 }
 
 /// The links that the table shows by itself, and that neither `log` nor `new_links` has, oldest first.
@@ -81,25 +84,30 @@ fn new_side_links(table: &Table, log: &Versions, new_links: &[SnapshotLink]) -> 
 
 /// The lines that an expiry has cut before `log` had them, as far as earlier metadata files show them.
 /// They may be those of `main` too, which takes them up with the next publication.
-pub(crate) async fn cut_links(table: &Table, log: &Versions) -> Result<Vec<SnapshotLink>> {
+pub(crate) async fn cut_links(index: &Index, log: &Versions) -> Result<Vec<SnapshotLink>> {
+    let table = &index.table;
     let lineage = Lineage { table: &table.metadata, log };
-    let mut search = LinkSearch::new(log, |id| log.any_link(id).is_some());
+    let mut search = LinkSearch::new(index, log, |id| log.any_link(id).is_some());
     search.wanted.extend(lineage.unrecorded().filter(|it| lineage.is_cut(it)).map(|it| it.id));
     search.run(table, |_| Vec::new()).await
 }
 
 /// Follows snapshots back to those that are known.
 struct LinkSearch<'a, F> {
+    index: &'a Index,
     log: &'a Versions,
     is_known: F,
     found: HashMap<i64, (i64, SnapshotLink)>,
     /// Snapshots that are not known yet, or whose parents an earlier file may still name.
     wanted: Vec<i64>,
+    /// The found snapshots that are younger than the index, and their parents.
+    young: HashSet<i64>,
 }
 
 impl<'a, F: Fn(i64) -> bool> LinkSearch<'a, F> {
-    fn new(log: &'a Versions, is_known: F) -> Self {
-        Self { log, is_known, found: HashMap::new(), wanted: Vec::new() }
+    fn new(index: &'a Index, log: &'a Versions, is_known: F) -> Self {
+        let (found, wanted, young) = Default::default();
+        Self { index, log, is_known, found, wanted, young }
     }
 
     /// Those that expired unseen are looked for in the table's earlier metadata files, each of which may
@@ -110,8 +118,9 @@ impl<'a, F: Fn(i64) -> bool> LinkSearch<'a, F> {
         more: fn(&TableMetadata) -> Vec<i64>,
     ) -> Result<Vec<SnapshotLink>> {
         self.add(&table.metadata, more(&table.metadata));
-        // A file lists only the latest ones before it, and the indexers may have missed more.
-        let mut was_seen = self.log.has_no_links() || self.knows_head_of(&table.metadata);
+        // A file lists only the latest ones before it, and the indexers may have missed more. The
+        // search goes on only through what they have missed, since all files may be millions.
+        let mut was_seen = self.has_lost_its_links() || self.has_seen(&table.metadata);
         let (mut files, mut read) = (table.metadata.metadata_log().to_vec(), HashSet::new());
         while !files.is_empty() {
             let unread = std::mem::take(&mut files).into_iter().rev().map(|it| it.metadata_file);
@@ -122,9 +131,10 @@ impl<'a, F: Fn(i64) -> bool> LinkSearch<'a, F> {
                 match earlier.next().await {
                     Some(Ok(metadata)) => {
                         self.add(&metadata, more(&metadata));
-                        was_seen |= self.knows_head_of(&metadata);
-                        files =
-                            if was_seen { Vec::new() } else { metadata.metadata_log().to_vec() };
+                        was_seen |= self.has_seen(&metadata);
+                        let goes_on =
+                            !was_seen && self.wanted.iter().any(|id| self.young.contains(id));
+                        files = if goes_on { metadata.metadata_log().to_vec() } else { Vec::new() };
                     }
                     Some(Err(error)) if error.is_transient() => return Err(error.into()),
                     Some(Err(error)) => tracing::debug!(%error, "cannot read earlier metadata"),
@@ -137,14 +147,26 @@ impl<'a, F: Fn(i64) -> bool> LinkSearch<'a, F> {
         Ok(found.into_iter().map(|(_, link)| link).collect())
     }
 
-    fn knows_head_of(&self, metadata: &TableMetadata) -> bool {
+    /// Whether the log has no links although a snapshot has been indexed.
+    fn has_lost_its_links(&self) -> bool {
+        let has_served = !self.index.registration.notes.takeovers.is_empty();
+        self.log.has_no_links()
+            && self.index.state.current.map_or(has_served, |it| it.snapshot_id.is_some())
+    }
+
+    /// Its head alone does not tell: a branch may have gone on, or `main` may have come back to it.
+    fn has_seen(&self, metadata: &TableMetadata) -> bool {
+        let newest =
+            metadata.snapshots().max_by_key(|it| (it.sequence_number(), it.timestamp_ms()));
         metadata.current_snapshot_id().is_some_and(|head| self.log.link(head).is_some())
+            && newest.is_some_and(|it| self.log.any_link(it.snapshot_id()).is_some())
     }
 
     fn add(&mut self, metadata: &TableMetadata, more: Vec<i64>) {
         let mut open = std::mem::take(&mut self.wanted);
         open.extend(more);
-        let mut visited = HashSet::new();
+        let (mut visited, definition) = (HashSet::new(), self.index.latest());
+        let is_covered = definition.covers(metadata);
         while let Some(id) = open.pop() {
             let found = self.found.get(&id).map(|(_, link)| link);
             let is_settled = found.is_some_and(|link| !link.may_be_orphan());
@@ -156,6 +178,11 @@ impl<'a, F: Fn(i64) -> bool> LinkSearch<'a, F> {
                 Some(link) => {
                     self.found.insert(id, (snapshot.map_or(0, |it| it.timestamp_ms()), link));
                     open.extend(link.parent);
+                    if definition.first_snapshot() != Some(id)
+                        && snapshot.is_some_and(|it| is_covered(it))
+                    {
+                        self.young.extend(link.parent.into_iter().chain([id]));
+                    }
                     self.wanted.extend(link.may_be_orphan().then_some(id));
                 }
                 // The file is from before its commit, so it never had a parent.

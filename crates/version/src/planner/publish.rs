@@ -123,7 +123,7 @@ impl Publisher {
                 return Ok(base.state);
             }
             let unseen = unseen_heads(&table.metadata, &log);
-            record_ancestry(&mut log, &mut next.log, table).await?;
+            record_ancestry(&mut log, &mut next.log, table, &before).await?;
             if let Some(entry) = current {
                 let lineage = Lineage { table: &table.metadata, log: &log };
                 check_succession(&base, publication.replaces, entry, lineage)?;

@@ -100,7 +100,7 @@ impl Publisher {
             }
         }
         if !index.may_lag() {
-            self.record_history(&[], &cut_links(&index.table, &log).await?).await?;
+            self.record_history(&[], &cut_links(&index, &log).await?).await?;
         }
         passing.map_or(Ok(!doubts.is_empty()), |error| Err(error.into()))
     }
