@@ -5,13 +5,14 @@ import math
 import random
 import re
 
+import duckdb
 import numpy as np
 import pyarrow as pa
 import pyarrow.csv
 import pyarrow.parquet as pq
 import pytest
 from changes import writer
-from harness import FRAME_INDEX, Oracle, Refused, frames, known_bug
+from harness import FRAME_INDEX, Oracle, Refused, frames
 from harness.oracle import same
 from harness.typed import FLAGS, database_of, typed_rows
 from pyiceberg.types import DoubleType
@@ -131,7 +132,6 @@ def test_an_aggregate_may_have_as_many_patterns_as_a_filter(service, clips):
     assert found["values"]["n"] == service.search(clips, filter=likes, count=True)["count"] > 0
 
 
-@known_bug("B211")
 def test_groups_by_two_lists_cost_no_more_than_their_rows(lake, service):
     tags = pa.array([[n] for n in range(60_000)])
     table = lake.create_table(
@@ -140,6 +140,30 @@ def test_groups_by_two_lists_cost_no_more_than_their_rows(lake, service):
     service.index(table, "--filter=a,b,id")
     request = {"filter": "id < 10000", "group_by": ["a", "b"], "aggregates": {"n": "min(id)"}}
     assert len(service.search(table, **request, deadline_ms=2000)["aggregates"]) == 10_000
+
+
+def test_groups_by_lists_of_many_values_equal_duckdb(lake, service):
+    """B211. Most groups are small, and the one of 0 is large."""
+    rng, ids = random.Random(1), range(1500)
+
+    def tags():
+        some = [rng.choice([0, rng.randrange(400)]) for _ in range(rng.randrange(4))]
+        return None if rng.random() < 0.1 else some
+
+    rows = pa.table({"id": ids} | {name: [tags() for _ in ids] for name in "abc"})
+    table = lake.create_table("robots.many_tags", rows)
+    service.index(table, "--filter=a,b,c,id")
+    database = duckdb.connect()
+    database.register("tagged", rows)
+    for keys in (["a", "b"], ["c", "a", "b"], ["b", "id % 7", "c"]):
+        source = "(FROM tagged WHERE id % 5 > 0)"
+        for it in filter(str.isalpha, keys):
+            element = f"unnest(coalesce(list_distinct({it}), [NULL]))"
+            source = f"(SELECT * EXCLUDE {it}, {element} AS {it} FROM {source})"
+        for values in ({"n": "count(*)", "late": "sum((id > 700))"}, {"total": "sum(id)"}):
+            request = {"group_by": keys, "aggregates": values}
+            answer = service.search(table, **request, filter="id % 5 > 0", limit=0)
+            check(database, source, request, answer)
 
 
 def test_a_count_needs_no_star(service, table):

@@ -16,7 +16,7 @@ use super::part::FilterPart;
 use crate::RowSet;
 
 /// A row has one value of an expression that has more, and so a set for each would cost too much.
-const MOST_SETS: usize = 64;
+pub(super) const MOST_SETS: usize = 64;
 pub(super) const WORD_ROWS: u32 = u64::BITS;
 /// Runs are short if they have fewer rows than this on average.
 const SHORT_RUN_ROWS: u32 = 8;

@@ -9,13 +9,14 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use foldhash::fast::RandomState;
 use indexmap::IndexSet;
-use itertools::{Itertools, izip};
+use itertools::{Either, Itertools, izip};
 use lakepin_blocks::{ObjectId, Reads, Result, all, go_on};
 use multiversion::multiversion;
 
 use super::by_code::ByCode;
-use super::by_row::{Sets, ValueRuns, WORD_ROWS};
+use super::by_row::{MOST_SETS, Sets, ValueRuns, WORD_ROWS};
 use super::expression::Expression;
+use super::inversion::Inversion;
 use super::key::{Key, KeyRef};
 use super::measuring::{Gauge, GroupedRows, MeasureSource};
 use super::numbered::Numbered;
@@ -103,6 +104,8 @@ impl Grouping {
         let (key, zeros, keys) = (vec![0; self.by.len()], self.zeros(), Vec::new());
         let mut splitter = Splitter {
             rows,
+            among,
+            scans: self.by.iter().map(|_| Scans::default()).collect(),
             gauges,
             zeros,
             ranked,
@@ -208,8 +211,19 @@ impl<'a> RankMeaning<'a> {
     }
 }
 
+/// How the values in one part of a key have been gone through for small groups.
+#[derive(Default)]
+struct Scans {
+    intersections: usize,
+    /// Those of an inversion, once they are counted.
+    entries: Option<usize>,
+    inversion: Option<Inversion>,
+}
+
 struct Splitter<'a, 'r> {
     rows: u32,
+    among: &'a RowSet,
+    scans: Vec<Scans>,
     gauges: Vec<Gauge>,
     zeros: Vec<Total>,
     ranked: Vec<RankMeaning<'a>>,
@@ -239,7 +253,8 @@ impl<'a> Splitter<'a, '_> {
             [] => self.split_by_runs(rows, by_runs),
             [last] if only_counts && by_runs.is_empty() => self.count_by(rows, *last),
             [(at, sets), others @ ..] => {
-                (0..).zip(&sets.values).try_for_each(|(rank, (_, set))| {
+                self.ranks_to_try(rows, (*at, sets))?.try_for_each(|rank| {
+                    let (_, set) = &sets.values[rank as usize];
                     if !self.goes_on(rows)? {
                         return Ok(());
                     }
@@ -250,11 +265,49 @@ impl<'a> Splitter<'a, '_> {
         }
     }
 
+    /// The ranks of all values that `rows` have, and perhaps of others, ascending. Lists are inverted once
+    /// small groups have cost as much as that does.
+    fn ranks_to_try(
+        &mut self,
+        rows: &RowSet,
+        (at, sets): BySets,
+    ) -> Result<impl Iterator<Item = u32> + use<>> {
+        let values = sets.values.len();
+        let all = Ok(Either::Left(0..values as u32));
+        if values <= MOST_SETS || values <= rows.len() as usize {
+            return all;
+        }
+        let scans = &mut self.scans[at];
+        let spent = scans.intersections;
+        scans.intersections += values;
+        let entries = match scans.entries {
+            Some(entries) => entries,
+            None if spent == 0 => return all,
+            None => *scans.entries.insert(Inversion::entries(sets, self.among)?),
+        };
+        let entries_of_group = rows.len() as usize * entries.div_ceil(self.among.len() as usize);
+        if spent < entries || values <= entries_of_group {
+            return all;
+        }
+        if scans.inversion.is_none() {
+            self.held_bytes += Inversion::BYTES_AN_ENTRY * entries;
+            if !self.is_covered() {
+                return Ok(Either::Left(0..0));
+            }
+        }
+        let inversion = match &mut self.scans[at].inversion {
+            Some(inversion) => inversion,
+            none => none.insert(Inversion::new(sets, self.among, entries)?),
+        };
+        Ok(Either::Right(inversion.ranks_of(rows)?.into_iter()))
+    }
+
     /// To count, it need not make each group's set.
     fn count_by(&mut self, rows: &RowSet, (at, sets): BySets<'a>) -> Result<()> {
         let passing = self.gauges.iter().map(|gauge| Some(rows.and(gauge.among.as_ref()?)));
         let passing = passing.collect_vec();
-        for (rank, (_, set)) in (0..).zip(&sets.values) {
+        for rank in self.ranks_to_try(rows, (at, sets))? {
+            let (_, set) = &sets.values[rank as usize];
             let all @ 1.. = (if self.goes_on(rows)? { rows.and_len(set) } else { 0 }) else {
                 continue;
             };

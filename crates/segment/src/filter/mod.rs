@@ -16,6 +16,7 @@ mod expression;
 mod facets;
 mod float_sum;
 mod grouping;
+mod inversion;
 mod iso;
 mod key;
 mod key_list;
