@@ -8,9 +8,10 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from changes import writer
+from changes.catalogs import stop
 from changes.checks import EVERY_ROW, check, check_exact, index_status, outcome, path_of, refusal
 from changes.stages import where
-from harness import eventually, known_bug
+from harness import Refused, eventually
 from harness.trips import BY_BIN, TRIP_INDEX, sorted_anew, trips
 from pyiceberg.manifest import DataFile, DataFileContent, FileFormat
 from pyiceberg.typedef import Record
@@ -268,7 +269,6 @@ def test_a_new_column_is_not_taken_for_null_where_an_imported_file_has_its_id(la
     assert len(service.search(table, node=0, **nearest)["hits"]) == 2
 
 
-@known_bug("H137")
 def test_an_imported_column_that_comes_back_with_another_type_stops_nothing_else(own_service):
     service, rows = own_service(nodes=1), labelled(["a", "b"])
     table = service.lake.create_table("robots.frames", rows[:0])
@@ -284,3 +284,87 @@ def test_an_imported_column_that_comes_back_with_another_type_stops_nothing_else
         )
     }
     assert outcome(service, table, select=["frame_id"], snapshot=head, deadline_ms=10_000) == "ok"
+
+
+def retyped(service, new_type, *flags):
+    """An indexed table whose imported `label` has come back with another type, and that file."""
+    rows = labelled(["a", "b"])
+    table = service.lake.create_table("robots.frames", rows[:0])
+    table.add_files([file := write_plain(service.lake, table, rows)])
+    service.index(table, *flags)
+    table.refresh().update_schema().delete_column("label").commit()
+    table.update_schema().add_column("label", new_type).commit()
+    return table, file
+
+
+def append_label(table, frame_id, label):
+    rows = pa.table({"frame_id": [frame_id], "label": [label]}, table.schema().as_arrow())
+    return str(writer.append(table, rows))
+
+
+@pytest.mark.parametrize("remedy", ["delete", "mapping"])
+def test_a_column_that_cannot_be_read_is_refused_until_it_can(own_service, remedy):
+    """H137."""
+    service = own_service(nodes=1)
+    table, file = retyped(service, FloatType(), "--filter=frame_id,label")
+    with_file = append_label(table, 2, 1.5)
+    service.catch_up(table)
+    ids = {"select": ["frame_id"], "count": True}
+    assert service.search(table, filter="frame_id > 0", **ids)["count"] == 2
+    assert outcome(service, table, filter="label IS NULL", **ids) == "bad_request"
+    status = index_status(service.lake, table)
+    assert status["error"] is None and "label is not indexed" in status["warnings"][0]
+
+    if remedy == "delete":
+        writer.commit(table, remove={file})
+    else:
+        set_mapping(table, ["frame_id"])
+    eventually(lambda: outcome(service, table, filter="label = 1.5", **ids) == "ok")
+    assert service.search(table, filter="label = 1.5", **ids)["count"] == 1
+    nulls = service.search(table, filter="label IS NULL", **ids)["count"]
+    assert nulls == (0 if remedy == "delete" else 2)
+    assert not index_status(service.lake, table)["warnings"]
+
+    table.refresh().manage_snapshots().set_current_snapshot(int(with_file)).commit()
+    service.catch_up(table)
+    assert service.search(table, **ids)["count"] == 3
+
+
+def test_skipped_snapshots_go_without_a_column_only_if_they_cannot_read_it(own_service):
+    """H137."""
+    service = own_service(nodes=1)
+    table, file = retyped(service, ListType(9, StringType(), False), "--filter=frame_id,label")
+    service.catch_up(table)
+    stop(service.indexers[0])
+    # An indexer goes past so many in one step.
+    snapshots = [append_label(table, frame_id, ["c"]) for frame_id in range(2, 20)]
+    without_file = {"exact": str(writer.commit(table, remove={file}))}
+    import_file(service.lake, table, labelled(["a", "b"]))
+    append_label(table, 20, ["c"])
+    service.start_indexer(0)
+    service.catch_up(table)
+
+    def count(snapshot, sql):
+        request = {"select": ["frame_id"], "count": True, "snapshot": snapshot, "filter": sql}
+        eventually(lambda: outcome(service, table, **request) != "index_behind")
+        return service.search(table, **request)["count"]
+
+    assert count({"exact": snapshots[5]}, "frame_id >= 0") == 8
+    assert count(without_file, "label IS NOT NULL") == 18
+    with pytest.raises(Refused, match="not a filter column"):
+        count({"exact": snapshots[6]}, "label IS NULL")
+    service.lake.lakepin("verify", "robots.frames")
+    service.lake.lakepin("index", "alter", "robots.frames", "--remove=label", "--wait")
+    assert not index_status(service.lake, table)["warnings"]
+
+
+def test_one_unfit_file_does_not_cost_a_column_the_index_that_it_has(own_service):
+    """H137."""
+    service = own_service(nodes=1)
+    table, file = retyped(service, FloatType(), "--filter=frame_id,label")
+    writer.commit(table, remove={file})
+    append_label(table, 2, 1.5)
+    service.catch_up(table)
+    eventually(lambda: outcome(service, table, filter="label = 1.5") == "ok")
+    import_file(service.lake, table, labelled(["a", "b"]))
+    assert "does not fit" in eventually(lambda: index_status(service.lake, table)["error"])

@@ -1,5 +1,7 @@
 //! Why indexing stops, sorted by what the planner does about it.
 
+use std::sync::Arc;
+
 use lakepin_blocks::Error as BlocksError;
 use lakepin_lake::Error as LakeError;
 use lakepin_pages::Error as PagesError;
@@ -12,6 +14,9 @@ pub enum Error {
     /// The table cannot be indexed correctly as it is.
     #[error("{0}")]
     Refused(String),
+    /// The same, because of one column.
+    #[error("{}", .0.message)]
+    Mistyped(Misfit),
     /// The store or the catalog failed, or a file is gone. It may pass by itself.
     #[error("{0}")]
     Unavailable(String),
@@ -26,7 +31,20 @@ pub enum Error {
     Bug(String),
 }
 
+/// A column of a data file whose values the table's type cannot stand for.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Misfit {
+    pub(crate) file: Arc<str>,
+    pub(crate) field: i32,
+    message: String,
+}
+
 impl Error {
+    /// Whether no other try or indexer would do better, so that it belongs in the index's state.
+    pub(crate) fn is_lasting(&self) -> bool {
+        matches!(self, Self::Refused(_) | Self::Mistyped(_) | Self::Bug(_))
+    }
+
     /// Names the data file that a refusal is about.
     pub(crate) fn in_file(self, location: &str) -> Self {
         match self {
@@ -53,6 +71,9 @@ impl From<LakeError> for Error {
 impl From<PagesError> for Error {
     fn from(error: PagesError) -> Self {
         match error {
+            PagesError::Mistyped { ref file, field: Some(field), .. } => {
+                Self::Mistyped(Misfit { file: file.clone(), field, message: error.to_string() })
+            }
             PagesError::Corrupt { .. } | PagesError::Mistyped { .. } | PagesError::Invalid(_) => {
                 Self::Refused(error.to_string())
             }

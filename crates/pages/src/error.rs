@@ -41,6 +41,8 @@ pub enum Error {
     Mistyped {
         /// The file's location.
         file: Arc<str>,
+        /// The projected field, if it is known.
+        field: Option<i32>,
         /// What does not fit.
         cause: String,
     },
@@ -56,7 +58,7 @@ pub type Result<T> = std::result::Result<T, Error>;
 #[derive(Debug, Clone)]
 pub(crate) enum Fault {
     Malformed(String),
-    Mistyped(String),
+    Mistyped(String, Option<i32>),
     Read(Error),
 }
 
@@ -68,7 +70,15 @@ impl Fault {
     }
 
     pub fn mistyped(cause: impl Display) -> Self {
-        Self::Mistyped(cause.to_string())
+        Self::Mistyped(cause.to_string(), None)
+    }
+
+    /// Names the projected field whose values do not fit.
+    pub fn in_field(self, field: i32) -> Self {
+        match self {
+            Self::Mistyped(cause, _) => Self::Mistyped(cause, Some(field)),
+            other => other,
+        }
     }
 
     pub fn truncated() -> Self {
@@ -78,7 +88,7 @@ impl Fault {
     pub fn in_file(self, file: &Arc<str>) -> Error {
         match self {
             Self::Malformed(cause) => Error::Corrupt { file: file.clone(), cause },
-            Self::Mistyped(cause) => Error::Mistyped { file: file.clone(), cause },
+            Self::Mistyped(cause, field) => Error::Mistyped { file: file.clone(), field, cause },
             Self::Read(error) => error,
         }
     }

@@ -16,9 +16,9 @@ use super::base::{Base, VersionTarget};
 use super::load::{VersionLoader, sound_root};
 use super::serve::{Handover, record};
 use super::widener::{Widener, base_for_head};
+use crate::Result;
 use crate::demand::Urgency;
 use crate::plan::shape::AppliedDefinition;
-use crate::{Error, Result};
 
 /// The new definition takes over once catching up with the head took no longer than this, which is
 /// then about the most that freshness suffers.
@@ -71,9 +71,7 @@ impl Alterer<'_> {
                 Err(error) => {
                     tracing::warn!(%error, "cannot build the altered index");
                     // An error of the served definition matters more, and there is room for one.
-                    if matches!(error, Error::Refused(_) | Error::Bug(_))
-                        && self.loader.site().state().error.is_none()
-                    {
+                    if error.is_lasting() && self.loader.site().state().error.is_none() {
                         record(self.publisher, definition.id, &error).await;
                     }
                 }

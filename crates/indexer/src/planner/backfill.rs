@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::base::{Base, VersionTarget};
 use super::damage::SpoiledRoots;
+use super::left_out::LeftOut;
 use super::load::{VersionLoader, sound_header};
 use super::publish::Older;
 use super::version::Sealed;
@@ -32,7 +33,8 @@ const ROUND_PAUSE: Duration = Duration::from_millis(500);
 const IDLE_PAUSE: Duration = Duration::from_secs(5);
 /// A round hands in what it has once it has taken this long.
 const ROUND_TIME: Duration = Duration::from_secs(5);
-/// How long a snapshot that could not be indexed is left alone, unless a query asks for it.
+/// How long a snapshot that could not be indexed is left alone, unless a query asks for it or more
+/// damage is found.
 const RETRY_PAUSE: Duration = Duration::from_secs(60);
 
 /// Builds the versions of snapshots before the head.
@@ -45,6 +47,7 @@ pub struct Backfiller<'a> {
     failed_at: HashMap<i64, Instant>,
     /// The roots whose columns have been compared with their snapshots'.
     checked: HashSet<ObjectId>,
+    left_out: LeftOut,
 }
 
 impl<'a> Backfiller<'a> {
@@ -54,8 +57,8 @@ impl<'a> Backfiller<'a> {
         spoiled_roots: &'a SpoiledRoots,
         output: mpsc::Sender<Older>,
     ) -> Self {
-        let (failed_at, checked) = Default::default();
-        Self { site: loader.site(), loader, spoiled_roots, output, failed_at, checked }
+        let (failed_at, checked, left_out) = Default::default();
+        Self { site: loader.site(), loader, spoiled_roots, output, failed_at, checked, left_out }
     }
 
     /// Builds missing versions, each from the cheaper of its neighbours. Those that a query has
@@ -63,6 +66,7 @@ impl<'a> Backfiller<'a> {
     pub async fn run(mut self) -> Infallible {
         let mut tables = self.site.table.subscribe();
         tables.mark_changed();
+        let mut damaged = self.site.damaged.subscribe();
         loop {
             sleep(ROUND_PAUSE).await;
             let mut listings = self.site.listing.subscribe();
@@ -73,6 +77,11 @@ impl<'a> Backfiller<'a> {
             let asked_for = self.asked_for();
             let pause = |id: &i64| if asked_for.contains(id) { IDLE_PAUSE } else { RETRY_PAUSE };
             self.failed_at.retain(|id, at| at.elapsed() < pause(id));
+            // A try may have failed on an object that the next one knows to avoid, whoever has found it.
+            if damaged.has_changed().unwrap_or(false) {
+                damaged.mark_unchanged();
+                self.failed_at.clear();
+            }
             if let Err(error) = self.backfill_round().await {
                 tracing::warn!(%error, "cannot look for snapshots that lack a version");
             }
@@ -141,7 +150,7 @@ impl<'a> Backfiller<'a> {
             });
             let later = whole.get(later).copied().unwrap_or(current);
             let neighbours = (last.clone(), later, &versions);
-            match self.backfill_one(table, wanted, neighbours).await {
+            match self.backfill_what_fits(table, wanted, neighbours).await {
                 Ok(mut base) => {
                     tracing::debug!(snapshot = snapshot.snapshot_id(), "built a skipped snapshot");
                     let sealed = base.version.seal(std::mem::take(&mut base.batches));
@@ -192,6 +201,31 @@ impl<'a> Backfiller<'a> {
         Ok(())
     }
 
+    /// Builds a version without just those columns that its own files make it leave out.
+    async fn backfill_what_fits(
+        &mut self,
+        table: &Table,
+        (snapshot, lacking, replaced): (&SnapshotRef, Lacking<'_>, Option<VersionEntry>),
+        neighbours: (Option<Base>, VersionEntry, &Versions),
+    ) -> Result<Base> {
+        let mut are_its_own = false;
+        loop {
+            let definition = &self.left_out.applied_to(table, lacking.definition);
+            let Lacking { snapshot_id, schema_id, .. } = lacking;
+            let wanted = (snapshot, Lacking { snapshot_id, definition, schema_id }, replaced);
+            match Box::pin(self.backfill_one(table, wanted, neighbours.clone())).await {
+                Ok(base) => {
+                    if are_its_own || !self.left_out.may_fit(&base.version.contents).await? {
+                        return Ok(base);
+                    }
+                    (self.left_out, are_its_own) = (LeftOut::default(), true);
+                }
+                Err(error) if self.left_out.learn_from(&error, definition) => {}
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
     async fn backfill_one(
         &self,
         table: &Table,
@@ -237,7 +271,9 @@ impl<'a> Backfiller<'a> {
             Some(build(wide, at_hand).await?)
         };
         let base = build(served, at_hand).await?;
-        if base.version.root.lacks_any(schema, &as_written.columns) {
+        // `note_narrowed` does not know what is left out, and would have it built again and again.
+        let wanted = definition.without_heirs(Vec::new()).columns_in(&table.metadata, schema);
+        if base.version.root.lacks_any(schema, &wanted) {
             return build(as_written, Some(base)).await;
         }
         Ok(base)

@@ -24,6 +24,7 @@ mod dimensions;
 mod first;
 mod herald;
 mod keys;
+mod left_out;
 mod lists;
 mod load;
 mod masks;

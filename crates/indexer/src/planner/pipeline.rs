@@ -23,6 +23,7 @@ use super::course::{Course, End, Leg, Stop};
 use super::coverer::Coverer;
 use super::herald::Herald;
 use super::keys::{KeyIndex, KeyMerger, KeyReader};
+use super::left_out::LeftOut;
 use super::load::VersionLoader;
 use super::merger::Merger;
 use super::registrar::Registrar;
@@ -62,6 +63,8 @@ pub struct Pipeline {
     pub definition: Definition,
     /// How rows are read and indexed. The pipeline ends when the table no longer agrees.
     pub shape: Arc<AppliedDefinition>,
+    /// The columns that those two lack. It also ends once a commit may have made one of them fit.
+    pub left_out: LeftOut,
     /// Whether to begin with a transition for each snapshot since the base, as the last planner
     /// did. Its tasks are then asked for again, and many have outcomes. Otherwise one transition
     /// goes to the head, past any snapshot that cannot be indexed.
@@ -194,6 +197,7 @@ impl Pipeline {
         let (mut registrar, mut roster) = (Registrar::default(), Arc::<Roster>::default());
         let (mut tidier, mut key_reader) = (Tidier::default(), KeyReader::default());
         let (mut next_round, mut was_head) = (None, false);
+        let mut checked = self.loader.site().state().current.and_then(|it| it.snapshot_id);
         let tasks = |version: &PlannedVersion, urgency| {
             self.loader.dispatcher.tasks(
                 &self.shape,
@@ -271,6 +275,12 @@ impl Pipeline {
                 latest.send_replace(version.contents.clone());
                 self.loader.go_on_from(version.contents.clone());
                 self.loader.dispatcher.segments.keep_only(&version.contents.segments);
+            }
+            if was_head && checked != version.root.snapshot_id() {
+                checked = version.root.snapshot_id();
+                if self.left_out.may_fit(&version.contents).await? {
+                    return Ok(());
+                }
             }
             if next_round.is_none() {
                 roster = Arc::new(version.roster(&roster));

@@ -6,14 +6,15 @@ use std::time::Duration;
 
 use lakepin_blocks::ObjectId;
 use lakepin_lake::Table;
-use lakepin_version::{Definition, IndexerError, Publisher};
+use lakepin_version::{Definition, Index, IndexerError, Publisher, Root, Versions};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
 use super::Backoff;
 use super::base::{Base, VersionTarget};
 use super::herald::Herald;
-use super::load::VersionLoader;
+use super::left_out::LeftOut;
+use super::load::{VersionLoader, sound_header};
 use super::pipeline::Pipeline;
 use super::publish::{Older, Releaser};
 use super::widener::base_for_head;
@@ -53,11 +54,12 @@ impl HeadFollower<'_> {
         let served = || site.state().current;
         let (mut backoff, mut handover) = (Backoff::default(), None);
         let (mut is_first_try, mut failing_since) = (true, None);
+        let mut left_out = LeftOut::default();
         loop {
             let resumes = std::mem::take(&mut is_first_try);
             let (before, mut damaged) = (served(), site.damaged.subscribe());
             let result = tokio::select! {
-                result = self.serve_once(handover.take(), resumes) => result,
+                result = self.serve_once(handover.take(), resumes, &mut left_out) => result,
                 _ = damaged.changed() => continue,
                 Some(next) = handovers.recv() => {
                     handover = Some(next);
@@ -67,7 +69,16 @@ impl HeadFollower<'_> {
             if result.is_ok() || served() != before {
                 (backoff, failing_since) = (Backoff::default(), None);
             }
-            let Err(error) = result else { continue };
+            let Err(error) = result else {
+                left_out = LeftOut::default();
+                continue;
+            };
+            if let Error::Mistyped(misfit) = &error
+                && Box::pin(is_indexed(site, misfit.field)).await == Ok(false)
+                && left_out.learn_from(&error, site.index().definition())
+            {
+                continue;
+            }
             let steps_down = matches!(error, Error::Unavailable(_) | Error::Scratch(_))
                 && (failing_since.get_or_insert_with(Instant::now).elapsed() >= LONGEST_FAILING
                     || backoff.failures >= MOST_FAILURES);
@@ -81,19 +92,24 @@ impl HeadFollower<'_> {
             if steps_down {
                 return note_stepping_down(site, self.publisher, definition, &error).await;
             }
-            if matches!(error, Error::Refused(_) | Error::Bug(_)) {
+            if error.is_lasting() {
                 record(self.publisher, definition, &error).await;
             }
             backoff.wait().await;
         }
     }
 
-    async fn serve_once(&mut self, handover: Option<Handover>, resumes: bool) -> Result<()> {
+    async fn serve_once(
+        &mut self,
+        handover: Option<Handover>,
+        resumes: bool,
+        left_out: &mut LeftOut,
+    ) -> Result<()> {
         let (loader, site) = (self.loader.clone(), self.loader.site());
         let index = site.refresh().await?;
         let definition = handover.as_ref().map_or(index.definition(), |new| &new.definition);
-        let (at_hand, definition) =
-            (handover.as_ref().map(|new| new.base.clone()), definition.clone());
+        let definition = left_out.applied_to(&index.table, definition);
+        let (at_hand, left_out) = (handover.as_ref().map(|new| new.base.clone()), left_out.clone());
         let _in_use = handover.map(|new| new._in_use);
         let id = definition.id;
         let mut tables = site.table.subscribe();
@@ -103,7 +119,9 @@ impl HeadFollower<'_> {
             let target = VersionTarget::head(&index.table, &definition).await?;
             let base = base_for_head(&loader, &target, at_hand, Urgency::Fresh).await?;
             let (shape, herald) = (target.shape, herald.clone());
-            Pipeline { loader, definition, shape, resumes, output, herald }.run(base).await
+            Pipeline { loader, definition, shape, left_out, resumes, output, herald }
+                .run(base)
+                .await
         };
         // What was built before an error is still published.
         let build = async { Ok(build.await) };
@@ -114,6 +132,17 @@ impl HeadFollower<'_> {
             _ = async { tables.wait_for(is_replaced).await.map(drop) } => Ok(()),
         }
     }
+}
+
+/// Whether the head's version has `field`, or else the served one. One new file must not cost a column
+/// the index that it has, which can take hours to build again.
+async fn is_indexed(site: &Site, field: i32) -> Result<bool> {
+    let Index { table, mut state, .. } = site.index();
+    let versions = Versions::load_what_is_left(&mut state, &site.store).await?;
+    let own = table.metadata.current_snapshot_id().and_then(|id| versions.entry(id));
+    let Some(entry) = own.or(state.current) else { return Ok(false) };
+    let root = sound_header::<Root>(site, entry.root).await?;
+    Ok(root.is_some_and(|root| root.columns.fields().contains(&field)))
 }
 
 /// Returns when this machine's temporary folder keeps failing.

@@ -104,6 +104,27 @@ async fn each_kind_of_corrupt_object_is_rebuilt_in_every_version_once_reported()
     tokio::join!(corrupt_each_kind(false), corrupt_each_kind(true));
 }
 
+/// B210. The repair stumbles over the list, and a failed try is otherwise followed by a minute's pause.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_repair_that_finds_more_damage_is_tried_again_at_once() {
+    let lake = Lake::new().await;
+    let (mut writer, _indexer) = (lake.table("t").await, lake.indexer().await);
+    writer.append(0..10).await;
+    let older = writer.checked_head().await.segments.remove(0);
+    writer.commit(|_| false, vec![Content::Data((10..20).map(Row::new).collect())]).await;
+    writer.checked_head().await;
+    let Index { store, state, .. } = Index::of(&lake.catalog, &writer.name).await;
+    for object in [older.files.unwrap().object, older.segment] {
+        let mut bytes = store.get_whole(object.id).await.unwrap().to_vec();
+        bytes[1] ^= 1;
+        store.put(object.id, bytes.into()).await.unwrap();
+    }
+    report_damage(&store, &state, older.segment.id).await.unwrap();
+    let repair = eventually("a repair", async || is_repaired(&writer, older.segment).await);
+    tokio::time::timeout(Duration::from_secs(59), repair).await.expect("no pause");
+    writer.check_history().await;
+}
+
 async fn corrupt_each_kind(is_paged: bool) {
     let mut lake = Lake::new().await;
     lake.config.files_in_memory = is_paged.then_some(1);

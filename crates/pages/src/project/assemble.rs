@@ -30,7 +30,8 @@ impl ProjectionPlan {
         let slots = cells.into_iter().map(|cells| (cells.runs, cells.values.into())).collect();
         let assembler = Assembler { slots, facts };
         let column = |(id, source): &(i32, FieldSource)| {
-            let array = assembler.array(source, ListDepth::default(), positions.len())?;
+            let array = assembler.array(source, ListDepth::default(), positions.len());
+            let array = array.map_err(|fault| fault.in_field(*id))?;
             Ok(inherit_lineage(*id, array, facts, positions.clone()))
         };
         self.columns.iter().map(column).collect()
@@ -91,7 +92,7 @@ impl Assembler<'_> {
                     let in_column = |cause| format!("in column {name}, {cause}");
                     match fault {
                         Fault::Malformed(cause) => Fault::Malformed(in_column(cause)),
-                        Fault::Mistyped(cause) => Fault::Mistyped(in_column(cause)),
+                        Fault::Mistyped(cause, field) => Fault::Mistyped(in_column(cause), field),
                         other => other,
                     }
                 })

@@ -58,7 +58,8 @@ impl ProjectionPlan {
         let mut binder = Binder { wanted, schema, leaves: Vec::new() };
         let mut columns = Vec::new();
         for (target, column) in wanted.targets.iter().zip(wanted.schema.fields()) {
-            columns.push((target.id(), binder.column(target, 0, None, column.data_type())?));
+            let source = binder.column(target, 0, None, column.data_type());
+            columns.push((target.id(), source.map_err(|fault| fault.in_field(target.id()))?));
         }
         Ok(Self { leaves: binder.leaves, columns })
     }

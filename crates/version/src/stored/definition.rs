@@ -74,6 +74,9 @@ pub struct Definition {
     /// How the fields came to be, as far as the table showed that.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     births: BTreeMap<i32, Birth>,
+    /// The columns that stand for no other, since an indexer has found that it cannot read them.
+    #[serde(skip)]
+    left_out: Vec<i32>,
 }
 
 impl Definition {
@@ -124,6 +127,7 @@ impl Definition {
             followed,
             stand_ins,
             births,
+            left_out: Vec::new(),
         };
         new.note_births(table);
         Ok(new)
@@ -143,6 +147,11 @@ impl Definition {
     /// What its flags gave before lists and structs had their shapes indexed.
     pub(crate) fn without_shapes(&self) -> Self {
         Self { columns: self.columns.only(|field| !filter::is_shape(field)), ..self.clone() }
+    }
+
+    /// The same, where just the columns that are `left_out` take no dropped column's place.
+    pub fn without_heirs(&self, left_out: Vec<i32>) -> Self {
+        Self { left_out, ..self.clone() }
     }
 
     /// The test of whether a snapshot of `table` gets a version: it was the head when the index was

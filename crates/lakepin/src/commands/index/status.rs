@@ -17,6 +17,9 @@ use crate::exit;
 
 const REBUILDING: &str = "versions are missing or of an earlier release, so indexers build them";
 const MISSING: &str = "dropped, or renamed without a trace. `lakepin index alter` adds a column";
+const LEFT_OUT: &str = "is not indexed, since a data file holds it with another type: the \
+                        indexer's log names the file, and `lakepin index alter --remove` gives the \
+                        column up";
 const DAMAGED: &str = "the current version is damaged until an indexer has repaired it";
 
 #[derive(serde::Serialize)]
@@ -124,6 +127,7 @@ impl Status {
                 let mut warnings = strays.or_else(|cause| note_loss(cause).map(|()| Vec::new()))?;
                 let refusal = refusals::of_root(&index, root);
                 warnings.extend(refusal.map(|cause| format!("queries are refused: {cause}")));
+                warnings.extend(left_out(index.definition(), table, root));
                 (warnings, without_vector)
             }
             None => Default::default(),
@@ -233,6 +237,17 @@ impl Status {
 fn columns(definition: &Definition, table: &Table, root: Option<&Root>) -> IndexStatus {
     let schema = table.metadata.current_schema();
     IndexStatus::new(&definition.columns_in(&table.metadata, schema), schema, root)
+}
+
+/// Tells of the columns that have taken a dropped one's place, and that `root` goes without.
+fn left_out(definition: &Definition, table: &Table, root: &Root) -> Vec<String> {
+    let (declared, held) = (definition.columns.fields(), root.columns.fields());
+    let is_left_out = |field: &i32| {
+        root.definition == definition.id && !declared.contains(field) && !held.contains(field)
+    };
+    let wanted = definition.columns_in(&table.metadata, &root.schema).fields().into_iter();
+    let names = wanted.filter(is_left_out).filter_map(|it| root.schema.name_by_field_id(it));
+    names.map(|name| format!("column {name} {LEFT_OUT}")).collect()
 }
 
 fn describe(index: &IndexStatus) -> String {

@@ -33,7 +33,9 @@ impl Definition {
         let heir = |field, is_fit: &dyn Fn(i32) -> bool| {
             let mut heirs =
                 [schema, later].into_iter().filter_map(|it| this.follow(table, it, field));
-            heirs.find(|&heir| is_fit(heir))
+            heirs
+                .find(|&heir| is_fit(heir))
+                .filter(|it| *it == field || !this.left_out.contains(it))
         };
         let typed = |field, fits: fn(&Type) -> bool| {
             heir(field, &|it| column_type(schema, it).is_some_and(|it| fits(&it)))
