@@ -70,8 +70,8 @@ def test_a_lost_name_is_kept_again_only_on_its_own_snapshot(own_service):
     assert towels(service, ref="paper") == 1
 
 
-@known_bug("W201")
 def test_a_lost_name_is_kept_again_with_its_own_words(own_service):
+    """W201."""
     service = own_service(nodes=1)
     lake = service.lake
     table = lake.create_table(NAME, pa.table({"notes": ["towel", "towels"]}))

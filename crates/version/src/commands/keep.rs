@@ -109,7 +109,7 @@ async fn confirm(
     index.amend(catalog, note).await.map(drop)
 }
 
-/// What the tag is to be searched with. One that the table has already goes on as it is, if that is known.
+/// What the tag is to be searched with. One that the table has, or has lost, goes on as it was.
 async fn note_for(
     catalog: &Catalog,
     index: &Index,
@@ -128,11 +128,43 @@ async fn note_for(
     }
     let log = Versions::load(state, store).await?;
     let reader = TagReader::new(index, &log);
+    let fresh = reader.fresh(id);
     let present = match table.refs.contains_key(name) {
         true => reader.tag(name).note(),
-        false => None,
+        false => lost_note(index, name, id, fresh)?,
     };
-    Ok(present.or_else(|| reader.fresh(id)).map(|note| note.marked(name)))
+    Ok(present.or(fresh).map(|note| note.marked(name)))
+}
+
+/// What `name` was searched with, if its tag was [lost](Index::lost_tags). Fails if that is in doubt.
+fn lost_note(
+    index: &Index,
+    name: &str,
+    id: i64,
+    fresh: Option<TagNote>,
+) -> Result<Option<TagNote>> {
+    if !index.lost_tags().contains(&(name, id)) {
+        return Ok(None);
+    }
+    let notes = &index.registration.notes;
+    let is_among = |deeds: &[DoneElsewhere]| deeds.iter().any(|it| it.is_of(name, id));
+    // Only a bound address notes which of a name's tags was kept last.
+    let is_known = index.is_bound() && !is_among(&notes.kept_elsewhere);
+    let mut own =
+        notes.tags_on(name, id).filter(|it| it.is_kept || (!is_known && it.mark.is_some()));
+    // A release elsewhere may have been this table's, and the name would then get the `fresh` note.
+    let fresh = fresh.filter(|_| is_among(&notes.released_elsewhere));
+    match own.next().filter(|first| own.chain(&fresh).all(|it| it.definition == first.definition)) {
+        Some(&note) => {
+            // The mark that earlier releases gave all their tags would not say which note is meant.
+            let mark = note.mark.filter(|it| *it != TagMark::PLAIN);
+            Ok(note.definition.map(|_| TagNote { mark, ..note }))
+        }
+        None => Err(Error::Invalid(format!(
+            "`{name}` was lost, and it is not known which of the index's definitions is its own: to \
+             keep it with its snapshot's present one, first give --release"
+        ))),
+    }
 }
 
 /// Notes which tag of this `name` is owed to the user, if any, by its snapshot and its mark.

@@ -39,6 +39,9 @@ async fn a_kept_name_keeps_its_definition() {
 
         scene.world.remove_refs(|name| name == "a" || name == "b");
         keep(&catalog, &scene.load().0, "a", Some(head)).await.unwrap();
+        assert_eq!(scene.entry(Ref("a".into())), Ok(sets[0].1));
+        release(&catalog, &scene.load().0, "a").await.unwrap();
+        keep(&catalog, &scene.load().0, "a", Some(head)).await.unwrap();
         assert_eq!(scene.entry(Ref("a".into())), scene.entry(Exact(head)));
         scene.idle(600).await;
         // An alter that no planner has witnessed may be a clone's, so the version before it stays.

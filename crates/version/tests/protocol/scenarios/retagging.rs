@@ -189,20 +189,50 @@ async fn a_restored_tag_has_its_old_definition_at_any_address() {
 
 #[tokio::test(start_paused = true)]
 async fn a_name_that_is_kept_anew_at_an_unbound_address_changes_only_in_that_catalog() {
-    for (is_clone, is_released) in iproduct!([false, true], [false, true]) {
+    let ends = [(false, true), (true, true), (true, false)];
+    for (is_clone, (is_lost, is_released)) in iproduct!([false, true], ends) {
         let (mut real, head, [old, new]) = altered_under_a_tag("").await;
         let world = if is_clone { real.world.with_cloned_catalog() } else { real.world.clone() };
         let user = Scene::at(&world, "user");
-        match is_released {
-            true => _ = release(&user.planner.catalog, &user.load().0, "paper").await.unwrap(),
-            false => world.remove_refs(|name| name == "paper"),
+        if is_lost {
+            world.remove_refs(|name| name == "paper");
+        }
+        if is_released {
+            release(&user.planner.catalog, &user.load().0, "paper").await.unwrap();
         }
         keep(&user.planner.catalog, &user.load().0, "paper", Some(head)).await.unwrap();
-        let expected = [Ok(new), Ok(if is_clone { old } else { new })];
+        let own = if is_released { new } else { old };
+        let expected = [Ok(own), Ok(if is_clone { old } else { own })];
         assert_eq!([paper_at(&world, "user"), paper_at(&real.world, "")], expected);
         outlast_the_log(&real);
         real.idle(600).await;
         assert_eq!([paper_at(&world, "user"), paper_at(&real.world, "")], expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_name_that_has_had_two_definitions_gets_the_last_or_is_refused() {
+    for (second, third) in iproduct!(["", "user"], ["", "user"]) {
+        let (mut real, head, [_, new]) = altered_under_a_tag("").await;
+        let user = Scene::at(&real.world, second);
+        release(&user.planner.catalog, &user.load().0, "paper").await.unwrap();
+        user.keep("paper", head).await;
+        let latest = real.alter(&["notes"]).await.id;
+        while real.planner.step(false).await.unwrap() {}
+        real.world.remove_refs(|name| name == "paper");
+        real.idle(600).await;
+
+        let (user, is_known) = (Scene::at(&real.world, third), [second, third] == ["", ""]);
+        let kept = keep(&user.planner.catalog, &user.load().0, "paper", None).await;
+        assert_eq!(kept.is_ok(), is_known, "{second:?} {third:?}");
+        if !is_known {
+            assert!(!user.load().0.refs.contains_key("paper"));
+            release(&user.planner.catalog, &user.load().0, "paper").await.unwrap();
+            user.keep("paper", head).await;
+        }
+        real.idle(2).await;
+        while real.planner.step(false).await.unwrap() {}
+        assert_eq!(paper_at(&real.world, "node"), Ok(if is_known { new } else { latest }));
     }
 }
 

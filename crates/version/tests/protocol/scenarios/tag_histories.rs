@@ -19,9 +19,17 @@ struct Truth {
 struct History {
     world: World,
     truth: Option<Truth>,
+    /// The definition that `keep` confirmed last. No restore takes that back.
+    confirmed: Option<ObjectId>,
+    /// Whether the name is still owed, unless a command at an unbound address may pass for a clone's.
+    is_owed: Option<bool>,
 }
 
 impl History {
+    fn note_command(&mut self, address: &str, is_keep: bool) {
+        self.is_owed = self.is_owed.filter(|_| address.is_empty()).and(Some(is_keep));
+    }
+
     fn answer(&self, address: &str) -> std::result::Result<ObjectId, Resolution> {
         Scene::at(&self.world, address).entry(Ref("paper".into())).map(|it| it.definition)
     }
@@ -84,7 +92,10 @@ impl Run {
                 world.remove_refs(|name| name == "paper");
                 history.truth = None;
             }
-            (2, true, _) if release(catalog, &table, "paper").await.is_ok() => history.truth = None,
+            (2, true, _) if release(catalog, &table, "paper").await.is_ok() => {
+                history.truth = None;
+                history.note_command(address, false);
+            }
             (4, ..) => self.keep(at, address, new).await,
             (5..8, ..) => history.plan(address).await,
             (8, ..) => (0..=LOGGED_FILES).for_each(|_| world.remove_refs(|_| false)),
@@ -104,16 +115,24 @@ impl Run {
         format!("{event}@{address}")
     }
 
-    /// A tag that is served goes on as it is, and one that is refused gets today's definition.
+    /// A tag that is served or lost goes on as it was, and any other gets today's definition.
     async fn keep(&mut self, at: usize, address: &str, new: Truth) {
+        // A clone seems to have lost what its original has kept since.
+        let confirmed = self.histories[at].confirmed.or(self.histories[0].confirmed);
         let history = &mut self.histories[at];
+        let scene = Scene::at(&history.world, address);
+        let index = Index::load(&scene.planner.catalog, &scene.load().0.name).await.unwrap();
+        let is_lost = history.truth.is_none()
+            && history.is_owed.unwrap_or_else(|| !index.lost_tags().is_empty());
         let definition = match history.answer(address) {
             Err(NotIndexedYet(_)) => return,
+            Err(_) if is_lost => confirmed.unwrap(),
             answer => answer.unwrap_or(new.definition),
         };
-        let scene = Scene::at(&history.world, address);
         if keep(&scene.planner.catalog, &scene.load().0, "paper", Some(self.head)).await.is_ok() {
             history.truth = Some(Truth { definition, is_kept: true });
+            history.confirmed = Some(definition);
+            history.note_command(address, true);
         }
     }
 
@@ -131,8 +150,9 @@ async fn run(seed: u64) -> usize {
     world.set_clock();
     world.lake.lock().manner = [Manner::Willing, Manner::ReadOnly][usize::from(seed % 3 == 2)];
     let head = Scene::indexed(world.clone()).await.publish_append().await;
-    let clone = History { world: world.with_cloned_catalog(), truth: None };
-    let (histories, cloned_at) = ([History { world, truth: None }, clone], random.usize(..20));
+    let history = |world, is_owed| History { world, truth: None, confirmed: None, is_owed };
+    let clone = history(world.with_cloned_catalog(), None);
+    let (histories, cloned_at) = ([history(world, Some(false)), clone], random.usize(..20));
     let mut run = Run {
         random,
         head,
@@ -148,6 +168,7 @@ async fn run(seed: u64) -> usize {
             // Twice, so that its files have other names than the first clone's.
             clone.world = real.world.with_cloned_catalog().with_cloned_catalog();
             clone.truth.clone_from(&real.truth);
+            clone.confirmed = real.confirmed.or(clone.confirmed);
         }
         // Both catalogs go by one clock.
         run.histories.iter().for_each(|history| history.world.set_clock());
