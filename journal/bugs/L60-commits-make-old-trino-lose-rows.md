@@ -26,16 +26,35 @@ Commits began again once the last such snapshot had expired, so a weekly `optimi
 ## A writer that names no engine
 
 **Fix.** Java writes the key `iceberg.schema` into the header of each manifest list. A snapshot counts like an old Trino's if it has that and no `iceberg-version` (`crates/lake/src/old_writers.rs`).
-Those with `spark.app.id` or `flink.job-id` do not, since those writes are taken to use no transaction that is applied again. That was not checked against their source. A planner looks at the new snapshots before each commit.
+Those with `spark.app.id` or `flink.job-id` do not, unless they are [staged](#spark-and-flink). A planner looks at the new snapshots before each commit.
 At first only `create`, `bind` and `doctor` looked, and a model tester lost rows through `keep` and `index drop`. `Catalog::commit` now looks for every command (`test_nor_that_of_a_command_on_an_index_that_has_not_noted_it`).
 
 **Cost.** Every other Java writer before Iceberg 1.6 counts too, such as Spark's compaction, and its table has no pins and no `keep` until the setting is given. Each snapshot of another writer that counts its changed partitions costs a planner one more `GET` before its commit, and again after a restart.
 
 **Tests.** `test_an_old_java_writer_that_names_no_engine_meets_no_commands_commit` and `test_nor_an_indexers` fail on the code before. The test on the real Trino checks the key.
 
+## Spark and Flink
+
+The defect needs an update to be committed twice, since only its first commit empties its list of new manifests. A plain write's retries come before that. In the source of Iceberg 1.4.2, only `BaseTransaction.applyUpdates` commits an update again, and only for a simple transaction. Releases 1.4.0 and 1.4.1 open their transactions in the same files.
+
+| Writer | Transaction | Affected |
+|---|---|---|
+| Spark's writes, deletes and merges, and Flink's committer | None | No |
+| Spark's `CREATE OR REPLACE` and `REPLACE … AS SELECT` | One that replaces the table. A retry sends the same metadata again | No |
+| `ALTER TABLE` of the schema, properties or order, in both engines | Simple, but it adds no files | No |
+| A cherry-pick that is no fast-forward, such as Spark's `publish_changes` and `cherrypick_snapshot` | Simple, within `SnapshotManager` | Yes |
+
+A cherry-pick's own snapshot names no job, so it ended our commits, but only after the first one had run the risk. This was found by reading, and no Spark was run.
+
+**Fix.** A snapshot with a `wap.id` announces a cherry-pick, so its job's name no longer exempts it.
+
+**Cost.** A table on which Spark before Iceberg 1.6 stages writes has no pins and no `keep` until the setting is given.
+
+**Test.** `test_nor_does_the_cherry_pick_of_a_write_that_an_old_spark_has_staged` fails on the code before.
+
 ## What is open
 
-An open transaction leaves no trace in the table. So lakepin cannot know of a writer whose first statement is running, or has ended between the planner's look and its commit. It also misses one whose snapshots came and went while no indexer ran.
+An open transaction leaves no trace in the table. So lakepin cannot know of a writer whose first statement is running, or has ended between the planner's look and its commit. The first cherry-pick from a branch is such a statement. It also misses a writer whose snapshots came and went while no indexer ran.
 They lose rows in the same way at any other writer's commit. These ways were weighed, and none was built:
 
 | Way | Why not |

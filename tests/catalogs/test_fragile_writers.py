@@ -119,6 +119,17 @@ def test_an_old_java_writer_that_names_no_engine_meets_no_commands_commit(own_la
     assert (table.refresh().metadata_location == written) == (key == "other")
 
 
+@pytest.mark.parametrize("key", ["other", "iceberg-version"])
+def test_nor_does_the_cherry_pick_of_a_write_that_an_old_spark_has_staged(own_lake, key):
+    table = own_lake.create_table(NAME, frames(0, 10))
+    head = table.metadata.current_snapshot_id
+    append_like_java(table, frames(10, 10), **{"spark.app.id": "1", "wap.id": "1", key: "1"})
+    table.manage_snapshots().set_current_snapshot(head).commit()
+    written = table.metadata_location
+    own_lake.lakepin("index", "create", NAME, "--filter=frame_id")
+    assert (table.refresh().metadata_location == written) == (key == "other")
+
+
 def test_nor_that_of_a_command_on_an_index_that_has_not_noted_it(own_lake):
     table = own_lake.create_table(NAME, frames(0, 10))
     with Service(own_lake, nodes=0):

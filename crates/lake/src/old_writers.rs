@@ -11,8 +11,8 @@ const PARALLEL_READS: usize = 32;
 const HEADER_BYTES: u64 = 32 << 10;
 /// Only Iceberg's Java library writes this key into that header. Its length comes first.
 const JAVAS_KEY: &[u8] = b"\x1ciceberg.schema";
-/// Iceberg began to name its version only after the fix, and the writes that name a job use no transaction.
-const HARMLESS_KEYS: [&str; 3] = ["iceberg-version", "spark.app.id", "flink.job-id"];
+/// The writes that name a job use no transaction that is applied again.
+const JOB_KEYS: [&str; 2] = ["spark.app.id", "flink.job-id"];
 
 impl Table {
     /// Whether one of these `snapshots` may come from a transaction of Iceberg 1.4.0 to 1.4.2.
@@ -35,11 +35,15 @@ impl Table {
     }
 }
 
-/// Java counts the changed partitions even of a table that has none.
+/// Java counts the changed partitions even of a table that has none, and names its version only since the fix.
 fn may_be_of_old_java(snapshot: &Snapshot) -> bool {
     let summary = &snapshot.summary().additional_properties;
+    // A staged write is published by a cherry-pick, which does use such a transaction.
+    let is_plain_job =
+        JOB_KEYS.iter().any(|key| summary.contains_key(*key)) && !summary.contains_key("wap.id");
     summary.contains_key("changed-partition-count")
-        && !HARMLESS_KEYS.iter().any(|key| summary.contains_key(*key))
+        && !summary.contains_key("iceberg-version")
+        && !is_plain_job
         && manifests_without_list(snapshot.manifest_list()).is_none()
 }
 
