@@ -14,7 +14,11 @@ Such a tag is refused until `keep` marks it. The copied definitions are gone. Th
 **Narrowed.** Refusing every such tag broke the plainest use, which is to index a tagged table for the first time. Seven of the project's own tests did that, and failed unchanged.
 So a tag is served if the table takes our commits, no other index is known, and the metadata log shows no property of ours since the tag's snapshot was committed.
 
-**Still open.** An earlier index in another `--index-location` that made no commits, on a table that takes them now. Only that refusal would close it. `test_nor_if_the_table_takes_commits_only_since_then` is expected to fail.
+A state in that log with `write.metadata.delete-after-commit.enabled` counts like a property of ours, since an index makes no commits there by default (`test_nor_if_the_table_takes_commits_only_since_then`). [W222](W222-a-denied-index-passed-for-the-first.md) is about catalogs that deny them.
+
+**Still open.** An earlier index in another `--index-location` whose commits were denied, or lacked a `risk-…` setting, on a table that takes them now. Neither a role's past rights nor a process's past settings are in the table.
+So every read gives the same reply as for a table that never had an index. Only the refusal of every first index's tags would close it, which was tried and undone as above. That refusal is possible, so this is no limit.
+The second case of `test_nor_if_the_catalog_has_denied_the_earlier_indexs_commits` is expected to fail.
 
 **Twins.** These are covered too: a tag on an older snapshot that a rollback makes the head, a chain of several new indexes, a clone that gets its own index, and a tag that a known earlier index had noted and a restore brings back.
 An index that `bind` brings back goes on serving only the tags that it had noted, and that no known successor has served.
@@ -23,5 +27,5 @@ Two indexes that serve one table at the same time, from two locations and withou
 
 **Cost.** Any other tag that is older than its index needs one `keep`, which makes it endless. Where lakepin makes no commits, it needs a new name or `exact`. The registry and the table's record hold a short note for each such tag.
 
-**Tests.** The last five of `tests/changes/test_reused_tags.py`, of which two fail on the code before, and two in `scenarios/retagging.rs`.
+**Tests.** The last six of `tests/changes/test_reused_tags.py`, and two in `scenarios/retagging.rs`.
 The first of those expected a tag to be served by a new index that answers alike, and now expects the refusal. The second now lets a planner see the tag before the drop.

@@ -3,10 +3,10 @@
 import pyarrow as pa
 import pytest
 from changes import writer
-from changes.catalogs import NAME, await_a_look, copy_catalog, point_at, stop
+from changes.catalogs import NAME, ReadOnly, await_a_look, copy_catalog, point_at, stop
 from changes.checks import outcome
 from formats.histories import towels
-from harness import eventually, known_bug
+from harness import Service, eventually, known_bug
 
 
 @pytest.mark.parametrize("past", ["none", "released", "a clone's"])
@@ -125,7 +125,6 @@ def test_nor_if_the_earlier_index_has_left_no_trace(own_service):
     assert towels(service, ref="poster") == 2
 
 
-@known_bug("W176")
 def test_nor_if_the_table_takes_commits_only_since_then(own_service):
     service, first = own_service(nodes=1), "--index-location=s3://lake/first"
     lake, setting = service.lake, "write.metadata.delete-after-commit.enabled"
@@ -136,6 +135,22 @@ def test_nor_if_the_table_takes_commits_only_since_then(own_service):
     table.transaction().remove_properties(setting).commit_transaction()
     service.index(table, "--text=notes", "--stem=notes")
     assert outcome(service, table, snapshot={"ref": "paper"}) == "not_found"
+
+
+@pytest.mark.parametrize("still_denies", [True, pytest.param(False, marks=known_bug("W176"))])
+def test_nor_if_the_catalog_has_denied_the_earlier_indexs_commits(own_lake, still_denies):
+    """W222."""
+    lake, catalog, first = own_lake, ReadOnly(own_lake.catalog), "--index-location=s3://lake/first"
+    table = lake.create_table(NAME, pa.table({"notes": ["towel"]}))
+    table.manage_snapshots().create_tag(table.metadata.current_snapshot_id, "paper").commit()
+    with catalog.serving() as lake.environment["LAKEPIN_CATALOG"]:
+        lake.lakepin("index", "create", NAME, "--text=notes", first)
+        lake.lakepin("index", "drop", NAME, "--force", "--unwitnessed", first)
+        if not still_denies:
+            catalog.refusal = None
+        with Service(lake, nodes=1) as service:
+            service.index(table, "--text=notes", "--stem=notes")
+            assert outcome(service, table, snapshot={"ref": "paper"}) == "not_found"
 
 
 def test_a_first_index_serves_the_tags_whose_time_the_metadata_log_covers(own_service):

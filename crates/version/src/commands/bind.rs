@@ -78,7 +78,7 @@ pub async fn bind(
         }
         former => (former, None),
     };
-    let inherited = inheritance(catalog, &table, &chosen).await?;
+    let inherited = inheritance(catalog, &table, &chosen, &planned).await?;
     let decide = |registry: &mut Registry| {
         let stored = registry.with_record(&chosen).get(chosen.id).cloned();
         let mut index = stored

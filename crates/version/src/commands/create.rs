@@ -74,7 +74,7 @@ pub async fn create_with(
     if !new.binding.is_stamped {
         new.binding.earlier_names.extend(earlier_names(catalog, &table).await?);
     }
-    new.notes = new.notes.with_those_of(&inheritance(catalog, &table, &new).await?);
+    new.notes = new.notes.with_those_of(&inheritance(catalog, &table, &new, &new).await?);
     let index = file.update(|registry| register(catalog, &table, registry, &new)).await?;
     if attach(catalog, &table, &index).await? {
         return Ok(index.latest().clone());

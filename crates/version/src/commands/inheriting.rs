@@ -7,21 +7,23 @@ use std::sync::Arc;
 use itertools::Itertools;
 use lakepin_lake::{Catalog, Table};
 
-use crate::commands::stamping::{has_consent, reloaded};
+use crate::commands::stamping::{has_consent, reloaded, takes_commits};
 use crate::error::Result;
 use crate::index::Index;
 use crate::index::find::{Standing, indexes_of};
 use crate::index::past::unindexed_since;
-use crate::metadata::tags::kept;
+use crate::metadata::tags::{KeptTag, kept};
 use crate::stored::notes::Notes;
 use crate::stored::registry::Registration;
 use crate::stored::tag_notes::TagNote;
 
-/// Notes without a definition, for the tags that another index than `heir` may have served.
+/// Notes without a definition, for the tags that another index than `heir` may have served. It is about to
+/// be registered as `planned`.
 pub(crate) async fn inheritance(
     catalog: &Catalog,
     table: &Table,
     heir: &Registration,
+    planned: &Registration,
 ) -> Result<Notes> {
     let (table, mut notes) = (&reloaded(catalog, table).await?, Notes::default());
     let formers = match Index::find(catalog, table.clone()).await? {
@@ -31,13 +33,18 @@ pub(crate) async fn inheritance(
     };
     let mut present = kept(table);
     if !present.is_empty()
-        && has_consent(catalog, table, [heir])
+        && [heir, planned].into_iter().all(|it| has_consent(catalog, table, [it]))
         && indexes_of(catalog, table).await?.iter().all(|it| it.id == heir.id)
         && let Some(then) = unindexed_since(table).await?
     {
         // A tag is no older than its snapshot.
         let is_first = then.metadata_log().is_empty();
-        present.retain(|tag| !is_first && then.snapshot_by_id(tag.snapshot_id).is_some());
+        let may_be_older =
+            |tag: &KeptTag| !is_first && then.snapshot_by_id(tag.snapshot_id).is_some();
+        // The index serves once it is registered, so the denial of its stamp would come too late.
+        if !present.iter().all(may_be_older) && takes_commits(catalog, table).await? {
+            present.retain(may_be_older);
+        }
     }
     let present = present.iter().map(|tag| (&*tag.name, tag.snapshot_id, false));
     // A restore can bring back a tag that has gone.

@@ -4,6 +4,7 @@
 
 use std::time::Duration;
 
+use iceberg::TableUpdate;
 use lakepin_lake::{Catalog, Error as LakeError, Risk, Table};
 
 use crate::commits::{commit_guarded, erase, unmoved};
@@ -152,7 +153,7 @@ pub(crate) async fn prepare(
 /// the catalog takes no commits. Says whether the index now serves the table.
 pub(crate) async fn attach(catalog: &Catalog, table: &Table, index: &Registration) -> Result<bool> {
     if has_consent(catalog, table, [index])
-        && !stamp_unless_denied(catalog, table, index).await?
+        && !unless_denied(|| stamp(catalog, table, index)).await?
         && properties::stamp(table) != Some(index.id)
     {
         let unstamp = |registry: &mut Registry| {
@@ -173,13 +174,33 @@ pub(crate) async fn attach(catalog: &Catalog, table: &Table, index: &Registratio
     Ok(found.registration.id == index.id)
 }
 
-async fn stamp_unless_denied(
-    catalog: &Catalog,
-    table: &Table,
-    index: &Registration,
+/// Whether the catalog takes a commit to `table` that leaves it as it is. The caller must have the consent.
+pub(crate) async fn takes_commits(catalog: &Catalog, table: &Table) -> Result<bool> {
+    let key = format!("{}trial", properties::PREFIX);
+    let updates = &[
+        TableUpdate::SetProperties { updates: [(key.clone(), "true".into())].into() },
+        TableUpdate::RemoveProperties { removals: vec![key] },
+    ];
+    let commit = || async move {
+        let mut tries = 0;
+        loop {
+            tries += 1;
+            let base = reloaded(catalog, table).await?;
+            match catalog.commit(&base, Vec::new(), updates.to_vec()).await {
+                Err(error) if is_worth_another_try(&error, tries) => {}
+                outcome => return outcome.map(drop),
+            }
+        }
+    };
+    unless_denied(commit).await
+}
+
+/// Says whether the `commit` was made.
+async fn unless_denied<F: Future<Output = lakepin_lake::Result<()>>>(
+    commit: impl Fn() -> F,
 ) -> Result<bool> {
     for denials in 1..=DENIALS {
-        match stamp(catalog, table, index).await {
+        match commit().await {
             Err(LakeError::Denied(cause)) => tracing::debug!(cause, "a commit was refused"),
             outcome => return Ok(outcome.map(|()| true)?),
         }

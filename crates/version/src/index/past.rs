@@ -24,11 +24,18 @@ pub(crate) async fn has_had_old_trino(table: &Table) -> Result<bool> {
     Ok(last_shown(table, |it| shows_old_trino(&it.metadata).then_some(())).await?.is_some())
 }
 
-/// The oldest state of `table` since which its metadata log shows no property of an index.
+/// The oldest state of `table` since which its metadata log shows no property of an index, and none that
+/// would have kept an index from committing.
 pub(crate) async fn unindexed_since(table: &Table) -> Result<Option<TableMetadata>> {
     let mut files = table.metadata.metadata_log().iter().rev();
     let (mut oldest, mut next) = (None, TableMetadata::clone(&table.metadata));
-    while !next.properties().keys().any(|key| key.starts_with(properties::PREFIX)) {
+    let may_be_indexed = |metadata: &TableMetadata| {
+        let mut then = table.clone();
+        then.metadata = metadata.clone().into();
+        then.deletes_metadata_files()
+            || metadata.properties().keys().any(|key| key.starts_with(properties::PREFIX))
+    };
+    while !may_be_indexed(&next) {
         oldest = Some(next);
         let Some(file) = files.next() else { break };
         next = match table.earlier_metadata(&file.metadata_file).await {
