@@ -16,6 +16,8 @@ A model tester then showed that the same lack is worse for an export that is kep
 
 **What a fix needs.** It is possible, but has not been tried. The backfill can build the second version, and `add_entry` would store it among the kept ones. But an entry does not say that its version lacks a column, so `release_kept` cannot tell which to spare without a new field.
 Searches, batches, their resumption, `mine`, side tables and a cursor's successor each pin by themselves, and would all have to choose by the reading.
+A node also answers `exact` for the head from its served version without asking anyone, and remembers one version for each id in case the catalog fails.
+Rescaling at query time would need no second version, but every constant, key and sum would have to be converted, and one that is missed gives a wrong answer. It was not built either.
 
 **Cost.** The earlier version's files stay until the snapshot is no longer the head.
 
