@@ -3,6 +3,7 @@
 import pickle
 import random
 import time
+from contextlib import suppress
 
 import pytest
 from client.lagging_nodes import SEARCHED, SIDE, Cluster, View
@@ -160,6 +161,22 @@ def test_a_client_goes_back_no_further_than_the_newest_snapshot_that_stands(stor
     for _ in range(30):
         story.handle = pickle.loads(saved)
         assert story.ask() == 2
+
+
+def test_a_deep_rollback_takes_no_call_far_past_its_timeout(story):
+    """B213. Each call goes on where the last one's time was up."""
+    story.handle = lakepin.Client("http://balancer.invalid", timeout_s=3).table(SEARCHED)
+    story.sees(*range(2, 42))
+    story.heads(2)
+    story.cluster.nodes = [View(catalog_s=0.4)]
+    answers = []
+    # The 39 refusals take 16 s.
+    for _ in range(7):
+        began = story.cluster.now
+        with suppress(lakepin.IndexBehind):
+            answers.append(story.ask())
+        assert story.cluster.now - began < 3 + lakepin.nodes.GRACE_S + 0.5
+    assert set(answers) == {2}
 
 
 def test_an_old_rollback_ends_no_stale_queries(story):

@@ -179,6 +179,9 @@ class Attempt:
         """This turn, with the time for a few short requests even if the call's is up."""
         return Attempt(self.node, max(self.ends_at, time.monotonic() + GRACE_S))
 
+    def is_over(self) -> bool:
+        return time.monotonic() >= self.ends_at
+
     def _left_ms(self) -> int:
         return max(1, int((self.ends_at - time.monotonic()) * 1e3))
 

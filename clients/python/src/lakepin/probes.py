@@ -19,6 +19,7 @@ UNPROVED = (IndexBehind, CatalogUnavailable)
 TRACE_DEADLINE_MS = 1_000
 # The table may move between two requests, and a balancer may give them to different nodes.
 TRIES = 2
+STILL_LOOKING = "the time was up before the client found which of its snapshots the table still has"
 
 
 @dataclass
@@ -46,10 +47,14 @@ class Prober:
     def _advance(self, attempt: Attempt) -> Floor:
         whole_ms = self.waits.get("deadline_ms", DEFAULT_DEADLINE_MS)
         wait_ms = min(whole_ms, TRACE_DEADLINE_MS)
+        given = attempt
         while (floor := self.seen.floor).snapshots:
             try:
                 return self._trace(attempt, floor, wait_ms)
-            except CUT_OFF:
+            except CUT_OFF as refusal:
+                # What was given up stays so, and the next call goes on from there.
+                if floor.undone and given.is_over():
+                    raise IndexBehind(STILL_LOOKING) from refusal
                 attempt = attempt.prolonged()
             except UNPROVED:
                 # The wait may have taken all the time, and would in every later call.
