@@ -6,8 +6,8 @@
 
 **Cause.** That expiry erases the ids of parents, so nothing showed where `main` came from.
 
-**Fix.** Sequence numbers show it. If X and every later commit up to the oldest one on `main` is retained, no expired snapshot can link the two. The other cases are [W217](W217-a-rollback-inside-an-expired-stretch.md).
+**Fix.** The node looks in the earlier metadata files, as [W217](W217-a-rollback-inside-an-expired-stretch.md) describes. A rule by sequence numbers missed cases, and took a replace for a rollback.
 
-**Cost.** None to speak of.
+**Cost.** That of W217.
 
 **Test.** `test_a_rollback_is_known_although_an_expiry_has_erased_the_parents[1]` in `tests/changes/test_undone_commits.py`, which failed without the fix.

@@ -1,13 +1,15 @@
-# W217: a node misses a rollback if the commits after it have expired too (open)
+# W217: a node missed a rollback if the commits after it had expired too
 
 **Found by** a model, while fixing [W216](W216-a-rollback-behind-erased-parents.md).
 
-**How it shows.** No indexer runs. Between two reads of a node, writers roll X back, append twice, and expire the first of those commits. `max_staleness_ms` still gets X, with its true age, until an indexer runs. In a table of format 1, W216's history is enough.
+**How it showed.** No indexer ran. Between two reads of a node, writers rolled X back, appended twice, and expired the first of those commits. `max_staleness_ms` still got X. In a table of format 1, W216's history was enough.
 
-**Cause.** The table's metadata is the same as after two appends on X and that expiry.
+**Cause.** The table's metadata is the same as after two appends on X and that expiry, and a node served what it did not know to be abandoned.
 
-**Why nodes do not refuse.** Any ordinary expiry during an outage of the indexers would then end the queries that `max_staleness_ms` is for. `test_a_clients_own_bound_fails_nothing_while_the_indexers_are_down` demands their answers.
+**Fix.** Where the line of `main` is cut before it reaches the served snapshot, that snapshot is in doubt. The node follows the line through the earlier metadata files, and queries with `max_staleness_ms` wait for that (`follow/knowledge/rollbacks.rs`).
+It remembers the last head that it has traced, so an expiry of commits that it has seen costs no read. This replaces W216's rule, and also fixes [B212](B212-a-replace-counts-as-a-rollback.md).
 
-**Likely fix.** A node traces the gap in the earlier metadata files, as `LinkSearch` does for the indexers, beside its reads of the table. It refuses until that is done. This has not been tried.
+**Cost.** After such a cut, each node reads at most one metadata file for each commit since its last read, one after the other. A node that has just started reads them back to the served snapshot.
+If one is gone or denied, the node refuses `max_staleness_ms` until an indexer has caught up.
 
-**Test.** `test_a_rollback_is_known_although_an_expiry_has_erased_the_parents[2]` is expected to fail.
+**Tests.** `test_a_rollback_is_known_although_an_expiry_has_erased_the_parents[2]` in `tests/changes/test_undone_commits.py` and the two tests after it. Their cases with a rollback and an expiry failed without the fix.

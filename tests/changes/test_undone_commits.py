@@ -3,14 +3,13 @@
 import itertools
 import json
 import time
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 
 import pytest
 from changes import writer
 from changes.catalogs import catalog_at, copy_catalog, point_at, stop
-from changes.checks import index_folder, outcome, path_of
+from changes.checks import index_folder, outcome, path_of, refusal
 from harness import Refused, eventually, frames
-from harness.known_bugs import known_bug
 
 HOUR = {"max_staleness_ms": 3_600_000, "limit": 0, "deadline_ms": 2000}
 
@@ -77,34 +76,102 @@ def test_a_rollback_is_known_although_its_target_has_expired(own_service):
     assert outcome(service, table, **HOUR) == "index_behind"
 
 
-@pytest.mark.parametrize("appends", [1, pytest.param(2, marks=known_bug("W217"))])
+@contextmanager
+def as_one_commit(service, table):
+    """Gives a copy of the table, all of whose commits the node then sees at once."""
+    uri = copy_catalog(service.lake, "catalog", "copy")
+    yield (copy := catalog_at(service.lake, uri).load_table(table.name()))
+    point_at(table, copy.refresh().metadata_location)
+    await_read(service, table, "read")
+
+
+@pytest.mark.parametrize("appends", [1, 2])
 def test_a_rollback_is_known_although_an_expiry_has_erased_the_parents(own_service, appends):
-    """W216."""
+    """W216, W217."""
     service = own_service(nodes=1)
     table, good, _ = three_commits(service)
     stop(service.indexers[0])
-    # The node sees all these commits as one.
-    uri = copy_catalog(service.lake, "catalog", "copy")
-    copy = catalog_at(service.lake, uri).load_table(table.name())
-    roll_back(copy, good)
-    later = [writer.append(copy.refresh(), frames(30 + number, 1)) for number in range(appends)]
-    copy.refresh().maintenance.expire_snapshots().by_ids([good, *later[:-1]]).commit()
-    point_at(table, copy.refresh().metadata_location)
-    await_read(service, table, "read")
+    with as_one_commit(service, table) as copy:
+        roll_back(copy, good)
+        later = [writer.append(copy.refresh(), frames(30 + it, 1)) for it in range(appends)]
+        copy.refresh().maintenance.expire_snapshots().by_ids([good, *later[:-1]]).commit()
     assert outcome(service, table, **HOUR) == "index_behind"
 
 
-@known_bug("B212")
-def test_a_replace_is_no_rollback(own_service):
+@pytest.mark.parametrize("is_rolled_back", [False, True])
+@pytest.mark.parametrize(("cut", "version"), [("expiry", "1"), ("expiry", "2"), ("replace", "2")])
+def test_earlier_metadata_shows_what_lies_behind_a_cut(own_service, cut, version, is_rolled_back):
+    """W217, B212."""
+    service, properties = own_service(nodes=1), {"format-version": version}
+    table = service.lake.create_table("robots.frames", frames(0, 10), properties=properties)
+
+    def append(table):
+        table.refresh().append(frames(10, 1))
+        return table.metadata.current_snapshot_id
+
+    good, _ = append(table), append(table)
+    service.index(table, "--filter=frame_id")
+    stop(service.indexers[0])
+    with as_one_commit(service, table) as copy:
+        if is_rolled_back:
+            roll_back(copy, good)
+        if cut == "replace":
+            replace_rows(copy)
+        else:
+            first, _ = append(copy), append(copy)
+            copy.maintenance.expire_snapshots().by_ids([good, first]).commit()
+    if is_rolled_back:
+        eventually(lambda: "has abandoned" in str(refusal(service, table, **HOUR)))
+    else:
+        assert outcome(service, table, **HOUR | {"deadline_ms": 60_000}) == "ok"
+
+
+def test_a_cut_that_cannot_be_traced_ends_stale_queries_until_an_indexer_runs(own_service):
+    """W217."""
+    service = own_service(nodes=1)
+    table, good, _ = three_commits(service)
+    stop(service.indexers[0])
+    with as_one_commit(service, table) as copy:
+        roll_back(copy, good)
+        first, _ = (writer.append(copy.refresh(), frames(it, 1)) for it in (30, 31))
+        last_file = path_of(service.lake, copy.refresh().metadata_location)
+        copy.maintenance.expire_snapshots().by_ids([good, first]).commit()
+        last_file.unlink()
+    assert "not ruled out a rollback" in str(refusal(service, table, **HOUR))
+    service.start_indexer(0)
+    service.catch_up(table)
+    assert outcome(service, table, **HOUR) == "ok"
+
+
+def test_an_expiry_of_commits_that_a_node_has_seen_needs_no_earlier_metadata(own_service):
     service = own_service(nodes=1)
     table, *_ = three_commits(service)
     stop(service.indexers[0])
+    first, _ = (writer.append(table.refresh(), frames(it, 1)) for it in (30, 31))
+    await_read(service, table, "seen")
+    with as_one_commit(service, table) as copy:
+        writer.append(copy, frames(32, 1))
+        last_file = path_of(service.lake, copy.refresh().metadata_location)
+        copy.maintenance.expire_snapshots().by_id(first).commit()
+        last_file.unlink()
+    assert outcome(service, table, **HOUR) == "ok"
+
+
+def replace_rows(table):
     change = table.refresh().transaction()
     change.append(frames(30, 1))
     for update in change._updates:
         if hasattr(update, "snapshot"):
             update.snapshot.__dict__["parent_snapshot_id"] = None
     change.commit_transaction()
+
+
+def test_a_replace_is_no_rollback(own_service):
+    """B212."""
+    service = own_service(nodes=1)
+    table, *_ = three_commits(service)
+    stop(service.indexers[0])
+    replace_rows(table)
     await_read(service, table, "read")
     assert outcome(service, table, **HOUR) == "ok"
 
@@ -236,10 +303,10 @@ def test_watchers_that_turn_to_the_old_catalog_bring_back_no_lost_commit(own_ser
     servers.check_that_only_node_0_lacks(20)
 
 
-@known_bug("W219")
 def test_no_lost_commit_comes_back_that_is_indexed_only_after_the_watchers_turn(
     own_service, monkeypatch
 ):
+    """W219."""
     servers = TwoServers(own_service)
     servers.restart_on_the_replica(monkeypatch)
     # One of node 0's own reads may save it in one round.
@@ -254,3 +321,20 @@ def test_no_lost_commit_comes_back_that_is_indexed_only_after_the_watchers_turn(
         servers.lead(range(5), f"replica-{rows}")
         for table in servers.tables:
             eventually(lambda it=table, rows=rows: servers.service.status(it, 0)["rows"] == rows)
+
+
+def test_no_lost_rollback_comes_back(own_service, monkeypatch):
+    """W219. A rollback has no sequence number."""
+    servers = TwoServers(own_service)
+    for table in servers.tables:
+        writer.append(table.refresh(), frames(10, 10))
+    for table in servers.tables:
+        servers.service.catch_up(table)
+    stop(servers.service.indexers[0])
+    copy_catalog(servers.lake, "catalog", "replica")
+    servers.restart_on_the_replica(monkeypatch)
+    for table in servers.tables:
+        roll_back(table, table.refresh().current_snapshot().parent_snapshot_id)
+    servers.lead(range(1, 5), "catalog")
+    servers.service.start_indexer(0)
+    servers.check_that_only_node_0_lacks(10)

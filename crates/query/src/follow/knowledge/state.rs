@@ -8,6 +8,7 @@ use tokio::time::Instant;
 
 use super::freshness::{Freshness, Staleness};
 use super::observation::Observation;
+use super::rollbacks::{Place, Rollbacks};
 use super::source::OWN_READ_EVERY;
 use crate::api::{ErrorCode, QueryError};
 use crate::mount::Version;
@@ -21,6 +22,8 @@ pub struct TableState {
     pub(in crate::follow) served: Option<Served>,
     /// The served snapshot, if a rollback has abandoned it. Observations tell that only for a while.
     abandoned: Option<i64>,
+    /// The snapshots of which this node's own reads do not rule out a rollback.
+    doubted: Vec<i64>,
     /// Why the last catalog read failed.
     pub(in crate::follow) read_error: Option<QueryError>,
     /// When this node's own last good read of the table began.
@@ -63,6 +66,7 @@ impl TableState {
             observation,
             served,
             abandoned: None,
+            doubted: Vec::new(),
             read_error,
             own_read_at,
             own_error,
@@ -83,7 +87,7 @@ impl TableState {
         let Served { version, proved_at, .. } = self.served.as_ref().filter(|_| !self.gone)?;
         let proved_at = proved_at.filter(|at| freshness.allows(*at))?;
         let is_named = freshness.is_named();
-        (!is_named || !self.is_rolled_back())
+        (!is_named || !(self.is_rolled_back() || self.is_in_doubt()))
             .then(|| (version.clone(), Staleness(is_named.then_some(proved_at))))
     }
 
@@ -103,6 +107,16 @@ impl TableState {
         if self.served_snapshot() == Some(id) {
             self.abandoned = Some(id);
         }
+    }
+
+    pub(in crate::follow) fn note_doubts(&mut self, rollbacks: &Rollbacks) {
+        // What a trace has found comes into the facts only with the next read.
+        self.doubted = rollbacks.ids_in(&[Place::Untraced, Place::Untraceable, Place::Abandoned]);
+    }
+
+    fn is_in_doubt(&self) -> bool {
+        let is_doubted = |id| self.doubted.contains(&id) && !self.observation.facts.is_on_main(id);
+        self.served_snapshot().is_some_and(is_doubted)
     }
 
     fn is_rolled_back(&self) -> bool {
@@ -125,6 +139,17 @@ impl TableState {
     /// When the table last changed, by its writers' clocks.
     pub fn last_commit(&self) -> Option<chrono::DateTime<chrono::Utc>> {
         chrono::DateTime::from_timestamp_millis(self.observation.facts.last_commit_ms)
+    }
+
+    /// Whether the newest version can answer what the served one does.
+    pub(in crate::follow) fn is_newest_worth_serving(&self) -> bool {
+        let proved_at = self.observation.proved_at();
+        if self.observation.is_hearsay {
+            let served = self.served.as_ref().and_then(|it| it.proved_at);
+            return is_fresh(proved_at) || proved_at >= served;
+        }
+        // No read may have shown a snapshot that was the head only briefly.
+        proved_at.is_some() || self.fresh().is_none()
     }
 
     /// Whether the newest version, once mounted, can be served.
@@ -164,6 +189,12 @@ impl TableState {
         let lack = self.lack_of_own_reads().filter(|_| !freshness.allows(self.own_read_at));
         lack.or_else(|| self.mount_error.clone()).unwrap_or_else(|| {
             match self.observation.facts.root {
+                Some(_) if freshness.is_named() && self.is_in_doubt() && !self.is_rolled_back() => {
+                    self.behind(
+                        "the table's history no longer leads to the indexed snapshot, and its \
+                         earlier metadata files have not ruled out a rollback",
+                    )
+                }
                 Some(_) if self.has_fresh_observation(freshness) => {
                     ErrorCode::IndexBehind.because("the newest version is still being mounted")
                 }

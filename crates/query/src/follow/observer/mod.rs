@@ -1,5 +1,7 @@
 //! Keeps observing a table: from the catalog, or from a node that reads it.
 
+mod confirming;
+mod cuts;
 mod reader;
 mod resolving;
 mod stand_in;
@@ -15,10 +17,12 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use self::confirming::Confirmations;
 use self::reader::{CatalogReader, failure_of};
 use self::stand_in::{Heard, StandIn};
 use super::knowledge::heads::Head;
 use super::knowledge::observation::{Observation, SharedObservation};
+use super::knowledge::rollbacks::Rollbacks;
 use super::knowledge::sleep::slept_since;
 use super::knowledge::source::{KnowledgeSource, OWN_READ_EVERY};
 use super::knowledge::state::{CATALOG_SILENT_AFTER, TableState};
@@ -50,7 +54,9 @@ pub struct Observer {
     /// Held by the query that reads an outdated state again.
     catching_up: tokio::sync::Mutex<()>,
     stand_in: Mutex<StandIn>,
+    confirmations: Confirmations,
     source: Arc<KnowledgeSource>,
+    rollbacks: Arc<Mutex<Rollbacks>>,
 }
 
 impl Observer {
@@ -58,17 +64,21 @@ impl Observer {
     pub(super) async fn open(links: &Arc<Links>, name: &TableName) -> Result<Self> {
         slept_since(Instant::now());
         let (reader, observation) = CatalogReader::open(links, name).await?;
-        let (uses, catching_up, stand_in) = Default::default();
+        let (uses, catching_up, stand_in, confirmations) = Default::default();
+        let mut state = TableState::new(observation);
+        state.note_doubts(&reader.rollbacks.lock());
         Ok(Self {
             name: reader.table.name.to_string().into(),
             uses,
-            state: watch::Sender::new(TableState::new(observation)),
+            state: watch::Sender::new(state),
             links: links.clone(),
             source: reader.source.clone(),
+            rollbacks: reader.rollbacks.clone(),
             follower: reader.follower.clone(),
             reader: reader.into(),
             catching_up,
             stand_in,
+            confirmations,
         })
     }
 
@@ -109,7 +119,9 @@ impl Observer {
         };
         let observe = self.observe(&state_is_due);
         let hear = self.hear_from_other_readers(doubt_store);
-        tokio::join!(observe, hear, read_state, self.follow_progress(), self.renew_trust());
+        let (renew, confirm) = (self.renew_trust(), Box::pin(self.read_to_confirm()));
+        let trace = Box::pin(self.trace_cuts());
+        tokio::join!(observe, hear, read_state, self.follow_progress(), renew, confirm, trace);
     }
 
     /// Reads the table now and then, since the peers' word counts only up to this node's own last read.
@@ -303,6 +315,7 @@ impl Observer {
                 return false;
             }
             state.merge(observation);
+            state.note_doubts(&self.rollbacks.lock());
             if state.own_read_at < own_read_at {
                 (state.own_read_at, state.own_error) = (own_read_at, None);
             }
@@ -335,6 +348,9 @@ impl Observer {
     }
 
     fn report(&self, asked_at: Instant) -> SharedObservation {
-        self.state.borrow().observation.clone().report(asked_at, self.source.describe(asked_at))
+        let mut observation = self.state.borrow().observation.clone();
+        // The peer may never have had the commits that this node's catalog has since lost.
+        observation.proof.take_if(|(_, at)| Some(*at) < self.source.went_back_at());
+        observation.report(asked_at, self.source.describe(asked_at))
     }
 }

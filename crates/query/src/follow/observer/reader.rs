@@ -8,6 +8,7 @@ use itertools::Itertools;
 use lakepin_blocks::ObjectId;
 use lakepin_lake::{Catalog, Confines, Error as LakeError, TableName};
 use lakepin_version::{ColumnsDigest, Follower, Index, IndexStore, Progress};
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
 use crate::api::{ErrorCode, SnapshotName, TagStatus};
@@ -59,7 +60,7 @@ pub struct CatalogReader {
     denials: u32,
     changed_at: Instant,
     pub heads: Heads,
-    rollbacks: Rollbacks,
+    pub rollbacks: Arc<Mutex<Rollbacks>>,
     /// The skipped snapshots that the indexers were lately asked for, and when.
     asked_for: Vec<(i64, Instant)>,
 }
@@ -85,7 +86,7 @@ impl CatalogReader {
             denials: 0,
             changed_at: began,
             heads: Heads::default(),
-            rollbacks: Rollbacks::default(),
+            rollbacks: Arc::default(),
             asked_for: Vec::new(),
         };
         let observation = reader.observation();
@@ -150,7 +151,7 @@ impl CatalogReader {
         self.table_read_at = began;
         self.heads.note_commit(heard.and_then(|it| it.sequence_number).unwrap_or_default());
         let in_use = [served, heard.and_then(|it| it.head.snapshot_id)];
-        self.rollbacks.note(&self.follower.latest(), false, in_use.into_iter().flatten());
+        self.rollbacks.lock().note(&self.follower.latest(), false, in_use.into_iter().flatten());
         Ok(self.observation())
     }
 
@@ -178,14 +179,18 @@ impl CatalogReader {
         self.is_caught_up = index.state.is_caught_up(&index.table) && index.pending().is_none();
         let (current, last_sequence_number) = (index.current(), index.last_sequence_number());
         let has_changed = index.table.metadata_location != self.table.metadata_location;
-        self.rollbacks.note(&index, has_changed, current.and_then(|entry| entry.snapshot_id));
+        self.rollbacks.lock().note(
+            &index,
+            has_changed,
+            current.and_then(|entry| entry.snapshot_id),
+        );
         let Index { table, registration, state, .. } = index;
         let metadata = &table.metadata;
         let earlier = metadata.metadata_log().iter().rev().map(|it| it.metadata_file.as_str());
         let lineage = [&*table.metadata_location].into_iter().chain(earlier);
         // Some catalogs spell a file's folder in two ways.
-        let names = lineage.map(|file| file.rsplit('/').next());
-        self.source.note_own_read(names.map(ObjectId::derived), self.table_read_at);
+        let id_of = |file: &str| ObjectId::derived(file.rsplit('/').next());
+        self.source.note_own_read(lineage.map(id_of), self.table_read_at);
         if metadata.last_sequence_number() < last_sequence_number {
             self.source.note_loss();
         }
@@ -194,6 +199,7 @@ impl CatalogReader {
             schema_id: metadata.current_schema_id(),
             columns: ColumnsDigest::current(&table),
         };
+        self.source.note_head(head);
         self.heads.note(Sighting { head, last_sequence_number }, self.table_read_at);
         let indexed = current.map(|entry| {
             let snapshot = entry.snapshot_id.and_then(|id| metadata.snapshot_by_id(id));
@@ -229,9 +235,10 @@ impl CatalogReader {
             .k_largest_by_key(LISTED_TAGS, |(name, snapshot)| (snapshot.timestamp_ms(), *name))
             .map(|(name, snapshot)| TagStatus { name: name.clone(), snapshot: name_of(snapshot) });
         let commits = metadata.snapshots().map(|snapshot| snapshot.timestamp_ms());
+        let ids_in = |place| self.rollbacks.lock().ids_in(&[place]);
         let facts = Facts {
             identity: ObjectId::derived((metadata.uuid(), &registration.location)),
-            metadata_file: ObjectId::derived(&table.metadata_location),
+            metadata_file: id_of(&table.metadata_location),
             last_commit_ms: commits.fold(metadata.last_updated_ms(), i64::max),
             generation: state.generation,
             root: current.map(|entry| entry.root),
@@ -239,8 +246,8 @@ impl CatalogReader {
             head,
             snapshots: snapshots.map(name_of).collect(),
             before_index,
-            abandoned: self.rollbacks.ids_in(Place::Abandoned),
-            standing: self.rollbacks.ids_in(Place::OnMain),
+            abandoned: ids_in(Place::Abandoned),
+            standing: ids_in(Place::OnMain),
             tags: tags.collect(),
             indexer_error: state.error.map(|error| Confines::for_readers(error.message)),
             progress: self.progress,
@@ -250,7 +257,8 @@ impl CatalogReader {
             true => self.state_known_at,
             false => self.state_known_at.min(self.table_read_at),
         };
-        Observation { facts, read_at, table_read_at: self.table_read_at, proof, claimed_at: None }
+        let table_read_at = self.table_read_at;
+        Observation { facts, read_at, table_read_at, proof, claimed_at: None, is_hearsay: false }
     }
 }
 
