@@ -207,6 +207,24 @@ def test_a_repeat_at_a_time_reads_the_labels_of_that_time(tables):
     assert t.written(f"--repeat={file}", f"--as-of={then}") == [2, 12]
 
 
+@pytest.mark.parametrize(
+    ("command", "source"), [("search", "--request"), ("search", "--batch"), ("mine", "--request")]
+)
+def test_a_record_at_a_time_reads_the_labels_of_that_time(shared, command, source):
+    t, file, request = shared, shared.file(), shared.file("json")
+    t.shell(f"--filter={t.filter}", "-o", file, command=command)
+    record = json.loads(pq.read_metadata(file).metadata[b"mine" if command == "mine" else b"query"])
+
+    def found(fields, *flags):
+        request.write_text(json.dumps(record | fields))
+        return t.written(f"{source}={request}", f"--as-of={t.then}", *flags, command=command)
+
+    assert found({}) == [1]
+    assert found({}, f"--side-snapshot={t.side}={t.new_side}") == [2]
+    for choice in t.new_side, {"ref": "main"}:
+        assert found({"side_snapshots": {t.side: choice}}) == [2]
+
+
 @pytest.mark.parametrize("is_chosen", [True, False])
 @pytest.mark.parametrize("writer", ["shell", "python"])
 def test_a_repeat_at_another_snapshot_keeps_only_the_labels_that_were_chosen(
@@ -225,6 +243,14 @@ def test_a_repeat_at_another_snapshot_keeps_only_the_labels_that_were_chosen(
     for export in file, again:
         found = t.written(f"--repeat={export}", f"--snapshot={t.new}")
         assert found == ([1, 11] if is_chosen else [5])
+
+
+@pytest.mark.parametrize("flag", ["--group-by=grasp", "--batch=-"])
+def test_a_file_of_groups_or_of_a_batch_records_only_its_snapshot(shared, flag):
+    shared.shell(flag, "-o", file := shared.file(), input="{}")
+    assert json.loads(pq.read_metadata(file).metadata[b"snapshot"])["id"] == shared.new
+    refused = shared.shell(f"--repeat={file}", check=False)
+    assert refused.returncode == 2 and "it records no query" in refused.stderr
 
 
 @pytest.mark.parametrize("blank", ["", " \n"])

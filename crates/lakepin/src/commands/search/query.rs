@@ -234,6 +234,11 @@ impl QueryArgs {
                 _ => true,
             });
         }
+        // A time also chooses the snapshots of subqueries, in place of those that a record has from
+        // its answer.
+        if self.as_of.is_some() && (base.snapshot.is_some() || base.reading.is_some()) {
+            side_snapshots.retain(|_, it| it.as_ref().is_some_and(|it| it.schema_id().is_none()));
+        }
         side_snapshots.extend(self.side_snapshot.into_iter().map(|(table, it)| (table, Some(it))));
         let aggregates = Some(named_aggregates(&self.aggregate)?).filter(|it| !it.is_empty());
         Ok(SearchRequest {
