@@ -122,9 +122,15 @@ impl Provider {
             })
         };
         let mut claims = claims_by(&published);
-        if claims.is_err() && !published.keys.iter().any(|key| token.names_only(key)) {
+        // A provider may also put a new key under an old id.
+        if claims.is_err() {
             let ProviderState { failure, known, .. } = self.state_since(arrived).await;
-            published = failure.map_or(Ok(known), |(_, error)| Err(error))?.unwrap_or(published);
+            published = known.unwrap_or(published);
+            if let Some((_, error)) = failure
+                && !published.keys.iter().any(|key| token.names_only(key))
+            {
+                return Err(error);
+            }
             claims = claims_by(&published);
         }
         let claims = claims?;
@@ -244,6 +250,8 @@ mod tests {
     #[derive(Default)]
     struct Server {
         key_id: &'static str,
+        /// Another key that it publishes under that id.
+        replacement: Option<&'static str>,
         /// How many of the next requests get 503.
         failures: usize,
         is_hung: bool,
@@ -270,7 +278,8 @@ mod tests {
                     std::future::pending::<()>().await;
                 }
                 let mut server = shown.lock();
-                let point = key(server.key_id).verifying_key().to_sec1_point(false);
+                let published = key(server.replacement.unwrap_or(server.key_id));
+                let point = published.verifying_key().to_sec1_point(false);
                 if server.failures > 0 {
                     server.failures -= 1;
                     return Err(StatusCode::SERVICE_UNAVAILABLE);
@@ -334,9 +343,20 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn a_new_key_under_an_old_id_passes_at_once() {
+        let (rig, header) = (Rig::start().await, json!({"alg": "ES512", "kid": "first"}));
+        rig.server.lock().replacement = Some("second");
+        assert_eq!(rig.verify_with("second", header.clone()).await, Ok(()));
+        assert_eq!(rig.verify("first").await, Err(ErrorCode::Unauthorized));
+        rig.server.lock().failures = usize::MAX;
+        assert_eq!(rig.verify("first").await, Err(ErrorCode::Unauthorized));
+        assert_eq!(rig.verify_with("second", header).await, Ok(()));
+    }
+
+    #[tokio::test]
     async fn a_failed_fetch_does_not_prolong_a_withdrawn_key() {
         let rig = Rig::start().await;
-        *rig.server.lock() = Server { key_id: "second", failures: 1, is_hung: false };
+        *rig.server.lock() = Server { key_id: "second", failures: 1, ..Server::default() };
         rig.skip(KEYS_LIFE * 3 / 5).await;
         tokio::time::pause();
         tokio::time::advance(KEYS_LIFE * 2 / 5).await;
