@@ -156,6 +156,17 @@ def test_numbers_and_bytes_keep_their_values(page, lake, service):
         expect(page.locator("#summary b")).to_have_text("1 matching row")
 
 
+def test_a_csv_holds_bytes_as_the_command_writes_them(page, lake, service):
+    rows = {
+        "hash": [bytes(range(256)), b"=abc", b"", None],
+        "code": pa.array([b"a\x00", b"-1", b"\\x", None], pa.binary(2)),
+    }
+    service.index(lake.create_table("robots.hashed", pa.table(rows)), "--filter=hash")
+    visit(page, service, "robots.hashed", select=["hash", "code"])
+    flags = f"--url={service.urls[0]}", "--select=hash,code", "--format=csv"
+    assert download(page, "CSV") == lake.lakepin("search", "robots.hashed", *flags).stdout
+
+
 @pytest.mark.parametrize("day", ["infinity", "-infinity", "1970-01-01"])
 def test_a_facet_of_infinite_times_finds_its_rows(page, lake, service, day):
     ends = {"infinity": 2**63 - 1, "-infinity": 1 - 2**63, "1970-01-01": 5}

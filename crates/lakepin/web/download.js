@@ -11,6 +11,7 @@ const MAX_HITS = 100_000;
 const PAGE_HITS = 1000;
 /** JSON has strings for some of their values, which are no text. */
 const NUMERIC_TYPE = /^(decimal|float|double|date|time)/;
+const BINARY_TYPE = /^(binary|fixed)/;
 
 const dialog = find("#downloading");
 const form = dialog.querySelector("form");
@@ -77,7 +78,7 @@ function formatsFor({ table, hits: [first] }) {
   const columns = Object.keys(first.row);
   const free = (name) => (columns.includes(name) ? free(`_${name}`) : name);
   const csvLine = (cells) => `${cells.join(",")}\n`;
-  const cellOf = (row, column) => csvCell(row[column], NUMERIC_TYPE.test(typeOf(table, column)));
+  const cellOf = (row, column) => csvCell(row[column], typeOf(table, column));
   const shown = possibleParts(table).filter((column) => columns.includes(column));
   const keys = shown.map((column) => ({
     label: `only ${column}, one a line`,
@@ -97,10 +98,17 @@ function formatsFor({ table, hits: [first] }) {
   ];
 }
 
-function csvCell(value, isNumeric) {
+function csvCell(value, type) {
   if (value === null) return "";
-  if (isNumeric || !["string", "object"].includes(typeof value)) return String(value);
+  if (BINARY_TYPE.test(type) && typeof value === "string") return textCell(escaped(atob(value)));
+  if (NUMERIC_TYPE.test(type) || !["string", "object"].includes(typeof value)) return String(value);
   return textCell(typeof value === "string" ? value : toJson(value));
+}
+
+/** As a filter or DuckDB reads a binary value from text. Base64 would be read as other bytes. */
+function escaped(bytes) {
+  const hex = (byte) => byte.charCodeAt().toString(16).toUpperCase().padStart(2, "0");
+  return bytes.replace(/[^!-~]|[\\'",]/g, (byte) => `\\x${hex(byte)}`);
 }
 
 /** Text that a spreadsheet would run as a formula gains a leading apostrophe. */
