@@ -1,8 +1,10 @@
 """The Python client outlasts failing nodes."""
 
+import json
 import signal
 from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, HTTPServer
+from types import SimpleNamespace
 
 import pyarrow as pa
 import pytest
@@ -103,6 +105,22 @@ def test_retries_end_with_the_most_telling_error():
     with failing_node(429, b'{"error": {"code": "overloaded", "message": "busy"}}') as (url, _):
         with pytest.raises(lakepin.Overloaded):
             counts([url, nobody], 1, timeout_s=3)
+
+
+@pytest.mark.parametrize(
+    ("timeout_s", "deadline_ms", "expected"),
+    [(0, None, [5000]), (0, 20_000, [20_000]), (3, 20_000, [20_000, 2000, 1000])],
+)
+def test_the_timeout_cuts_only_the_deadlines_of_retries(
+    monkeypatch, timeout_s, deadline_ms, expected
+):
+    """B221. Each request takes a second on the client's clock."""
+    with failing_node(429, b'{"error": {"code": "overloaded", "message": "busy"}}') as (url, sent):
+        clock = SimpleNamespace(monotonic=lambda: len(sent), sleep=lambda _: None)
+        monkeypatch.setattr(lakepin.nodes, "time", clock)
+        with pytest.raises(lakepin.Overloaded):
+            lakepin.Client(url, timeout_s=timeout_s).table("a.b").search(deadline_ms=deadline_ms)
+    assert [json.loads(body)["deadline_ms"] for body in sent] == expected
 
 
 def test_a_paused_node_and_a_killed_one_fail_no_call(service, table):

@@ -8,7 +8,7 @@ import re
 import ssl
 import time
 from collections.abc import Callable, Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from typing import Any, TypeVar, cast
 
@@ -164,26 +164,29 @@ class Attempt:
 
     node: Node
     ends_at: float
+    first_since: float | None = None
+    """When it began, if it is the call's first. That is no retry, so it gets a whole deadline."""
 
     def get(self, path: str) -> Any:
-        return json.loads(
-            self.node.call(path, None, min(self._left_ms(), DEFAULT_DEADLINE_MS) / 1e3)
-        )
+        return json.loads(self.node.call(path, None, self._allowed_ms(DEFAULT_DEADLINE_MS) / 1e3))
 
     def post(self, path: str, request: dict[str, Any]) -> bytes:
-        deadline_ms = min(self._left_ms(), request.get("deadline_ms", DEFAULT_DEADLINE_MS))
+        deadline_ms = self._allowed_ms(request.get("deadline_ms", DEFAULT_DEADLINE_MS))
         body = encode(request | {"deadline_ms": deadline_ms})
         return self.node.call(path, body.encode(), deadline_ms / 1e3)
 
     def prolonged(self) -> "Attempt":
         """This turn, with the time for a few short requests even if the call's is up."""
-        return Attempt(self.node, max(self.ends_at, time.monotonic() + GRACE_S))
+        return replace(self, ends_at=max(self.ends_at, time.monotonic() + GRACE_S))
 
     def is_over(self) -> bool:
         return time.monotonic() >= self.ends_at
 
-    def _left_ms(self) -> int:
-        return max(1, int((self.ends_at - time.monotonic()) * 1e3))
+    def _allowed_ms(self, deadline_ms: int) -> int:
+        ends_at = self.ends_at
+        if self.first_since is not None:
+            ends_at = max(ends_at, self.first_since + min(LONGEST_DEADLINE_S, deadline_ms / 1e3))
+        return min(max(1, int((ends_at - time.monotonic()) * 1e3)), deadline_ms)
 
 
 class Nodes:
@@ -200,14 +203,15 @@ class Nodes:
 
         With `tries_all`, the first round is finished even if one silent node takes all the time.
         """
-        ends_at, pause_s = time.monotonic() + self._timeout_s, FIRST_PAUSE_S
+        began_at = time.monotonic()
+        ends_at, pause_s = began_at + self._timeout_s, FIRST_PAUSE_S
         failure: TemporaryError | None = None
         while True:
             for node in self._in_turn(first):
                 if failure and not tries_all and time.monotonic() >= ends_at:
                     raise failure
                 try:
-                    return call(Attempt(node, ends_at))
+                    return call(Attempt(node, ends_at, None if failure else began_at))
                 except Unreachable as error:
                     # What a node said tells more than another's silence.
                     failure = error if isinstance(failure, Unreachable | None) else failure
