@@ -3,6 +3,7 @@
 import json
 import re
 import threading
+from functools import partial
 
 import numpy as np
 import pyarrow as pa
@@ -288,3 +289,24 @@ def test_all_pages_of_a_fused_ranking_of_wide_rows_fit(lake, service):
     except lakepin.TooLarge as refusal:
         pytest.fail(str(refusal))
     assert len(batch[0]) == 90
+
+
+@pytest.fixture(scope="module")
+def widening(lake, service):
+    """A table whose last 90 rows are too wide for one page, after 500 that fill a first page."""
+    scans = [b""] * 500 + [bytes([n]) * 3_200_000 for n in range(90)]
+    rows = pa.table({"id": range(590), "scan": scans})
+    service.index(lake.create_table("robots.widening", rows), "--filter=id")
+    flags = f"--url={service.urls[0]}", "--all", "--select=id,scan", "--order-by=id"
+    return partial(lake.lakepin, "search", "robots.widening", *flags)
+
+
+def test_all_pages_of_wide_rows_fit_in_the_shell(widening, tmp_path):
+    widening("--batch=-", "-o", file := tmp_path / "all.parquet", input="{}")
+    assert pq.read_table(file, columns=["id"])["id"].to_pylist() == [*range(590)]
+
+
+def test_the_pages_of_pythons_repeat_of_wide_rows_fit(service, widening, tmp_path):
+    widening("--limit=40", "-o", file := tmp_path / "all.parquet")
+    handle = lakepin.Client(service.urls, timeout_s=600).table("robots.widening")
+    assert handle.repeat(file, tmp_path / "again.parquet").rows == 590

@@ -130,7 +130,7 @@ class Table:
 
         If the table's columns or its index have changed what that query gives, it raises
         `BadRequest`, which names the change. An approximate ranking gets the pages of its export,
-        whatever `page_rows` is.
+        whatever `page_rows` is. Pages that are too large shrink until they fit.
         """
         recorded = Export.read(source)
         query, snapshot = recorded.query, recorded.snapshot
@@ -141,7 +141,7 @@ class Table:
         size, sides = recorded.page_rows or page_rows, recorded.chosen_sides
 
         def write(query: Query) -> Export:
-            pages = self._export_pages(query, size)
+            pages = self._export_pages(query, size, may_shrink=True)
             try:
                 scores = export.Scores(source)
                 return export.write(
@@ -151,7 +151,7 @@ class Table:
                 if not export.is_approximate(query) or query.get("rank") or query.get("cursor"):
                     raise
             chosen, scores = export.Chosen(source), export.Scores(source)
-            pages = self._export_pages(chosen.widened(query), page_rows)
+            pages = self._export_pages(chosen.widened(query), page_rows, may_shrink=True)
             return export.write(
                 path, self.name, query, size, next(pages), pages, sides, digest, scores, chosen
             )
@@ -264,16 +264,10 @@ class Table:
 
     def _completed(self, query: Query, first: Result) -> Result:
         """No argument sets the size of the later pages, so they shrink until they fit."""
-        pages, page_rows = [first], MAX_PAGE_ROWS
-        while cursor := pages[-1].next_cursor:
+        pages = [first]
+        if cursor := first.next_cursor:
             rest: Query = {**NO_COUNTS, "cursor": cursor, "limit": None, "side_snapshots": None}
-            try:
-                for page in self._export_pages(query | rest, page_rows):
-                    pages.append(page)
-            except TooLarge:
-                if page_rows == 1:
-                    raise
-                page_rows = math.ceil(page_rows / 4)
+            pages += self._export_pages(query | rest, MAX_PAGE_ROWS, may_shrink=True)
         if pages[-1].truncated:
             raise Truncated(export.CUT_OFF)
         result = Result(pa.concat_tables(page.to_arrow() for page in pages))
@@ -290,9 +284,19 @@ class Table:
         request = request_for(query)
         return self._nodes.retrying(lambda it: (self._search(it, query, request), it.node), first)
 
-    def _pages(self, query: Query, left: int | None) -> Iterator[Result]:
+    def _pages(self, query: Query, left: int | None, may_shrink: bool = False) -> Iterator[Result]:
         """They end once they have held the hits that are `left`."""
-        page, node = self._page(query, None)
+
+        def fitting(query: Query, first: Node | None) -> tuple[Query, Result, Node]:
+            while True:
+                try:
+                    return query, *self._page(query, first)
+                except TooLarge:
+                    if not may_shrink or (rows := query["limit"] or 0) <= 1:
+                        raise
+                    query = query | {"limit": math.ceil(rows / 4)}
+
+        query, page, node = fitting(query, None)
         query = query | NO_COUNTS
         # The cursor holds the snapshots, and a table that was given for one may move on.
         query = query | {"at_least": None, "snapshot": None, "side_snapshots": None}
@@ -303,16 +307,18 @@ class Table:
                 query = query | {"limit": min(left, query["limit"] or left)}
             yield page
             # The node that gave a page may have kept work for the next.
-            page, node = self._page(query | {"cursor": page.next_cursor}, node)
+            query, page, node = fitting(query | {"cursor": page.next_cursor}, node)
         yield page
 
-    def _export_pages(self, query: Query, page_rows: int) -> Iterator[Result]:
+    def _export_pages(
+        self, query: Query, page_rows: int, may_shrink: bool = False
+    ) -> Iterator[Result]:
         if page_rows < 1:
             raise BadRequest("`page_rows` must be above 0")
         limit = query.get("limit")
         paged: Query = {"priority": "bulk", "deadline_ms": EXPORT_DEADLINE_MS, **query}
         page_rows = page_rows if limit is None else min(page_rows, limit)
-        return self._pages(paged | {"limit": page_rows, "allow_partial": False}, limit)
+        return self._pages(paged | {"limit": page_rows, "allow_partial": False}, limit, may_shrink)
 
     def _search(self, attempt: Attempt, query: Query, request: dict[str, Any]) -> Result:
         bounds, runs = self._bounds_for(query, attempt), itertools.count()

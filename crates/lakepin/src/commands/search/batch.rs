@@ -209,9 +209,11 @@ impl BatchReader {
         client: &mut ApiClient,
     ) -> anyhow::Result<()> {
         let (mut hits, mut answer) = block_in_place(|| self.output.write_page(body, Some(line)))?;
+        let (mut later, may_shrink) = (None, self.queries[&line].limit.is_none());
         while self.all && answer.next_cursor.is_some() {
-            let request = self.next_page(line, answer.next_cursor.take());
-            match client.search(&request, self.output.media_type()).await {
+            let request = later.get_or_insert_with(|| self.later_page(line));
+            request.cursor = answer.next_cursor.take();
+            match super::page(request, client, self.output.media_type(), may_shrink).await {
                 Ok(body) => {
                     let (more, page) = block_in_place(|| self.output.write_page(body, Some(line)))?;
                     (hits, answer) = (hits + more, summary::followed_by(answer, page));
@@ -248,11 +250,10 @@ impl BatchReader {
         Ok(())
     }
 
-    fn next_page(&self, line: usize, cursor: Option<String>) -> SearchRequest {
+    fn later_page(&self, line: usize) -> SearchRequest {
         let first = self.queries[&line].clone();
         SearchRequest {
             snapshot: None,
-            cursor,
             limit: first.limit.or(Some(EXPORT_PAGE_HITS)),
             deadline_ms: first.deadline_ms.or(Some(EXPORT_DEADLINE_MS)),
             priority: Some(Priority::Bulk),

@@ -182,17 +182,17 @@ pub async fn print_table(request: SearchRequest, client: ApiClient) -> anyhow::R
     write_answer(request, client, Output::create(None, None)?, OutputExtent::Page, None).await
 }
 
-/// No flag sets the size of a repeat's pages, so they shrink until they fit.
+/// A page whose size no flag has set `may_shrink` until it fits.
 async fn page(
     request: &mut SearchRequest,
     client: &mut ApiClient,
     media_type: &str,
-    is_repeat: bool,
+    may_shrink: bool,
 ) -> anyhow::Result<Bytes> {
     loop {
         match client.search(request, media_type).await {
             Err(error)
-                if is_repeat
+                if may_shrink
                     && request.limit > Some(1)
                     && has_code(&error, ErrorCode::TooLarge) =>
             {
