@@ -117,3 +117,25 @@ def test_the_index_advances_beside_a_writer_that_expires_all_but_the_head(
         eventually(has_advanced_twice, timeout=30)
     own_lake.store("faults", [])
     check(service, table, [EVERY_ROW])
+
+
+def test_the_guard_reaches_a_head_although_each_expires_within_one_of_our_commits(
+    own_lake, own_service, name
+):
+    """H160."""
+    service = own_service(nodes=1)
+    table = own_lake.create_table(name, frames(0, 10))
+    service.index(table, *FRAME_INDEX)
+    of_metadata = {"client": "^indexer$", "key": "metadata.json$"}
+    own_lake.store("faults", [{"fault": "stall", "stall_ms": 500} | of_metadata])
+    firsts = itertools.count(10, 10)
+
+    def has_advanced():
+        with suppress(CommitFailedException, ValueError):
+            writer.append(table, frames(next(firsts), 10))
+            table.refresh().maintenance.expire_snapshots().older_than(datetime.now(UTC)).commit()
+        return service.search(table, count=True, limit=0)["count"] > 10
+
+    eventually(has_advanced)
+    own_lake.store("faults", [])
+    check(service, table, [EVERY_ROW])

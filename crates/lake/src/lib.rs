@@ -20,7 +20,7 @@ mod snapshot;
 mod table;
 
 pub use backend::{
-    Backend, CatalogConfig, HOLD_LOCK, ListedTable, Namespaces, OwnLocks, RUN_STATEMENTS,
+    Backend, CatalogConfig, HOLD_LOCK, ListedTable, Namespaces, OwnLocks, RUN_STATEMENTS, Replan,
     UNLOCK_PATIENCE, hold_lock, run_statements, verify_pinned_certificate,
 };
 pub use catalog::Catalog;

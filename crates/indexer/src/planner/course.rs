@@ -99,13 +99,19 @@ impl Course {
         let stop =
             |was_head| move |one: &SnapshotRef| Stop { snapshot: Some(one.clone()), was_head };
         let between = new.iter().dropping_back(1).filter(|_| new.len() <= MOST_STOPS);
-        let mut stops = between.map(stop(false)).chain(guarded.map(stop(true))).collect_vec();
+        // The guard may have landed on a head that came and went between two reads of the table.
+        let missed =
+            self.tip.flatten().and_then(|_| self.guarded(table)).map(|it| it.snapshot_id());
+        let missed = missed.filter(|&id| between.clone().any(|one| one.snapshot_id() == id));
+        let between = between.map(|one| stop(Some(one.snapshot_id()) == missed)(one));
+        let mut stops = between.chain(guarded.map(stop(true))).collect_vec();
         // Each version has the current schema. Snapshots from before a change get theirs later.
         stops.retain(|stop| stop.snapshot.as_ref().is_some_and(has_current_schema));
         stops.push(Stop { snapshot: head.cloned(), was_head: true });
         self.tip = tip;
         self.heads.retain(|id| metadata.snapshot_by_id(*id).is_some());
         self.heads.extend(guarded.into_iter().chain(head).map(|one| one.snapshot_id()));
+        self.heads.extend(missed);
         let passed = if new.is_empty() { head.into_iter().cloned().collect() } else { new };
         ControlFlow::Continue(Leg { stops, passed })
     }

@@ -11,7 +11,7 @@ use serde::de::DeserializeOwned;
 use serde_json::value::{RawValue, to_raw_value};
 use serde_json::{Map, Value};
 
-use super::LoadedTable;
+use super::{LoadedTable, Replan};
 use crate::metadata::{Refs, parse, property_is};
 use crate::{Error, Properties, Result, Storage, TableName};
 
@@ -27,9 +27,12 @@ pub(super) async fn stage(
     base: &LoadedTable,
     requirements: &[TableRequirement],
     updates: &[TableUpdate],
+    replan: Option<&Replan>,
 ) -> Result<Staged> {
     let (metadata, refs) = parse(&base.location, &base.json)?;
     check(&metadata, &refs, requirements)?;
+    let replanned = replan.map(|replan| replan(&metadata, updates));
+    let updates = replanned.as_deref().unwrap_or(updates);
     let next = match annotated(base, &metadata, updates) {
         Ok(Some(next)) => Ok(next),
         Ok(None) => rebuilt(base, updates).map_err(|error| error.to_string()),

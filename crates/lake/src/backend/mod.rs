@@ -16,6 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use iceberg::spec::TableMetadata;
 use iceberg::{TableCreation, TableRequirement, TableUpdate};
 use sqlx::{Postgres, Sqlite};
 
@@ -42,6 +43,9 @@ pub struct ListedTable {
     /// Its metadata file, if the listing says.
     pub location: Option<String>,
 }
+
+/// Fits a commit's updates to the very state of the table that they are about to change.
+pub type Replan = Arc<dyn Fn(&TableMetadata, &[TableUpdate]) -> Vec<TableUpdate> + Send + Sync>;
 
 /// One kind of catalog.
 #[async_trait]
@@ -99,6 +103,18 @@ pub trait Backend: Send + Sync {
         requirements: &[TableRequirement],
         updates: &[TableUpdate],
     ) -> Result<LoadedTable>;
+
+    /// As [`Self::commit`], but with the updates that `replan` makes of them, unless a server applies them.
+    async fn commit_replanned(
+        &self,
+        name: &TableName,
+        known: Option<LoadedTable>,
+        requirements: &[TableRequirement],
+        updates: &[TableUpdate],
+        _replan: Option<Replan>,
+    ) -> Result<LoadedTable> {
+        self.commit(name, known, requirements, updates).await
+    }
 
     /// Whether the catalog itself refuses a commit that would undo another, however late it arrives.
     async fn checks_commits(&self, _: &TableName) -> Result<bool> {

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::metadata_file::{self, Staged};
-use super::{Backend, CatalogConfig, ListedTable, LoadedTable, Namespaces};
+use super::{Backend, CatalogConfig, ListedTable, LoadedTable, Namespaces, Replan};
 use crate::{Error, Properties, Result, Risk, Storage, Table, TableName};
 
 /// How often a commit starts over because another got in between its read and its swap.
@@ -150,6 +150,7 @@ struct Commit {
     known: Option<LoadedTable>,
     requirements: Vec<TableRequirement>,
     updates: Vec<TableUpdate>,
+    replan: Option<Replan>,
     lock: Option<i64>,
     /// The file of the last swap, if the catalog was sent that and said that it had lost a race.
     refused: Option<String>,
@@ -264,7 +265,8 @@ impl<P: Pointers> PointerCatalog<P> {
         if commit.refused.take().is_some_and(|file| metadata_file::has_had(&base, &file)) {
             return Ok((base, None));
         }
-        let staged = metadata_file::stage(&base, &commit.requirements, &commit.updates).await?;
+        let Commit { requirements, updates, replan, .. } = &*commit;
+        let staged = metadata_file::stage(&base, requirements, updates, replan.as_ref()).await?;
         Ok((base, Some(staged)))
     }
 
@@ -349,6 +351,17 @@ impl<P: Pointers> Backend for PointerCatalog<P> {
         requirements: &[TableRequirement],
         updates: &[TableUpdate],
     ) -> Result<LoadedTable> {
+        self.commit_replanned(name, known, requirements, updates, None).await
+    }
+
+    async fn commit_replanned(
+        &self,
+        name: &TableName,
+        known: Option<LoadedTable>,
+        requirements: &[TableRequirement],
+        updates: &[TableUpdate],
+        replan: Option<Replan>,
+    ) -> Result<LoadedTable> {
         let catalog = Self {
             pointers: self.pointers.clone(),
             warehouse: None,
@@ -362,6 +375,7 @@ impl<P: Pointers> Backend for PointerCatalog<P> {
             known,
             requirements: requirements.to_vec(),
             updates: updates.to_vec(),
+            replan,
             lock: None,
             refused: None,
             unsent: Vec::new(),

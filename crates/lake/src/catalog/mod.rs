@@ -11,7 +11,7 @@ use lakepin_storage::{Allowed, TableStorages};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::backend::{self, Backend, CatalogConfig, limited, listing};
+use crate::backend::{self, Backend, CatalogConfig, Replan, limited, listing};
 use crate::discovery::{Discovery, Homes, TableSearch};
 use crate::loader::Loader;
 use crate::{Error, Result, Risk, Table, TableName};
@@ -24,6 +24,7 @@ pub struct Catalog {
     homes: Arc<Homes>,
     fingerprint: Arc<str>,
     is_command: bool,
+    replan: Option<Replan>,
     /// The snapshots in which a command has found no old Java writer.
     cleared: Arc<Mutex<HashSet<i64>>>,
 }
@@ -60,6 +61,7 @@ impl Catalog {
             homes,
             fingerprint: Arc::default(),
             is_command: false,
+            replan: None,
             cleared: Arc::default(),
         }
     }
@@ -67,6 +69,11 @@ impl Catalog {
     /// This catalog, as a [command](CatalogConfig::is_command) uses it, or else as other processes do.
     pub fn for_command(self, is_command: bool) -> Self {
         Self { is_command, ..self }
+    }
+
+    /// This catalog, with `replan` applied to each try of a commit if it [has races](Self::has_races).
+    pub fn replanning(self, replan: Replan) -> Self {
+        Self { replan: Some(replan), ..self }
     }
 
     /// This catalog, as reached at the address with this [fingerprint](Self::fingerprint).
@@ -264,8 +271,9 @@ impl Catalog {
         }
         requirements.push(TableRequirement::UuidMatch { uuid: table.metadata.uuid() });
         let name = &table.name;
+        let (known, replan) = (self.loader.known(name), self.replan.clone());
         let commit =
-            self.loader.backend.commit(name, self.loader.known(name), &requirements, &updates);
+            self.loader.backend.commit_replanned(name, known, &requirements, &updates, replan);
         // A command that gave up would exit, and so stop renewing a lock that it may hold.
         let loaded = match self.is_command {
             true => commit.await,

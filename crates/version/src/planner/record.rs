@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use iceberg::TableUpdate;
-use lakepin_lake::{Catalog, Error as LakeError, Table};
+use lakepin_lake::{Catalog, Error as LakeError, Replan, Table};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -39,7 +39,7 @@ pub(crate) struct Recorder {
     hold: Duration,
     /// Held during each commit.
     turn: Arc<tokio::sync::Mutex<()>>,
-    books: Mutex<Books>,
+    books: Arc<Mutex<Books>>,
     old_writers: tokio::sync::Mutex<OldWriters>,
 }
 
@@ -193,7 +193,7 @@ impl Recorder {
             follower,
             hold: timing.hold,
             turn: Arc::default(),
-            books,
+            books: Arc::new(books),
             old_writers: Default::default(),
         }
     }
@@ -372,7 +372,38 @@ impl Recorder {
             None if is_vacant(index) => unpinning(&index.table),
             None => Vec::new(),
         };
-        commit_guarded(&self.follower.catalog, &index.table, [record, &tagging].concat()).await
+        let updates = [record, &tagging].concat();
+        let mut catalog = self.follower.catalog.clone();
+        if post.is_some() && index.table.metadata.current_snapshot().is_some() {
+            catalog = catalog.replanning(self.following_the_head(index.clone(), tagging, began));
+        }
+        commit_guarded(&catalog, &index.table, updates).await
+    }
+
+    /// Plans the `tagging` again if writers have made a new head since `index` was read. The head that it
+    /// shows has then lost its ref, so an expiry may have taken it, or may be about to take it with the guard.
+    fn following_the_head(
+        &self,
+        index: Index,
+        tagging: Vec<TableUpdate>,
+        began: Instant,
+    ) -> Replan {
+        let books = self.books.clone();
+        Arc::new(move |now, updates| {
+            let read = &index.table.metadata;
+            let is_new = |id: &i64| {
+                read.snapshot_by_id(*id).is_none()
+                    && now.last_sequence_number() >= read.last_sequence_number()
+            };
+            let Some(head) = now.current_snapshot_id().filter(is_new) else {
+                return updates.to_vec();
+            };
+            // Our tags are as they were, since the commit asserts the guard.
+            let mut index = index.clone();
+            index.table.metadata = Arc::new(now.clone());
+            let others = updates.iter().filter(|update| !tagging.contains(update)).cloned();
+            others.chain(books.lock().pins.updates(&index, head, began)).collect()
+        })
     }
 
     /// Commits what `index` calls for. It was read after `began`.
