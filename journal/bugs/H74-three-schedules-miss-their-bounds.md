@@ -31,7 +31,13 @@ Only refusing queries that could be answered in time would shorten it.
 
 Seed 9052 still misses with some streams, and has not been traced.
 
-After these fixes, only about the first 3,500 of the 10,000 were run. Seed 2708 missed, which had passed before: one node held 2,174 calls, where 2,000 may be held. Its disks are small and one shrinks, as in 9052. It has not been traced.
+After these fixes, nine of the 10,000 miss a bound, where four did before. All now recover in time, with no failure and a p99 of at most 362 ms. All nine have disks below the advised 2.5 copies, and none has been traced.
+
+| Seeds | What they miss |
+|---|---|
+| 2708, 4224, 4916, 5763, 6421, 6614, 7721 | In an overload beside another fault, one node holds 2,153 to 3,487 calls, where it may hold 2,000. No seed missed this before, so one of these fixes probably costs it |
+| 5347 | In the worst 3 s, 59% of the queries fail |
+| 7399 | After 84 of 1,000 nodes die, 40 nodes read one segment, where 19 may. This has no test |
 
 **Tests.** In `crates/serving/tests/simulation`, `most_queries_are_answered_while_small_disks_shrink` tries many streams and is expected to fail. So are `no_node_holds_too_many_calls_while_a_small_disk_shrinks` and `the_p99_after_recovery_is_within_its_bound_on_small_disks`.
 The first of those has the cluster of seed 2708, which also misses with 11 of 60 other streams, by up to 3,368 calls. The second has that of 9331, which now passes with its own stream and misses with 6 of 1,000 others. Those were not traced.
