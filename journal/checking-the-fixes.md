@@ -110,12 +110,12 @@ At 755ad501, beside a release build and a tester, these failed. Nobody else has 
 - `tests/audit` found no violation in 20,323 answers of that build.
 - L80's scripts `pins` and `drop`, and B121's `guard_race`, hold only with an adapted set-up.
 - Of the serving simulation's 10,000 schedules, four missed the p99 (H74). After 2cfdcbb6 only 3,500 were run, and seed 2708 newly misses.
-- [The cost in CPU time](cost-of-the-fixes.md) was measured before the fixes of W145, W191, H81 and H82, and after them only at 10M rows.
+- [The cost in CPU time](cost-of-the-fixes.md) was measured before the fixes of W145, W191, H81 and H82, and again after them, but its runs differ by more than that cost.
 
 ## What is left
 
 - Run all reproductions on a release build, above all H82's.
-- The costs of exact sums and of S31's check are not measured.
+- The cost of S31's check is not measured, and that of exact sums only on shuffled rows.
 - The long history and `tests/audit` have not been run after b7e88470, and `tests/promises` not at all in its long form.
 - There are no archives of format 6.
 - Leads: `index create --wait` once waited over 500 s at a load of 390. An older snapshot once stayed refused for 100 s after a large loss of index files. A killed `doctor` leaves an endless tag. A rollback behind a gap, a drop and a roll forward may show L80.

@@ -32,3 +32,43 @@ By the medians, the mix costs 11% more, the typical query 8% and a prompt 1%. Ea
 The host disturbed the first turn, which includes the indexing. By the means of the other two, the mix costs 9% more.
 
 That is close to the 12% of 7704d081, so the later fixes show no further cost, though the spread would hide a small one. Commit bfd5146d itself took more than in its undisturbed runs above, so only the ratios compare. Both indexes still have 237 bytes a row.
+
+## Again at a16b7274, with 40M rows
+
+Commits bfd5146d and a16b7274 took turns four times at 40M rows, with the same command on the same kind of machine. They shared one table (`--data`), and each binary built its own index in its first run (`--work`). No query of the mix failed, and no answer was checked.
+
+| In each run | The mix, CPU ms | Typical | Prompt | Seconds that the CPUs waited for their host | Rows indexed a CPU second |
+|---|---|---|---|---|---|
+| 40M, bfd5146d | 11.84, 11.04, 10.78, 10.55 | 9.67, 10.08, 8.97, 10.10 | 26.3, 27.5, 26.0, 27.6 | 9.7, 1.3, 0.2, 0.1 | 62,619 |
+| 40M, a16b7274 | 12.10, 11.23, 11.21, 13.70 | 10.33, 10.40, 9.90, 10.63 | 30.7, 29.8, 28.2, 29.6 | 13.6, 0.1, 0.1, 0.2 | 66,699 |
+
+By the medians, the mix costs 7% more, the typical query 5% and a prompt 10%. The mix's median lies within the range of bfd5146d's runs, and the other two lie above it. Both indexes have 237 bytes a row.
+Turn by turn, the mix costs 2, 2, 4 and 30% more. The host's waits do not explain the last. In that run the nodes read 113 KB a query from the store, against 61 to 64 in the five runs before it, and that was not traced.
+
+The 16% above came from two turns and is no surer, so the changelog gives both figures.
+
+**A failed attempt** came first, with commit 76881cdd on another such machine. The table and the indexes left 15 GiB of the disk free, and the nodes' caches take 18. So the last four runs could not write their reports.
+
+| In each run | The mix, CPU ms | Typical, first run | Prompt, first run | Seconds that the CPUs waited for their host | Rows indexed a CPU second |
+|---|---|---|---|---|---|
+| 40M, bfd5146d | 12.10, 11.95 before it failed, none | 12.43 | 40.0 | 94, 1.7, 0.3 | 54,661 |
+| 40M, 76881cdd | 19.87, none, none | 12.71 | 37.7 | 28, 0.1, 0.3 | 55,445 |
+
+The 19.87 ms are 64% more. The host disturbed that turn and the disk was nearly full, but neither was shown to be the cause. So two of the later commits' five runs of the mix stand out, and none of bfd5146d's six.
+
+## Exact sums
+
+Commits bfd5146d and 76881cdd took turns three times, with the later one's script. This followed each run of the failed attempt, once its caches were deleted, and the waits above include it. No run failed, and no answer was checked.
+
+```sh
+bench/features.py BINARY --table reviews --rows 2000000 --dimensions 16 --cache-scale 8 --seed 7 --queries 15 --cores 6-31 --only weeks
+```
+
+Each query covers a million shuffled rows, by stars and week. Only the mean adds doubles.
+
+| Median CPU ms a query, in each run | The mean of a double | A rate | Facets |
+|---|---|---|---|
+| bfd5146d | 47.8, 36.1, 40.4 | 37.8, 30.7, 35.1 | 156.8, 130.1, 144.6 |
+| 76881cdd | 44.2, 36.6, 38.6 | 29.5, 24.0, 27.8 | 165.4, 150.4, 160.6 |
+
+Exact sums show no cost here, though the spread would hide a small one. They should cost most where a group's rows lie together, since the kept sum of each 64 rows is gone. The script has no such mean of doubles, so that case is not measured.
