@@ -8,6 +8,8 @@
 
 **Fix.** A request of the first try may run until its own deadline, counted from the start of that try, so the client's probes add nothing to it. Retries still end with `timeout_s`.
 
+A second model tester showed that the fix of B213 still ended a first try at `timeout_s` after a rollback. It now goes by the same time, which `test_the_first_try_follows_a_rollback_for_its_whole_deadline` checks.
+
 **Cost.** A call whose `timeout_s` is below its `deadline_ms` can take the longer of the two.
 
 **Test.** `test_the_timeout_cuts_only_the_deadlines_of_retries` in `tests/client/test_retries.py`, which failed without the fix.

@@ -179,6 +179,15 @@ def test_a_deep_rollback_takes_no_call_far_past_its_timeout(story):
     assert set(answers) == {2}
 
 
+def test_the_first_try_follows_a_rollback_for_its_whole_deadline(story):
+    """B221."""
+    story.handle = lakepin.Client("http://balancer.invalid", timeout_s=0).table(SEARCHED)
+    story.sees(*range(2, 22))
+    story.heads(2)
+    story.cluster.nodes = [View(catalog_s=0.4)]
+    assert story.ask(deadline_ms=20_000) == 2
+
+
 def test_an_old_rollback_ends_no_stale_queries(story):
     """H157. The indexers stop, and then work through their backlog."""
     story.sees(2)

@@ -179,14 +179,17 @@ class Attempt:
         """This turn, with the time for a few short requests even if the call's is up."""
         return replace(self, ends_at=max(self.ends_at, time.monotonic() + GRACE_S))
 
-    def is_over(self) -> bool:
-        return time.monotonic() >= self.ends_at
+    def is_over(self, deadline_ms: int) -> bool:
+        return time.monotonic() >= self._end_for(deadline_ms)
 
     def _allowed_ms(self, deadline_ms: int) -> int:
-        ends_at = self.ends_at
-        if self.first_since is not None:
-            ends_at = max(ends_at, self.first_since + min(LONGEST_DEADLINE_S, deadline_ms / 1e3))
-        return min(max(1, int((ends_at - time.monotonic()) * 1e3)), deadline_ms)
+        left_ms = int((self._end_for(deadline_ms) - time.monotonic()) * 1e3)
+        return min(max(1, left_ms), deadline_ms)
+
+    def _end_for(self, deadline_ms: int) -> float:
+        if self.first_since is None:
+            return self.ends_at
+        return max(self.ends_at, self.first_since + min(LONGEST_DEADLINE_S, deadline_ms / 1e3))
 
 
 class Nodes:

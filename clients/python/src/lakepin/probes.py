@@ -53,7 +53,7 @@ class Prober:
                 return self._trace(attempt, floor, wait_ms)
             except CUT_OFF as refusal:
                 # What was given up stays so, and the next call goes on from there.
-                if floor.undone and given.is_over():
+                if floor.undone and given.is_over(whole_ms):
                     raise IndexBehind(STILL_LOOKING) from refusal
                 attempt = attempt.prolonged()
             except UNPROVED:
