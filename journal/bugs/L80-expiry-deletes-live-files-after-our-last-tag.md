@@ -26,9 +26,10 @@ The first two steps were checked against Iceberg's source. The last rests on the
 **An attempt that was undone.** Beside an [old Java writer](L60-commits-make-old-trino-lose-rows.md), a planner replaced an earlier release's guard by one commit, while the head had too few manifests for a merge.
 A model tester showed that this commit undid half of a `DELETE` of Trino 434, on a table with four manifests and two partition specs. So the count of manifests proves no commit harmless. `test_such_a_guard_gets_no_commit_beside_an_old_writer` guards against it.
 
-**Why the rest is a limit.** Nobody else has checked this yet. The tag's age is in the table's metadata, and the expiry reads nothing else, so only a commit changes the outcome. No refusal does, since the loss needs no process of ours.
-On Glue, on an old Hive metastore, on a table that deletes its metadata files and beside an old Java writer, no read tells a harmless commit from one that costs rows or files. Where the catalog denies commits, there is none.
-So either choice loses data in some run that lakepin cannot recognise. Only the operator can, by stopping the writers or knowing that there is no copy. `doctor` fails until then, and the changelog has the step.
+**Where the rest is a limit.** The tag's age is in the table's metadata, and the expiry reads nothing else, so only a commit changes the outcome. A model that checked this accepts it as a limit where the catalog denies commits, or no process of ours runs before the expiry.
+
+**Where it is open.** On Glue, on an old Hive metastore, on a table that deletes its metadata files and beside an old Java writer, lakepin itself withholds the commit. That is a choice between two risks, and withholding is not shown to be the smaller one.
+The operator can avoid both, so the changelog asks for an endless tag while the old indexers still renew the guard, and `doctor` fails on a guard that can age. An indexer that refuses to upgrade such an index has not been tried.
 Tables whose tags were removed earlier, or by an engine, may have a gap already.
 
 **Cost.** An abandoned index, or a table that no longer gets commits, keeps one snapshot under every engine's expiry. A drop may have to be repeated. On a busy table whose expiry retains nothing, that succeeds only while the writers pause.

@@ -20,9 +20,14 @@ On the other catalogs, Java's expiry loses its swap and looks at the refs again.
 
 The advice to drop is given only for a table without an index. A `keep --release` that meets a drop no longer exits with 3 after it has removed the tag.
 
-**Still open.** A rollback is known by the snapshot log, and a staged snapshot by its `wap.id`. A second, overlapping expiry can cut the rollback from that log.
+**A rollback that a second expiry has cut from the snapshot log.** Java, PyIceberg and iceberg-rust give a log entry its snapshot's own time if one commit made both. A log with such an entry is whole from then on.
+Without one, the head counts as new only if it is the newest snapshot and the log has an earlier entry, as on a table whose `main` follows a branch. Otherwise it gets an anchor.
+`test_a_rollback_that_an_expiry_has_cut_from_the_log_still_gets_an_anchor` fails on the code before.
+
+**Still open.** That exception also lets a return to the newest snapshot pass, if it took two moves and the log was cut before the first. Format 1 has no sequence numbers, so there any snapshot counts as the newest. Without the exception, a table whose `main` follows a branch would keep an anchor, and its deleted rows, for good.
 A table's very first guard, and one that takes a released tag's snapshot, may have no such snapshot to go on. In these cases an engine or a user has given a ref to a snapshot that a running expiry had chosen.
 A first guard that misses the head can go with its snapshot too, which harms only a second expiry that has seen it. Making it wait for the head was undone, since a model tester's busy table behind a slow catalog was then never served. The test that is marked for L81 shows it.
+Two more ways were weighed and not built. No note of ours can name a safe snapshot for a first guard, since only the head is one, and only while the commit asserts it. Serving without tags until such a commit lands would let every expiry end the cursors of such a table. The wait is a possible refusal, so this is no limit.
 
 **Cost.** A table that was indexed keeps one snapshot until `--remove-guard`. A REST table keeps one more while its writers defeat every assertion, after a rollback until its next write, and while it gets only staged snapshots.
 Before there is an index, `doctor` no longer finds a catalog that silently ignores tags.

@@ -1,4 +1,4 @@
-"""No table is left with `main` alone where Java's expiry would then delete live files (L80, L81).
+"""No table is left with one ref where Java's expiry would then delete live files (L80, L81, L90).
 
 Before Iceberg 1.10, it does so if a tag goes during that expiry, or has left a gap in the history.
 """
@@ -77,10 +77,10 @@ def test_a_drop_leaves_a_guard_until_no_snapshot_lies_behind_a_gap(own_lake, fla
     table = indexed_without_indexers(own_lake)
     head = leave_a_gap(table)
     assert "--remove-guard" in own_lake.lakepin("index", "drop", NAME, *flags).stdout
-    assert (pins(table), ages(table)) == ({head}, [ENDLESS])
+    assert (pins(table), ages(table)) == ({head}, [ENDLESS] * 2)
     head = leave_a_gap(table)
     assert remove_guard(own_lake) == 2
-    assert (pins(table), ages(table)) == ({head}, [ENDLESS])
+    assert (pins(table), ages(table)) == ({head}, [ENDLESS] * 2)
     assert not any(key.startswith("lakepin") for key in table.properties)
     assert own_lake.lakepin("index", "status", NAME, check=False).returncode == 3
     assert "outlived its index" in own_lake.lakepin("doctor", NAME, "--json").stdout
@@ -125,11 +125,12 @@ def test_a_new_index_takes_over_the_guard_that_a_drop_has_left(own_lake):
     table = indexed_without_indexers(own_lake)
     leave_a_gap(table)
     own_lake.lakepin("index", "drop", NAME)
-    (left,) = tags(table)
+    left = set(tags(table))
+    assert len(left) == 2
     service = Service(own_lake, nodes=1)
     service.index(table, *FRAME_INDEX)
     assert service.search(table, count=True)["count"] == 30
-    assert len(tags(table)) == 1 and left not in tags(table)
+    assert len(tags(table)) == 1 and not left & set(tags(table))
 
 
 def test_the_release_of_the_last_tag_leaves_a_guard_if_its_snapshot_lies_behind_a_gap(own_lake):
@@ -139,7 +140,7 @@ def test_the_release_of_the_last_tag_leaves_a_guard_if_its_snapshot_lies_behind_
     own_lake.lakepin("index", "drop", NAME, "--force", "--remove-guard")
     assert list(tags(table)) == ["paper"]
     assert "stays" in own_lake.lakepin("keep", NAME, "paper", "--release").stdout
-    assert (pins(table), ages(table)) == ({head}, [ENDLESS])
+    assert (pins(table), ages(table)) == ({head}, [ENDLESS] * 2)
     writer.expire(table)
     assert remove_guard(own_lake) == 0 and not tags(table)
 
@@ -413,3 +414,58 @@ def test_a_release_that_meets_a_drop_succeeds(own_lake):
     with Late(own_lake.catalog).serving() as uri:
         own_lake.lakepin("keep", NAME, "paper", "--release", f"--catalog={uri}")
     assert dropped and "paper" not in tags(table) and pins(table)
+
+
+def replace_by_an_empty_table(table):
+    table.catalog.commit_table(table.refresh(), (), (RemoveSnapshotRefUpdate(ref_name="main"),))
+
+
+@pytest.mark.parametrize("is_rest", [False, True])
+def test_an_indexer_leaves_no_guard_as_the_only_ref(own_lake, is_rest):
+    """L90."""
+    with RestCatalog(own_lake.catalog).serving() as uri:
+        if is_rest:
+            own_lake.environment["LAKEPIN_CATALOG"] = uri
+        table = indexed_without_indexers(own_lake)
+        leave_a_gap(table)
+        replace_by_an_empty_table(table)
+        earlier = len(states(table))
+        with Service(own_lake, nodes=0, LAKEPIN_HOLD_SECONDS="1"):
+            eventually(lambda: any("-head-0-" in it for it in tags(table)))
+    for state in states(table)[earlier:]:
+        assert [it.max_ref_age_ms for it in state.refs.values()].count(ENDLESS) == 2
+
+
+@pytest.mark.parametrize("past", ["drop", "release", pytest.param("stop", marks=known_bug("L90"))])
+def test_nor_does_a_replace_while_no_indexer_runs(own_lake, past):
+    table = indexed_without_indexers(own_lake)
+    if past == "release":
+        own_lake.lakepin("keep", NAME, "paper")
+    if past != "stop":
+        own_lake.lakepin("index", "drop", NAME, "--force")
+    if past == "release":
+        own_lake.lakepin("keep", NAME, "paper", "--release")
+    replace_by_an_empty_table(table)
+    assert ages(table) == [ENDLESS] * 2
+
+
+def test_a_rollback_that_an_expiry_has_cut_from_the_log_still_gets_an_anchor(own_lake):
+    """L81."""
+    with RestCatalog(own_lake.catalog).serving() as own_lake.environment["LAKEPIN_CATALOG"]:
+        table = indexed_without_indexers(own_lake)
+        guarded = table.metadata.current_snapshot_id
+        victim = writer.append(table, frames(10, 10))
+        undone = writer.append(table, frames(20, 10))
+        # The first expiry chooses its victim here.
+        set_head(table, victim)
+        table.refresh().maintenance.expire_snapshots().by_id(undone).commit()
+        # Unlike PyIceberg, Java also drops the entries before an expired snapshot's.
+        with table.io.new_input(table.refresh().metadata_location).open() as file:
+            metadata = json.loads(file.read())
+        del metadata["snapshot-log"][:-1]
+        with table.io.new_output(table.metadata_location).create(overwrite=True) as file:
+            file.write(json.dumps(metadata).encode())
+        with Service(own_lake, nodes=0):
+            eventually(lambda: victim in pins(table))
+    endless = {it.snapshot_id for it in tags(table).values() if it.max_ref_age_ms == ENDLESS}
+    assert endless == {guarded, victim}

@@ -8,7 +8,8 @@ use lakepin_lake::{Catalog, Error as LakeError, Properties, Table};
 use crate::metadata::gaps::is_a_new_head;
 use crate::metadata::mark::TagMark;
 use crate::metadata::tags::{
-    KeptTag, OwnTag, guarded_by, is_our_name, kept, last_post, new_anchor, new_last_guard, tags,
+    KeptTag, OwnTag, guarded_by, has_an_endless_tag, is_our_name, kept, last_post, new_anchor,
+    new_last_guard, tags,
 };
 use crate::rules::properties;
 
@@ -19,6 +20,9 @@ use crate::rules::properties;
 /// A server applies an expiry whatever was tagged since that chose its victims. So one of our tags always
 /// stays on a snapshot that has never been without a ref. That is the new guard if it lands on
 /// [a new head](is_a_new_head). Otherwise it is an anchor where the last such guard was.
+///
+/// A guard must not be the only ref either. So it has an anchor beside it where `main` has gone, or could
+/// go with no planner to see that.
 pub(crate) async fn commit_guarded(
     catalog: &Catalog,
     table: &Table,
@@ -39,24 +43,29 @@ pub(crate) async fn commit_guarded(
     let commit = |more: &[TableRequirement], anchoring: &[TableUpdate]| {
         catalog.commit(table, [&requirements, more].concat(), [&updates, anchoring].concat())
     };
+    let is_lone =
+        (is_last || table.metadata.current_snapshot().is_none()) && !has_an_endless_tag(table);
+    let beside = post.filter(|_| is_lone).map(new_anchor);
+    let renewing = [&anchors, beside.as_slice()].concat();
+    let lacking = beside.filter(|_| anchors.is_empty());
     if catalog.has_races() || (is_last && ours.is_empty()) {
-        return commit(&[], &anchors).await;
+        return commit(&[], &renewing).await;
     }
     // Without `main`, the last guard goes only together with the other ref on its snapshot.
     let is_safe = post.is_none_or(|id| is_a_new_head(table, id))
         || (is_last && table.metadata.current_snapshot().is_none());
     if guards.iter().any(|it| Some(it.snapshot_id) == post) {
-        return commit(&[], if is_safe { &anchors } else { &[] }).await;
+        return commit(&[], if is_safe { &renewing } else { lacking.as_slice() }).await;
     }
     if is_safe {
-        match commit(&[unmoved(table, MAIN_BRANCH)], &anchors).await {
+        match commit(&[unmoved(table, MAIN_BRANCH)], &renewing).await {
             Err(LakeError::Conflict(_)) if post.is_some() => {}
             outcome => return outcome,
         }
     }
     let last = ours.iter().filter(|tag| anchors.is_empty() && (tag.is_guard || guards.is_empty()));
     let anchoring = last.map(|tag| tag.snapshot_id).unique().map(new_anchor).collect_vec();
-    commit(&[], &anchoring).await
+    commit(&[], if anchoring.is_empty() { lacking.as_slice() } else { &anchoring }).await
 }
 
 /// Removes all our properties and tags, but for a last guard.

@@ -17,7 +17,7 @@ use crate::index::tags::TagReader;
 use crate::metadata::gaps::is_a_new_head;
 use crate::metadata::mark::TagMark;
 use crate::metadata::tags::{
-    is_our_name, kept, last_guard, last_post, may_tag, new_last_guard, tags,
+    OwnTag, is_our_name, kept, last_guard, last_post, may_tag, new_anchor, new_last_guard, tags,
 };
 use crate::rules::properties;
 use crate::stored::log::versions::Versions;
@@ -343,8 +343,10 @@ async fn remove_tag(catalog: &Catalog, table: &Table, name: &str) -> Result<Tabl
         tries += 1;
         let mut updates = vec![TableUpdate::RemoveSnapshotRef { ref_name: name.to_owned() }];
         let mut requirements = vec![unmoved(table, name)];
+        let anchor = |id| (!tags(&now).iter().any(OwnTag::is_anchor)).then(|| new_anchor(id));
         if let Some(guard) = last_guard(&now) {
             requirements.push(guard.assertion());
+            updates.extend(anchor(guard.snapshot_id));
         } else if tags(&now).iter().all(|tag| tag.expires_at_ms.is_some())
             && let Some(post) = last_post(&now, |it| it == name || is_our_name(it))
         {
@@ -353,7 +355,9 @@ async fn remove_tag(catalog: &Catalog, table: &Table, name: &str) -> Result<Tabl
             let asserts = !catalog.has_races() && is_safe && tries == 1;
             requirements.extend(asserts.then(|| unmoved(&now, MAIN_BRANCH)));
             let moves = asserts || catalog.has_races();
-            updates.push(new_last_guard(if moves { post } else { table.refs[name].snapshot_id }));
+            let post = if moves { post } else { table.refs[name].snapshot_id };
+            updates.push(new_last_guard(post));
+            updates.extend(anchor(post));
         }
         match catalog.commit(table, requirements, updates).await {
             Err(error) if is_worth_another_try(&error, tries) => {}

@@ -14,8 +14,8 @@ use crate::index::find::{Standing, indexes_of};
 use crate::index::past::has_had_old_trino;
 use crate::metadata::gaps::{SAFE_REMOVAL, leaves_a_gap};
 use crate::metadata::tags::{
-    OwnTag, guard_post, guarded_index, is_our_name, last_guard, last_post, may_tag, new_guard,
-    new_last_guard, tags,
+    OwnTag, guard_post, guarded_index, is_our_name, last_guard, last_post, may_tag, new_anchor,
+    new_guard, new_last_guard, tags,
 };
 use crate::rules::properties;
 use crate::storage::registries::registries_of;
@@ -299,8 +299,8 @@ pub(crate) async fn remove_last_guard(catalog: &Catalog, table: &Table) -> Resul
         // The other tags may cover a gap, and a release of one may count on this guard.
         let tags = table.refs.iter().filter(|(_, it)| !it.is_branch());
         let requirements = tags.map(|(name, _)| unmoved(table, name)).collect();
-        let moved = post.filter(|_| has_gap).map(new_last_guard);
-        let updates = moved.into_iter().chain(ours.iter().map(OwnTag::removal)).collect();
+        let moved = post.filter(|_| has_gap).map(|id| [new_last_guard(id), new_anchor(id)]);
+        let updates = moved.into_iter().flatten().chain(ours.iter().map(OwnTag::removal)).collect();
         match catalog.commit(table, requirements, updates).await {
             Err(error) if is_worth_another_try(&error, tries) => {}
             outcome => return Ok(outcome.map(drop)?),

@@ -8,7 +8,7 @@
 
 use std::collections::HashSet;
 
-use iceberg::spec::SnapshotRef;
+use iceberg::spec::{SnapshotRef, TableMetadata};
 use itertools::Itertools;
 use lakepin_lake::Table;
 
@@ -57,4 +57,16 @@ pub(crate) fn is_a_new_head(table: &Table, id: i64) -> bool {
     let head = metadata.current_snapshot().filter(|it| it.snapshot_id() == id);
     head.is_some_and(|it| !it.summary().additional_properties.contains_key("wap.id"))
         && !log.skip_while(|&it| it == id).any(|it| it == id || is_later(it))
+        && !may_hide_a_rollback(metadata)
+}
+
+/// Whether an expiry may have cut a rollback to the head from the snapshot log. An entry has its snapshot's
+/// own time if one commit made both, so the log is whole from that snapshot's birth on.
+fn may_hide_a_rollback(metadata: &TableMetadata) -> bool {
+    let log = metadata.history();
+    let made_at = |id| metadata.snapshot_by_id(id).map(|it| it.timestamp_ms());
+    let is_newest = |it: &SnapshotRef| it.sequence_number() == metadata.last_sequence_number();
+    // A `main` that only follows a branch has no such entry.
+    let has_advanced = log.len() > 1 && metadata.current_snapshot().is_some_and(is_newest);
+    !has_advanced && !log.iter().any(|it| made_at(it.snapshot_id) == Some(it.timestamp_ms))
 }

@@ -121,6 +121,11 @@ pub fn kept(table: &Table) -> Vec<KeptTag> {
     table.refs.iter().filter_map(theirs).collect()
 }
 
+/// Whether one of those never ages out.
+pub(crate) fn has_an_endless_tag(table: &Table) -> bool {
+    kept(table).iter().any(|tag| tag.expires_at_ms.is_none())
+}
+
 fn default_age_ms(table: &Table) -> Option<i64> {
     table.metadata.properties().get(DEFAULT_AGE_PROPERTY)?.trim().parse().ok()
 }

@@ -176,6 +176,13 @@ pub(crate) fn has_a_needless_anchor(table: &Table, post: i64) -> bool {
         && is_a_new_head(table, post)
 }
 
+/// Whether `main` has gone, and so may leave the guard as the only ref.
+pub(crate) fn lacks_an_anchor(table: &Table) -> bool {
+    table.metadata.current_snapshot().is_none()
+        && !tags::tags(table).iter().any(OwnTag::is_anchor)
+        && !tags::has_an_endless_tag(table)
+}
+
 /// The retained snapshots that nodes are reading, and that neither their own pin keeps nor a guard
 /// on `post`. Another tag may keep such a snapshot's files, but not its versions.
 pub(crate) fn unpinned(index: &Index, post: i64) -> impl Iterator<Item = &ReadSnapshot> {

@@ -21,7 +21,7 @@ use crate::metadata::lag::precedes;
 use crate::metadata::tags::{guard_post, is_our_name, last_guard, last_post, may_tag, tags};
 use crate::planner::old_writers::OldWriters;
 use crate::planner::pace::{CommitNeed, CommitPace};
-use crate::planner::pins::{Pins, has_a_needless_anchor, unpinned};
+use crate::planner::pins::{Pins, has_a_needless_anchor, lacks_an_anchor, unpinned};
 use crate::rules::properties;
 use crate::times::{LONGEST_CATALOG_LAG, Timing, wall_clock_ms};
 
@@ -131,6 +131,7 @@ impl Books {
         };
         match post {
             Some(post) if self.pins.are_missing(index, post) => Some(CommitNeed::Pin),
+            Some(_) if lacks_an_anchor(table) => Some(CommitNeed::Pin),
             Some(post) if self.is_readers_turn(index, post) => Some(CommitNeed::Readers),
             Some(_) if self.pins.need_care(index) => Some(CommitNeed::Record),
             Some(post) if may_tidy && self.pins.are_overdue(index, post, false) => {
