@@ -97,11 +97,13 @@ def test_an_old_trino_is_remembered_when_the_table_has_forgotten_it(own_lake):
     assert table.refresh().metadata_location == written
 
 
-def append_like_java(table, rows, **summary):
+def append_like_java(table, rows, branch="main", **summary):
     """Its manifest list has the key that Java writes into the header."""
     with table.refresh().transaction() as change:
-        change.append(rows, snapshot_properties={"changed-partition-count": "1"} | summary)
-        location = change.table_metadata.current_snapshot().manifest_list
+        change.append(
+            rows, snapshot_properties={"changed-partition-count": "1"} | summary, branch=branch
+        )
+        location = change.table_metadata.snapshots[-1].manifest_list
         with table.io.new_input(location).open() as file:
             content = file.read()
         with table.io.new_output(location).create(overwrite=True) as file:
@@ -153,6 +155,28 @@ def test_nor_an_indexers(own_lake):
     service.catch_up(table)
     assert table.refresh().metadata_location == written
     assert not index_status(own_lake, table)["commits"]
+
+
+@pytest.mark.parametrize("witness", ["indexer", "keep", "release"])
+def test_an_old_java_writer_on_a_branch_is_remembered(own_lake, witness):
+    """L91."""
+    table = own_lake.create_table(NAME, frames(0, 10))
+    table.manage_snapshots().create_branch(table.metadata.current_snapshot_id, "audit").commit()
+    with Service(own_lake, nodes=0):
+        own_lake.lakepin("index", "create", NAME, "--filter=frame_id", "--wait")
+        own_lake.lakepin("keep", NAME, "paper")
+        await_record(own_lake, table)
+        if witness == "indexer":
+            append_like_java(table, frames(10, 10), branch="audit")
+            eventually(lambda: not index_status(own_lake, table)["commits"])
+    if witness != "indexer":
+        append_like_java(table, frames(10, 10), branch="audit")
+        flags = ["poster"] if witness == "keep" else ["paper", "--release"]
+        assert "risk-old-trino" in own_lake.lakepin("keep", NAME, *flags, check=False).stderr
+    its = table.refresh().refs()["audit"].snapshot_id
+    table.manage_snapshots().remove_branch("audit").commit()
+    table.maintenance.expire_snapshots().by_id(its).commit()
+    assert "risk-old-trino" in own_lake.lakepin("keep", NAME, "poster", check=False).stderr
 
 
 @known_bug("L60")

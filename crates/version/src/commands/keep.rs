@@ -4,13 +4,14 @@ use std::sync::Arc;
 
 use iceberg::TableUpdate;
 use iceberg::spec::MAIN_BRANCH;
-use lakepin_lake::{Catalog, Table};
+use lakepin_lake::{Catalog, Error as LakeError, Table};
 
 use crate::commands::stamping::{has_consent, is_worth_another_try, no_consent, reloaded};
 use crate::commits::{endless_tag, unmoved, upgrades};
 use crate::error::{Error, Result};
 use crate::index::Index;
 use crate::index::find::{Standing, indexes_of};
+use crate::index::old_writers::OldWriters;
 use crate::index::resolution::{Resolution, WantedSnapshot};
 use crate::index::resolve::resolve;
 use crate::index::tags::TagReader;
@@ -63,10 +64,25 @@ pub async fn keep(
     let mark = note.and_then(|it| it.mark);
     owe(&mut noted, name, mark.map(|mark| (snapshot_id, mark)));
     let record = index.may_commit().then_some(&noted);
-    let tagged = set_tag(catalog, table, record, name, snapshot_id, mark).await?;
+    let tagged = set_tag(catalog, table, record, name, snapshot_id, mark).await;
+    let tagged = noting_old_writers(catalog, Some(&index), tagged).await?;
     let is_new = mark_in(table, name) != mark_in(&tagged, name);
     confirm(catalog, &index, &tagged, is_new, name, snapshot_id, mark).await?;
     Ok(snapshot_id)
+}
+
+/// Passes on the `outcome` of a commit. If an old writer stood in its way, the `index` remembers that one.
+async fn noting_old_writers(
+    catalog: &Catalog,
+    index: Option<&Index>,
+    outcome: Result<Table>,
+) -> Result<Table> {
+    if let (Some(index), Err(Error::Lake(LakeError::Denied(_)))) = (index, &outcome)
+        && let Err(error) = OldWriters::default().show(catalog, index).await
+    {
+        tracing::debug!(%error, "cannot note an old writer");
+    }
+    outcome
 }
 
 /// Notes that the tag `name`, which the table has had when it was `tagged`, is owed to the user. Unless
@@ -305,7 +321,9 @@ pub async fn release(catalog: &Catalog, table: &Table, name: &str) -> Result<i64
             index.store_upgrade(catalog).await?;
         }
         // The name is owed for as long as its tag may be there.
-        after = Some(remove_tag(catalog, table, name).await?);
+        let untagged = remove_tag(catalog, table, name).await;
+        let owing = index.as_ref().filter(|_| noted.is_some());
+        after = Some(noting_old_writers(catalog, owing, untagged).await?);
     }
     if let Some(index) = index.as_ref().filter(|_| noted.is_some()) {
         let forgive = |stored: &mut Registration| {

@@ -4,6 +4,7 @@ pub(crate) mod ages;
 mod as_of;
 pub(crate) mod find;
 pub(crate) mod follower;
+pub(crate) mod old_writers;
 pub(crate) mod past;
 pub(crate) mod protection;
 mod registering;

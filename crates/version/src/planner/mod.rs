@@ -4,7 +4,6 @@ pub(crate) mod ancestry;
 pub(crate) mod collect;
 pub(crate) mod fence;
 mod notes;
-mod old_writers;
 pub(crate) mod pace;
 pub(crate) mod pins;
 pub(crate) mod publish;

@@ -16,10 +16,10 @@ use crate::commits::{commit_guarded, erase, unpinning};
 use crate::error::{Error, Result};
 use crate::index::Index;
 use crate::index::follower::Follower;
+use crate::index::old_writers::OldWriters;
 use crate::metadata::gaps::SAFE_REMOVAL;
 use crate::metadata::lag::precedes;
 use crate::metadata::tags::{guard_post, is_our_name, last_guard, last_post, may_tag, tags};
-use crate::planner::old_writers::OldWriters;
 use crate::planner::pace::{CommitNeed, CommitPace};
 use crate::planner::pins::{Pins, has_a_needless_anchor, lacks_an_anchor, unpinned};
 use crate::rules::properties;
@@ -268,10 +268,21 @@ impl Recorder {
         });
     }
 
-    /// Commits if there is something to commit, and it is time. Otherwise it makes no request.
+    /// Commits if there is something to commit, and it is time. Otherwise it makes no request, but to
+    /// see who wrote a new snapshot. One on a branch may expire before any commit is due.
     pub async fn tend(&self) -> Result<()> {
         let _turn = self.turn.lock().await;
-        self.commit_if_due().await
+        self.commit_if_due().await?;
+        let may_commit = self.books.lock().may_commit(&self.follower.latest());
+        if may_commit { self.look_for_old_writers().await } else { Ok(()) }
+    }
+
+    async fn look_for_old_writers(&self) -> Result<()> {
+        let mut writers = self.old_writers.lock().await;
+        if writers.show(&self.follower.catalog, &self.follower.latest()).await? {
+            self.books.lock().has_seen_old_writer = true;
+        }
+        Ok(())
     }
 
     async fn commit_if_due(&self) -> Result<()> {
@@ -289,15 +300,7 @@ impl Recorder {
         let began = Instant::now();
         self.follower.refresh_state().await?;
         // It takes too long to come between our last read of the table and the commit.
-        if self
-            .old_writers
-            .lock()
-            .await
-            .show(&self.follower.catalog, &self.follower.latest())
-            .await?
-        {
-            self.books.lock().has_seen_old_writer = true;
-        }
+        self.look_for_old_writers().await?;
         self.await_opening().await?;
         let index = self.follower.latest();
         let Some(need) = self.books.lock().need(&index) else { return Ok(()) };

@@ -1,4 +1,4 @@
-//! How a planner keeps its commits from [the writers that mishandle a conflict](lakepin_lake::Risk::OldTrino).
+//! How an index learns of [the writers that mishandle a conflict](lakepin_lake::Risk::OldTrino).
 
 use std::collections::HashSet;
 
@@ -11,7 +11,7 @@ use crate::stored::registry::Registration;
 
 /// What one process knows of them on one table.
 #[derive(Default)]
-pub(super) struct OldWriters {
+pub(crate) struct OldWriters {
     /// The snapshots that are known to be of none.
     cleared: HashSet<i64>,
 }
@@ -25,6 +25,9 @@ impl OldWriters {
         }
         let new = snapshots().filter(|it| !self.cleared.contains(&it.snapshot_id()));
         let new = new.cloned().collect_vec();
+        if new.is_empty() {
+            return Ok(false);
+        }
         if !table.shows_old_java(new).await? {
             self.cleared = snapshots().map(|it| it.snapshot_id()).collect();
             return Ok(false);
