@@ -3,7 +3,7 @@
 from contextlib import suppress
 
 import pytest
-from changes.catalogs import await_record, catalog_at, copy_catalog, outlast_the_log
+from changes.catalogs import await_a_look, await_record, catalog_at, copy_catalog, outlast_the_log
 from changes.checks import index_status, pins
 from harness import Refused, Service, eventually, frames, known_bug
 
@@ -162,14 +162,15 @@ def test_an_old_java_writer_on_a_branch_is_remembered(own_lake, witness):
     """L91."""
     table = own_lake.create_table(NAME, frames(0, 10))
     table.manage_snapshots().create_branch(table.metadata.current_snapshot_id, "audit").commit()
-    with Service(own_lake, nodes=0):
+    with Service(own_lake, nodes=0, AWS_ACCESS_KEY_ID="indexer", LAKEPIN_COMMIT_GAP_MS="100"):
         own_lake.lakepin("index", "create", NAME, "--filter=frame_id", "--wait")
-        own_lake.lakepin("keep", NAME, "paper")
         await_record(own_lake, table)
         if witness == "indexer":
+            await_a_look(own_lake)
             append_like_java(table, frames(10, 10), branch="audit")
             eventually(lambda: not index_status(own_lake, table)["commits"])
     if witness != "indexer":
+        own_lake.lakepin("keep", NAME, "paper")
         append_like_java(table, frames(10, 10), branch="audit")
         flags = ["poster"] if witness == "keep" else ["paper", "--release"]
         assert "risk-old-trino" in own_lake.lakepin("keep", NAME, *flags, check=False).stderr

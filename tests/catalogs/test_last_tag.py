@@ -229,7 +229,7 @@ def test_an_earlier_releases_trial_tag_does_not_go_while_it_has_left_a_gap(own_l
     own_lake.lakepin("doctor", NAME, check=False)
     assert list(tags(table)) == [trial]
     assert remove_guard(own_lake) == 2
-    assert (pins(table), ages(table)) == ({head}, [ENDLESS])
+    assert (pins(table), ages(table)) == ({head}, [ENDLESS] * 2)
 
 
 def test_a_gap_of_format_1_counts_whatever_the_writers_clocks_say(own_lake):
