@@ -8,7 +8,7 @@
 
 **Fix.** A read that lacks a sequence number which the node knows of shows no commit to be yet to come (`KnowledgeSource::note_loss`).
 
-**The other cases** are [W219](W219-a-lost-commit-that-no-node-knew-of.md).
+**What stays.** [W219](W219-a-lost-commit-that-no-node-knew-of.md).
 
 **Cost.** After a restore, each node reads the table itself at each commit, until the table has passed its earlier sequence number.
 

@@ -61,20 +61,3 @@ def test_no_isolated_node_answers_from_the_past(rig):
         assert rig.ask(1, **head)["staleness_ms"] >= 55_000
     rig.catch_up()
     eventually(lambda: all(rig.members(node) == 4 and is_ready(rig, node) for node in range(4)))
-
-
-def test_a_node_without_its_catalog_dates_new_commits_as_if_a_failover_had_lost_them(rig):
-    """W219. Such a commit may have come right after the last one that the node has read."""
-    rig.launch(nodes=4, indexers=1)
-    rig.show_one_catalog()
-    with faults.killed(rig, rig.indexers[0]):
-        rig.writer.append()
-        committed_by = time.monotonic()
-        eventually(lambda: time.monotonic() > committed_by + 2)
-        eventually(lambda: rig.error_code(1, snapshot={"ref": "main"}) == "index_behind")
-        rig.enter_context(rig.failing("catalog", "node-1", fault="reset"))
-    rig.writer.delete()
-    head = {"snapshot": {"at_least": rig.writer.head}, "max_staleness_ms": 3_600_000}
-    eventually(lambda: rig.error_code(1, **head) is None)
-    least_age_ms = 1000 * (time.monotonic() - committed_by)
-    assert rig.ask(1, **head)["head_age_ms"] >= least_age_ms

@@ -84,15 +84,6 @@ impl Links {
             || self.peers.watchers(subject).is_empty()
     }
 
-    /// Runs a `read` that all nodes make at once. It takes a turn if there are not enough for all.
-    pub async fn without_crowding(&self, read: impl Future<Output = ()>) -> Result<()> {
-        if self.peers.cluster.members().nodes().len() > WATCHERS + WATCHERS * OPENERS {
-            return self.in_turn(read).await;
-        }
-        read.await;
-        Ok(())
-    }
-
     /// Runs `open` in this node's turn.
     pub async fn in_turn<T>(&self, open: impl Future<Output = T>) -> Result<T> {
         let (peers, node) = (&self.peers, self.peers.cluster.me());

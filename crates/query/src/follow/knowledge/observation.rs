@@ -92,8 +92,6 @@ pub struct Observation {
     pub proof: Option<Proof>,
     /// The latest such time that a peer has claimed. It makes nothing fresh.
     pub claimed_at: Option<Instant>,
-    /// Whether no read of this node's own has borne the newest version out.
-    pub is_hearsay: bool,
 }
 
 /// An observation for a peer. Its times are ages, in microseconds, at the moment that the peer's call arrived.
@@ -123,17 +121,6 @@ impl Observation {
     /// The newest version's snapshot was the head at or after this.
     pub fn proved_at(&self) -> Option<Instant> {
         self.proof.map(|(_, at)| at)
-    }
-
-    /// This with a snapshot that may be a lost one, and is only known to have been `made_after` a time.
-    pub fn into_hearsay(mut self, made_after: Option<Instant>) -> Self {
-        let Some(indexed) = &mut self.facts.indexed else { return self };
-        // A read that lacks the snapshot must not count as one from before its commit.
-        indexed.sequence_number = None;
-        let dated = |((sighting, at), made_after): (Proof, Instant)| {
-            (Sighting { head: indexed.head, ..sighting }, at.min(made_after))
-        };
-        Self { proof: self.proof.zip(made_after).map(dated), is_hearsay: true, ..self }
     }
 
     /// Keeps the later facts of the index, the later ones of the table, and the best proof that either
@@ -192,7 +179,6 @@ impl SharedObservation {
             table_read_at: at(self.table_read_age_us)?,
             proof: claim.map(|(sighting, at)| (sighting, at.min(trusted_until))),
             claimed_at: claim.map(|(_, at)| at),
-            is_hearsay: false,
         })
     }
 }
@@ -231,7 +217,6 @@ mod tests {
             table_read_at: read_at,
             proof: seen_as_head_at.map(|at| (sighting, at)),
             claimed_at: None,
-            is_hearsay: false,
         }
     }
 
@@ -275,21 +260,6 @@ mod tests {
         returned.facts.snapshots.push(SnapshotName::new(5, 5, 0, 0));
         known.merge(returned);
         assert!(!known.facts.is_rolled_back());
-    }
-
-    /// W219.
-    #[test]
-    fn no_read_that_lacks_a_snapshot_makes_the_hearsay_of_it_fresh() {
-        let start = Instant::now();
-        let at = |second| start + Duration::from_secs(second);
-        for made_after in [None, Some(at(1))] {
-            let own = observation(5, at(90), Some(at(90)));
-            let hearsay = observation(6, at(91), Some(at(90))).into_hearsay(made_after);
-            for (mut known, heard) in [(own.clone(), hearsay.clone()), (hearsay, own)] {
-                known.merge(heard);
-                assert_eq!((known.proved_at(), known.is_hearsay), (made_after, true));
-            }
-        }
     }
 
     /// W180.

@@ -20,8 +20,6 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use super::heads::Head;
-
 /// Every node reads each table itself this often.
 pub const OWN_READ_EVERY: Duration = Duration::from_secs(20);
 /// Two nodes do not read a table at the same moment.
@@ -42,12 +40,6 @@ struct OwnReads {
     files: VecDeque<StateFileRead<Instant>>,
     /// When the last read began. It showed the last of those.
     read_at: Instant,
-    /// The head in that file.
-    head: Option<Head>,
-    /// The latest time at which this node or a peer saw that file to be yet to come.
-    made_after: Option<Instant>,
-    /// When the last read began that lacked a file of an earlier one.
-    went_back_at: Option<Instant>,
     /// The latest file of a peer that has gone on from that read, and until when the peer was trusted.
     /// On a busy table, peers soon forget ours.
     sequel: Option<(ObjectId, Instant)>,
@@ -86,24 +78,18 @@ pub enum Trust {
 impl KnowledgeSource {
     /// That of a node which is about to read a table at `address`.
     pub fn new(joined: Addresses, address: &str) -> Self {
-        let (files, head, made_after, went_back_at, sequel) = Default::default();
-        let own =
-            OwnReads { files, read_at: Instant::now(), head, made_after, went_back_at, sequel };
+        let own = OwnReads { files: VecDeque::new(), read_at: Instant::now(), sequel: None };
         Self { address: address.to_owned(), joined, own: own.into() }
     }
 
     /// Notes a read that `began` then. Its `lineage` is the metadata file and those before it.
     pub fn note_own_read(&self, lineage: impl Iterator<Item = ObjectId>, began: Instant) {
-        let OwnReads { files, read_at, made_after, went_back_at, sequel, .. } =
-            &mut *self.own.lock();
+        let OwnReads { files, read_at, sequel } = &mut *self.own.lock();
         let (last, is_commit) = (files.back().map(|file| file.id), !files.is_empty());
         let mut new = Vec::new();
         for id in lineage.take(KEPT_FILES) {
             // A catalog that goes back to an earlier file no longer has the later ones.
             if let Some(at) = files.iter().rposition(|file| file.id == id) {
-                if at + 1 < files.len() {
-                    *went_back_at = Some(began);
-                }
                 files.truncate(at + 1);
                 files[at].replaced = None;
                 break;
@@ -117,41 +103,14 @@ impl KnowledgeSource {
         }
         files.back_mut().into_iter().for_each(|file| file.unreplaced = Some(began));
         files.drain(..files.len().saturating_sub(KEPT_FILES));
-        let has_changed = files.back().map(|it| it.id) != last;
-        if has_changed {
-            *made_after = files.iter().nth_back(1).and_then(|file| file.unreplaced);
-        }
-        if std::mem::replace(read_at, began) != began || has_changed {
+        if std::mem::replace(read_at, began) != began || files.back().map(|it| it.id) != last {
             *sequel = None;
         }
     }
 
-    /// Notes the head that the last read showed.
-    pub fn note_head(&self, head: Head) {
-        self.own.lock().head = Some(head);
-    }
-
-    /// Whether the last read showed that metadata `file` or a successor of it, or else that `head`.
-    pub fn has_shown(&self, file: ObjectId, head: Head) -> bool {
-        let own = self.own.lock();
-        own.head == Some(head) || own.files.iter().any(|it| it.id == file)
-    }
-
-    /// A time before the last known commit, and thus before any that follows it, lost or not.
-    pub fn read_before_last_commit(&self) -> Option<Instant> {
-        self.own.lock().made_after
-    }
-
-    /// When this node's catalog was last found to have lost commits.
-    pub fn went_back_at(&self) -> Option<Instant> {
-        self.own.lock().went_back_at
-    }
-
     /// Notes that the last read lacked commits which had been made, so they were not yet to come.
     pub fn note_loss(&self) {
-        let mut own = self.own.lock();
-        own.files.iter_mut().for_each(|file| file.unreplaced = None);
-        own.made_after = None;
+        self.own.lock().files.iter_mut().for_each(|file| file.unreplaced = None);
     }
 
     /// For the reply to a call that arrived at `asked_at`.
@@ -188,10 +147,6 @@ impl KnowledgeSource {
             }
             joined.insert(peer.address.clone());
         }
-        let last = own.files.back().map(|file| file.id);
-        let before = peer.files.iter().rev().skip_while(|file| Some(file.id) != last).nth(1);
-        let made_after = before.and_then(|file| sent_at.checked_sub(file.unreplaced?));
-        own.made_after = own.made_after.max(made_after);
         let own_age = own.read_at.elapsed();
         let unreplaced = match own.files.back().and_then(|last| theirs(last.id)) {
             Some(StateFileRead { replaced: None, .. }) => return Trust::Until(own.read_at),
@@ -275,18 +230,6 @@ mod tests {
         assert!(believes(&ours, &theirs));
         read(&theirs, [1]).await;
         assert_eq!(trust(&ours, &theirs), Trust::None);
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_node_that_has_seen_no_commit_learns_from_a_peer_when_the_last_was_yet_to_come() {
-        let theirs = source("a", &[1]).await;
-        let before = theirs.read_at();
-        read(&theirs, 1..=2).await;
-        let ours = source("a", &[2]).await;
-        assert_eq!(ours.read_before_last_commit(), None);
-        read(&theirs, 1..=3).await;
-        trust(&ours, &theirs);
-        assert_eq!(ours.read_before_last_commit(), Some(before));
     }
 
     /// W210.

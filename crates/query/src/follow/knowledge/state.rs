@@ -141,17 +141,6 @@ impl TableState {
         chrono::DateTime::from_timestamp_millis(self.observation.facts.last_commit_ms)
     }
 
-    /// Whether the newest version can answer what the served one does.
-    pub(in crate::follow) fn is_newest_worth_serving(&self) -> bool {
-        let proved_at = self.observation.proved_at();
-        if self.observation.is_hearsay {
-            let served = self.served.as_ref().and_then(|it| it.proved_at);
-            return is_fresh(proved_at) || proved_at >= served;
-        }
-        // No read may have shown a snapshot that was the head only briefly.
-        proved_at.is_some() || self.fresh().is_none()
-    }
-
     /// Whether the newest version, once mounted, can be served.
     pub fn has_fresh_observation(&self, freshness: Freshness) -> bool {
         self.observation.proved_at().is_some_and(|at| freshness.allows(at))

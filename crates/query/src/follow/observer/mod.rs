@@ -1,6 +1,5 @@
 //! Keeps observing a table: from the catalog, or from a node that reads it.
 
-mod confirming;
 mod cuts;
 mod reader;
 mod resolving;
@@ -17,7 +16,6 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use self::confirming::Confirmations;
 use self::reader::{CatalogReader, failure_of};
 use self::stand_in::{Heard, StandIn};
 use super::knowledge::heads::Head;
@@ -54,7 +52,6 @@ pub struct Observer {
     /// Held by the query that reads an outdated state again.
     catching_up: tokio::sync::Mutex<()>,
     stand_in: Mutex<StandIn>,
-    confirmations: Confirmations,
     source: Arc<KnowledgeSource>,
     rollbacks: Arc<Mutex<Rollbacks>>,
 }
@@ -64,7 +61,7 @@ impl Observer {
     pub(super) async fn open(links: &Arc<Links>, name: &TableName) -> Result<Self> {
         slept_since(Instant::now());
         let (reader, observation) = CatalogReader::open(links, name).await?;
-        let (uses, catching_up, stand_in, confirmations) = Default::default();
+        let (uses, catching_up, stand_in) = Default::default();
         let mut state = TableState::new(observation);
         state.note_doubts(&reader.rollbacks.lock());
         Ok(Self {
@@ -78,7 +75,6 @@ impl Observer {
             reader: reader.into(),
             catching_up,
             stand_in,
-            confirmations,
         })
     }
 
@@ -119,9 +115,8 @@ impl Observer {
         };
         let observe = self.observe(&state_is_due);
         let hear = self.hear_from_other_readers(doubt_store);
-        let (renew, confirm) = (self.renew_trust(), Box::pin(self.read_to_confirm()));
-        let trace = Box::pin(self.trace_cuts());
-        tokio::join!(observe, hear, read_state, self.follow_progress(), renew, confirm, trace);
+        let (renew, trace) = (self.renew_trust(), Box::pin(self.trace_cuts()));
+        tokio::join!(observe, hear, read_state, self.follow_progress(), renew, trace);
     }
 
     /// Reads the table now and then, since the peers' word counts only up to this node's own last read.
@@ -348,9 +343,6 @@ impl Observer {
     }
 
     fn report(&self, asked_at: Instant) -> SharedObservation {
-        let mut observation = self.state.borrow().observation.clone();
-        // The peer may never have had the commits that this node's catalog has since lost.
-        observation.proof.take_if(|(_, at)| Some(*at) < self.source.went_back_at());
-        observation.report(asked_at, self.source.describe(asked_at))
+        self.state.borrow().observation.clone().report(asked_at, self.source.describe(asked_at))
     }
 }

@@ -189,8 +189,8 @@ impl CatalogReader {
         let earlier = metadata.metadata_log().iter().rev().map(|it| it.metadata_file.as_str());
         let lineage = [&*table.metadata_location].into_iter().chain(earlier);
         // Some catalogs spell a file's folder in two ways.
-        let id_of = |file: &str| ObjectId::derived(file.rsplit('/').next());
-        self.source.note_own_read(lineage.map(id_of), self.table_read_at);
+        let names = lineage.map(|file| file.rsplit('/').next());
+        self.source.note_own_read(names.map(ObjectId::derived), self.table_read_at);
         if metadata.last_sequence_number() < last_sequence_number {
             self.source.note_loss();
         }
@@ -199,7 +199,6 @@ impl CatalogReader {
             schema_id: metadata.current_schema_id(),
             columns: ColumnsDigest::current(&table),
         };
-        self.source.note_head(head);
         self.heads.note(Sighting { head, last_sequence_number }, self.table_read_at);
         let indexed = current.map(|entry| {
             let snapshot = entry.snapshot_id.and_then(|id| metadata.snapshot_by_id(id));
@@ -238,7 +237,7 @@ impl CatalogReader {
         let ids_in = |place| self.rollbacks.lock().ids_in(&[place]);
         let facts = Facts {
             identity: ObjectId::derived((metadata.uuid(), &registration.location)),
-            metadata_file: id_of(&table.metadata_location),
+            metadata_file: ObjectId::derived(&table.metadata_location),
             last_commit_ms: commits.fold(metadata.last_updated_ms(), i64::max),
             generation: state.generation,
             root: current.map(|entry| entry.root),
@@ -257,8 +256,7 @@ impl CatalogReader {
             true => self.state_known_at,
             false => self.state_known_at.min(self.table_read_at),
         };
-        let table_read_at = self.table_read_at;
-        Observation { facts, read_at, table_read_at, proof, claimed_at: None, is_hearsay: false }
+        Observation { facts, read_at, table_read_at: self.table_read_at, proof, claimed_at: None }
     }
 }
 

@@ -14,7 +14,7 @@ use tokio::time::{Instant, timeout};
 use super::Observer;
 use crate::api::ErrorCode;
 use crate::failure::{Failure, Result};
-use crate::follow::knowledge::observation::{Observation, SharedObservation};
+use crate::follow::knowledge::observation::SharedObservation;
 use crate::follow::knowledge::source::Trust;
 use crate::protocol::Call;
 
@@ -69,7 +69,7 @@ impl Observer {
                 }
                 _ => return own.clone().await.map_err(Some),
             };
-            self.accept_unless_news(observation).then_some(resolution).ok_or(None)
+            self.accept(observation).then_some(resolution).ok_or(None)
         };
         let (mut asked, mut own_failure) = (FuturesUnordered::new(), None);
         loop {
@@ -83,14 +83,6 @@ impl Observer {
         }
         Err(own_failure
             .unwrap_or_else(|| ErrorCode::CatalogUnavailable.because("no answer").into()))
-    }
-
-    /// Like [`Self::accept`], but leaves a new version to the task that waits for its confirmation.
-    fn accept_unless_news(&self, heard: Observation) -> bool {
-        if self.bears_out(&self.state.borrow(), &heard.facts) {
-            return self.accept(heard);
-        }
-        heard.facts.identity == self.state.borrow().observation.facts.identity
     }
 
     /// It reads the state first if its own is older than `generation`.

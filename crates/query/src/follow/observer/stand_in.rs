@@ -103,10 +103,6 @@ impl Observer {
             Trust::None => return if is_news { Heard::Rumour } else { Heard::Echo },
         };
         let Some(observation) = believed else { return Heard::Nothing };
-        let Some(observation) = self.confirmed(observation).await else {
-            self.stand_in.lock().is_on_its_own = true;
-            return Heard::Rumour;
-        };
         let read_at = observation.read_at;
         if self.accept(observation) { Heard::ReadAt(read_at) } else { Heard::Nothing }
     }

@@ -27,7 +27,9 @@ impl FollowedTable {
                 state.observation.facts.root
                     != state.served.as_ref().map(|served| served.version.name.root)
                     && state.observation.facts.root.is_some()
-                    && state.is_newest_worth_serving()
+                    // No read may have shown a snapshot that was the head only briefly. Its version
+                    // would be refused, so it does not replace one that can still be served.
+                    && (state.observation.proof.is_some() || state.fresh().is_none())
             });
             let Ok(observation) = unserved.await.map(|state| state.observation.clone()) else {
                 return;
