@@ -30,8 +30,14 @@ All testers here are models. Each bug has its own entry in [bugs/](bugs).
 | The fixes of W197 to W199, H135, B126, B158 and B184 | S44, a rest of W198, and three faults that they had brought |
 | The suspicions that other testers had left | B187 to B189, B210, B211 and H137 |
 | The second fixes of the client, and S44's | B212, B213, and a fault in counting certificates |
+| A record of 49,768 requests under 190 faults, at f4522167 | No wrong answer. B219, and the cause of B210 |
+| The operator's commands, and upgrades from 8ee7dcd and bfd5146d | L90, L91, S45, W222, H165 and B218. None of 23,700 answers in the upgrades was wrong |
+| The clients, text and filters | W223 to W225, and B220 to B224 |
+| The fixes of S45, W224, H137, H165, B210, B211 and B218 | H166, B225, and a rest of H137 |
+| The fixes of L81, L90, L91, W201, W222 and H160 | Rests of L90, W176 and W201, and B227 and B228 |
+| The fixes of W217, W219, W225, B212 and B221 | Three faults for which W219's was undone, a cost of W217's, and a rest of B221 |
 
-No tester has tried 755ad501, or the fixes of B187 to B189 and W218. Nor has one tried H82's and H83's fixes on idle cores, or B162's in an upgrade.
+No tester has recorded requests under faults after the last fixes. The fixes of W223, S46, B220, B223 and B224 were only read. Nor has one tried H82's and H83's fixes on idle cores, or B162's in an upgrade.
 
 ## Tests that were changed
 
@@ -101,15 +107,19 @@ At 755ad501, beside a release build and a tester, these failed. Nobody else has 
 | A hung disk with two nodes | The node froze at once. Probably the test stopped its thread inside a lock, so it now stops it only in a system call. Eight further runs did not repeat it |
 | `history_that_expired_while_no_indexer_ran_is_recovered_or_admitted_lost` | It expected B187. Its lost case now deletes the files, and a new case keeps them |
 
+At f4522167, `test_the_index_advances_beside_a_writer_that_expires_all_but_the_head` timed out once. H160 stalls it on a slow store, but that run's logs are gone, so this cause is unproven.
+At a3e567cb, at a load of 210, one reply in the short history came 0.09 s later than its checker allows. Ten other replies of that node were about as late just then, which points to a lack of CPU time. That is unproven too.
+That history owes answers to only 50 to 75 queries, since faults cover nearly all of it, so its limit on refusals judges little.
+
 ## Other runs
 
-- On a release build of 4bd9173f, 107 of 113 reproductions held, without those of `stress`. The six others showed B126, B87, H89, L59 and W145. Later fixes ran on debug builds only.
+- On a release build of f4522167, 110 of 113 reproductions held, without those of `stress`. Two showed B126 and the limit B87, and `guard_race` stopped in its set-up. They were not run again after that commit.
 - On a release build of b7e88470, seven of the eight in `stress` held on ten cores of their own. H82's had 3% refused where it allows 2%, which is H150.
 - The long history ran on that build: 1,255,553 queries under 520 faults, with no wrong answer and a recall of at least 0.998 for each kind. It failed, since two batches ended with `snapshot_expired`.
   Their node had lost the catalog, and began them on a snapshot that had been replaced 53 s before. That run shortens the hold to 15 s, so the snapshot had rightly expired. The checker already excused cursors under a short hold, and now excuses a batch in just this case.
 - `tests/audit` found no violation in 20,323 answers of that build.
 - L80's scripts `pins` and `drop`, and B121's `guard_race`, hold only with an adapted set-up.
-- Of the serving simulation's 10,000 schedules, four missed the p99 (H74). After 2cfdcbb6 only 3,500 were run, and seed 2708 newly misses.
+- Of the serving simulation's 10,000 schedules, nine miss a bound (H74).
 - [The cost in CPU time](cost-of-the-fixes.md) was measured before the fixes of W145, W191, H81 and H82, and again after them, but its runs differ by more than that cost.
 
 ## What is left
@@ -117,5 +127,6 @@ At 755ad501, beside a release build and a tester, these failed. Nobody else has 
 - Run all reproductions on a release build, above all H82's.
 - The cost of S31's check is not measured, and that of exact sums only on shuffled rows.
 - The long history and `tests/audit` have not been run after b7e88470, and `tests/promises` not at all in its long form.
-- There are no archives of format 6.
+- A tester read that a repair might swap rows which differ only in a dropped column. Another saw a kept snapshot's count of nulls change, as it did in PyIceberg, after an imported column was dropped and added again. Neither lead is settled.
+- Three of 3,500 filters on lists still differ from DuckDB, each with a decimal literal of 35 digits (W224).
 - Leads: `index create --wait` once waited over 500 s at a load of 390. An older snapshot once stayed refused for 100 s after a large loss of index files. A killed `doctor` leaves an endless tag. A rollback behind a gap, a drop and a roll forward may show L80.

@@ -14,3 +14,5 @@ An anchor beside every guard would close it, so this is no limit. That doubles t
 **Cost.** `index drop` leaves two tags on its one snapshot.
 
 **Tests.** The other cases of that test, and `test_an_indexer_leaves_no_guard_as_the_only_ref`, fail on the code before. Four tests in `test_last_tag.py` that expected one tag after a drop or a release now expect two, as does `no_tag_of_ours_outlasts_the_hold_in_a_table_without_a_head` during the hold.
+
+**A twin that is open.** A model tester found that `keep` makes the only ref once the planner has removed all our tags. The next expiry cost a retained snapshot 100 of 500 rows. `set_tag` would have to add a guard, which has not been tried. `test_a_kept_name_is_never_the_only_ref` is expected to fail.

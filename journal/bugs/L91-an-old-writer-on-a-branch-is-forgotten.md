@@ -12,3 +12,4 @@ A writer that no planner and neither of those has seen is still missed, as L60 s
 **Cost.** A planner's one `GET` for each suspect snapshot now applies to branches too.
 
 **Test.** `test_an_old_java_writer_on_a_branch_is_remembered` fails on the code before.
+Only its cases `keep` and `release` fail on the code before. The case `indexer` passes there too.

@@ -29,3 +29,5 @@ Two indexes that serve one table at the same time, from two locations and withou
 
 **Tests.** The last six of `tests/changes/test_reused_tags.py`, and two in `scenarios/retagging.rs`.
 The first of those expected a tag to be served by a new index that answers alike, and now expects the refusal. The second now lets a planner see the tag before the drop.
+
+A model tester showed that the rule for `write.metadata.delete-after-commit.enabled` is too narrow. An index goes on without commits once that is off, so a later tag still changed its words. That case has no test of its own.

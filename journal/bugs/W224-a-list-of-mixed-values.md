@@ -1,4 +1,4 @@
-# W224: a list of mixed values matched other rows than in DuckDB
+# W224: a list of mixed values matched other rows than in DuckDB (partly open)
 
 **Found by** a model tester, at f4522167.
 
@@ -11,3 +11,5 @@
 **Twin.** `list_has_all` chose a type for each value by itself, so `[0.1, 1e0]` matched the float 0.1. All values now share one.
 
 **Test.** `test_a_list_of_values_has_one_type_before_it_meets_the_column` compares with DuckDB, and fails without the fix.
+
+**Still open.** Of a model tester's 3,500 filters, three still differ, where 72 did. Each compares a decimal literal of 35 digits with a list of decimals. That has not been traced, and has no test.

@@ -469,3 +469,14 @@ def test_a_rollback_that_an_expiry_has_cut_from_the_log_still_gets_an_anchor(own
             eventually(lambda: victim in pins(table))
     endless = {it.snapshot_id for it in tags(table).values() if it.max_ref_age_ms == ENDLESS}
     assert endless == {guarded, victim}
+
+
+@known_bug("L90")
+def test_a_kept_name_is_never_the_only_ref(own_lake):
+    table = indexed_without_indexers(own_lake)
+    head = table.metadata.current_snapshot_id
+    replace_by_an_empty_table(table)
+    with Service(own_lake, nodes=0, LAKEPIN_HOLD_SECONDS="1"):
+        eventually(lambda: not tags(table))
+    own_lake.lakepin("keep", NAME, "paper", f"--snapshot={head}")
+    assert len(table.refresh().refs()) > 1

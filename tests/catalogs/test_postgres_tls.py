@@ -11,7 +11,7 @@ import pytest
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import padding
-from harness import FRAME_INDEX, Lake, Service, eventually, frames
+from harness import FRAME_INDEX, Lake, Service, eventually, frames, known_bug
 from harness.outside import postgres, program
 
 NAME = "robots.frames"
@@ -408,3 +408,31 @@ def test_only_a_fit_root_ends_a_chain(database, root, days, middle, trusted, is_
         assert is_refused_by_libpq(database.uri("verify-full", rootcert="bundle.crt")) == is_refused
         refusal = database.refusal("verify-full", rootcert="bundle.crt")
         assert "certificate" in refusal if is_refused else refusal == ""
+
+
+@known_bug("H166")
+@pytest.mark.parametrize(
+    ("curve", "digest", "middle"),
+    [
+        ("P-521", "sha256", CA),
+        ("P-384", "sha512", CA),
+        ("P-256", "sha256", f"{CA}\ncertificatePolicies=critical,1.2.3.4"),
+    ],
+)
+def test_an_intermediate_beside_its_root_may_use_what_only_libpq_knows(
+    database, curve, digest, middle
+):
+    folder = database.folder
+    key = f"-newkey ec -pkeyopt ec_paramgen_curve:{curve} -nodes -keyout top.key"
+    openssl(folder, f"req -x509 {key} -subj /CN=top -out top.crt")
+    (folder / "sub.cnf").write_text(middle)
+    openssl(folder, "req -new -nodes -subj /CN=sub -keyout sub.key -out sub.csr")
+    signer = f"-CA top.crt -CAkey top.key -{digest}"
+    openssl(folder, f"x509 -req -in sub.csr {signer} -extfile sub.cnf -out sub.crt")
+    both = [(folder / name).read_text() for name in ("top.crt", "sub.crt")]
+    (folder / "bundle.crt").write_text("".join(both))
+    for issuing in issue_version_3, issue:
+        issuing(folder, own := uuid.uuid4().hex, "localhost", by="sub")
+        database.serve(own)
+        assert not is_refused_by_libpq(database.uri("verify-full", rootcert="bundle.crt"))
+        assert database.refusal("verify-full", rootcert="bundle.crt") == ""

@@ -11,7 +11,7 @@ from changes import writer
 from changes.catalogs import stop
 from changes.checks import EVERY_ROW, check, check_exact, index_status, outcome, path_of, refusal
 from changes.stages import where
-from harness import Refused, eventually
+from harness import Refused, eventually, known_bug
 from harness.trips import BY_BIN, TRIP_INDEX, sorted_anew, trips
 from pyiceberg.manifest import DataFile, DataFileContent, FileFormat
 from pyiceberg.typedef import Record
@@ -368,3 +368,19 @@ def test_one_unfit_file_does_not_cost_a_column_the_index_that_it_has(own_service
     eventually(lambda: outcome(service, table, filter="label = 1.5") == "ok")
     import_file(service.lake, table, labelled(["a", "b"]))
     assert "does not fit" in eventually(lambda: index_status(service.lake, table)["error"])
+
+
+@known_bug("H137")
+def test_an_unseen_rollback_to_an_unreadable_column_stops_nothing_else(own_service):
+    service = own_service(nodes=1)
+    table, file = retyped(service, FloatType(), "--filter=frame_id,label")
+    with_file = append_label(table, 2, 1.5)
+    service.catch_up(table)
+    writer.commit(table, remove={file})
+    eventually(lambda: outcome(service, table, filter="label = 1.5") == "ok")
+    stop(service.indexers[0])
+    table.refresh().manage_snapshots().set_current_snapshot(int(with_file)).commit()
+    append_label(table, 3, 2.5)
+    service.start_indexer(0)
+    service.catch_up(table)
+    assert service.search(table, select=["frame_id"], count=True)["count"] == 4

@@ -172,3 +172,32 @@ def test_an_older_tag_is_named_and_served_once_it_is_kept(own_service):
     assert outcome(service, table, snapshot=paper) == "not_found"
     lake.lakepin("keep", NAME, "paper")
     assert towels(service, **paper) == 1
+
+
+def lost_after_an_alter(service):
+    """The name `paper` was kept without stemming."""
+    table = service.lake.create_table(NAME, pa.table({"notes": ["towel", "towels"]}))
+    service.index(table, "--text=notes")
+    service.lake.lakepin("keep", NAME, "paper")
+    service.lake.lakepin("index", "alter", NAME, "--stem=notes", "--wait")
+    eventually(lambda: towels(service) == 2)
+    table.refresh().manage_snapshots().remove_tag("paper").commit()
+    return table
+
+
+@known_bug("W201")
+def test_a_kept_name_that_an_engine_has_set_anew_is_kept_again_with_its_own_words(own_service):
+    service = own_service(nodes=1)
+    table = lost_after_an_alter(service)
+    table.manage_snapshots().create_tag(table.metadata.current_snapshot_id, "paper").commit()
+    service.lake.lakepin("keep", NAME, "paper")
+    assert towels(service, ref="paper") == 1
+
+
+@known_bug("B227")
+def test_a_search_that_fails_to_keep_a_lost_name_leaves_no_tag(own_service):
+    service = own_service(nodes=1)
+    table = lost_after_an_alter(service)
+    flags = [f"--url={service.urls[0]}", "--text=towels", "--keep=paper"]
+    done = service.lake.lakepin("search", NAME, *flags, check=False)
+    assert (done.returncode == 0) == ("paper" in table.refresh().refs()), done.stderr
