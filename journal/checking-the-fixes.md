@@ -130,3 +130,4 @@ That history owes answers to only 50 to 75 queries, since faults cover nearly al
 - A tester read that a repair might swap rows which differ only in a dropped column. Another saw a kept snapshot's count of nulls change, as it did in PyIceberg, after an imported column was dropped and added again. Neither lead is settled.
 - Three of 3,500 filters on lists still differ from DuckDB, each with a decimal literal of 35 digits (W224).
 - Leads: `index create --wait` once waited over 500 s at a load of 390. An older snapshot once stayed refused for 100 s after a large loss of index files. A killed `doctor` leaves an endless tag. A rollback behind a gap, a drop and a roll forward may show L80.
+- There are no archives of format 6. Trial ones passed, except the worn index's, whose tests expect an engine's tag that this release refuses after an alter.
