@@ -54,7 +54,7 @@ def test_the_pages_that_code_names_exist():
 def test_the_readme_lists_every_bug_that_a_test_expects():
     listed = re.findall(r"^- ([LSWHB]\d+):", (REPOSITORY / "README.md").read_text(), re.MULTILINE)
     for source in files("*.py"):
-        for bug in re.findall(r'known_bug\("(\w+)"\)', source.read_text()):
+        for bug in re.findall(r'known_bug\(\s*"([LSWHB]\d+)"', source.read_text()):
             assert bug in listed, f"{source} expects {bug}"
     assert [bug for bug in listed if not any(REPOSITORY.glob(f"journal/bugs/{bug}-*"))] == []
 

@@ -176,7 +176,6 @@ def test_decimals_keep_their_values_when_their_scale_grows(lake, service, filter
             assert [row["id"] for row in rows_of(service, table, filter=sql)] == ids
 
 
-@known_bug("B45")
 @pytest.mark.parametrize("way", ["exact", "as_of", "branch", "tag"])
 def test_the_named_head_is_filtered_by_a_decimal_whose_scale_has_grown(service, indexed, way):
     table = indexed(force=decimals(9, 2, "1.25", "3"))
@@ -190,7 +189,8 @@ def test_the_named_head_is_filtered_by_a_decimal_whose_scale_has_grown(service, 
         "branch": {"ref": "main"},
         "tag": {"ref": "later"},
     }[way]
-    found = rows_of(service, table, filter="force = 1.25", snapshot=name)
+    with known_bug("B45", "400 bad_request: filter: `force` is not a filter column"):
+        found = rows_of(service, table, filter="force = 1.25", snapshot=name)
     assert [row["id"] for row in found] == [0]
 
 
@@ -227,11 +227,11 @@ def test_an_answer_that_was_kept_before_a_scale_grew_can_be_repeated(lake, servi
     assert repeat_after_a_write(lake, service, table, lambda: grow_scale(table)) == [0, 1]
 
 
-@known_bug("B45")
 def test_an_answer_that_was_kept_after_a_scale_grew_can_be_repeated(lake, service, indexed):
     table = indexed(force=decimals(9, 2, "1.25", "3"))
     grow_scale(table)
-    assert repeat_after_a_write(lake, service, table, lambda: None) == [0, 1]
+    with known_bug("B45", "400 bad_request: reading: the table.s columns have changed"):
+        assert repeat_after_a_write(lake, service, table, lambda: None) == [0, 1]
 
 
 def test_deletes_by_a_decimal_follow_its_scale(lake, service):

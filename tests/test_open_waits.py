@@ -63,9 +63,7 @@ def test_another_querys_stalled_read_gets_no_segment_skipped_early(lake):
             assert seconds_until_skipped() > 5
 
 
-@pytest.mark.parametrize(
-    "zeros", [0, pytest.param(400_000, marks=known_bug("B183"))], ids=["pictures", "compressed"]
-)
+@pytest.mark.parametrize("zeros", [0, 400_000], ids=["pictures", "compressed"])
 def test_rows_that_outgrow_the_light_lane_are_read_once(lake, zeros):
     service, random = (
         Service(lake, nodes=1, memory="0"),
@@ -82,10 +80,10 @@ def test_rows_that_outgrow_the_light_lane_are_read_once(lake, zeros):
     lake.store("reset")
     handle = lakepin.Client(service.urls).table("robots.frames")
     assert len(handle.search(limit=100, select=["jpeg"], deadline_ms=60_000)) == len(rows)
-    assert lake.store_stats(key="parquet$")["bytes_read"] < 410_000 * len(rows)
+    with known_bug("B183", "^AssertionError: assert", when=zeros > 0):
+        assert lake.store_stats(key="parquet$")["bytes_read"] < 410_000 * len(rows)
 
 
-@known_bug("H145")
 def test_a_heavy_query_gets_its_share_of_a_core_beside_another_program(lake):
     service, core = Service(lake, nodes=1), min(os.sched_getaffinity(0))
     logs = lake.create_table("robots.logs", pa.table({"log": ["x " * 2_000_000]}))
@@ -104,7 +102,8 @@ def test_a_heavy_query_gets_its_share_of_a_core_beside_another_program(lake):
     with suppress(Refused):
         service.search(logs, filter=ENDLESS, exact=True, deadline_ms=5000)
     of_node, of_other = ticks() - before
-    assert of_node > 0.8 * of_other
+    with known_bug("H145", "^AssertionError: assert"):
+        assert of_node > 0.8 * of_other
 
 
 def test_waiting_for_an_alter_outlasts_one_indexers_full_disk(lake):

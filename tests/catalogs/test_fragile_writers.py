@@ -180,13 +180,13 @@ def test_an_old_java_writer_on_a_branch_is_remembered(own_lake, witness):
     assert "risk-old-trino" in own_lake.lakepin("keep", NAME, "poster", check=False).stderr
 
 
-@known_bug("L60")
 def test_a_writer_that_has_left_no_trace_meets_no_commit_when_it_merges_manifests(own_lake):
     merges = {"commit.manifest.min-count-to-merge": "2"}
     table = own_lake.create_table(NAME, frames(0, 10), properties=merges)
     written = table.metadata_location
     own_lake.lakepin("index", "create", NAME, "--filter=frame_id")
-    assert table.refresh().metadata_location == written
+    with known_bug("L60", "^AssertionError: assert"):
+        assert table.refresh().metadata_location == written
 
 
 def test_an_old_trino_in_a_clone_ends_no_commits_to_the_original(own_lake):

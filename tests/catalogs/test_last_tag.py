@@ -320,14 +320,14 @@ def test_a_first_guard_does_not_wait_for_writers_that_never_pause(own_lake):
             eventually(lambda: index_status(own_lake, NAME)["indexed_snapshot"])
 
 
-@known_bug("L81")
 def test_a_first_guard_is_not_alone_on_a_snapshot_that_an_expiry_may_have_chosen(own_lake):
     table, catalog = own_lake.create_table(NAME, frames(0, 10)), Delaying(own_lake.catalog)
     victim = table.metadata.current_snapshot_id
     catalog.before_tags = lambda: writer.append(table, frames(10, 10))
     with catalog.serving() as uri:
         own_lake.lakepin("index", "create", NAME, *FRAME_INDEX, f"--catalog={uri}")
-    assert pins(table) != {victim}
+    with known_bug("L81", "^AssertionError: assert"):
+        assert pins(table) != {victim}
 
 
 def test_an_anchor_does_not_stop_the_removal_of_the_guard(own_lake):
@@ -353,10 +353,8 @@ def with_an_ageing_guard(lake, properties, summary):
 @pytest.mark.parametrize(
     "properties",
     [
-        pytest.param({"owner": "trino"}, marks=known_bug("L80")),
-        pytest.param(
-            {"write.metadata.delete-after-commit.enabled": "true"}, marks=known_bug("L80")
-        ),
+        {"owner": "trino"},
+        {"write.metadata.delete-after-commit.enabled": "true"},
     ],
     ids=["old trino", "no consent"],
 )
@@ -365,7 +363,8 @@ def test_the_guard_of_an_earlier_release_does_not_age_where_commits_are_withheld
 ):
     table = with_an_ageing_guard(own_lake, properties, {"trino_query_id": "1"})
     Service(own_lake, nodes=1).catch_up(table)
-    eventually(lambda: ages(table) == [ENDLESS], timeout=20)
+    with known_bug("L80", "^TimeoutError: .*: False"):
+        eventually(lambda: ages(table) == [ENDLESS], timeout=20)
 
 
 def test_a_release_does_not_count_on_a_guard_that_ages(own_lake):
@@ -436,7 +435,7 @@ def test_an_indexer_leaves_no_guard_as_the_only_ref(own_lake, is_rest):
         assert [it.max_ref_age_ms for it in state.refs.values()].count(ENDLESS) == 2
 
 
-@pytest.mark.parametrize("past", ["drop", "release", pytest.param("stop", marks=known_bug("L90"))])
+@pytest.mark.parametrize("past", ["drop", "release", "stop"])
 def test_nor_does_a_replace_while_no_indexer_runs(own_lake, past):
     table = indexed_without_indexers(own_lake)
     if past == "release":
@@ -446,7 +445,8 @@ def test_nor_does_a_replace_while_no_indexer_runs(own_lake, past):
     if past == "release":
         own_lake.lakepin("keep", NAME, "paper", "--release")
     replace_by_an_empty_table(table)
-    assert ages(table) == [ENDLESS] * 2
+    with known_bug("L90", "^AssertionError: assert", when=past == "stop"):
+        assert ages(table) == [ENDLESS] * 2
 
 
 def test_a_rollback_that_an_expiry_has_cut_from_the_log_still_gets_an_anchor(own_lake):
@@ -471,7 +471,6 @@ def test_a_rollback_that_an_expiry_has_cut_from_the_log_still_gets_an_anchor(own
     assert endless == {guarded, victim}
 
 
-@known_bug("L90")
 def test_a_kept_name_is_never_the_only_ref(own_lake):
     table = indexed_without_indexers(own_lake)
     head = table.metadata.current_snapshot_id
@@ -479,4 +478,5 @@ def test_a_kept_name_is_never_the_only_ref(own_lake):
     with Service(own_lake, nodes=0, LAKEPIN_HOLD_SECONDS="1"):
         eventually(lambda: not tags(table))
     own_lake.lakepin("keep", NAME, "paper", f"--snapshot={head}")
-    assert len(table.refresh().refs()) > 1
+    with known_bug("L90", "^AssertionError: assert"):
+        assert len(table.refresh().refs()) > 1

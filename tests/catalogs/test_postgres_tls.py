@@ -410,7 +410,6 @@ def test_only_a_fit_root_ends_a_chain(database, root, days, middle, trusted, is_
         assert "certificate" in refusal if is_refused else refusal == ""
 
 
-@known_bug("H166")
 @pytest.mark.parametrize(
     ("curve", "digest", "middle"),
     [
@@ -435,4 +434,5 @@ def test_an_intermediate_beside_its_root_may_use_what_only_libpq_knows(
         issuing(folder, own := uuid.uuid4().hex, "localhost", by="sub")
         database.serve(own)
         assert not is_refused_by_libpq(database.uri("verify-full", rootcert="bundle.crt"))
-        assert database.refusal("verify-full", rootcert="bundle.crt") == ""
+        with known_bug("H166", "invalid peer certificate"):
+            assert database.refusal("verify-full", rootcert="bundle.crt") == ""

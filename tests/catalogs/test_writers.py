@@ -101,7 +101,6 @@ def test_on_rest_readers_get_no_commit_when_a_staged_snapshot_can_be_a_minute_ol
         eventually(lambda: older in pins(table))
 
 
-@known_bug("B3")
 @pytest.mark.parametrize("is_held", [False, True], ids=["with no pin", "once its pin is too old"])
 def test_a_cursor_outlasts_an_expiry_on_an_idle_rest_table(own_lake, is_held):
     with behind_rest(own_lake):
@@ -113,7 +112,8 @@ def test_a_cursor_outlasts_an_expiry_on_an_idle_rest_table(own_lake, is_held):
         for name in set(earlier) & set(table.refresh().refs()):
             table.manage_snapshots().remove_tag(name).commit()
         writer.expire(table)
-        assert len(ids(next(pages))) == 5
+        with known_bug("B3", "410 snapshot_expired"):
+            assert len(ids(next(pages))) == 5
 
 
 class Outraced(RestCatalog):

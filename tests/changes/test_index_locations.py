@@ -136,7 +136,7 @@ def test_a_registered_copy_takes_the_index_only_once_it_is_written_to(own_servic
     eventually(lambda: index_status(lake, table)["bound_to"] == ".".join(table.name()))
 
 
-@pytest.mark.parametrize("survivor", [pytest.param(NAME, marks=known_bug("H114")), "robots.copy"])
+@pytest.mark.parametrize("survivor", [NAME, "robots.copy"])
 @pytest.mark.parametrize("has_committed", [False, True])
 def test_without_commits_only_the_original_keeps_its_index_through_a_rename(
     own_lake, survivor, has_committed
@@ -155,7 +155,8 @@ def test_without_commits_only_the_original_keeps_its_index_through_a_rename(
     if has_committed:
         renamed.transaction().set_properties(owner="robots").commit_transaction()
     if survivor == NAME:
-        assert index_folder(lake, renamed) == own
+        with known_bug("H114", "has no index"):
+            assert index_folder(lake, renamed) == own
     else:
         assert "has no index" in lake.lakepin("index", "status", copy, check=False).stderr
 

@@ -262,10 +262,10 @@ def rolled_back_past_a_drop(service):
     return table, {"snapshot": {"exact": str(skipped)}, "limit": 2}
 
 
-@known_bug("B45")
 def test_a_head_that_a_rollback_brings_back_is_searched_by_its_dropped_column(own_service):
     table, exact = rolled_back_past_a_drop(service := own_service(nodes=1))
-    assert sorted(ids(service.search(table, **FIRSTS[0], **exact))) == [0, 2]
+    with known_bug("B45", "400 bad_request: vector: `old` was dropped"):
+        assert sorted(ids(service.search(table, **FIRSTS[0], **exact))) == [0, 2]
 
 
 def test_a_version_that_lacks_its_first_column_is_not_searched_by_another(own_service):

@@ -251,14 +251,14 @@ def test_a_cursor_on_an_older_snapshot_outlasts_an_expiry(own_service, way):
     assert rows_through_expiry(service, table, named(older, way)) == 300
 
 
-@known_bug("B219")
 def test_so_does_the_cursor_of_a_page_without_hits(own_service):
     service = own_service(**SHORT_LIVED)
     table, older = with_older_snapshot(service)
     request = {"snapshot": named(older, "exact"), "deadline_ms": 20_000}
     cursor = service.search(table, **request, limit=0)["next_cursor"]
     writer.expire(table)
-    assert len(ids(service.search(table, **request, limit=300, cursor=cursor))) == 300
+    with known_bug("B219", "410 snapshot_expired"):
+        assert len(ids(service.search(table, **request, limit=300, cursor=cursor))) == 300
 
 
 def test_a_batch_on_an_older_snapshot_outlasts_an_expiry(own_service):
@@ -296,17 +296,16 @@ def test_a_planner_looks_for_readers_with_one_request(own_service):
     assert set(looks()) == {"Get"}
 
 
-@known_bug("B3")
 @pytest.mark.parametrize("way", ["exact", "as_of"])
 def test_a_cursor_on_an_older_snapshot_outlasts_an_expiry_while_no_indexer_runs(own_service, way):
     service = own_service(**SHORT_LIVED)
     table, older = with_older_snapshot(service)
     service.indexers[0].terminate()
     service.indexers[0].wait()
-    assert rows_through_expiry(service, table, named(older, way)) == 300
+    with known_bug("B3", "410 snapshot_expired"):
+        assert rows_through_expiry(service, table, named(older, way)) == 300
 
 
-@known_bug("B3")
 def test_a_batch_on_an_older_snapshot_outlasts_an_expiry_while_no_indexer_runs(own_service):
     service = own_service(**SHORT_LIVED)
     table, older = with_older_snapshot(service)
@@ -314,7 +313,8 @@ def test_a_batch_on_an_older_snapshot_outlasts_an_expiry_while_no_indexer_runs(o
     service.indexers[0].wait()
     with held_batch(service, table, snapshot={"exact": str(older.snapshot_id)}) as lines:
         writer.expire(table)
-    assert outcomes(lines) == [10] * 12
+    with known_bug("B3", "snapshot_expired"):
+        assert outcomes(lines) == [10] * 12
 
 
 @pytest.mark.parametrize("is_moved", [False, True], ids=["removed", "moved"])

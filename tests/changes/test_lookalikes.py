@@ -370,7 +370,6 @@ def test_one_unfit_file_does_not_cost_a_column_the_index_that_it_has(own_service
     assert "does not fit" in eventually(lambda: index_status(service.lake, table)["error"])
 
 
-@known_bug("H137")
 def test_an_unseen_rollback_to_an_unreadable_column_stops_nothing_else(own_service):
     service = own_service(nodes=1)
     table, file = retyped(service, FloatType(), "--filter=frame_id,label")
@@ -382,5 +381,6 @@ def test_an_unseen_rollback_to_an_unreadable_column_stops_nothing_else(own_servi
     table.refresh().manage_snapshots().set_current_snapshot(int(with_file)).commit()
     append_label(table, 3, 2.5)
     service.start_indexer(0)
-    service.catch_up(table)
+    with known_bug("H137", "index_behind: .* does not fit the table"):
+        service.catch_up(table)
     assert service.search(table, select=["frame_id"], count=True)["count"] == 4

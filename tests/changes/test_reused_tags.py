@@ -137,7 +137,7 @@ def test_nor_if_the_table_takes_commits_only_since_then(own_service):
     assert outcome(service, table, snapshot={"ref": "paper"}) == "not_found"
 
 
-@pytest.mark.parametrize("still_denies", [True, pytest.param(False, marks=known_bug("W176"))])
+@pytest.mark.parametrize("still_denies", [True, False])
 def test_nor_if_the_catalog_has_denied_the_earlier_indexs_commits(own_lake, still_denies):
     """W222."""
     lake, catalog, first = own_lake, ReadOnly(own_lake.catalog), "--index-location=s3://lake/first"
@@ -150,7 +150,8 @@ def test_nor_if_the_catalog_has_denied_the_earlier_indexs_commits(own_lake, stil
             catalog.refusal = None
         with Service(lake, nodes=1) as service:
             service.index(table, "--text=notes", "--stem=notes")
-            assert outcome(service, table, snapshot={"ref": "paper"}) == "not_found"
+            with known_bug("W176", "assert 'ok' == 'not_found'", when=not still_denies):
+                assert outcome(service, table, snapshot={"ref": "paper"}) == "not_found"
 
 
 def test_a_first_index_serves_the_tags_whose_time_the_metadata_log_covers(own_service):
@@ -185,19 +186,19 @@ def lost_after_an_alter(service):
     return table
 
 
-@known_bug("W201")
 def test_a_kept_name_that_an_engine_has_set_anew_is_kept_again_with_its_own_words(own_service):
     service = own_service(nodes=1)
     table = lost_after_an_alter(service)
     table.manage_snapshots().create_tag(table.metadata.current_snapshot_id, "paper").commit()
     service.lake.lakepin("keep", NAME, "paper")
-    assert towels(service, ref="paper") == 1
+    with known_bug("W201", "^AssertionError: assert"):
+        assert towels(service, ref="paper") == 1
 
 
-@known_bug("B227")
 def test_a_search_that_fails_to_keep_a_lost_name_leaves_no_tag(own_service):
     service = own_service(nodes=1)
     table = lost_after_an_alter(service)
     flags = [f"--url={service.urls[0]}", "--text=towels", "--keep=paper"]
     done = service.lake.lakepin("search", NAME, *flags, check=False)
-    assert (done.returncode == 0) == ("paper" in table.refresh().refs()), done.stderr
+    with known_bug("B227", "reading: the index has changed"):
+        assert (done.returncode == 0) == ("paper" in table.refresh().refs()), done.stderr

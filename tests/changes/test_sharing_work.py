@@ -101,7 +101,7 @@ def test_an_idle_member_of_a_crowd_seldom_lists_between_two_steps(own_lake: Lake
     assert pages() <= 4 * 10
 
 
-@pytest.mark.parametrize("late", ["parquet$", pytest.param("deletes-", marks=known_bug("H73"))])
+@pytest.mark.parametrize("late", ["parquet$", "deletes-"])
 def test_an_indexer_sends_less_to_a_store_that_answers_too_late(own_lake: Lake, late: str) -> None:
     table = own_lake.create_table("robots.frames", pa.table({"id": [0]}))
     files = [writer.data_file(table, pa.table({"id": [it]})) for it in range(200)]
@@ -117,7 +117,8 @@ def test_an_indexer_sends_less_to_a_store_that_answers_too_late(own_lake: Lake, 
     time.sleep(10)
     own_lake.store("reset")
     time.sleep(20)
-    assert own_lake.store_stats(**reads)["requests"] < 100
+    with known_bug("H73", "^AssertionError: assert", when=late == "deletes-"):
+        assert own_lake.store_stats(**reads)["requests"] < 100
 
 
 def test_runs_over_many_random_keys_keep_to_the_indexers_memory(own_lake: Lake) -> None:

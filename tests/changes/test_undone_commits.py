@@ -303,21 +303,23 @@ def test_watchers_that_turn_to_the_old_catalog_bring_back_no_lost_commit(own_ser
     servers.check_that_only_node_0_lacks(20)
 
 
-@known_bug("W219")
 def test_no_lost_commit_comes_back_that_is_indexed_only_after_the_watchers_turn(
     own_service, monkeypatch
 ):
     servers = TwoServers(own_service)
     servers.restart_on_the_replica(monkeypatch)
     # One of node 0's own reads may save it in one round.
-    for rows in (20, 30, 40):
-        stop(servers.service.indexers[0])
-        for table in servers.tables:
-            writer.append(table.refresh(), frames(rows - 10, 10))
-        servers.lead(range(1, 5), "catalog")
-        servers.service.start_indexer(0)
-        servers.check_that_only_node_0_lacks(rows)
-        copy_catalog(servers.lake, "catalog", f"replica-{rows}")
-        servers.lead(range(5), f"replica-{rows}")
-        for table in servers.tables:
-            eventually(lambda it=table, rows=rows: servers.service.status(it, 0)["rows"] == rows)
+    with known_bug("W219", r"^AssertionError: assert \d0 not in"):
+        for rows in (20, 30, 40):
+            stop(servers.service.indexers[0])
+            for table in servers.tables:
+                writer.append(table.refresh(), frames(rows - 10, 10))
+            servers.lead(range(1, 5), "catalog")
+            servers.service.start_indexer(0)
+            servers.check_that_only_node_0_lacks(rows)
+            copy_catalog(servers.lake, "catalog", f"replica-{rows}")
+            servers.lead(range(5), f"replica-{rows}")
+            for table in servers.tables:
+                eventually(
+                    lambda it=table, rows=rows: servers.service.status(it, 0)["rows"] == rows
+                )

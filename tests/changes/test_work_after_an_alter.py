@@ -60,7 +60,6 @@ def test_a_branch_is_not_built_again_after_a_column_was_added(own_lake, service,
     own_lake.lakepin("verify", name)
 
 
-@known_bug("B126")
 def test_a_compaction_builds_nothing_after_a_column_was_removed(own_lake, service, name):
     table = own_lake.create_table(name, rows(1000))
     service.index(table, "--filter=id,model")
@@ -68,4 +67,5 @@ def test_a_compaction_builds_nothing_after_a_column_was_removed(own_lake, servic
     before = rows_built(service)
     writer.compact(table)
     service.catch_up(table)
-    assert rows_built(service) == before
+    with known_bug("B126", "^AssertionError: assert"):
+        assert rows_built(service) == before
