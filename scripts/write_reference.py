@@ -27,7 +27,7 @@ NOTE = "`scripts/write_reference.py` generates this page"
 COMMANDS_HEAD = f"""# Commands and flags
 
 {NOTE} from `lakepin --help`.
-Each flag also has a [variable](../cli.md#settings), such as `LAKEPIN_CACHE_DISK`.
+Flags for connections and servers also have a [variable](../cli.md#settings).
 The flags of `lakepin` itself may stand before or after any command."""
 HTTP_HEAD = f"""# Routes and fields
 

@@ -119,14 +119,33 @@ def test_an_empty_variable_is_an_unset_one(lake, service, table):
 
 
 def test_a_stray_value_turns_no_flag_on(lake, table):
-    def keep(value):
-        command = [LAKEPIN, "keep", TABLE, "paper"]
+    def keep(value, *flags):
+        command = [LAKEPIN, "keep", TABLE, "paper", *flags]
         environment = lake.environment | {"LAKEPIN_RELEASE": value}
         return subprocess.run(command, env=environment, capture_output=True).returncode
 
-    assert [keep(value) for value in ("no", "0.3.0", '"false"')] == [0, 2, 2]
+    assert [keep(value) for value in ("", "no", "0.3.0", '"false"', "True")] == [0, 2, 2, 2, 2]
     assert "paper" in table.refresh().refs()
-    assert keep("True") == 0 and "paper" not in table.refresh().refs()
+    assert keep("0.3.0", "--release") == 0 and "paper" not in table.refresh().refs()
+
+
+@pytest.mark.parametrize(
+    ("variable", "value", "words"),
+    [
+        ("LAKEPIN_TEXT", "notes", ["search", TABLE]),
+        ("LAKEPIN_FILTER", "id", ["index", "alter", TABLE, "--max-segment-rows=1000"]),
+        ("LAKEPIN_PURGE", "true", ["index", "drop", TABLE]),
+    ],
+)
+def test_a_variable_that_would_change_a_command_is_refused(
+    lake, service, table, tmp_path, variable, value, words
+):
+    (tmp_path / "stray.env").write_text(f"{variable}={value}")
+    environment = lake.environment | {"LAKEPIN_URL": service.urls[0]}
+    for flags, stray in [([], {variable: value}), ([f"--env-file={tmp_path}/stray.env"], {})]:
+        command = [LAKEPIN, *words, *flags]
+        done = subprocess.run(command, env=environment | stray, capture_output=True, text=True)
+        assert done.returncode == 2 and f"{variable} is set, but" in done.stderr
 
 
 def test_a_wrong_catalog_name_is_told_the_right_one(lake, table):

@@ -8,6 +8,8 @@
 
 **Fix.** A value must spell true or false, and any other is refused.
 
+**Replaced.** Since [W227](W227-variables-change-commands.md), no switch has a variable at all.
+
 **Twins.** One function gives all flags their variables, so the fix covers `--delete` too.
 
 **Cost.** An environment with such a value must be cleaned up.

@@ -11,7 +11,7 @@ import polars as pl
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from harness import FRAME_INDEX, Oracle, Service, frames
+from harness import FRAME_INDEX, Oracle, Service, eventually, frames
 
 import lakepin
 
@@ -223,3 +223,22 @@ def test_weights_scale_each_ranking_of_a_fusion(lake, service, table, client, we
             handle.search(vector=VECTOR, **query | wrong)
     assert len(handle.search(vector=VECTOR, **query | {"text": "?!"})) == 100
     assert len(handle.search(vector=VECTOR, text="?!", text_mode="any")) == 0
+
+
+def test_both_clients_can_name_themselves(lake, service, table, monkeypatch):
+    """B229."""
+    name, url = ".".join(table.name()), service.urls[0]
+    monkeypatch.setenv("LAKEPIN_TOKEN", TOKEN)
+    lakepin.Client(url, client="Zoë's notebook").table(name).search()
+    lake.lakepin("search", name, f"--url={url}", f"--token={TOKEN}", "--client=Zoë's shell")
+    monkeypatch.setenv("LAKEPIN_CLIENT", "from a variable")
+    lakepin.Client(url).table(name).search()
+
+    def names():
+        return {it["client"] for it in service.http.get(f"{url}/v1/queries").json()["clients"]}
+
+    wanted = {f"name {it}" for it in ("Zoë's notebook", "Zoë's shell", "from a variable")}
+    eventually(lambda: names() >= wanted)
+    with pytest.raises(lakepin.Error, match="control character"):
+        lakepin.Client(url, client="two\nlines")
+    assert lake.lakepin("search", name, "--client=two\nlines", check=False).returncode == 2

@@ -3,19 +3,19 @@
 use std::ffi::OsString;
 
 use anyhow::Context;
-use clap::builder::BoolishValueParser;
 use clap::error::{ContextKind, ContextValue};
 use clap::parser::ValueSource;
-use clap::{Arg, ArgAction, Args, CommandFactory, FromArgMatches};
+use clap::{Arg, ArgMatches, Args, CommandFactory, FromArgMatches};
 
 use crate::commands::Command;
-use crate::settings::{COMPLETE_VARIABLE, Settings, setting_variables, variable_for};
+use crate::settings::{COMPLETE_VARIABLE, Settings, setting_variables};
+use crate::variables::{refuse_strays, with_variables};
 
 /// Reads the command line, and applies `--env-file` and `--working-dir`. Ends the process on a usage
 /// error. Call it before any thread starts, since it may change the environment.
 pub fn parse() -> anyhow::Result<(Command, Settings)> {
     let read = || parse_from(std::env::args_os().collect()).unwrap_or_else(|error| error.exit());
-    let (mut command, mut settings) = read();
+    let (mut command, mut settings, mut matches) = read();
     if let Some(file) = &settings.env_file {
         let unreadable =
             |cause| crate::exit::usage(format!("cannot read {}: {cause}", file.display()));
@@ -30,8 +30,10 @@ pub fn parse() -> anyhow::Result<(Command, Settings)> {
             // SAFETY: no other thread runs yet.
             unsafe { std::env::set_var(name, value) };
         }
-        (command, settings) = read();
+        (command, settings, matches) = read();
     }
+    let is_set = |name: &str| std::env::var_os(name).is_some_and(|value| !value.is_empty());
+    refuse_strays(&definition(), &matches, is_set)?;
     if let Some(dir) = &settings.working_dir {
         std::env::set_current_dir(dir)
             .with_context(|| format!("cannot enter {}", dir.display()))?;
@@ -39,12 +41,12 @@ pub fn parse() -> anyhow::Result<(Command, Settings)> {
     Ok((command, settings))
 }
 
-fn parse_from(words: Vec<OsString>) -> Result<(Command, Settings), clap::Error> {
+fn parse_from(words: Vec<OsString>) -> Result<(Command, Settings, ArgMatches), clap::Error> {
     let matches = definition().try_get_matches_from(words).map_err(without_secrets)?;
     let mut settings = Settings::from_arg_matches(&matches)?;
     settings.names_index_location =
         matches.value_source("index-location") == Some(ValueSource::CommandLine);
-    Ok((Command::from_arg_matches(&matches)?, settings))
+    Ok((Command::from_arg_matches(&matches)?, settings, matches))
 }
 
 /// A catalog property may be a secret, and so may the part of one that follows a comma.
@@ -56,7 +58,7 @@ fn without_secrets(mut error: clap::Error) -> clap::Error {
     error
 }
 
-/// Every command and flag, each flag with its variable.
+/// Every command and flag, with the variables of those that have one.
 pub fn definition() -> clap::Command {
     with_variables(with_settings(Command::command()))
 }
@@ -68,25 +70,6 @@ fn with_settings(command: clap::Command) -> clap::Command {
     let shared =
         |arg: &Arg| arg.clone().global(true).help_heading("Shared options").display_order(999);
     command.args(settings.get_arguments().map(shared))
-}
-
-fn with_variables(command: clap::Command) -> clap::Command {
-    command.mut_args(with_variable).mut_subcommands(with_variables)
-}
-
-fn with_variable(mut arg: Arg) -> Arg {
-    if let (Some(flag), None) = (arg.get_long(), arg.get_env()) {
-        let variable = variable_for(flag);
-        arg = arg.env(variable);
-    }
-    // Templates of container settings leave a variable empty where they mean it to be unset.
-    if arg.get_env().and_then(std::env::var_os).is_some_and(|value| value.is_empty()) {
-        arg = arg.env(None);
-    }
-    if matches!(arg.get_action(), ArgAction::SetTrue) {
-        arg = arg.value_parser(BoolishValueParser::new());
-    }
-    arg.hide_env_values(true)
 }
 
 #[cfg(test)]
@@ -112,7 +95,8 @@ mod tests {
             "lakepin index --catalog x status a.b",
             "lakepin index status a.b --catalog x",
         ] {
-            let (_, settings) = parse_from(line.split(' ').map(OsString::from).collect()).unwrap();
+            let (_, settings, _) =
+                parse_from(line.split(' ').map(OsString::from).collect()).unwrap();
             assert_eq!(settings.catalog.uri, "x");
         }
     }

@@ -12,6 +12,7 @@ mod policy;
 mod process;
 mod settings;
 mod telemetry;
+mod variables;
 
 use std::process::ExitCode;
 

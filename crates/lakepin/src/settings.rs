@@ -7,6 +7,7 @@ use std::path::PathBuf;
 use anyhow::ensure;
 use clap::ValueEnum;
 use lakepin_lake::{Catalog, CatalogConfig};
+use reqwest::header::HeaderValue;
 use tracing_subscriber::filter::Targets;
 
 use crate::oidc_settings::OidcSettings;
@@ -23,6 +24,9 @@ pub struct Settings {
     /// The bearer token that clients send to query nodes
     #[arg(long, value_name = "SECRET")]
     token: Option<String>,
+    /// The name by which query nodes count this client's share, unless its token names a person
+    #[arg(long, value_name = "NAME", value_parser = parse_client)]
+    pub client: Option<HeaderValue>,
     /// The secret with which query nodes prove themselves to each other
     #[arg(long, value_name = "SECRET")]
     cluster_key: Option<String>,
@@ -186,6 +190,11 @@ pub fn parse_address(text: &str) -> std::io::Result<SocketAddr> {
     found
         .min_by_key(SocketAddr::is_ipv6)
         .ok_or_else(|| std::io::Error::other("the name has no address"))
+}
+
+fn parse_client(name: &str) -> Result<HeaderValue, &'static str> {
+    let header = HeaderValue::from_str(name.trim()).ok().filter(|name| !name.is_empty());
+    header.ok_or("a name must not be blank, or hold a control character")
 }
 
 /// The variable that stands for `--flag`.

@@ -38,7 +38,8 @@ class Client:
     `nodes` is a URL or several, and defaults to `LAKEPIN_URL`. `token` defaults to
     `LAKEPIN_TOKEN`. If it is a function, that is called for the first token, and again whenever a
     node refuses the last. A call retries temporary errors on other nodes for `timeout_s`. `ca_file`
-    holds the certificates to trust in place of the system's.
+    holds the certificates to trust in place of the system's. `client` defaults to `LAKEPIN_CLIENT`,
+    and is the name by which nodes count this client's share, unless its token names a person.
     """
 
     def __init__(
@@ -48,6 +49,7 @@ class Client:
         token: str | Callable[[], str] | None = None,
         timeout_s: float = 60,
         ca_file: str | None = None,
+        client: str | None = None,
     ) -> None:
         nodes = nodes or os.environ.get("LAKEPIN_URL") or DEFAULT_URL
         listed = nodes.split(",") if isinstance(nodes, str) else nodes
@@ -55,7 +57,8 @@ class Client:
         if not urls:
             raise Error("`nodes` holds no URL")
         bearer = Token(token or os.environ.get("LAKEPIN_TOKEN"))
-        self._nodes = Nodes([Node(url, bearer, ca_file) for url in urls], timeout_s)
+        client = client or os.environ.get("LAKEPIN_CLIENT")
+        self._nodes = Nodes([Node(url, bearer, ca_file, client) for url in urls], timeout_s)
         self._tables: dict[str, Table] = {}
         self._memory = Memory()
 

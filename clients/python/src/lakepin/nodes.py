@@ -57,7 +57,7 @@ class _Body:
 class Node:
     """One query node, or a load balancer before several."""
 
-    def __init__(self, url: str, token: Token, ca_file: str | None) -> None:
+    def __init__(self, url: str, token: Token, ca_file: str | None, client: str | None) -> None:
         scheme = "https" if ca_file else "http"
         url = url if "://" in url else f"{scheme}://{url}"
         # A user and a password are never sent, and errors show the URL.
@@ -71,6 +71,7 @@ class Node:
             raise Error(f"{self.url} is not an HTTP URL")
         self._prefix = address.path or ""
         self._token = token
+        self._headers = HEADERS | ({"X-Lakepin-Client": _in_header(client)} if client else {})
         tls = {"ca_certs": ca_file} if address.scheme == "https" else {}
         if tls and ca_file and not os.path.isfile(ca_file):
             raise Error(f"`ca_file` names no file: {ca_file}")
@@ -139,7 +140,7 @@ class Node:
                 "GET" if body is None else "POST",
                 self._prefix + path,
                 body,
-                HEADERS | ({"Authorization": f"Bearer {token}"} if token else {}),
+                self._headers | ({"Authorization": f"Bearer {token}"} if token else {}),
                 timeout=urllib3.Timeout(connect=CONNECT_S, read=wait_s + GRACE_S),
                 preload_content=preload_content,
             )
@@ -236,6 +237,13 @@ class Nodes:
         first = self._nodes.index(start) if start else next(self._turns.get()) % len(self._nodes)
         rotated = self._nodes[first:] + self._nodes[:first]
         return sorted(rotated, key=lambda node: node.avoid_until > now)
+
+
+def _in_header(name: str) -> str:
+    """A node reads a name as UTF-8, and Python writes a header as Latin-1."""
+    if not name.strip() or re.search(r"[\x00-\x1f\x7f]", name):
+        raise Error("`client` must not be blank, or hold a control character")
+    return name.strip().encode().decode("latin-1")
 
 
 def _turns_among(nodes: int) -> Iterator[int]:

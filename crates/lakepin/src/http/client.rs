@@ -9,7 +9,7 @@ use axum::http::request::Parts;
 
 use super::access::Caller;
 
-const CLIENT_HEADER: &str = "x-lakepin-client";
+pub const CLIENT_HEADER: &str = "x-lakepin-client";
 const MAX_NAME_CHARS: usize = 128;
 
 /// The subject of a request's token, or else the name that it gives itself, or else its address.

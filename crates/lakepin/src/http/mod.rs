@@ -24,6 +24,7 @@ use metrics_exporter_prometheus::PrometheusHandle;
 use tokio_util::sync::CancellationToken;
 
 pub use access::Access;
+pub use client::CLIENT_HEADER;
 pub use error::ErrorBody;
 pub use mine::PROGRESS_HEADER;
 pub use server::Server;

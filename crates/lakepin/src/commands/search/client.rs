@@ -7,13 +7,14 @@ use anyhow::{Context, ensure};
 use bytes::{Buf, Bytes};
 use lakepin_lake::TableName;
 use lakepin_query::api::{AnswerBody, ErrorCode, SearchRequest};
+use reqwest::header::HeaderName;
 use reqwest::{Method, RequestBuilder, Response, Url, header};
 use serde::Serialize;
 use tokio::runtime::Handle;
 
 use super::trust::trusting;
 use crate::exit;
-use crate::http::ErrorBody;
+use crate::http::{CLIENT_HEADER, ErrorBody};
 use crate::settings::Settings;
 
 const CONNECT_LIMIT: Duration = Duration::from_secs(5);
@@ -55,6 +56,9 @@ impl ApiClient {
             http = http.use_preconfigured_tls(tls);
             scheme = "https";
         }
+        let name =
+            settings.client.clone().map(|name| (HeaderName::from_static(CLIENT_HEADER), name));
+        http = http.default_headers(name.into_iter().collect());
         let url_of = |node: &str| {
             let base =
                 if node.contains("://") { node.to_owned() } else { format!("{scheme}://{node}") };
