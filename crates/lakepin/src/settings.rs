@@ -193,7 +193,8 @@ pub fn parse_address(text: &str) -> std::io::Result<SocketAddr> {
 }
 
 fn parse_client(name: &str) -> Result<HeaderValue, &'static str> {
-    let header = HeaderValue::from_str(name.trim()).ok().filter(|name| !name.is_empty());
+    let header =
+        HeaderValue::from_bytes(name.trim().as_bytes()).ok().filter(|name| !name.is_empty());
     header.ok_or("a name must not be blank, or hold a control character")
 }
 
