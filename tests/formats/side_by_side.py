@@ -129,7 +129,7 @@ def test_a_rolling_upgrade(tmp_path, catalog, old_indexers, report_figure):
             traffic.outdated = [old]
             for indexer in old.indexers.values():
                 indexer.send_signal(signal.SIGSTOP if old_indexers == "paused" else signal.SIGTERM)
-            eventually(lambda: json.loads((folder / "state.json").read_text())["format"] == 6)
+            eventually(lambda: json.loads((folder / "state.json").read_text())["format"] == 7)
             traffic.await_commits()
 
             # Old indexers and commands that come back change nothing.

@@ -12,6 +12,7 @@ pub(crate) mod resolution;
 pub(crate) mod resolve;
 pub(crate) mod tagged;
 pub(crate) mod tags;
+pub(crate) mod upgrading;
 
 use std::sync::Arc;
 

@@ -10,8 +10,6 @@ use crate::index::Index;
 use crate::metadata::locations::is_same_place;
 use crate::storage::registries::restore_registries;
 use crate::storage::registry_file::RegistryFile;
-use crate::storage::upgrade;
-use crate::storage::upgrade::Occasion;
 use crate::stored::registry::{Registration, Registry};
 
 impl Index {
@@ -35,6 +33,7 @@ impl Index {
             }
             change(index)
         };
+        self.store_upgrade(catalog).await?;
         let decided = self.write_registry(catalog, decide).await?;
         if catalog.is_command() {
             // The planner of an idle table would otherwise notice it only at its next read.
@@ -49,17 +48,17 @@ impl Index {
         catalog: &Catalog,
         mut change: impl FnMut(&mut Registration) -> Result<T>,
     ) -> Result<(T, Arc<Registration>)> {
+        self.store_upgrade(catalog).await?;
         self.write_registry(catalog, |_, index| change(index)).await
     }
 
     /// A bound address also writes back what the registry has lost. Another adds nothing but notes, since
     /// an outdated clone's record could bring back an index that was dropped.
-    async fn write_registry<T>(
+    pub(super) async fn write_registry<T>(
         &self,
         catalog: &Catalog,
         mut change: impl FnMut(&mut Registry, &mut Registration) -> Result<T>,
     ) -> Result<(T, Arc<Registration>)> {
-        self.store_upgrade(catalog).await?;
         let id = self.registration.id;
         // The indexes of the table's copies were lost with it.
         if self.source.registry.indexes().is_empty() && self.is_bound() {
@@ -76,6 +75,7 @@ impl Index {
             } else if let Some(stored) = registry.get(id) {
                 registry.put(Registration {
                     notes: index.notes.clone(),
+                    is_of_format_7: index.is_of_format_7,
                     ..Registration::clone(stored)
                 });
             }
@@ -101,27 +101,6 @@ impl Index {
                 tracing::warn!(%error, "cannot note beside the table where its index lies");
             }
         }
-    }
-
-    /// Whether it is still stored in an earlier format.
-    pub(super) fn awaits_upgrade(&self) -> bool {
-        self.awaits_migration() || self.state.earlier_format.is_some()
-    }
-
-    /// Whether that format has no registry.
-    pub(super) fn awaits_migration(&self) -> bool {
-        self.source.old_states.contains_key(&self.registration.id)
-    }
-
-    pub(crate) async fn store_upgrade(&self, catalog: &Catalog) -> Result<()> {
-        if self.awaits_migration() {
-            let occasion = Occasion::Change(self.registration.id);
-            upgrade::store(catalog, &self.table, &self.source.file, occasion).await?;
-        } else if self.awaits_upgrade() {
-            let stored = (&self.state, self.file.revision.as_ref());
-            upgrade::store_state(&self.store, &self.table, stored).await?;
-        }
-        Ok(())
     }
 
     pub(super) fn gone(&self) -> Error {

@@ -16,7 +16,7 @@ use crate::metadata::locations::{is_folder_of, is_same_place, parent_of};
 use crate::metadata::mark::TagMark;
 use crate::metadata::parts;
 use crate::metadata::tags::{guarded_index, tagged_snapshot};
-use crate::stored::encoding::{STATE_FORMAT, json};
+use crate::stored::encoding::{STATE_FORMAT, WORK_FORMAT, format_for, json};
 use crate::stored::entry::VersionEntry;
 use crate::stored::log::{LogHead, RecordedLog};
 use crate::stored::registry::Registration;
@@ -68,7 +68,7 @@ pub(crate) fn stamp(table: &Table) -> Option<ObjectId> {
 /// The copy that `table` has of the registration of the index that it names. A drop removes it, so none
 /// tells of one.
 pub(crate) fn record(table: &Table) -> Result<Option<Registration>> {
-    if let Some(format) = format_of(table, RECORD).filter(|&format| format > STATE_FORMAT) {
+    if let Some(format) = format_of(table, RECORD).filter(|&format| format > WORK_FORMAT) {
         let name = &table.name;
         return Err(Error::Invalid(format!(
             "the index of {name} has format {format}: upgrade lakepin"
@@ -219,7 +219,7 @@ fn of(record: &Registration, state: &IndexState, generation: u64) -> Properties 
         |it: VersionEntry| Some((format!("{VERSION_PREFIX}{}", it.snapshot_id?), json(&it)));
     let mut properties: Properties = state.log.recent().filter_map(version).collect();
     properties.insert(STAMP.to_owned(), json(&Stamp { location: record.location.clone() }));
-    properties.insert(RECORD.to_owned(), json(&(STATE_FORMAT, record)));
+    properties.insert(RECORD.to_owned(), json(&(format_for(record.is_of_format_7), record)));
     properties.insert(HEAD.to_owned(), json(&(STATE_FORMAT, head)));
     properties.extend(state.error.iter().map(|error| (ERROR.to_owned(), json(error))));
     properties

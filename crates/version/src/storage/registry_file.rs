@@ -8,7 +8,7 @@ use uuid::Uuid;
 use crate::error::{Result, contended};
 use crate::metadata::locations::{is_same_place, parent_of};
 use crate::storage::state_file::{StateContents, file_in};
-use crate::stored::encoding::{decode, encode};
+use crate::stored::encoding::{decode, encode, format_for};
 use crate::stored::registry::{Life, Registration, Registry};
 
 /// The file of one registry.
@@ -127,7 +127,8 @@ impl RegistryFile {
         next: &Registry,
         revision: Option<&Revision>,
     ) -> Result<bool> {
-        if self.storage.replace(&self.location, encode(next), revision).await?.is_none() {
+        let format = format_for(next.indexes().iter().any(|index| index.is_of_format_7));
+        if self.storage.replace(&self.location, encode(format, next), revision).await?.is_none() {
             return Ok(false);
         }
         for index in next.indexes().iter().filter(|it| found.get(it.id) != Some(it)) {
@@ -138,8 +139,9 @@ impl RegistryFile {
 
     /// The copy in an index's folder outlasts the registry where the table has no record, or an old one.
     async fn keep_copy(&self, index: &Registration) {
+        let copy = encode(format_for(index.is_of_format_7), index);
         if index.life != Life::Purged
-            && let Err(error) = self.storage.put(&copy_in(&index.location), encode(index)).await
+            && let Err(error) = self.storage.put(&copy_in(&index.location), copy).await
         {
             tracing::warn!(%error, "cannot keep a copy of the index's registration");
         }

@@ -6,7 +6,7 @@ use lakepin_lake::{FileLook, Revision, Storage};
 use serde::{Deserialize, Serialize};
 
 use crate::error::Result;
-use crate::stored::encoding::{WORK_FORMAT, decode_up_to, encode, encode_as};
+use crate::stored::encoding::{WORK_FORMAT, decode_with_format, encode, format_for};
 use crate::stored::state::IndexState;
 
 /// A state or a tombstone. It has neither if the file is missing, damaged or of an earlier format.
@@ -31,7 +31,7 @@ impl StateContents {
     }
 
     pub fn encode(&self) -> Bytes {
-        if self.state.is_some() { encode_as(WORK_FORMAT, self) } else { encode(self) }
+        encode(format_for(self.state.is_some()), self)
     }
 
     /// A tombstone is the same in every format.
@@ -41,8 +41,7 @@ impl StateContents {
             dropped: String,
         }
         let tombstone = || serde_json::from_slice(bytes).map(|it: Tombstone| it.dropped).ok();
-        let Some((format, mut contents)) = decode_up_to::<Self>(WORK_FORMAT, location, bytes)?
-        else {
+        let Some((format, mut contents)) = decode_with_format::<Self>(location, bytes)? else {
             return Ok(Self { state: None, dropped: tombstone() });
         };
         if let Some(state) = &mut contents.state {

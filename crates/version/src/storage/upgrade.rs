@@ -18,7 +18,7 @@ use crate::rules::lookup::is_at_home;
 use crate::storage::registry_file::RegistryFile;
 use crate::storage::state_file::{StateContents, file_in};
 use crate::storage::store::IndexStore;
-use crate::stored::encoding::{WORK_FORMAT, encode_as};
+use crate::stored::encoding::{WORK_FORMAT, encode};
 use crate::stored::entry::VersionEntry;
 use crate::stored::log::StoredChunk;
 use crate::stored::registry::{Registration, Registry};
@@ -124,7 +124,7 @@ async fn try_to_store(
             // Where the marker holds the state, it is the write of the registry that counts.
             let bytes = match old.is_in_marker {
                 true => StateContents::of(new.state.clone()).encode(),
-                false => encode_as(WORK_FORMAT, &new),
+                false => encode(WORK_FORMAT, &new),
             };
             let location = file_in(&old.folder);
             if store.storage().replace(&location, bytes, old.revision.as_ref()).await?.is_none() {
@@ -138,7 +138,8 @@ async fn try_to_store(
         || file.replace(&found, &upgraded.registry, marker.revision.as_ref()).await?)
 }
 
-/// Stores a `state` of format 5, whose file has this `revision`, in today's. That stops the earlier indexers.
+/// Stores a `state` of format 5 or 6, whose file has this `revision`, in today's. That stops the earlier
+/// indexers. One that stands in for a lost file is left to the next planner.
 pub(crate) async fn store_state(
     store: &IndexStore,
     table: &Table,
@@ -154,6 +155,9 @@ pub(crate) async fn store_state(
     }
     require_no_old_planner(store, table).await?;
     outwait_old_indexers(store, table, state).await?;
+    if state.earlier_format.is_none() {
+        return Ok(());
+    }
     let (replaced, generation) = (state.generation, state.generation + 1);
     let bytes = StateContents::of(IndexState { replaced, generation, ..state.clone() }).encode();
     if store.storage().replace(&location, bytes, revision).await?.is_some() || is_stored().await? {

@@ -6,23 +6,22 @@ use serde::{Deserialize, Serialize};
 
 use crate::error::{Error, Result};
 
-/// The format of the registry and the record. A release stops at a later one.
+/// The first format that has a registry. What holds no [upgraded](crate::index::upgrading) index stays in it.
 pub(crate) const STATE_FORMAT: u32 = 5;
-/// That of the state file, which also says whose indexers may work on the index. It has the fields of
-/// format 5, but the tasks and the ledger have changed since.
-pub(crate) const WORK_FORMAT: u32 = 6;
+/// Today's format, which also says whose indexers may work on an index. A release stops at a later one.
+pub(crate) const WORK_FORMAT: u32 = 7;
 
 pub(crate) fn json(value: &impl Serialize) -> String {
     serde_json::to_string(value).expect("every key is a string or a number")
 }
 
-/// The JSON of `contents`, with today's format among its fields.
-pub(crate) fn encode<T: Serialize>(contents: &T) -> Bytes {
-    encode_as(STATE_FORMAT, contents)
+/// The format of a file or a record. Earlier releases would drop the fields of an index that `is_upgraded`.
+pub(crate) fn format_for(is_upgraded: bool) -> u32 {
+    if is_upgraded { WORK_FORMAT } else { STATE_FORMAT }
 }
 
-/// The same with another `format`.
-pub(crate) fn encode_as<T: Serialize>(format: u32, contents: &T) -> Bytes {
+/// The JSON of `contents`, with this `format` among its fields.
+pub(crate) fn encode<T: Serialize>(format: u32, contents: &T) -> Bytes {
     #[derive(Serialize)]
     struct Stored<'a, T> {
         format: u32,
@@ -32,14 +31,13 @@ pub(crate) fn encode_as<T: Serialize>(format: u32, contents: &T) -> Bytes {
     json(&Stored { format, contents }).into()
 }
 
-/// What [`encode`] wrote to `location`, unless it is damaged or of an earlier format.
+/// What [`encode`] wrote to `location`, unless it is damaged or from before the registry.
 pub(crate) fn decode<T: DeserializeOwned>(location: &str, bytes: &[u8]) -> Result<Option<T>> {
-    Ok(decode_up_to(STATE_FORMAT, location, bytes)?.map(|(_, contents)| contents))
+    Ok(decode_with_format(location, bytes)?.map(|(_, contents)| contents))
 }
 
-/// The same with its format, which may be as late as `newest`.
-pub(crate) fn decode_up_to<T: DeserializeOwned>(
-    newest: u32,
+/// The same with its format.
+pub(crate) fn decode_with_format<T: DeserializeOwned>(
     location: &str,
     bytes: &[u8],
 ) -> Result<Option<(u32, T)>> {
@@ -48,7 +46,7 @@ pub(crate) fn decode_up_to<T: DeserializeOwned>(
         format: u32,
     }
     match serde_json::from_slice(bytes) {
-        Ok(Stored { format }) if format > newest => {
+        Ok(Stored { format }) if format > WORK_FORMAT => {
             Err(Error::Invalid(format!("{location} has format {format}: upgrade lakepin")))
         }
         Ok(Stored { format: format @ STATE_FORMAT.. }) => {

@@ -65,6 +65,9 @@ pub struct Registration {
     /// When it was dropped, if it has been purged since.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub purged_drop_ms: Option<i64>,
+    /// Whether it was created in that format, or has been [upgraded](crate::index::upgrading) to it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_of_format_7: bool,
     /// What `keep` and the planners have written down.
     pub notes: Notes,
 }
@@ -211,8 +214,13 @@ impl Registry {
     pub fn with_record(&self, record: &Registration) -> Self {
         let mut healed = self.clone();
         let stored = self.get(record.id).map_or(record, |stored| stored);
-        let mut latest = if record.revision > stored.revision { record } else { stored }.clone();
-        latest.notes = stored.notes.with_those_of(&record.notes);
+        let age = |it: &Registration| (it.revision, it.is_of_format_7);
+        let mut latest = if age(record) > age(stored) { record } else { stored }.clone();
+        latest.notes = match record.is_of_format_7 && !stored.is_of_format_7 {
+            true => record.notes.with_those_of(&stored.notes),
+            false => stored.notes.with_those_of(&record.notes),
+        };
+        latest.is_of_format_7 = stored.is_of_format_7 || record.is_of_format_7;
         healed.put(latest);
         healed
     }
@@ -237,6 +245,7 @@ impl Registration {
             definitions: vec![Arc::new(definition)],
             is_unwitnessed: false,
             purged_drop_ms: None,
+            is_of_format_7: true,
             notes: Notes::default(),
         }
     }

@@ -103,7 +103,7 @@ impl Follower {
     pub(crate) async fn replace(&self, base: &Index, mut next: IndexState) -> Result<bool> {
         let Index { table, state, store, file, .. } = base;
         base.require_no_lag()?;
-        if base.awaits_upgrade() {
+        if base.has_an_earlier_state() {
             return Err(Error::InUse(table.name.clone()));
         }
         if !base.shows_expiry() {

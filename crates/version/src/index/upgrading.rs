@@ -1,0 +1,66 @@
+//! The one step that takes an index of any earlier format to format 7.
+//!
+//! Until then, nodes serve it as it is, and the earlier release may go on indexing. The first indexer or
+//! command that writes to it takes the step, and the next one finishes a step that was cut short:
+//!
+//! 1. Once no earlier indexer is left, the state file gets today's format. That stops any that comes back.
+//! 2. One write of the registry makes all [other changes](upgraded), and notes that they were made.
+
+use lakepin_lake::Catalog;
+
+use crate::error::Result;
+use crate::index::Index;
+use crate::storage::upgrade::{self, Occasion};
+use crate::stored::registry::{Registration, Registry};
+
+impl Index {
+    /// Whether any part of the step is still to be taken.
+    pub(crate) fn awaits_upgrade(&self) -> bool {
+        self.has_an_earlier_state() || !self.registration.is_of_format_7
+    }
+
+    /// Whether earlier indexers can read its state.
+    pub(super) fn has_an_earlier_state(&self) -> bool {
+        self.awaits_migration() || self.state.earlier_format.is_some()
+    }
+
+    /// Whether its format has no registry.
+    pub(super) fn awaits_migration(&self) -> bool {
+        self.source.old_states.contains_key(&self.registration.id)
+    }
+
+    /// Takes the step, unless that has been done.
+    pub(crate) async fn store_upgrade(&self, catalog: &Catalog) -> Result<()> {
+        match self.awaits_upgrade() {
+            true => Box::pin(self.upgrade(catalog)).await,
+            false => Ok(()),
+        }
+    }
+
+    async fn upgrade(&self, catalog: &Catalog) -> Result<()> {
+        let id = self.registration.id;
+        if self.awaits_migration() {
+            upgrade::store(catalog, &self.table, &self.source.file, Occasion::Change(id)).await?;
+        } else {
+            let stored = (&self.state, self.file.revision.as_ref());
+            upgrade::store_state(&self.store, &self.table, stored).await?;
+        }
+        // The earlier release may have written until a moment ago.
+        let index = Self::of(catalog, &catalog.load(&self.table.name).await?).await?;
+        if index.registration.id != id {
+            return Err(self.gone());
+        }
+        let change = |_: &mut Registry, stored: &mut Registration| {
+            if !stored.is_of_format_7 {
+                *stored = upgraded(stored.clone());
+            }
+            Ok(())
+        };
+        index.write_registry(catalog, change).await.map(drop)
+    }
+}
+
+/// A registration of format 5 as one of format 7. An address that is not bound stores only its notes.
+fn upgraded(old: Registration) -> Registration {
+    Registration { is_of_format_7: true, ..old }
+}
