@@ -67,11 +67,15 @@ def check_marks(service, table):
     assert marks > 0 and sum(are_nearest) >= 950
 
 
-def check_all(service, table):
+def check_all(service, table, archive):
     """Only the tag `after` and the head have the column and the stems that the alter added."""
     wait_until_covered(service, table)
     for name in ["main", "after", "before", "an-engines"]:
         choice = {"snapshot": {"ref": name}}
+        if (name, archive.name) == ("an-engines", "format-6.tar.gz"):
+            # That release refused it too, since the alter came while it was on the head.
+            assert outcome(service, table, **choice) == "not_found"
+            continue
         oracle = oracle_of(table, table.snapshot_by_name(name).snapshot_id)
         oracle.check(EVERY_FRAME, service.search(table, **EVERY_FRAME, **choice))
         towels = service.search(table, text={"query": "towels"}, count=True, **choice)["count"]
@@ -90,7 +94,7 @@ def test_it_serves_without_an_indexer(tmp_path, archive):
     with Lake(tmp_path) as lake:
         table = restore_at_own_address(lake, archive)
         service = Service(lake, nodes=1, indexers=0)
-        check_all(service, table)
+        check_all(service, table, archive)
         assert index_status(lake, table)["is_bound_here"]
         for snapshot in table.snapshots()[3::4]:
             answer = service.search(
@@ -112,7 +116,7 @@ def test_deletes_and_a_compaction_go_on_from_its_keys_and_fingerprints(tmp_path,
         assert not lake.store_stats(client="^indexer$", key=names)["requests"]
 
         writer.compact(table)
-        check_all(service, table)
+        check_all(service, table, archive)
         assert not {"build", "build range"} & jobs_of(service)
 
 
