@@ -12,3 +12,5 @@ and with its retries off PyIceberg deletes the files of a commit whose reply was
 **Cost.** Files that hold only standing frames are written again.
 
 **Tests.** `test_a_duplicate_stays_if_that_frame_goes_just_before_the_commit` and the test after it in `tests/client/test_recipes.py`.
+
+**Replaced.** That code and its tests are gone, since the recipes no longer write to a table. See [the recipes](../recipes.md).

@@ -15,3 +15,5 @@ The same projection fixes both. In a table that is partitioned by a float, PyIce
 **Cost.** The helper depends on two private methods of PyIceberg. If they go, the recipe fails before it commits rows.
 
 **Tests.** `test_a_rewrite_keeps_every_other_value` and `test_a_table_that_pyiceberg_would_double_rows_of_is_not_rewritten` in `tests/client/test_recipes.py`.
+
+**Replaced.** That code and its tests are gone, since the recipes no longer write to a table. See [the recipes](../recipes.md).

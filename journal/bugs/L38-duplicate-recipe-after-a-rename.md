@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `test_duplicates_are_dropped_after_a_rename_that_no_write_has_followed` in `tests/client/test_recipes.py`.
+
+**Replaced.** That code and its tests are gone, since the recipes no longer write to a table. See [the recipes](../recipes.md).

@@ -11,3 +11,5 @@
 **Cost.** Such a table must be compacted first. Each check reads the head's delete manifests.
 
 **Test.** `test_deleted_rows_do_not_come_back` in `tests/client/test_recipes.py`.
+
+**Replaced.** That code and its tests are gone, since the recipes no longer write to a table. See [the recipes](../recipes.md).

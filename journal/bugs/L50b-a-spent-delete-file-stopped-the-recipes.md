@@ -11,3 +11,5 @@
 **Cost.** A table with such delete files has its data manifests read for each check. Partitions are not compared, so the whole table must be compacted.
 
 **Test.** `test_a_delete_file_that_outlives_a_compaction_is_no_obstacle` in `tests/client/test_recipes.py`.
+
+**Replaced.** That code and its tests are gone, since the recipes no longer write to a table. See [the recipes](../recipes.md).

@@ -15,3 +15,5 @@ Refusing whenever the head has moved was simpler, but would always refuse on a t
 **Cost.** The deletion makes one more query for each 10,000 frames, and waits for the index twice.
 
 **Tests.** `test_duplicates_are_dropped_once`, `test_a_duplicate_stays_if_the_frame_that_stood_for_it_is_gone` and `test_only_the_counted_rows_are_dropped` in `tests/client/test_recipes.py`.
+
+**Replaced.** That code and its tests are gone, since the recipes no longer write to a table. See [the recipes](../recipes.md).

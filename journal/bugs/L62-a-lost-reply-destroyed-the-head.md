@@ -11,3 +11,5 @@
 **Cost.** A commit that really failed leaves its manifests for the removal of orphan files, beside the data files that it left already. A commit that lands only after that look is reported as "count them again", which then finds no duplicates.
 
 **Test.** `test_a_commit_that_lands_but_is_reported_as_failed_keeps_its_files` in `tests/client/test_recipes.py`.
+
+**Replaced.** That code and its tests are gone, since the recipes no longer write to a table. See [the recipes](../recipes.md).

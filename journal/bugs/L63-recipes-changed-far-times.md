@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `test_a_rewrite_keeps_the_far_times_of_imported_files` in `tests/client/test_recipes.py`.
+
+**Replaced.** That code and its tests are gone, since the recipes no longer write to a table. See [the recipes](../recipes.md).

@@ -11,3 +11,5 @@
 **Cost.** After such a change, the rows must be embedded again.
 
 **Test.** `test_a_new_model_keeps_the_columns_that_change_while_it_embeds` in `tests/client/test_recipes.py`.
+
+**Replaced.** That code and its tests are gone, since the recipes no longer write to a table. See [the recipes](../recipes.md).

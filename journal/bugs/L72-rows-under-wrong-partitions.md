@@ -11,3 +11,5 @@
 **Cost.** After such a change, the recipe must run again.
 
 **Test.** `test_rows_are_not_filed_under_a_partitioning_that_came_meanwhile` in `tests/client/test_recipes.py`.
+
+**Replaced.** That code and its tests are gone, since the recipes no longer write to a table. See [the recipes](../recipes.md).

@@ -11,3 +11,5 @@
 **Cost.** Engines cannot skip such a file by a float column.
 
 **Test.** `test_a_saved_set_has_no_bounds_that_leave_out_nan`, which fails without the fix. The recipes use the same function.
+
+**Replaced.** The recipes no longer write to a table, so only the part about `to_iceberg` describes today's code. See [the recipes](../recipes.md).

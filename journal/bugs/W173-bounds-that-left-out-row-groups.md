@@ -11,3 +11,5 @@
 **Cost.** Engines cannot skip such a file by that column. A saved table no longer gets a name mapping, which its files never needed.
 
 **Test.** `test_a_saved_set_has_no_bounds_that_leave_out_rows` in `tests/client/test_mining.py`, and `test_a_rewrite_records_no_bounds_that_leave_out_rows` in `tests/client/test_recipes.py`.
+
+**Replaced.** The recipes no longer write to a table, so only the part about `to_iceberg` describes today's code. See [the recipes](../recipes.md).

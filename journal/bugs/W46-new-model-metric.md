@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `test_a_new_model_has_the_old_metric_unless_it_is_given_one` in `tests/client/test_recipes.py`.
+
+**Replaced.** That code and its tests are gone, since the recipes no longer write to a table. See [the recipes](../recipes.md).
