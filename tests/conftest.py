@@ -1,4 +1,5 @@
 import os
+from pathlib import Path
 
 import pytest
 
@@ -9,16 +10,24 @@ pytest.register_assert_rewrite("harness")
 
 from harness import Lake, Service, kept_on_failure  # noqa: E402
 from harness.outside import SKIPS_FAIL  # noqa: E402
-from schedule import Recorder, Schedule  # noqa: E402
+from schedule import OwnCores, Recorder, SharedCores  # noqa: E402
 
 
 def pytest_addoption(parser):
     parser.addoption("--record-durations", action="store_true", help="write tests/durations.json")
+    parser.addoption(
+        "--each-on-own-cores",
+        type=Path,
+        metavar="FOLDER",
+        help="run the tests a few at a time on separate cores, with their reports in this folder",
+    )
 
 
 def pytest_configure(config):
     if hasattr(config, "workerinput"):
-        config.pluginmanager.register(Schedule())
+        config.pluginmanager.register(SharedCores())
+    elif folder := config.option.each_on_own_cores:
+        config.pluginmanager.register(OwnCores(config, folder))
     elif config.option.record_durations:
         config.pluginmanager.register(Recorder())
 

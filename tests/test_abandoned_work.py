@@ -17,6 +17,7 @@ def cpu_ticks(process):
     return int(fields[11]) + int(fields[12])
 
 
+@pytest.mark.own_cores
 def test_planning_stops_at_the_deadline(lake):
     service = Service(lake, nodes=1)
     table = lake.create_table("robots.labels", pa.table({"price": [Decimal("1.5")]}))

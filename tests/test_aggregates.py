@@ -132,6 +132,7 @@ def test_an_aggregate_may_have_as_many_patterns_as_a_filter(service, clips):
     assert found["values"]["n"] == service.search(clips, filter=likes, count=True)["count"] > 0
 
 
+@pytest.mark.own_cores
 def test_groups_by_two_lists_cost_no_more_than_their_rows(lake, service):
     tags = pa.array([[n] for n in range(60_000)])
     table = lake.create_table(

@@ -82,6 +82,7 @@ def test_the_recall_benchmark_saves_queries_whose_answers_are_exact(tmp_path):
         "backfill --files=2 --file-rows=1000 --indexers=2",
     ],
 )
+@pytest.mark.own_cores(4)
 def test_a_large_lake_is_kept_up_with(condition, tmp_path):
     """The script itself fails if the table's rows are miscounted in the end."""
     name, *shape = condition.split()
@@ -115,6 +116,7 @@ def test_greedy_clients_and_store_faults_leave_the_answers_right(tmp_path):
 
 
 @pytest.mark.parametrize("condition", ["long_text", "odd_vectors --layout=doubles"])
+@pytest.mark.own_cores(4)
 def test_the_row_fetch_of_a_fleets_table_is_timed(condition: str, tmp_path: Path) -> None:
     name, *shape = condition.split()
     script = [sys.executable, REPOSITORY / "bench" / "fleet_table.py", name, LAKEPIN, *shape]

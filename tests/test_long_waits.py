@@ -205,6 +205,7 @@ def test_a_large_mine_starts_beside_a_stream_of_smaller_ones(tmp_path):
         assert not any(it.exception() for it in steady)
 
 
+@pytest.mark.own_cores
 def test_groups_at_the_limits_are_answered_and_what_can_never_fit_says_so(service):
     numbers = np.arange(100_000)
     columns = {f"c{n}": np.random.default_rng(n).normal(size=len(numbers)) for n in range(32)}

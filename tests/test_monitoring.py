@@ -18,6 +18,8 @@ from harness import FRAME_INDEX, LAKEPIN, Service, eventually, frames, free_port
 from harness.processes import REPOSITORY
 from test_node_caches import Limited
 
+pytestmark = pytest.mark.own_cores(4)
+
 MONITORING = REPOSITORY / "deploy" / "monitoring"
 INCIDENTS = {"LakepinStoreSlow", "LakepinGreedyClient", "LakepinNoIndexer", "LakepinCacheDiskFull"}
 ROWS = 20_000

@@ -48,6 +48,7 @@ def slow_rows(lake, ms):
         lake.store("faults", [])
 
 
+@pytest.mark.own_cores
 def test_slow_and_failed_queries_are_logged_without_their_values(lake, service):
     request = {"filter": SECRET, "limit": 3}
     with slow_rows(lake, 1200):

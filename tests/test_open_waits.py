@@ -29,6 +29,7 @@ def random_rows(count, dimensions):
     return pa.table({"id": range(count), "group": np.arange(count) // 5, "v": vectors(values)})
 
 
+@pytest.mark.own_cores
 def test_one_stalled_segment_leaves_a_partial_answer_the_hits_of_the_others(lake):
     service = Service(lake, nodes=1, memory="0", disk="0")
     table = lake.create_table("robots.frames", random_rows(4000, 16))
@@ -84,6 +85,7 @@ def test_rows_that_outgrow_the_light_lane_are_read_once(lake, zeros):
         assert lake.store_stats(key="parquet$")["bytes_read"] < 410_000 * len(rows)
 
 
+@pytest.mark.own_cores
 def test_a_heavy_query_gets_its_share_of_a_core_beside_another_program(lake):
     service, core = Service(lake, nodes=1), min(os.sched_getaffinity(0))
     logs = lake.create_table("robots.logs", pa.table({"log": ["x " * 2_000_000]}))

@@ -126,6 +126,7 @@ def test_a_prompt_can_be_mined(service, table, stand_in):
     assert mined.to_list() == hits.to_list() and mined.reading == hits.reading
 
 
+@pytest.mark.own_cores
 def test_a_batch_encodes_each_prompt_and_waits_only_once_for_a_hung_encoder(service, stand_in):
     prompts = [f"cup {number}" for number in range(300)]
     queries = [{"vector": {"prompt": prompt}, "exact": True} for prompt in ["", *prompts[:20]]]
@@ -164,6 +165,7 @@ def test_a_batch_is_not_silent_while_its_later_prompts_are_encoded(service, stan
         connection.close()
 
 
+@pytest.mark.own_cores
 def test_a_hung_encoder_harms_no_other_query(service, stand_in):
     stand_in.open.clear()
     with ThreadPoolExecutor(200) as pool:

@@ -27,6 +27,7 @@ def ticks_by_niceness(process):
     return ticks
 
 
+@pytest.mark.own_cores(4)
 def test_a_bulk_query_on_many_segments_works_at_its_own_priority_and_is_charged(tmp_path):
     with Lake(tmp_path) as lake:
         service = Service(lake, nodes=1)
@@ -76,6 +77,7 @@ def send_greedily(service, requests):
 @pytest.mark.parametrize(
     "kind, nodes, count", [("like", 1, 2), ("like", 2, 100), ("phrase", 1, 60)]
 )
+@pytest.mark.own_cores(4)
 def test_light_queries_do_not_wait_for_those_that_turn_out_costly(tmp_path, kind, nodes, count):
     with Lake(tmp_path) as lake:
         service = service_with_long_logs(lake, nodes)
@@ -93,6 +95,7 @@ def test_light_queries_do_not_wait_for_those_that_turn_out_costly(tmp_path, kind
         eventually(lambda: {query["lane"] for query in greedy_queries(service)} == {"heavy"})
 
 
+@pytest.mark.own_cores(4)
 def test_one_clients_long_computations_leave_threads_for_anothers_heavy_query(tmp_path):
     with Lake(tmp_path) as lake:
         service = service_with_long_logs(lake, nodes=1)

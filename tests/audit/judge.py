@@ -11,6 +11,8 @@ from .scan import Scan
 from .table import VECTORS
 
 FRESH_SECONDS, CURSOR_SECONDS, LATE_SECONDS, RECALL_SAMPLE = 60, 70, 2, 30
+# Of all requests. A refusal breaks few promises, so a record of little else would prove nothing.
+LEAST_ANSWERED, LATE = 0.5, "of all these, late"
 STATUS = {"bad_request": 400, "not_found": 404, "snapshot_abandoned": 409, "snapshot_expired": 410}
 STATUS |= {"overloaded": 429, "node_unavailable": 503, "deadline_exceeded": 504}
 STATUS |= dict.fromkeys(["index_behind", "catalog_unavailable", "store_unavailable"], 503)
@@ -67,7 +69,7 @@ class Judge:
                     outcomes["no reply"] += 1
                     continue
                 allowed = request.get("deadline_ms", 5000) / 1000 + LATE_SECONDS
-                outcomes["of all these, late"] += exchange["done"] - exchange["sent"] > allowed
+                outcomes[LATE] += exchange["done"] - exchange["sent"] > allowed
                 if exchange["status"] != 200:
                     outcomes[answer["error"]["code"]] += 1
                     self.refusal(exchange, pages)
@@ -213,6 +215,10 @@ def summarise(verdicts):
         # One unlucky miss must not condemn a kind that has few answers.
         if 1 - (len(values) - sum(values)) / max(len(values), RECALL_SAMPLE) < 0.95:
             violations["3: low recall"].append(kind)
+    answers = outcomes["whole answer"] + outcomes["partial answer"]
+    requests = outcomes.total() - outcomes[LATE]
+    if answers < LEAST_ANSWERED * max(requests, 1):
+        violations["too few answers to judge"].append(f"{answers} of {requests}")
     means = {kind: f"{np.mean(values):.4f} of {len(values)}" for kind, values in recalls.items()}
     report = {"recall": dict(sorted(means.items())), "outcomes": dict(outcomes.most_common())}
     return report | {"violations": dict(violations)}

@@ -9,6 +9,8 @@ import pytest
 from audit import local
 from audit.judge import Judge, summarise
 
+pytestmark = pytest.mark.own_cores(4)
+
 
 @pytest.fixture(scope="module")
 def judge(module_folder):
@@ -23,6 +25,19 @@ def queries(module_folder, judge):
 
 def test_a_short_run_keeps_every_promise(judge, queries):
     assert summarise((query["kind"], judge.query(query)) for query in queries)["violations"] == {}
+
+
+def test_a_record_of_mostly_refusals_fails(judge, queries):
+    exchange = queries[0]["exchanges"][-1]
+    refusal = exchange | {"status": 429, "answer": {"error": {"code": "overloaded"}}}
+
+    def violations(*exchanges):
+        verdicts = (judge.query({"kind": "plain", "exchanges": [it]}) for it in exchanges)
+        return summarise(("plain", it) for it in verdicts)["violations"]
+
+    assert violations(exchange, refusal) == {}
+    assert violations(exchange, refusal, refusal) == {"too few answers to judge": ["1 of 3"]}
+    assert violations() == {"too few answers to judge": ["0 of 0"]}
 
 
 DOCTORINGS = {

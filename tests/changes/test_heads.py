@@ -77,6 +77,7 @@ def test_a_planner_that_resumes_undoes_what_another_published(own_lake, own_serv
 
 
 @pytest.mark.parametrize("takes_guard", [False, True])
+@pytest.mark.own_cores
 def test_the_index_advances_beside_a_writer_that_expires_all_but_the_head(
     own_lake, own_service, name, takes_guard
 ):

@@ -195,6 +195,7 @@ def test_a_store_too_slow_for_a_locked_commit_does_not_turn_the_tags_off(own_ser
 
 
 @pytest.mark.parametrize("idle_s", [0, 4])
+@pytest.mark.own_cores
 def test_a_query_that_no_pin_protects_waits_for_the_next_version(own_lake, own_service, idle_s):
     """H66: an idle table is read only every 10 s."""
     table = own_lake.create_table("robots.frames", frames(0, 300))

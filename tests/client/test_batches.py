@@ -95,6 +95,7 @@ def test_scattered_examples_do_not_make_a_batch_read_the_whole_file(lake, servic
 
 
 @pytest.mark.parametrize("allow_partial", [False, True])
+@pytest.mark.own_cores
 def test_a_query_that_was_held_up_in_company_is_answered_alone(
     lake, service, table, examples, allow_partial
 ):

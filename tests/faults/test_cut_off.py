@@ -5,10 +5,13 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta
 
+import pytest
 import requests
 from harness import eventually
 from history import faults
 from history.choices import FRESH_SECONDS
+
+pytestmark = pytest.mark.own_cores(2)
 
 
 def is_ready(rig, node):

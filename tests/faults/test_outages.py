@@ -7,10 +7,13 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
 
+import pytest
 import requests
 from harness import FRAME_INDEX, Lake, Service, eventually, frames
 from history import faults
 from history.rig import Rig
+
+pytestmark = pytest.mark.own_cores
 
 CATALOG_FAULTS = [{"fault": "reset"}, {"fault": "stall", "stall_ms": 600_000}]
 

@@ -9,6 +9,8 @@ from harness import eventually
 from history import faults
 from history.queries import Queries
 
+pytestmark = pytest.mark.own_cores
+
 NO_CACHES = dict.fromkeys(range(3), ("0", "0"))
 ALL_ROWS = {"limit": 10_000, "select": ["frame_id"]}
 FAILURES = [{"fault": "forbidden"}, {"fault": "stall", "stall_ms": 600_000}]

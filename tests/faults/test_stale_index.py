@@ -2,8 +2,11 @@
 
 from contextlib import ExitStack, contextmanager
 
+import pytest
 from harness import eventually
 from history import faults
+
+pytestmark = pytest.mark.own_cores(2)
 
 
 @contextmanager

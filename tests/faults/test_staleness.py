@@ -3,12 +3,15 @@
 import json
 from contextlib import ExitStack
 
+import pytest
 import requests
 from harness import eventually
 from history import faults
 from history.catalog import TABLE
 
 import lakepin
+
+pytestmark = pytest.mark.own_cores(2)
 
 HOUR = {"max_staleness_ms": 3_600_000}
 

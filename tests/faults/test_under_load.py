@@ -6,6 +6,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import aiohttp
+import pytest
 import requests
 from harness import eventually
 from history import faults
@@ -13,6 +14,8 @@ from history.catalog import TABLE
 from history.check import RECALL_SAMPLE
 from history.clients import Client
 from history.queries import SHARES, WITH_EXAMPLES, Queries
+
+pytestmark = pytest.mark.own_cores
 
 KINDS = [kind for kind in SHARES if kind not in WITH_EXAMPLES]
 

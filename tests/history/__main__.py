@@ -47,6 +47,7 @@ def summary(folder, report):
         "answers by way": dict(report.ways.most_common()),
         "owed an answer": dict(report.owed.most_common()),
         "queries": report.outcomes.total() + report.violations.total(),
+        "share answered": round(report.answered_share(), 3),
         "faults": len(faults),
         "snapshots that answered": len(report.snapshots),
         "oldest head served, in seconds": round(report.oldest_seconds, 1),

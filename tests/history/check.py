@@ -33,6 +33,8 @@ LEAST_RECALL, EXAMPLES_KEPT = 0.95, 3
 RECALL_SAMPLE = 20
 # Of the queries that are owed an answer. Fewer than the sample are judged as if the rest got one.
 MOST_REFUSED, OWED_SAMPLE = 0.01, 300
+# Of all requests. A refusal breaks few promises, so a record of little else would prove nothing.
+LEAST_ANSWERED, TOO_FEW_ANSWERS = 0.5, "too few answers to judge"
 
 
 @dataclass
@@ -79,6 +81,10 @@ class Report:
         count = self.recall_counts[kind]
         padding = max(RECALL_SAMPLE - count, 0)
         return (self.recall_sums[kind] + padding) / (count + padding) < LEAST_RECALL
+
+    def answered_share(self):
+        """A batch counts by its queries."""
+        return self.kinds.total() / max(self.outcomes.total() - self.outcomes["whole batch"], 1)
 
     def refuses_too_much(self):
         refused = self.owed.total() - self.owed["answered"]
@@ -224,6 +230,8 @@ class Checker:
         if self.events["fault"] and report.refuses_too_much():
             failed.append((Violation(AVAILABLE, "too many refusals in good health"), report.owed))
         if self.events["calm"]:
+            if report.answered_share() < LEAST_ANSWERED:
+                failed.append((Violation(AVAILABLE, TOO_FEW_ANSWERS), report.outcomes))
             last, nodes = self.timeline.states[-1], range(self.launch["nodes"])
             behind = [node for node in nodes if (node, last["head"]) not in report.resumed]
             apart = set(nodes) - {event["node"] for event in self.events["rejoined"]}

@@ -1,5 +1,7 @@
 """A run with faults of 70 s, which lasts until clean-up has deleted files at the full hold."""
 
+import pytest
+
 from history.check import check
 from history.faults import LONG_SECONDS
 from history.record import read
@@ -7,6 +9,7 @@ from history.rig import FULL_HOLD_SECONDS
 from history.run import Settings, record
 
 
+@pytest.mark.own_cores(4)
 def test_a_run_through_long_faults_and_clean_up_keeps_every_promise(tmp_path):
     # With one indexer, no other takes the planner's place and starts the two holds again.
     planner = {"indexers": 1, "until_clean_up": 1, "hold_seconds": FULL_HOLD_SECONDS}

@@ -17,12 +17,22 @@ from history.answers import (
     SNAPSHOT,
     WHOLE,
 )
-from history.check import MOST_REFUSED, OWED_SAMPLE, RECALL_SAMPLE, Checker, check, exchanges_in
+from history.check import (
+    MOST_REFUSED,
+    OWED_SAMPLE,
+    RECALL_SAMPLE,
+    TOO_FEW_ANSWERS,
+    Checker,
+    check,
+    exchanges_in,
+)
 from history.choices import NAMED_WORK_ENDED, PIN_SECONDS, Choices
 from history.owed import RECOVERY_SECONDS
 from history.queries import as_of
 from history.rig import FULL_HOLD_SECONDS
 from history.run import Settings, record
+
+pytestmark = pytest.mark.own_cores(8)
 
 
 @pytest.fixture(scope="module")
@@ -46,6 +56,7 @@ def test_a_short_run_keeps_every_promise(checker, exchanges):
     assert checker.conclude(checker.exchanges(exchanges)).unknown() == {}
 
 
+@pytest.mark.own_cores(12)
 def test_a_large_table_keeps_them_through_the_directories_and_quick_expiry(tmp_path):
     expiry = {"hold_seconds": FULL_HOLD_SECONDS, "retained_seconds": 0}
     record(tmp_path, Settings(seed=2, seconds=60, queries=2400, rows=160_000, **expiry))
@@ -457,6 +468,18 @@ def test_refusals_before_the_first_answer_are_caught(checker, exchanges):
     plot.shift(min(exchange["sent"] for exchange in exchanges) - plot.exchange["done"])
     report = checker.exchanges([plot.exchange] * int(MOST_REFUSED * OWED_SAMPLE + 1))
     assert f"{AVAILABLE}: too many refusals in good health" in checker.conclude(report).violations
+
+
+def test_a_record_of_mostly_refusals_fails_although_faults_excuse_each(checker, exchanges):
+    refusal = {"status": 429, "answer": {"error": {"code": "overloaded", "message": "no"}}}
+    excused = [
+        exchange | refusal
+        for exchange in exchanges
+        if exchange["kind"] == "text" and not checker.owed.answer(exchange)
+    ]
+    report = checker.exchanges(exchanges)
+    report.add(checker.exchanges(excused[:1] * report.kinds.total()))
+    assert list(checker.conclude(report).unknown()) == [f"{AVAILABLE}: {TOO_FEW_ANSWERS}"]
 
 
 def test_a_node_that_never_recovers_is_caught(checker, exchanges):

@@ -409,3 +409,10 @@ def the_table_is_not_found(it):
 @plant(Promise.ERRORS)
 def an_example_is_not_found(it):
     it.refuse(400, "bad_request", "vector.like: it must pick exactly one row, and picks none")
+
+
+@plant(Promise.ANSWERED)
+def two_refusals_for_each_answer(it):
+    answered = copy.deepcopy(it.query)
+    it.refuse(429, "overloaded")
+    it.queries += [it.query, answered]

@@ -22,6 +22,7 @@ def parts(folder):
 
 
 @pytest.mark.engines
+@pytest.mark.own_cores(8)
 def test_a_short_run_keeps_every_promise(folder):
     verdict = judge(folder, processes=3)
     assert [(it.promise, it.detail) for it in verdict.breaches] == []
@@ -32,6 +33,7 @@ def test_a_short_run_keeps_every_promise(folder):
 
 @pytest.mark.engines
 @pytest.mark.parametrize("error", PLANTS)
+@pytest.mark.own_cores(8)
 def test_a_planted_error_is_caught(folder, parts, error):
     assert is_caught(error, folder, *parts)
 

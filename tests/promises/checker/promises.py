@@ -48,6 +48,9 @@ class Promise(Enum):
     DEADLINE = "A node that is up answers or refuses by the deadline. docs/queries.md"
     ERRORS = "An error has a documented code, and is worth a retry or true. docs/http.md"
 
+    # A refusal breaks few of these, so a record of little else would prove nothing.
+    ANSWERED = "At least half of a run's requests are answered. docs/testing.md"
+
 
 class Broken(Exception):
     def __init__(self, promise, detail):

@@ -29,6 +29,11 @@ class Tally:
         for name, part in vars(other).items():
             getattr(self, name).update(part)
 
+    def answered_share(self):
+        refused = sum(it for name, it in self.counts.items() if name.startswith("refused with"))
+        answers = self.counts["answers"]
+        return answers / max(answers + refused + self.counts["no reply"], 1)
+
 
 class Judge:
     def __init__(self, record, query, tally):

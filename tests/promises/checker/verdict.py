@@ -15,7 +15,7 @@ from .promises import Broken, Promise, require
 from .queries import Judge, Tally
 from .record import Record
 
-LEAST_RECALL = 0.95
+LEAST_RECALL, LEAST_ANSWERED = 0.95, 0.5
 # Fewer true hits say too little about a mean.
 LEAST_SAMPLE = 200
 
@@ -49,6 +49,9 @@ class Verdict:
         for (tag, part), values in Counter(it[:2] for it in self.tally.kept).items():
             with self._noting():
                 require(values == 1, Promise.KEPT, tag, "has changed its", part)
+        with self._noting():
+            share = self.tally.answered_share()
+            require(share >= LEAST_ANSWERED, Promise.ANSWERED, f"{share:.0%} were answered")
         return self
 
     def recalls(self):
