@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::str::FromStr;
 
-const MAX_DIGITS: usize = 38;
+pub(super) const MAX_DIGITS: usize = 38;
 /// The digits of every value lie strictly between this and its negative.
 const BEYOND: i128 = 10i128.pow(MAX_DIGITS as u32);
 

@@ -8,6 +8,7 @@ use sqlparser::ast::{BinaryOperator, Expr, InTarget, UnaryOperator};
 
 use super::binder::{Binder, Bound, Purpose, join_for};
 use super::comparison::Comparison;
+use super::digits::Digits;
 use super::literal::{ComparedType, Literal};
 use super::operand::{EqualRanges, Operand, Subject};
 use super::syntax::{ListTest, bare, is_condition};
@@ -87,7 +88,7 @@ impl Binder<'_> {
                 let outcome = outcome != *negated;
                 match select::text_in(list) {
                     Some(subquery) => self.among_selected(expr, subquery, outcome),
-                    None => self.among(&self.scalar(expr)?, &self.literals(list)?, outcome),
+                    None => self.among(&self.scalar(expr)?, &self.literals(list)?.0, outcome),
                 }
             }
             Expr::In { .. } => Err(unsupported(test, "list the values, as in IN (1, 2, 3)")),
@@ -169,18 +170,22 @@ impl Binder<'_> {
         Ok(Condition::joined(join_for(true, outcome), tests))
     }
 
-    pub fn literals(&self, list: &[Expr]) -> Result<Vec<Literal>, FilterError> {
-        let mut literals = Vec::new();
+    /// The values of a `list`, and the digits of a type that holds them all.
+    pub fn literals(&self, list: &[Expr]) -> Result<(Vec<Literal>, Digits), FilterError> {
+        let (mut literals, mut digits) = (Vec::new(), Digits::default());
+        let mut add = |expr: &Expr| {
+            let literal = self.literal(expr)?;
+            digits = digits.with(Digits::of_literal(&literal, expr));
+            literals.push(literal);
+            Ok::<_, FilterError>(())
+        };
         for item in list {
-            let Some(values) = self.lists.behind(item) else {
-                literals.push(self.literal(item)?);
-                continue;
-            };
-            for value in values {
-                literals.push(self.literal(&value)?);
+            match self.lists.behind(item) {
+                Some(mut values) => values.try_for_each(|value| add(&value))?,
+                None => add(item)?,
             }
         }
-        Ok(literals)
+        Ok((literals, digits))
     }
 
     pub fn among(&self, subject: &Operand, literals: &[Literal], outcome: bool) -> Bound {

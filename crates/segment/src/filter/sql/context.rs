@@ -11,6 +11,7 @@ use chrono::{DateTime, Utc};
 use foldhash::HashMap;
 use parking_lot::Mutex;
 
+use super::digits::Digits;
 use super::literal::{ComparedType, Literal};
 use crate::filter::calendar::NANOS_PER_MICRO;
 use crate::filter::key_list::NamedList;
@@ -66,6 +67,7 @@ pub(super) struct Compared {
     pub name: String,
     pub kind: ComparedType,
     pub infinity: i128,
+    pub digits: Digits,
 }
 
 /// A subquery that is bound to the schema of its table.

@@ -5,6 +5,7 @@ use itertools::Itertools;
 use sqlparser::ast::{Expr, Function};
 
 use super::binder::{Binder, Bound, join_for};
+use super::digits::Digits;
 use super::function::FUNCTIONS;
 use super::literal::{ComparedType, Literal};
 use super::operand::{FilterColumn, Operand, OperandShape};
@@ -22,11 +23,12 @@ impl Binder<'_> {
         let refused = |remedy| unsupported(function, remedy);
         let arguments = plain_arguments(function).unwrap_or_default();
         let arguments = arguments.into_iter().map(bare).collect_vec();
-        let (list, mut values) = match (test, &arguments[..]) {
-            (ListTest::One, &[list, value]) => (list, vec![self.literal(value)?]),
+        let (list, (mut values, digits)) = match (test, &arguments[..]) {
+            (ListTest::One, &[list, value]) => (list, self.literals(std::slice::from_ref(value))?),
             (ListTest::One, _) => return Err(refused("write list_contains(column, value)")),
             (_, &[list, Expr::Array(values)]) | (ListTest::Any, &[Expr::Array(values), list]) => {
-                (list, as_one_list(self.literals(&values.elem)?).ok_or_else(|| refused(ONE_TYPE))?)
+                let (values, digits) = self.literals(&values.elem)?;
+                (list, (as_one_list(values).ok_or_else(|| refused(ONE_TYPE))?, digits))
             }
             _ => return Err(refused("give a list column and then values, as in ['a', 'b']")),
         };
@@ -35,10 +37,20 @@ impl Binder<'_> {
         }
         values.retain(|value| *value != Literal::Null);
         let column = self.operand(list)?;
-        let Operand::Column(FilterColumn { shape: OperandShape::List, expression, .. }) = &column
+        let Operand::Column(FilterColumn {
+            shape: OperandShape::List,
+            expression,
+            name,
+            scalar,
+            kind,
+        }) = &column
         else {
             return Err(refused("its first argument is not a list column: use = or IN"));
         };
+        if values.iter().all(|value| value.kind() != Some(ComparedType::Double)) {
+            let remedy = "write fewer digits, so that each value fits the column's type";
+            Digits::of_column(scalar, *kind).with(digits).check(name, remedy)?;
+        }
         if test != ListTest::All {
             return self.among(&column, &values, outcome);
         }

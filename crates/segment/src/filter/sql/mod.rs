@@ -8,6 +8,7 @@ mod column;
 mod comparison;
 mod context;
 mod dialect;
+mod digits;
 mod exact_key;
 mod function;
 mod interval;

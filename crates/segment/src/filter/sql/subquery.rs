@@ -5,6 +5,7 @@ use sqlparser::ast::Expr;
 
 use super::binder::{Binder, Bound, Purpose};
 use super::context::{BoundSubquery, Compared, Context, Subquery};
+use super::digits::Digits;
 use super::literal::ComparedType;
 use super::operand::{FilterColumn, Operand};
 use super::select::{self, FORM, Select};
@@ -58,7 +59,8 @@ impl Binder<'_> {
     /// The condition under which `expr IN (sql)` has the value `outcome`.
     pub fn among_selected(&self, expr: &Expr, sql: &str, outcome: bool) -> Bound {
         let (mut column, infinity) = self.compared(expr)?;
-        let compared = Compared { name: column.name.clone(), kind: column.kind, infinity };
+        let digits = Digits::of_column(&column.scalar, column.kind);
+        let compared = Compared { name: column.name.clone(), kind: column.kind, infinity, digits };
         let subquery = Subquery { sql: sql.into(), compared };
         let Some((common, result)) = self.context.results.lock().get(&subquery).cloned() else {
             subquery.table()?;
@@ -82,13 +84,16 @@ impl Binder<'_> {
         expr: &Expr,
         compared: &Compared,
     ) -> Result<(Selected, ComparedType), FilterError> {
-        let (FilterColumn { mut expression, name, kind, .. }, infinity) = self.compared(expr)?;
+        let (FilterColumn { mut expression, name, scalar, kind, .. }, infinity) =
+            self.compared(expr)?;
         let common = kind.common_with(compared.kind).ok_or_else(|| {
             FilterError(format!(
                 "cannot compare `{}`, which is {}, with the selected `{name}`, which is {kind}",
                 compared.name, compared.kind
             ))
         })?;
+        let remedy = "select a column with the same number of digits after the point";
+        Digits::of_column(&scalar, kind).with(compared.digits).check(&compared.name, remedy)?;
         expression.functions.extend(kind.cast_to_float(common));
         let conversion = match (kind.scale(), compared.kind.scale()) {
             (Some(from), Some(to)) if from != to => Conversion::Scale { from, to },
