@@ -6,12 +6,13 @@ use iceberg::spec::{PrimitiveType, Type};
 use lakepin_blocks::{ObjectId, Reads, Result};
 
 use super::bin::holds_any;
+use super::calendar::{INFINITE_DATE, INFINITE_MICROS, INFINITE_NANOS};
 use super::key::{Key, float_of_rank, float_rank};
 use super::part::FilterPart;
 use super::predicate::Condition;
 use super::ranges::KeyRanges;
 use super::sql::length_in_nanos;
-use super::{FilterError, Predicate, excerpt};
+use super::{FilterError, Predicate, excerpt, real_reach};
 use crate::{RowBits, RowSet};
 
 impl FilterPart {
@@ -47,8 +48,20 @@ impl Predicate {
 pub enum ValueReach {
     /// In the units of the keys.
     Whole(i128),
+    /// For a column of dates or times.
+    Time {
+        /// The length of time.
+        nanos: i128,
+        /// The key of the column's `'infinity'`.
+        infinity: i128,
+    },
     /// For a column of floats or doubles.
-    Real(f64),
+    Real {
+        /// The distance.
+        reach: f64,
+        /// Whether they are floats.
+        is_single: bool,
+    },
 }
 
 impl ValueReach {
@@ -58,14 +71,21 @@ impl ValueReach {
         const NUMBER: &str = "a number from 0 up";
         let number = text.trim().parse().ok().filter(|it: &f64| (0.0..f64::INFINITY).contains(it));
         let (reach, wanted) = match column.as_primitive_type() {
-            Some(Float | Double) => (number.map(Self::Real), NUMBER),
+            Some(kind @ (Float | Double)) => {
+                (number.map(|reach| Self::Real { reach, is_single: *kind == Float }), NUMBER)
+            }
             Some(Int | Long) => (number.and_then(|it| digits(text, it, 0)), NUMBER),
             Some(Decimal { scale, .. }) => (number.and_then(|it| digits(text, it, *scale)), NUMBER),
-            Some(Date | Time | Timestamp | Timestamptz | TimestampNs | TimestamptzNs) => {
+            Some(kind @ (Date | Time | Timestamp | Timestamptz | TimestampNs | TimestamptzNs)) => {
+                let infinity = match kind {
+                    Date => INFINITE_DATE,
+                    TimestampNs | TimestamptzNs => INFINITE_NANOS,
+                    _ => INFINITE_MICROS,
+                };
                 let nanos =
                     length_in_nanos(text.trim()).filter(|nanos| *nanos >= 0 && number.is_none());
                 (
-                    nanos.map(Self::Whole),
+                    nanos.map(|nanos| Self::Time { nanos, infinity }),
                     "a length of time with a unit of up to weeks, such as `2s` or `500ms`",
                 )
             }
@@ -83,16 +103,19 @@ impl ValueReach {
         })
     }
 
-    /// The keys within reach of `key`, unless that is infinite or not a number.
+    /// The keys within reach of `key`. Only its equals are near one that is infinite or not a number.
     pub fn around(self, key: &Key) -> Option<RangeInclusive<i128>> {
         let &Key::Number(number) = key else { return None };
         match self {
             Self::Whole(reach) => Some(number.saturating_sub(reach)..=number.saturating_add(reach)),
-            Self::Real(reach) => {
-                let value = Some(float_of_rank(number)).filter(|value| value.is_finite())?;
-                let rank = |value: f64| i128::from(float_rank(value.clamp(f64::MIN, f64::MAX)));
-                Some(rank(value - reach)..=rank(value + reach))
+            Self::Time { nanos, infinity } if number.abs() < infinity => {
+                Some((number - nanos).max(1 - infinity)..=(number + nanos).min(infinity - 1))
             }
+            Self::Real { reach, is_single } if float_of_rank(number).is_finite() => {
+                let values = real_reach::around(float_of_rank(number), reach, is_single);
+                Some(float_rank(*values.start()).into()..=float_rank(*values.end()).into())
+            }
+            _ => Some(number..=number),
         }
     }
 }
@@ -109,6 +132,15 @@ fn digits(text: &str, number: f64, scale: u32) -> Option<ValueReach> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_infinite_time_is_near_no_finite_one() {
+        let (last, week) = (INFINITE_NANOS, length_in_nanos("1 week").unwrap());
+        let reach = ValueReach::parse("1 week", &PrimitiveType::TimestampNs.into()).unwrap();
+        assert_eq!(reach.around(&Key::Number(last)), Some(last..=last));
+        assert_eq!(reach.around(&Key::Number(-last)), Some(-last..=-last));
+        assert_eq!(reach.around(&Key::Number(last - 1)), Some(last - 1 - week..=last - 1));
+    }
 
     #[test]
     fn a_reach_is_read_in_the_units_of_its_column() {
@@ -132,11 +164,9 @@ mod tests {
             ("NaN", Double, None),
             ("1", String, None),
         ] {
-            assert_eq!(
-                ValueReach::parse(text, &column.into()).ok(),
-                expected.map(ValueReach::Whole),
-                "{text}"
-            );
+            let reach = ValueReach::parse(text, &column.into()).ok();
+            let around_zero = reach.and_then(|reach| reach.around(&Key::Number(0)));
+            assert_eq!(around_zero, expected.map(|reach: i128| -reach..=reach), "{text}");
         }
     }
 }

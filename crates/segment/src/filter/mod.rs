@@ -33,6 +33,7 @@ mod pattern;
 mod pick;
 mod predicate;
 mod ranges;
+mod real_reach;
 mod selected;
 mod slices;
 mod sql;
