@@ -125,7 +125,7 @@ function showKeep() {
   find("#keep").hidden = !shown?.snapshot || isKept(shown);
 }
 
-function showSummary({ query, count, groups, snapshot, sides, hits, model }) {
+function showSummary({ query, count, groups, snapshot, sides, hits, model, left_out }) {
   const rows = counted(count, "matching row");
   const amount = query.distinct_by
     ? [element("b", {}, `${counted(groups, "value")} of ${query.distinct_by}`), ` among ${rows}`]
@@ -137,7 +137,9 @@ function showSummary({ query, count, groups, snapshot, sides, hits, model }) {
     read ? [`, with ${name} at snapshot `, element("code", {}, read.id)] : `, with ${name} empty`;
   const fused = query.order === "fusion" ? ". When fused, the words rank rows but exclude none" : "";
   const encoded = model ? `. Encoded by ${model}` : "";
-  find("#summary").replaceChildren(...amount, ...source, ...sides.flatMap(side), fused, encoded);
+  const lacking = left_out ? [". ", element("b", {}, "Rows were left out"), `: ${left_out.reason}`] : [];
+  const notes = [fused, encoded, ...lacking];
+  find("#summary").replaceChildren(...amount, ...source, ...sides.flatMap(side), ...notes);
   find("#download").hidden = hits.length === 0;
 }
 

@@ -7,6 +7,10 @@ class Error(Exception):
     """A call failed. The message names the cause."""
 
 
+class RowsLeftOut(UserWarning):
+    """Some rows' vectors have another length than most, so no vector finds or counts them."""
+
+
 class BadRequest(Error):
     """The request is wrong."""
 

@@ -1,11 +1,13 @@
 """What a search returns."""
 
 import json
+import warnings
 from typing import TYPE_CHECKING, Any, cast
 
 import pyarrow as pa
 
 from . import snapshots
+from .errors import RowsLeftOut
 from .snapshots import Snapshot
 
 if TYPE_CHECKING:
@@ -33,6 +35,10 @@ class Result:
         """Differs after every `index create`."""
         self.skipped: list[dict[str, str]] = about["skipped"]
         """What `allow_partial` left out."""
+        self.left_out: dict[str, Any] | None = about.get("left_out")
+        """The number of `rows` whose vectors have another length, and the `reason` in words."""
+        if self.left_out:
+            warnings.warn(self.left_out["reason"], RowsLeftOut, stacklevel=2)
         self.count: int | None = about.get("count")
         self.groups: int | None = about.get("groups")
         """With `count` and `distinct_by`, the number of that column's values."""

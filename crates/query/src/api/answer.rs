@@ -37,6 +37,9 @@ pub struct AnswerBody {
     pub hits: Vec<Hit>,
     /// What `allow_partial` left out.
     pub skipped: Vec<Skipped>,
+    /// Present if the searched vector column has vectors of several lengths in this snapshot.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub left_out: Option<LeftOut>,
     /// The number of matching rows, if asked for.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub count: Option<u64>,
@@ -139,6 +142,15 @@ pub struct Skipped {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub file: Option<String>,
     /// Why it could not be read.
+    pub reason: String,
+}
+
+/// The rows whose vectors have another length than most. No vector ranks or counts them.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct LeftOut {
+    /// Their exact number in the whole snapshot, whatever the filter and the text.
+    pub rows: u64,
+    /// The same in words, with the column and the length that is searched.
     pub reason: String,
 }
 

@@ -17,7 +17,9 @@ mod status;
 mod time;
 
 pub use activity::{Activity, Cancelled, ClientUsage, RunningQuery};
-pub use answer::{AggregateGroup, AnswerBody, Explain, Facet, Hit, Skipped, SnapshotName, Stage};
+pub use answer::{
+    AggregateGroup, AnswerBody, Explain, Facet, Hit, LeftOut, Skipped, SnapshotName, Stage,
+};
 pub use batch::{BatchLine, BatchRequest};
 pub use body::{parse_body, without_byte_order_mark};
 pub use encoded::Encoded;

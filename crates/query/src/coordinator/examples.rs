@@ -104,6 +104,10 @@ impl ExampleFinder<'_> {
         let only_row = |(index, rows): (usize, Vec<Example>)| {
             let cause = match rows.into_iter().at_most_one() {
                 Ok(Some(example)) if example.vector.is_some() => return Ok(example),
+                Ok(Some(_)) if self.dispatch.version.root.strays_of(field).next().is_some() => {
+                    "the row that it picks has no vector that can be searched with, or one of \
+                     another length than most: `lakepin index status` counts those"
+                }
                 Ok(Some(_)) => "the row that it picks has no vector that can be searched with",
                 Ok(None) => "it must pick exactly one row, and picks none",
                 Err(_) => "it must pick exactly one row, and picks several",

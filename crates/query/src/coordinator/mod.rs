@@ -19,6 +19,7 @@ mod fusion;
 mod held;
 mod kept;
 mod lateness;
+mod left_out;
 mod listing;
 mod lots;
 mod mine;

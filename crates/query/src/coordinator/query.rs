@@ -19,6 +19,7 @@ use super::examples::ExampleFinder;
 use super::facets::MatchCounter;
 use super::fusion::{FusedRanking, fusion_window};
 use super::kept::KeptNames;
+use super::left_out::left_out;
 use super::nearest::NearestRanking;
 use super::ordered::ExactRanking;
 use super::origin::Origin;
@@ -32,7 +33,7 @@ use super::tallies::TallyCollector;
 use super::within::{WithinDistance, needs_all_within};
 use crate::admission::Use;
 use crate::answer::Answer;
-use crate::api::{AnswerBody, ErrorCode, Note, QueryError, Reading, SearchRequest};
+use crate::api::{AnswerBody, ErrorCode, LeftOut, Note, QueryError, Reading, SearchRequest};
 use crate::failure::Result;
 use crate::key_lists::HeldList;
 use crate::mount::Version;
@@ -146,15 +147,19 @@ impl<'a> Query<'a> {
             }
             _ => None,
         };
-        let (HitPage { hits, rows, mut memory, rest }, counted) = match &aim {
-            Some(aim) if self.plan.max_distance.is_some() => {
-                Box::pin(self.within_distance().answer_within(aim)).await?
+        let found = async {
+            match &aim {
+                Some(aim) if self.plan.max_distance.is_some() => {
+                    Box::pin(self.within_distance().answer_within(aim)).await
+                }
+                _ => tokio::try_join!(
+                    self.page(aim.as_ref()),
+                    self.counter().count_and_facets(aim.as_ref())
+                ),
             }
-            _ => tokio::try_join!(
-                self.page(aim.as_ref()),
-                self.counter().count_and_facets(aim.as_ref())
-            )?,
         };
+        let ((HitPage { hits, rows, mut memory, rest }, counted), left_out) =
+            tokio::try_join!(found, self.left_out())?;
         memory.extend(counted.memory);
         let about = self.about();
         let Self { dispatch: Dispatch { node, version, .. }, request, as_written, .. } = self;
@@ -174,6 +179,7 @@ impl<'a> Query<'a> {
         let body = AnswerBody {
             hits,
             skipped,
+            left_out,
             count: counted.rows,
             groups: counted.groups,
             facets: counted.facets,
@@ -211,6 +217,12 @@ impl<'a> Query<'a> {
             reading: Some(reading.with_note(Note::Encoded, request.encoded())),
             ..AnswerBody::default()
         }
+    }
+
+    /// The rows that its vector cannot rank, since theirs have another length.
+    pub async fn left_out(&self) -> Result<Option<LeftOut>> {
+        let Some(vectors) = self.plan.matching.vector else { return Ok(None) };
+        left_out(&self.dispatch, vectors.field, self.as_written).await
     }
 
     /// Each way is boxed, or every query would copy a future that has room for the largest.

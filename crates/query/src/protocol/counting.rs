@@ -13,7 +13,7 @@ const VALUE_BYTES: usize = 160;
 const GROUP_BYTES: usize = 16;
 
 /// What a [`Tally`] counts, beside the rows.
-#[derive(Debug, Clone, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct Counting {
     pub facets: Vec<Expression>,
     pub grouping: Option<Grouping>,

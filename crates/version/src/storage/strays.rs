@@ -1,7 +1,7 @@
 //! Vectors of another length than most in their column.
 //!
 //! A segment's vectors of one column all have one length, so such rows lie in segments of their own.
-//! They match text and filters like any other, and a vector search passes over them.
+//! They match text and filters like any other, and a vector search says that it left them out.
 
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
@@ -33,15 +33,24 @@ impl SegmentVectors {
 }
 
 impl Root {
+    /// The segments whose vectors in `field` have another length than most, each after its index.
+    pub fn strays_of(
+        &self,
+        field: i32,
+    ) -> impl Iterator<Item = (u32, &SegmentEntry, SegmentVectors)> {
+        (0..).zip(&self.segments).filter_map(move |(index, entry)| {
+            let vectors = *self.strays.get(&entry.segment.id)?.get(&field)?;
+            let is_stray = self.dimensions.get(&field) != Some(&vectors.dimensions);
+            is_stray.then_some((index, entry, vectors))
+        })
+    }
+
     /// For each column that has vectors of another length, a sentence that counts them and names a
     /// data file.
     pub async fn describe_strays(&self, store: &IndexStore) -> Result<Vec<String>> {
         let mut sentences = Vec::new();
         for (field, &usual) in &self.dimensions {
-            let strays = self.segments.iter().filter_map(|entry| {
-                let vectors = *self.strays.get(&entry.segment.id)?.get(field)?;
-                (vectors.dimensions != usual).then_some((entry, vectors))
-            });
+            let strays = self.strays_of(*field).map(|(_, entry, vectors)| (entry, vectors));
             let count = |(entry, vectors): (_, SegmentVectors)| async move {
                 let live = match vectors.live_in(entry) {
                     Some(live) => live,

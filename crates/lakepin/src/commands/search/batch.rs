@@ -136,6 +136,8 @@ struct BatchReader {
 struct BatchOutcome {
     snapshot: Option<SnapshotName>,
     sides: SideNames,
+    /// A line for each vector column that has vectors of several lengths.
+    left_out: BTreeSet<String>,
     hits: u64,
     /// The counts, facets and plans that queries asked for.
     notes: BTreeMap<usize, Vec<String>>,
@@ -231,6 +233,7 @@ impl BatchReader {
             self.outcome.unfinished.insert(line);
         }
         self.outcome.notes.insert(line, summary::describe_in_batch(hits, &answer)?);
+        self.outcome.left_out.extend(answer.left_out.as_ref().map(summary::left_out));
         let AnswerBody { snapshot, side_snapshots, skipped, .. } = answer;
         let is_named = |(table, side): (&String, &Option<SnapshotName>)| {
             *side == snapshot || self.queries[&line].side_snapshots.contains_key(table)
@@ -262,7 +265,8 @@ impl BatchReader {
     }
 
     fn finish(self) -> anyhow::Result<()> {
-        let BatchOutcome { snapshot, sides, hits, notes, unfinished, faults } = self.outcome;
+        let BatchOutcome { snapshot, sides, left_out, hits, notes, unfinished, faults } =
+            self.outcome;
         self.output.finish()?;
         self.progress.finish_and_clear();
         let from = snapshot.map(|it| format!(", from snapshot {} of {}", it.id, it.committed_at));
@@ -271,7 +275,7 @@ impl BatchReader {
             self.progress.position(),
             from.unwrap_or_default()
         );
-        summary::sides(&sides).for_each(|line| eprintln!("{line}"));
+        summary::sides(&sides).chain(left_out).for_each(|line| eprintln!("{line}"));
         for (line, notes) in &notes {
             notes.iter().for_each(|note| eprintln!("line {}: {note}", line + 1));
         }

@@ -1,7 +1,7 @@
 //! All of an answer but its hits. It goes to standard error, so that pipes get only hits.
 
 use itertools::Itertools;
-use lakepin_query::api::{AggregateGroup, AnswerBody, SideNames};
+use lakepin_query::api::{AggregateGroup, AnswerBody, LeftOut, SideNames};
 
 pub const MORE_REMAIN: &str = "raise --limit, or use --all";
 
@@ -33,6 +33,10 @@ pub fn staleness(ms: u64) -> String {
     format!("stale: it was last known to be the head {} s ago", ms / 1000)
 }
 
+pub fn left_out(rows: &LeftOut) -> String {
+    format!("left out: {}", rows.reason)
+}
+
 fn describe_output(amount: &str, has_hits: bool, answer: &AnswerBody) -> anyhow::Result<String> {
     let mut lines = vec![match &answer.snapshot {
         Some(snapshot) => {
@@ -42,6 +46,7 @@ fn describe_output(amount: &str, has_hits: bool, answer: &AnswerBody) -> anyhow:
     }];
     lines.extend(sides(&answer.side_snapshots));
     lines.extend(answer.staleness_ms.map(staleness));
+    lines.extend(answer.left_out.as_ref().map(left_out));
     lines.extend(answer.model.as_ref().map(|model| format!("model: {model}")));
     lines.extend(facets_and_plan(answer)?);
     for skipped in &answer.skipped {

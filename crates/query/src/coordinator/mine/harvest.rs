@@ -16,7 +16,7 @@ use super::plan::MinePlan;
 use super::steps::Steps;
 use crate::admission::{Admission, Reservation, Use};
 use crate::answer::{hits_as_arrow, unique_name};
-use crate::api::{AnswerBody, ErrorCode};
+use crate::api::{AnswerBody, ErrorCode, LeftOut};
 use crate::coordinator::page::{Rest, hit};
 use crate::coordinator::query::Query;
 use crate::failure::{Failure, Result};
@@ -182,12 +182,18 @@ impl Harvest {
 }
 
 /// A batch with the stream's schema, whose metadata is that of a search's answer.
-pub fn no_rows(query: &Query, plan: &MinePlan, staleness: Staleness) -> Result<RecordBatch> {
+pub fn no_rows(
+    query: &Query,
+    plan: &MinePlan,
+    staleness: Staleness,
+    left_out: Option<LeftOut>,
+) -> Result<RecordBatch> {
     let columns = Selection { fields: query.plan.select.clone(), as_written: query.as_written };
     let rows =
         RecordBatch::new_empty(query.dispatch.version.projection(&columns)?.schema().clone());
     let about = query.about();
-    let about = AnswerBody { staleness_ms: about.staleness_ms.max(staleness.ms()), ..about };
+    let staleness_ms = about.staleness_ms.max(staleness.ms());
+    let about = AnswerBody { staleness_ms, left_out, ..about };
     with_clips(hits_as_arrow(about, rows)?, plan, &[])
 }
 

@@ -229,7 +229,8 @@ impl MiningJob {
         *self.sides.lock() = sides;
         (query.plan.limit, query.dispatch.rules.has_origin) = (self.limit, true);
         let plan = MinePlan::new(&self.mining, &query)?;
-        self.outlet.describe(&harvest::no_rows(&query, &plan, self.staleness)?);
+        let left_out = timeout_at(deadline, query.left_out()).await.map_err(late)??;
+        self.outlet.describe(&harvest::no_rows(&query, &plan, self.staleness, left_out)?);
         // Only a query that holds no memory may wait for some.
         let plan_bytes = planning.map_or(0.0, |memory| memory.bytes() as f64 * PLAN_SHARE);
         let memory = async {
