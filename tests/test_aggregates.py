@@ -231,7 +231,7 @@ RATES = {
     "matching",
     [
         {},
-        {"text": {"query": "slipped OR cup"}, "filter": "force > 0", "distinct_by": "episode_id"},
+        {"text": {"query": "slipped OR cup"}, "filter": "force > 0"},
         {"vector": {"like": "frame_id = 700"}},
         {"vector": {"like": "frame_id = 700", "max_distance": 0.8}, "filter": "force < 1"},
     ],

@@ -25,6 +25,8 @@ pub(super) struct QueryCall {
     pub id: String,
     pub headers: HeaderMap,
     pub record: Arc<QueryRecord>,
+    /// Whether its URL has parameters, which no query takes.
+    has_parameters: bool,
     rights: Rights,
     body: Body,
     listed: ListedQuery,
@@ -48,6 +50,7 @@ impl FromRequest<Arc<App>> for QueryCall {
         Ok(Self {
             table,
             id,
+            has_parameters: parts.uri.query().is_some_and(|query| !query.is_empty()),
             headers: parts.headers,
             record,
             rights: caller.rights(),
@@ -65,6 +68,10 @@ impl QueryCall {
     ) -> Result<(T, Arrival, Vec<Reservation>), QueryError> {
         let body = std::mem::take(&mut self.body);
         let (request, at, memory) = request::read(body, most_bytes, self.record.client()).await?;
+        if self.has_parameters {
+            let cause = "the URL takes no parameters: put the request's fields in its JSON body";
+            return Err(ErrorCode::BadRequest.because(cause));
+        }
         Ok((
             request,
             Arrival { record: self.record.clone(), at, rights: self.rights.clone() },

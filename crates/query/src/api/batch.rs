@@ -40,7 +40,7 @@ pub struct BatchRequest {
     #[schema(value_type = Option<String>, format = DateTime)]
     pub now: Option<DateTime<Utc>>,
     /// The header `Lakepin-Resume` of an earlier response. The queries then run as part of that
-    /// batch, whatever `snapshot` and `now` say.
+    /// batch, so `snapshot`, `max_staleness_ms` and `now` may only repeat what it had.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub resume: Option<String>,
 }

@@ -14,8 +14,6 @@ use super::{SearchRequest, fields};
 
 /// The fields of a search that have no meaning here.
 const NOT_MINED: [&str; 5] = ["cursor", "count", "facets", "group_by", "aggregates"];
-/// Those that change nothing here, so that the request of a search can be mined as it is.
-const OVERRULED: [&str; 2] = ["allow_partial", "priority"];
 
 /// A search for up to a million hits, which come as one Arrow stream.
 #[derive(Debug, Clone, Default, PartialEq, Serialize)]
@@ -98,7 +96,7 @@ impl<'de> Deserialize<'de> for MineRequest {
 
             fn visit_map<A: MapAccess<'de>>(self, fields: A) -> Result<MineRequest, A::Error> {
                 let mut mining = Mining::default();
-                let others = Others { fields, mining: &mut mining };
+                let others = Others { fields, mining: &mut mining, taken: Vec::new() };
                 let search = SearchRequest::deserialize(MapAccessDeserializer::new(others))?;
                 Ok(MineRequest { search, mining })
             }
@@ -112,6 +110,8 @@ impl<'de> Deserialize<'de> for MineRequest {
 struct Others<'a, A> {
     fields: A,
     mining: &'a mut Mining,
+    /// Those of its fields that have come.
+    taken: Vec<String>,
 }
 
 #[derive(Deserialize)]
@@ -126,10 +126,14 @@ impl<'de, A: MapAccess<'de>> MapAccess<'de> for Others<'_, A> {
     ) -> Result<Option<K::Value>, A::Error> {
         while let Some(name) = self.fields.next_key::<String>()? {
             match name.as_str() {
+                _ if self.taken.contains(&name) => {
+                    return Err(Error::custom(format!("duplicate field `{name}`")));
+                }
                 "min_separation" => self.mining.min_separation = self.fields.next_value()?,
                 "window" => self.mining.window = self.fields.next_value::<WindowField>()?.0,
                 _ => return seed.deserialize(name.into_deserializer()).map(Some),
             }
+            self.taken.push(name);
         }
         Ok(None)
     }
@@ -148,11 +152,10 @@ impl PartialSchema for MineRequest {
             search.description = Some(
                 "A search without cursors or counts. Its `limit` is at most 1,000,000, and its `deadline_ms` \
                  is the longest that it may go without progress: 60,000 by default. It is always whole and \
-                 bulk, whatever `allow_partial` and `priority` say."
+                 bulk."
                     .into(),
             );
             search.properties.retain(|name, _| !NOT_MINED.contains(&name.as_str()));
-            search.properties.retain(|name, _| !OVERRULED.contains(&name.as_str()));
             search.properties.extend(mining.properties);
         }
         schema
@@ -188,6 +191,7 @@ mod tests {
         for (body, cause) in [
             (r#"{"separation": 1}"#, "unknown field `separation`"),
             (r#"{"min_separation": "far"}"#, "min_separation"),
+            (r#"{"min_separation": 1, "min_separation": 2}"#, "duplicate field"),
             (r#"{"window": "2s"}"#, r#""by""#),
             (r#"{"window": {"by": "a", "order": "b", "around": []}}"#, "window.around"),
             (r#"{"vector": {"values": [1, "2"]}}"#, "vector.values[1]"),

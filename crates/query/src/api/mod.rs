@@ -9,6 +9,7 @@ mod error;
 mod fields;
 mod json;
 mod mine;
+mod pairs;
 mod query_request;
 mod reading;
 mod request;
@@ -29,6 +30,7 @@ pub use mine::{ClipWindow, MineProgress, MineRequest, Mining};
 pub use query_request::QueryRequest;
 pub(crate) use reading::Note;
 pub use reading::{Reading, SearchedColumn};
+pub(crate) use request::may_read_a_table;
 pub use request::{
     Combine, Priority, Rank, SearchRequest, SnapshotChoice, SnapshotId, TextMode, TextSearch,
     VectorSearch, Weights,

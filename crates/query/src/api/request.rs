@@ -67,7 +67,7 @@ pub struct SearchRequest {
     /// Lists what cannot be read in `skipped`, instead of failing.
     #[serde(default, deserialize_with = "fields::flag")]
     pub allow_partial: bool,
-    /// A filter column: only the best hit of each of its values is returned.
+    /// A filter column: only the best hit of each of its values is returned. It takes no `group_by` or `aggregates`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub distinct_by: Option<String>,
     /// Adds the exact number of matching rows and, with `distinct_by`, of their groups.
@@ -111,7 +111,7 @@ pub struct SearchRequest {
     /// Adds the plan and its costs.
     #[serde(default, deserialize_with = "fields::flag")]
     pub explain: bool,
-    /// `bulk` yields to other queries. Default `normal`.
+    /// `bulk` yields to other queries. Default `normal`, which is refused for work that is always bulk.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub priority: Option<Priority>,
 }
@@ -154,6 +154,11 @@ impl SearchRequest {
         let examples = self.vector.iter().flat_map(|it| it.like.iter().chain(&it.unlike));
         self.filter.iter().chain(examples).chain(self.aggregates.values()).map(String::as_str)
     }
+}
+
+/// Whether SQL, or the JSON around it, may have a subquery.
+pub(crate) fn may_read_a_table(text: &str) -> bool {
+    text.to_ascii_lowercase().contains("from")
 }
 
 /// The vector to rank by: one of `values`, `like`, `prompt` and `image`.

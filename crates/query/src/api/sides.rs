@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use serde::de::Error;
+use serde::de::{Error, IgnoredAny};
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::value::RawValue;
 use utoipa::ToSchema;
@@ -68,20 +68,34 @@ pub fn sides_to_repeat(sides: &SideNames) -> SideSnapshots {
 /// It also takes a bare id.
 impl<'de> Deserialize<'de> for SideSnapshot {
     fn deserialize<D: Deserializer<'de>>(field: D) -> Result<Self, D::Error> {
-        #[derive(Deserialize)]
+        #[derive(Default, Deserialize)]
         struct Answered {
             id: Option<Scalar>,
             schema_id: Option<i32>,
+            at_least: Option<IgnoredAny>,
+            exact: Option<IgnoredAny>,
+            r#ref: Option<IgnoredAny>,
+            as_of: Option<IgnoredAny>,
         }
 
         let json = Box::<RawValue>::deserialize(field)?;
         let parsed = match json.get().starts_with('{') {
             true => serde_json::from_str(json.get()),
-            false => serde_json::from_str(json.get()).map(|id| Answered { id, schema_id: None }),
+            false => {
+                serde_json::from_str(json.get()).map(|id| Answered { id, ..Default::default() })
+            }
         };
         match parsed.map_err(Error::custom)? {
-            Answered { id: Some(id), schema_id } => {
-                Ok(Self::Answered { id: fields::snapshot_id(id)?, schema_id })
+            Answered {
+                id: Some(id),
+                schema_id,
+                at_least: None,
+                exact: None,
+                r#ref: None,
+                as_of: None,
+            } => Ok(Self::Answered { id: fields::snapshot_id(id)?, schema_id }),
+            Answered { id: Some(_), .. } => {
+                Err(Error::custom("give either an answer's `id` or a choice such as `at_least`"))
             }
             _ => {
                 let choice = fields::snapshot(&*json).map_err(Error::custom)?;

@@ -28,7 +28,7 @@ use tracing::Instrument;
 use super::cursor::PagingProgress;
 use super::lots::lots;
 use super::origin::{Origin, Searched};
-use super::plan::{Plan, RankBy, bad, context_of, is_short};
+use super::plan::{Plan, RankBy, context_of, is_short};
 use super::prompt::{BatchPrompts, Prompts};
 use super::query::Query;
 use super::resume::Resume;
@@ -120,15 +120,17 @@ impl Node {
     pub async fn batch(
         self: &Arc<Self>,
         table: &str,
-        BatchRequest { queries, snapshot, side_snapshots, max_staleness_ms, now, resume }: BatchRequest,
+        request: BatchRequest,
         Arrival { record, at, rights }: Arrival,
         encoding: Encoding,
     ) -> std::result::Result<(impl Stream<Item = Bytes> + use<>, String), QueryError> {
-        let done = queries.len();
+        let done = request.queries.len();
         record.describe(Asks::Batch(done));
+        block_in_place(|| request.check_pairs())?;
+        let resume = Resume::of(&request)?;
+        let BatchRequest { queries, snapshot, side_snapshots, max_staleness_ms, now, .. } = request;
         let deadline = at + block_in_place(|| longest_wait(&queries));
         let freshness = freshness_of(max_staleness_ms, at)?;
-        let resume = resume.as_deref().map(Resume::decode).transpose()?;
         let is_named = resume.is_some() || names_one_snapshot(&snapshot);
         let late = |_| ErrorCode::DeadlineExceeded.because("the table was not found in time");
         let table = timeout_at(deadline, self.tables.table_named(table)).await.map_err(late)??;
@@ -161,7 +163,8 @@ impl Node {
         let searched = Searched { version: &version, as_written, tag: None };
         named_sides::pin_for_batch(self, &queries, searched, &mut sides, deadline).await?;
         let mut resume = resume.unwrap_or_else(|| {
-            Resume::new(self, &version, snapshot, as_written, now.unwrap_or_else(Utc::now))
+            let now = now.unwrap_or_else(Utc::now);
+            Resume::new(self, &version, (snapshot, max_staleness_ms), as_written, now)
         });
         resume.set_sides(self, &sides);
         let start = PagingProgress { staleness: resume.staleness, ..PagingProgress::default() };
@@ -228,13 +231,7 @@ impl QueryBatch {
 
     fn read(&self, json: &RawValue) -> std::result::Result<SearchRequest, QueryError> {
         let mut request = parse_body::<SearchRequest>(json.get().as_bytes())?;
-        if request.snapshot.is_some() || request.cursor.is_some() {
-            let cause = "a batch runs on one snapshot, so its queries have none and no `cursor`";
-            return Err(bad("snapshot", cause));
-        }
-        if request.max_staleness_ms.is_some() {
-            return Err(bad("max_staleness_ms", "it belongs to the batch, beside `queries`"));
-        }
+        request.check_pairs_in_batch()?;
         request.now.get_or_insert(self.now);
         request.deadline_ms.get_or_insert(QUERY_DEADLINE_MS);
         Ok(request)

@@ -136,8 +136,14 @@ impl Cursor {
             .filter(|cursor| {
                 request.snapshot.is_none() || to_bytes(&request.snapshot) == cursor.snapshot
             })
+            .filter(|cursor| is_same_now(request.now, cursor.progress.now))
             .ok_or_else(|| ErrorCode::BadRequest.because(FOREIGN))
     }
+}
+
+/// Whether a later request's `now` means what an `earlier` one has fixed.
+pub fn is_same_now(now: Option<DateTime<Utc>>, earlier: Option<DateTime<Utc>>) -> bool {
+    now.zip(earlier).is_none_or(|(a, b)| a.timestamp_micros() == b.timestamp_micros())
 }
 
 /// The parts of the request that decide the ranking.

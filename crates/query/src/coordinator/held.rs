@@ -43,6 +43,7 @@ impl HeldVersion {
         request: SearchRequest,
         arrival: Arrival,
     ) -> Result<Answer, QueryError> {
+        request.check_pairs()?;
         let deadline = deadline_of(&request, arrival.at)?;
         self.version.check_confines(deadline).await.map_err(|failure| failure.for_client(true))?;
         let mut sides = Sides::new(arrival.rights, &None, Freshness::default());

@@ -128,6 +128,7 @@ impl Node {
         &Arrival { ref record, at: arrived, ref rights }: &Arrival,
         encode: impl FnOnce(Answer) -> Result<T, QueryError> + Clone + Send + 'static,
     ) -> Result<T, QueryError> {
+        request.check_pairs()?;
         let deadline = deadline_of(&request, arrived)?;
         let freshness = freshness_of(request.max_staleness_ms, arrived)?;
         let deadline_ms = (deadline - arrived).as_millis();

@@ -14,7 +14,7 @@ use super::DEFAULT_DEADLINE_MS;
 use super::origin::Searched;
 use super::query::planned_by;
 use super::sides::Sides;
-use crate::api::{QueryError, SearchRequest, parse_body};
+use crate::api::{QueryError, SearchRequest, may_read_a_table, parse_body};
 use crate::limits::SIDE_TABLES;
 use crate::node::Node;
 
@@ -109,8 +109,4 @@ fn among(queries: &[Box<RawValue>]) -> impl Iterator<Item = SearchRequest> + Sen
     let found =
         block_in_place(|| queries.iter().map(|it| it.get()).filter(may_name_one).collect_vec());
     found.into_iter().filter_map(|json| block_in_place(|| parse_body(json.as_bytes())).ok())
-}
-
-fn may_read_a_table(text: &str) -> bool {
-    text.to_ascii_lowercase().contains("from")
 }

@@ -60,7 +60,7 @@ pub struct VectorPlan {
 }
 
 impl Plan {
-    /// It is refused while a subquery has no result in `context`.
+    /// The request's pairs of fields have been checked. It is refused while a subquery has no result in `context`.
     pub fn new(
         request: &SearchRequest,
         version: &Version,
@@ -78,22 +78,11 @@ impl Plan {
             ..Matching::default()
         };
         let max_distance = request.vector.as_ref().and_then(|vector| vector.max_distance);
-        if max_distance.is_some() && request.rank.is_some() {
-            let cause = "fusion also ranks rows by their words alone: leave out one of the two";
-            return Err(bad("vector.max_distance", cause));
-        }
-        if request.weights.is_some() && request.rank.is_none() {
-            return Err(bad("weights", "they weigh the rankings of `\"rank\": \"fusion\"`"));
-        }
-        let ranking = match (vector, &request.text, &request.order_by, request.rank) {
-            (Some(_), _, Some(_), _) => {
-                return Err(bad("order_by", "the vector already ranks the hits"));
-            }
-            (Some(vector), Some(_), _, Some(_)) => RankBy::Fusion(vector),
-            (_, _, _, Some(_)) => return Err(bad("rank", "fusion needs both `vector` and `text`")),
+        let ranking = match (vector, &request.order_by, &request.text) {
+            (Some(vector), ..) if request.rank.is_some() => RankBy::Fusion(vector),
             (Some(vector), ..) => RankBy::Nearest(vector),
-            (_, _, Some(order_by), _) => RankBy::Sorted(names.order(order_by)?),
-            (_, Some(_), ..) => RankBy::Bm25,
+            (_, Some(order_by), _) => RankBy::Sorted(names.order(order_by)?),
+            (.., Some(_)) => RankBy::Bm25,
             _ => RankBy::Sorted(Order::Address),
         };
         let limit = request.limit.map_or(limits::DEFAULT_HITS, |limit| limit as usize);
@@ -183,17 +172,7 @@ impl<'a> Names<'a> {
     }
 
     fn vector_column(&self, search: &VectorSearch) -> Result<VectorColumn> {
-        let name = search.column.as_deref();
-        let column = self.one_of("vector", name, |it| &it.vectors, |it| it.field)?;
-        let VectorSearch { values, like, prompt, image, .. } = search;
-        let sources = [values.is_some(), !like.is_empty(), prompt.is_some(), image.is_some()];
-        if sources.into_iter().filter(|is_given| *is_given).count() != 1 {
-            return Err(bad(
-                "vector",
-                "give either `values` or `like`, or else one `prompt` or `image`",
-            ));
-        }
-        Ok(column)
+        self.one_of("vector", search.column.as_deref(), |it| &it.vectors, |it| it.field)
     }
 
     fn vector(&self, search: &VectorSearch) -> Result<VectorPlan> {
@@ -206,15 +185,9 @@ impl<'a> Names<'a> {
             self.check_values(values, column).map_err(|cause| bad("vector.values", cause))?;
             Ok(values.clone())
         });
-        let takes_nearest = search.combine == Some(Combine::Nearest);
-        if takes_nearest && !search.unlike.is_empty() {
-            let cause =
-                "`nearest` ranks by each `like` row alone, so it takes no `unlike`: use `mean`";
-            return Err(bad("vector.combine", cause));
-        }
         Ok(VectorPlan {
             column,
-            takes_nearest: takes_nearest && search.like.len() > 1,
+            takes_nearest: search.combine == Some(Combine::Nearest) && search.like.len() > 1,
             values: values.transpose()?,
             like: self.examples("like", &search.like)?,
             unlike: self.examples("unlike", &search.unlike)?,
@@ -255,7 +228,6 @@ impl<'a> Names<'a> {
 
     fn text(&self, search: &TextSearch) -> Result<TextQuery> {
         let names = match (&search.column, &search.columns) {
-            (Some(_), Some(_)) => return Err(bad("text", "give either `column` or `columns`")),
             (_, Some(names)) if !(1..=limits::TEXT_COLUMNS).contains(&names.len()) => {
                 return Err(bad(
                     "text.columns",

@@ -11,13 +11,17 @@ use lakepin_cluster::TAG_BYTES;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
 
+use super::cursor::is_same_now;
 use super::origin::tag_of;
 use super::plan::bad;
 use super::reading::is_as_written;
 use super::sides::{SideOrigin, Sides};
-use crate::api::{ErrorCode, QueryError, Reading, SearchRequest, SnapshotChoice, SnapshotId};
+use crate::api::{
+    BatchRequest, ErrorCode, QueryError, Reading, SearchRequest, SnapshotChoice, SnapshotId,
+};
 use crate::failure::{Failure, Result};
 use crate::follow::FollowedTable;
+use crate::limits::DEFAULT_STALENESS_MS;
 use crate::mount::Version;
 use crate::node::Node;
 
@@ -38,6 +42,9 @@ pub struct Resume {
     /// The time at which a subquery reads a table that no earlier request has pinned.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub as_of: Option<DateTime<Utc>>,
+    /// A digest of the first request's `snapshot`, and its `max_staleness_ms`.
+    #[serde(default)]
+    asked: Option<(ObjectId, Option<u64>)>,
     reading: Reading,
     searched: ObjectId,
     pub now: DateTime<Utc>,
@@ -58,13 +65,14 @@ impl Resume {
     pub fn new(
         node: &Node,
         version: &Version,
-        choice: Option<SnapshotChoice>,
+        (choice, max_staleness_ms): (Option<SnapshotChoice>, Option<u64>),
         as_written: bool,
         now: DateTime<Utc>,
     ) -> Self {
         let (tag, reading) = (tag_of(&choice), version.reading(as_written).clone());
         let (snapshot_id, root) = (version.snapshot_id(), version.name.root);
         let signature = signature_of(node, root).into();
+        let asked = Some((ObjectId::derived(to_bytes(&choice)), max_staleness_ms));
         let as_of = if let Some(SnapshotChoice::AsOf(time)) = choice { Some(time) } else { None };
         Self {
             snapshot_id,
@@ -72,6 +80,7 @@ impl Resume {
             signature,
             tag,
             as_of,
+            asked,
             reading,
             searched: searched(version),
             now,
@@ -108,10 +117,33 @@ impl Resume {
         BASE64_URL_SAFE_NO_PAD.encode(serde_json::to_vec(self).expect("it has no maps"))
     }
 
-    pub fn decode(text: &str) -> std::result::Result<Self, QueryError> {
+    /// That of `request`, whose other fields must not ask for another batch.
+    pub fn of(request: &BatchRequest) -> std::result::Result<Option<Self>, QueryError> {
+        let Some(text) = &request.resume else { return Ok(None) };
         let json = BASE64_URL_SAFE_NO_PAD.decode(text.trim()).unwrap_or_default();
-        serde_json::from_slice(&json)
-            .map_err(|_| bad("resume", "send a response's header `Lakepin-Resume` unchanged"))
+        let resume: Self = serde_json::from_slice(&json)
+            .map_err(|_| bad("resume", "send a response's header `Lakepin-Resume` unchanged"))?;
+        match resume.contradicted_by(request) {
+            Some(field) => {
+                Err(bad(field, "the batch of `resume` began with another: leave it out"))
+            }
+            None => Ok(Some(resume)),
+        }
+    }
+
+    fn contradicted_by(&self, request: &BatchRequest) -> Option<&'static str> {
+        if !is_same_now(request.now, Some(self.now)) {
+            return Some("now");
+        }
+        let (choice, max_staleness_ms) = self.asked?;
+        let is_same_snapshot = match &request.snapshot {
+            None => true,
+            Some(SnapshotChoice::Exact(id)) => Some(id.0) == self.snapshot_id,
+            given => ObjectId::derived(to_bytes(given)) == choice,
+        };
+        let first_ms = max_staleness_ms.unwrap_or(DEFAULT_STALENESS_MS);
+        let is_stricter = request.max_staleness_ms.is_some_and(|ms| ms < first_ms);
+        (!is_same_snapshot).then_some("snapshot").or(is_stricter.then_some("max_staleness_ms"))
     }
 
     /// The batch's version, and whether it is read with the snapshot's own schema.

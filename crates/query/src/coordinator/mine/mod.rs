@@ -90,6 +90,7 @@ impl Node {
         QueryError,
     > {
         arrival.record.describe(Asks::Mine(Arc::new(request.search.clone())));
+        request.check_pairs()?;
         let limit = plan::checked_limit(&request.search)?;
         deadline_of(&request.search, arrival.at)?;
         let (outlet, mut pieces) = Outlet::new(limit, shows_progress, patience_of(&request.search));

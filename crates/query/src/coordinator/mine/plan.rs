@@ -29,19 +29,8 @@ pub struct WindowPlan {
     pub reach: ValueReach,
 }
 
-/// The hits that a request wants, unless it asks for what only a search gives.
+/// The hits that a request wants.
 pub fn checked_limit(search: &SearchRequest) -> Result<usize> {
-    if search.cursor.is_some() {
-        return Err(bad("cursor", "`mine` gives all its hits in one stream"));
-    }
-    if search.has_counts() {
-        let part = match search {
-            _ if search.count => "count",
-            _ if search.has_aggregates() => "aggregates",
-            _ => "facets",
-        };
-        return Err(bad(part, "`mine` counts nothing: send the same query to `search`"));
-    }
     match search.limit.unwrap_or(DEFAULT_HITS as u64) {
         limit if limit <= MINED_HITS as u64 => Ok(limit as usize),
         limit => Err(bad("limit", format!("at most {MINED_HITS}, not {limit}"))),
@@ -56,9 +45,7 @@ impl MinePlan {
             (_, RankBy::Nearest(vector)) if vector.column.metric == Metric::Dot => {
                 Some("the column's metric is `dot`, whose scores are no distances")
             }
-            (_, RankBy::Nearest(_)) => None,
-            (_, RankBy::Fusion(_)) => Some("fused scores are no distances: leave out `rank`"),
-            (_, _) => Some("it needs a `vector`"),
+            _ => None,
         };
         if let Some(cause) = refusal {
             return Err(bad("min_separation", cause));

@@ -1,0 +1,171 @@
+//! Which fields of a request go together. No field is ignored: what it asks for holds in the answer, or
+//! the request is refused here, before it reads anything.
+//!
+//! A field may ask for what holds anyway, as `exact` does without a vector, or permit what is not needed, as
+//! `allow_partial` does. `tests/test_field_pairs.py` tries every pair, and fails for a field that it lacks.
+
+use iceberg::spec::MAIN_BRANCH;
+
+use super::{
+    BatchRequest, Combine, ErrorCode, MineRequest, Priority, QueryError, SearchRequest,
+    SnapshotChoice, TextSearch, VectorSearch, may_read_a_table, parse_body,
+};
+use crate::limits::DEFAULT_STALENESS_MS;
+
+/// Whether it is broken, the field at fault, and the reason.
+type Rule = (bool, &'static str, &'static str);
+
+const ALWAYS_BULK: &str = "batches, `mine` and counts within `max_distance` are always bulk";
+const NO_COUNTS: &str = "`mine` counts nothing: send the same query to `search`";
+const NO_HEAD: &str = "it bounds the age of the head, and `snapshot` names another: leave out one \
+                       of the two";
+
+impl SearchRequest {
+    /// Refuses the fields that one search cannot honour together.
+    pub(crate) fn check_pairs(&self) -> Result<(), QueryError> {
+        let Self { vector, text, rank, weights, order_by, distinct_by, group_by, .. } = self;
+        let is_normal = self.priority == Some(Priority::Normal);
+        vector.iter().try_for_each(VectorSearch::check_pairs)?;
+        text.iter().try_for_each(TextSearch::check_pairs)?;
+        check([
+            (
+                rank.is_some() && self.has_max_distance(),
+                "vector.max_distance",
+                "fusion also ranks rows by their words alone: leave out one of the two",
+            ),
+            (
+                weights.is_some() && rank.is_none(),
+                "weights",
+                "they weigh the rankings of `\"rank\": \"fusion\"`",
+            ),
+            (
+                order_by.is_some() && vector.is_some(),
+                "order_by",
+                "the vector already ranks the hits",
+            ),
+            (
+                rank.is_some() && (vector.is_none() || text.is_none()),
+                "rank",
+                "fusion needs both `vector` and `text`",
+            ),
+            (
+                distinct_by.is_some() && self.has_aggregates(),
+                "distinct_by",
+                "it chooses among hits, while `group_by` and `aggregates` cover every matching \
+                 row: put its column in `group_by`, or count its values with `count` or `facets`",
+            ),
+            (
+                order_by.is_some() && !group_by.is_empty() && self.limit == Some(0),
+                "order_by",
+                "it orders hits, and `limit` is 0; groups come in the order of their keys",
+            ),
+            (is_normal && self.has_max_distance() && self.has_counts(), "priority", ALWAYS_BULK),
+            (
+                bounds_no_head(self.max_staleness_ms, &self.snapshot) && !self.may_keep_a_bound(),
+                "max_staleness_ms",
+                NO_HEAD,
+            ),
+        ])
+    }
+
+    /// The same for a query of a batch.
+    pub(crate) fn check_pairs_in_batch(&self) -> Result<(), QueryError> {
+        const ONE_SNAPSHOT: &str =
+            "a batch runs on one snapshot, so its queries have none and no `cursor`";
+        check([
+            (self.snapshot.is_some(), "snapshot", ONE_SNAPSHOT),
+            (self.cursor.is_some(), "cursor", ONE_SNAPSHOT),
+            (
+                self.max_staleness_ms.is_some(),
+                "max_staleness_ms",
+                "it belongs to the batch, beside `queries`",
+            ),
+            (self.priority == Some(Priority::Normal), "priority", ALWAYS_BULK),
+        ])?;
+        self.check_pairs()
+    }
+
+    /// Whether a subquery may read a head, or it goes on with an earlier request that has read one.
+    fn may_keep_a_bound(&self) -> bool {
+        self.cursor.is_some() || self.reading.is_some() || self.conditions().any(may_read_a_table)
+    }
+}
+
+impl VectorSearch {
+    fn check_pairs(&self) -> Result<(), QueryError> {
+        let Self { values, like, prompt, image, combine, unlike, .. } = self;
+        let sources = [values.is_some(), !like.is_empty(), prompt.is_some(), image.is_some()];
+        check([
+            (
+                sources.into_iter().filter(|is_given| *is_given).count() != 1,
+                "vector",
+                "give either `values` or `like`, or else one `prompt` or `image`",
+            ),
+            (
+                *combine == Some(Combine::Nearest) && !unlike.is_empty(),
+                "vector.combine",
+                "`nearest` ranks by each `like` row alone, so it takes no `unlike`: use `mean`",
+            ),
+        ])
+    }
+}
+
+impl TextSearch {
+    fn check_pairs(&self) -> Result<(), QueryError> {
+        let has_both = self.column.is_some() && self.columns.is_some();
+        check([(has_both, "text", "give either `column` or `columns`")])
+    }
+}
+
+impl MineRequest {
+    /// Refuses the fields that `mine` cannot honour together.
+    pub(crate) fn check_pairs(&self) -> Result<(), QueryError> {
+        let (search, is_separated) = (&self.search, self.mining.min_separation.is_some());
+        check([
+            (search.cursor.is_some(), "cursor", "`mine` gives all its hits in one stream"),
+            (search.count, "count", NO_COUNTS),
+            (!search.aggregates.is_empty(), "aggregates", NO_COUNTS),
+            (!search.group_by.is_empty(), "group_by", NO_COUNTS),
+            (search.has_counts(), "facets", NO_COUNTS),
+            (search.priority == Some(Priority::Normal), "priority", ALWAYS_BULK),
+            (is_separated && search.vector.is_none(), "min_separation", "it needs a `vector`"),
+            (
+                is_separated && search.rank.is_some(),
+                "min_separation",
+                "fused scores are no distances: leave out `rank`",
+            ),
+        ])?;
+        search.check_pairs()
+    }
+}
+
+impl BatchRequest {
+    /// Refuses the batch's own fields if it cannot honour them together. It may parse every query.
+    pub(crate) fn check_pairs(&self) -> Result<(), QueryError> {
+        let mut queries =
+            self.queries.iter().flat_map(|it| parse_body::<SearchRequest>(it.get().as_bytes()));
+        let is_idle = bounds_no_head(self.max_staleness_ms, &self.snapshot)
+            && self.resume.is_none()
+            && !queries.any(|query| query.may_keep_a_bound());
+        check([(is_idle, "max_staleness_ms", NO_HEAD)])
+    }
+}
+
+/// Whether a bound demands a fresher head than usual, of a `snapshot` that need not be the head.
+fn bounds_no_head(max_staleness_ms: Option<u64>, snapshot: &Option<SnapshotChoice>) -> bool {
+    max_staleness_ms.is_some_and(|ms| ms < DEFAULT_STALENESS_MS)
+        && match snapshot {
+            None | Some(SnapshotChoice::AtLeast(_)) => false,
+            Some(SnapshotChoice::Ref(name)) => name != MAIN_BRANCH,
+            Some(SnapshotChoice::Exact(_) | SnapshotChoice::AsOf(_)) => true,
+        }
+}
+
+fn check<const N: usize>(rules: [Rule; N]) -> Result<(), QueryError> {
+    match rules.into_iter().find(|(is_broken, ..)| *is_broken) {
+        Some((_, field, reason)) => {
+            Err(ErrorCode::BadRequest.because(format!("{field}: {reason}")))
+        }
+        None => Ok(()),
+    }
+}
