@@ -28,7 +28,7 @@ The calls and their order are the same as before. The time of a query was not me
 Most had one of two causes. A type or a constant lay in the module that used it most, above another that needed it too. Or one file held a type together with the algorithm that uses it.
 One was no accident: a probe keeps tables for each kind of processor, so `probe` became a part of `lanes`.
 
-The lint now exempts none. It also checks the modules within the coordinator and three other folders. About 25 circles remain within other folders, most of them between two files. The large ones are in `segment/src/vector` and `indexer/src/planner`.
+The lint now exempts none. It later came to check every folder too. `scripts/circles.txt` lists the 23 circles that those had then, most of them between two files, and the lint refuses any other, or one that grows. The large ones are in `segment/src/vector` and `indexer/src/planner`.
 
 ## Repeated code
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""Fails if the top-level modules of a crate import each other in a circle.
+"""Fails if the modules of a crate, or those within any folder of it, import each other in a circle.
 
-Tests do not count. A name that a crate's root exports counts as one of the module that defines it.
+Tests do not count. A name that a parent exports counts as one of the module that defines it.
 """
 
 import re
@@ -9,13 +9,8 @@ import sys
 from collections.abc import Iterator
 from pathlib import Path
 
-# The modules whose own modules must be layered too.
-LAYERED = [
-    "query/src/coordinator/mod.rs",
-    "query/src/mount/mod.rs",
-    "segment/src/filter/mod.rs",
-    "segment/src/filter/sql/mod.rs",
-]
+# Each line has a folder and the modules of one circle in it that has yet to be broken.
+TOLERATED = Path(__file__).with_name("circles.txt")
 
 COMMENT_OR_TEXT = re.compile(
     r"""//[^\n]*|r(\#+)".*?"\1|\br"[^"]*"|"(?:\\.|[^"\\])*"|'(?:\\.|[^'\\])'""", re.DOTALL
@@ -72,17 +67,17 @@ def names_from_root(file: Path, folder: Path, depth: int, path: list[str]) -> It
         yield from names_from_root(child, folder / name, depth + 1, path)
 
 
-def imports_of(root: Path) -> Imports:
-    """For each top-level module of the crate with this `root` file, the others that it uses."""
+def imports_of(root: Path, folder: Path) -> Imports:
+    """For each module that the file `root` declares in `folder`, the others that it uses."""
     tokens = tokens_of(root)
-    modules = dict(children(root.parent, tokens))
+    modules = dict(children(folder, tokens))
     homes: dict[str, str] = {}
     for module, names in EXPORT.findall(" ".join(tokens)):
         homes |= {name: module for name in re.findall(r"\w+", names) if module in modules}
     homes |= {module: module for module in modules}
-    folders = root.parent.as_posix().rpartition("/src")[2].split("/")[1:]
+    folders = folder.as_posix().rpartition("/src")[2].split("/")[1:]
     path = [token for name in ["crate", *folders] for token in (name, "::")]
-    names = {name: names_from_root(it, root.parent / name, 1, path) for name, it in modules.items()}
+    names = {name: names_from_root(it, folder / name, 1, path) for name, it in modules.items()}
     return {module: {homes[it] for it in used if it in homes} for module, used in names.items()}
 
 
@@ -97,16 +92,27 @@ def circles_in(imports: Imports) -> set[frozenset[str]]:
     return {group for group in groups if len(group) > 1}
 
 
+def folders_of(root: Path, folder: Path) -> Iterator[tuple[Path, Imports]]:
+    """The folder of the module `root` and all those within it, each with its imports."""
+    yield folder, imports_of(root, folder)
+    for name, child in children(folder, tokens_of(root)):
+        yield from folders_of(child, folder / name)
+
+
 def main(crates: Path) -> int:
     status = 0
-    roots = [*crates.glob("*/src/lib.rs"), *crates.glob("*/src/main.rs")]
-    for root in sorted(roots + [file for name in LAYERED for file in crates.glob(name)]):
-        crate, imports = root.relative_to(crates).parts[0], imports_of(root)
-        for circle in circles_in(imports):
-            status = 1
-            print(f"these modules of the crate {crate} import each other in a circle:")
-            for module in sorted(circle):
-                print(f"  {module} uses {', '.join(sorted(imports[module] & circle - {module}))}")
+    tolerated = [line.split() for line in TOLERATED.read_text().splitlines()]
+    for root in sorted([*crates.glob("*/src/lib.rs"), *crates.glob("*/src/main.rs")]):
+        for folder, imports in folders_of(root, root.parent):
+            place = folder.relative_to(crates).as_posix()
+            for circle in circles_in(imports):
+                if any(it == place and circle <= set(modules) for it, *modules in tolerated):
+                    continue
+                status = 1
+                print(f"these modules in {place} import each other in a circle:")
+                for module in sorted(circle):
+                    others = sorted(imports[module] & circle - {module})
+                    print(f"  {module} uses {', '.join(others)}")
     return status
 
 
