@@ -250,7 +250,7 @@ def carry_out(fleet: Fleet, step: str, more: list[str]) -> None:
             fleet.start(step, "indexer", *more)
         case "declare":
             columns = flags(vector=VECTOR, metric="cosine", text=TEXT, filter=FILTERS)
-            fleet.run("index", "create", TABLE, *columns, *more)
+            fleet.run("index", "create", TABLE, "--commits", *columns, *more)
         case "serve":
             fleet.serve(more)
         case "count":

@@ -30,7 +30,7 @@ def record_remote(folder, settings):
     catalog.commit_table = patient(catalog.commit_table)
     writer = table.Writer(catalog, folder, settings.rows, settings.seed)
     flags = [f"--catalog={uri}", f"--max-segment-rows={settings.rows // 40}", "--wait"]
-    command = [LAKEPIN, "index", "create", table.NAME, *table.INDEX, *flags]
+    command = [LAKEPIN, "index", "create", table.NAME, "--commits", *table.INDEX, *flags]
     subprocess.run(command, env=os.environ | aws_variables(store), check=True)
     nodes, token = settings.nodes.split(","), os.environ.get("LAKEPIN_TOKEN")
     asyncio.run(load.record(folder, nodes, writer, settings, token))

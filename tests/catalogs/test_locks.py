@@ -50,7 +50,7 @@ def test_a_hive_lock_is_given_up_while_the_store_stalls(own_lake, metastore):
         has_lost.set()
 
     metastore.before_lock = win_the_race
-    lake.start("create", [LAKEPIN, "index", "create", NAME, *FRAME_INDEX])
+    lake.start("create", [LAKEPIN, "index", "create", NAME, "--commits", *FRAME_INDEX])
     assert has_lost.wait(120)
     eventually(lambda: metastore.locks)
     # The store's own limit is 15 s.
@@ -96,7 +96,7 @@ def slow_under_the_lock(lake):
 def signal_a_commit(lake, number, start=("env", "--default-signal")):
     """The exit status of a command that gets this signal while it has asked for the lock."""
     with slow_under_the_lock(lake) as (uri, is_locked):
-        create = [*start, LAKEPIN, "index", "create", NAME, *FRAME_INDEX]
+        create = [*start, LAKEPIN, "index", "create", NAME, "--commits", *FRAME_INDEX]
         command = lake.start("create", create, LAKEPIN_CATALOG=uri)
         assert is_locked.wait(120)
         command.send_signal(number)
@@ -127,7 +127,7 @@ def test_an_indexer_frees_the_hive_lock_of_a_command_that_was_killed(
     """H7."""
     metastore.add(own_lake.create_table(NAME, frames(0, 10)))
     Service(own_lake, nodes=0)
-    arguments = ["index", "create", NAME, *FRAME_INDEX]
+    arguments = ["index", "create", NAME, "--commits", *FRAME_INDEX]
     if is_indexed:
         own_lake.lakepin(*arguments, "--wait")
         arguments = ["keep", NAME, "paper"]
@@ -149,7 +149,7 @@ def test_a_second_hangup_does_not_make_a_command_leave_its_hive_lock(own_lake, m
 
     with (relay := Relay(own_lake.environment["LAKEPIN_CATALOG"])).serving() as uri:
         relay.before = hang_up_at_each_call_under_the_lock
-        create = ["env", "--default-signal", LAKEPIN, "index", "create", NAME, *FRAME_INDEX]
+        create = ["env", "--default-signal", LAKEPIN, "index", "create", NAME, "--commits", *FRAME_INDEX]
         command = own_lake.start("create", create, LAKEPIN_CATALOG=uri)
         assert command.wait(120) == -signal.SIGHUP and not metastore.locks
 
@@ -410,6 +410,6 @@ def test_the_two_signals_of_gnu_timeout_leave_no_hive_lock(own_lake, metastore):
 
     with (relay := Relay(own_lake.environment["LAKEPIN_CATALOG"])).serving() as uri:
         relay.before = expire_under_the_lock
-        create = ["env", "--default-signal", LAKEPIN, "index", "create", NAME, *FRAME_INDEX]
+        create = ["env", "--default-signal", LAKEPIN, "index", "create", NAME, "--commits", *FRAME_INDEX]
         command = own_lake.start("create", create, LAKEPIN_CATALOG=uri)
         assert command.wait(120) == -signal.SIGTERM and not metastore.locks

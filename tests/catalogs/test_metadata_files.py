@@ -114,7 +114,7 @@ def test_no_command_on_a_copy_that_was_written_to_takes_the_originals_file(own_l
         assert table.io.new_input(table.metadata_location).exists()
         # Once the original has a file of its own, the two share only their past.
         table.append(frames(20, 10))
-        own_lake.lakepin("index", "create", "robots.copy", *FRAME_INDEX, "--allow-commits")
+        own_lake.lakepin("index", "create", "robots.copy", *FRAME_INDEX, "--commits")
     assert "lakepin.index" in copy.refresh().properties and len(table.scan().to_arrow()) == 20
 
 
@@ -161,14 +161,14 @@ def test_a_writer_that_has_not_seen_our_commits_deletes_no_file_for_them(own_lak
     table = own_lake.create_table(NAME, frames(0, 10), properties=tidy(100))
     table.append(frames(10, 10))
     earlier = stored_files(own_lake)
-    own_lake.lakepin("index", "create", NAME, *FRAME_INDEX, "--allow-commits")
+    own_lake.lakepin("index", "create", NAME, *FRAME_INDEX, "--commits")
     table.append(frames(20, 10))
     assert earlier <= stored_files(own_lake)
 
 
 def test_a_writer_deletes_our_files_with_its_own(own_lake):
     table = own_lake.create_table(NAME, frames(0, 10), properties=tidy(1))
-    own_lake.lakepin("index", "create", NAME, *FRAME_INDEX, "--allow-commits")
+    own_lake.lakepin("index", "create", NAME, *FRAME_INDEX, "--commits")
     table.refresh().append(frames(10, 10))
     assert stored_files(own_lake) == {file.rpartition("/")[2] for file in files_of(table)}
     assert len(stored_files(own_lake)) == 2
@@ -177,7 +177,7 @@ def test_a_writer_deletes_our_files_with_its_own(own_lake):
 def test_a_known_copy_gets_no_commit_that_would_delete_a_file(own_lake):
     lake = own_lake
     table = lake.create_table(NAME, frames(0, 10), properties=tidy(3))
-    lake.lakepin("index", "create", NAME, *FRAME_INDEX, "--allow-commits")
+    lake.lakepin("index", "create", NAME, *FRAME_INDEX, "--commits")
     table.refresh().append(frames(10, 10))
     head = table.metadata.current_snapshot_id
     table.manage_snapshots().create_tag(head, "paper").commit()
@@ -213,7 +213,7 @@ def test_a_table_that_deletes_its_metadata_gets_no_commit_without_consent(own_la
         assert "--allow-commits" in lake.lakepin("keep", NAME, "paper", check=False).stderr
         assert table.refresh().metadata_location == written
 
-        lake.lakepin("index", "bind", NAME, "--allow-commits")
+        lake.lakepin("index", "bind", NAME, "--commits")
         lake.lakepin("keep", NAME, "paper")
         table.refresh().append(frames(300, 100))
         eventually(lambda: table.metadata.current_snapshot_id in pins(table))
@@ -224,7 +224,7 @@ def test_a_table_that_deletes_its_metadata_gets_no_commit_without_consent(own_la
 def test_no_clone_or_copy_inherits_the_consent(own_lake, twin):
     lake, service = own_lake, Service(own_lake, nodes=1)
     table = lake.create_table(NAME, frames(0, 300), properties=tidy(2))
-    service.index(table, *FRAME_INDEX, "--allow-commits")
+    service.index(table, *FRAME_INDEX, "--commits")
     assert index_status(lake, table)["commits"]
     stop(service.indexers[0])
     table.refresh()
@@ -246,7 +246,7 @@ def test_no_process_on_a_clone_at_the_same_address_takes_the_originals_file(own_
     table = lake.create_table(NAME, frames(0, 10), properties=tidy(1))
     with behind_rest(lake) as rest:
         with Service(lake, nodes=1) as service:
-            service.index(table, *FRAME_INDEX, "--allow-commits")
+            service.index(table, *FRAME_INDEX, "--commits")
         assert "lakepin.index" in table.refresh().properties
         rest.catalog = catalog_at(lake, copy_catalog(lake, "catalog", "clone"))
         del lake.environment["LAKEPIN_CATALOG_PROPERTY"]

@@ -56,7 +56,7 @@ def children_of(process):
 def test_a_process_that_is_paused_during_its_commit_stops_no_writer(
     own_lake, who, has_children_paused
 ):
-    lake, create = own_lake, ["index", "create", NAME, *FRAME_INDEX]
+    lake, create = own_lake, ["index", "create", NAME, "--commits", *FRAME_INDEX]
     table = lake.create_table(NAME, frames(0, 10))
     if who == "indexer":
         lake.lakepin(*create)

@@ -39,6 +39,7 @@ class Lake(Processes):
 
     `endpoint` names another S3 server with a bucket `lake`, and `warehouse` another location.
     `settings` are added to PyIceberg's, and `variables` to lakepin's environment.
+    While `commits` is true, `index create` gives the consent to commits, which lakepin's default does not.
     """
 
     def __init__(
@@ -50,10 +51,12 @@ class Lake(Processes):
         warehouse="s3://lake/tables",
         settings=None,
         variables=None,
+        commits=True,
     ):
         ours = ("AWS_", "AZURE_", "GOOGLE_", "LAKEPIN_")
         inherited = {name: text for name, text in os.environ.items() if not name.startswith(ours)}
         super().__init__(folder, inherited)
+        self.commits = commits
         self.endpoint = endpoint or self._start_store()
         self.catalog_uri = catalog_uri or f"sqlite:///{self.folder}/catalog.db"
         self.environment |= aws_variables(self.endpoint) | {"LAKEPIN_CATALOG": self.catalog_uri}
@@ -95,6 +98,8 @@ class Lake(Processes):
     def lakepin(self, *arguments, check=True, **options):
         """Runs one command to its end."""
         command = [LAKEPIN, *map(str, arguments)]
+        if self.commits and command[1:3] == ["index", "create"] and "--commits" not in command:
+            command.append("--commits")
         options = {"capture_output": True, "text": True, "timeout": 600} | options
         done = subprocess.run(command, env=self.environment, **options)
         assert done.returncode == 0 or not check, done.stderr

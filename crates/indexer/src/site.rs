@@ -12,7 +12,7 @@ use lakepin_lake::{Catalog, Error as LakeError, Table, TableName};
 use lakepin_pages::ReadLimit;
 use lakepin_version::{
     Error as VersionError, FileEntry, FileList, Follower, Index, IndexState, IndexStore,
-    Registration, SegmentEntry, Timing,
+    Registration, SegmentEntry, Timing, finish_choice,
 };
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
@@ -95,8 +95,12 @@ impl Site {
     ) -> Result<Option<Arc<Self>>> {
         let open = async {
             let follower = Follower::open(catalog, name).await?;
-            let claimed = follower.claim().await;
-            if let Err(error @ VersionError::InUse(_)) = &claimed {
+            let claim = async {
+                Box::pin(finish_choice(&follower)).await?;
+                follower.claim().await
+            };
+            let claimed = claim.await;
+            if let Err(error @ (VersionError::InUse(_) | VersionError::Undecided(_))) = &claimed {
                 tracing::warn!(%error, "cannot work on the index yet");
                 sleep(IN_USE_PAUSE).await;
             }

@@ -44,9 +44,6 @@ passed_on!(Summary {
     total_files: "total-data-files" => &'a RawValue,
     trino_query: "trino_query_id" => &'a RawValue,
     library: "iceberg-version" => &'a RawValue,
-    changed_partitions: "changed-partition-count" => &'a RawValue,
-    spark_job: "spark.app.id" => &'a RawValue,
-    flink_job: "flink.job-id" => &'a RawValue,
 });
 
 /// The same metadata with only those properties of a summary that this project reads. `None` if it

@@ -13,15 +13,14 @@ mod defaults;
 mod discovery;
 mod loader;
 mod metadata;
-mod old_writers;
 mod parsed;
 mod risks;
 mod snapshot;
 mod table;
 
 pub use backend::{
-    Backend, CatalogConfig, HOLD_LOCK, ListedTable, Namespaces, OwnLocks, RUN_STATEMENTS, Replan,
-    UNLOCK_PATIENCE, hold_lock, run_statements, verify_pinned_certificate,
+    Backend, CatalogConfig, HOLD_LOCK, Instance, ListedTable, Namespaces, OwnLocks, RUN_STATEMENTS,
+    Replan, UNLOCK_PATIENCE, hold_lock, run_statements, verify_pinned_certificate,
 };
 pub use catalog::Catalog;
 pub use lakepin_storage::settings::is_ignored_in_tables;
@@ -29,7 +28,7 @@ pub use lakepin_storage::{
     Confines, Error, FileLook, Habits, LoadedTable, Properties, Readers, ReadingPolicy, Result,
     Revision, Storage, StoredFile, TableName, is_within, longest_store_wait, store_throttles,
 };
-pub use risks::{Risk, shows_old_trino};
+pub use risks::Risk;
 pub use snapshot::{
     Bounds, Delete, DeleteFile, DeleteIndex, DeleteKind, Deletes, Diff, Differing, FileScope,
     FileSums, FilesOutline, Inventory, InventoryItem, KeyRanges, LiveFile, Manifest,

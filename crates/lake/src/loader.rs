@@ -9,8 +9,7 @@ use parking_lot::Mutex;
 
 use crate::backend::{Backend, limited};
 use crate::parsed::ParsedFiles;
-use crate::risks::Risks;
-use crate::{Error, LoadedTable, Properties, Result, Storage, Table, TableName};
+use crate::{Error, LoadedTable, Properties, Result, Risk, Storage, Table, TableName};
 
 /// Metadata of this size takes milliseconds to parse, so that leaves the async threads.
 const LARGE_METADATA_BYTES: usize = 128 << 10;
@@ -22,7 +21,8 @@ pub(crate) struct Loader {
     /// Reaches files with the operator's own settings.
     pub plain: Storage,
     index_location: Option<String>,
-    risks: Risks,
+    /// What commits to this catalog risk, unless the operator has accepted that.
+    open_risk: Option<Risk>,
     known: Mutex<HashMap<TableName, (LoadedTable, Table)>>,
     parsed: Arc<ParsedFiles>,
 }
@@ -43,8 +43,8 @@ impl Loader {
     ) -> Self {
         let index_location = index_location.map(|folder| folder.trim_end_matches('/').into());
         let (known, parsed) = Default::default();
-        let risks = Risks::new(backend.risk_of_commits(), settings);
-        Self { backend, storages: storages.into(), plain, index_location, risks, known, parsed }
+        let open_risk = backend.risk_of_commits().filter(|risk| !risk.is_accepted_by(settings));
+        Self { backend, storages: storages.into(), plain, index_location, open_risk, known, parsed }
     }
 
     pub fn has_quota(&self) -> bool {
@@ -112,8 +112,8 @@ impl Loader {
             return Ok(Remembered { table: table.clone(), is_new: false });
         }
         let (owned, source, parsed) = (name.clone(), loaded.clone(), self.parsed.clone());
-        let (storages, risks) = (self.storages.clone(), self.risks.clone());
-        let parse = move || Table::parse(owned, source, parsed, &storages, &risks);
+        let (storages, open_risk) = (self.storages.clone(), self.open_risk);
+        let parse = move || Table::parse(owned, source, parsed, &storages, open_risk);
         let table = if loaded.json.len() < LARGE_METADATA_BYTES {
             parse()
         } else {

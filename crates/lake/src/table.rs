@@ -10,7 +10,7 @@ use lakepin_storage::{TableStorages, is_within};
 use crate::defaults::check_initial_defaults;
 use crate::metadata::parse;
 use crate::parsed::ParsedFiles;
-use crate::risks::{Risk, Risks, deletes_metadata_files};
+use crate::risks::{Risk, deletes_metadata_files};
 use crate::{Error, LoadedTable, Result, Storage, TableName};
 
 const NAME_MAPPING_PROPERTY: &str = "schema.name-mapping.default";
@@ -35,8 +35,6 @@ pub struct Table {
     pub storage: Storage,
     /// Why this process makes no commit to it, if one would run a risk that the operator has not accepted.
     pub risk_of_commits: Option<Risk>,
-    /// Whether that would be [`Risk::OldTrino`] if it still had a snapshot of such a writer.
-    pub fears_old_trino: bool,
     pub(crate) parsed: Arc<ParsedFiles>,
 }
 
@@ -46,15 +44,14 @@ impl Table {
         loaded: LoadedTable,
         parsed: Arc<ParsedFiles>,
         storages: &TableStorages,
-        risks: &Risks,
+        open_risk: Option<Risk>,
     ) -> Result<Self> {
         let (metadata, refs) = parse(&loaded.location, &loaded.json)?;
         check_initial_defaults(&metadata)?;
         Ok(Self {
             storage: storages.update(&name, &metadata, &loaded),
             name,
-            risk_of_commits: risks.of(&metadata),
-            fears_old_trino: risks.fear_old_trino(&metadata),
+            risk_of_commits: open_risk.filter(|risk| risk.concerns(&metadata)),
             metadata: Arc::new(metadata),
             refs: Arc::new(refs),
             metadata_location: loaded.location.into(),

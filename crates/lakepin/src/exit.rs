@@ -94,7 +94,7 @@ fn of_version(error: &lakepin_version::Error) -> u8 {
     use lakepin_version::Error::*;
     match error {
         Lake(error) => of_lake(error),
-        Invalid(_) | AlreadyIndexed(_) => WRONG_USAGE,
+        Invalid(_) | AlreadyIndexed(_) | Undecided(_) => WRONG_USAGE,
         NotIndexed(_) | NoSuchSnapshot(_) => NOT_FOUND,
         _ => FAILED,
     }

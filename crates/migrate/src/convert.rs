@@ -69,7 +69,6 @@ fn registration(index: &OldIndex, own: &OldState, table: &Table, address: &str) 
             "earlier_names": owner.filter(|_| name.is_none()).as_slice(),
             "addresses": own.first_addresses(),
             "is_stamped": index.is_stamped,
-            "allows_commits": false,
         },
         "definitions": history.definitions().iter().map(definition).collect_vec(),
         "notes": {

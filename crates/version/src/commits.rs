@@ -1,71 +1,61 @@
 //! What the commits of planners and commands have in common.
 
-use iceberg::spec::{MAIN_BRANCH, SnapshotRetention};
+use iceberg::spec::SnapshotRetention;
 use iceberg::{TableRequirement, TableUpdate};
 use itertools::Itertools;
-use lakepin_lake::{Catalog, Error as LakeError, Properties, Table};
+use lakepin_lake::{Catalog, Properties, Table};
 
-use crate::metadata::gaps::is_a_new_head;
 use crate::metadata::mark::TagMark;
+use crate::metadata::snapshots::order_of;
 use crate::metadata::tags::{
-    KeptTag, OwnTag, guarded_by, has_an_endless_tag, is_our_name, kept, last_post, new_anchor,
+    KeptTag, OwnTag, guarded_by, is_our_name, kept, last_guard, last_post, new_anchor,
     new_last_guard, tags,
 };
 use crate::rules::properties;
 
 /// Commits `updates`, and asserts and removes every guard that `table` has. A catalog can assert a
 /// tag but not a property, so this is what makes the later of two overlapping commits fail.
-/// A table that has a tag of ours [keeps a guard](crate::metadata::gaps).
-///
-/// A server applies an expiry whatever was tagged since that chose its victims. So one of our tags always
-/// stays on a snapshot that has never been without a ref. That is the new guard if it lands on
-/// [a new head](is_a_new_head). Otherwise it is an anchor where the last such guard was.
-///
-/// A guard must not be the only ref either. So it has an anchor beside it where `main` has gone, or could
-/// go with no planner to see that.
+/// A table that has a tag of ours [keeps a last guard](crate::metadata::gaps) if `updates` set no other.
 pub(crate) async fn commit_guarded(
     catalog: &Catalog,
     table: &Table,
     mut updates: Vec<TableUpdate>,
 ) -> lakepin_lake::Result<Table> {
     let ours = tags(table);
-    let mut post = updates.iter().find_map(guarded_by);
-    let is_last = post.is_none();
-    if is_last && !ours.is_empty() {
-        post = last_post(table, is_our_name);
-        updates.extend(post.map(new_last_guard));
+    if !ours.is_empty() && updates.iter().find_map(guarded_by).is_none() {
+        updates.extend(last_post(table, is_our_name).into_iter().flat_map(last_pair));
     }
-    let guards = ours.iter().filter(|tag| tag.is_guard).collect_vec();
-    let anchors = ours.iter().filter(|tag| tag.is_anchor()).map(OwnTag::removal).collect_vec();
+    let going = ours.iter().filter(|tag| tag.is_guard || tag.is_anchor()).collect_vec();
+    commit_without(catalog, table, &going, updates).await
+}
+
+/// Removes all our properties, and replaces the guard by a last one on the same snapshot. It moves and frees
+/// nothing, so an expiry that has begun, or begins later, finds every ref that it may count on.
+pub(crate) async fn retire(catalog: &Catalog, table: &Table) -> lakepin_lake::Result<Table> {
+    let (ours, mut updates) = (tags(table), properties::replacing(table, Properties::new()));
+    let is_done = last_guard(table).is_some() && ours.iter().any(OwnTag::is_anchor);
+    let going = ours.iter().filter(|tag| tag.is_guard && !is_done).collect_vec();
+    let post =
+        ours.iter().max_by_key(|it| (it.is_guard, order_of(&table.metadata, it.snapshot_id)));
+    updates.extend(post.filter(|_| !is_done).into_iter().flat_map(|it| last_pair(it.snapshot_id)));
+    commit_without(catalog, table, &going, updates).await
+}
+
+async fn commit_without(
+    catalog: &Catalog,
+    table: &Table,
+    going: &[&OwnTag],
+    mut updates: Vec<TableUpdate>,
+) -> lakepin_lake::Result<Table> {
     let (mut requirements, upgrades): (Vec<_>, Vec<_>) = upgrades(table).into_iter().unzip();
-    requirements.extend(guards.iter().map(|it| it.assertion()));
-    updates.extend(guards.iter().map(|it| it.removal()).chain(upgrades));
-    let commit = |more: &[TableRequirement], anchoring: &[TableUpdate]| {
-        catalog.commit(table, [&requirements, more].concat(), [&updates, anchoring].concat())
-    };
-    let is_lone =
-        (is_last || table.metadata.current_snapshot().is_none()) && !has_an_endless_tag(table);
-    let beside = post.filter(|_| is_lone).map(new_anchor);
-    let renewing = [&anchors, beside.as_slice()].concat();
-    let lacking = beside.filter(|_| anchors.is_empty());
-    if catalog.has_races() || (is_last && ours.is_empty()) {
-        return commit(&[], &renewing).await;
-    }
-    // Without `main`, the last guard goes only together with the other ref on its snapshot.
-    let is_safe = post.is_none_or(|id| is_a_new_head(table, id))
-        || (is_last && table.metadata.current_snapshot().is_none());
-    if guards.iter().any(|it| Some(it.snapshot_id) == post) {
-        return commit(&[], if is_safe { &renewing } else { lacking.as_slice() }).await;
-    }
-    if is_safe {
-        match commit(&[unmoved(table, MAIN_BRANCH)], &renewing).await {
-            Err(LakeError::Conflict(_)) if post.is_some() => {}
-            outcome => return outcome,
-        }
-    }
-    let last = ours.iter().filter(|tag| anchors.is_empty() && (tag.is_guard || guards.is_empty()));
-    let anchoring = last.map(|tag| tag.snapshot_id).unique().map(new_anchor).collect_vec();
-    commit(&[], if anchoring.is_empty() { lacking.as_slice() } else { &anchoring }).await
+    requirements.extend(going.iter().filter(|it| it.is_guard).map(|it| it.assertion()));
+    updates.extend(going.iter().map(|it| it.removal()).chain(upgrades));
+    catalog.commit(table, requirements, updates).await
+}
+
+/// A last guard and its anchor. With both, the table never has a single ref, even if it loses `main`.
+pub(crate) fn last_pair(snapshot_id: i64) -> [TableUpdate; 2] {
+    [new_last_guard(snapshot_id), new_anchor(snapshot_id)]
 }
 
 /// Removes all our properties and tags, but for a last guard.

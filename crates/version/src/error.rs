@@ -38,6 +38,12 @@ pub enum Error {
          stop them first"
     )]
     InUse(TableName),
+    /// The operator has yet to say what becomes of the guard that an earlier release has set.
+    #[error(
+        "{0} has a tag of lakepin's that an expiry by Iceberg before 1.10 can turn into a loss of rows: \
+         run `lakepin index commits {0} off`, or `on` if all its Java engines use 1.10 or later"
+    )]
+    Undecided(TableName),
     /// What was to be published rests on a state that has passed. Load the table and plan again.
     #[error("the version is outdated: {0}")]
     Outdated(&'static str),

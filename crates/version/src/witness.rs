@@ -3,25 +3,28 @@
 //!
 //! No rule can tell such a clone from the original, but a running indexer can: it does not see the
 //! clone's commits. So before an alter or a drop, a command commits a *proof* to its own table, and asks
-//! the planner whether that shows. Where it can make no commit, the two compare their catalogs' servers.
-//! Without a commit or a planner, the decision can be undone for seven days, and an indexer whose table may
-//! still want a dropped index *objects* to its purge.
+//! the planner whether that shows. Where it can make no commit, the two compare their catalogs' servers
+//! and tables, and without a planner it goes by what the index last saw of both. Unless a commit or a server
+//! has shown that they work in one catalog, the decision can be undone for seven days. An indexer whose
+//! table may still want a dropped index *objects* to its purge.
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use iceberg::TableUpdate;
 use lakepin_blocks::ObjectId;
-use lakepin_lake::{Catalog, Error as LakeError, FileLook, Table};
+use lakepin_lake::{Catalog, Error as LakeError, FileLook, Instance, Table};
+use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::error::{Error, Result};
 use crate::index::Index;
+use crate::metadata::lag::{SeenTable, is_older};
 use crate::rules::properties;
 use crate::rules::properties::PROOF;
 use crate::storage::store::{BELL, IndexStore};
-use crate::stored::encoding::WORK_FORMAT;
+use crate::stored::encoding::{WORK_FORMAT, json};
+use crate::stored::notes::Notes;
 use crate::stored::registry::Registration;
 use crate::times::{LEASE_LIFE, LONGEST_CATALOG_LAG};
 
@@ -56,46 +59,87 @@ pub(crate) async fn require_witness(catalog: &Catalog, index: &Index) -> Result<
     }
 }
 
-/// Where no commit can be a proof: fails if `index` has a planner, unless that reaches the very
-/// [instance](Catalog::instance) of the catalog that we do.
-pub(crate) async fn require_same_instance(catalog: &Catalog, index: &Index) -> Result<()> {
-    let (Index { table, store, .. }, began) = (index, Instant::now());
-    while store.has_planner().await? {
-        let answer = match instance_of(catalog, table).await {
-            Some(instance) => {
-                ask(store, WORK_FORMAT, sealed(ObjectId::random(), &instance)).await?
-            }
-            None => Some(false),
-        };
-        match answer {
-            Some(true) => break,
-            Some(false) => {
-                return Err(Error::Invalid(format!(
-                    "without a commit, the indexers of {} cannot confirm that this catalog is theirs, \
-                     so it may be a clone: if you know that it is none, give --unwitnessed",
-                    table.name
-                )));
-            }
-            None if began.elapsed() >= LEASE_LIFE * 2 => return Err(silence(table)),
-            None => {}
-        }
+/// What a planner sees of its catalog. It answers with that if its table shows no proof.
+#[derive(Serialize, Deserialize)]
+struct Sight {
+    instance: Option<Instance>,
+    table: SeenTable,
+    sequence_number: i64,
+}
+
+impl Sight {
+    /// Whether it can be of a catalog that showed the table as it was `before`, and later as it was `after`.
+    fn lies_between(&self, before: &Table, after: &Table) -> bool {
+        let is_behind = self.sequence_number < before.metadata.last_sequence_number()
+            || (self.table.is_logged_by(before) && self.table != SeenTable::of(before));
+        !is_behind
+            && !is_older(after, self.sequence_number, Some(&self.table))
+            && !self.table.is_passed_by(after)
     }
-    Ok(())
+}
+
+/// Where no commit is a proof: fails if our catalog can be told from that of the planner of `index`, or without
+/// one from what the index last saw. Says whether a planner reaches the very [instance](Instance) that we do.
+pub(crate) async fn require_same_catalog(catalog: &Catalog, index: &Index) -> Result<bool> {
+    let (Index { table, store, .. }, began, mut doubted_since) = (index, Instant::now(), None);
+    while store.has_planner().await? {
+        let answer = ask(store, WORK_FORMAT, ObjectId::random()).await?;
+        let Some(sight) = answer.and_then(|it| serde_json::from_slice::<Sight>(&it).ok()) else {
+            if began.elapsed() >= LEASE_LIFE * 2 {
+                return Err(silence(table));
+            }
+            continue;
+        };
+        let instances = sight.instance.as_ref().zip(instance_of(catalog, table).await);
+        if let Some((theirs, ours)) = instances {
+            let doubt = || clone_refusal(table, "its indexers reach another server or file");
+            return (*theirs == ours).then_some(true).ok_or_else(doubt);
+        }
+        if sight.lies_between(table, &catalog.load(&table.name).await?) {
+            return Ok(false);
+        }
+        if doubted_since.get_or_insert_with(Instant::now).elapsed() >= LONGEST_CATALOG_LAG {
+            return Err(clone_refusal(table, "its indexers see other commits"));
+        }
+        sleep(PATIENCE).await;
+    }
+    require_last_seen(catalog, index).await.map(|()| false)
+}
+
+/// Fails if our catalog can be told from the one that `index` last saw at this address.
+pub(crate) async fn require_last_seen(catalog: &Catalog, index: &Index) -> Result<()> {
+    let Index { table, state, registration, .. } = index;
+    let is_waived = state.generation <= registration.binding.waived_generation;
+    if !(is_waived || index.changes_catalog() || state.is_continued_by(table)) {
+        return Err(clone_refusal(table, "its index has seen a commit that it lacks"));
+    }
+    let last = registration.notes.databases.get(catalog.fingerprint());
+    match last.zip(instance_of(catalog, table).await) {
+        Some((last, ours)) if *last != ours.database => {
+            Err(clone_refusal(table, "its index was last used with another database"))
+        }
+        _ => Ok(()),
+    }
+}
+
+fn clone_refusal(Table { name, .. }: &Table, doubt: &str) -> Error {
+    Error::Invalid(format!(
+        "{name} may lie in a clone of the catalog, since {doubt}: if you know that it does not, give \
+         --unwitnessed"
+    ))
 }
 
 /// A server that only speaks PostgreSQL's protocol may fail the question for good.
-async fn instance_of(catalog: &Catalog, table: &Table) -> Option<String> {
+pub(crate) async fn instance_of(catalog: &Catalog, table: &Table) -> Option<Instance> {
     let found = catalog.instance(&table.name).await;
     found
         .inspect_err(|error| tracing::warn!(%error, "cannot identify the catalog's server"))
         .ok()?
 }
 
-/// `proof`, with a second half that follows from its first and from the `instance`.
-fn sealed(mut proof: ObjectId, instance: &str) -> ObjectId {
-    let seal = xxh3_64(&[&proof.0[..8], instance.as_bytes()].concat());
-    proof.0[8..].copy_from_slice(&seal.to_le_bytes());
-    proof
+/// Notes the `instance` that `catalog` has shown, for [`require_last_seen`].
+pub(crate) fn note_database(notes: &mut Notes, catalog: &Catalog, instance: Option<Instance>) {
+    notes.databases.extend(instance.map(|it| (catalog.fingerprint().to_owned(), it.database)));
 }
 
 /// The reverse, for a command that takes its table for a clone's. That needs a planner at a bound address
@@ -155,7 +199,7 @@ async fn hear(catalog: &Catalog, index: &Index, format: u32) -> Result<Testimony
             }
             outcome => outcome.map(|()| true)?,
         };
-        match ask(store, format, proof).await? {
+        match ask(store, format, proof).await?.map(|answer| answer == YES) {
             Some(true) => return Ok(Testimony::Seen),
             None if doubted_since.is_some() => {}
             None if !store.has_planner().await? => return Ok(Testimony::Absent),
@@ -182,19 +226,13 @@ async fn prove(catalog: &Catalog, table: &Table, proof: ObjectId) -> lakepin_lak
     catalog.commit(table, Vec::new(), vec![TableUpdate::SetProperties { updates }]).await.map(drop)
 }
 
-/// Whether the command that asks with this `proof` works in our catalog.
-pub(crate) async fn is_ours(catalog: &Catalog, table: &Table, proof: ObjectId) -> bool {
-    shows(table, proof)
-        || instance_of(catalog, table).await.is_some_and(|it| sealed(proof, &it) == proof)
-}
-
 fn shows(table: &Table, proof: ObjectId) -> bool {
     table.metadata.properties().get(PROOF) == Some(&proof.to_string())
 }
 
 /// It asks again and again, so that neither a failed request of the planner nor a pause of this process
 /// passes for the planner's silence.
-async fn ask(store: &IndexStore, format: u32, proof: ObjectId) -> Result<Option<bool>> {
+async fn ask(store: &IndexStore, format: u32, proof: ObjectId) -> Result<Option<Bytes>> {
     let (storage, folder) = (store.storage(), store.work_location_of(format));
     let [question, answer] = ["question", "answer"].map(|it| format!("{folder}/{proof}.{it}"));
     for _ in 0..ASKINGS {
@@ -205,7 +243,7 @@ async fn ask(store: &IndexStore, format: u32, proof: ObjectId) -> Result<Option<
             sleep(POLL).await;
             if let FileLook::Changed(bytes, _) = storage.get_if_changed(&answer, None).await? {
                 storage.delete(&answer).await?;
-                return Ok(Some(bytes == YES));
+                return Ok(Some(bytes));
             }
         }
     }
@@ -218,15 +256,28 @@ pub(crate) fn asked_in(name: &str) -> Option<ObjectId> {
     name.strip_suffix(".question")?.parse().ok()
 }
 
-/// Tells the command that has asked with `proof` whether it may go on.
-pub(crate) async fn answer(store: &IndexStore, proof: ObjectId, agrees: bool) -> Result<()> {
+/// Tells the command that has asked with `proof` what we see. `table` was read after the question.
+pub(crate) async fn answer(
+    catalog: &Catalog,
+    table: &Table,
+    store: &IndexStore,
+    proof: ObjectId,
+) -> Result<()> {
+    let answer = match shows(table, proof) {
+        true => Bytes::from_static(YES),
+        false => Bytes::from(json(&Sight {
+            instance: instance_of(catalog, table).await,
+            table: SeenTable::of(table),
+            sequence_number: table.metadata.last_sequence_number(),
+        })),
+    };
     store.storage().delete(&file(store, proof, "question")).await?;
-    let answer = Bytes::from_static(if agrees { YES } else { b"no" });
     Ok(store.storage().put(&file(store, proof, "answer"), answer).await?)
 }
 
 /// Renews or withdraws an `indexer`'s objection to the purge of a `dropped` index, and says whether it
-/// stands. It does unless the drop has removed the stamp from that indexer's own `table`.
+/// stands. It does unless the drop has removed the stamp from that indexer's own `table`, or if there was
+/// none, was made in that indexer's own instance of the catalog.
 pub(crate) async fn object(
     catalog: &Catalog,
     table: &Table,
@@ -239,7 +290,10 @@ pub(crate) async fn object(
     let store = IndexStore::new(table, dropped.latest());
     let objection = file(&store, indexer, "objection");
     let stands = match properties::stamp(table) {
-        stamp if stamp == Some(dropped.id) || !dropped.binding.is_stamped => true,
+        stamp if stamp == Some(dropped.id) => true,
+        _ if !dropped.binding.is_stamped => {
+            dropped.dropped_in.is_none() || dropped.dropped_in != instance_of(catalog, table).await
+        }
         // The clone may have gone on to declare an index, which our planner has stamped.
         Some(_) => dropped.is_unwitnessed && store.storage().size(&objection).await?.is_some(),
         None => false,

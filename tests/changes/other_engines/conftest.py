@@ -6,7 +6,6 @@ from engines import Session, rest_lake
 def lake(module_folder):
     with rest_lake(module_folder) as lake:
         lake.environment["LAKEPIN_ALLOW_LOCATION"] = str(lake.folder / "imports")
-        lake.accept("old-trino")
         yield lake
 
 

@@ -34,7 +34,7 @@ class Operator:
             noted["succeeded"] = True
 
     def create_indexes(self):
-        self._command("index", "create", LABELS, "--filter=episode_id,grasp")
+        self._command("index", "create", LABELS, "--commits", "--filter=episode_id,grasp")
         self._create(self.writers.name, self.definition)
 
     def alter(self, rng):
@@ -84,7 +84,7 @@ class Operator:
     def _create(self, name, definition):
         with self.rig.noting("definition", name=name, definition=definition, is_first=True):
             size = f"--max-segment-rows={self.segment_rows}"
-            self._command("index", "create", name, *flags_of(definition), size)
+            self._command("index", "create", name, "--commits", *flags_of(definition), size)
             self._await_definition(name, definition)
 
     @contextmanager

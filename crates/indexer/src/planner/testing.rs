@@ -27,7 +27,7 @@ pub async fn empty_index(folder: &TempDir) -> (PlannedVersion, Tasks) {
         .schema(Schema::builder().with_fields([id.into()]).build().unwrap());
     catalog.create_table(&name, creation.build()).await.unwrap();
     let spec = IndexSpec { filters: vec!["id".into()], ..IndexSpec::default() };
-    lakepin_version::create(&catalog, &name, &spec, false).await.unwrap();
+    lakepin_version::create(&catalog, &name, &spec, true).await.unwrap();
 
     let machine = Machine::new(&IndexerConfig::with_cores(1.try_into().unwrap())).unwrap();
     let site = Site::open(&catalog, &name, &machine, Timing::default()).await.unwrap().unwrap();

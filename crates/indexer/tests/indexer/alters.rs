@@ -15,7 +15,7 @@ fn vectors_only() -> IndexSpec {
 
 async fn table_with(lake: &Lake, name: &str, spec: &IndexSpec) -> Writer {
     let writer = lake.unindexed_table(name).await;
-    lakepin_version::create(&lake.catalog, &writer.name, spec, false).await.unwrap();
+    lakepin_version::create(&lake.catalog, &writer.name, spec, true).await.unwrap();
     writer
 }
 

@@ -142,7 +142,7 @@ async fn segments_may_be_capped_below_the_size_of_a_file() {
     writer.append(0..130).await;
     writer.append(130..250).await;
     let capped = IndexSpec { max_segment_rows: Some(100), ..spec() };
-    lakepin_version::create(&lake.catalog, &writer.name, &capped, false).await.unwrap();
+    lakepin_version::create(&lake.catalog, &writer.name, &capped, true).await.unwrap();
     let _indexer = lake.indexer().await;
     assert_eq!(live_rows(&writer.checked_head().await), [100, 100, 50]);
 }
@@ -180,7 +180,7 @@ async fn a_table_or_an_index_may_be_dropped_and_made_again() {
         removes_guard: true,
     };
     lakepin_version::drop_index(&lake.catalog, &writer.name, purge).await.unwrap();
-    lakepin_version::create(&lake.catalog, &writer.name, &spec(), false).await.unwrap();
+    lakepin_version::create(&lake.catalog, &writer.name, &spec(), true).await.unwrap();
     assert_eq!(live_rows(&writer.checked_head().await), [10]);
     let left = store.storage().list(store.location()).await.unwrap();
     assert_eq!(left.iter().map(|file| &*file.name).collect::<Vec<_>>(), ["state.json"]);

@@ -39,7 +39,7 @@ async fn a_key_column_is_read_once_whichever_planner_meets_the_next_delete() {
     // So many rows, numbered by their vectors, that the row map is looked up and not gone through.
     writer.append(0..30_000).await;
     let key_is_no_filter = IndexSpec { filters: vec!["label".into()], ..spec() };
-    lakepin_version::create(&lake.catalog, &writer.name, &key_is_no_filter, false).await.unwrap();
+    lakepin_version::create(&lake.catalog, &writer.name, &key_is_no_filter, true).await.unwrap();
     let indexer = lake.indexer().await;
     let before = head(&writer).await;
     upsert(&mut writer, &[7, 29_999]).await;

@@ -376,7 +376,7 @@ async fn a_crowd_does_not_wait_for_a_worker_that_lives_but_never_finishes() {
         writer.append(start..start + 31_250).await;
     }
     let spec = IndexSpec { filters: vec!["id".into()], ..IndexSpec::default() };
-    lakepin_version::create(&lake.catalog, &writer.name, &spec, false).await.unwrap();
+    lakepin_version::create(&lake.catalog, &writer.name, &spec, true).await.unwrap();
     let store = Index::of(&lake.catalog, &writer.name).await.store;
     let beat = async |file: &str| store.storage().put(file, Bytes::new()).await.unwrap();
     for worker in 0..16 {

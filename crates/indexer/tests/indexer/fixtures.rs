@@ -38,7 +38,7 @@ async fn replay(lake: &Lake, name: &str) {
     let name: TableName = format!("db.{name}").parse().unwrap();
     lake.catalog.create_table(&name, creation).await.unwrap();
     let spec = IndexSpec { filters: vec!["id".into(), "note".into()], ..IndexSpec::default() };
-    lakepin_version::create(&lake.catalog, &name, &spec, false).await.unwrap();
+    lakepin_version::create(&lake.catalog, &name, &spec, true).await.unwrap();
 
     let mut segments_before = Vec::new();
     for at in expected {

@@ -46,7 +46,7 @@ impl Lake {
     /// A new table with an index on all its columns.
     pub async fn table(&self, name: &str) -> Writer {
         let writer = self.unindexed_table(name).await;
-        lakepin_version::create(&self.catalog, &writer.name, &spec(), false).await.unwrap();
+        lakepin_version::create(&self.catalog, &writer.name, &spec(), true).await.unwrap();
         writer
     }
 

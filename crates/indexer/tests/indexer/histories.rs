@@ -301,7 +301,7 @@ async fn long_absences_with_tags_rollbacks_and_equal_rows_leave_every_version_ri
         let mut writer = lake.unindexed_table(&format!("seed_{seed}")).await;
         writer.change_field(EMBEDDING, None).await;
         let spec = IndexSpec { vectors: Vec::new(), ..spec() };
-        lakepin_version::create(&lake.catalog, &writer.name, &spec, false).await.unwrap();
+        lakepin_version::create(&lake.catalog, &writer.name, &spec, true).await.unwrap();
         writer.append(0..10).await;
         let (mut history, indexer) = (History::new(writer, seed), lake.indexer().await);
         history.writer.checked_head().await;

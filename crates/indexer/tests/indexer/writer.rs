@@ -295,7 +295,7 @@ impl Writer {
 pub async fn update(catalog: &Catalog, name: &TableName, updates: Vec<TableUpdate>) {
     loop {
         let table = in_turn(async || catalog.load(name).await).await;
-        match catalog.commit(&table, Vec::new(), updates.clone()).await {
+        match catalog.for_writer().commit(&table, Vec::new(), updates.clone()).await {
             Err(lakepin_lake::Error::Conflict(_)) => {}
             Err(lakepin_lake::Error::Catalog(why)) if why.contains("did not answer") => {}
             Err(error) if error.to_string().contains("database is locked") => {}

@@ -19,7 +19,7 @@ use super::metastore::{self, database};
 use super::pointer::{Pointers, Swap};
 use super::rest_session::REDIRECTED;
 use super::{CatalogConfig, ListedTable, Namespaces};
-use crate::{Error, Properties, Result, Risk, TableName};
+use crate::{Error, Instance, Properties, Result, Risk, TableName};
 
 const NOT_FOUND: &str = "EntityNotFoundException";
 const EXISTS: &str = "AlreadyExistsException";
@@ -224,9 +224,11 @@ impl Pointers for Glue {
         true
     }
 
-    async fn instance(&self, name: &TableName) -> Result<Option<String>> {
+    async fn instance(&self, name: &TableName) -> Result<Option<Instance>> {
         let named = self.table(name).await?["CatalogId"].as_str().map(str::to_owned);
-        Ok(named.or_else(|| self.catalog_id.clone()).map(|id| format!("{} {id}", self.url)))
+        let database =
+            named.or_else(|| self.catalog_id.clone()).map(|id| format!("{} {id}", self.url));
+        Ok(database.map(|database| Instance { database, run: String::new() }))
     }
 
     async fn list(&self) -> Result<Vec<ListedTable>> {

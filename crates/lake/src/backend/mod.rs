@@ -35,6 +35,15 @@ const CALL_LIMIT: Duration = Duration::from_secs(30);
 /// A connection is not used for longer, since the catalog's address may lead to another server by then.
 const CONNECTION_LIFE: Duration = Duration::from_secs(20);
 
+/// What tells a catalog from its clones.
+#[derive(Debug, Clone, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct Instance {
+    /// What outlasts a restart. A copy of a whole disk has it too.
+    pub database: String,
+    /// What no copy shares, but a restart changes.
+    pub run: String,
+}
+
 /// A table in a listing.
 #[derive(serde::Serialize, serde::Deserialize)]
 pub struct ListedTable {
@@ -122,7 +131,7 @@ pub trait Backend: Send + Sync {
     }
 
     /// See [`Catalog::instance`](crate::Catalog::instance).
-    async fn instance(&self, _: &TableName) -> Result<Option<String>> {
+    async fn instance(&self, _: &TableName) -> Result<Option<Instance>> {
         Ok(None)
     }
 

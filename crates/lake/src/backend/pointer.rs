@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::metadata_file::{self, Staged};
 use super::{Backend, CatalogConfig, ListedTable, LoadedTable, Namespaces, Replan};
-use crate::{Error, Properties, Result, Risk, Storage, Table, TableName};
+use crate::{Error, Instance, Properties, Result, Risk, Storage, Table, TableName};
 
 /// How often a commit starts over because another got in between its read and its swap.
 const COMMIT_TRIES: usize = 8;
@@ -74,7 +74,7 @@ pub(super) trait Pointers: Send + Sync + 'static {
     }
 
     /// As [`Backend::instance`].
-    async fn instance(&self, _: &TableName) -> Result<Option<String>> {
+    async fn instance(&self, _: &TableName) -> Result<Option<Instance>> {
         Ok(None)
     }
 
@@ -387,7 +387,7 @@ impl<P: Pointers> Backend for PointerCatalog<P> {
         self.pointers.checks_commits(name).await
     }
 
-    async fn instance(&self, name: &TableName) -> Result<Option<String>> {
+    async fn instance(&self, name: &TableName) -> Result<Option<Instance>> {
         self.pointers.instance(name).await
     }
 

@@ -2,21 +2,23 @@
 
 mod spellings;
 
-use std::collections::HashSet;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use iceberg::{TableCreation, TableRequirement, TableUpdate};
 use lakepin_storage::{Allowed, TableStorages};
-use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::backend::{self, Backend, CatalogConfig, Replan, limited, listing};
+use crate::backend::{self, Backend, CatalogConfig, Instance, Replan, limited, listing};
 use crate::discovery::{Discovery, Homes, TableSearch};
 use crate::loader::Loader;
-use crate::{Error, Result, Risk, Table, TableName};
+use crate::{Error, Result, Table, TableName};
 
-/// A connection to a catalog. It is cheap to clone, and every request has a time limit.
+/// Says why a table may get no commit, if it may not.
+type Permit = Arc<dyn Fn(&Table) -> Option<String> + Send + Sync>;
+
+/// A connection to a catalog. It is cheap to clone, and every request has a time limit. It makes no commit
+/// unless it is [permitted](Self::permitting) to.
 #[derive(Clone)]
 pub struct Catalog {
     loader: Arc<Loader>,
@@ -25,8 +27,7 @@ pub struct Catalog {
     fingerprint: Arc<str>,
     is_command: bool,
     replan: Option<Replan>,
-    /// The snapshots in which a command has found no old Java writer.
-    cleared: Arc<Mutex<HashSet<i64>>>,
+    permit: Permit,
 }
 
 impl Catalog {
@@ -62,13 +63,26 @@ impl Catalog {
             fingerprint: Arc::default(),
             is_command: false,
             replan: None,
-            cleared: Arc::default(),
+            permit: Arc::new(|_| Some("nobody has consented to commits".into())),
         }
     }
 
     /// This catalog, as a [command](CatalogConfig::is_command) uses it, or else as other processes do.
     pub fn for_command(self, is_command: bool) -> Self {
         Self { is_command, ..self }
+    }
+
+    /// This catalog, with commits to any table against which `objection` has none.
+    pub fn permitting(
+        &self,
+        objection: impl Fn(&Table) -> Option<String> + Send + Sync + 'static,
+    ) -> Self {
+        Self { permit: Arc::new(objection), ..self.clone() }
+    }
+
+    /// This catalog, for a program that writes the tables itself, and so needs nobody's consent.
+    pub fn for_writer(&self) -> Self {
+        self.permitting(|_| None)
     }
 
     /// This catalog, with `replan` applied to each try of a commit if it [has races](Self::has_races).
@@ -86,7 +100,12 @@ impl Catalog {
         let index_location = folder.map(str::to_owned);
         let config = CatalogConfig { index_location, ..CatalogConfig::default() };
         let moved = Self::with_locations(self.loader.backend.clone(), &config)?;
-        Ok(moved.for_command(self.is_command).with_fingerprint(&self.fingerprint))
+        Ok(Self {
+            is_command: self.is_command,
+            fingerprint: self.fingerprint,
+            permit: self.permit,
+            ..moved
+        })
     }
 
     /// The folder under which the table at `location` gets a new index. By default it is beside the
@@ -144,8 +163,7 @@ impl Catalog {
     }
 
     /// What tells the catalog that now serves `name` from any clone at its address, if its kind shows that.
-    /// It may change with a restart, so it is only for comparing two processes at one moment.
-    pub async fn instance(&self, name: &TableName) -> Result<Option<String>> {
+    pub async fn instance(&self, name: &TableName) -> Result<Option<Instance>> {
         limited(self.loader.backend.instance(name), Error::Catalog).await
     }
 
@@ -257,8 +275,8 @@ impl Catalog {
     }
 
     /// Applies `updates` to the table as it is now, provided that it is still the same table and
-    /// meets `requirements`. Fails with [`Error::Conflict`] if not, with [`Error::Denied`] if the
-    /// catalog takes no such commit from us or it has a [risk](Table::risk_of_commits), and
+    /// meets `requirements`. Fails with [`Error::Conflict`] if not, with [`Error::Denied`] if it is not
+    /// [permitted](Self::permitting), has a [risk](Table::risk_of_commits) or is refused by the catalog, and
     /// with [`Error::CommitUnknown`] if there is no telling.
     pub async fn commit(
         &self,
@@ -266,8 +284,9 @@ impl Catalog {
         mut requirements: Vec<TableRequirement>,
         updates: Vec<TableUpdate>,
     ) -> Result<Table> {
-        if let Some(risk) = self.risk_of_a_commit(table).await? {
-            return Err(Error::Denied(risk.to_string()));
+        let risk = || table.risk_of_commits.map(|risk| risk.to_string());
+        if let Some(objection) = (self.permit)(table).or_else(risk) {
+            return Err(Error::Denied(objection));
         }
         requirements.push(TableRequirement::UuidMatch { uuid: table.metadata.uuid() });
         let name = &table.name;
@@ -280,20 +299,6 @@ impl Catalog {
             false => limited(commit, Error::CommitUnknown).await,
         };
         self.discovery.remember(name, loaded?).await
-    }
-
-    /// An indexer looks for old writers by itself, where that does not delay its commit.
-    async fn risk_of_a_commit(&self, table: &Table) -> Result<Option<Risk>> {
-        if table.risk_of_commits.is_none() && self.is_command && table.fears_old_trino {
-            let snapshots = || table.metadata.snapshots();
-            let mut new: Vec<_> = snapshots().cloned().collect();
-            new.retain(|it| !self.cleared.lock().contains(&it.snapshot_id()));
-            if table.shows_old_java(new).await? {
-                return Ok(Some(Risk::OldTrino));
-            }
-            self.cleared.lock().extend(snapshots().map(|it| it.snapshot_id()));
-        }
-        Ok(table.risk_of_commits)
     }
 
     /// `table`, or another state of it, such that no writer can still overwrite the commits that it shows.

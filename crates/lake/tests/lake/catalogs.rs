@@ -115,7 +115,7 @@ async fn outside_catalogs_conform() {
         let properties = vec![("risk-late-commits".into(), "true".into())];
         let config =
             CatalogConfig { create: true, is_command, properties, ..CatalogConfig::new(uri) };
-        conforms(&Catalog::connect(&config).await.unwrap(), inner).await;
+        conforms(&Catalog::connect(&config).await.unwrap().for_writer(), inner).await;
     }
 }
 
@@ -155,7 +155,7 @@ async fn sql_catalogs(folder: &tempfile::TempDir) -> Vec<Catalog> {
     let mut catalogs = vec![sqlite(folder).await];
     if let Ok(uri) = std::env::var("LAKEPIN_TEST_POSTGRES") {
         let config = CatalogConfig { create: true, ..CatalogConfig::new(uri) };
-        catalogs.push(Catalog::connect(&config).await.unwrap());
+        catalogs.push(Catalog::connect(&config).await.unwrap().for_writer());
     }
     catalogs
 }
@@ -258,7 +258,7 @@ async fn a_metadata_file_lies_where_the_table_says_and_is_encrypted_as_it_says()
         properties: s3_settings(&s3, "key").into_iter().collect(),
         ..CatalogConfig::new(format!("sqlite:///{}/catalog.db", folder.path().display()))
     };
-    let catalog = Catalog::connect(&config).await.unwrap();
+    let catalog = Catalog::connect(&config).await.unwrap().for_writer();
     for (kind, sent) in [("kms", Some("aws:kms")), ("custom", None)] {
         let mut creation = creation("s3://lake/frames".into());
         let properties = [("s3.sse.type", kind), ("write.metadata.path", "notes/")];

@@ -51,7 +51,7 @@ async fn lake(config: CatalogConfig, properties: &[(&str, &str)]) -> Lake {
         create: true,
         ..config
     };
-    let catalog = Catalog::connect(&config).await.unwrap();
+    let catalog = Catalog::connect(&config).await.unwrap().for_writer();
     let (name, creation) = ("db.t".parse().unwrap(), creation("s3://lake/db/t".into()));
     let table = catalog.create_table(&name, creation).await.unwrap();
     let updates = properties.iter().map(|(key, value)| set(key, value)).collect();

@@ -40,7 +40,7 @@ async fn racing_commits_lose_nothing_on_either_side() {
             .unwrap();
         let mut said = BufReader::new(writer.stdout.take().unwrap()).lines();
         assert_eq!(said.next_line().await.unwrap().unwrap(), "ready");
-        let catalog = Catalog::connect(&CatalogConfig::new(uri)).await.unwrap();
+        let catalog = Catalog::connect(&CatalogConfig::new(uri)).await.unwrap().for_writer();
         let name = catalog.list_tables().await.unwrap().pop().unwrap();
         let (mut commits, mut appended) = (0, pin!(said.next_line()));
         while tokio::time::timeout(Duration::from_millis(40), &mut appended).await.is_err() {
@@ -86,7 +86,7 @@ async fn partition_values_are_read_whatever_their_name_and_type() {
     let arguments = ["-c", include_str!("pyiceberg_partitions.py"), &uri, &warehouse];
     assert!(Command::new(python).args(arguments).status().await.unwrap().success());
 
-    let catalog = Catalog::connect(&CatalogConfig::new(uri)).await.unwrap();
+    let catalog = Catalog::connect(&CatalogConfig::new(uri)).await.unwrap().for_writer();
     let mut found = Vec::new();
     for name in catalog.list_tables().await.unwrap() {
         let table = catalog.load(&name).await.unwrap();

@@ -280,7 +280,7 @@ async fn start() -> (Arc<Mutex<Server>>, CatalogConfig) {
 
 async fn with_table() -> (Arc<Mutex<Server>>, Catalog, Table) {
     let (server, config) = start().await;
-    let catalog = Catalog::connect(&config).await.unwrap();
+    let catalog = Catalog::connect(&config).await.unwrap().for_writer();
     let name = TableName { namespace: vec!["a b".into(), "c/d".into()], name: "100%?+;".into() };
     let table = catalog.create_table(&name, creation("s3://lake/frames".into())).await.unwrap();
     (server, catalog, table)
@@ -288,7 +288,7 @@ async fn with_table() -> (Arc<Mutex<Server>>, Catalog, Table) {
 
 #[tokio::test]
 async fn rest_conforms() {
-    conforms(&Catalog::connect(&start().await.1).await.unwrap(), "inner.clips").await;
+    conforms(&Catalog::connect(&start().await.1).await.unwrap().for_writer(), "inner.clips").await;
 }
 
 #[tokio::test]
@@ -312,7 +312,7 @@ async fn skip(seconds: u64) {
 async fn a_token_that_cannot_be_renewed_serves_until_it_expires() {
     let (server, config) = start().await;
     server.lock().token_life_s = Some(10_000);
-    let catalog = Catalog::connect(&config).await.unwrap();
+    let catalog = Catalog::connect(&config).await.unwrap().for_writer();
     catalog.list_tables().await.unwrap();
     server.lock().issues_no_tokens = true;
     skip(8_001).await;
@@ -336,9 +336,10 @@ async fn the_default_scope_suits_polaris_too_and_a_given_one_is_kept() {
 #[tokio::test]
 async fn a_commit_bears_the_latest_token_of_its_table() {
     let (server, config) = start().await;
-    let (name, creator) = ("db.t".parse().unwrap(), Catalog::connect(&config).await.unwrap());
+    let (name, creator) =
+        ("db.t".parse().unwrap(), Catalog::connect(&config).await.unwrap().for_writer());
     creator.create_table(&name, creation("s3://lake/frames".into())).await.unwrap();
-    let catalog = Catalog::connect(&config).await.unwrap();
+    let catalog = Catalog::connect(&config).await.unwrap().for_writer();
     for token in ["first", "second"] {
         server.lock().table_config.insert("token".into(), token.into());
         let table = catalog.load(&name).await.unwrap();
@@ -436,11 +437,11 @@ async fn many_tables(
     name: fn(usize) -> String,
 ) -> (Arc<Mutex<Server>>, Catalog, Catalog, Vec<Table>) {
     let (server, config) = start().await;
-    let (writer, mut tables) = (Catalog::connect(&config).await.unwrap(), Vec::new());
+    let (writer, mut tables) = (Catalog::connect(&config).await.unwrap().for_writer(), Vec::new());
     for name in (0..100).map(|number| name(number).parse().unwrap()) {
         tables.push(writer.create_table(&name, creation("s3://lake/frames".into())).await.unwrap());
     }
-    (server, writer, Catalog::connect(&config).await.unwrap(), tables)
+    (server, writer, Catalog::connect(&config).await.unwrap().for_writer(), tables)
 }
 
 #[tokio::test]
@@ -464,13 +465,13 @@ async fn markers_show_new_indexes_without_a_listing_of_the_catalog() {
 #[tokio::test]
 async fn new_markers_among_many_tables_are_read_first() {
     let (folder, (_server, config)) = (tempfile::tempdir().unwrap(), start().await);
-    let (writer, mut tables) = (Catalog::connect(&config).await.unwrap(), Vec::new());
+    let (writer, mut tables) = (Catalog::connect(&config).await.unwrap().for_writer(), Vec::new());
     for number in 0..80 {
         let creation = creation(format!("{}/t{number}", folder.path().display()));
         let name = format!("db.t{number:03}").parse().unwrap();
         tables.push(writer.create_table(&name, creation).await.unwrap());
     }
-    let catalog = Catalog::connect(&config).await.unwrap();
+    let catalog = Catalog::connect(&config).await.unwrap().for_writer();
     let look = async || catalog.indexed_tables("mark", Duration::from_secs(3600)).await.unwrap();
     assert_eq!(look().await, []);
     std::fs::create_dir(folder.path().join("_lakepin")).unwrap();
@@ -571,14 +572,14 @@ impl Guarded {
 
     async fn start_with(set_faults: impl FnOnce(&mut Server)) -> Self {
         let (server, config) = start().await;
-        let writer = Catalog::connect(&config).await.unwrap();
+        let writer = Catalog::connect(&config).await.unwrap().for_writer();
         for name in ["arms.t", "people.pay"].map(|name| name.parse().unwrap()) {
             writer.create_table(&name, creation("s3://lake/frames".into())).await.unwrap();
         }
         set_faults(&mut server.lock());
         let readers: Readers = Arc::new(|a: &TableName, b: &TableName| a.namespace == b.namespace);
         let config = CatalogConfig { readers: Some(readers), ..config };
-        let catalog = Catalog::connect(&config).await.unwrap();
+        let catalog = Catalog::connect(&config).await.unwrap().for_writer();
         let table = catalog.load(&"arms.t".parse().unwrap()).await.unwrap();
         catalog.learn_homes("mark").await.unwrap();
         Self { server, catalog, table }

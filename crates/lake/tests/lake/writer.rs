@@ -38,7 +38,10 @@ pub fn creation(location: String) -> TableCreation {
 
 pub async fn sqlite(folder: &TempDir) -> Catalog {
     let uri = format!("sqlite:///{}/catalog.db", folder.path().display());
-    Catalog::connect(&CatalogConfig { create: true, ..CatalogConfig::new(uri) }).await.unwrap()
+    Catalog::connect(&CatalogConfig { create: true, ..CatalogConfig::new(uri) })
+        .await
+        .unwrap()
+        .for_writer()
 }
 
 pub struct Writer {

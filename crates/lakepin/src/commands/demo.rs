@@ -99,7 +99,9 @@ impl Demo {
         self.child("writer", &format!("{write} --rows {rows}"))?.announcement().await?;
 
         announce(format_args!("Indexing them, and starting {QUERY_NODES} query nodes"));
-        self.child("index", &format!("index create {TABLE} {COLUMNS}"))?.announcement().await?;
+        self.child("index", &format!("index create {TABLE} {COLUMNS} --commits"))?
+            .announcement()
+            .await?;
         self.keep("indexer", "indexer")?.announcement().await?;
         let listener = tokio::net::TcpListener::bind(ANY_PORT).await?;
         let encoder = format!("{TABLE}:embedding=http://{}", listener.local_addr()?);

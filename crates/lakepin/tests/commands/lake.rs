@@ -33,6 +33,7 @@ impl Lake {
             "--vector=embedding",
             "--text=notes",
             "--filter=frame_id,model",
+            "--commits",
             "--wait",
         ]);
         lake

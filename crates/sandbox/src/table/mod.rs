@@ -50,7 +50,7 @@ pub struct GeneratedTable {
 
 impl GeneratedTable {
     pub async fn open(config: &CatalogConfig, name: &TableName) -> Result<Arc<Self>> {
-        let catalog = Catalog::connect(config).await?;
+        let catalog = Catalog::connect(config).await?.for_writer();
         Self::new(&catalog.load(name).await?, catalog)
     }
 
@@ -64,7 +64,8 @@ impl GeneratedTable {
         vectors: VectorModel,
         streams: NonZeroU64,
     ) -> Result<Arc<Self>> {
-        let catalog = Catalog::connect(&CatalogConfig { create: true, ..config.clone() }).await?;
+        let catalog =
+            Catalog::connect(&CatalogConfig { create: true, ..config.clone() }).await?.for_writer();
         let table = match catalog.load(name).await {
             Err(lakepin_lake::Error::NoSuchTable(_)) => {
                 let vectors = vectors.to_possible_value().expect("none is hidden");

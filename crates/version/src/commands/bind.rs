@@ -29,14 +29,12 @@ pub struct BindOptions {
     pub index: Option<ObjectId>,
     /// Whether the other addresses of the catalog stay bound.
     pub adds: bool,
-    /// Whether lakepin may commit to the table although that deletes its old metadata files.
-    pub allows_commits: bool,
     /// As [for a drop](crate::DropOptions::names_location), unless `index` is given.
     pub names_location: bool,
 }
 
-/// Binds an index to the table `name` at this catalog's address, and stamps the table. That undoes a
-/// drop, and rebuilds nothing. Returns the index as it was before.
+/// Binds an index to the table `name` at this catalog's address, and stamps the table if it may. That undoes
+/// a drop, and rebuilds nothing. Returns the index as it was before.
 pub async fn bind(
     catalog: &Catalog,
     name: &TableName,
@@ -67,10 +65,9 @@ pub async fn bind(
     let file = RegistryFile::beside(&table, &chosen.location);
     upgrade::store(catalog, &table, &file, Occasion::Bind(chosen.id)).await?;
     let generation = generation_of(&table, &chosen).await?;
-    let allows_commits = options.allows_commits || chosen.binding.has_consent(name, address);
     let mut planned = Registration::clone(&chosen);
     planned.bind(name.clone(), address, options.adds);
-    prepare(catalog, &table, &mut planned, allows_commits).await?;
+    prepare(catalog, &table, &mut planned).await?;
     let former = former_index(catalog, &table, chosen.id).await?;
     let (former, former_elsewhere) = match former {
         Some(it) if RegistryFile::beside(&table, &it.location).location() != file.location() => {
@@ -86,11 +83,10 @@ pub async fn bind(
             .map(Arc::unwrap_or_clone)
             .ok_or_else(|| Error::NotIndexed(name.clone().into()))?;
         index.bind(name.clone(), address, options.adds);
-        index.binding.allows_commits = allows_commits;
         index.binding.is_stamped = planned.binding.is_stamped;
         index.binding.waived_generation = generation;
         index.notes = index.notes.with_those_of(&inherited);
-        index.notes.has_had_old_trino |= planned.notes.has_had_old_trino;
+        index.notes.databases.extend(planned.notes.databases.clone());
         index.notes.homes.extend(planned.notes.homes.iter().cloned());
         if let Some(former) = &former {
             registry.supersede(former, index.id, address);

@@ -4,10 +4,11 @@ use std::sync::Arc;
 
 use lakepin_lake::{Catalog, Error as LakeError, Table, TableName};
 
-use crate::commands::bind::{BindOptions, bind, load_as_listed};
+use crate::commands::bind::load_as_listed;
+use crate::commands::choosing::{CommitChoice, choose_commits};
 use crate::commands::inheriting::inheritance;
 use crate::commands::purging::purge;
-use crate::commands::stamping::{attach, has_consent, prepare};
+use crate::commands::stamping::{attach, consenting, prepare};
 use crate::error::{Error, Result};
 use crate::index::Index;
 use crate::index::find::{Standing, indexes_of, twins_of};
@@ -19,6 +20,7 @@ use crate::storage::registry_file::RegistryFile;
 use crate::storage::store::IndexStore;
 use crate::storage::upgrade;
 use crate::storage::upgrade::Occasion;
+use crate::stored::consent::Consent;
 use crate::stored::definition::{Definition, IndexSpec};
 use crate::stored::registry::{Registration, Registry};
 use crate::witness::require_another_catalog;
@@ -26,7 +28,7 @@ use crate::witness::require_another_catalog;
 /// Declares the index of a table, for the indexers to build. Declaring the same one again is fine, and
 /// finishes a call that was interrupted.
 ///
-/// A table that deletes its old metadata files gets no commit unless the user `allows_commits`.
+/// The table gets no commit unless the user `allows_commits`.
 pub async fn create(
     catalog: &Catalog,
     name: &TableName,
@@ -40,7 +42,7 @@ pub async fn create(
 /// What [`create_with`] is asked for.
 #[derive(Debug, Clone, Copy, Default)]
 pub struct CreateOptions {
-    /// Whether lakepin may commit to the table although that deletes its old metadata files.
+    /// Whether lakepin may commit to the table.
     pub allows_commits: bool,
     /// Whether the catalog counts as a clone although no planner has witnessed that.
     pub needs_no_witness: bool,
@@ -51,24 +53,25 @@ pub async fn create_with(
     catalog: &Catalog,
     name: &TableName,
     spec: &IndexSpec,
-    CreateOptions { allows_commits, needs_no_witness }: CreateOptions,
+    options: CreateOptions,
 ) -> Result<Definition> {
+    let CreateOptions { allows_commits, needs_no_witness } = options;
     let table = load_as_listed(catalog, name).await?;
     let wanted = Definition::new(catalog, &table, spec)?;
+    let mut new = Registration::new(wanted.clone(), table.name.clone(), catalog.fingerprint());
+    new.binding.commits = Consent::of(allows_commits, &table);
     restore_registries(catalog, &table).await?;
     if let Standing::Owns(index) = Index::find(catalog, table.clone()).await? {
         let is_own = is_own(catalog, &index).await?;
         // At an address that is not bound, a clone may ask for a registry of its own.
         if is_own && (index.is_bound() || lies_as_wanted(catalog, index.latest(), &wanted)) {
-            return accept(catalog, &index, &wanted, allows_commits).await;
+            return accept(catalog, &index, &wanted, options).await;
         }
-        let would_commit = allows_commits || has_consent(catalog, &table, []);
-        if is_own && would_commit && index.registration.risk_of_commits(&table).is_none() {
-            require_another_catalog(catalog, &index, needs_no_witness).await?;
+        if is_own && let Ok(consenting) = consenting(catalog, &table, [&new]) {
+            require_another_catalog(&consenting, &index, needs_no_witness).await?;
         }
     }
-    let mut new = Registration::new(wanted, table.name.clone(), catalog.fingerprint());
-    prepare(catalog, &table, &mut new, allows_commits).await?;
+    prepare(catalog, &table, &mut new).await?;
     let file = RegistryFile::beside(&table, &new.location);
     upgrade::store(catalog, &table, &file, Occasion::Create).await?;
     if !new.binding.is_stamped {
@@ -120,7 +123,7 @@ async fn accept(
     catalog: &Catalog,
     index: &Index,
     wanted: &Definition,
-    allows_commits: bool,
+    CreateOptions { allows_commits, needs_no_witness }: CreateOptions,
 ) -> Result<Definition> {
     let Index { table, registration, .. } = index;
     let (name, binding) = (&table.name, &registration.binding);
@@ -128,20 +131,9 @@ async fn accept(
         return Err(Error::AlreadyIndexed(name.clone()));
     }
     let is_bound = index.is_bound() && binding.has_name(name);
-    if allows_commits && !(index.may_commit() && binding.allows_commits) {
-        if !is_bound {
-            return Err(Error::Invalid(format!(
-                "the index of {name} is bound to another name or catalog address: if this is its \
-                 table, run `lakepin index bind {name} --allow-commits`"
-            )));
-        }
-        let options = BindOptions {
-            index: Some(registration.id),
-            adds: true,
-            allows_commits,
-            names_location: false,
-        };
-        bind(catalog, name, options).await?;
+    if allows_commits && binding.commits.objection(table).is_some() {
+        let choice = CommitChoice { commits: true, removes_guard: false, needs_no_witness };
+        choose_commits(catalog, name, choice).await?;
     } else if index.is_bound() && !binding.is_stamped {
         index.leave_pointer(catalog).await;
     } else if is_bound

@@ -9,44 +9,52 @@ use crate::error::{Error, Result};
 use crate::index::Index;
 use crate::rules::lookup::Right;
 use crate::times::LEASE_LIFE;
-use crate::witness::{require_same_instance, require_witness};
+use crate::witness::{require_same_catalog, require_witness};
 
 const POLL: Duration = Duration::from_millis(500);
 
 /// Fails unless a command on its table may alter or drop `index`. Says whether a planner has
 /// [witnessed](crate::witness) that the table is no clone.
 ///
-/// A user who `needs_no_witness` gets past a planner that cannot tell, but not past one that misses our commit.
+/// A user who `needs_no_witness` gets past any doubt, but not past a planner that misses our commit.
 pub(crate) async fn require_decision(
     catalog: &Catalog,
     index: &Index,
     needs_no_witness: bool,
 ) -> Result<bool> {
-    let is_witnessed = require_right(catalog, index).await?;
-    if !is_witnessed && !needs_no_witness {
-        index.store_upgrade(catalog).await?;
-        require_same_instance(catalog, index).await?;
+    require_right(catalog, index).await?;
+    if index.has_stale_traces() {
+        let name = &index.table.name;
+        return Err(Error::Invalid(format!(
+            "{name} still records its index, but lakepin makes no commits that would keep that up to \
+             date: first run `lakepin index commits {name} on` or `off`"
+        )));
     }
-    Ok(is_witnessed)
+    index.store_upgrade(catalog).await?;
+    // A planner may have recorded a rename meanwhile, and the consent holds only from then on.
+    let now = match index.registration.binding.has_name(&index.table.name) {
+        true => index.clone(),
+        false => Index::load(catalog, &index.table.name).await?,
+    };
+    if now.may_commit() && require_witness(&now.registration.consenting(catalog), &now).await? {
+        return Ok(true);
+    }
+    Ok(!needs_no_witness && require_same_catalog(catalog, &now).await?)
 }
 
-/// Says whether a planner has seen a commit of ours.
-async fn require_right(catalog: &Catalog, index: &Index) -> Result<bool> {
+/// Fails unless the [rules](crate::rules::lookup) let a command on its table decide about `index`.
+pub(crate) async fn require_right(catalog: &Catalog, index: &Index) -> Result<()> {
     let (name, bound) = (&index.table.name, index.registration.binding.name.as_ref());
     let bind = format!("`lakepin index bind {name}`");
     Err(Error::Invalid(match index.right(catalog).await? {
-        right if right.may_decide() && !index.may_commit() => {
+        right if right.may_decide() => {
             if bound == Some(name) || is_rename_seen(catalog, index).await? {
-                return Ok(false);
+                return Ok(());
             }
             format!(
                 "the indexers of {name} do not see that it was renamed, so this catalog may be a clone \
                  of theirs: if it is not, run {bind}"
             )
-        }
-        right if right.may_decide() => {
-            index.store_upgrade(catalog).await?;
-            return require_witness(catalog, index).await;
         }
         Right::Search | Right::Borrow => format!(
             "{name} may be a copy, since its index is bound to {}: if the index is its own, run {bind}",

@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep};
 use crate::commands::deciding::require_decision;
 use crate::commands::purging::purge_all;
 use crate::commands::stamping::{
-    has_consent, has_traces, reloaded, remove_last_guard, stamp_stays, strip,
+    Parting, consenting, has_traces, ordered, reloaded, remove_last_guard, stamp_stays, strip,
 };
 use crate::error::{Error, Result};
 use crate::index::Index;
@@ -22,6 +22,7 @@ use crate::metadata::tags::{kept, last_guard};
 use crate::rules::properties;
 use crate::stored::registry::{Life, Registration};
 use crate::times::{LEASE_LIFE, wall_clock_ms};
+use crate::witness::instance_of;
 
 /// Running indexers and nodes learn of a drop within this time, and use its files until then.
 const DROP_NOTICE: Duration = Duration::from_secs(2);
@@ -50,8 +51,8 @@ pub struct Dropped {
     pub leaves_traces: bool,
 }
 
-/// Drops the index of the table `name`, and removes its properties and tags, but for a last guard. A copy
-/// of a table loses only those that it has inherited. If the call is interrupted, another finishes it.
+/// Drops the index of the table `name`, and removes its properties and tags, but for a last guard.
+/// If the call is interrupted, another finishes it.
 ///
 /// A purge takes the index that this call drops, or else the one that was dropped last. It leaves one
 /// that an indexer holds on to, or whose drop may have been a clone's.
@@ -115,23 +116,27 @@ pub async fn drop_index(
         // An earlier call has made the decision.
         Standing::Unindexed => !dropped.is_empty() && (purges || has_leftovers),
     };
-    let may_commit = !is_another
-        && has_consent(catalog, &table, dropped.iter().filter(|_| is_own).map(|it| &**it));
     if !is_own && !has_leftovers {
         return Err(Error::NotIndexed(table.name.into()));
-    } else if !is_own && !may_commit {
-        return Err(stamp_stays(&table, [], "turn that property off first"));
+    } else if !is_own && has_traces(&table) {
+        return Err(stamp_stays(&table));
     }
+    let consenting = consenting(catalog, &table, dropped.iter().map(|it| &**it)).ok();
     let clear = async || {
-        strip(catalog, &table, stamp).await?;
-        if removes_guard { remove_last_guard(catalog, &table).await } else { Ok(()) }
+        if let Some(consenting) = &consenting {
+            strip(consenting, &table, stamp, Parting::Tidy).await?;
+        }
+        if removes_guard {
+            remove_last_guard(&ordered(catalog, is_own), &table).await?;
+        }
+        Ok(consenting.is_some() || !has_traces(&table))
     };
-    let unstamp = async || match may_commit {
-        true => match clear().await {
+    let unstamp = async || match is_another {
+        true => Ok(true),
+        false => match clear().await {
             Err(Error::Lake(LakeError::Denied(_))) if is_own => Ok(false),
-            outcome => outcome.map(|()| true),
+            outcome => outcome,
         },
-        false => Ok(is_another || !has_leftovers),
     };
     let leaves_traces = !unstamp().await?;
     let may_go =
@@ -171,6 +176,7 @@ async fn decide_on_drop(catalog: &Catalog, index: &Index, options: DropOptions) 
     let earlier = indexes_of(catalog, &index.table).await?;
     let ends = earlier.iter().filter_map(|it| it.ended_at_ms()).map(|it| it.saturating_add(1));
     let life = Life::Dropped { at_ms: ends.fold(wall_clock_ms(), i64::max) };
+    let dropped_in = instance_of(catalog, &index.table).await;
     let checked = index.registration.notes.kept_names();
     let end = |stored: &mut Registration| {
         // A `keep` is confirmed in the registry, so either it fails or this does.
@@ -181,6 +187,7 @@ async fn decide_on_drop(catalog: &Catalog, index: &Index, options: DropOptions) 
         stored.binding.is_stamped &= stamp == Some(stored.id);
         stored.end(life);
         stored.is_unwitnessed = !is_witnessed;
+        stored.dropped_in.clone_from(&dropped_in);
         Ok(())
     };
     match index.decide(catalog, end).await {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use itertools::Itertools;
 use lakepin_lake::{Catalog, Table};
 
-use crate::commands::stamping::{has_consent, reloaded, takes_commits};
+use crate::commands::stamping::{consenting, reloaded, takes_commits};
 use crate::error::Result;
 use crate::index::Index;
 use crate::index::find::{Standing, indexes_of};
@@ -33,7 +33,7 @@ pub(crate) async fn inheritance(
     };
     let mut present = kept(table);
     if !present.is_empty()
-        && [heir, planned].into_iter().all(|it| has_consent(catalog, table, [it]))
+        && [heir, planned].into_iter().all(|it| consenting(catalog, table, [it]).is_ok())
         && indexes_of(catalog, table).await?.iter().all(|it| it.id == heir.id)
         && let Some(then) = unindexed_since(table).await?
     {
@@ -42,7 +42,9 @@ pub(crate) async fn inheritance(
         let may_be_older =
             |tag: &KeptTag| !is_first && then.snapshot_by_id(tag.snapshot_id).is_some();
         // The index serves once it is registered, so the denial of its stamp would come too late.
-        if !present.iter().all(may_be_older) && takes_commits(catalog, table).await? {
+        if !present.iter().all(may_be_older)
+            && takes_commits(&planned.consenting(catalog), table).await?
+        {
             present.retain(may_be_older);
         }
     }

@@ -4,21 +4,19 @@ use std::sync::Arc;
 
 use iceberg::TableUpdate;
 use iceberg::spec::MAIN_BRANCH;
-use lakepin_lake::{Catalog, Error as LakeError, Table};
+use lakepin_lake::{Catalog, Table};
 
-use crate::commands::stamping::{has_consent, is_worth_another_try, no_consent, reloaded};
-use crate::commits::{endless_tag, unmoved, upgrades};
+use crate::commands::stamping::{consenting, is_worth_another_try, reloaded};
+use crate::commits::{endless_tag, last_pair, unmoved, upgrades};
 use crate::error::{Error, Result};
 use crate::index::Index;
 use crate::index::find::{Standing, indexes_of};
-use crate::index::old_writers::OldWriters;
 use crate::index::resolution::{Resolution, WantedSnapshot};
 use crate::index::resolve::resolve;
 use crate::index::tags::TagReader;
-use crate::metadata::gaps::is_a_new_head;
 use crate::metadata::mark::TagMark;
 use crate::metadata::tags::{
-    OwnTag, is_our_name, kept, last_guard, last_post, may_tag, new_anchor, new_last_guard, tags,
+    OwnTag, is_our_name, kept, last_guard, last_post, may_tag, new_anchor, tags,
 };
 use crate::rules::properties;
 use crate::stored::log::versions::Versions;
@@ -45,13 +43,13 @@ pub async fn keep(
     };
     let index = match (Index::load(catalog, &table.name).await, named(table)) {
         (Err(Error::NotIndexed(_)), Some(named)) => {
-            require_consent(catalog, table, None).await?;
+            let catalog = &require_consent(catalog, table, None).await?;
             return set_tag(catalog, table, None, name, named, None).await.map(|_| named);
         }
         (index, _) => index?,
     };
     let table = &index.table;
-    require_consent(catalog, table, Some(&index)).await?;
+    let catalog = &require_consent(catalog, table, Some(&index)).await?;
     let snapshot_id = match named(table) {
         Some(named) => named,
         None => servable(&index, meant_by(&index, name, snapshot_id)?).await?,
@@ -64,25 +62,10 @@ pub async fn keep(
     let mark = note.and_then(|it| it.mark);
     owe(&mut noted, name, mark.map(|mark| (snapshot_id, mark)));
     let record = index.may_commit().then_some(&noted);
-    let tagged = set_tag(catalog, table, record, name, snapshot_id, mark).await;
-    let tagged = noting_old_writers(catalog, Some(&index), tagged).await?;
+    let tagged = set_tag(catalog, table, record, name, snapshot_id, mark).await?;
     let is_new = mark_in(table, name) != mark_in(&tagged, name);
     confirm(catalog, &index, &tagged, is_new, name, snapshot_id, mark).await?;
     Ok(snapshot_id)
-}
-
-/// Passes on the `outcome` of a commit. If an old writer stood in its way, the `index` remembers that one.
-async fn noting_old_writers(
-    catalog: &Catalog,
-    index: Option<&Index>,
-    outcome: Result<Table>,
-) -> Result<Table> {
-    if let (Some(index), Err(Error::Lake(LakeError::Denied(_)))) = (index, &outcome)
-        && let Err(error) = OldWriters::default().show(catalog, index).await
-    {
-        tracing::debug!(%error, "cannot note an old writer");
-    }
-    outcome
 }
 
 /// Notes that the tag `name`, which the table has had when it was `tagged`, is owed to the user. Unless
@@ -205,18 +188,16 @@ fn mark_in(table: &Table, name: &str) -> Option<TagMark> {
 }
 
 /// Without an `index`, the consent of a dropped one counts.
-async fn require_consent(catalog: &Catalog, table: &Table, index: Option<&Index>) -> Result<()> {
-    let (indexes, remedy) = match index {
-        Some(index) => (
-            vec![index.registration.clone()],
-            format!("if none does, run `lakepin index bind {} --allow-commits`", table.name),
-        ),
-        None => (indexes_of(catalog, table).await?, "change the tag with an engine".to_owned()),
+async fn require_consent(
+    catalog: &Catalog,
+    table: &Table,
+    index: Option<&Index>,
+) -> Result<Catalog> {
+    let indexes = match index {
+        Some(index) => vec![index.registration.clone()],
+        None => indexes_of(catalog, table).await?,
     };
-    let is_allowed = has_consent(catalog, table, indexes.iter().map(|index| &**index));
-    is_allowed
-        .then_some(())
-        .ok_or_else(|| no_consent(table, indexes.iter().map(|index| &**index), remedy))
+    consenting(catalog, table, indexes.iter().map(|index| &**index))
 }
 
 /// Fails if [`keep`] would find that `name` is taken, or that it may not commit. It changes nothing.
@@ -315,15 +296,13 @@ pub async fn release(catalog: &Catalog, table: &Table, name: &str) -> Result<i64
     };
     let mut after = None;
     if tagged.is_some() {
-        require_consent(catalog, table, index.as_ref()).await?;
+        let catalog = &require_consent(catalog, table, index.as_ref()).await?;
         if let Some(index) = index.as_ref().filter(|_| noted.is_some()) {
             // Earlier indexers can make this fail, and a release that is refused must leave the tag.
             index.store_upgrade(catalog).await?;
         }
         // The name is owed for as long as its tag may be there.
-        let untagged = remove_tag(catalog, table, name).await;
-        let owing = index.as_ref().filter(|_| noted.is_some());
-        after = Some(noting_old_writers(catalog, owing, untagged).await?);
+        after = Some(remove_tag(catalog, table, name).await?);
     }
     if let Some(index) = index.as_ref().filter(|_| noted.is_some()) {
         let forgive = |stored: &mut Registration| {
@@ -368,14 +347,7 @@ async fn remove_tag(catalog: &Catalog, table: &Table, name: &str) -> Result<Tabl
         } else if tags(&now).iter().all(|tag| tag.expires_at_ms.is_some())
             && let Some(post) = last_post(&now, |it| it == name || is_our_name(it))
         {
-            // Where the head may be a running expiry's victim, the guard takes the tag's own snapshot.
-            let is_safe = now.metadata.current_snapshot().is_none() || is_a_new_head(&now, post);
-            let asserts = !catalog.has_races() && is_safe && tries == 1;
-            requirements.extend(asserts.then(|| unmoved(&now, MAIN_BRANCH)));
-            let moves = asserts || catalog.has_races();
-            let post = if moves { post } else { table.refs[name].snapshot_id };
-            updates.push(new_last_guard(post));
-            updates.extend(anchor(post));
+            updates.extend(last_pair(post));
         }
         match catalog.commit(table, requirements, updates).await {
             Err(error) if is_worth_another_try(&error, tries) => {}

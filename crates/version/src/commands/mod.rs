@@ -1,7 +1,8 @@
-//! What users decide: create, alter, bind, drop and keep.
+//! What users decide: create, alter, bind, commits, drop and keep.
 
 pub(crate) mod alter;
 pub(crate) mod bind;
+pub(crate) mod choosing;
 pub(crate) mod create;
 pub(crate) mod deciding;
 pub(crate) mod dropping;

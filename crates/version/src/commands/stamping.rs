@@ -1,26 +1,26 @@
-//! The commits by which commands bring a table in line with the registry, and the consent to them.
+//! The commits by which commands bring a table in line with the registry.
 //!
 //! The registry is always written first. If a commit then fails or lands late, the decision holds.
 
 use std::time::Duration;
 
 use iceberg::TableUpdate;
-use lakepin_lake::{Catalog, Error as LakeError, Risk, Table};
+use lakepin_lake::{Catalog, Error as LakeError, Table};
 
-use crate::commits::{commit_guarded, erase, unmoved};
+use crate::commits::{commit_guarded, erase, last_pair, retire, unmoved};
 use crate::error::{Error, Result};
 use crate::index::Index;
-use crate::index::find::{Standing, indexes_of};
-use crate::index::past::has_had_old_trino;
-use crate::metadata::gaps::{SAFE_REMOVAL, leaves_a_gap};
+use crate::index::find::Standing;
+use crate::metadata::gaps::leaves_a_gap;
 use crate::metadata::tags::{
-    OwnTag, guard_post, guarded_index, is_our_name, last_guard, last_post, may_tag, new_anchor,
-    new_guard, new_last_guard, tags,
+    OwnTag, guard_post, guarded_index, is_our_name, last_guard, last_post, may_tag, new_guard, tags,
 };
 use crate::rules::properties;
 use crate::storage::registries::registries_of;
 use crate::storage::registry_file::RegistryFile;
+use crate::stored::consent::Withheld;
 use crate::stored::registry::{Registration, Registry};
+use crate::witness::{instance_of, note_database};
 
 /// How often a commit is tried before its caller hears of the failure.
 const MAX_TRIES: u32 = 6;
@@ -33,93 +33,43 @@ pub(crate) fn is_worth_another_try(error: &LakeError, tries: u32) -> bool {
     matches!(error, LakeError::Conflict(_) | LakeError::CommitUnknown(_)) && tries < MAX_TRIES
 }
 
-/// Whether `table` needs no consent to commits, or has it through one of its `indexes`.
-pub(crate) fn has_consent<'a>(
+/// `catalog`, with the commits to `table` that one of its `indexes` allows. Fails if none does.
+pub(crate) fn consenting<'a>(
     catalog: &Catalog,
     table: &Table,
-    indexes: impl IntoIterator<Item = &'a Registration> + Clone,
-) -> bool {
-    let consents = |it: &Registration| it.binding.has_consent(&table.name, catalog.fingerprint());
-    risk_of_commits(table, indexes.clone()).is_none()
-        && (!table.deletes_metadata_files() || indexes.into_iter().any(consents))
-}
-
-fn risk_of_commits<'a>(
-    table: &Table,
     indexes: impl IntoIterator<Item = &'a Registration>,
-) -> Option<Risk> {
-    indexes.into_iter().find_map(|it| it.risk_of_commits(table)).or(table.risk_of_commits)
-}
-
-/// The refusal of a commit that lacks the consent.
-pub(crate) fn no_consent<'a>(
-    table: &Table,
-    indexes: impl IntoIterator<Item = &'a Registration>,
-    remedy: impl std::fmt::Display,
-) -> Error {
-    if let Some(risk) = risk_of_commits(table, indexes) {
-        return Error::Invalid(format!("lakepin makes no commits to {}, since {risk}", table.name));
-    }
-    Error::Invalid(format!(
-        "{} has write.metadata.delete-after-commit.enabled, so a commit could cost a table that \
-         shares its metadata files one of them: {remedy}",
-        table.name
-    ))
-}
-
-/// The same for a commit that would rid `table` of another index's stamp, which an engine can do too.
-pub(crate) fn stamp_stays<'a>(
-    table: &Table,
-    indexes: impl IntoIterator<Item = &'a Registration>,
-    remedy: &str,
-) -> Error {
-    match risk_of_commits(table, indexes).filter(|_| !table.deletes_metadata_files()) {
-        Some(risk) => Error::Invalid(format!(
-            "{} names another index: if it is a copy or a clone, first remove its properties and tags \
-             whose names start with lakepin, with an engine. lakepin makes no commits to it, since {}. \
-             If it has such tags, {SAFE_REMOVAL}",
-            table.name,
-            risk.cause()
-        )),
-        None => no_consent(table, [], remedy),
-    }
-}
-
-/// Whether a commit to `table` would run [`Risk::OldTrino`], by its metadata log, its manifest lists or the
-/// notes of its indexes.
-pub async fn fears_a_past_writer(catalog: &Catalog, table: &Table) -> Result<bool> {
-    if !table.fears_old_trino {
-        return Ok(false);
-    }
-    let indexes = indexes_of(catalog, table).await?;
-    let is_own = |index: &Registration| {
-        index.binding.has_had(&table.name) && index.binding.has_address(catalog.fingerprint())
-    };
-    let end_of = |index: &Registration| index.ended_at_ms().unwrap_or(i64::MAX);
-    let last_end = indexes.iter().filter(|it| is_own(it)).map(|it| end_of(it)).max();
-    for index in indexes.iter().filter(|it| it.notes.has_had_old_trino) {
-        // Any other may have been this table's under another name, and have passed its note to none.
-        let is_a_copys = match last_end.filter(|_| !is_own(index)) {
-            Some(last_end) => {
-                end_of(index) < last_end || serves_a_twin(catalog, table, index).await
-            }
-            None => false,
-        };
-        if !is_a_copys {
-            return Ok(true);
+) -> Result<Catalog> {
+    let mut withheld = Withheld::NoConsent;
+    for index in indexes {
+        match index.objection_to_commits(table, catalog.fingerprint()) {
+            Some(objection) => withheld = objection,
+            None => return Ok(index.consenting(catalog)),
         }
     }
-    Ok(has_had_old_trino(table).await?
-        || table.shows_old_java(table.metadata.snapshots().cloned().collect()).await?)
+    Err(Error::Invalid(withheld.explain(table)))
 }
 
-/// Whether `index` is known to belong to another table that exists beside this one.
-async fn serves_a_twin(catalog: &Catalog, table: &Table, index: &Registration) -> bool {
-    let Some(name) = index.binding.name.as_ref().filter(|_| !index.binding.has_had(&table.name))
-    else {
-        return false;
-    };
-    catalog.load(name).await.is_ok_and(|it| it.metadata.uuid() == table.metadata.uuid())
+/// `catalog`, for the one commit by which the operator has lakepin take its traces out of a table. Unless
+/// the table `is_own`, it may be a copy, whose commits can cost its original a metadata file.
+pub(crate) fn ordered(catalog: &Catalog, is_own: bool) -> Catalog {
+    catalog.permitting(move |table| {
+        (table.deletes_metadata_files() && !is_own).then(|| {
+            format!(
+                "{} has write.metadata.delete-after-commit.enabled, so a commit could cost a table \
+                 that shares its metadata files one of them: turn that property off first",
+                table.name
+            )
+        })
+    })
+}
+
+/// The refusal of a command that the stamp of another index stands in the way of.
+pub(crate) fn stamp_stays(Table { name, .. }: &Table) -> Error {
+    Error::Invalid(format!(
+        "{name} has the properties or tags of another index, which only a commit can remove. If it is \
+         a copy, `lakepin index commits {name} off` makes that commit. In a clone of the catalog, use an \
+         engine, or give the clone its index with `index create --commits`"
+    ))
 }
 
 /// Settles whether `index`, which has just been bound to `table`, will be stamped. Fails if it cannot
@@ -128,13 +78,12 @@ pub(crate) async fn prepare(
     catalog: &Catalog,
     table: &Table,
     index: &mut Registration,
-    allows_commits: bool,
 ) -> Result<()> {
     index.notes.homes.insert(table.metadata.location().to_owned());
-    index.notes.has_had_old_trino |= fears_a_past_writer(catalog, table).await?;
-    index.binding.allows_commits = allows_commits;
+    note_database(&mut index.notes, catalog, instance_of(catalog, table).await);
     let stamp = properties::stamp(table);
-    index.binding.is_stamped = has_consent(catalog, table, [&*index]) || stamp == Some(index.id);
+    index.binding.is_stamped =
+        consenting(catalog, table, [&*index]).is_ok() || stamp == Some(index.id);
     let Some(stamp) = stamp.filter(|_| !index.binding.is_stamped) else { return Ok(()) };
     let registries = registries_of(catalog, table).await?;
     let counts_in = |registry: &Registry| {
@@ -142,9 +91,7 @@ pub(crate) async fn prepare(
         stamped.is_some_and(|it| it.binding.has_valid_stamp_at(catalog.fingerprint()))
     };
     if registries.iter().any(|(_, registry)| counts_in(registry)) {
-        let remedy = "it names another index, which only a commit can change. Turn that property \
-                      off, or give --allow-commits if no table shares them";
-        return Err(stamp_stays(table, [&*index], remedy));
+        return Err(stamp_stays(table));
     }
     Ok(())
 }
@@ -152,7 +99,7 @@ pub(crate) async fn prepare(
 /// Stamps `table` for an `index` that was [prepared](prepare) and registered, or else registers that
 /// the catalog takes no commits. Says whether the index now serves the table.
 pub(crate) async fn attach(catalog: &Catalog, table: &Table, index: &Registration) -> Result<bool> {
-    if has_consent(catalog, table, [index])
+    if consenting(catalog, table, [index]).is_ok()
         && !unless_denied(|| stamp(catalog, table, index)).await?
         && properties::stamp(table) != Some(index.id)
     {
@@ -215,7 +162,7 @@ pub(crate) async fn stamp(
     table: &Table,
     index: &Registration,
 ) -> lakepin_lake::Result<()> {
-    let mut tries = 0;
+    let (catalog, mut tries) = (&index.consenting(catalog), 0);
     loop {
         tries += 1;
         let base = base_of_try(catalog, table, tries).await?;
@@ -265,18 +212,32 @@ fn has_properties(table: &Table) -> bool {
     table.metadata.properties().keys().any(|key| key.starts_with(properties::PREFIX))
 }
 
+/// What becomes of our tags when commits end.
+#[derive(Clone, Copy)]
+pub(crate) enum Parting {
+    /// The pins go, and the last guard takes the head. That is safe only with the consent.
+    Tidy,
+    /// Nothing moves or goes, which is safe beside any expiry.
+    InPlace,
+}
+
 /// Removes those, unless `table` has got the stamp of another index than `of` by now.
 pub(crate) async fn strip(
     catalog: &Catalog,
     table: &Table,
     of: Option<lakepin_blocks::ObjectId>,
+    parting: Parting,
 ) -> Result<()> {
     for tries in 1..=MAX_TRIES {
         let table = base_of_try(catalog, table, tries).await?;
         if !has_traces(&table) || properties::stamp(&table).is_some_and(|it| Some(it) != of) {
             return Ok(());
         }
-        match erase(catalog, &table).await {
+        let outcome = match parting {
+            Parting::Tidy => erase(catalog, &table).await,
+            Parting::InPlace => retire(catalog, &table).await,
+        };
+        match outcome {
             Err(error) if !is_worth_another_try(&error, tries) => return Err(error.into()),
             _ => {}
         }
@@ -284,7 +245,7 @@ pub(crate) async fn strip(
     Err(LakeError::Conflict("the index's properties keep coming back".into()).into())
 }
 
-/// Removes the [last guard](last_guard) of a table without an index, on which no expiry may be running. One
+/// Removes the [last guard](last_guard) and our other tags, while no expiry is running. One
 /// that a gap needs moves to the head instead, so that the next expiry can close the gap.
 pub(crate) async fn remove_last_guard(catalog: &Catalog, table: &Table) -> Result<()> {
     let mut tries = 0;
@@ -299,7 +260,7 @@ pub(crate) async fn remove_last_guard(catalog: &Catalog, table: &Table) -> Resul
         // The other tags may cover a gap, and a release of one may count on this guard.
         let tags = table.refs.iter().filter(|(_, it)| !it.is_branch());
         let requirements = tags.map(|(name, _)| unmoved(table, name)).collect();
-        let moved = post.filter(|_| has_gap).map(|id| [new_last_guard(id), new_anchor(id)]);
+        let moved = post.filter(|_| has_gap).map(last_pair);
         let updates = moved.into_iter().flatten().chain(ours.iter().map(OwnTag::removal)).collect();
         match catalog.commit(table, requirements, updates).await {
             Err(error) if is_worth_another_try(&error, tries) => {}

@@ -17,9 +17,10 @@ use crate::metadata::locations::homes_of;
 use crate::rules::lookup::{IndexLookup, Right, Traces, look_up};
 use crate::rules::properties;
 use crate::storage::registries::{Reach, RegistrySearch, RegistryView};
-use crate::storage::state_file::{StateContents, file_in};
+use crate::storage::state_file::{StateContents, copy_in, file_in};
 use crate::storage::store::IndexStore;
 use crate::stored::registry::{Life, Registration};
+use crate::stored::state::IndexState;
 
 const PARALLEL_LOADS: usize = 16;
 
@@ -105,7 +106,10 @@ impl Index {
             let old = old.filter(|it| it.generation >= registration.notes.least_generation);
             let stored = old.into_iter().chain(stored).max_by_key(|it| it.generation);
             let is_whole = stored.is_some();
-            let state = stored.unwrap_or_else(|| stand_in(registration.least_after_a_loss()));
+            let state = match stored {
+                Some(state) => state,
+                None => newer_copy(&store, stand_in(registration.least_after_a_loss())).await?,
+            };
             let known_since = Instant::now();
             return Ok(Standing::Owns(Box::new(Self {
                 table: table.clone(),
@@ -160,6 +164,13 @@ impl Index {
         let lags = (!is_waived && !state.has_its_newest_in(table)).then_some(registration.id);
         Ok(Traces { lags: lags.into_iter().collect(), ..traces_of(catalog, table, source).await? })
     }
+}
+
+/// The copy of a lost state, unless that is older than its `stand_in`.
+async fn newer_copy(store: &IndexStore, stand_in: IndexState) -> Result<IndexState> {
+    let read = StateContents::read(store.storage(), &copy_in(store.location())).await;
+    let copy = unless_closed(read)?.0.state;
+    Ok(copy.filter(|it| it.generation >= stand_in.generation).unwrap_or(stand_in))
 }
 
 /// The other tables with the UUID of `table`, whose index has this `bound` name.

@@ -4,7 +4,6 @@ pub(crate) mod ages;
 mod as_of;
 pub(crate) mod find;
 pub(crate) mod follower;
-pub(crate) mod old_writers;
 pub(crate) mod past;
 pub(crate) mod protection;
 mod registering;
@@ -21,15 +20,15 @@ use lakepin_lake::{Revision, Table};
 use tokio::time::Instant;
 
 use crate::metadata::lag::precedes;
+use crate::metadata::tags::{has_a_live_guard, has_two_endless_tags};
 use crate::rules::properties;
 use crate::rules::properties::stand_in;
 use crate::storage::registries::RegistryView;
 use crate::storage::store::IndexStore;
-use crate::stored::borrowing::is_borrowing;
+use crate::stored::consent::{Consent, Withheld};
 use crate::stored::definition::Definition;
 use crate::stored::entry::VersionEntry;
 use crate::stored::holds::HeldSnapshot;
-use crate::stored::notes::Notes;
 use crate::stored::registry::Registration;
 use crate::stored::state::IndexState;
 use crate::times::LONGEST_CATALOG_LAG;
@@ -131,20 +130,37 @@ impl Index {
         self.registration.binding.has_address(&self.address)
     }
 
-    /// Whether lakepin may commit to the table. Where that deletes old metadata files, which a copy
-    /// shares with its original, it takes the user's consent.
+    /// Whether lakepin may commit to the table.
     pub fn may_commit(&self) -> bool {
-        let (binding, table) = (&self.registration.binding, &self.table);
-        binding.is_stamped
-            && self.registration.risk_of_commits(table).is_none()
-            && !is_borrowing(&self.address)
-            && !self.is_displaced()
-            && (!table.deletes_metadata_files() || binding.has_consent(&table.name, &self.address))
+        self.withheld().is_none()
     }
 
-    /// Whether its address is bound, or was the first planner's by these `notes`. Any other may be a clone's.
-    pub(crate) fn has_the_originals_writers(&self, notes: &Notes) -> bool {
-        self.is_bound() || notes.planners.first().is_some_and(|it| it == self.address())
+    /// Why not.
+    pub fn withheld(&self) -> Option<Withheld> {
+        (self.registration.objection_to_commits(&self.table, &self.address))
+            .or((!self.registration.binding.is_stamped).then_some(Withheld::Denied))
+            .or_else(|| self.is_displaced().then_some(Withheld::Displaced))
+    }
+
+    /// Whether commits have ended, and the table still has their record or their guard. That record would
+    /// undo a later alter or drop, if the index's folder were lost.
+    pub fn has_stale_traces(&self) -> bool {
+        let (binding, table) = (&self.registration.binding, &self.table);
+        binding.is_stamped
+            && binding.commits.objection(table).is_some()
+            && (properties::folder(table).is_some() || has_a_live_guard(table))
+    }
+
+    /// Whether the table would come to harm if indexers went on without commits. An earlier release's guard
+    /// may age out, or be the only ref, and [neither is safe](crate::metadata::gaps).
+    pub fn awaits_a_choice(&self) -> bool {
+        let (binding, table) = (&self.registration.binding, &self.table);
+        let is_open = match binding.commits {
+            Consent::Unasked => true,
+            Consent::Off => !has_two_endless_tags(table),
+            Consent::On(_) | Consent::Suspended => false,
+        };
+        is_open && binding.is_stamped && has_a_live_guard(table)
     }
 
     /// Whether another index of this very table has taken the stamp from it, as where each of two

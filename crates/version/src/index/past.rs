@@ -3,7 +3,7 @@
 use futures::{StreamExt, stream};
 use iceberg::spec::TableMetadata;
 use lakepin_blocks::ObjectId;
-use lakepin_lake::{Table, shows_old_trino};
+use lakepin_lake::Table;
 
 use crate::error::Result;
 use crate::rules::properties;
@@ -13,15 +13,6 @@ const PARALLEL_READS: usize = 4;
 /// The stamp of `table`, or else the one that a `CREATE OR REPLACE` has removed.
 pub(crate) async fn last_stamp(table: &Table) -> Result<Option<ObjectId>> {
     last_shown(table, properties::stamp).await
-}
-
-/// Whether an old Trino has written any snapshot of `table`, expired ones included.
-pub(crate) async fn has_had_old_trino(table: &Table) -> Result<bool> {
-    let metadata = &table.metadata;
-    if metadata.last_sequence_number() == metadata.snapshots().len() as i64 {
-        return Ok(shows_old_trino(metadata));
-    }
-    Ok(last_shown(table, |it| shows_old_trino(&it.metadata).then_some(())).await?.is_some())
 }
 
 /// The oldest state of `table` since which its metadata log shows no property of an index, and none that

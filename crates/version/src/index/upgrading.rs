@@ -25,7 +25,7 @@ impl Index {
     }
 
     /// Whether its format has no registry.
-    pub(super) fn awaits_migration(&self) -> bool {
+    pub(crate) fn awaits_migration(&self) -> bool {
         self.source.old_states.contains_key(&self.registration.id)
     }
 

@@ -8,7 +8,7 @@ use iceberg::spec::{Snapshot, TableMetadata};
 use serde::{Deserialize, Serialize};
 
 /// The table at one moment, such as when the index was created.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Since {
     pub head: Option<i64>,
     last_sequence_number: i64,

@@ -1,5 +1,5 @@
-//! A table's tags. Ours are the guard, which keeps the head and orders our commits, the pins, which
-//! keep superseded snapshots, and the anchor, which outlasts an expiry that takes the guard.
+//! A table's tags. Ours are the guard, which keeps the head and orders our commits, and the pins, which
+//! keep superseded snapshots. When commits end, a last guard stays, with an anchor so that it is not alone.
 
 use std::time::Duration;
 
@@ -121,9 +121,9 @@ pub fn kept(table: &Table) -> Vec<KeptTag> {
     table.refs.iter().filter_map(theirs).collect()
 }
 
-/// Whether one of those never ages out.
-pub(crate) fn has_an_endless_tag(table: &Table) -> bool {
-    kept(table).iter().any(|tag| tag.expires_at_ms.is_none())
+/// Whether two of those never age out, so that no expiry leaves the table with a single ref.
+pub(crate) fn has_two_endless_tags(table: &Table) -> bool {
+    kept(table).iter().filter(|tag| tag.expires_at_ms.is_none()).count() >= 2
 }
 
 fn default_age_ms(table: &Table) -> Option<i64> {
@@ -177,12 +177,19 @@ pub(crate) fn new_anchor(snapshot_id: i64) -> TableUpdate {
     TableUpdate::SetSnapshotRef { ref_name, reference: TagMark::PLAIN.on(snapshot_id) }
 }
 
-/// A guard of no index, if `table` has no tags of ours but such guards and anchors.
+/// Whether `table` has a guard that is meant to be moved on: an index's, or one that can age.
+pub(crate) fn has_a_live_guard(table: &Table) -> bool {
+    guarded_index(table).is_some() || ageing_guard(table).is_some()
+}
+
+/// A guard that an expiry may remove. Only earlier releases have set those.
+pub fn ageing_guard(table: &Table) -> Option<OwnTag> {
+    tags(table).into_iter().find(|it| it.is_guard && it.expires_at_ms.is_some())
+}
+
+/// A guard of no index, if `table` has no other.
 pub fn last_guard(table: &Table) -> Option<OwnTag> {
-    let ours = tags(table);
-    let are_such = guarded_index(table).is_none()
-        && ours.iter().all(|it| it.is_anchor() || (it.is_guard && it.expires_at_ms.is_none()));
-    ours.into_iter().find(|it| are_such && it.is_guard)
+    tags(table).into_iter().find(|it| it.is_guard).filter(|_| !has_a_live_guard(table))
 }
 
 /// The snapshot on which `update` sets a guard, if it does.

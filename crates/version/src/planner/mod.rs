@@ -1,6 +1,7 @@
 //! What only a table's planner does: it publishes versions, commits tags and cleans up.
 
 pub(crate) mod ancestry;
+mod backup;
 pub(crate) mod collect;
 pub(crate) mod fence;
 mod notes;

@@ -9,12 +9,13 @@ use std::sync::Arc;
 use iceberg::spec::TableMetadata;
 use itertools::Itertools;
 use lakepin_blocks::ObjectId;
-use lakepin_lake::{Table, shows_old_trino};
+use lakepin_lake::Table;
 
 use crate::index::Index;
 use crate::metadata::since::Since;
 use crate::planner::tag_notes::TagSurvey;
 use crate::rules::lineage::Lineage;
+use crate::stored::consent::{Consent, Withheld};
 use crate::stored::entry::VersionEntry;
 use crate::stored::log::versions::Versions;
 use crate::stored::notes::{Announcement, Notes, Takeover};
@@ -45,8 +46,9 @@ pub(super) fn with_due_notes(
     if !noted.notes.planners.contains(&address) {
         noted.notes.planners.push(address.clone());
     }
-    if index.has_the_originals_writers(&noted.notes) {
-        noted.notes.has_had_old_trino |= shows_old_trino(metadata);
+    // A clone's writers say nothing of the original's.
+    if index.is_bound() && index.withheld() == Some(Withheld::OldTrino) {
+        noted.binding.commits = Consent::Suspended;
     }
     noted.notes.settle(&index.table, &address, index.is_bound());
     if noted.notes.confirm(index.state.current, index.state.generation) {

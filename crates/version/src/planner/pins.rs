@@ -15,7 +15,6 @@ use tokio::time::Instant;
 
 use crate::index::Index;
 use crate::index::ages::HoldAges;
-use crate::metadata::gaps::is_a_new_head;
 use crate::metadata::snapshots::needs_pin;
 use crate::metadata::tags::{self, OwnTag, guard_post, new_guard, new_pin, new_readers_pin};
 use crate::stored::holds::ReadSnapshot;
@@ -166,21 +165,6 @@ impl Pins {
 /// Our tags but the anchors, which any commit may remove.
 fn tags(table: &Table) -> Vec<OwnTag> {
     tags::tags(table).into_iter().filter(|tag| !tag.is_anchor()).collect()
-}
-
-/// Whether the guard has reached `post`, and so has made an anchor needless.
-pub(crate) fn has_a_needless_anchor(table: &Table, post: i64) -> bool {
-    let ours = tags::tags(table);
-    ours.iter().any(OwnTag::is_anchor)
-        && ours.iter().any(|tag| tag.is_guard && tag.snapshot_id == post)
-        && is_a_new_head(table, post)
-}
-
-/// Whether `main` has gone, and so may leave the guard as the only ref.
-pub(crate) fn lacks_an_anchor(table: &Table) -> bool {
-    table.metadata.current_snapshot().is_none()
-        && !tags::tags(table).iter().any(OwnTag::is_anchor)
-        && !tags::has_an_endless_tag(table)
 }
 
 /// The retained snapshots that nodes are reading, and that neither their own pin keeps nor a guard

@@ -14,6 +14,7 @@ use crate::index::Index;
 use crate::index::follower::Follower;
 use crate::metadata::tags::tagged_snapshot;
 use crate::planner::ancestry::record_ancestry;
+use crate::planner::backup::LastBackup;
 use crate::planner::fence::Fence;
 use crate::planner::notes::{Moment, unseen_heads, with_due_notes};
 use crate::planner::record::Recorder;
@@ -53,6 +54,7 @@ pub struct Publisher {
     /// Held during each change of the state.
     pub(super) fence: Arc<Mutex<Fence>>,
     pub(super) recorder: Arc<Recorder>,
+    pub(super) last_backup: Arc<parking_lot::Mutex<LastBackup>>,
     next_turn: Arc<parking_lot::Mutex<Instant>>,
 }
 
@@ -64,6 +66,7 @@ impl Publisher {
             follower,
             timing,
             fence: Arc::default(),
+            last_backup: Arc::default(),
             next_turn: Arc::new(Instant::now().into()),
         }
     }
@@ -211,7 +214,7 @@ impl Publisher {
             let _turn = self.fence.lock().await;
             self.follower.replace(&base, next).await?;
         }
-        self.recorder.tend().await.and(noted)
+        self.recorder.tend().await.and(Box::pin(self.back_up()).await).and(noted)
     }
 
     /// Writes the notes that are due, and takes the versions that no tag needs out of `next`.

@@ -41,8 +41,7 @@ impl Publisher {
         self.follower.refresh_table().await?;
         for proof in proofs {
             let table = self.follower.latest().table;
-            let is_seen = witness::is_ours(&self.follower.catalog, &table, proof).await;
-            witness::answer(&store, proof, is_seen).await?;
+            witness::answer(&self.follower.catalog, &table, &store, proof).await?;
         }
         let mut wanted = Vec::new();
         for (id, name) in &requests {

@@ -16,12 +16,10 @@ use crate::commits::{commit_guarded, erase, unpinning};
 use crate::error::{Error, Result};
 use crate::index::Index;
 use crate::index::follower::Follower;
-use crate::index::old_writers::OldWriters;
-use crate::metadata::gaps::SAFE_REMOVAL;
 use crate::metadata::lag::precedes;
 use crate::metadata::tags::{guard_post, is_our_name, last_guard, last_post, may_tag, tags};
 use crate::planner::pace::{CommitNeed, CommitPace};
-use crate::planner::pins::{Pins, has_a_needless_anchor, lacks_an_anchor, unpinned};
+use crate::planner::pins::{Pins, unpinned};
 use crate::rules::properties;
 use crate::times::{LONGEST_CATALOG_LAG, Timing, wall_clock_ms};
 
@@ -40,7 +38,6 @@ pub(crate) struct Recorder {
     /// Held during each commit.
     turn: Arc<tokio::sync::Mutex<()>>,
     books: Arc<Mutex<Books>>,
-    old_writers: tokio::sync::Mutex<OldWriters>,
 }
 
 struct Books {
@@ -50,8 +47,6 @@ struct Books {
     refuses_tags: bool,
     /// Whether the table has had a tag of ours. No denial then shows that the catalog takes none.
     has_seen_tags: bool,
-    /// Whether a manifest list has shown a writer that must meet no commit.
-    has_seen_old_writer: bool,
     catalog: Catalog,
     /// Whether the last try found the index gone. A version then fails, and must not wait.
     is_dropped: bool,
@@ -80,12 +75,8 @@ impl Books {
         }
     }
 
-    fn may_commit(&self, index: &Index) -> bool {
-        index.may_commit() && !(self.has_seen_old_writer && index.table.fears_old_trino)
-    }
-
     fn takes_tags(&self, index: &Index) -> bool {
-        self.may_commit(index) && !self.refuses_tags && may_tag(&index.table)
+        index.may_commit() && !self.refuses_tags && may_tag(&index.table)
     }
 
     fn waits_for_tags(&self, index: &Index) -> bool {
@@ -95,31 +86,15 @@ impl Books {
     fn need(&mut self, index: &Index) -> Option<CommitNeed> {
         let table = &index.table;
         self.observe(table);
-        if let Some(risk) = index
-            .registration
-            .risk_of_commits(table)
-            .filter(|_| index.registration.binding.is_stamped)
-        {
-            self.complain(risk.to_string());
-        } else if index.is_displaced() {
-            self.complain("another index has taken the table's stamp: run `lakepin doctor`".into());
-        } else if !index.may_commit()
-            && index.registration.binding.is_stamped
-            && table.deletes_metadata_files()
-        {
-            self.complain(format!(
-                "commits need `lakepin index bind {} --allow-commits`",
-                table.name
-            ));
+        let withheld = index.withheld();
+        if let Some(withheld) = withheld.filter(|_| index.registration.binding.is_stamped) {
+            self.complain(withheld.explain(table));
         }
         // Until a replica shows our last commit, all that it did would seem to be due again.
         let is_unseen = |(after, at): &(Table, Instant)| {
             precedes(table, after) && at.elapsed() < LONGEST_CATALOG_LAG
         };
-        if !self.may_commit(index)
-            || index.may_lag()
-            || self.committed.as_ref().is_some_and(is_unseen)
-        {
+        if withheld.is_some() || index.may_lag() || self.committed.as_ref().is_some_and(is_unseen) {
             return None;
         }
         let post = guard_post(table).filter(|_| self.takes_tags(index) && !is_vacant(index));
@@ -131,13 +106,9 @@ impl Books {
         };
         match post {
             Some(post) if self.pins.are_missing(index, post) => Some(CommitNeed::Pin),
-            Some(_) if lacks_an_anchor(table) => Some(CommitNeed::Pin),
             Some(post) if self.is_readers_turn(index, post) => Some(CommitNeed::Readers),
             Some(_) if self.pins.need_care(index) => Some(CommitNeed::Record),
             Some(post) if may_tidy && self.pins.are_overdue(index, post, false) => {
-                Some(CommitNeed::Record)
-            }
-            Some(post) if may_tidy && has_a_needless_anchor(table, post) => {
                 Some(CommitNeed::Record)
             }
             None if is_vacant(index) && has_needless_tags(table) => Some(CommitNeed::Record),
@@ -183,20 +154,13 @@ impl Recorder {
             pins,
             refuses_tags: false,
             has_seen_tags: false,
-            has_seen_old_writer: false,
             catalog: follower.catalog.clone(),
             is_dropped: false,
             complaint: String::new(),
             committed: None,
             settled_guard: None,
         });
-        Self {
-            follower,
-            hold: timing.hold,
-            turn: Arc::default(),
-            books: Arc::new(books),
-            old_writers: Default::default(),
-        }
+        Self { follower, hold: timing.hold, turn: Arc::default(), books: Arc::new(books) }
     }
 
     /// Whether a version of the snapshot `next` would have to wait for tags before it is served.
@@ -238,8 +202,9 @@ impl Recorder {
         let refusal = self.books.lock().pace.refusal()?.clone();
         let remedy = match refusal {
             LakeError::Denied(_) => format!(
-                ". Let the indexers commit. To search without tags, remove those that start with \
-                 `lakepin-`, but {SAFE_REMOVAL}"
+                ". Let the indexers commit. To search without tags, run `lakepin index commits \
+                 {} off`",
+                index.table.name
             ),
             _ => String::new(),
         };
@@ -268,21 +233,10 @@ impl Recorder {
         });
     }
 
-    /// Commits if there is something to commit, and it is time. Otherwise it makes no request, but to
-    /// see who wrote a new snapshot. One on a branch may expire before any commit is due.
+    /// Commits if there is something to commit, and it is time. Otherwise it makes no request.
     pub async fn tend(&self) -> Result<()> {
         let _turn = self.turn.lock().await;
-        self.commit_if_due().await?;
-        let may_commit = self.books.lock().may_commit(&self.follower.latest());
-        if may_commit { self.look_for_old_writers().await } else { Ok(()) }
-    }
-
-    async fn look_for_old_writers(&self) -> Result<()> {
-        let mut writers = self.old_writers.lock().await;
-        if writers.show(&self.follower.catalog, &self.follower.latest()).await? {
-            self.books.lock().has_seen_old_writer = true;
-        }
-        Ok(())
+        self.commit_if_due().await
     }
 
     async fn commit_if_due(&self) -> Result<()> {
@@ -299,8 +253,6 @@ impl Recorder {
     async fn commit(&self) -> Result<()> {
         let began = Instant::now();
         self.follower.refresh_state().await?;
-        // It takes too long to come between our last read of the table and the commit.
-        self.look_for_old_writers().await?;
         self.await_opening().await?;
         let index = self.follower.latest();
         let Some(need) = self.books.lock().need(&index) else { return Ok(()) };
@@ -332,11 +284,15 @@ impl Recorder {
         self.books.lock().pins.note_commit(&index.table, &after, began);
         if properties::folder(&after).is_none() {
             // The commit had no guard to assert, and has landed after a drop.
-            erase(&self.follower.catalog, &after).await?;
+            erase(&self.catalog_for(&index), &after).await?;
         }
         self.follower.refresh_table().await?;
         self.books.lock().observe(&self.follower.latest().table);
         Ok(())
+    }
+
+    fn catalog_for(&self, index: &Index) -> Catalog {
+        index.registration.consenting(&self.follower.catalog)
     }
 
     /// For how long denials are waited out: not at all if no indexer's commit has ever landed in `table`,
@@ -377,7 +333,7 @@ impl Recorder {
             None => Vec::new(),
         };
         let updates = [record, &tagging].concat();
-        let mut catalog = self.follower.catalog.clone();
+        let mut catalog = self.catalog_for(index);
         if post.is_some() && index.table.metadata.current_snapshot().is_some() {
             catalog = catalog.replanning(self.following_the_head(index.clone(), tagging, began));
         }
@@ -412,7 +368,7 @@ impl Recorder {
 
     /// Commits what `index` calls for. It was read after `began`.
     async fn send(&self, index: &Index, began: Instant) -> lakepin_lake::Result<Table> {
-        let (catalog, table) = (&self.follower.catalog, &index.table);
+        let (catalog, table) = (self.catalog_for(index), &index.table);
         let is_guarded = tags(table).iter().any(|tag| tag.is_guard);
         let record = recording(index);
         let post = guard_post(table).filter(|_| may_tag(table) && !is_vacant(index));

@@ -198,6 +198,7 @@ fn abridged(index: &Registration, table: &Table) -> Registration {
     };
     let mut record = index.clone();
     record.notes.planners.clear();
+    record.notes.databases.clear();
     record.notes.kept_elsewhere.clear();
     record.notes.released_elsewhere.clear();
     record.notes.announced = None;

@@ -63,3 +63,8 @@ impl StateContents {
 pub(crate) fn file_in(folder: &str) -> String {
     format!("{folder}/state.json")
 }
+
+/// Where the copy of that state lies that stands in for it if the table records none.
+pub(crate) fn copy_in(folder: &str) -> String {
+    format!("{folder}/state-copy.json")
+}

@@ -278,7 +278,7 @@ pub(crate) fn is_own_file(name: &str) -> bool {
     let (folder, file) = name.split_once('/').unwrap_or(("", name));
     let file = if folder == "work" { without_format(file) } else { file };
     match (folder, &file.split('.').collect::<Vec<_>>()[..]) {
-        ("", ["record" | "definitions", "json"]) => true,
+        ("", ["record" | "definitions" | "commits" | "state-copy", "json"]) => true,
         ("objects", [id]) => is_id(id),
         ("work", ["planner" | "pulse" | "progress"]) => true,
         ("work", [id, "task", ..] | [id, "worker" | "claim" | "done" | "damaged"]) => is_id(id),

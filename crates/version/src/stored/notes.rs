@@ -34,9 +34,9 @@ pub struct Notes {
     /// The locations that the table has had. A replica, whose files lie elsewhere, has none of them.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub homes: BTreeSet<String>,
-    /// Whether the table has ever shown an [old Trino](lakepin_lake::Risk::OldTrino), which may write again.
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
-    pub(crate) has_had_old_trino: bool,
+    /// By bound address, the [database](lakepin_lake::Instance::database) that was last seen there.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub(crate) databases: BTreeMap<String, String>,
     /// The addresses at which indexers have planned, in the order in which they began.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub planners: Vec<String>,
@@ -262,7 +262,6 @@ impl Notes {
             all.announced.clone_from(&other.announced);
             all.least_generation = other.least_generation;
         }
-        all.has_had_old_trino |= other.has_had_old_trino;
         all.homes.extend(other.homes.iter().cloned());
         all.planners
             .extend(other.planners.iter().filter(|it| !self.planners.contains(it)).cloned());

@@ -1,17 +1,18 @@
 //! The registry: the indexes of all tables with one UUID, and what was decided about each.
 //!
-//! A *decision* (create, alter, drop, rename or bind) changes an index's binding or its definition, and
+//! A *decision* (create, alter, drop, rename, bind or a choice about commits) changes an index's binding or its definition, and
 //! raises its revision. Only commands decide, but for the rename that an indexer records.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use lakepin_blocks::ObjectId;
-use lakepin_lake::{Risk, Table, TableName};
+use lakepin_lake::{Catalog, Instance, Table, TableName};
 use serde::{Deserialize, Serialize};
 
 use crate::metadata::locations::is_same_place;
 use crate::stored::borrowing::is_borrowing;
+use crate::stored::consent::{Consent, Withheld};
 use crate::stored::definition::Definition;
 use crate::stored::notes::Notes;
 use crate::times::{GRACE_MS, wall_clock_ms};
@@ -62,6 +63,9 @@ pub struct Registration {
     /// Whether the last alter or drop may have been a clone's, so that it must stay cheap to undo.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_unwitnessed: bool,
+    /// The catalog in which it was dropped, if its kind shows that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub dropped_in: Option<Instance>,
     /// When it was dropped, if it has been purged since.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub purged_drop_ms: Option<i64>,
@@ -99,8 +103,11 @@ pub struct Binding {
     pub addresses: Vec<String>,
     /// Whether the table bears the index's stamp. If not, lakepin makes no commits to it.
     pub is_stamped: bool,
-    /// Whether the user allows commits under this name and at these addresses, although the table
-    /// deletes its old metadata files.
+    /// Whether lakepin may commit under this name and at these addresses.
+    #[serde(default)]
+    pub commits: Consent,
+    /// What 0.5.0 took for a consent. It counts for nothing, but that release reads no registry without it.
+    #[serde(default)]
     pub allows_commits: bool,
     /// The generation of the index's state at the last `bind`. The table need not have what that had seen.
     #[serde(default)]
@@ -244,6 +251,7 @@ impl Registration {
             binding,
             definitions: vec![Arc::new(definition)],
             is_unwitnessed: false,
+            dropped_in: None,
             purged_drop_ms: None,
             is_of_format_7: true,
             notes: Notes::default(),
@@ -266,10 +274,23 @@ impl Registration {
             && definitions.all(|it| is_same_place(&it.location, &self.location))
     }
 
-    /// Why this process makes no commit to its `table`, by what that shows now or has shown before.
-    pub fn risk_of_commits(&self, table: &Table) -> Option<Risk> {
-        let is_remembered = self.notes.has_had_old_trino && table.fears_old_trino;
-        table.risk_of_commits.or(is_remembered.then_some(Risk::OldTrino))
+    /// Why its consent allows no commit to `table` at `address`, if it does not. The consent holds under the
+    /// bound name, and under its other spellings unless a commit can get a file deleted.
+    pub(crate) fn objection_to_commits(&self, table: &Table, address: &str) -> Option<Withheld> {
+        let binding = &self.binding;
+        let is_spelling = binding.name.as_ref().is_some_and(|it| it.resembles(&table.name));
+        let is_named =
+            binding.has_name(&table.name) || (is_spelling && !table.deletes_metadata_files());
+        let is_bound = is_named && binding.has_address(address);
+        (binding.commits.objection(table))
+            .or((!is_bound).then_some(Withheld::Unbound))
+            .or(table.risk_of_commits.map(Withheld::Risk))
+    }
+
+    /// `catalog`, with the commits that its consent allows.
+    pub(crate) fn consenting(&self, catalog: &Catalog) -> Catalog {
+        let (index, address) = (self.clone(), catalog.fingerprint().to_owned());
+        catalog.permitting(move |it| Some(index.objection_to_commits(it, &address)?.explain(it)))
     }
 
     /// When it was dropped, also after a purge.
@@ -320,20 +341,25 @@ impl Registration {
         (self.life, self.revision) = (life, self.revision + 1);
     }
 
-    /// Decides on another name. That may be a copy's, so the consent to commits ends.
+    /// Decides on another name.
     pub fn rename(&mut self, name: Option<TableName>) {
         self.binding.successor.take_if(|_| name.is_some());
+        if name != self.binding.name {
+            self.binding.commits.pass_on();
+        }
         let earlier = std::mem::replace(&mut self.binding.name, name);
         self.binding.earlier_names.extend(earlier);
-        self.binding.allows_commits = false;
         self.revision += 1;
     }
 
     /// Decides that it belongs to the table `name` at `address`, which undoes a drop. The other
-    /// addresses stay bound if it `adds`. The consent to commits has to be given again.
+    /// addresses stay bound if it `adds`.
     pub fn bind(&mut self, name: TableName, address: &str, adds: bool) {
         self.rename(Some(name));
-        self.life = Life::Live;
+        if !self.binding.has_address(address) {
+            self.binding.commits.pass_on();
+        }
+        (self.life, self.dropped_in) = (Life::Live, None);
         self.binding.addresses.retain(|other| adds && other != address);
         self.binding.addresses.insert(0, address.to_owned());
         for noted in self.notes.columns.remove(address).unwrap_or_default() {
@@ -403,10 +429,5 @@ impl Binding {
         self.is_stamped
             && other.is_stamped
             && !self.addresses.iter().any(|it| other.has_address(it))
-    }
-
-    /// Whether the consent to commits holds for the table `name` at `address`.
-    pub fn has_consent(&self, name: &TableName, address: &str) -> bool {
-        self.allows_commits && self.is_to(name, address)
     }
 }

@@ -219,7 +219,7 @@ impl Run {
             .await;
         }
         let declare = |process: Process| async move {
-            match create(&process.catalog(), &name(), &spec(&filters), false).await {
+            match create(&process.catalog(), &name(), &spec(&filters), true).await {
                 Err(Error::AlreadyIndexed(_)) => {
                     let edit = |_, _: &_| Ok(spec(&filters));
                     alter(&process.catalog(), &name(), edit).await.map(|(_, after)| after)

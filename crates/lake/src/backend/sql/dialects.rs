@@ -18,7 +18,7 @@ use tracing::subscriber::{NoSubscriber, with_default};
 use super::{STATEMENT_LIMIT, Uri, relay};
 use crate::backend::pointer::LONGEST_TURN;
 use crate::backend::{CatalogConfig, ListedTable};
-use crate::{Error, Result, TableName};
+use crate::{Error, Instance, Result, TableName};
 
 /// A row that a statement returns, by the columns that we read.
 #[derive(Serialize, Deserialize)]
@@ -38,9 +38,10 @@ pub trait Dialect: Database {
     /// Selects what [`Self::instance`] needs, as a `catalog_name`.
     const SELECT_INSTANCE: &str;
 
-    /// What no copy of the database shares with it.
-    fn instance(selected: String) -> Option<String> {
-        Some(selected)
+    /// What tells the database from its copies.
+    fn instance(selected: String) -> Option<Instance> {
+        let (run, database) = selected.split_once(' ')?;
+        Some(Instance { database: database.into(), run: run.into() })
     }
 
     /// Reads the URI, which is spelled as SQLAlchemy does.
@@ -136,10 +137,11 @@ impl Dialect for Sqlite {
         "SELECT file AS catalog_name FROM pragma_database_list WHERE name = 'main'";
 
     /// A copy of a whole disk has the same inodes, but is another device or on another machine.
-    fn instance(file: String) -> Option<String> {
+    fn instance(file: String) -> Option<Instance> {
         let boot = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
         let file = std::fs::metadata(file).ok()?;
-        Some(format!("{} {} {}", boot.trim(), file.dev(), file.ino()))
+        let run = format!("{} {}", boot.trim(), file.dev());
+        Some(Instance { database: file.ino().to_string(), run })
     }
 
     fn options(config: &CatalogConfig) -> Result<SqliteConnectOptions> {

@@ -29,7 +29,7 @@ pub(super) use self::uri::Uri;
 pub use self::verifier::verify_pinned_certificate;
 use super::pointer::{PointerLock, Pointers, Swap};
 use super::{CatalogConfig, ListedTable};
-use crate::{Error, Result, TableName};
+use crate::{Error, Instance, Result, TableName};
 
 /// Longer than the 5 s for which SQLite waits for another process's lock.
 const STATEMENT_LIMIT: Duration = Duration::from_secs(8);
@@ -156,10 +156,10 @@ impl<D: Dialect> Pointers for Sql<D> {
         }
     }
 
-    async fn instance(&self, _: &TableName) -> Result<Option<String>> {
+    async fn instance(&self, _: &TableName) -> Result<Option<Instance>> {
         let rows = self.read(D::SELECT_INSTANCE.to_owned()).await?;
-        let database = rows.into_iter().find_map(|row| D::instance(row.catalog?));
-        Ok(database.map(|it| format!("{it} {}", self.name)))
+        let found = rows.into_iter().find_map(|row| D::instance(row.catalog?));
+        Ok(found.map(|it| Instance { database: format!("{} {}", it.database, self.name), ..it }))
     }
 
     async fn is_first_pointer(&self, name: &TableName) -> Result<bool> {

@@ -3,18 +3,17 @@
 use std::time::Duration;
 
 use lakepin_lake::{Catalog, Table};
-use lakepin_version::{Index, OwnTag, SAFE_REMOVAL, may_tag};
+use lakepin_version::{Index, OwnTag, SAFE_REMOVAL, ageing_guard, last_guard, may_tag};
 
 use super::{Check, Finding};
-use crate::commands::index::last_guards_remedy;
+use crate::commands::index::{EXPIRY_REMEDY, last_guards_remedy};
+use crate::commands::shell_word;
 
 /// Each commit waits for a few loads before it is searchable.
 const SLOW_LOAD: Duration = Duration::from_secs(1);
 /// Every commit writes, and every watcher parses, the list of all snapshots.
 const MANY_SNAPSHOTS: usize = 2_000;
 pub const UNPROTECTED: &str = "so expiry can delete files that queries are reading";
-pub const EXPIRY_REMEDY: &str =
-    "let expiry spare every snapshot that was the head in the last five minutes";
 
 pub fn check(
     catalog: &Catalog,
@@ -23,7 +22,7 @@ pub fn check(
     load_time: Duration,
 ) -> Vec<Finding> {
     let mut findings = vec![kind_and_speed(table, load_time), snapshots(table)];
-    findings.extend(guard(table, index.is_some()).or_else(|| tags(catalog, index?)));
+    findings.extend(guard(table, index).or_else(|| tags(catalog, index?)));
     findings
 }
 
@@ -54,24 +53,32 @@ fn snapshots(table: &Table) -> Finding {
     )
 }
 
-fn guard(table: &Table, is_indexed: bool) -> Option<Finding> {
-    let (check, tags) = (Check("tags"), lakepin_version::tags(table));
+fn guard(table: &Table, index: Option<&Index>) -> Option<Finding> {
+    let (check, name) = (Check("tags"), shell_word(&table.name.to_string()));
     let is_endless = |tag: &lakepin_version::KeptTag| tag.expires_at_ms.is_none();
-    if let Some(guard) = tags.iter().find(|tag| tag.is_guard && tag.expires_at_ms.is_some())
+    if let Some(guard) = ageing_guard(table)
         && !lakepin_version::kept(table).iter().any(is_endless)
     {
         return Some(check.fault(
             format!("{} can age out, which can cost the table rows", guard.name),
             format!(
-                "before the next expiry, let an indexer of this release commit to the table. Or remove \
-                 the tag, but {SAFE_REMOVAL}"
+                "before the next expiry, run `lakepin index commits {name} off`, or `on` with an \
+                 indexer running. Or remove the tag, but {SAFE_REMOVAL}"
             ),
         ));
     }
+    if let Some(trial) = lakepin_version::tags(table).into_iter().find(OwnTag::is_of_a_trial)
+        && last_guard(table).is_none()
+        && index.is_none()
+    {
+        let remedy = format!("run `lakepin index commits {name} off`");
+        return Some(check.warning(format!("{} has outlived its trial", trial.name), remedy));
+    }
     // A copy's guard names its original's index, and has a finding of its own.
-    let left = lakepin_version::last_guard(table).or(tags.into_iter().find(OwnTag::is_of_a_trial));
-    let finding = format!("{} has outlived its index or trial", left.filter(|_| !is_indexed)?.name);
-    Some(check.warning(finding, last_guards_remedy(&table.name)))
+    let left = last_guard(table).filter(|_| !index.is_some_and(Index::may_commit))?;
+    let outlived = if index.is_some() { "lakepin's commits" } else { "its index" };
+    let remedy = last_guards_remedy(&table.name, index.is_some());
+    Some(check.warning(format!("{} has outlived {outlived}", left.name), remedy))
 }
 
 fn tags(catalog: &Catalog, index: &Index) -> Option<Finding> {
@@ -81,9 +88,8 @@ fn tags(catalog: &Catalog, index: &Index) -> Option<Finding> {
         let names: Vec<_> = tags.iter().map(|tag| &*tag.name).collect();
         let finding =
             format!("without commits these stay, and hold expiry back: {}", names.join(", "));
-        let remedy = format!(
-            "allow lakepin's commits. Or remove these tags with an engine, but {SAFE_REMOVAL}"
-        );
+        let name = shell_word(&table.name.to_string());
+        let remedy = format!("run `lakepin index commits {name} on`, or `off --remove-guard`");
         return (!names.is_empty()).then(|| check.warning(finding, remedy));
     }
     index.current()?.snapshot_id.filter(|_| may_tag(table))?;

@@ -2,6 +2,7 @@
 
 mod buckets;
 mod catalog;
+mod expiry;
 mod field_ids;
 mod files;
 mod index;
@@ -88,19 +89,20 @@ pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
     let index = index.as_ref();
     let of_catalog = catalog::check(&catalog, &table, index, reload_time);
 
-    let is_copy = original.is_some();
     let latency = store::latency(&table).await;
-    let (of_index, orphans, listing, commits, writes, files, row_fetch) = tokio::join!(
+    let (of_index, orphans, listing, commits, expiry, writes, files, row_fetch) = tokio::join!(
         index::check(&catalog, &table, index, original),
         index::orphans(&catalog, &table),
         rights::listing(&catalog, &table),
-        rights::commits(&catalog, &table, index, is_copy),
+        rights::commits(&catalog, index),
+        expiry::check(&table, index),
         store::writes(&catalog, &table, index),
         files::check(&table),
         files::row_fetch(index),
     );
     let findings: Vec<_> =
         (of_index.into_iter().chain(orphans).chain(of_catalog).chain([listing]).chain(commits))
+            .chain(expiry)
             .chain(rights::ignored_properties(&table))
             .chain([latency].into_iter().chain(writes).chain(files).chain(row_fetch))
             .collect();

@@ -1,17 +1,12 @@
-//! What the catalog lets us do, found by trying it.
+//! What the catalog lets us do.
 
-use iceberg::TableUpdate;
-use iceberg::spec::{SnapshotReference, SnapshotRetention};
-use lakepin_blocks::ObjectId;
-use lakepin_lake::{Catalog, Error, Risk, Table, is_ignored_in_tables};
-use lakepin_version::{Index, fears_a_past_writer, may_tag};
+use lakepin_lake::{Catalog, Table, is_ignored_in_tables};
+use lakepin_version::{Error, Index, Withheld};
 
-use super::catalog::{EXPIRY_REMEDY, UNPROTECTED};
+use super::catalog::UNPROTECTED;
 use super::{Check, Finding};
-use crate::commands::index::obstacle_to_commits;
-
-const PROBE_PROPERTY: &str = "lakepin-doctor";
-const COMMIT_TRIES: usize = 5;
+use crate::commands::index::EXPIRY_REMEDY;
+use crate::commands::shell_word;
 
 /// Indexers and nodes find tables by listing the catalog.
 pub async fn listing(catalog: &Catalog, table: &Table) -> Finding {
@@ -42,101 +37,31 @@ pub fn ignored_properties(table: &Table) -> Option<Finding> {
     })
 }
 
-/// What the catalog does with our commits. An index shows by itself which of them it takes.
-pub async fn commits(
-    catalog: &Catalog,
-    table: &Table,
-    index: Option<&Index>,
-    is_copy: bool,
-) -> Option<Finding> {
-    let check = Check("commits");
-    if let Some((cause, remedy)) = index.and_then(obstacle_to_commits) {
-        let finding = format!("lakepin makes no commits to the table, {UNPROTECTED}: {cause}");
-        return Some(check.warning(finding, format!("{remedy}. Until then, {EXPIRY_REMEDY}")));
-    }
-    match catalog.checks_commits(&table.name).await {
-        Ok(false) => Some(check.warning(
-            format!("the metastore lacks HIVE-26882, so indexers set no tags, {UNPROTECTED}"),
-            format!("upgrade it, for example to Hive 2.3.10 or 4, or {EXPIRY_REMEDY}"),
-        )),
-        _ if index.is_some() => None,
-        Err(error) => Some(refusal(error)),
-        _ if is_copy => Some(check.ok("not tried, since the table is a copy")),
-        // It may be a copy all the same, whose original needs those files.
-        _ if table.deletes_metadata_files() => {
-            Some(check.ok("not tried, since each gets an old metadata file deleted"))
-        }
-        Ok(true) => Some(match fears_a_past_writer(catalog, table).await {
-            Ok(false) => trial(catalog, table).await,
-            Ok(true) => refusal(Error::Denied(Risk::OldTrino.to_string())),
-            Err(error) => check
-                .fault(format!("cannot tell whether a commit is safe: {error}"), "run this again"),
-        }),
-    }
-}
-
-/// Sets a property and a tag as `index create` would. The tag goes within the same commit, since a table's
-/// last tag must not go during an expiry.
-async fn trial(catalog: &Catalog, table: &Table) -> Finding {
-    let check = Check("commits");
-    let tagging = table.metadata.current_snapshot_id().filter(|_| may_tag(table)).map(passing_tag);
-    match probe(catalog, table, tagging.clone().unwrap_or_default()).await {
-        Ok(()) if tagging.is_some() => {
-            check.ok("the catalog takes our properties, and refuses no tag")
-        }
-        Ok(()) => check.ok("the catalog takes our properties"),
-        Err(Error::Denied(_)) if tagging.is_some() => match probe(catalog, table, Vec::new()).await
-        {
-            Ok(()) => check.warning(
-                format!("the catalog takes our properties but no tags, {UNPROTECTED}"),
-                format!("an index works without tags: {EXPIRY_REMEDY}. `lakepin keep` needs them"),
-            ),
-            Err(error) => refusal(error),
-        },
-        Err(error) => refusal(error),
-    }
-}
-
-fn refusal(error: Error) -> Finding {
-    let check = Check("commits");
-    match error {
-        Error::Denied(cause) => check.warning(
-            format!("the catalog takes no commit from us ({cause}), {UNPROTECTED}"),
+/// Whether lakepin commits to the table, and whether that is what the operator has asked for.
+pub async fn commits(catalog: &Catalog, index: Option<&Index>) -> Option<Finding> {
+    let (check, index) = (Check("commits"), index?);
+    let (table, name) = (&index.table.name, shell_word(&index.table.name.to_string()));
+    Some(match index.withheld() {
+        _ if index.awaits_a_choice() => check.fault(
+            Error::Undecided(table.clone()),
+            "choose, since indexers of this release do not work on the table until then",
+        ),
+        Some(Withheld::NoConsent) if index.has_stale_traces() => check.warning(
+            "commits have ended, but the table still records the index, so `alter` and `drop` are refused",
+            format!("run `lakepin index commits {name} on` or `off`"),
+        ),
+        Some(Withheld::NoConsent) => check.ok("off: lakepin leaves the table as it is"),
+        Some(withheld) => check.warning(
+            format!("lakepin makes no commits to the table, {UNPROTECTED}: {}", withheld.cause()),
             format!(
-                "allow commits of properties and tags. An index also works without: {EXPIRY_REMEDY}, \
-                 and give every process the same --index-location or none"
+                "{}. Or run `lakepin index commits {name} off`, and {EXPIRY_REMEDY}",
+                withheld.remedy(&name)
             ),
         ),
-        error => check.fault(format!("a trial commit failed: {error}"), "run this again"),
-    }
-}
-
-fn passing_tag(snapshot_id: i64) -> Vec<TableUpdate> {
-    let ref_name = format!("{PROBE_PROPERTY}-{}", ObjectId::random());
-    let retention = SnapshotRetention::Tag { max_ref_age_ms: Some(i64::MAX) };
-    let reference = SnapshotReference::new(snapshot_id, retention);
-    let setting = TableUpdate::SetSnapshotRef { ref_name: ref_name.clone(), reference };
-    vec![setting, TableUpdate::RemoveSnapshotRef { ref_name }]
-}
-
-async fn probe(catalog: &Catalog, table: &Table, tagging: Vec<TableUpdate>) -> Result<(), Error> {
-    let updates = [(PROBE_PROPERTY.to_owned(), String::new())].into();
-    commit(catalog, table, [vec![TableUpdate::SetProperties { updates }], tagging].concat())
-        .await?;
-    let removal = TableUpdate::RemoveProperties { removals: vec![PROBE_PROPERTY.into()] };
-    commit(catalog, table, vec![removal]).await.map(drop)
-}
-
-async fn commit(
-    catalog: &Catalog,
-    table: &Table,
-    updates: Vec<TableUpdate>,
-) -> Result<Table, Error> {
-    for _ in 1..COMMIT_TRIES {
-        match catalog.commit(table, Vec::new(), updates.clone()).await {
-            Err(Error::Conflict(_) | Error::CommitUnknown(_)) => {}
-            outcome => return outcome,
-        }
-    }
-    catalog.commit(table, Vec::new(), updates).await
+        None if catalog.checks_commits(table).await == Ok(false) => check.warning(
+            format!("the metastore lacks HIVE-26882, so indexers set no tags, {UNPROTECTED}"),
+            format!("upgrade it, for example to Hive 2.3.10 or 4, or {EXPIRY_REMEDY}"),
+        ),
+        None => check.ok("on: tags protect running queries from expiry"),
+    })
 }

@@ -5,8 +5,12 @@ use itertools::Itertools;
 use lakepin_lake::{Catalog, TableName};
 use lakepin_version::{DropOptions, Dropped, Error, Index, SAFE_REMOVAL};
 
+use super::last_guards_remedy;
 use crate::commands::{announce, shell_word};
 use crate::exit::usage;
+
+pub const GAP: &str = "the table's history has a gap, behind which an expiry by Iceberg before 1.10 would \
+    delete live data files. Expire the snapshots behind it, and run this again";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -18,21 +22,13 @@ pub struct Args {
     /// Drop it although no later index can search its kept snapshots
     #[arg(long)]
     force: bool,
-    /// Drop or purge it although no indexer can confirm that this catalog is no clone
+    /// Drop it although this catalog seems to be a clone, or purge it although no indexer can confirm
+    /// that it is none
     #[arg(long)]
     unwitnessed: bool,
     /// Remove lakepin's last tag too. Give this only while no expiry of the table is running
     #[arg(long)]
     remove_guard: bool,
-}
-
-/// What to do about the guard that stays on a table without an index.
-pub fn last_guards_remedy(table: &TableName) -> String {
-    format!(
-        "it keeps one snapshot, so that an expiry by Iceberg before 1.10 deletes no live data files. \
-         While no expiry is running, `lakepin index drop {} --remove-guard` removes it",
-        shell_word(&table.to_string())
-    )
 }
 
 /// Says so if a command has had to leave a guard on a table that has no index.
@@ -41,7 +37,7 @@ pub async fn announce_a_last_guard(catalog: &Catalog, name: &TableName) {
         && let Some(guard) = lakepin_version::last_guard(&table)
         && Index::load(catalog, name).await.is_err_and(|it| matches!(it, Error::NotIndexed(_)))
     {
-        announce(format_args!("the tag {} stays: {}", guard.name, last_guards_remedy(name)));
+        announce(format_args!("the tag {} stays: {}", guard.name, last_guards_remedy(name, false)));
     }
 }
 
@@ -87,10 +83,7 @@ pub async fn run(args: Args, catalog: &Catalog, names_location: bool) -> anyhow:
     if remove_guard && let Some(guard) = lakepin_version::last_guard(&catalog.load(&table).await?) {
         let cause = match leaves_traces {
             true => "lakepin may not commit to the table",
-            false => {
-                "the table's history has a gap, behind which an expiry by Iceberg before 1.10 would \
-                 delete live data files. Expire the snapshots behind it, and run this again"
-            }
+            false => GAP,
         };
         bail!(usage(format!("the tag {} stays, since {cause}", guard.name)));
     }

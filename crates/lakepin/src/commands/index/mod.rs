@@ -1,8 +1,9 @@
-//! `lakepin index`: a table's index is declared in the catalog, where indexers and nodes find it.
+//! `lakepin index`: a table's index is declared beside the table, where indexers and nodes find it.
 
 mod binding;
 mod changes;
 mod columns;
+mod commits;
 mod dropping;
 mod orphans;
 mod status;
@@ -15,9 +16,10 @@ use lakepin_version::{CreateOptions, Definition, Error, Follower, Index, IndexSp
 use super::announce;
 use crate::exit::usage;
 use crate::settings::Settings;
-pub use binding::{bind_command, obstacle_to_commits};
+pub use binding::bind_command;
 use columns::{ColumnFlags, EditFlags};
-pub use dropping::{announce_a_last_guard, last_guards_remedy};
+pub use commits::{EXPIRY_REMEDY, last_guards_remedy};
+pub use dropping::announce_a_last_guard;
 pub use status::progress;
 
 #[derive(clap::Subcommand)]
@@ -26,8 +28,9 @@ pub enum IndexCommand {
     Create {
         #[command(flatten)]
         declaration: Declaration,
-        #[command(flatten)]
-        consent: binding::Consent,
+        /// Let lakepin commit to the table, as `index commits TABLE on` does
+        #[arg(long)]
+        commits: bool,
         /// Give a clone of the catalog an index of its own, although no indexer has confirmed that it
         /// is a clone
         #[arg(long)]
@@ -50,12 +53,21 @@ pub enum IndexCommand {
         declaration: Declaration,
         #[command(flatten)]
         edits: EditFlags,
-        /// Alter it although no indexer can confirm that this catalog is no clone
+        /// Alter it although this catalog seems to be a clone
         #[arg(long)]
         unwitnessed: bool,
     },
     /// Say that an index belongs to this table in this catalog. That also undoes a drop
     Bind(binding::Args),
+    /// Say whether lakepin may commit to the table. By default it does not
+    ///
+    /// With `on`, tags protect running queries from any expiry. By it you state that every Java engine
+    /// which writes or expires the table uses Iceberg 1.10 or later, and that no copy shares metadata
+    /// files which the table deletes. Otherwise commits can cost the table rows.
+    ///
+    /// `off` makes one last commit if the table has lakepin's properties or tags. Run it while no writer
+    /// with Iceberg before 1.4.3 has a statement open.
+    Commits(commits::Args),
     /// Remove an index with its tags and properties, and its files seven days later. The table's data
     /// is untouched
     Drop(dropping::Args),
@@ -77,14 +89,11 @@ pub struct Declaration {
 pub async fn run(command: IndexCommand, settings: &Settings) -> anyhow::Result<()> {
     let catalog = settings.connect().await?;
     match command {
-        IndexCommand::Create { declaration, consent, unwitnessed } => {
+        IndexCommand::Create { declaration, commits, unwitnessed } => {
             let table = catalog.load(&declaration.table).await?;
             let (columns, schema) = (&declaration.columns, table.metadata.current_schema());
             let spec = columns.applied_to(IndexSpec::default(), &EditFlags::default(), schema)?;
-            let options = CreateOptions {
-                allows_commits: consent.allow_commits,
-                needs_no_witness: unwitnessed,
-            };
+            let options = CreateOptions { allows_commits: commits, needs_no_witness: unwitnessed };
             let definition =
                 lakepin_version::create_with(&catalog, &table.name, &spec, options).await?;
             announce(format_args!(
@@ -93,7 +102,7 @@ pub async fn run(command: IndexCommand, settings: &Settings) -> anyhow::Result<(
             ));
             let follower =
                 Follower::open(&catalog, &catalog.listed_name(&table.name).await).await?;
-            binding::warn_without_commits(&catalog, &follower.latest()).await;
+            commits::announce_mode(&catalog, &follower.latest()).await;
             for tag in follower.latest().inherited_tags() {
                 announce(format_args!(
                     "the tag {} is older than the index, so it is searched only once `lakepin keep` \
@@ -127,6 +136,7 @@ pub async fn run(command: IndexCommand, settings: &Settings) -> anyhow::Result<(
         IndexCommand::Bind(args) => {
             binding::run(args, &catalog, settings.names_index_location).await
         }
+        IndexCommand::Commits(args) => commits::run(args, &catalog).await,
         IndexCommand::Drop(args) => {
             dropping::run(args, &catalog, settings.names_index_location).await
         }

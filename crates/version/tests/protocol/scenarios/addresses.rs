@@ -204,7 +204,7 @@ async fn a_bound_address_stands_for_no_other_on_its_server() {
     let (world, server) = (World::new(9), "0123456789abcdef");
     world.append();
     let first = Process::flawless(&world).catalog().with_fingerprint(server);
-    create(&first, &name(), &spec(&["id"]), false).await.unwrap();
+    create(&first, &name(), &spec(&["id"]), true).await.unwrap();
     let mut real = Scene::claiming(&world, &format!("{server}-real")).await;
     let id = real.publish_append().await;
     real.idle(5).await;

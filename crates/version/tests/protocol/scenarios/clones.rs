@@ -83,9 +83,8 @@ async fn a_create_in_a_clone_at_the_same_address_changes_nothing() {
     let before = real.index();
     let cloned = real.world.with_cloned_catalog();
     cloned.reset_properties();
-    let own = create(&Process::flawless(&cloned).catalog(), &name(), &spec(&["id"]), false)
-        .await
-        .unwrap();
+    let own =
+        create(&Process::flawless(&cloned).catalog(), &name(), &spec(&["id"]), true).await.unwrap();
     assert_eq!(&own, before.definition());
     assert_eq!((real.index().registration, real.load().1), (before.registration, before.state));
 }

@@ -136,18 +136,18 @@ async fn create_names_what_is_wrong() {
         (IndexSpec { max_segment_rows: Some(0), ..spec(&[]) }, "1 to 16777216"),
     ];
     for (spec, cause) in refused {
-        let error = create(&catalog, &name(), &spec, false).await.unwrap_err().to_string();
+        let error = create(&catalog, &name(), &spec, true).await.unwrap_err().to_string();
         assert!(error.contains(cause), "{error}");
     }
     let at = |location| catalog.clone().with_index_location(Some(location));
     assert!(at("here").err().unwrap().to_string().contains("relative"));
     assert!(at("hdfs://x/y").err().unwrap().to_string().contains("s3://"));
     assert_eq!(indexed_tables(&catalog, Duration::ZERO).await.unwrap(), []);
-    let definition = create(&catalog, &name(), &text("notes"), false).await.unwrap();
+    let definition = create(&catalog, &name(), &text("notes"), true).await.unwrap();
     assert!(definition.location.starts_with("s3://lake/robots/_lakepin/frames-"));
-    assert_eq!(create(&catalog, &name(), &text("NOTES"), false).await, Ok(definition));
+    assert_eq!(create(&catalog, &name(), &text("NOTES"), true).await, Ok(definition));
     assert_eq!(
-        create(&catalog, &name(), &spec(&[]), false).await,
+        create(&catalog, &name(), &spec(&[]), true).await,
         Err(Error::AlreadyIndexed(name()))
     );
     assert_eq!(indexed_tables(&catalog, Duration::ZERO).await.unwrap(), [name()]);

@@ -139,7 +139,7 @@ async fn a_drop_that_lands_late_spares_the_next_index() {
         if drop_index(&process.catalog, &name(), PURGE).await.is_err() {
             drop_index(catalog, &name(), PURGE).await.ok();
         }
-        let next = create(catalog, &name(), &spec(&["notes"]), false).await.unwrap();
+        let next = create(catalog, &name(), &spec(&["notes"]), true).await.unwrap();
         sleep(Duration::from_secs(600)).await;
         let found = Index::load(catalog, &name()).await.map(|index| index.definition().clone());
         assert_eq!(found, Ok(next), "seed {seed}, step {step}");
@@ -154,7 +154,7 @@ async fn a_slow_command_without_a_guard_spares_the_index_that_was_declared_meanw
         let world = World::new(9);
         let catalog = Process::flawless(&world).catalog();
         if is_drop {
-            create(&catalog, &name(), &spec(&["id"]), false).await.unwrap();
+            create(&catalog, &name(), &spec(&["id"]), true).await.unwrap();
         }
         let (fates, invariants) = (Fates::new(0), Arc::new(Mutex::new(Invariants::new(&world))));
         fates.lock().forced.push((step, Fault::Pause));
@@ -162,7 +162,7 @@ async fn a_slow_command_without_a_guard_spares_the_index_that_was_declared_meanw
         let slow = async {
             match is_drop {
                 true => drop_index(&slow, &name(), PURGE).await.map(drop),
-                false => create(&slow, &name(), &spec(&["id"]), false).await.map(drop),
+                false => create(&slow, &name(), &spec(&["id"]), true).await.map(drop),
             }
         };
         let meanwhile = async {
@@ -171,7 +171,7 @@ async fn a_slow_command_without_a_guard_spares_the_index_that_was_declared_meanw
             if is_drop {
                 drop_index(&catalog, &name(), PURGE).await.ok();
             }
-            create(&catalog, &name(), &spec(&["notes"]), false).await
+            create(&catalog, &name(), &spec(&["notes"]), true).await
         };
         let (slow, next) = tokio::join!(slow, meanwhile);
         sleep(Duration::from_secs(600)).await;

@@ -85,7 +85,7 @@ impl Scene {
     }
 
     async fn indexed(world: World) -> Self {
-        create(&Process::flawless(&world).catalog(), &name(), &spec(&["id"]), false).await.unwrap();
+        create(&Process::flawless(&world).catalog(), &name(), &spec(&["id"]), true).await.unwrap();
         Self::new(&world)
     }
 

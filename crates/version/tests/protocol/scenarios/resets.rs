@@ -143,7 +143,7 @@ async fn a_clone_without_the_properties_has_no_say_in_the_index() {
             cloned.replace_table();
         }
         let clone = Scene::at(&cloned, address);
-        let found = create(&clone.planner.catalog, &name(), &spec(&["id"]), false).await.unwrap();
+        let found = create(&clone.planner.catalog, &name(), &spec(&["id"]), true).await.unwrap();
         assert_refused(real.attending(clone.try_to_alter(&["notes"])).await, cause);
         assert_refused(real.attending(clone.purge()).await, cause);
         assert_eq!((real.index().latest(), real.entry(paper())), (&found, Ok(version)));
@@ -330,7 +330,7 @@ async fn an_orphan_that_alone_serves_a_kept_snapshot_needs_force() {
     let (catalog, store) = (&scene.planner.catalog, scene.load().2);
     renew_lease(&store).await.unwrap();
     scene.world.reset_properties();
-    create(catalog, &name(), &spec(&["id"]), false).await.unwrap();
+    create(catalog, &name(), &spec(&["id"]), true).await.unwrap();
     let is_ours = async |catalog: &Catalog| {
         let found = orphans(catalog, store.storage(), "s3://lake/robots/_lakepin").await.unwrap();
         found.iter().map(|orphan| orphan.is_ours).collect::<Vec<_>>()
@@ -341,7 +341,7 @@ async fn an_orphan_that_alone_serves_a_kept_snapshot_needs_force() {
     let (shelf, copy) = (Shelf::default(), scene.world.with_cloned_catalog());
     let trial: TableName = "robots.trial".parse().unwrap();
     *shelf.tables.lock() = [(name(), scene.world.clone()), (trial.clone(), copy.clone())].into();
-    create(&shelf.catalog(), &trial, &spec(&["id"]), false).await.unwrap();
+    create(&shelf.catalog(), &trial, &spec(&["id"]), true).await.unwrap();
     shelf.tables.lock().remove(&name());
     assert_eq!(is_ours(&shelf.catalog()).await, [false]);
     copy.remove_refs(|name| name == "paper");

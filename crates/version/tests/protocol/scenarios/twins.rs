@@ -136,7 +136,7 @@ impl Story {
         let (catalog, name, world) = (self.shelf.catalog(), table(at), twin.world.clone());
         match step {
             Create(filters) => {
-                if create(&catalog, &name, &spec(FILTERS[filters]), false).await.is_ok() {
+                if create(&catalog, &name, &spec(FILTERS[filters]), true).await.is_ok() {
                     twin.named = self.index_of(at).await;
                 }
             }

@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use iceberg::TableUpdate;
 use lakepin_blocks::ObjectId;
 use lakepin_lake::{Catalog, TableName};
-use lakepin_version::alter_with;
+use lakepin_version::{Consent, alter_with};
 
 use super::*;
 use crate::invariants::{Verdict, require};
@@ -70,10 +70,7 @@ impl Command {
                     .map(drop)
             }
             Self::Create => create(catalog, table, &spec(&["id"]), allows_commits).await.map(drop),
-            Self::Bind => {
-                let options = BindOptions { allows_commits, ..BindOptions::default() };
-                bind(catalog, table, options).await.map(drop)
-            }
+            Self::Bind => bind(catalog, table, BindOptions::default()).await.map(drop),
             Self::Keep(tag) => {
                 keep(catalog, &catalog.load(table).await?, &tag.to_string(), None).await.map(drop)
             }
@@ -222,14 +219,13 @@ impl Operator {
         self.send(sender, command, is_struck).await;
         let makes_commits = self.makes_commits && before.may_commit();
         let may_pass = match sender {
-            Sender::Twin => !makes_commits,
-            // The consent to commits does not hold under another name.
-            Sender::RenamedTwin => !makes_commits || self.allows_commits,
+            Sender::Twin | Sender::RenamedTwin => !makes_commits,
             _ => false,
         };
         match self.index() {
             Some(after) if after.latest().id == before.latest().id => {
-                let consent = |index: &Index| index.registration.binding.allows_commits;
+                let consent =
+                    |index: &Index| matches!(index.registration.binding.commits, Consent::On(_));
                 // Any `create` under the listed name and at a bound address can give it.
                 let gives_it = matches!(sender, Sender::Spelling | Sender::Twin)
                     && command == Command::Create
@@ -312,11 +308,11 @@ impl Operator {
 
 async fn play(seed: u64) -> Vec<String> {
     let world = World::new(if seed.is_multiple_of(5) { 2 } else { 30 });
-    let (manner, needs_consent, allows_commits) = match seed % 6 {
-        0 => (Manner::Willing, false, false),
-        1 => (Manner::RefusesTags, false, false),
-        2 => (Manner::DropsTags, false, false),
-        3 => (Manner::ReadOnly, false, false),
+    let (manner, deletes_metadata, allows_commits) = match seed % 6 {
+        0 => (Manner::Willing, false, true),
+        1 => (Manner::RefusesTags, false, true),
+        2 => (Manner::DropsTags, false, true),
+        3 => (Manner::ReadOnly, false, true),
         4 => (Manner::Willing, true, false),
         _ => (Manner::Willing, true, true),
     };
@@ -324,7 +320,8 @@ async fn play(seed: u64) -> Vec<String> {
         let mut lake = world.lake.lock();
         (lake.epoch_ms, lake.manner) = (Some(lake.metadata.last_updated_ms()), manner);
     }
-    let deletes = ("write.metadata.delete-after-commit.enabled".into(), needs_consent.to_string());
+    let deletes =
+        ("write.metadata.delete-after-commit.enabled".into(), deletes_metadata.to_string());
     world.apply(&[], vec![TableUpdate::SetProperties { updates: [deletes].into() }]).unwrap();
     let invariants = Arc::new(Mutex::new(Invariants::new(&world)));
     invariants.lock().judges_only_files = true;
@@ -337,7 +334,7 @@ async fn play(seed: u64) -> Vec<String> {
         run: run.clone(),
         random: run.random(),
         clone: run.world.with_cloned_catalog(),
-        makes_commits: manner != Manner::ReadOnly && needs_consent == allows_commits,
+        makes_commits: manner != Manner::ReadOnly && allows_commits,
         allows_commits,
         kept: BTreeMap::new(),
         told: Vec::new(),

@@ -1,0 +1,111 @@
+//! `lakepin index commits`, and how other commands tell of that choice.
+
+use anyhow::{bail, ensure};
+use lakepin_lake::{Catalog, TableName};
+use lakepin_version::{Chosen, CommitChoice, Error, Index, Withheld, is_of_old_trino, last_guard};
+
+use super::dropping::GAP;
+use crate::commands::{announce, shell_word};
+use crate::exit::usage;
+
+pub const EXPIRY_REMEDY: &str =
+    "let expiry spare every snapshot that was the head in the last five minutes";
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// namespace.table
+    table: TableName,
+    /// Whether lakepin may commit to the table
+    choice: Choice,
+    /// With `off`, remove lakepin's last tags too. Give this only while no expiry of the table is running
+    #[arg(long)]
+    remove_guard: bool,
+    /// Choose although this catalog seems to be a clone
+    #[arg(long)]
+    unwitnessed: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum Choice {
+    On,
+    Off,
+}
+
+pub async fn run(args: Args, catalog: &Catalog) -> anyhow::Result<()> {
+    let Args { table, choice, remove_guard, unwitnessed } = args;
+    let commits = choice == Choice::On;
+    ensure!(!(commits && remove_guard), usage("--remove-guard goes only with `off`"));
+    let choice =
+        CommitChoice { commits, removes_guard: remove_guard, needs_no_witness: unwitnessed };
+    if lakepin_version::choose_commits(catalog, &table, choice).await? == Chosen::AtTheUpgrade {
+        announce(format_args!(
+            "noted: indexers of an earlier release work on {table}, and the first of this release \
+             will carry that out"
+        ));
+        ensure!(!remove_guard, usage("the tags stay until then: give --remove-guard afterwards"));
+        return Ok(());
+    }
+    match Index::load(catalog, &catalog.listed_name(&table).await).await {
+        Err(Error::NotIndexed(_)) => announce(format_args!("{table} has no index")),
+        index => match (index?, commits) {
+            (index, true) if let Some(withheld) = index.withheld() => {
+                bail!(usage(withheld.explain(&index.table)))
+            }
+            (index, _) => announce_mode(catalog, &index).await,
+        },
+    }
+    if let Some(guard) = last_guard(&catalog.load(&table).await?).filter(|_| !commits) {
+        ensure!(!remove_guard, usage(format!("the tag {} stays, since {GAP}", guard.name)));
+        announce(format_args!(
+            "the tag {} stays: {}",
+            guard.name,
+            last_guards_remedy(&table, true)
+        ));
+    }
+    Ok(())
+}
+
+/// What to do about the guard that stays on a table when commits have ended.
+pub fn last_guards_remedy(table: &TableName, is_indexed: bool) -> String {
+    let name = shell_word(&table.to_string());
+    let command = if is_indexed { format!("commits {name} off") } else { format!("drop {name}") };
+    format!(
+        "it keeps one snapshot, so that an expiry by Iceberg before 1.10 deletes no live data files. \
+         While no expiry is running, `lakepin index {command} --remove-guard` removes it"
+    )
+}
+
+/// Says in two lines whether the table gets commits, and how to change that.
+pub async fn announce_mode(catalog: &Catalog, index: &Index) {
+    let (table, name) = (&index.table, shell_word(&index.table.name.to_string()));
+    match index.withheld() {
+        Some(Withheld::NoConsent) => {
+            announce(format_args!("lakepin makes no commits to {name}, so {EXPIRY_REMEDY}"));
+            let remedy = Withheld::NoConsent.remedy(&name);
+            announce(format_args!("tags can protect queries from any expiry instead: {remedy}"));
+        }
+        Some(withheld) => {
+            announce(format_args!("{}", withheld.explain(table)));
+            announce(format_args!("until then, {EXPIRY_REMEDY}"));
+        }
+        None if catalog.checks_commits(&table.name).await == Ok(false) => {
+            announce(format_args!(
+                "indexers make no commits to {name}, since the metastore lacks HIVE-26882"
+            ));
+            announce(format_args!("they set no tags, so {EXPIRY_REMEDY}"));
+        }
+        None => {
+            announce(format_args!(
+                "lakepin commits tags to {name}, which protect queries from expiry"
+            ));
+            let sign = match table.metadata.snapshots().any(|it| is_of_old_trino(it)) {
+                true => ", as a Trino that wrote it did",
+                false => "",
+            };
+            announce(format_args!(
+                "they can cost rows if a Java engine uses Iceberg before 1.10 on it{sign}: in that \
+                 case, run `lakepin index commits {name} off`"
+            ));
+        }
+    }
+}
