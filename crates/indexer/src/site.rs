@@ -96,7 +96,9 @@ impl Site {
         let open = async {
             let follower = Follower::open(catalog, name).await?;
             let claim = async {
-                Box::pin(finish_choice(&follower)).await?;
+                if Box::pin(finish_choice(catalog, &follower.latest())).await? {
+                    follower.refresh().await?;
+                }
                 follower.claim().await
             };
             let claimed = claim.await;

@@ -25,26 +25,42 @@ pub(crate) async fn commit_guarded(
     if !ours.is_empty() && updates.iter().find_map(guarded_by).is_none() {
         updates.extend(last_post(table, is_our_name).into_iter().flat_map(last_pair));
     }
-    let going = ours.iter().filter(|tag| tag.is_guard || tag.is_anchor()).collect_vec();
+    let going = ours.into_iter().filter(|tag| tag.is_guard || tag.is_anchor()).collect_vec();
     commit_without(catalog, table, &going, updates).await
 }
 
-/// Removes all our properties, and replaces the guard by a last one on the same snapshot. It moves and frees
-/// nothing, so an expiry that has begun, or begins later, finds every ref that it may count on.
+/// Removes all our properties, and [leaves a last guard](guard_retirement).
 pub(crate) async fn retire(catalog: &Catalog, table: &Table) -> lakepin_lake::Result<Table> {
-    let (ours, mut updates) = (tags(table), properties::replacing(table, Properties::new()));
-    let is_done = last_guard(table).is_some() && ours.iter().any(OwnTag::is_anchor);
-    let going = ours.iter().filter(|tag| tag.is_guard && !is_done).collect_vec();
+    let (going, pair) = guard_retirement(table);
+    let updates = [properties::replacing(table, Properties::new()), pair].concat();
+    commit_without(catalog, table, &going, updates).await
+}
+
+/// Does only the second.
+pub(crate) async fn retire_guard(catalog: &Catalog, table: &Table) -> lakepin_lake::Result<Table> {
+    let (going, pair) = guard_retirement(table);
+    let updates = going.iter().map(OwnTag::removal).chain(pair).collect();
+    catalog.commit(table, going.iter().map(OwnTag::assertion).collect(), updates).await
+}
+
+/// The guards that go, and the last pair that takes their snapshot. Nothing moves and no pin goes, so an
+/// expiry that has begun, or begins later, finds every ref that it may count on.
+fn guard_retirement(table: &Table) -> (Vec<OwnTag>, Vec<TableUpdate>) {
+    let mut ours = tags(table);
+    if last_guard(table).is_some() && ours.iter().any(OwnTag::is_anchor) {
+        return Default::default();
+    }
     let post =
         ours.iter().max_by_key(|it| (it.is_guard, order_of(&table.metadata, it.snapshot_id)));
-    updates.extend(post.filter(|_| !is_done).into_iter().flat_map(|it| last_pair(it.snapshot_id)));
-    commit_without(catalog, table, &going, updates).await
+    let pair = post.into_iter().flat_map(|it| last_pair(it.snapshot_id)).collect();
+    ours.retain(|tag| tag.is_guard);
+    (ours, pair)
 }
 
 async fn commit_without(
     catalog: &Catalog,
     table: &Table,
-    going: &[&OwnTag],
+    going: &[OwnTag],
     mut updates: Vec<TableUpdate>,
 ) -> lakepin_lake::Result<Table> {
     let (mut requirements, upgrades): (Vec<_>, Vec<_>) = upgrades(table).into_iter().unzip();

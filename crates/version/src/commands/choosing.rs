@@ -1,7 +1,7 @@
 //! Turns commits on or off.
 //!
-//! While an earlier release's indexers work on an index, nothing can be decided in its registry. The choice
-//! then waits in a file of its own, and the first indexer of this release carries it out.
+//! Nothing can be decided in the registry of an index that is yet to be upgraded, since an earlier release's
+//! indexers may be working on it. The choice then waits in a file of its own, until the upgrade.
 
 use lakepin_lake::{Catalog, Error as LakeError, FileLook, Table, TableName};
 use serde::{Deserialize, Serialize};
@@ -14,9 +14,8 @@ use crate::commands::stamping::{
 use crate::error::{Error, Result};
 use crate::index::Index;
 use crate::index::find::{Standing, indexes_of};
-use crate::index::follower::Follower;
 use crate::metadata::gaps::SAFE_REMOVAL;
-use crate::metadata::tags::last_guard;
+use crate::metadata::tags::{ageing_guard, has_two_endless_tags, last_guard};
 use crate::rules::properties;
 use crate::stored::consent::Consent;
 use crate::stored::encoding::json;
@@ -39,8 +38,10 @@ pub struct CommitChoice {
 pub enum Chosen {
     /// It has.
     Now,
-    /// Once the indexers are upgraded.
+    /// Once the index is upgraded.
     AtTheUpgrade,
+    /// Never, since the address is not bound. But the guard in this catalog is now a last one.
+    Unbound,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -66,7 +67,7 @@ pub async fn choose_commits(
         _ => {
             let is_its = |it: &Registration| it.binding.is_to(&table.name, catalog.fingerprint());
             let is_own = indexes_of(catalog, &table).await?.iter().any(|it| is_its(it));
-            end_commits(catalog, &table, is_own).await?;
+            end_commits(catalog, &table, is_own, Parting::InPlace).await?;
             (Chosen::Now, is_own)
         }
     };
@@ -78,57 +79,80 @@ pub async fn choose_commits(
 
 async fn choose_for(catalog: &Catalog, index: &Index, choice: CommitChoice) -> Result<Chosen> {
     let (table, consent) = (&index.table, Consent::of(choice.commits, &index.table));
+    if !choice.commits && !index.is_bound() && index.awaits_a_choice() {
+        // The table may be a clone's, which finds the index by its properties.
+        end_commits(catalog, table, false, Parting::GuardOnly).await?;
+        return Ok(Chosen::Unbound);
+    }
     require_right(catalog, index).await?;
-    let is_waiting = match index.store_upgrade(catalog).await {
-        Err(Error::InUse(_)) => true,
-        stored => stored.map(|()| false)?,
-    };
+    let is_waiting = index.awaits_upgrade();
     match (choice.needs_no_witness, is_waiting) {
         (true, _) => {}
         (false, true) => require_last_seen(catalog, index).await?,
         (false, false) => _ = require_same_catalog(catalog, index).await?,
     }
+    let (storage, file) = (index.store.storage(), waiting_file(index));
     if !is_waiting {
-        index.store.storage().delete(&waiting_file(index)).await?;
+        storage.delete(&file).await?;
         return carry_out(catalog, index, consent).await.map(|()| Chosen::Now);
     }
-    index
-        .store
-        .storage()
-        .put(&waiting_file(index), json(&WaitingChoice { consent }).into())
-        .await?;
-    // Earlier indexers may be withholding their commits, and ours must then come while the operator expects
-    // it. If they do commit, they set their guard again. Those without a registry need the properties.
+    storage.put(&file, json(&WaitingChoice { consent }).into()).await?;
+    // The commit comes now, when the operator expects it. It is made again at the upgrade only if earlier
+    // indexers have gone on committing, or have no registry and so need the properties.
     if !choice.commits && !index.awaits_migration() {
         index.leave_pointer(catalog).await;
-        end_commits(catalog, table, true).await?;
+        end_commits(catalog, table, true, Parting::InPlace).await?;
+    } else if !choice.commits && !has_two_endless_tags(table) {
+        end_commits(catalog, table, true, Parting::GuardOnly).await?;
     }
     Ok(Chosen::AtTheUpgrade)
 }
 
-/// Carries out a choice that has waited for the upgrade. An indexer calls it before it claims the index.
-pub async fn finish_choice(follower: &Follower) -> Result<()> {
-    let (catalog, index) = (&follower.catalog, follower.latest());
+/// Upgrades `index` if a choice has waited for that, carries that out, and says whether there was one. An
+/// indexer calls it before it claims the index.
+pub async fn finish_choice(catalog: &Catalog, index: &Index) -> Result<bool> {
     let binding = &index.registration.binding;
-    let is_open = binding.commits == Consent::Unasked || index.awaits_a_choice();
+    let is_open = binding.commits == Consent::Unasked
+        || (binding.commits == Consent::Off && binding.is_stamped);
     if !(is_open && binding.is_to(&index.table.name, catalog.fingerprint())) {
-        return Ok(());
+        return Ok(false);
     }
-    let (storage, file) = (index.store.storage(), waiting_file(&index));
-    let FileLook::Changed(bytes, _) = storage.get_if_changed(&file, None).await? else {
-        return Ok(());
-    };
-    let Ok(WaitingChoice { consent }) = serde_json::from_slice(&bytes) else { return Ok(()) };
-    match carry_out(catalog, &index, consent).await {
+    let Some(consent) = waiting_choice(index).await? else { return Ok(false) };
+    index.store_upgrade(catalog).await?;
+    let upgraded = Index::load(catalog, &index.table.name).await?;
+    if upgraded.registration.id != index.registration.id {
+        return Ok(true);
+    }
+    match carry_out(catalog, &upgraded, consent).await {
+        // No later try would fare better, and `doctor` names what is left.
         Err(Error::Invalid(cause)) => {
             tracing::warn!(cause, "cannot finish the choice about commits")
         }
         outcome => outcome?,
     }
-    if follower.refresh().await?.registration.binding.commits != Consent::Unasked {
-        storage.delete(&file).await?;
+    index.store.storage().delete(&waiting_file(index)).await?;
+    Ok(true)
+}
+
+/// Fails if the table has a guard that will age out, since nobody has chosen and no earlier indexer is left to
+/// renew it. Otherwise an idle table would show nothing of that. It makes no request for any other table.
+pub async fn require_no_ageing_guard(index: &Index) -> Result<()> {
+    let table = &index.table;
+    let is_at_risk =
+        index.awaits_a_choice() && ageing_guard(table).is_some() && !has_two_endless_tags(table);
+    if is_at_risk && !index.store.is_tended().await? && waiting_choice(index).await?.is_none() {
+        return Err(Error::Undecided(table.name.clone()));
     }
     Ok(())
+}
+
+async fn waiting_choice(index: &Index) -> Result<Option<Consent>> {
+    Ok(match index.store.storage().get_if_changed(&waiting_file(index), None).await? {
+        FileLook::Changed(bytes, _) => {
+            serde_json::from_slice(&bytes).ok().map(|it: WaitingChoice| it.consent)
+        }
+        _ => None,
+    })
 }
 
 fn waiting_file(index: &Index) -> String {
@@ -160,7 +184,7 @@ async fn carry_out(catalog: &Catalog, index: &Index, consent: Consent) -> Result
     index.leave_pointer(catalog).await;
     let table = reloaded(catalog, table).await?;
     if properties::stamp(&table).is_none_or(|id| id == planned.id) {
-        end_commits(catalog, &table, true).await?;
+        end_commits(catalog, &table, true, Parting::InPlace).await?;
     }
     let unstamp = |stored: &mut Registration| {
         if stored.binding.commits == Consent::Off && stored.binding.is_stamped {
@@ -171,13 +195,19 @@ async fn carry_out(catalog: &Catalog, index: &Index, consent: Consent) -> Result
     index.decide(catalog, unstamp).await.map(drop)
 }
 
-async fn end_commits(catalog: &Catalog, table: &Table, is_own: bool) -> Result<()> {
+async fn end_commits(
+    catalog: &Catalog,
+    table: &Table,
+    is_own: bool,
+    parting: Parting,
+) -> Result<()> {
     let (ordered, name) = (ordered(catalog, is_own), &table.name);
-    match strip(&ordered, table, properties::stamp(table), Parting::InPlace).await {
+    let traces = if matches!(parting, Parting::GuardOnly) { "tags" } else { "tags and properties" };
+    match strip(&ordered, table, properties::stamp(table), parting).await {
         Err(Error::Lake(LakeError::Denied(cause))) => Err(Error::Invalid(format!(
-            "{name} keeps lakepin's properties and tags, since no commit is possible ({cause}). To do \
-             without one, remove those whose names start with lakepin with an engine, but \
-             {SAFE_REMOVAL}. Then run `lakepin index commits {name} off` again"
+            "the last commit to {name} is not possible ({cause}). To do without it, use an engine to \
+             remove the {traces} whose names start with lakepin, but {SAFE_REMOVAL}. Then run `lakepin \
+             index commits {name} off` again"
         ))),
         outcome => outcome,
     }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use lakepin_lake::Catalog;
 use tokio::time::{Instant, sleep};
 
+use crate::commands::choosing::finish_choice;
 use crate::error::{Error, Result};
 use crate::index::Index;
 use crate::rules::lookup::Right;
@@ -23,19 +24,20 @@ pub(crate) async fn require_decision(
     needs_no_witness: bool,
 ) -> Result<bool> {
     require_right(catalog, index).await?;
-    if index.has_stale_traces() {
+    // A planner may have recorded a rename meanwhile, and the consent holds only from then on.
+    let is_renamed = !index.registration.binding.has_name(&index.table.name);
+    let now = match Box::pin(finish_choice(catalog, index)).await? || is_renamed {
+        true => Index::load(catalog, &index.table.name).await?,
+        false => index.clone(),
+    };
+    if now.has_stale_traces() {
         let name = &index.table.name;
         return Err(Error::Invalid(format!(
             "{name} still records its index, but lakepin makes no commits that would keep that up to \
              date: first run `lakepin index commits {name} on` or `off`"
         )));
     }
-    index.store_upgrade(catalog).await?;
-    // A planner may have recorded a rename meanwhile, and the consent holds only from then on.
-    let now = match index.registration.binding.has_name(&index.table.name) {
-        true => index.clone(),
-        false => Index::load(catalog, &index.table.name).await?,
-    };
+    now.store_upgrade(catalog).await?;
     if now.may_commit() && require_witness(&now.registration.consenting(catalog), &now).await? {
         return Ok(true);
     }

@@ -7,13 +7,14 @@ use std::time::Duration;
 use iceberg::TableUpdate;
 use lakepin_lake::{Catalog, Error as LakeError, Table};
 
-use crate::commits::{commit_guarded, erase, last_pair, retire, unmoved};
+use crate::commits::{commit_guarded, erase, last_pair, retire, retire_guard, unmoved};
 use crate::error::{Error, Result};
 use crate::index::Index;
 use crate::index::find::Standing;
 use crate::metadata::gaps::leaves_a_gap;
 use crate::metadata::tags::{
-    OwnTag, guard_post, guarded_index, is_our_name, last_guard, last_post, may_tag, new_guard, tags,
+    OwnTag, guard_post, guarded_index, has_a_live_guard, is_our_name, last_guard, last_post,
+    may_tag, new_guard, tags,
 };
 use crate::rules::properties;
 use crate::storage::registries::registries_of;
@@ -219,6 +220,8 @@ pub(crate) enum Parting {
     Tidy,
     /// Nothing moves or goes, which is safe beside any expiry.
     InPlace,
+    /// The same, but the properties stay.
+    GuardOnly,
 }
 
 /// Removes those, unless `table` has got the stamp of another index than `of` by now.
@@ -230,12 +233,17 @@ pub(crate) async fn strip(
 ) -> Result<()> {
     for tries in 1..=MAX_TRIES {
         let table = base_of_try(catalog, table, tries).await?;
-        if !has_traces(&table) || properties::stamp(&table).is_some_and(|it| Some(it) != of) {
+        let is_due = match parting {
+            Parting::GuardOnly => has_a_live_guard(&table),
+            Parting::Tidy | Parting::InPlace => has_traces(&table),
+        };
+        if !is_due || properties::stamp(&table).is_some_and(|it| Some(it) != of) {
             return Ok(());
         }
         let outcome = match parting {
             Parting::Tidy => erase(catalog, &table).await,
             Parting::InPlace => retire(catalog, &table).await,
+            Parting::GuardOnly => retire_guard(catalog, &table).await,
         };
         match outcome {
             Err(error) if !is_worth_another_try(&error, tries) => return Err(error.into()),

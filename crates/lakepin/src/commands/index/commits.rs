@@ -37,12 +37,21 @@ pub async fn run(args: Args, catalog: &Catalog) -> anyhow::Result<()> {
     ensure!(!(commits && remove_guard), usage("--remove-guard goes only with `off`"));
     let choice =
         CommitChoice { commits, removes_guard: remove_guard, needs_no_witness: unwitnessed };
-    if lakepin_version::choose_commits(catalog, &table, choice).await? == Chosen::AtTheUpgrade {
-        announce(format_args!(
-            "noted: indexers of an earlier release work on {table}, and the first of this release \
-             will carry that out"
-        ));
-        ensure!(!remove_guard, usage("the tags stay until then: give --remove-guard afterwards"));
+    let outlook = match lakepin_version::choose_commits(catalog, &table, choice).await? {
+        Chosen::Now => None,
+        Chosen::AtTheUpgrade => Some(format!(
+            "noted: the first indexer of this release carries that out, as it upgrades the index of {table}"
+        )),
+        Chosen::Unbound => Some(format!(
+            "the tags of {table} are safe now, and it gets no commits at this address, which is not bound"
+        )),
+    };
+    if let Some(outlook) = outlook {
+        announce(format_args!("{outlook}"));
+        ensure!(
+            !remove_guard,
+            usage("the tags stay: --remove-guard needs an upgraded index that is bound")
+        );
         return Ok(());
     }
     match Index::load(catalog, &catalog.listed_name(&table).await).await {

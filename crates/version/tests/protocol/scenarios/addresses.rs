@@ -29,7 +29,7 @@ impl Scene {
     /// Declares an index with an `--index-location` of its own.
     pub(super) async fn create_apart(&self) -> Result<Definition> {
         let catalog = self.planner.catalog.clone().with_index_location(Some("s3://lake/apart"))?;
-        let options = CreateOptions { needs_no_witness: true, ..CreateOptions::default() };
+        let options = CreateOptions { needs_no_witness: true, allows_commits: true };
         create_with(&catalog, &name(), &spec(&["id"]), options).await
     }
 

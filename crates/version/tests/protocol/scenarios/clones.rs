@@ -106,6 +106,8 @@ async fn the_alter_of_a_clone_that_takes_no_commits_leaves_the_version_that_undo
     let (mut real, _) = unattended(Manner::ReadOnly).await;
     let clone = Scene::new(&real.world.with_cloned_catalog());
     let before = real.index();
+    // Only a commit of its own tells it from the original (L92).
+    clone.world.stage();
     assert_refused(real.attending(clone.try_to_alter(&["notes"])).await, "--unwitnessed");
     let edit = |_, _: &_| Ok(spec(&["notes"]));
     real.attending(alter_with(&clone.planner.catalog, &name(), edit, true)).await.unwrap();
@@ -165,7 +167,7 @@ async fn a_clone_gives_a_kept_name_no_other_definition_after_a_restore_of_the_re
         store.storage().put(file, bytes).await.unwrap();
     }
     let clone = Scene::at(&cloned, "clone");
-    keep(&clone.planner.catalog, &clone.load().0, "paper", Some(id)).await.unwrap();
+    assert_refused(keep(&clone.planner.catalog, &clone.load().0, "paper", Some(id)).await, "bind");
     let mut real = Scene::claiming(&real.world, "").await;
     while real.planner.step(false).await.unwrap() {}
     assert_eq!(real.entry(Ref("paper".into())).unwrap().definition, altered.id);

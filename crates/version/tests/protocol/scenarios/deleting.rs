@@ -273,7 +273,7 @@ async fn no_tag_of_ours_outlasts_the_hold_in_a_table_without_a_head() {
     scene.world.remove_refs(|name| name == "main");
     scene.planner.step(false).await.unwrap();
     scene.idle(125).await;
-    assert_eq!(scene.tagged(), [last, last]);
+    assert_eq!(scene.tagged(), [last]);
     scene.idle(300).await;
     assert_eq!(scene.tagged(), [0; 0]);
     let head = scene.publish_append().await;

@@ -121,7 +121,9 @@ async fn a_table_with_copied_properties_leaves_the_original_index_alone() {
     let stored = scene.stored();
     scene.world.apply(&[], vec![TableUpdate::AssignUuid { uuid: uuid::Uuid::new_v4() }]).unwrap();
     assert!(scene.has_lost_its_index());
-    scene.purge().await.unwrap();
+    assert_refused(scene.purge().await, "index commits");
+    choose_commits(&scene.planner.catalog, &name(), CommitChoice::default()).await.unwrap();
+    assert!(!scene.world.lake.lock().metadata.properties().contains_key("lakepin.index"));
     assert_eq!(scene.stored(), stored);
 }
 

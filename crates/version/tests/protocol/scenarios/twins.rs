@@ -143,7 +143,12 @@ impl Story {
             Alter(filters) => _ = alter(&catalog, &name, |_, _| Ok(spec(FILTERS[filters]))).await,
             DropIndex => {
                 let served = self.index_of(at).await;
-                if drop_index(&catalog, &name, PURGE).await.is_ok() {
+                let dropped = drop_index(&catalog, &name, PURGE).await;
+                // A copy gives up the index that it has inherited by a commit, which it has to ask for.
+                let is_inherited =
+                    dropped.as_ref().is_err_and(|it| it.to_string().contains("If it is a copy"));
+                let off = choose_commits(&catalog, &name, CommitChoice::default());
+                if dropped.is_ok() || (is_inherited && off.await.is_ok()) {
                     twin.named = None;
                     self.dropped.extend(served);
                 }
