@@ -30,7 +30,15 @@ class Bare(Deployment):
     def create_index(self, max_segment_rows: int | None = None) -> subprocess.Popen[bytes]:
         filters = [column for column in FILTERS if column not in ADDED.values()]
         columns = flags(vector=VECTOR, metric="cosine", filter=filters)
-        create = [str(self.lakepin), "index", "create", *self.table, "--wait", "--commits", *columns]
+        create = [
+            str(self.lakepin),
+            "index",
+            "create",
+            *self.table,
+            "--wait",
+            "--commits",
+            *columns,
+        ]
         return self.start("create", create + flags(max_segment_rows=max_segment_rows), "operator")
 
 

@@ -195,7 +195,15 @@ class Deployment(ExitStack):
     def create_index(self, max_segment_rows: int | None = None) -> subprocess.Popen[bytes]:
         """Starts the command that declares the index, and ends once that is built."""
         columns = flags(vector=VECTOR, metric="cosine", text=self.text, filter=self.filters)
-        create = [str(self.lakepin), "index", "create", *self.table, "--wait", "--commits", *columns]
+        create = [
+            str(self.lakepin),
+            "index",
+            "create",
+            *self.table,
+            "--wait",
+            "--commits",
+            *columns,
+        ]
         return self.start("create", create + flags(max_segment_rows=max_segment_rows), "operator")
 
     def index(

@@ -149,7 +149,16 @@ def test_a_second_hangup_does_not_make_a_command_leave_its_hive_lock(own_lake, m
 
     with (relay := Relay(own_lake.environment["LAKEPIN_CATALOG"])).serving() as uri:
         relay.before = hang_up_at_each_call_under_the_lock
-        create = ["env", "--default-signal", LAKEPIN, "index", "create", NAME, "--commits", *FRAME_INDEX]
+        create = [
+            "env",
+            "--default-signal",
+            LAKEPIN,
+            "index",
+            "create",
+            NAME,
+            "--commits",
+            *FRAME_INDEX,
+        ]
         command = own_lake.start("create", create, LAKEPIN_CATALOG=uri)
         assert command.wait(120) == -signal.SIGHUP and not metastore.locks
 
@@ -410,6 +419,15 @@ def test_the_two_signals_of_gnu_timeout_leave_no_hive_lock(own_lake, metastore):
 
     with (relay := Relay(own_lake.environment["LAKEPIN_CATALOG"])).serving() as uri:
         relay.before = expire_under_the_lock
-        create = ["env", "--default-signal", LAKEPIN, "index", "create", NAME, "--commits", *FRAME_INDEX]
+        create = [
+            "env",
+            "--default-signal",
+            LAKEPIN,
+            "index",
+            "create",
+            NAME,
+            "--commits",
+            *FRAME_INDEX,
+        ]
         command = own_lake.start("create", create, LAKEPIN_CATALOG=uri)
         assert command.wait(120) == -signal.SIGTERM and not metastore.locks

@@ -18,7 +18,7 @@ from changes import writer
 from changes.catalogs import ReadOnly, await_record, catalog_at, copy_catalog, replace, stop
 from changes.checks import index_folder, index_status, outcome, path_of
 from harness import Lake, Service, eventually
-from harness.archives import TABLE, extract, restore
+from harness.archives import TABLE, choose_commits, extract, register, restore
 from harness.processes import LAKEPIN
 from pyiceberg.types import StringType
 
@@ -85,22 +85,27 @@ def readdress(lake, old, uri):
 
 def restore_at_own_address(lake, archive):
     """At a new address, clean-up would spare every object."""
-    table = restore(lake, archive)
+    table = register(lake, archive)
     if archive.name > "format-4":
         readdress(lake, recorded_address(table.properties), lake.catalog_uri)
+    choose_commits(lake, TABLE)
     return table.refresh()
 
 
 def resume(lake, history):
     """Restores an archive's bucket and catalogs. Returns the URI of its second catalog, if any."""
     extract(lake, ARCHIVES / f"{history}.tar.gz")
+    tables = []
     for name, stored in json.loads((lake.objects / "catalogs").read_text()).items():
         uri = f"sqlite:///{lake.folder}/{name}.db"
         catalog = catalog_at(lake, uri)
         catalog.create_namespace("robots")
         for table, location in stored["tables"].items():
             catalog.register_table(table, location)
+            tables.append((table, f"--catalog={uri}"))
         readdress(lake, stored["address"], uri)
+    for table in tables:
+        choose_commits(lake, *table)
     return uri
 
 

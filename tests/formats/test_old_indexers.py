@@ -127,7 +127,9 @@ def test_a_clone_asks_the_planner_of_the_earlier_format(tmp_path, format):
         (work / "planner").write_bytes(b"a lease")
         flags = ["--filter=frame_id", "--index-location=s3://lake/own", "--unwitnessed"]
         clone = f"--catalog={copy_catalog(lake, 'catalog', 'clone')}"
-        create = lake.start("create", [LAKEPIN, "index", "create", TABLE, "--commits", *flags, clone])
+        create = lake.start(
+            "create", [LAKEPIN, "index", "create", TABLE, "--commits", *flags, clone]
+        )
 
         def has_ended():
             (work / "planner").write_bytes(b"a lease")

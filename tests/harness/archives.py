@@ -12,11 +12,27 @@ def extract(lake, archive):
         stored.extractall(lake.objects)
 
 
-def restore(lake, archive):
+def register(lake, archive):
     """Returns the table."""
     extract(lake, archive)
     lake.catalog.create_namespace("robots")
     return lake.catalog.register_table(TABLE, (lake.objects / "metadata-location").read_text())
+
+
+def restore(lake, archive):
+    """The same, after the choice that an operator makes before the upgrade."""
+    table = register(lake, archive)
+    choose_commits(lake, TABLE)
+    return table.refresh()
+
+
+def choose_commits(lake, name, *flags):
+    """Commits go on if the lake has them. They cannot at an address that is not bound."""
+    for choice in ["on"] * lake.commits + ["off"]:
+        done = lake.lakepin("index", "commits", name, choice, *flags, check=False)
+        if not any(it in done.stderr for it in ["lakepin index bind", "has no index"]):
+            assert done.returncode == 0, done.stderr
+            return
 
 
 def save(lake, table, path, with_history=False):

@@ -39,7 +39,7 @@ class Lake(Processes):
 
     `endpoint` names another S3 server with a bucket `lake`, and `warehouse` another location.
     `settings` are added to PyIceberg's, and `variables` to lakepin's environment.
-    While `commits` is true, `index create` gives the consent to commits, which lakepin's default does not.
+    While `commits` is true, `index create` consents to commits, which by default it does not.
     """
 
     def __init__(

@@ -3,10 +3,19 @@
 import pytest
 from changes.checks import EVERY_ROW, check, check_exact, pins
 from changes.scan import entries
+from changes.writer import locations
 from engines import Session, Trino, rest_lake
 from harness import FRAME_INDEX, Service, frames
+from pyiceberg.table.update import RemoveSnapshotRefUpdate
 
 pytestmark = pytest.mark.engines
+NAME = "robots.frames"
+
+
+@pytest.fixture(scope="module")
+def trino_lake(tmp_path_factory):
+    with rest_lake(tmp_path_factory.mktemp("trino")) as lake:
+        yield lake, Trino(lake)
 
 
 @pytest.fixture(scope="module")
@@ -76,13 +85,61 @@ def test_trino_changes_optimizes_expires_and_removes_orphans(lake, service, spar
 
 
 def test_by_default_a_table_that_trino_434_writes_gets_no_commit(tmp_path):
+    """L60: nothing shows such a writer before its first statement has ended."""
     with rest_lake(tmp_path) as lake:
-        table = lake.create_table("robots.frames", frames(0, 0))
-        Trino(lake).sql("INSERT INTO robots.frames (frame_id) VALUES (1)")
-        written = table.refresh().metadata_location
-        # By these two, lakepin knows a Java writer that names no engine.
-        assert table.current_snapshot().summary["changed-partition-count"]
-        with table.io.new_input(table.current_snapshot().manifest_list).open() as file:
-            assert b"\x1ciceberg.schema" in file.read(32 << 10)
-        Service(lake, nodes=1).index(table, "--filter=frame_id")
-        assert table.refresh().metadata_location == written
+        lake.commits = False
+        table, service = lake.create_table(NAME, frames(0, 0)), Service(lake, nodes=1)
+        created = table.metadata_location
+        service.index(table, "--filter=frame_id")
+        assert table.refresh().metadata_location == created
+        Trino(lake).sql(f"INSERT INTO {NAME} (frame_id) VALUES (1)")
+        service.catch_up(table)
+        assert [it.metadata_file for it in table.metadata.metadata_log] == [created]
+
+
+@pytest.mark.parametrize("guard", ["ageing", "endless"])
+def test_after_off_no_expiry_of_trino_434_deletes_a_live_file(trino_lake, name, guard):
+    """L80 and L90. The guards are like those of releases 0.4.0 and 0.5.0."""
+
+    def insert(*firsts):
+        for first in firsts:
+            ids = f"UNNEST(sequence({first}, {first + 24})) AS new (id)"
+            trino.sql(f"INSERT INTO {name} (frame_id) SELECT id FROM {ids}")
+
+    def expire_and_count():
+        trino.sql(f"ALTER TABLE {name} EXECUTE expire_snapshots(retention_threshold => '0s')")
+        for snapshot in table.refresh().snapshots():
+            assert all(
+                table.io.new_input(it).exists() for it in locations(table, snapshot.snapshot_id)
+            )
+        return trino.sql(f"SELECT count(DISTINCT frame_id) FROM {name}")[0][0]
+
+    lake, trino = trino_lake
+    # A merge makes manifests obsolete, which the defect needs.
+    merges = {"commit.manifest.min-count-to-merge": "2"}
+    table = lake.create_table(name, frames(0, 0), properties=merges)
+    insert(0, 25, 50)
+    lake.lakepin("index", "create", name, "--filter=frame_id")
+    ((tag, ref),) = [it for it in table.refresh().refs().items() if it[0] != "main"]
+    if guard == "ageing":
+        table.manage_snapshots().create_tag(ref.snapshot_id, tag, 1).commit()
+    lake.lakepin("index", "commits", name, "off")
+    for round in range(1, 4):
+        insert(*range(75 * round, 75 * round + 75, 25))
+        assert expire_and_count() == 75 * round + 75
+    assert pins(table) == {ref.snapshot_id}
+
+    # The tags go only once an expiry has closed the gap that they have left.
+    remove = "index", "commits", name, "off", "--remove-guard"
+    assert "gap" in lake.lakepin(*remove, check=False).stderr
+    assert expire_and_count() == 300
+    if guard == "ageing":
+        lake.lakepin(*remove)
+        insert(300, 325)
+        assert not pins(table) and expire_and_count() == 350
+    else:
+        insert(300, 325)
+        assert expire_and_count() == 350
+        table.catalog.commit_table(table.refresh(), (), (RemoveSnapshotRefUpdate(ref_name="main"),))
+        insert(400)
+        assert expire_and_count() == 25
