@@ -11,7 +11,7 @@ import requests
 from harness import FRAME_INDEX, Lake, Refused, Service, eventually, frames
 from harness.job import behind_rest
 from harness.processes import in_background
-from pyiceberg.exceptions import BadRequestError, ForbiddenError
+from pyiceberg.exceptions import ForbiddenError
 
 
 def index_once(lake, name, *flags):
@@ -82,7 +82,6 @@ def test_doctor_tries_each_right_that_a_new_index_needs_and_leaves_nothing(lake)
         ({"key": "_lakepin", "methods": ["PUT"]}, 7, "writes", "cannot write"),
         ({"key": "probe$", "methods": ["GET"]}, 7, "writes", "cannot read"),
         ({"key": "parquet$"}, 7, "files", "403"),
-        ({"key": "metadata.json$", "methods": ["PUT"]}, 0, "commits", "takes no commit"),
         ({"methods": ["POST", "DELETE"]}, 7, "writes", "cannot delete"),
     ]:
         lake.store("faults", [{"fault": "forbidden"} | refused])
@@ -91,16 +90,11 @@ def test_doctor_tries_each_right_that_a_new_index_needs_and_leaves_nothing(lake)
 
 
 def test_doctor_tells_what_a_rest_catalog_refuses(lake, monkeypatch):
-    table = lake.create_table("robots.frames", frames(0, 100))
+    lake.create_table("robots.frames", frames(0, 100))
     commit = lake.catalog.commit_table
 
     def without_tags(updates):
         return tuple(update for update in updates if update.action != "set-snapshot-ref")
-
-    def refuse_tags(table, requirements, updates):
-        if without_tags(updates) != updates:
-            raise BadRequestError("only the ref main is supported")
-        return commit(table, requirements, updates)
 
     def drop_tags(table, requirements, updates):
         return commit(table, requirements, without_tags(updates))
@@ -109,19 +103,17 @@ def test_doctor_tells_what_a_rest_catalog_refuses(lake, monkeypatch):
         raise ForbiddenError("not for this principal")
 
     with behind_rest(lake):
-        for call, instead, exit_code, check, finding in [
-            ("commit_table", refuse_tags, 0, "commits", "but no tags"),
-            ("commit_table", forbid, 0, "commits", "not for this principal"),
-            ("list_tables", forbid, 7, "listing", "does not list the table"),
-        ]:
-            with monkeypatch.context() as patch:
-                patch.setattr(lake.catalog, call, instead)
-                code, odd = doctor(lake, "robots.frames")
-            assert code == exit_code and finding in odd[check], instead
-            assert "lakepin-doctor" not in table.refresh().properties
+        with monkeypatch.context() as patch:
+            patch.setattr(lake.catalog, "list_tables", forbid)
+            code, odd = doctor(lake, "robots.frames")
+        assert code == 7 and "does not list the table" in odd["listing"]
+        monkeypatch.setattr(lake.catalog, "commit_table", forbid)
+        lake.lakepin("index", "create", "robots.frames", "--filter=frame_id")
+        assert "has refused them" in doctor(lake, "robots.frames")[1]["commits"]
         # Only a tag that stays can show that the catalog ignores it.
         monkeypatch.setattr(lake.catalog, "commit_table", drop_tags)
         with Service(lake, nodes=0):
+            lake.lakepin("index", "commits", "robots.frames", "on")
             lake.lakepin("index", "create", "robots.frames", "--filter=frame_id", "--wait")
             code, odd = doctor(lake, "robots.frames")
         assert code == 0 and "tag is gone" in odd["tags"]

@@ -29,7 +29,6 @@ def test_a_silent_metastore_does_not_hide_the_next(own_lake, metastore):
 @pytest.mark.parametrize("status", [301, 302, 303, 307, 308])
 def test_a_redirected_commit_succeeds_only_if_it_is_made(own_lake, status):
     table = own_lake.create_table(NAME, frames(0, 10))
-    table.manage_snapshots().create_tag(table.metadata.current_snapshot_id, "set").commit()
 
     class Gateway(BaseHTTPRequestHandler):
         def do_GET(self):
@@ -44,8 +43,8 @@ def test_a_redirected_commit_succeeds_only_if_it_is_made(own_lake, status):
     with behind_rest(own_lake), in_background(gateway) as port:
         catalog = own_lake.environment["LAKEPIN_CATALOG"]
         own_lake.environment["LAKEPIN_CATALOG"] = f"http://127.0.0.1:{port}"
-        done = own_lake.lakepin("keep", NAME, "set", "--release", check=False)
-    is_made = "set" not in table.refresh().refs()
+        done = own_lake.lakepin("index", "create", NAME, *FRAME_INDEX, check=False)
+    is_made = "lakepin.index" in table.refresh().properties
     assert is_made == (done.returncode == 0) == (status >= 307)
     assert is_made or "redirect" in done.stderr
 

@@ -5,14 +5,14 @@ Before Iceberg 1.10, it does so if a tag goes during that expiry, or has left a 
 
 import json
 from concurrent.futures import ThreadPoolExecutor
-from threading import Barrier, Event
+from threading import Barrier
 
 import pyiceberg.table.update.snapshot
 import pytest
 from changes import writer
 from changes.catalogs import await_record, stop
 from changes.checks import index_status, pins
-from harness import FRAME_INDEX, Service, eventually, frames, known_bug
+from harness import FRAME_INDEX, Service, eventually, frames
 from harness.relay import Relay
 from harness.rest import RestCatalog
 from pyiceberg.serializers import FromInputFile
@@ -172,13 +172,15 @@ def test_two_releases_at_once_do_not_count_on_each_others_tag(own_lake):
     for name in names:
         own_lake.lakepin("keep", NAME, name)
     head = leave_a_gap(table)
-    own_lake.lakepin("index", "drop", NAME, "--force", "--remove-guard")
     with (
         RestCatalog(own_lake.catalog).serving() as far,
         (relay := Relay(far)).serving() as uri,
         ThreadPoolExecutor() as pool,
     ):
-        relay.before, own_lake.environment["LAKEPIN_CATALOG"] = send_together, uri
+        own_lake.environment["LAKEPIN_CATALOG"] = uri
+        own_lake.bind_address(NAME, uri)
+        own_lake.lakepin("index", "drop", NAME, "--force", "--remove-guard")
+        relay.before = send_together
         list(pool.map(lambda name: own_lake.lakepin("keep", NAME, name, "--release"), names))
     assert pins(table) == {head}
 
@@ -189,37 +191,11 @@ def test_a_kept_tag_is_not_left_alone_with_a_gap_on_a_table_without_a_head(own_l
     own_lake.lakepin("keep", NAME, "paper", f"--snapshot={kept}")
     own_lake.catalog.commit_table(table.refresh(), (), (RemoveSnapshotRefUpdate(ref_name="main"),))
     Service(own_lake, nodes=0, LAKEPIN_HOLD_SECONDS="1")
-    eventually(lambda: all(it == "paper" or "-head-0-" in it for it in tags(table)))
+    eventually(lambda: all(it == "paper" or "-0-" in it for it in tags(table)))
     assert pins(table) == {kept}
     assert writer.expire(table)
     own_lake.lakepin("keep", NAME, "paper", "--release")
     eventually(lambda: not pins(table))
-
-
-@pytest.mark.parametrize("command", [["create", NAME, *FRAME_INDEX], ["drop", NAME]])
-def test_on_rest_a_command_that_misses_the_head_leaves_the_guards_snapshot_tagged(
-    own_lake, command
-):
-    table, catalog = indexed_without_indexers(own_lake), Delaying(own_lake.catalog)
-    guarded = table.metadata.current_snapshot_id
-    if "create" in command:
-        own_lake.lakepin("index", "drop", NAME)
-    victim = writer.append(table, frames(10, 10))
-    catalog.before_tags = lambda: writer.append(table, frames(20, 10))
-    with catalog.serving() as uri:
-        if "drop" in command:
-            before, catalog.before_tags = catalog.before_tags, None
-            own_lake.lakepin("index", "bind", NAME, f"--catalog={uri}")
-            catalog.before_tags = before
-        own_lake.lakepin("index", *command, f"--catalog={uri}")
-    assert (pins(table), ages(table)) == ({guarded, victim}, [ENDLESS] * 2)
-
-
-def test_doctor_never_has_a_tag_on_the_table(own_lake):
-    table = own_lake.create_table(NAME, frames(0, 10))
-    own_lake.lakepin("doctor", NAME)
-    assert any("lakepin-doctor" in state.properties for state in states(table))
-    assert all(set(state.refs) <= {"main"} for state in states(table))
 
 
 def test_an_earlier_releases_trial_tag_does_not_go_while_it_has_left_a_gap(own_lake):
@@ -228,7 +204,8 @@ def test_an_earlier_releases_trial_tag_does_not_go_while_it_has_left_a_gap(own_l
     head = leave_a_gap(table)
     own_lake.lakepin("doctor", NAME, check=False)
     assert list(tags(table)) == [trial]
-    assert remove_guard(own_lake) == 2
+    remove = "index", "commits", NAME, "off", "--remove-guard"
+    assert own_lake.lakepin(*remove, check=False).returncode == 2
     assert (pins(table), ages(table)) == ({head}, [ENDLESS] * 2)
 
 
@@ -246,65 +223,6 @@ def test_a_gap_of_format_1_counts_whatever_the_writers_clocks_say(own_lake):
     assert metadata["format-version"] == 1 and pins(table) == {head}
 
 
-class Delaying(RestCatalog):
-    """Calls `before_tags` ahead of the next commit that sets a tag."""
-
-    before_tags = None
-
-    def answer(self, method, target, headers, body):
-        if self.before_tags and method == "POST" and b"set-snapshot-ref" in body:
-            before, self.before_tags = self.before_tags, None
-            before()
-        return super().answer(method, target, headers, body)
-
-
-def test_an_expiry_that_takes_the_guards_new_snapshot_leaves_another_tag(own_lake):
-    table, catalog = own_lake.create_table(NAME, frames(0, 10)), Delaying(own_lake.catalog)
-    is_sent, may_land = Event(), Event()
-    with catalog.serving() as uri:
-        own_lake.environment["LAKEPIN_CATALOG"] = uri
-        Service(own_lake, nodes=0)
-        own_lake.lakepin("index", "create", NAME, *FRAME_INDEX, "--wait")
-        await_record(own_lake, table)
-        first = table.metadata.current_snapshot_id
-        catalog.before_tags = lambda: is_sent.set() or may_land.wait(120)
-        victim = writer.append(table, frames(10, 10))
-        assert is_sent.wait(120)
-        head = writer.append(table, frames(20, 10))
-        # The expiry chooses its victim here.
-        may_land.set()
-        eventually(lambda: head in pins(table))
-    for state in states(table):
-        tagged = {ref.snapshot_id for name, ref in state.refs.items() if name != "main"}
-        assert state.current_snapshot_id in (None, first) or tagged - {victim}
-
-
-def test_an_expiry_of_any_length_spares_a_tag_beside_writers_that_never_pause(own_lake):
-    table, is_busy = own_lake.create_table(NAME, frames(0, 10)), Event()
-    written, heads = own_lake.catalog.load_table(NAME), []
-
-    class Busy(RestCatalog):
-        def answer(self, method, target, headers, body):
-            if is_busy.is_set() and b"set-snapshot-ref" in body:
-                heads.append(writer.append(written.refresh(), frames(20 + len(heads), 1)))
-            return super().answer(method, target, headers, body)
-
-    with Busy(own_lake.catalog).serving() as own_lake.environment["LAKEPIN_CATALOG"]:
-        Service(own_lake, nodes=0, LAKEPIN_HOLD_SECONDS="1")
-        own_lake.lakepin("index", "create", NAME, *FRAME_INDEX, "--wait")
-        await_record(own_lake, table)
-        first = table.metadata.current_snapshot_id
-        is_busy.set()
-        writer.append(table, frames(10, 10))
-        # Each later snapshot has been without a ref, so an expiry may have chosen it.
-        eventually(lambda: len(heads) > 6)
-        assert (first, ENDLESS) in [
-            (it.snapshot_id, it.max_ref_age_ms) for it in tags(table).values()
-        ]
-        is_busy.clear()
-        eventually(lambda: first not in pins(table))
-
-
 def test_a_first_guard_does_not_wait_for_writers_that_never_pause(own_lake):
     table = own_lake.create_table(NAME, frames(0, 10))
 
@@ -318,16 +236,6 @@ def test_a_first_guard_does_not_wait_for_writers_that_never_pause(own_lake):
         own_lake.lakepin("index", "create", NAME, *FRAME_INDEX)
         with Service(own_lake, nodes=0):
             eventually(lambda: index_status(own_lake, NAME)["indexed_snapshot"])
-
-
-def test_a_first_guard_is_not_alone_on_a_snapshot_that_an_expiry_may_have_chosen(own_lake):
-    table, catalog = own_lake.create_table(NAME, frames(0, 10)), Delaying(own_lake.catalog)
-    victim = table.metadata.current_snapshot_id
-    catalog.before_tags = lambda: writer.append(table, frames(10, 10))
-    with catalog.serving() as uri:
-        own_lake.lakepin("index", "create", NAME, *FRAME_INDEX, f"--catalog={uri}")
-    with known_bug("L81", "^AssertionError: assert"):
-        assert pins(table) != {victim}
 
 
 def test_an_anchor_does_not_stop_the_removal_of_the_guard(own_lake):
@@ -350,23 +258,6 @@ def with_an_ageing_guard(lake, properties, summary):
     return table
 
 
-@pytest.mark.parametrize(
-    "properties",
-    [
-        {"owner": "trino"},
-        {"write.metadata.delete-after-commit.enabled": "true"},
-    ],
-    ids=["old trino", "no consent"],
-)
-def test_the_guard_of_an_earlier_release_does_not_age_where_commits_are_withheld(
-    own_lake, properties
-):
-    table = with_an_ageing_guard(own_lake, properties, {"trino_query_id": "1"})
-    Service(own_lake, nodes=1).catch_up(table)
-    with known_bug("L80", "^TimeoutError: .*: False"):
-        eventually(lambda: ages(table) == [ENDLESS], timeout=20)
-
-
 def test_a_release_does_not_count_on_a_guard_that_ages(own_lake):
     table = with_an_ageing_guard(own_lake, {"owner": "robots"}, {})
     own_lake.lakepin("keep", NAME, "paper")
@@ -387,11 +278,10 @@ def test_such_a_guard_gets_no_commit_beside_an_old_writer(own_lake, manifests):
 
 @pytest.mark.parametrize("command", [["index", "drop", NAME], ["keep", NAME, "paper", "--release"]])
 def test_a_command_during_an_expiry_leaves_a_tag(own_lake, command):
-    if "drop" in command:
-        table = indexed_without_indexers(own_lake)
-    else:
-        table = own_lake.create_table(NAME, frames(0, 10))
-        table.manage_snapshots().create_tag(table.metadata.current_snapshot_id, "paper").commit()
+    table = indexed_without_indexers(own_lake)
+    if "keep" in command:
+        own_lake.lakepin("keep", NAME, "paper")
+        own_lake.lakepin("index", "drop", NAME, "--force", "--remove-guard")
     victim = writer.append(table, frames(10, 10))
     writer.append(table, frames(20, 10))
     expiry = table.refresh().maintenance.expire_snapshots().by_id(victim)
@@ -406,11 +296,12 @@ def test_a_release_that_meets_a_drop_succeeds(own_lake):
 
     class Late(RestCatalog):
         def answer(self, method, target, headers, body):
-            if b"remove-snapshot-ref" in body and not dropped:
+            if b"remove-snapshot-ref" in body and b'"paper"' in body and not dropped:
                 dropped.append(own_lake.lakepin("index", "drop", NAME, "--force"))
             return super().answer(method, target, headers, body)
 
     with Late(own_lake.catalog).serving() as uri:
+        own_lake.bind_address(NAME, uri)
         own_lake.lakepin("keep", NAME, "paper", "--release", f"--catalog={uri}")
     assert dropped and "paper" not in tags(table) and pins(table)
 
@@ -419,64 +310,37 @@ def replace_by_an_empty_table(table):
     table.catalog.commit_table(table.refresh(), (), (RemoveSnapshotRefUpdate(ref_name="main"),))
 
 
-@pytest.mark.parametrize("is_rest", [False, True])
-def test_an_indexer_leaves_no_guard_as_the_only_ref(own_lake, is_rest):
-    """L90."""
-    with RestCatalog(own_lake.catalog).serving() as uri:
-        if is_rest:
-            own_lake.environment["LAKEPIN_CATALOG"] = uri
-        table = indexed_without_indexers(own_lake)
-        leave_a_gap(table)
-        replace_by_an_empty_table(table)
-        earlier = len(states(table))
-        with Service(own_lake, nodes=0, LAKEPIN_HOLD_SECONDS="1"):
-            eventually(lambda: any("-head-0-" in it for it in tags(table)))
-    for state in states(table)[earlier:]:
-        assert [it.max_ref_age_ms for it in state.refs.values()].count(ENDLESS) == 2
-
-
-@pytest.mark.parametrize("past", ["drop", "release", "stop"])
-def test_nor_does_a_replace_while_no_indexer_runs(own_lake, past):
-    table = indexed_without_indexers(own_lake)
+@pytest.mark.parametrize("past", ["default", "off", "drop", "release"])
+def test_a_replace_leaves_no_tag_of_ours_as_the_only_ref(own_lake, past):
+    """L90. No indexer runs, and the engines may be old unless commits are on."""
+    own_lake.commits = past != "default"
+    table = own_lake.create_table(NAME, frames(0, 10))
+    with Service(own_lake, nodes=0):
+        own_lake.lakepin("index", "create", NAME, *FRAME_INDEX, "--wait")
     if past == "release":
         own_lake.lakepin("keep", NAME, "paper")
-    if past != "stop":
+    if past == "off":
+        own_lake.lakepin("index", "commits", NAME, "off")
+    elif past != "default":
         own_lake.lakepin("index", "drop", NAME, "--force")
     if past == "release":
         own_lake.lakepin("keep", NAME, "paper", "--release")
+    head = table.refresh().metadata.current_snapshot_id
     replace_by_an_empty_table(table)
-    with known_bug("L90", "^AssertionError: assert", when=past == "stop"):
-        assert ages(table) == [ENDLESS] * 2
+    if past in ("default", "off"):
+        assert own_lake.lakepin("keep", NAME, "paper", f"--snapshot={head}", check=False).returncode
+    assert ages(table) == ([] if past == "default" else [ENDLESS] * 2)
 
 
-def test_a_rollback_that_an_expiry_has_cut_from_the_log_still_gets_an_anchor(own_lake):
-    """L81."""
+def test_the_guard_takes_no_anchor_along(own_lake):
+    """B228. Each head is older than the newest snapshot, which lies on a branch."""
     with RestCatalog(own_lake.catalog).serving() as own_lake.environment["LAKEPIN_CATALOG"]:
         table = indexed_without_indexers(own_lake)
-        guarded = table.metadata.current_snapshot_id
-        victim = writer.append(table, frames(10, 10))
-        undone = writer.append(table, frames(20, 10))
-        # The first expiry chooses its victim here.
-        set_head(table, victim)
-        table.refresh().maintenance.expire_snapshots().by_id(undone).commit()
-        # Unlike PyIceberg, Java also drops the entries before an expired snapshot's.
-        with table.io.new_input(table.refresh().metadata_location).open() as file:
-            metadata = json.loads(file.read())
-        del metadata["snapshot-log"][:-1]
-        with table.io.new_output(table.metadata_location).create(overwrite=True) as file:
-            file.write(json.dumps(metadata).encode())
+        first = table.metadata.current_snapshot_id
+        table.manage_snapshots().create_branch(first, "jobs").commit()
+        for start in 10, 20:
+            table.append(frames(start, 10), branch="jobs")
+        head = table.snapshot_by_name("jobs").parent_snapshot_id
+        set_head(table, head)
         with Service(own_lake, nodes=0):
-            eventually(lambda: victim in pins(table))
-    endless = {it.snapshot_id for it in tags(table).values() if it.max_ref_age_ms == ENDLESS}
-    assert endless == {guarded, victim}
-
-
-def test_a_kept_name_is_never_the_only_ref(own_lake):
-    table = indexed_without_indexers(own_lake)
-    head = table.metadata.current_snapshot_id
-    replace_by_an_empty_table(table)
-    with Service(own_lake, nodes=0, LAKEPIN_HOLD_SECONDS="1"):
-        eventually(lambda: not tags(table))
-    own_lake.lakepin("keep", NAME, "paper", f"--snapshot={head}")
-    with known_bug("L90", "^AssertionError: assert"):
-        assert len(table.refresh().refs()) > 1
+            eventually(lambda: pins(table) == {head})

@@ -91,7 +91,7 @@ def test_a_late_trial_spares_the_view_that_has_taken_the_name(tmp_path, old_hive
                     client.create_table(view)
 
         relay.before = put_a_view_in_its_place
-        lake.lakepin("doctor", "viewed.frames", check=False)
+        lake.lakepin("index", "create", "viewed.frames", *FRAME_INDEX, check=False)
         with lake.catalog._client as client:
             assert client.get_table("viewed", "frames").tableType == "VIRTUAL_VIEW"
 
@@ -116,19 +116,19 @@ def test_a_late_commit_spares_the_table_that_has_taken_the_name(tmp_path):
         assert rows_in(lake.catalog.load_table("robots.last")) == 400
 
 
-def check_that_it_is_served_without_commits(lake, name, *drop_flags):
+def check_that_it_is_served_without_commits(lake, name):
     table = lake.create_table(name, frames(0, 30))
     written, service = table.metadata_location, Service(lake, nodes=1)
     service.index(table, "--filter=frame_id")
     assert service.search(table, count=True, limit=0)["count"] == 30
     assert "risk-late-commits" in lake.lakepin("keep", name, "paper", check=False).stderr
-    lake.lakepin("index", "drop", name, *drop_flags)
+    lake.lakepin("index", "drop", name)
     assert table.refresh().metadata_location == written
 
 
 def test_by_default_no_command_commits_to_an_old_metastore(tmp_path, old_hive):
     with relayed(tmp_path, old_hive, "spared") as (lake, _):
-        check_that_it_is_served_without_commits(lake, "spared.frames", "--unwitnessed")
+        check_that_it_is_served_without_commits(lake, "spared.frames")
 
 
 def test_by_default_nothing_commits_to_glue(tmp_path):
@@ -173,7 +173,9 @@ def test_a_copy_on_glue_gets_an_index_by_the_remedy_that_create_names(tmp_path):
         del lake.environment["LAKEPIN_CATALOG_PROPERTY"]
         copy = lake.catalog.register_table("robots.copy", table.refresh().metadata_location)
         create = ["index", "create", "robots.copy", "--text=notes"]
-        assert "with an engine" in lake.lakepin(*create, check=False).stderr
+        assert "commits robots.copy off" in lake.lakepin(*create, check=False).stderr
+        off = lake.lakepin("index", "commits", "robots.copy", "off", check=False)
+        assert "use an engine" in off.stderr
         for name in set(copy.refs()) - {"main"}:
             copy.manage_snapshots().remove_tag(name).commit()
         ours = [key for key in copy.properties if key.startswith("lakepin")]

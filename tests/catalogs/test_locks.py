@@ -69,9 +69,9 @@ def test_an_indexer_frees_the_hive_lock_of_one_that_was_killed(own_lake, metasto
 def test_an_indexer_that_is_stopped_in_a_commit_leaves_no_hive_lock(own_lake, metastore, others):
     metastore.add(own_lake.create_table(NAME, frames(0, 10)))
     own_lake.lakepin("index", "create", NAME, *FRAME_INDEX)
-    metastore.locks |= others
     service = Service(own_lake, nodes=1, indexers=0)
     with slow_under_the_lock(own_lake) as (uri, is_locked):
+        metastore.locks |= others
         service.start_indexer(0, LAKEPIN_CATALOG=uri)
         assert is_locked.wait(120)
         service.indexers[0].terminate()
@@ -79,8 +79,8 @@ def test_an_indexer_that_is_stopped_in_a_commit_leaves_no_hive_lock(own_lake, me
 
 
 @contextmanager
-def slow_under_the_lock(lake):
-    """A URI of the metastore, and an event for the first lock, from which on it is slow."""
+def slow_under_the_lock(lake, is_indexed=True):
+    """A bound URI of the metastore, and an event for the first lock, from which on it is slow."""
     is_locked = Event()
 
     def slow_down(piece):
@@ -89,13 +89,15 @@ def slow_under_the_lock(lake):
         time.sleep(0.3 if is_locked.is_set() else 0)
 
     with (relay := Relay(lake.environment["LAKEPIN_CATALOG"])).serving() as uri:
+        if is_indexed:
+            lake.bind_address(NAME, uri)
         relay.before = slow_down
         yield uri, is_locked
 
 
 def signal_a_commit(lake, number, start=("env", "--default-signal")):
     """The exit status of a command that gets this signal while it has asked for the lock."""
-    with slow_under_the_lock(lake) as (uri, is_locked):
+    with slow_under_the_lock(lake, is_indexed=False) as (uri, is_locked):
         create = [*start, LAKEPIN, "index", "create", NAME, "--commits", *FRAME_INDEX]
         command = lake.start("create", create, LAKEPIN_CATALOG=uri)
         assert is_locked.wait(120)
@@ -131,7 +133,7 @@ def test_an_indexer_frees_the_hive_lock_of_a_command_that_was_killed(
     if is_indexed:
         own_lake.lakepin(*arguments, "--wait")
         arguments = ["keep", NAME, "paper"]
-    with slow_under_the_lock(own_lake) as (uri, is_locked):
+    with slow_under_the_lock(own_lake, is_indexed) as (uri, is_locked):
         command = own_lake.start("command", [LAKEPIN, *arguments], LAKEPIN_CATALOG=uri)
         assert is_locked.wait(120)
         command.kill()
@@ -203,8 +205,9 @@ def lands_under_its_lock(lake, metastore, check_s, swap_s):
             time.sleep(swap_s)
             verdicts.append(slowed[0] in metastore.locks)
 
-    metastore.check_lock = answer_late
     with (relay := Relay(lake.environment["LAKEPIN_CATALOG"])).serving() as uri:
+        lake.bind_address(NAME, uri)
+        metastore.check_lock = answer_late
         relay.before = slow_down
         service = Service(lake, nodes=0, indexers=0)
         service.start_indexer(0, LAKEPIN_CATALOG=uri)
@@ -299,6 +302,7 @@ def test_a_cluster_that_stops_lets_its_indexer_give_up_a_hive_lock(own_lake, met
             raise Cut
 
     with (relay := Relay(own_lake.environment["LAKEPIN_CATALOG"])).serving() as uri:
+        own_lake.bind_address(NAME, uri)
         relay.before = stop_in_an_outage_of_ten_seconds
         flags = ["--nodes=0", f"--listen=127.0.0.1:{free_ports()}", f"--dir={own_lake.folder}/run"]
         cluster = own_lake.start("cluster", [LAKEPIN, "cluster", *flags], LAKEPIN_CATALOG=uri)

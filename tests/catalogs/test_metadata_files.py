@@ -188,7 +188,9 @@ def test_a_known_copy_gets_no_commit_that_would_delete_a_file(own_lake):
             ("index", "drop", "robots.copy"),
             ("keep", "robots.copy", "paper", "--release"),
         ):
-            assert "delete-after-commit" in lake.lakepin(*command, check=False).stderr
+            assert lake.lakepin(*command, check=False).returncode == 2
+        off = lake.lakepin("index", "commits", "robots.copy", "off", check=False)
+        assert "delete-after-commit" in off.stderr
     assert lake.catalog.load_table("robots.copy").metadata_location == table.metadata_location
     assert not missing_from(table)
 
@@ -203,17 +205,15 @@ def test_a_table_that_deletes_its_metadata_gets_no_commit_without_consent(own_la
         written = table.metadata_location
         done = lake.lakepin("index", "create", NAME, *FRAME_INDEX, "--wait")
         said = " ".join((done.stdout + done.stderr).split())
-        assert all(it in said for it in ["makes no commits", "--allow-commits", "expiry", "keep"])
-        lake.lakepin(
-            "index", "alter", NAME, "--add-filter=video_uri", "--wait", *["--unwitnessed"] * is_rest
-        )
+        assert all(it in said for it in ["makes no commits", "index commits", "expiry"])
+        lake.lakepin("index", "alter", NAME, "--add-filter=video_uri", "--wait")
         lake.lakepin("index", "bind", NAME)
         check(service, table)
-        assert "--allow-commits" in lake.lakepin("doctor", NAME).stdout
-        assert "--allow-commits" in lake.lakepin("keep", NAME, "paper", check=False).stderr
+        lake.lakepin("doctor", NAME)
+        assert "index commits" in lake.lakepin("keep", NAME, "paper", check=False).stderr
         assert table.refresh().metadata_location == written
 
-        lake.lakepin("index", "bind", NAME, "--commits")
+        lake.lakepin("index", "commits", NAME, "on")
         lake.lakepin("keep", NAME, "paper")
         table.refresh().append(frames(300, 100))
         eventually(lambda: table.metadata.current_snapshot_id in pins(table))
@@ -257,3 +257,13 @@ def test_no_process_on_a_clone_at_the_same_address_takes_the_originals_file(own_
         assert "risk-clones" in lake.lakepin("keep", NAME, "paper", check=False).stderr
     assert clone.refresh().metadata_location == written
     assert table.io.new_input(table.metadata_location).exists()
+
+
+def test_a_table_that_begins_to_delete_its_metadata_needs_the_consent_again(own_lake):
+    table = own_lake.create_table(NAME, frames(0, 10))
+    own_lake.lakepin("index", "create", NAME, *FRAME_INDEX)
+    table.refresh().transaction().set_properties(tidy(2)).commit_transaction()
+    assert not index_status(own_lake, table)["commits"]
+    assert "on` or `off" in own_lake.lakepin("index", "drop", NAME, check=False).stderr
+    own_lake.lakepin("index", "commits", NAME, "on")
+    assert index_status(own_lake, table)["commits"]

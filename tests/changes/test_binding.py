@@ -93,7 +93,7 @@ def test_an_unindexed_copy_that_takes_the_name_gets_the_index_as_a_restore_would
         folder = index_folder(lake, table)
         stop(service.indexers[0])
         lake.catalog.register_table("robots.copy", table.refresh().metadata_location)
-        lake.lakepin("index", "drop", "robots.copy")
+        lake.lakepin("index", "commits", "robots.copy", "off")
         lake.catalog.drop_table(NAME)
         outlast_the_log(copy := lake.catalog.rename_table("robots.copy", NAME))
         assert index_folder(lake, copy) == folder

@@ -258,18 +258,6 @@ def test_no_trouble_lets_it_pass_the_planner(catalog, own_lake, own_service, tro
     assert index_status(lake, table)["revision"] == 1 and are_all_there(objects)
 
 
-def test_without_commits_it_cannot_alter_the_index(catalog, own_service):
-    service, catalog.refusal = own_service(nodes=1), ForbiddenError
-    cloned(catalog, service)
-    assert catalog.in_the_clone("index", "alter", NAME, "--metric=l2").returncode == 2
-
-
-def test_without_commits_it_cannot_drop_the_index(catalog, own_service):
-    service, catalog.refusal = own_service(nodes=1), ForbiddenError
-    cloned(catalog, service)
-    assert catalog.in_the_clone("index", "drop", NAME).returncode == 2
-
-
 def test_without_commits_the_indexer_tells_its_sqlite_file_from_another(own_lake, own_service):
     """One path leads each process to another file, as it does in two containers."""
     lake, real, clone = own_lake, own_lake.folder, own_lake.folder / "clone"

@@ -65,11 +65,13 @@ def test_a_copy_is_unindexed_until_it_gets_an_index_of_its_own(lake, service, na
     assert all(path.exists() for path in objects)
 
 
-def test_a_drop_on_a_copy_removes_only_what_it_inherited(lake, service, name):
+def test_off_on_a_copy_removes_only_what_it_inherited(lake, service, name):
     table, yesterday = indexed(lake, service, name)
     objects = index_objects(index_folder(lake, table))
     copy = lake.catalog.register_table(f"{name}_copy", yesterday)
-    lake.lakepin("index", "drop", f"{name}_copy", "--purge", "--remove-guard")
+    refused = lake.lakepin("index", "drop", f"{name}_copy", "--purge", check=False)
+    assert "index commits" in refused.stderr and copy.refresh().metadata_location == yesterday
+    lake.lakepin("index", "commits", f"{name}_copy", "off", "--remove-guard")
     assert (copy.refresh().properties, list(copy.refs())) == ({}, ["main"])
     assert all(path.exists() for path in objects)
     check(service, table)
@@ -84,7 +86,7 @@ def test_a_copy_needs_no_right_to_write_beside_its_original(own_service):
     marker = f"robots[^/]*/_lakepin/{table.metadata.table_uuid}"
     lake.store("faults", [{"fault": "forbidden", "key": marker, "methods": ["PUT"]}])
     lake.lakepin("index", "create", "robots.trial", *FRAME_INDEX)
-    lake.lakepin("index", "drop", "robots.spare")
+    lake.lakepin("index", "commits", "robots.spare", "off")
     assert lake.catalog.load_table("robots.spare").properties == {}
     assert not has_no_index(lake, "robots.trial") and not has_no_index(lake, "robots.frames")
 
@@ -103,7 +105,10 @@ def test_a_copy_in_another_catalog_cannot_change_the_index(lake, service, name, 
     other.register_table(copy, file)
     if kind == "replica":
         assert has_no_index(lake, copy, f"--catalog={uri}")
-        lake.lakepin("index", "drop", copy, "--purge", f"--catalog={uri}")
+        assert lake.lakepin(
+            "index", "drop", copy, "--purge", f"--catalog={uri}", check=False
+        ).returncode
+        lake.lakepin("index", "commits", copy, "off", f"--catalog={uri}")
     else:
         check_needs_binding(lake, copy, f"--catalog={uri}")
     assert all(path.exists() for path in objects)
@@ -155,7 +160,8 @@ def test_a_rename_keeps_the_index_from_a_copy_and_from_whatever_takes_the_name(o
 
     lake.catalog.register_table("robots.frames", yesterday)
     assert has_no_index(lake, "robots.frames")
-    lake.lakepin("index", "drop", "robots.frames", "--purge")
+    assert lake.lakepin("index", "drop", "robots.frames", "--purge", check=False).returncode
+    lake.lakepin("index", "commits", "robots.frames", "off")
     time.sleep(3)
     assert index_folder(lake, renamed) == folder and all(path.exists() for path in objects)
 

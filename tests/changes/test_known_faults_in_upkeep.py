@@ -75,8 +75,8 @@ def test_a_commit_that_landed_is_taken_for_a_conflict(own_lake, own_service):
     lake.store(
         "faults", [{"fault": "lost_reply", "client": "^indexer$", "methods": ["PUT"], "rate": 0.3}]
     )
-    with ForgetfulCatalog(lake.catalog).serving() as uri:
-        service = own_service(LAKEPIN_CATALOG=uri, LAKEPIN_HOLD_SECONDS="2", **UNCACHED)
+    with ForgetfulCatalog(lake.catalog).serving() as lake.environment["LAKEPIN_CATALOG"]:
+        service = own_service(LAKEPIN_HOLD_SECONDS="2", **UNCACHED)
         service.index(table, *FRAME_INDEX)
         for first in range(300, 600, 100):
             writer.append(table, frames(first, 100))

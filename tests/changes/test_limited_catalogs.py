@@ -79,8 +79,8 @@ def test_no_version_is_served_without_tags_while_our_commits_fail(own_lake, own_
     """B2."""
     catalog = Limited(own_lake.catalog)
     table = own_lake.create_table("robots.frames", frames(0, 300))
-    with catalog.serving() as uri:
-        service = own_service(LAKEPIN_CATALOG=uri, LAKEPIN_HOLD_SECONDS="5")
+    with catalog.serving() as own_lake.environment["LAKEPIN_CATALOG"]:
+        service = own_service(LAKEPIN_HOLD_SECONDS="5")
         service.index(table, *FRAME_INDEX)
         await_record(own_lake, table)
         catalog.refusal = refusal
@@ -96,8 +96,8 @@ def test_no_version_is_served_without_tags_while_our_commits_fail(own_lake, own_
 def test_indexers_that_may_no_longer_commit_go_on_once_the_tags_are_removed(own_lake, own_service):
     catalog = Limited(own_lake.catalog)
     table = own_lake.create_table("robots.frames", frames(0, 300))
-    with catalog.serving() as uri:
-        service = own_service(nodes=1, LAKEPIN_CATALOG=uri, LAKEPIN_HOLD_SECONDS="5")
+    with catalog.serving() as own_lake.environment["LAKEPIN_CATALOG"]:
+        service = own_service(nodes=1, LAKEPIN_HOLD_SECONDS="5")
         service.index(table, *FRAME_INDEX)
         await_record(own_lake, table)
         catalog.refusal = ForbiddenError

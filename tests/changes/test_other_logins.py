@@ -15,7 +15,7 @@ from changes.catalogs import (
 )
 from changes.checks import check, check_exact, index_status, outcome
 from changes.test_followed_columns import change, expire_schemas
-from harness import eventually, frames
+from harness import FRAME_INDEX, eventually, frames
 from pyiceberg.types import StringType
 
 OWN_INDEX = ("index", "create", NAME, "--filter=frame_id", "--index-location=s3://lake/own")
@@ -50,6 +50,7 @@ def test_a_create_there_replaces_no_index(own_service, is_attended, waiver):
 
 def test_an_alter_removes_no_column_that_the_indexers_there_have_followed(own_lake, own_service):
     lake, other = own_lake, second_address(own_lake)
+    lake.commits = False
     service = own_service(nodes=1, LAKEPIN_CATALOG=other)
     table = lake.create_table(NAME, frames(0, 10))
     service.index(table, "--text=notes")
@@ -58,8 +59,6 @@ def test_an_alter_removes_no_column_that_the_indexers_there_have_followed(own_la
     change(service, table, lambda schema: schema.add_column("words", StringType()))
     writer.append(table, frames(10, 10).rename_columns({"notes": "words"}))
     service.catch_up(table)
-    first = table.snapshots()[0].snapshot_id
-    eventually(lambda: all(it.snapshot_id != first for it in table.refresh().refs().values()))
     writer.expire(table)
     expire_schemas(lake, table)
     alter = ["index", "alter", NAME, "--add-filter=frame_id", "--wait"]
@@ -75,7 +74,7 @@ def test_an_alter_removes_no_column_that_the_indexers_there_have_followed(own_la
 def test_a_create_under_the_indexers_login_replaces_no_index(own_lake, own_service, case):
     other, name = second_address(own_lake), "robots.renamed" if case == "renamed" else NAME
     service = own_service(nodes=1, LAKEPIN_CATALOG=other)
-    table, _ = indexed(service)
+    service.index(table := own_lake.create_table(NAME, frames(0, 300)), *FRAME_INDEX)
     if case == "unattended":
         stop(service.indexers[0])
     elif case == "renamed":

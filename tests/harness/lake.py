@@ -95,10 +95,23 @@ class Lake(Processes):
         given = self.environment.get(name := "LAKEPIN_CATALOG_PROPERTY")
         self.environment[name] = ",".join(filter(None, [given, f"risk-{risk}=true"]))
 
+    def _consents(self, arguments):
+        """A table that deletes its old metadata gets the consent only from the test itself."""
+        if not self.commits or "--commits" in arguments:
+            return False
+        with suppress(Exception):
+            properties = self.catalog.load_table(arguments[0]).properties
+            return properties.get("write.metadata.delete-after-commit.enabled") != "true"
+        return True
+
+    def bind_address(self, table, uri):
+        """The consent to commits holds only at the addresses that are bound."""
+        self.lakepin("index", "bind", table, "--add", f"--catalog={uri}")
+
     def lakepin(self, *arguments, check=True, **options):
         """Runs one command to its end."""
         command = [LAKEPIN, *map(str, arguments)]
-        if self.commits and command[1:3] == ["index", "create"] and "--commits" not in command:
+        if command[1:3] == ["index", "create"] and self._consents(command[3:]):
             command.append("--commits")
         options = {"capture_output": True, "text": True, "timeout": 600} | options
         done = subprocess.run(command, env=self.environment, **options)

@@ -62,6 +62,8 @@ class Rig(ExitStack):
         self.lake = self.enter_context(Lake(self.folder, catalog_uri=f"{self.catalog_url}/writer"))
         self.writer = Writer(self.lake, seed, rows)
         self.lake.lakepin("index", "create", TABLE, *INDEX, f"--max-segment-rows={segment_rows}")
+        for name in self.indexers if self.lake.commits else []:
+            self.lake.bind_address(TABLE, f"{self.catalog_url}/{name}")
         for name in ["store", *self.indexers, *self.nodes]:
             self.set_clock(name, 0)
             self.start(name)

@@ -92,14 +92,14 @@ pub(crate) async fn require_same_catalog(catalog: &Catalog, index: &Index) -> Re
         };
         let instances = sight.instance.as_ref().zip(instance_of(catalog, table).await);
         if let Some((theirs, ours)) = instances {
-            let doubt = || clone_refusal(table, "its indexers reach another server or file");
+            let doubt = || clone_refusal("the indexers reach another server or file");
             return (*theirs == ours).then_some(true).ok_or_else(doubt);
         }
         if sight.lies_between(table, &catalog.load(&table.name).await?) {
             return Ok(false);
         }
         if doubted_since.get_or_insert_with(Instant::now).elapsed() >= LONGEST_CATALOG_LAG {
-            return Err(clone_refusal(table, "its indexers see other commits"));
+            return Err(clone_refusal("the indexers see other commits"));
         }
         sleep(PATIENCE).await;
     }
@@ -111,21 +111,20 @@ pub(crate) async fn require_last_seen(catalog: &Catalog, index: &Index) -> Resul
     let Index { table, state, registration, .. } = index;
     let is_waived = state.generation <= registration.binding.waived_generation;
     if !(is_waived || index.changes_catalog() || state.is_continued_by(table)) {
-        return Err(clone_refusal(table, "its index has seen a commit that it lacks"));
+        return Err(clone_refusal("the index has seen a commit that it lacks"));
     }
     let last = registration.notes.databases.get(catalog.fingerprint());
     match last.zip(instance_of(catalog, table).await) {
         Some((last, ours)) if *last != ours.database => {
-            Err(clone_refusal(table, "its index was last used with another database"))
+            Err(clone_refusal("the index was last used with another database"))
         }
         _ => Ok(()),
     }
 }
 
-fn clone_refusal(Table { name, .. }: &Table, doubt: &str) -> Error {
+fn clone_refusal(doubt: &str) -> Error {
     Error::Invalid(format!(
-        "{name} may lie in a clone of the catalog, since {doubt}: if you know that it does not, give \
-         --unwitnessed"
+        "this catalog may be a clone, since {doubt}: if you know that it is none, give --unwitnessed"
     ))
 }
 

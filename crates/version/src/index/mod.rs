@@ -142,6 +142,17 @@ impl Index {
             .or_else(|| self.is_displaced().then_some(Withheld::Displaced))
     }
 
+    /// Whether its indexers commit to the table, for a node, whose own address need not be bound.
+    pub fn gets_commits(&self) -> bool {
+        match self.registration.binding.commits {
+            Consent::Unasked => self.awaits_upgrade() && has_a_live_guard(&self.table),
+            _ => {
+                self.registration.binding.is_stamped
+                    && matches!(self.withheld(), None | Some(Withheld::Unbound))
+            }
+        }
+    }
+
     /// Whether commits have ended, and the table still has their record or their guard. That record would
     /// undo a later alter or drop, if the index's folder were lost.
     pub fn has_stale_traces(&self) -> bool {

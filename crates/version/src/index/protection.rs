@@ -29,7 +29,7 @@ impl Index {
         let served = state.current.and_then(|it| it.snapshot_id);
         if !needs_pin(&table.metadata, snapshot_id, served)
             || is_kept_by_a_user(table, snapshot_id)
-            || !(self.may_commit() && gets_tags(table))
+            || !(self.gets_commits() && gets_tags(table))
         {
             return Protection::Settled;
         }

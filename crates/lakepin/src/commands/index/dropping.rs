@@ -3,7 +3,7 @@
 use anyhow::{bail, ensure};
 use itertools::Itertools;
 use lakepin_lake::{Catalog, TableName};
-use lakepin_version::{DropOptions, Dropped, Error, Index, SAFE_REMOVAL};
+use lakepin_version::{DropOptions, Dropped, Error, Index};
 
 use super::last_guards_remedy;
 use crate::commands::{announce, shell_word};
@@ -55,8 +55,9 @@ pub async fn run(args: Args, catalog: &Catalog, names_location: bool) -> anyhow:
     announce(format_args!("dropped the index of {table}"));
     if leaves_traces {
         announce(format_args!(
-            "lakepin may not commit to the table, so remove its properties and tags, whose names \
-             start with lakepin, with an engine. If it has such tags, {SAFE_REMOVAL}"
+            "the table keeps lakepin's properties and tags, since it may get no commit: `lakepin index \
+             commits {} off` removes them, or says how an engine can",
+            shell_word(&table.to_string())
         ));
     } else if !remove_guard {
         announce_a_last_guard(catalog, &table).await;

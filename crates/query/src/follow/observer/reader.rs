@@ -107,7 +107,7 @@ impl CatalogReader {
 
     /// Lets the state of a settled index count as read, unless its read is due.
     pub fn waive_state_read(&mut self) -> Option<Observation> {
-        let shows_commands = self.follower.latest().may_commit();
+        let shows_commands = self.follower.latest().gets_commits();
         let rest = if shows_commands { IDLE_STATE_EVERY } else { UNCOMMITTED_STATE_EVERY };
         (self.is_settled() && self.state_read_at.elapsed() < rest).then(|| {
             self.state_known_at = Instant::now();
