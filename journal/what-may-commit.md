@@ -1,5 +1,7 @@
 # What may commit to a catalog, or write or delete a table's file
 
+**Amended.** Every commit here now needs [the consent](commits-by-consent.md), which has replaced `--allow-commits` and `risk-old-trino`. `doctor` makes none.
+
 Release 0.3.0 could destroy a table in four ways, L1 to L4 in `bugs/`. So every call that commits, writes or deletes was listed by a search of the source, and each was asked what a late, lost, repeated or wrong reply does.
 The index's own files are left out here, since only their folder authorises a deletion.
 

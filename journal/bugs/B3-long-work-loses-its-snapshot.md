@@ -1,5 +1,7 @@
 # B3: expiry ends a long batch, and a cursor on a named snapshot (fixed where a pin can be had)
 
+**Since 0.6.0** there are pins only with [the consent to commits](../commits-by-consent.md). By default, any expiry that frees its files ends such work, with `snapshot_expired`.
+
 **What users can still meet.** Expiry can end a cursor or a batch whose snapshot [has no reader's pin](../tagging-before-serving.md#snapshots-that-are-being-read): on `exact`, `ref` or `as_of` if no commit can set it in time, as without indexers or on an idle REST table, and once readers have held that snapshot for six hours. On an idle REST table that also ends a slow cursor on a replaced head, once the hold's pin is past its maximum age of about 12 minutes. A cursor on `ref` can end within its 70 s if `keep --release` removes its name, and an expiry follows before the next page has had the snapshot pinned. Use `lakepin keep` for such work.
 
 **Found by** the history checker, before release 0.3.0. The checker and the docs were then loosened to allow both.

@@ -1,5 +1,7 @@
 # H114: without commits, a former copy's index stops a rename (open)
 
+**Since 0.6.0** this is how every index behaves by default, since it [has no stamp](../commits-by-consent.md).
+
 **Found by** a model tester, at 4bd9173f.
 
 **How it showed.** On Glue, a renamed table got 404 until `index bind --index`, because a copy of it had once had an index. Both the copy and that index were dropped.

@@ -1,5 +1,7 @@
 # H7: lakepin stopped the lake's writers
 
+**Since 0.6.0** all of this concerns only tables with [the consent to commits](../commits-by-consent.md). By default lakepin takes no lock and meets no writer.
+
 **What users can still meet.** A killed command's Hive lock stays until it lapses if no indexer runs, or if the command had `risk-late-commits`.
 
 **The limit.** A commit of lakepin's can fail a writer's commit that is not retried, such as Spark's `ALTER TABLE`, or on REST a transaction that stays open for over a minute. The writer gets an error, and must run it again.

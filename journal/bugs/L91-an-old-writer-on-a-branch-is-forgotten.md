@@ -1,5 +1,7 @@
 # L91: an old Java writer on a branch was forgotten
 
+**Replaced.** The search for old writers is deleted, since lakepin now [commits only by consent](../commits-by-consent.md). The tests named here went with it.
+
 **Found by** a model tester, at f4522167, with an imitation of such a writer.
 
 **How it showed.** The writer committed to a branch beside a running indexer, and `keep` was refused. Once that snapshot had expired, lakepin committed again, which can cost that writer its rows as in [L60](L60-commits-make-old-trino-lose-rows.md).
